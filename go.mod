@@ -1,0 +1,3 @@
+module github.com/tidemark-db/tidemark
+
+go 1.26.0

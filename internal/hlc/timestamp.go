@@ -1,0 +1,53 @@
+// Package hlc defines timestamps, monotonic instants and the hybrid logical clock.
+package hlc
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+)
+
+// Timestamp is a point on the database's time axis, in Unix nanoseconds.
+// Zero is below every write.
+type Timestamp int64
+
+// MaxTimestamp is above every write.
+const MaxTimestamp Timestamp = math.MaxInt64
+
+// FromTime converts a wall clock time to a Timestamp.
+func FromTime(t time.Time) Timestamp { return Timestamp(t.UnixNano()) }
+
+// ParseTimestamp accepts decimal Unix nanoseconds or RFC 3339.
+func ParseTimestamp(text string) (Timestamp, error) {
+	if nanoseconds, err := strconv.ParseInt(text, 10, 64); err == nil && nanoseconds >= 0 {
+		return Timestamp(nanoseconds), nil
+	}
+	parsed, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil || parsed.Before(time.Unix(0, 0)) || parsed.After(MaxTimestamp.Time()) {
+		return 0, fmt.Errorf("timestamp %q is neither Unix nanoseconds nor an RFC 3339 time from 1970 to 2262", text)
+	}
+	return FromTime(parsed), nil
+}
+
+// Add returns t+d.
+func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d) }
+
+// Sub returns t-other.
+func (t Timestamp) Sub(other Timestamp) time.Duration { return time.Duration(t - other) }
+
+// Time converts t to a wall clock time in UTC.
+func (t Timestamp) Time() time.Time { return time.Unix(0, int64(t)).UTC() }
+
+// String formats t as decimal Unix nanoseconds.
+func (t Timestamp) String() string { return strconv.FormatInt(int64(t), 10) }
+
+// Instant is a reading of one process's monotonic clock, in nanoseconds.
+// Readings are positive, so zero can mean "never".
+type Instant int64
+
+// Add returns i+d.
+func (i Instant) Add(d time.Duration) Instant { return i + Instant(d) }
+
+// Sub returns i-other.
+func (i Instant) Sub(other Instant) time.Duration { return time.Duration(i - other) }

@@ -1,0 +1,151 @@
+package meta
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Span is the key interval [Start, End). An empty End means the end of the keyspace.
+type Span struct {
+	Start, End []byte
+}
+
+// ContainsKey reports whether key is in the span.
+func (s Span) ContainsKey(key []byte) bool {
+	return bytes.Compare(key, s.Start) >= 0 && s.EndsAfter(key)
+}
+
+// EndsAfter reports whether key is below the span's end.
+func (s Span) EndsAfter(key []byte) bool { return len(s.End) == 0 || bytes.Compare(key, s.End) < 0 }
+
+// ContainsSpan reports whether every key of other is in the span.
+func (s Span) ContainsSpan(other Span) bool {
+	return s.ContainsKey(other.Start) &&
+		(len(s.End) == 0 || len(other.End) != 0 && bytes.Compare(other.End, s.End) <= 0)
+}
+
+// Overlaps reports whether the spans share a key.
+func (s Span) Overlaps(other Span) bool { return s.EndsAfter(other.Start) && other.EndsAfter(s.Start) }
+
+// Replica is one member of a range.
+type Replica struct {
+	NodeID    NodeID
+	IsLearner bool
+	ID        ReplicaID
+}
+
+// Descriptor says which keys a range covers and where it is stored. It is immutable once shared.
+// Ranges never merge, so Span.Start is constant; both halves of a split get the next Generation.
+type Descriptor struct {
+	RangeID       RangeID
+	Generation    Generation
+	Span          Span
+	Replicas      []Replica
+	NextReplicaID ReplicaID
+}
+
+// FindNode returns the replica on the given node.
+func (d *Descriptor) FindNode(nodeID NodeID) (Replica, bool) {
+	for _, replica := range d.Replicas {
+		if replica.NodeID == nodeID {
+			return replica, true
+		}
+	}
+	return Replica{}, false
+}
+
+// FindReplica returns the replica with the given ID.
+func (d *Descriptor) FindReplica(replicaID ReplicaID) (Replica, bool) {
+	for _, replica := range d.Replicas {
+		if replica.ID == replicaID {
+			return replica, true
+		}
+	}
+	return Replica{}, false
+}
+
+// HasRemoved reports whether replicaID was a member of the range and no longer is.
+func (d *Descriptor) HasRemoved(replicaID ReplicaID) bool {
+	_, isMember := d.FindReplica(replicaID)
+	return !isMember && replicaID < d.NextReplicaID
+}
+
+// CountVoters returns the number of replicas that are not learners.
+func (d *Descriptor) CountVoters() int {
+	voterCount := 0
+	for _, replica := range d.Replicas {
+		if !replica.IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// CloneNextGeneration returns a modifiable copy with the next generation.
+func (d *Descriptor) CloneNextGeneration() *Descriptor {
+	next := *d
+	next.Generation++
+	next.Replicas = slices.Clone(d.Replicas)
+	return &next
+}
+
+// AppendTo appends the descriptor's encoding to buffer.
+func (d *Descriptor) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(buffer, d.RangeID)
+	buffer = wire.AppendInt(buffer, d.Generation)
+	buffer = wire.AppendBytes(buffer, d.Span.Start)
+	buffer = wire.AppendBytes(buffer, d.Span.End)
+	buffer = wire.AppendInt(buffer, d.NextReplicaID)
+	buffer = wire.AppendInt(buffer, len(d.Replicas))
+	for _, replica := range d.Replicas {
+		buffer = wire.AppendInt(buffer, replica.NodeID)
+		buffer = wire.AppendBool(buffer, replica.IsLearner)
+		buffer = wire.AppendInt(buffer, replica.ID)
+	}
+	return buffer
+}
+
+// DecodeDescriptor consumes a descriptor. The result does not alias the decoder's buffer.
+func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
+	d := &Descriptor{
+		RangeID:       wire.ReadInt[RangeID](decoder),
+		Generation:    wire.ReadInt[Generation](decoder),
+		Span:          Span{Start: bytes.Clone(decoder.ReadBytes()), End: bytes.Clone(decoder.ReadBytes())},
+		NextReplicaID: wire.ReadInt[ReplicaID](decoder),
+		Replicas:      make([]Replica, decoder.ReadCount()),
+	}
+	for i := range d.Replicas {
+		d.Replicas[i] = Replica{
+			NodeID:    wire.ReadInt[NodeID](decoder),
+			IsLearner: decoder.ReadBool(),
+			ID:        wire.ReadInt[ReplicaID](decoder),
+		}
+	}
+	return d
+}
+
+// RangeInfo is a descriptor with a hint of its leaseholder. Of two values for one range, the higher
+// Generation has the newer descriptor, and the higher LeaseSequence has the newer hint.
+type RangeInfo struct {
+	Descriptor    *Descriptor
+	Leaseholder   NodeID
+	LeaseSequence LeaseSequence
+}
+
+// AppendTo appends the encoding of info to buffer.
+func (info RangeInfo) AppendTo(buffer []byte) []byte {
+	buffer = info.Descriptor.AppendTo(buffer)
+	buffer = wire.AppendInt(buffer, info.Leaseholder)
+	return wire.AppendInt(buffer, info.LeaseSequence)
+}
+
+// DecodeRangeInfo consumes a RangeInfo. The result does not alias the decoder's buffer.
+func DecodeRangeInfo(decoder *wire.Decoder) RangeInfo {
+	return RangeInfo{
+		Descriptor:    DecodeDescriptor(decoder),
+		Leaseholder:   wire.ReadInt[NodeID](decoder),
+		LeaseSequence: wire.ReadInt[LeaseSequence](decoder),
+	}
+}

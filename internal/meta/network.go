@@ -1,0 +1,28 @@
+package meta
+
+// Channel names an independent queue and connection between two nodes,
+// so that messages of one channel never wait behind those of another.
+type Channel uint8
+
+// The channels, each with the package that handles its messages.
+const (
+	ChannelClosedTimestamp Channel = iota // store: closed timestamp updates
+	ChannelRaft                           // store: batched per-range messages
+	ChannelSnapshot                       // store: snapshot chunks
+	ChannelSystemRequest                  // system: from an agent to a member, heartbeats included
+	ChannelSystemReply                    // system: from a member to an agent
+	ChannelSystemRaft                     // system: between members
+	ChannelCount
+)
+
+// String returns the channel's metric label.
+func (c Channel) String() string {
+	return [ChannelCount]string{"closed_timestamp", "raft", "snapshot", "system_request", "system_reply", "system_raft"}[c]
+}
+
+// Network delivers messages to nodes, the sending node included. A message may be lost,
+// delayed or reordered, but not corrupted.
+type Network interface {
+	// Send takes ownership of payload and never blocks.
+	Send(to NodeID, channel Channel, payload []byte)
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// Config holds a store's settings. Start from NewConfig.
+type Config struct {
+	NodeID meta.NodeID
+	// RandomSeed seeds election jitter.
+	RandomSeed uint64
+	// CloseInterval is the period of closed timestamp updates, which double as node heartbeats between peers.
+	CloseInterval time.Duration
+	// PeerTimeout is the silence after which a peer's ranges elect other leaders.
+	PeerTimeout time.Duration
+	// MaxClockOffset is the clock bound.
+	MaxClockOffset time.Duration
+	// Retention is how long overwritten and deleted versions stay readable.
+	Retention time.Duration
+	// SplitBytes is the size, all versions included, above which a range splits.
+	SplitBytes int64
+	// MaxRangeBytes is the size above which a range that cannot split refuses puts. It bounds a snapshot.
+	MaxRangeBytes int64
+	// SplitRequestsPerSecond is the load on one replica above which its range splits.
+	SplitRequestsPerSecond int
+	// CheckpointBytes is the log growth after which the engine is flushed and old segments are removed.
+	CheckpointBytes int64
+	// RetainedLogBytes bounds the applied entries kept in memory for followers that are behind.
+	RetainedLogBytes int64
+	// PendingBytes bounds the requests that are accepted and not yet answered.
+	PendingBytes int64
+	// SnapshotChunkBytes is the size of one message of a snapshot.
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond limits all outgoing snapshots together.
+	SnapshotBytesPerSecond int64
+}
+
+// NewConfig returns the default settings.
+func NewConfig(nodeID meta.NodeID) Config {
+	return Config{
+		NodeID:                 nodeID,
+		RandomSeed:             uint64(nodeID),
+		CloseInterval:          200 * time.Millisecond,
+		PeerTimeout:            time.Second,
+		MaxClockOffset:         500 * time.Millisecond,
+		Retention:              10 * time.Minute,
+		SplitBytes:             16 << 20,
+		MaxRangeBytes:          512 << 20,
+		SplitRequestsPerSecond: 20_000,
+		CheckpointBytes:        128 << 20,
+		RetainedLogBytes:       64 << 20,
+		PendingBytes:           64 << 20,
+		SnapshotChunkBytes:     1 << 20,
+		SnapshotBytesPerSecond: 32 << 20,
+	}
+}
