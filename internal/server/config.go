@@ -1,0 +1,181 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+// Config holds a node's settings. Start from NewConfig. Error messages name each field by its flag.
+type Config struct {
+	// DataDirectory (--data-dir) is created if it does not exist.
+	DataDirectory string
+	// Region (--region) is fixed once the node has joined a cluster.
+	Region meta.Region
+	// ListenAddress (--listen) serves gRPC, the Go client's stream and the peer protocol.
+	ListenAddress string
+	// HTTPAddress (--http) serves the HTTP API, metrics and the console.
+	HTTPAddress string
+	// AdvertiseAddress (--advertise) is where other nodes and clients reach ListenAddress. Empty means the bound address.
+	AdvertiseAddress string
+	// JoinAddresses (--join) are advertised addresses of other nodes. The list may include this node.
+	JoinAddresses []string
+	// CertsDirectory (--certs-dir) turns on TLS and authorization.
+	CertsDirectory string
+	// IsInsecure (--insecure) allows addresses other than loopback without CertsDirectory.
+	IsInsecure bool
+
+	// Retention (--retention) is how long overwritten and deleted versions stay readable.
+	Retention time.Duration
+	// CloseInterval (--close-interval) is the period of closed timestamp updates.
+	CloseInterval time.Duration
+	// MaxClockOffset (--max-clock-offset) is the clock bound.
+	MaxClockOffset time.Duration
+	// DeadNodeTimeout (--dead-node-timeout) is how long a node is dead before its replicas are replaced.
+	DeadNodeTimeout time.Duration
+	// SplitBytes (--split-size) is the size above which a range splits.
+	SplitBytes int64
+	// MemoryBytes (--memory) is the budget that the storage engine, the row cache and all queues share.
+	MemoryBytes int64
+	// ShutdownTimeout (--shutdown-timeout) bounds the lease handover and the wait for requests in flight.
+	ShutdownTimeout time.Duration
+
+	// HasFaultInjection (--fault-injection) turns on POST /v1/faults.
+	HasFaultInjection bool
+	// ClockOffset (--simulated-clock-offset) is added to the wall clock. For demos and tests.
+	ClockOffset time.Duration
+	// RoundTrips (--simulated-round-trips) delays traffic between regions, so that one machine behaves like
+	// several regions. It is off by default because it only adds latency. See journal/transport.md.
+	RoundTrips transport.RoundTrips
+
+	// Version is reported in status and metrics.
+	Version string
+	Logger  *slog.Logger
+	// OnListening, if set, is called once both listeners are bound, which tells a caller that asked for port 0 its ports.
+	OnListening func(address, httpAddress string)
+}
+
+const (
+	// followerReadStaleness is the staleness at which followers promise to serve reads.
+	followerReadStaleness = 3 * time.Second
+	// replicationAllowance is the part of followerReadStaleness reserved for the network and for applying entries.
+	replicationAllowance = 500 * time.Millisecond
+	minCloseInterval     = 10 * time.Millisecond
+	minRetention         = 5 * time.Second
+	minDeadNodeTimeout   = 5 * time.Second
+	minSplitBytes        = 64 << 10
+	minMemoryBytes       = 128 << 20
+)
+
+var regionPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// NewConfig returns the default settings.
+func NewConfig() Config {
+	defaults := store.NewConfig(0)
+	return Config{
+		DataDirectory:   "tidemark-data",
+		Region:          "default",
+		ListenAddress:   "127.0.0.1:7400",
+		HTTPAddress:     "127.0.0.1:7500",
+		Retention:       defaults.Retention,
+		CloseInterval:   defaults.CloseInterval,
+		MaxClockOffset:  defaults.MaxClockOffset,
+		DeadNodeTimeout: 5 * time.Minute,
+		SplitBytes:      defaults.SplitBytes,
+		MemoryBytes:     2 << 30,
+		ShutdownTimeout: 30 * time.Second,
+		Logger:          slog.Default(),
+	}
+}
+
+// Validate returns an error that names every unusable setting.
+func (c *Config) Validate() error {
+	return errors.Join(append(c.checkValues(), c.checkAddresses()...)...)
+}
+
+func (c *Config) checkValues() (problems []error) {
+	require := func(isValid bool, format string, arguments ...any) {
+		if !isValid {
+			problems = append(problems, fmt.Errorf(format, arguments...))
+		}
+	}
+	require(c.DataDirectory != "", "--data-dir is empty")
+	require(regionPattern.MatchString(string(c.Region)), "--region %q must be 1 to 63 letters, digits, '.', '_' or '-'", c.Region)
+	require(!c.IsInsecure || c.CertsDirectory == "", "--insecure contradicts --certs-dir %q", c.CertsDirectory)
+	require(c.Retention >= minRetention, "--retention %s is below %s, so history would be collected under %s-old reads",
+		c.Retention, minRetention, followerReadStaleness)
+	require(c.CloseInterval >= minCloseInterval, "--close-interval %s is below %s", c.CloseInterval, minCloseInterval)
+	require(c.MaxClockOffset > 0, "--max-clock-offset %s must be positive", c.MaxClockOffset)
+	require(c.getWorstLag() <= followerReadStaleness,
+		"--close-interval %s and --max-clock-offset %s allow a closed timestamp lag of %s, so followers could not serve %s-old reads",
+		c.CloseInterval, c.MaxClockOffset, c.getWorstLag(), followerReadStaleness)
+	require(c.DeadNodeTimeout >= minDeadNodeTimeout, "--dead-node-timeout %s is below %s", c.DeadNodeTimeout, minDeadNodeTimeout)
+	require(c.SplitBytes >= minSplitBytes, "--split-size %d is below %d bytes", c.SplitBytes, minSplitBytes)
+	require(c.MemoryBytes >= minMemoryBytes, "--memory %d is below %d bytes (128MiB)", c.MemoryBytes, minMemoryBytes)
+	require(c.ShutdownTimeout >= 0, "--shutdown-timeout %s is negative", c.ShutdownTimeout)
+	return problems
+}
+
+// getWorstLag returns how far a healthy follower's closed timestamp can be behind a reader's clock.
+func (c *Config) getWorstLag() time.Duration {
+	return c.CloseInterval + c.MaxClockOffset + replicationAllowance
+}
+
+func (c *Config) checkAddresses() []error {
+	problems := []error{c.checkBindAddress("--listen", c.ListenAddress), c.checkBindAddress("--http", c.HTTPAddress)}
+	if c.AdvertiseAddress != "" {
+		problems = append(problems, checkDialAddress("--advertise", c.AdvertiseAddress))
+	} else if host, _, err := net.SplitHostPort(c.ListenAddress); err == nil && isWildcardHost(host) {
+		problems = append(problems, fmt.Errorf("--listen %q binds every interface, so --advertise must name one", c.ListenAddress))
+	}
+	for _, address := range c.JoinAddresses {
+		problems = append(problems, checkDialAddress("--join", address))
+	}
+	return problems
+}
+
+func (c *Config) checkBindAddress(flag, address string) error {
+	host, _, err := parseAddress(flag, address)
+	if err == nil && !isLoopbackHost(host) && c.CertsDirectory == "" && !c.IsInsecure {
+		return fmt.Errorf("%s %q is not a loopback address: pass --certs-dir, or --insecure to serve without TLS or authorization", flag, address)
+	}
+	return err
+}
+
+func checkDialAddress(flag, address string) error {
+	host, port, err := parseAddress(flag, address)
+	if err == nil && (port == 0 || isWildcardHost(host)) {
+		return fmt.Errorf("%s %q needs a specific host and a nonzero port", flag, address)
+	}
+	return err
+}
+
+func parseAddress(flag, address string) (host string, port uint64, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.ParseUint(portText, 10, 16)
+	}
+	if err != nil {
+		return "", 0, fmt.Errorf("%s %q is not HOST:PORT with a port from 0 to 65535", flag, address)
+	}
+	return host, port, nil
+}
+
+func isLoopbackHost(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func isWildcardHost(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "" || err == nil && ip.IsUnspecified()
+}
