@@ -1,0 +1,12 @@
+// Command tidemark runs and operates a Tidemark cluster.
+package main
+
+import (
+	"os"
+
+	"github.com/tidemark-db/tidemark/internal/cli"
+)
+
+func main() {
+	os.Exit(cli.RunProcess())
+}

@@ -1,0 +1,98 @@
+// Package cli implements the commands of the tidemark binary, one file per command or group of commands.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const environmentPrefix = "TIDEMARK_"
+
+// newRootCommand lists every command, in the order of the help text.
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tidemark",
+		Short: "A replicated key-value store in which any replica answers exact reads at a recent timestamp",
+		Long: `Tidemark is a replicated key-value store in which any replica answers exact reads at a recent timestamp.
+
+Every flag can also come from an environment variable: --data-dir from TIDEMARK_DATA_DIR, and so on.`,
+		Example:       "  tidemark demo\n  tidemark get shipment/0000000042 --staleness 3s",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addCommandGroup(root, "Run a cluster") // start, init, demo
+
+	addCommandGroup(root, "Read and write") // get, scan, put, delete
+
+	addCommandGroup(root, "Move data in and out") // import, export
+
+	addCommandGroup(root, "Inspect and administer") // status, ranges, ...
+
+	addCommandGroup(root, "Measure") // bench
+
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// RunProcess runs the process's command line and returns its exit code.
+// The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
+func RunProcess() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run runs a command line, without the program name, and returns its exit code.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	// An error that precedes the end of this hook is an error in the command line.
+	isParsed := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(applyEnvironment(command.Flags()), command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		isParsed = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if !isParsed {
+		err = usageError{err}
+	}
+	return reportError(command, err)
+}
+
+// applyEnvironment sets each flag that the command line omits from its environment variable.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "help" {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
+			}
+		}
+	})
+	return errors.Join(errs...)
+}

@@ -1,0 +1,121 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// reloadInterval is the longest time for which a change in the certificates directory has no effect.
+const reloadInterval = time.Second
+
+// nodeCredentials is one consistent, immutable view of a certificates directory.
+type nodeCredentials struct {
+	authorities *x509.CertPool
+	certificate tls.Certificate
+	tokenRoles  map[tokenHash]Role
+	expiresAt   time.Time
+}
+
+// reloader rereads a certificates directory on use, so an idle node does no work for it.
+type reloader struct {
+	directory string
+	logger    *slog.Logger
+	current   atomic.Pointer[nodeCredentials]
+
+	mutex sync.Mutex
+	// fileVersions identifies the files at the last load, successful or not.
+	fileVersions string
+}
+
+func newReloader(directory string, logger *slog.Logger) (*reloader, error) {
+	r := &reloader{directory: directory, logger: logger}
+	r.fileVersions = r.readFileVersions()
+	loaded := &nodeCredentials{expiresAt: time.Now().Add(reloadInterval)}
+	if err := loaded.loadCertificates(directory); err != nil {
+		return nil, err
+	}
+	if err := loaded.loadTokens(directory); err != nil {
+		return nil, err
+	}
+	r.current.Store(loaded)
+	return r, nil
+}
+
+// getCurrent returns credentials that are at most reloadInterval older than the last valid files.
+func (r *reloader) getCurrent() *nodeCredentials {
+	if current := r.current.Load(); time.Now().Before(current.expiresAt) {
+		return current
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	next := *r.current.Load()
+	if time.Now().Before(next.expiresAt) {
+		return &next
+	}
+	if versions := r.readFileVersions(); versions != r.fileVersions {
+		r.fileVersions = versions
+		// The two loads are independent, so a half-copied certificate does not delay a revocation.
+		if err := next.loadCertificates(r.directory); err != nil {
+			r.logger.Warn("keeping the previous certificates", "error", err)
+		}
+		if err := next.loadTokens(r.directory); err != nil {
+			r.logger.Warn("keeping the previous tokens", "error", err)
+		}
+	}
+	next.expiresAt = time.Now().Add(reloadInterval)
+	r.current.Store(&next)
+	return &next
+}
+
+func (r *reloader) readFileVersions() string {
+	var versions []byte
+	for _, name := range []string{authorityName + certificateSuffix, nodeName + certificateSuffix, nodeName + keySuffix, tokensFileName} {
+		if info, err := os.Stat(filepath.Join(r.directory, name)); err == nil {
+			versions = fmt.Appendln(versions, name, info.ModTime().UnixNano(), info.Size(), info.Mode())
+		}
+	}
+	return string(versions)
+}
+
+// loadCertificates changes nothing if it fails.
+func (c *nodeCredentials) loadCertificates(directory string) error {
+	authorities, err := loadAuthorities(directory)
+	if err != nil {
+		return err
+	}
+	certificate, err := loadKeyPair(filepath.Join(directory, nodeName+certificateSuffix), filepath.Join(directory, nodeName+keySuffix))
+	if err != nil {
+		return err
+	}
+	chain := make([]*x509.Certificate, len(certificate.Certificate))
+	for i, encoded := range certificate.Certificate {
+		if chain[i], err = x509.ParseCertificate(encoded); err != nil {
+			return fmt.Errorf("parse node.crt in %s: %w", directory, err)
+		}
+	}
+	if err := verifyNodeChain(chain, authorities); err != nil {
+		return fmt.Errorf("verify node.crt against ca.crt in %s: %w", directory, err)
+	}
+	c.authorities, c.certificate = authorities, certificate
+	return nil
+}
+
+// loadTokens changes nothing if it fails.
+func (c *nodeCredentials) loadTokens(directory string) error {
+	records, err := readTokenRecords(directory)
+	if err != nil {
+		return err
+	}
+	c.tokenRoles = make(map[tokenHash]Role, len(records))
+	for _, record := range records {
+		c.tokenRoles[record.hash] = record.role
+	}
+	return nil
+}
