@@ -1,0 +1,315 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const testTimeout = 20 * time.Second
+
+// testNode is a transport with a listener. Its executor runs tasks on the receiving goroutine.
+type testNode struct {
+	*Transport
+	listener    net.Listener
+	received    chan []byte
+	acceptCount atomic.Int64
+}
+
+type inlineExecutor struct{}
+
+func (inlineExecutor) Post(task func()) { task() }
+func (inlineExecutor) Go(task func())   { go task() }
+
+func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *testNode {
+	t.Helper()
+	config := Config{
+		ClusterID: "cluster", NodeID: nodeID, Region: "east", Address: "127.0.0.1:0",
+		BacklogBytes: 8 << 20, ReceiveQueueBytes: 1 << 20, IdleTimeout: time.Minute,
+		ServeTunnel: func(conn net.Conn) { _, _ = io.Copy(conn, conn); _ = conn.Close() },
+		Logger:      slog.New(slog.DiscardHandler),
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	listener, err := net.Listen("tcp", config.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Address = listener.Addr().String()
+	node := &testNode{Transport: New(config), listener: listener, received: make(chan []byte, 1<<16)}
+	for channel := range meta.ChannelCount {
+		node.SetReceiver(channel, Receiver{inlineExecutor{}, func(_ meta.NodeID, _ meta.Channel, payload []byte) { node.received <- payload }})
+	}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			node.acceptCount.Add(1)
+			go node.ServeConnection(conn)
+		}
+	}()
+	t.Cleanup(node.stop)
+	return node
+}
+
+func (n *testNode) stop() {
+	_ = n.listener.Close()
+	n.Close()
+}
+
+func (n *testNode) addPeer(other *testNode) {
+	n.UpdateNode(meta.NodeRecord{ID: other.config.NodeID, Region: other.config.Region, Address: other.config.Address})
+}
+
+func (n *testNode) expectMessage(t *testing.T, expected []byte) {
+	t.Helper()
+	select {
+	case actual := <-n.received:
+		if !bytes.Equal(actual, expected) {
+			t.Fatalf("received %d bytes %.20q, expected %d bytes %.20q", len(actual), actual, len(expected), expected)
+		}
+	case <-time.After(testTimeout):
+		t.Fatalf("message %.20q did not arrive", expected)
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func sendUntilReceived(t *testing.T, sender, recipient *testNode) {
+	t.Helper()
+	waitUntil(t, "a message arrives", func() bool {
+		sender.Send(recipient.config.NodeID, meta.ChannelRaft, []byte("probe"))
+		return len(recipient.received) > 0
+	})
+}
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	sender, recipient := startNode(t, 1, func(c *Config) { c.BacklogBytes = 64 << 20 }), startNode(t, 2)
+	sender.addPeer(recipient)
+	var payloads [][]byte
+	totalBytes := 0
+	for i, size := range []int{0, 1, maxCopiedBytes, maxCopiedBytes + 1, 12 << 20, 7, 3 << 20, 0} {
+		payloads = append(payloads, bytes.Repeat([]byte{byte(i)}, size))
+		totalBytes += frameHeaderBytes + size
+		sender.Send(2, meta.ChannelRaft, payloads[i])
+	}
+	for _, payload := range payloads {
+		recipient.expectMessage(t, payload)
+	}
+	waitUntil(t, "all bytes are counted", func() bool {
+		return testutil.ToFloat64(sender.metrics.bytes[meta.ChannelRaft]) == float64(totalBytes)
+	})
+
+	// The recipient has no record of the sender, and learns its address from the handshake.
+	recipient.Send(1, meta.ChannelSystemReply, []byte("reply"))
+	sender.expectMessage(t, []byte("reply"))
+	sender.Send(1, meta.ChannelSystemRequest, []byte("self"))
+	sender.expectMessage(t, []byte("self"))
+}
+
+func TestReconnectsAfterRestart(t *testing.T) {
+	sender, recipient := startNode(t, 1), startNode(t, 2)
+	sender.addPeer(recipient)
+	sendUntilReceived(t, sender, recipient)
+	recipient.stop()
+	sender.Send(2, meta.ChannelRaft, []byte("lost"))
+	sendUntilReceived(t, sender, startNode(t, 2, func(c *Config) { c.Address = recipient.config.Address }))
+}
+
+func TestHandshakeRefusesOtherRecipient(t *testing.T) {
+	for expected, option := range map[string]func(*Config){
+		"belongs to cluster other": func(c *Config) { c.ClusterID = "other" },
+		"belongs to node 3":        func(c *Config) { c.NodeID = 3 },
+	} {
+		sender, recipient := startNode(t, 1), startNode(t, 2, option)
+		sender.UpdateNode(meta.NodeRecord{ID: 2, Address: recipient.config.Address})
+		if _, err := sender.DialTunnel(t.Context(), 2); !errors.Is(err, errRefused) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected a refusal with %q", err, expected)
+		}
+	}
+}
+
+// stalledExecutor queues tasks and never runs them.
+type stalledExecutor struct {
+	inlineExecutor
+	taskCount atomic.Int64
+}
+
+func (e *stalledExecutor) Post(func()) { e.taskCount.Add(1) }
+
+func TestSlowPeerOverflowsAlone(t *testing.T) {
+	const messageBytes = 128 << 10
+	sender, slow, healthy := startNode(t, 1), startNode(t, 2), startNode(t, 3)
+	executor := &stalledExecutor{}
+	slow.SetReceiver(meta.ChannelRaft, Receiver{Executor: executor})
+	sender.addPeer(slow)
+	sender.addPeer(healthy)
+	sender.Send(2, meta.ChannelRaft, nil)
+	waitUntil(t, "the link is connected", func() bool { return executor.taskCount.Load() == 1 })
+	waitUntil(t, "the backlog overflows", func() bool {
+		for range 16 {
+			sender.Send(2, meta.ChannelRaft, make([]byte, messageBytes))
+		}
+		return testutil.ToFloat64(sender.metrics.overflows[meta.ChannelRaft]) > 0
+	})
+	if count := executor.taskCount.Load(); count > 1+int64(slow.config.ReceiveQueueBytes/messageBytes) {
+		t.Errorf("%d messages wait in the event loop, which exceeds ReceiveQueueBytes", count)
+	}
+	sender.Send(3, meta.ChannelRaft, []byte("other peer"))
+	healthy.expectMessage(t, []byte("other peer"))
+	sender.Send(2, meta.ChannelClosedTimestamp, []byte("other channel"))
+	slow.expectMessage(t, []byte("other channel"))
+}
+
+func TestIdleConnectionCloses(t *testing.T) {
+	sender, recipient := startNode(t, 1, func(c *Config) { c.IdleTimeout = 20 * time.Millisecond }), startNode(t, 2)
+	sender.addPeer(recipient)
+	sender.Send(2, meta.ChannelRaft, []byte("first"))
+	recipient.expectMessage(t, []byte("first"))
+	idle := &sender.findPeer(2).links[meta.ChannelRaft]
+	waitUntil(t, "the link is closed", func() bool {
+		idle.mutex.Lock()
+		defer idle.mutex.Unlock()
+		return idle.conn == nil
+	})
+	sender.Send(2, meta.ChannelRaft, []byte("second"))
+	recipient.expectMessage(t, []byte("second"))
+}
+
+func TestBlockingIsOneWay(t *testing.T) {
+	first, second := startNode(t, 1), startNode(t, 2)
+	first.addPeer(second)
+	second.addPeer(first)
+	first.SetBlockedNodes([]meta.NodeID{2}, nil)
+	first.Send(2, meta.ChannelRaft, []byte("dropped"))
+	second.Send(1, meta.ChannelRaft, []byte("incoming"))
+	first.expectMessage(t, []byte("incoming"))
+	first.SetBlockedNodes(nil, nil)
+	first.Send(2, meta.ChannelRaft, []byte("healed"))
+	second.expectMessage(t, []byte("healed"))
+}
+
+func TestDropConnectionsReconnects(t *testing.T) {
+	sender, recipient := startNode(t, 1), startNode(t, 2)
+	sender.addPeer(recipient)
+	sendUntilReceived(t, sender, recipient)
+	acceptCount := recipient.acceptCount.Load()
+	recipient.DropConnections()
+	waitUntil(t, "the sender reconnects", func() bool {
+		sender.Send(2, meta.ChannelRaft, nil)
+		return recipient.acceptCount.Load() > acceptCount
+	})
+}
+
+func echoThroughTunnel(conn net.Conn, timeout time.Duration) error {
+	_ = conn.SetDeadline(time.Now().Add(timeout))
+	if _, err := conn.Write([]byte("ping")); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(conn, make([]byte, 4))
+	return err
+}
+
+func TestBlockedTunnelIsSilentAndNeverResumes(t *testing.T) {
+	dialler, acceptor := startNode(t, 1), startNode(t, 2)
+	dialler.addPeer(acceptor)
+	conn, err := dialler.DialTunnel(t.Context(), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := echoThroughTunnel(conn, testTimeout); err != nil {
+		t.Fatal(err)
+	}
+	acceptor.SetBlockedNodes(nil, []meta.NodeID{1})
+	var timeoutErr net.Error
+	if err := echoThroughTunnel(conn, 100*time.Millisecond); !errors.As(err, &timeoutErr) || !timeoutErr.Timeout() {
+		t.Fatalf("error through a blocked tunnel is %v, expected a timeout", err)
+	}
+	acceptor.SetBlockedNodes(nil, nil)
+	if err := echoThroughTunnel(conn, testTimeout); err == nil {
+		t.Fatal("a tunnel with a gap resumed")
+	}
+}
+
+func TestSimulatedDelayKeepsOrder(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	sender := startNode(t, 1, func(c *Config) { c.RoundTrips = RoundTrips{{"west", "east", roundTrip}} })
+	recipient := startNode(t, 2, func(c *Config) { c.Region = "west" })
+	sender.addPeer(recipient)
+	startTime := time.Now()
+	for i := range 200 {
+		sender.Send(2, meta.ChannelRaft, []byte{byte(i)})
+	}
+	for i := range 200 {
+		recipient.expectMessage(t, []byte{byte(i)})
+	}
+	if elapsed := time.Since(startTime); elapsed < roundTrip/2 {
+		t.Errorf("messages arrived after %s, expected at least %s", elapsed, roundTrip/2)
+	}
+}
+
+func TestDelayedConnAddsRoundTrip(t *testing.T) {
+	const roundTrip = 60 * time.Millisecond
+	near, far := net.Pipe()
+	go func() { _, _ = io.Copy(far, far) }()
+	conn := NewDelayedConn(near, roundTrip)
+	expected := bytes.Repeat([]byte("0123456789"), 10_000)
+	actual := make([]byte, len(expected))
+	startTime := time.Now()
+	_, writeErr := conn.Write(expected)
+	_, readErr := io.ReadFull(conn, actual)
+	if err := errors.Join(writeErr, readErr); err != nil || !bytes.Equal(actual, expected) || time.Since(startTime) < roundTrip {
+		t.Fatalf("echo after %s: error %v, equal %t", time.Since(startTime), err, bytes.Equal(actual, expected))
+	}
+	_ = conn.Close()
+	if _, err := conn.Write(expected); err == nil {
+		t.Error("Write succeeded after Close")
+	}
+}
+
+func TestConcurrentSendersLoseNothing(t *testing.T) {
+	sender, recipient := startNode(t, 1), startNode(t, 2)
+	sender.addPeer(recipient)
+	var group sync.WaitGroup
+	for range 8 {
+		group.Go(func() {
+			for range 500 {
+				sender.Send(2, meta.ChannelSystemRaft, []byte("message"))
+			}
+		})
+	}
+	group.Wait()
+	for range 8 * 500 {
+		recipient.expectMessage(t, []byte("message"))
+	}
+}
+
+func TestConnectTCPStopsWithContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := connectTCP(ctx, startNode(t, 1).config.Address); !errors.Is(err, context.Canceled) {
+		t.Errorf("error is %v, expected %v", err, context.Canceled)
+	}
+}
