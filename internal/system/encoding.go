@@ -1,0 +1,42 @@
+package system
+
+import (
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// appendList appends the length of items, then each item. appendItem has the shape of a method expression.
+func appendList[T any](buffer []byte, items []T, appendItem func(T, []byte) []byte) []byte {
+	buffer = wire.AppendInt(buffer, len(items))
+	for _, item := range items {
+		buffer = appendItem(item, buffer)
+	}
+	return buffer
+}
+
+func decodeList[T any](decoder *wire.Decoder, decodeItem func(*wire.Decoder) T) []T {
+	var items []T
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		items = append(items, decodeItem(decoder))
+	}
+	return items
+}
+
+// decodeEnum consumes a value from zero to last.
+func decodeEnum[T ~uint8](decoder *wire.Decoder, last T) T {
+	value := wire.ReadInt[T](decoder)
+	if value > last {
+		decoder.Fail()
+		return 0
+	}
+	return value
+}
+
+// decodeNodeID consumes a nonzero node ID.
+func decodeNodeID(decoder *wire.Decoder) meta.NodeID {
+	nodeID := wire.ReadInt[meta.NodeID](decoder)
+	if nodeID == 0 {
+		decoder.Fail()
+	}
+	return nodeID
+}
