@@ -12,6 +12,22 @@ const (
 	PrefixVersion byte = 2
 )
 
+// A version key ends in KeyTerminator, which occurs nowhere before, and a suffix of VersionSuffixBytes.
+const (
+	KeyTerminator      = "\x00\x01"
+	VersionSuffixBytes = 8
+)
+
+// GetPrefixLength returns the length of key without its version suffix, if it has one.
+// All versions of a user key have the same prefix.
+func GetPrefixLength(key []byte) int {
+	end := len(key) - VersionSuffixBytes
+	if end > len(KeyTerminator) && key[0] == PrefixVersion && string(key[end-len(KeyTerminator):end]) == KeyTerminator {
+		return end
+	}
+	return len(key)
+}
+
 // Engine is safe for concurrent use.
 type Engine interface {
 	NewBatch() Batch
@@ -38,9 +54,14 @@ type Batch interface {
 // Iterator moves forward through keys. Key and Value are valid until the next move.
 type Iterator interface {
 	SeekGE(key []byte) bool
+	// SeekPrefixGE is SeekGE restricted, until the next seek, to the keys that have key's prefix.
+	// It skips the files that do not hold the prefix.
+	SeekPrefixGE(key []byte) bool
 	Next() bool
 	Key() []byte
 	Value() []byte
+	// Err returns the first error that the iterator met. After one, every move returns false.
+	Err() error
 	// Close returns the first error that the iterator met. After one, its results must be discarded.
 	Close() error
 }

@@ -1,0 +1,100 @@
+package pebbleengine
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+)
+
+// MinMemoryBytes is the lowest Config.MemoryBytes.
+const MinMemoryBytes = 4 << 20
+
+const (
+	maxMemTableBytes = 64 << 20
+	// Commits block when the unflushed memtables reach stallMemTableCount times the full size of one,
+	// or level 0 reaches stallSublevelCount. The engine reports overload before either.
+	stallMemTableCount    = 5
+	overloadMemTableCount = 4
+	stallSublevelCount    = 200
+	overloadSublevelCount = 30
+	bloomBitsPerKey       = 10
+)
+
+// Config holds an engine's settings.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// MemoryBytes bounds the memtables and the block cache together. Both are allocated as they fill.
+	MemoryBytes int64
+	Logger      *slog.Logger
+	// OnFatalError is called at most once, from any goroutine, for corruption or a failed read, flush or
+	// compaction. It must not block or call the engine. Afterwards every operation fails.
+	OnFatalError func(error)
+}
+
+func (c Config) getMemTableBytes() uint64 { return uint64(min(c.MemoryBytes/8, maxMemTableBytes)) }
+
+// comparer orders keys bytewise. Split lets the bloom filters hold user keys instead of versions.
+// Index keys are not shortened, because a truncated version suffix would change a key's prefix.
+var comparer = &pebble.Comparer{
+	Name:           "tidemark.v1",
+	Compare:        pebble.DefaultComparer.Compare,
+	Equal:          pebble.DefaultComparer.Equal,
+	AbbreviatedKey: pebble.DefaultComparer.AbbreviatedKey,
+	Split:          engine.GetPrefixLength,
+	Separator:      func(buffer, key, _ []byte) []byte { return append(buffer, key...) },
+	Successor:      func(buffer, key []byte) []byte { return append(buffer, key...) },
+}
+
+func (e *Engine) newOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          e.config.FS,
+		Comparer:                    comparer,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   e.config.MemoryBytes, // Pebble charges memtables to the cache
+		MemTableSize:                e.config.getMemTableBytes(),
+		MemTableStopWritesThreshold: stallMemTableCount,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       stallSublevelCount,
+		LBaseMaxBytes:               256 << 20,
+		MaxOpenFiles:                4096,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
+		Logger:                      logger{e},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { e.recordFailure(err) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				e.recordFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
+			},
+			FlushEnd:        func(pebble.FlushInfo) { e.requestLoadCheck() },
+			CompactionEnd:   func(pebble.CompactionInfo) { e.requestLoadCheck() },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.requestLoadCheck() },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
+	return options
+}
+
+// logger adapts Pebble's log calls.
+type logger struct{ engine *Engine }
+
+func (l logger) Infof(format string, arguments ...any) {
+	l.engine.config.Logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l logger) Errorf(format string, arguments ...any) {
+	l.engine.config.Logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf reports a state, such as a failed manifest write, from which Pebble must not continue.
+func (l logger) Fatalf(format string, arguments ...any) {
+	l.engine.recordFailure(fmt.Errorf(format, arguments...))
+	panic(l.engine.getFailure())
+}

@@ -1,0 +1,143 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	// maxPointDeleteCount is the most versions that ClearSpan deletes one by one. Range tombstones slow
+	// down every later read of the memtable, so they are kept for large spans.
+	maxPointDeleteCount = 2048
+	// maxRetainedBufferBytes bounds the buffer that a batch keeps between commits.
+	maxRetainedBufferBytes = 4 << 20
+)
+
+// Batch collects mutations, which take effect in order and atomically at Commit. It copies its arguments.
+type Batch struct {
+	store *Store
+	inner engine.Batch
+	// writes holds the uncommitted puts and deletes. Their keys and values point into writeBuffer.
+	writes      []write
+	writeBuffer []byte
+	// replacedSpans holds the spans of the uncommitted calls of ClearSpan and Import.
+	replacedSpans          []meta.Span
+	keyBuffer, valueBuffer []byte
+}
+
+// write is a version with its key.
+type write struct {
+	key []byte
+	version
+}
+
+// NewBatch returns an empty batch, which can be reused after each Commit.
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, inner: s.storage.NewBatch()} }
+
+// Put adds a version of key. Repeating it has no further effect.
+func (b *Batch) Put(key, value []byte, at hlc.Timestamp) {
+	b.addWrite(key, version{timestamp: at, value: value})
+}
+
+// Delete adds a tombstone of key. Repeating it has no further effect.
+func (b *Batch) Delete(key []byte, at hlc.Timestamp) {
+	b.addWrite(key, version{timestamp: at, isTombstone: true})
+}
+
+func (b *Batch) addWrite(key []byte, v version) {
+	if v.timestamp <= 0 {
+		panic(fmt.Sprintf("mvcc: write to key %q at timestamp %d, which is not positive", key, v.timestamp))
+	}
+	b.setVersion(key, v)
+	start := len(b.writeBuffer)
+	b.writeBuffer = append(b.writeBuffer, key...)
+	b.writes = append(b.writes, write{key: b.writeBuffer[start:]})
+}
+
+func (b *Batch) setVersion(key []byte, v version) {
+	b.keyBuffer = appendVersionKey(b.keyBuffer[:0], key, v.timestamp)
+	b.valueBuffer = appendVersionValue(b.valueBuffer[:0], v)
+	b.inner.Set(b.keyBuffer, b.valueBuffer)
+}
+
+func (b *Batch) deleteVersion(key []byte, timestamp hlc.Timestamp) {
+	b.keyBuffer = appendVersionKey(b.keyBuffer[:0], key, timestamp)
+	b.inner.Delete(b.keyBuffer)
+}
+
+// ClearSpan removes all versions in span: the committed ones, and those added earlier to this batch.
+// No other batch may commit a version in span before this one commits.
+func (b *Batch) ClearSpan(span meta.Span) error {
+	if !span.EndsAfter(span.Start) {
+		return nil
+	}
+	c, err := openCursor(b.store.storage, span)
+	if err != nil {
+		return err
+	}
+	var versions []write
+	for c.seekKey(span.Start); c.isValid && len(versions) <= maxPointDeleteCount; c.nextVersion() {
+		versions = append(versions, write{cloneKey(c.key), version{timestamp: c.timestamp}})
+	}
+	if err := c.close(); err != nil {
+		return err
+	}
+	if len(versions) > maxPointDeleteCount || b.hasUncommittedVersions(span) {
+		b.inner.DeleteRange(encodeSpan(span))
+	} else {
+		for _, v := range versions {
+			b.deleteVersion(v.key, v.timestamp)
+		}
+	}
+	b.addReplacedSpan(span)
+	return nil
+}
+
+// hasUncommittedVersions reports whether the batch may have added versions in span.
+func (b *Batch) hasUncommittedVersions(span meta.Span) bool {
+	return slices.ContainsFunc(b.replacedSpans, span.Overlaps) ||
+		slices.ContainsFunc(b.writes, func(w write) bool { return span.ContainsKey(w.key) })
+}
+
+// Import adds the versions of a chunk from an Exporter. If the chunk is not valid for span, it adds none.
+func (b *Batch) Import(span meta.Span, chunk []byte) error {
+	if err := ValidateChunk(span, chunk); err != nil {
+		return err
+	}
+	b.addReplacedSpan(span)
+	return visitChunk(span, chunk, b.setVersion)
+}
+
+func (b *Batch) addReplacedSpan(span meta.Span) {
+	if count := len(b.replacedSpans); count == 0 || !b.replacedSpans[count-1].ContainsSpan(span) {
+		b.replacedSpans = append(b.replacedSpans, meta.Span{Start: cloneKey(span.Start), End: cloneKey(span.End)})
+	}
+}
+
+// SetLocal sets an unversioned key of the store's own state.
+func (b *Batch) SetLocal(key, value []byte) {
+	b.keyBuffer = appendLocalKey(b.keyBuffer[:0], key)
+	b.inner.Set(b.keyBuffer, value)
+}
+
+// DeleteLocal removes a key that SetLocal has set.
+func (b *Batch) DeleteLocal(key []byte) {
+	b.keyBuffer = appendLocalKey(b.keyBuffer[:0], key)
+	b.inner.Delete(b.keyBuffer)
+}
+
+// Commit applies the mutations and empties the batch. Reads that start after it returns see all of them.
+func (b *Batch) Commit() error {
+	err := b.inner.Commit()
+	b.store.replacements.addSpans(b.replacedSpans)
+	clear(b.writes)
+	b.writes, b.writeBuffer, b.replacedSpans = b.writes[:0], b.writeBuffer[:0], nil
+	if cap(b.writeBuffer) > maxRetainedBufferBytes {
+		b.writes, b.writeBuffer = nil, nil
+	}
+	return err
+}

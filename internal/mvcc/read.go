@@ -1,0 +1,87 @@
+package mvcc
+
+import (
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// Get writes to rows the keys that exist at the timestamp at, in the order of keys.
+// After an error, discard the rows written.
+func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	c, err := openCursor(s.storage, meta.Span{})
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if c.seekVersion(key, at) && !c.isTombstone {
+			rows.WriteRow(key, c.value, c.timestamp)
+		}
+	}
+	return c.close()
+}
+
+// GetVersionTimestamp returns the timestamp of the version of key that a read at the timestamp at returns,
+// or zero if key is absent or deleted.
+func (s *Store) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
+	var row timestampWriter
+	err := s.Get([][]byte{key}, at, &row)
+	return row.timestamp, err
+}
+
+// timestampWriter keeps the timestamp of the last row.
+type timestampWriter struct{ timestamp hlc.Timestamp }
+
+func (w *timestampWriter) WriteRow(_, _ []byte, timestamp hlc.Timestamp) { w.timestamp = timestamp }
+
+// Scan writes to rows the keys in span that exist at the timestamp at, in order. It stops after rowLimit
+// rows, or after the row with which keys and values reach byteLimit; a byteLimit of zero means no limit.
+// resumeKey is the first existing key that was not written, or nil if there is none.
+// After an error, discard the rows written.
+func (s *Store) Scan(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
+	output := scanOutput{rows: rows, remainingRows: rowLimit, byteLimit: byteLimit}
+	err = s.scanEngine(span, at, &output)
+	return output.resumeKey, err
+}
+
+func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *scanOutput) error {
+	c, err := openCursor(s.storage, span)
+	if err != nil {
+		return err
+	}
+	for c.seekKey(span.Start); c.isValid; {
+		if !c.skipNewerVersions(at) {
+			continue
+		}
+		if !output.addVersion(c.key, c.version) {
+			break
+		}
+		c.nextKey()
+	}
+	return c.close()
+}
+
+// scanOutput applies a scan's limits.
+type scanOutput struct {
+	rows                    meta.RowWriter
+	remainingRows           int
+	writtenBytes, byteLimit int
+	resumeKey               []byte
+}
+
+// addVersion takes the visible version of the next key, and reports whether the scan continues.
+func (o *scanOutput) addVersion(key []byte, v version) bool {
+	if v.isTombstone {
+		return true
+	}
+	if o.remainingRows <= 0 || o.byteLimit > 0 && o.writtenBytes >= o.byteLimit {
+		o.resumeKey = cloneKey(key)
+		return false
+	}
+	o.rows.WriteRow(key, v.value, v.timestamp)
+	o.remainingRows--
+	o.writtenBytes += len(key) + len(v.value)
+	return true
+}
