@@ -52,3 +52,9 @@ func NewError(code Code, format string, arguments ...any) *Error {
 
 // Error implements the error interface.
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Is makes errors.Is match errors by their Code.
+func (e *Error) Is(target error) bool {
+	other, isError := target.(*Error)
+	return isError && other.Code == e.Code
+}

@@ -91,6 +91,9 @@ func (d *Decoder) ReadFixed(size int) []byte {
 	return value
 }
 
+// ReadRest consumes all remaining input. The result aliases the buffer.
+func (d *Decoder) ReadRest() []byte { return d.ReadFixed(len(d.remaining)) }
+
 // HasMore reports whether input remains.
 func (d *Decoder) HasMore() bool { return len(d.remaining) > 0 }
 

@@ -277,9 +277,11 @@ type ServedBy struct {
 	NodeId  uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Region  string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	// "follower" or "leaseholder".
-	Role          string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Role string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	// True if no other replica was asked first, and the request was not repeated.
+	IsFirstAttempt bool `protobuf:"varint,5,opt,name=is_first_attempt,json=isFirstAttempt,proto3" json:"is_first_attempt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServedBy) Reset() {
@@ -338,6 +340,13 @@ func (x *ServedBy) GetRole() string {
 		return x.Role
 	}
 	return ""
+}
+
+func (x *ServedBy) GetIsFirstAttempt() bool {
+	if x != nil {
+		return x.IsFirstAttempt
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -1213,12 +1222,13 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"j\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"\x94\x01\n" +
 	"\bServedBy\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\x12\n" +
-	"\x04role\x18\x04 \x01(\tR\x04role\"T\n" +
+	"\x04role\x18\x04 \x01(\tR\x04role\x12(\n" +
+	"\x10is_first_attempt\x18\x05 \x01(\bR\x0eisFirstAttempt\"T\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x122\n" +

@@ -1,0 +1,58 @@
+package apiconvert
+
+import (
+	"context"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Codec is gRPC's protobuf codec with the generated vtprotobuf methods for the messages that have them.
+type Codec struct{}
+
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return proto.Name }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return encoding.GetCodecV2(proto.Name).Marshal(value)
+	}
+	buffer := make([]byte, message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(buffer)
+	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return message.UnmarshalVT(buffer.ReadOnlyData())
+}
+
+// Token is a bearer token as a credentials.PerRPCCredentials. The empty token sends nothing.
+type Token string
+
+// GetRequestMetadata implements credentials.PerRPCCredentials.
+func (t Token) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	if t == "" {
+		return nil, nil
+	}
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+// RequireTransportSecurity implements credentials.PerRPCCredentials. It returns false because
+// the Go client does TLS in its dialer, where gRPC cannot see it, and itself refuses a token without TLS.
+func (Token) RequireTransportSecurity() bool { return false }

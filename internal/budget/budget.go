@@ -1,0 +1,28 @@
+// Package budget bounds the memory that requests in progress hold.
+package budget
+
+import "sync/atomic"
+
+// Budget is a number of bytes that concurrent requests share. It is safe for concurrent use.
+type Budget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// New returns a budget of limitBytes.
+func New(limitBytes int) *Budget { return &Budget{limitBytes: int64(limitBytes)} }
+
+// Reserve takes byteCount bytes, or takes nothing and returns false. It never waits.
+func (b *Budget) Reserve(byteCount int) bool {
+	if b.usedBytes.Add(int64(byteCount)) > b.limitBytes {
+		b.Release(byteCount)
+		return false
+	}
+	return true
+}
+
+// Release returns reserved bytes.
+func (b *Budget) Release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
+
+// GetUsedBytes returns the sum of all reservations.
+func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
