@@ -12,15 +12,17 @@ import (
 const (
 	// readBufferBytes holds a typical batch. A larger payload is read directly into its own buffer.
 	readBufferBytes = 8 << 10
+	// receiveWindowBytes is half of what one connection can have waiting in an event loop.
+	receiveWindowBytes = 1 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty ones are bounded too.
 	messageOverheadBytes = 128
 )
 
-// Receiver handles the messages of one channel on an event loop.
+// Receiver takes the messages of one channel.
 type Receiver struct {
+	// Deliver posts a message to Executor. It owns payload, and never blocks.
+	Deliver  func(from meta.NodeID, channel meta.Channel, payload []byte)
 	Executor eventloop.Executor
-	// HandleMessage owns payload.
-	HandleMessage func(from meta.NodeID, channel meta.Channel, payload []byte)
 }
 
 // ServeConnection takes an accepted connection that starts with Preamble, and blocks while it is in use.
@@ -46,10 +48,13 @@ func (t *Transport) ServeConnection(conn net.Conn) {
 	_ = conn.Close()
 }
 
-// receiveFrames stops reading while the channel's event loop is behind. TCP then holds back the sender.
+// receiveFrames stops reading while the channel's event loop is behind, and TCP then holds back the sender.
+// It posts a marker after each window of messages, and first waits for the previous marker to run.
 func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channel) error {
 	reader := frameReader{reader: bufio.NewReaderSize(conn, readBufferBytes), limitBytes: maxPayloadBytes}
-	receiver, budget := t.receivers[channel], t.receiveBudgets[channel]
+	receiver := t.receivers[channel]
+	pendingMarker := make(chan struct{}, 1)
+	windowBytes := 0
 	for {
 		payload, err := reader.readFrame()
 		if err != nil {
@@ -58,13 +63,16 @@ func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channe
 		if from.isIncomingBlocked.Load() {
 			continue
 		}
-		cost := int64(min(len(payload)+messageOverheadBytes, t.config.ReceiveQueueBytes))
-		if err := budget.Acquire(t.ctx, cost); err != nil {
-			return err
+		windowBytes += len(payload) + messageOverheadBytes
+		receiver.Deliver(from.id, channel, payload)
+		if windowBytes >= receiveWindowBytes {
+			select {
+			case pendingMarker <- struct{}{}:
+			case <-t.ctx.Done():
+				return t.ctx.Err()
+			}
+			receiver.Executor.Post(func() { <-pendingMarker })
+			windowBytes = 0
 		}
-		receiver.Executor.Post(func() {
-			receiver.HandleMessage(from.id, channel, payload)
-			budget.Release(cost)
-		})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -29,8 +28,6 @@ type Config struct {
 	RoundTrips RoundTrips
 	// BacklogBytes bounds the unsent bytes of each (peer, channel) pair. One message may exceed it.
 	BacklogBytes int
-	// ReceiveQueueBytes bounds the messages of each channel that wait for their event loop.
-	ReceiveQueueBytes int
 	// IdleTimeout closes a connection after one to two such periods without a message.
 	IdleTimeout time.Duration
 	// ServeTunnel takes the accepted end of a connection from DialTunnel.
@@ -41,12 +38,11 @@ type Config struct {
 
 // Transport implements meta.Network. It is safe for concurrent use.
 type Transport struct {
-	config         Config
-	ctx            context.Context
-	cancel         context.CancelFunc
-	metrics        *metrics
-	receivers      [meta.ChannelCount]Receiver
-	receiveBudgets [meta.ChannelCount]*semaphore.Weighted
+	config    Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	metrics   *metrics
+	receivers [meta.ChannelCount]Receiver
 	// delayQueues has the regions with a simulated delay. It is constant.
 	delayQueues map[meta.Region]*delayQueue
 
@@ -63,9 +59,6 @@ func New(config Config) *Transport {
 		peers:       make(map[meta.NodeID]*peer),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for channel := range t.receiveBudgets {
-		t.receiveBudgets[channel] = semaphore.NewWeighted(int64(config.ReceiveQueueBytes))
-	}
 	for _, pair := range config.RoundTrips {
 		for _, region := range []meta.Region{pair.RegionA, pair.RegionB} {
 			if roundTrip := config.RoundTrips.GetDuration(config.Region, region); roundTrip > 0 {
@@ -91,8 +84,7 @@ func (t *Transport) UpdateNode(record meta.NodeRecord) {
 // Send implements meta.Network. A message to a node whose address is unknown is dropped.
 func (t *Transport) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if to == t.config.NodeID {
-		receiver := t.receivers[channel]
-		receiver.Executor.Post(func() { receiver.HandleMessage(to, channel, payload) })
+		t.receivers[channel].Deliver(to, channel, payload)
 		return
 	}
 	recipient := t.findPeer(to)

@@ -37,7 +37,7 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 	t.Helper()
 	config := Config{
 		ClusterID: "cluster", NodeID: nodeID, Region: "east", Address: "127.0.0.1:0",
-		BacklogBytes: 8 << 20, ReceiveQueueBytes: 1 << 20, IdleTimeout: time.Minute,
+		BacklogBytes: 8 << 20, IdleTimeout: time.Minute,
 		ServeTunnel: func(conn net.Conn) { _, _ = io.Copy(conn, conn); _ = conn.Close() },
 		Logger:      slog.New(slog.DiscardHandler),
 	}
@@ -51,7 +51,7 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 	config.Address = listener.Addr().String()
 	node := &testNode{Transport: New(config), listener: listener, received: make(chan []byte, 1<<16)}
 	for channel := range meta.ChannelCount {
-		node.SetReceiver(channel, Receiver{inlineExecutor{}, func(_ meta.NodeID, _ meta.Channel, payload []byte) { node.received <- payload }})
+		node.SetReceiver(channel, Receiver{func(_ meta.NodeID, _ meta.Channel, payload []byte) { node.received <- payload }, inlineExecutor{}})
 	}
 	go func() {
 		for {
@@ -163,7 +163,7 @@ func TestSlowPeerOverflowsAlone(t *testing.T) {
 	const messageBytes = 128 << 10
 	sender, slow, healthy := startNode(t, 1), startNode(t, 2), startNode(t, 3)
 	executor := &stalledExecutor{}
-	slow.SetReceiver(meta.ChannelRaft, Receiver{Executor: executor})
+	slow.SetReceiver(meta.ChannelRaft, Receiver{func(meta.NodeID, meta.Channel, []byte) { executor.Post(nil) }, executor})
 	sender.addPeer(slow)
 	sender.addPeer(healthy)
 	sender.Send(2, meta.ChannelRaft, nil)
@@ -174,8 +174,8 @@ func TestSlowPeerOverflowsAlone(t *testing.T) {
 		}
 		return testutil.ToFloat64(sender.metrics.overflows[meta.ChannelRaft]) > 0
 	})
-	if count := executor.taskCount.Load(); count > 1+int64(slow.config.ReceiveQueueBytes/messageBytes) {
-		t.Errorf("%d messages wait in the event loop, which exceeds ReceiveQueueBytes", count)
+	if count := executor.taskCount.Load(); count > 2*(2+2*receiveWindowBytes/messageBytes) {
+		t.Errorf("%d tasks wait in the event loop, expected at most two windows from each of two connections", count)
 	}
 	sender.Send(3, meta.ChannelRaft, []byte("other peer"))
 	healthy.expectMessage(t, []byte("other peer"))
