@@ -19,13 +19,14 @@ func PlaceRanges(nodes []meta.NodeRecord, splitKeys [][]byte) ([]meta.RangeInfo,
 	if len(nodes) == 0 {
 		return nil, errors.New("nodes is empty: a cluster needs at least one node")
 	}
-	if err := validateSplitKeys(splitKeys); err != nil {
+	if err := ValidateSplitKeys(splitKeys); err != nil {
 		return nil, err
 	}
 	return buildRanges(splitKeys, newLayout(nodes, initialPeers).getCopyset), nil
 }
 
-func validateSplitKeys(splitKeys [][]byte) error {
+// ValidateSplitKeys returns the error that PlaceRanges would return for splitKeys.
+func ValidateSplitKeys(splitKeys [][]byte) error {
 	for i, key := range splitKeys {
 		if len(key) == 0 || len(key) > meta.MaxKeyBytes {
 			return fmt.Errorf("split key %d has %d bytes, expected 1 to %d", i+1, len(key), meta.MaxKeyBytes)

@@ -831,10 +831,8 @@ func (x *ReplicaStatus) GetExplanation() string {
 }
 
 type DiagnoseKeyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Describe only the replica on the node that is called.
-	IsLocal       bool `protobuf:"varint,2,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,13 +872,6 @@ func (x *DiagnoseKeyRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
-}
-
-func (x *DiagnoseKeyRequest) GetIsLocal() bool {
-	if x != nil {
-		return x.IsLocal
-	}
-	return false
 }
 
 type DiagnoseKeyResponse struct {
@@ -936,10 +927,8 @@ func (x *DiagnoseKeyResponse) GetReplicas() []*ReplicaStatus {
 }
 
 type SplitRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Fail unless the node that is called holds the lease.
-	IsLocal       bool `protobuf:"varint,2,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,13 +968,6 @@ func (x *SplitRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
-}
-
-func (x *SplitRequest) GetIsLocal() bool {
-	if x != nil {
-		return x.IsLocal
-	}
-	return false
 }
 
 type SplitResponse struct {
@@ -1034,11 +1016,9 @@ func (x *SplitResponse) GetRange() *Range {
 }
 
 type TransferLeaseRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	NodeId uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Fail unless the node that is called holds the lease.
-	IsLocal       bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,13 +1065,6 @@ func (x *TransferLeaseRequest) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
-}
-
-func (x *TransferLeaseRequest) GetIsLocal() bool {
-	if x != nil {
-		return x.IsLocal
-	}
-	return false
 }
 
 type TransferLeaseResponse struct {
@@ -1562,22 +1535,19 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"size_bytes\x18\r \x01(\x03R\tsizeBytes\x12+\n" +
 	"\x03lag\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x14\n" +
 	"\x05cause\x18\x0f \x01(\tR\x05cause\x12 \n" +
-	"\vexplanation\x18\x10 \x01(\tR\vexplanation\"A\n" +
+	"\vexplanation\x18\x10 \x01(\tR\vexplanation\"&\n" +
 	"\x12DiagnoseKeyRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\bis_local\x18\x02 \x01(\bR\aisLocal\"w\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"w\n" +
 	"\x13DiagnoseKeyResponse\x12(\n" +
 	"\x05range\x18\x01 \x01(\v2\x12.tidemark.v1.RangeR\x05range\x126\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\";\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\" \n" +
 	"\fSplitRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\bis_local\x18\x02 \x01(\bR\aisLocal\"9\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"9\n" +
 	"\rSplitResponse\x12(\n" +
-	"\x05range\x18\x01 \x01(\v2\x12.tidemark.v1.RangeR\x05range\"\\\n" +
+	"\x05range\x18\x01 \x01(\v2\x12.tidemark.v1.RangeR\x05range\"A\n" +
 	"\x14TransferLeaseRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bis_local\x18\x03 \x01(\bR\aisLocal\"A\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"A\n" +
 	"\x15TransferLeaseResponse\x12(\n" +
 	"\x05range\x18\x01 \x01(\v2\x12.tidemark.v1.RangeR\x05range\"'\n" +
 	"\fDrainRequest\x12\x17\n" +

@@ -35,7 +35,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Admin inspects and changes a cluster. Any node answers, and forwards the call where it must.
-// It needs the administrator role. Every method except Init may be repeated safely.
+// Status and diagnosis need the reader role, and the rest the administrator role.
+// Every method except Init may be repeated safely.
 type AdminClient interface {
 	// Init forms a cluster from all started nodes that this node can find through --join.
 	// It fails with condition_failed if one of them already belongs to a cluster.
@@ -161,7 +162,8 @@ func (c *adminClient) SetLeasePreference(ctx context.Context, in *SetLeasePrefer
 // for forward compatibility.
 //
 // Admin inspects and changes a cluster. Any node answers, and forwards the call where it must.
-// It needs the administrator role. Every method except Init may be repeated safely.
+// Status and diagnosis need the reader role, and the rest the administrator role.
+// Every method except Init may be repeated safely.
 type AdminServer interface {
 	// Init forms a cluster from all started nodes that this node can find through --join.
 	// It fails with condition_failed if one of them already belongs to a cluster.

@@ -328,8 +328,8 @@ type JoinResponse struct {
 	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The encoded node records.
 	View []byte `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
-	// The node's initial ranges, if it was found by Init.
-	Ranges []*Range `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The encoded initial ranges of the node, if it was found by Init.
+	Ranges []byte `protobuf:"bytes,4,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	// A node has already run with this store ID, so the candidate is an old copy. No other field is set.
 	IsStoreStale  bool `protobuf:"varint,5,opt,name=is_store_stale,json=isStoreStale,proto3" json:"is_store_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -387,7 +387,7 @@ func (x *JoinResponse) GetView() []byte {
 	return nil
 }
 
-func (x *JoinResponse) GetRanges() []*Range {
+func (x *JoinResponse) GetRanges() []byte {
 	if x != nil {
 		return x.Ranges
 	}
@@ -548,13 +548,13 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x124\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x16.tidemark.v1.CandidateR\tcandidate\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xac\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x98\x01\n" +
 	"\fJoinResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
-	"\x04view\x18\x03 \x01(\fR\x04view\x12*\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x12.tidemark.v1.RangeR\x06ranges\x12$\n" +
+	"\x04view\x18\x03 \x01(\fR\x04view\x12\x16\n" +
+	"\x06ranges\x18\x04 \x01(\fR\x06ranges\x12$\n" +
 	"\x0eis_store_stale\x18\x05 \x01(\bR\fisStoreStale\"\x85\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
@@ -597,28 +597,26 @@ var file_tidemark_v1_cluster_proto_goTypes = []any{
 	(*JoinResponse)(nil),     // 6: tidemark.v1.JoinResponse
 	(*AnnounceRequest)(nil),  // 7: tidemark.v1.AnnounceRequest
 	(*AnnounceResponse)(nil), // 8: tidemark.v1.AnnounceResponse
-	(*Range)(nil),            // 9: tidemark.v1.Range
-	(*Node)(nil),             // 10: tidemark.v1.Node
+	(*Node)(nil),             // 9: tidemark.v1.Node
 }
 var file_tidemark_v1_cluster_proto_depIdxs = []int32{
-	0,  // 0: tidemark.v1.ProbeResponse.candidate:type_name -> tidemark.v1.Candidate
-	0,  // 1: tidemark.v1.JoinRequest.candidate:type_name -> tidemark.v1.Candidate
-	9,  // 2: tidemark.v1.JoinResponse.ranges:type_name -> tidemark.v1.Range
-	10, // 3: tidemark.v1.AnnounceRequest.moved_node:type_name -> tidemark.v1.Node
-	10, // 4: tidemark.v1.AnnounceResponse.moved_nodes:type_name -> tidemark.v1.Node
-	1,  // 5: tidemark.v1.Cluster.Probe:input_type -> tidemark.v1.ProbeRequest
-	3,  // 6: tidemark.v1.Cluster.Reserve:input_type -> tidemark.v1.ReserveRequest
-	5,  // 7: tidemark.v1.Cluster.Join:input_type -> tidemark.v1.JoinRequest
-	7,  // 8: tidemark.v1.Cluster.Announce:input_type -> tidemark.v1.AnnounceRequest
-	2,  // 9: tidemark.v1.Cluster.Probe:output_type -> tidemark.v1.ProbeResponse
-	4,  // 10: tidemark.v1.Cluster.Reserve:output_type -> tidemark.v1.ReserveResponse
-	6,  // 11: tidemark.v1.Cluster.Join:output_type -> tidemark.v1.JoinResponse
-	8,  // 12: tidemark.v1.Cluster.Announce:output_type -> tidemark.v1.AnnounceResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0, // 0: tidemark.v1.ProbeResponse.candidate:type_name -> tidemark.v1.Candidate
+	0, // 1: tidemark.v1.JoinRequest.candidate:type_name -> tidemark.v1.Candidate
+	9, // 2: tidemark.v1.AnnounceRequest.moved_node:type_name -> tidemark.v1.Node
+	9, // 3: tidemark.v1.AnnounceResponse.moved_nodes:type_name -> tidemark.v1.Node
+	1, // 4: tidemark.v1.Cluster.Probe:input_type -> tidemark.v1.ProbeRequest
+	3, // 5: tidemark.v1.Cluster.Reserve:input_type -> tidemark.v1.ReserveRequest
+	5, // 6: tidemark.v1.Cluster.Join:input_type -> tidemark.v1.JoinRequest
+	7, // 7: tidemark.v1.Cluster.Announce:input_type -> tidemark.v1.AnnounceRequest
+	2, // 8: tidemark.v1.Cluster.Probe:output_type -> tidemark.v1.ProbeResponse
+	4, // 9: tidemark.v1.Cluster.Reserve:output_type -> tidemark.v1.ReserveResponse
+	6, // 10: tidemark.v1.Cluster.Join:output_type -> tidemark.v1.JoinResponse
+	8, // 11: tidemark.v1.Cluster.Announce:output_type -> tidemark.v1.AnnounceResponse
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_cluster_proto_init() }

@@ -1,0 +1,86 @@
+package discovery
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/system"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// announceTimeout bounds how long an unreachable seed delays a restart.
+const announceTimeout = time.Second
+
+// News is what the seeds know beyond a node's own records.
+type News struct {
+	// View is the newest one known.
+	View *system.View
+	// MovedNodes have only ID, Region and Address set. The system group may not have recorded the addresses yet.
+	MovedNodes []meta.NodeRecord
+}
+
+// AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
+// have changed. It fails if a seed belongs to another cluster and none to the node's own.
+func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (News, error) {
+	clusterID, _ := s.getState()
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, ViewVersion: uint64(view.Version)}
+	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
+		request.MovedNode = apiconvert.EncodeNode(meta.NodeRecord{ID: nodeID, Region: record.Region, Address: s.config.Self.Address})
+	}
+	news := News{View: view}
+	local, _ := s.Announce(ctx, request)
+	news.addResponse(local)
+
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	responses, _ := callAddresses(ctx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
+	var mismatch error
+	isConfirmed := false
+	for address, response := range responses {
+		if response.GetClusterId() == clusterID {
+			isConfirmed = true
+			news.addResponse(response)
+		} else if response.GetClusterId() != "" {
+			mismatch = fmt.Errorf("the data directory belongs to cluster %s, but the --join address %s belongs to another cluster, %s",
+				clusterID, address, response.GetClusterId())
+		}
+	}
+	if isConfirmed {
+		return news, nil
+	}
+	return news, mismatch
+}
+
+func (n *News) addResponse(response *tidemarkv1.AnnounceResponse) {
+	if view, err := system.DecodeView(response.GetView()); err == nil && view.Version > n.View.Version {
+		n.View = view
+	}
+	for _, moved := range response.GetMovedNodes() {
+		n.MovedNodes = append(n.MovedNodes, meta.NodeRecord{
+			ID: meta.NodeID(moved.GetId()), Region: meta.Region(moved.GetRegion()), Address: moved.GetAddress(),
+		})
+	}
+}
+
+// Announce implements tidemarkv1.ClusterServer.
+func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceRequest) (*tidemarkv1.AnnounceResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID}
+	if request.GetClusterId() != s.clusterID {
+		return response, nil
+	}
+	if moved := request.GetMovedNode(); moved.GetId() != 0 {
+		s.movedNodes.addValue(meta.NodeID(moved.GetId()), moved)
+	}
+	response.MovedNodes = s.movedNodes.listValues()
+	if s.running != nil {
+		if view := s.running.GetView(); view.Version > system.ViewVersion(request.GetViewVersion()) {
+			response.View = view.Encode()
+		}
+	}
+	return response, nil
+}
