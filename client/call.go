@@ -1,0 +1,223 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rangecache"
+)
+
+const (
+	// The pause between rounds is a quarter of the call's age, within these bounds.
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 200 * time.Millisecond
+	// callOverheadBytes is what a call is charged besides its keys and values.
+	callOverheadBytes = 768
+)
+
+// operation is what differs between reading and writing a range.
+type operation interface {
+	// prepareAttempt adapts the request to call.entry and call.target. An error ends the call.
+	prepareAttempt() *Error
+	// runInline appends the reply frame if the gateway's own node can answer at once.
+	runInline(local LocalNode) ([]byte, bool)
+	// appendRequest runs under the connection's mutex.
+	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
+	// handleSuccess ends the call, unless it returns an error because frame is malformed.
+	handleSuccess(frame dataprotocol.Frame) error
+	// fail ends the call.
+	fail(cause *Error)
+}
+
+// call routes one request to one range, and retries it. Attempts are grouped in rounds: each round asks
+// the most promising replicas once, without a pause. At any time one goroutine, slot or timer owns the call.
+type call struct {
+	client    *Client
+	operation operation
+	key       []byte
+	route     Route
+	// prefersLeaseholder is true if a follower is not expected to answer, other than with a redirect.
+	prefersLeaseholder bool
+	isWrite            bool
+	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
+	isRepeatable        bool
+	startedAt, deadline hlc.Instant
+	// canceled is closed when the caller has stopped waiting. It may be nil.
+	canceled <-chan struct{}
+
+	entry        *rangecache.Entry
+	target       *node
+	attemptCount int
+	roundCount   int
+	round        round
+	// lastError is the most informative failure so far.
+	lastError *Error
+	// isAmbiguous is true once an attempt of a write may have taken effect.
+	isAmbiguous bool
+}
+
+// dispatch starts the next attempt, or the pause before the next round, or ends the call.
+func (c *call) dispatch(now hlc.Instant) {
+	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
+		c.resolveGap(now)
+		return
+	}
+	if c.target = c.chooseTarget(now); c.target == nil {
+		c.endRound(now)
+		return
+	}
+	if err := c.operation.prepareAttempt(); err != nil {
+		c.operation.fail(err)
+		return
+	}
+	c.attemptCount++
+	c.round.add(c.target.id)
+	if c.target.isInProcess {
+		if frame, isAnswered := c.operation.runInline(c.client.gateway.Local); isAnswered {
+			c.handleReply(dataprotocol.ParseFrame(frame))
+			return
+		}
+	}
+	if err := c.target.getConnection().send(c, c.getAttemptExpiry(now)); err != nil {
+		c.handleFailure(err, false)
+	}
+}
+
+// retry dispatches again if the caller still waits.
+func (c *call) retry() {
+	now := c.client.time.ReadMonotonic()
+	select {
+	case <-c.client.lifetime.Done():
+		c.operation.fail(errClientClosed)
+		return
+	case <-c.canceled:
+	default:
+		if now < c.deadline {
+			c.dispatch(now)
+			return
+		}
+	}
+	c.giveUp(now)
+}
+
+// giveUp ends the call with its last error, under a code that users see.
+func (c *call) giveUp(now hlc.Instant) {
+	cause := c.lastError
+	switch {
+	case cause == nil:
+		cause = meta.NewError(meta.CodeUnavailable, "no replica of the range of key %.64q is reachable", c.key)
+	case cause.Code == meta.CodeNotClosed:
+	case cause.Code == meta.CodeNoLocalReplica && c.isRestricted():
+	case cause.Code == meta.CodeNotLeaseholder && c.isRestricted():
+		cause = &Error{Code: meta.CodeNotClosed, Message: "a strong read needs the leaseholder: " + cause.Message, Timestamp: cause.Timestamp}
+	default:
+		cause = meta.NewError(meta.CodeUnavailable, "the range of key %.64q did not answer within %s: %s",
+			c.key, now.Sub(c.startedAt).Round(time.Millisecond), cause.Message)
+	}
+	c.operation.fail(cause)
+}
+
+// handleReply runs on the connection's reader. frame is valid only during the call.
+func (c *call) handleReply(frame dataprotocol.Frame) {
+	var err error
+	if frame.Kind != dataprotocol.KindError {
+		if err = c.operation.handleSuccess(frame); err == nil {
+			return
+		}
+	} else {
+		var refusal *Error
+		if refusal, err = dataprotocol.DecodeError(frame.Body); err == nil {
+			c.handleRefusal(refusal)
+			return
+		}
+	}
+	c.handleFailure(meta.NewError(meta.CodeUnavailable, "reply of node %d: %v", c.target.id, err), true)
+}
+
+// handleFailure handles an attempt that has no reply. wasSent is false if the node cannot have received it.
+func (c *call) handleFailure(cause *Error, wasSent bool) {
+	c.isAmbiguous = c.isAmbiguous || c.isWrite && wasSent
+	c.handleRefusal(cause)
+}
+
+func (c *call) handleRefusal(refusal *Error) {
+	c.client.ranges.Update(refusal.Ranges...)
+	switch refusal.Code {
+	case meta.CodeOutcomeUnknown:
+		c.isAmbiguous = true
+	case meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
+		if c.client.findRange(c.key, c.route).Generation > c.entry.Generation {
+			// The request named an outdated range, so the same replicas are worth asking again.
+			c.round = round{}
+		}
+	case meta.CodeRetryDeadline:
+		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
+	case meta.CodeOverloaded:
+		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.
+		if !c.isAmbiguous {
+			c.operation.fail(refusal)
+			return
+		}
+	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable:
+	default:
+		c.operation.fail(refusal)
+		return
+	}
+	c.recordError(refusal)
+	if c.isAmbiguous && !c.isRepeatable {
+		c.operation.fail(refusal)
+		return
+	}
+	c.retry()
+}
+
+// recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.
+func (c *call) recordError(cause *Error) {
+	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && c.target.getDistance() <= 1 {
+		c.lastError = cause
+	}
+}
+
+// endRound ends the call if retries are futile, and otherwise pauses.
+func (c *call) endRound(now hlc.Instant) {
+	c.client.directory.refreshRange(c.key, now)
+	if c.isFutile(now) {
+		c.giveUp(now)
+		return
+	}
+	c.roundCount++
+	c.round = round{}
+	if err := c.client.reserveMemory(callOverheadBytes); err != nil {
+		c.operation.fail(err)
+		return
+	}
+	backoff := min(max(now.Sub(c.startedAt)/4, minBackoff), maxBackoff)
+	time.AfterFunc(min(backoff/2+rand.N(backoff/2), c.deadline.Sub(now)), func() {
+		c.client.memory.Release(callOverheadBytes)
+		c.retry()
+	})
+}
+
+// resolveGap fetches the descriptor of a key that the cache does not know, on another goroutine.
+func (c *call) resolveGap(now hlc.Instant) {
+	const goroutineBytes = 8 << 10
+	if err := c.client.reserveMemory(goroutineBytes); err != nil {
+		c.operation.fail(err)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(c.client.lifetime, c.deadline.Sub(now))
+		_, err := c.client.loadRange(ctx, c.key, c.route)
+		cancel()
+		c.client.memory.Release(goroutineBytes)
+		if err != nil {
+			c.operation.fail(err)
+			return
+		}
+		c.retry()
+	}()
+}

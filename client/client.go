@@ -1,0 +1,144 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rangecache"
+)
+
+// Defaults of Config.
+const (
+	DefaultTimeout         = 5 * time.Second
+	DefaultMaxPendingBytes = 256 << 20
+)
+
+// Config holds a client's settings. Only Addresses is required.
+type Config struct {
+	// Addresses lists host:port of any nodes of the cluster. They are tried in order.
+	Addresses []string
+	// Region is where the caller runs. The default is the region of the first node that answers.
+	Region Region
+	// TLS enables TLS, with a client certificate if it has one.
+	TLS *tls.Config
+	// Token is a bearer token. It needs TLS.
+	Token string
+	// Timeout bounds each asynchronous call, and each call whose context has no deadline.
+	Timeout time.Duration
+	// MaxPendingBytes bounds the memory of calls in progress. Beyond it, calls fail with ErrOverloaded.
+	MaxPendingBytes int
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	config Config
+	time   hlc.Source
+	// gateway is nil unless the client runs inside a node.
+	gateway *GatewayConfig
+	// homeNodeID is the node of RouteLocal.
+	homeNodeID NodeID
+	// replicaSeed spreads clients over replicas that are equally near.
+	replicaSeed uint64
+
+	ranges    *rangecache.Cache
+	nodes     nodeTable
+	directory directory
+	monitor   monitor
+	memory    *budget.Budget
+	// clockOffset is the cluster's wall clock minus the local monotonic clock.
+	clockOffset atomic.Int64
+
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	readCalls   sync.Pool
+	writeCalls  sync.Pool
+}
+
+// Dial learns the cluster's nodes from the first of config.Addresses that answers.
+// Connections to nodes are opened when calls need them.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	switch {
+	case len(config.Addresses) == 0:
+		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Addresses is empty, expected host:port of at least one node")
+	case config.Token != "" && config.TLS == nil:
+		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Token is set without Config.TLS, and would be sent unencrypted")
+	case config.Timeout < 0 || config.MaxPendingBytes < 0:
+		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Timeout %s and Config.MaxPendingBytes %d must not be negative",
+			config.Timeout, config.MaxPendingBytes)
+	}
+	for _, address := range config.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, meta.NewError(meta.CodeInvalidArgument, "address %q is not host:port", address)
+		}
+	}
+	c := newClient(config, hlc.NewSystemSource())
+	if err := c.directory.join(ctx); err != nil {
+		c.Close()
+		return nil, addContextError(ctx, err)
+	}
+	return c, nil
+}
+
+func newClient(config Config, source hlc.Source) *Client {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	c := &Client{
+		config: config,
+		time:   source,
+		ranges: rangecache.New(),
+		memory: budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
+	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.nodes.initialize(c)
+	c.directory.initialize(c)
+	c.monitor.client = c
+	c.readCalls.New = newGetCall
+	c.writeCalls.New = newWriteCall
+	return c
+}
+
+// Close ends all calls in progress and closes all connections.
+func (c *Client) Close() {
+	c.endLifetime()
+	c.directory.close()
+}
+
+// GetRegion returns the region whose replicas the client prefers.
+func (c *Client) GetRegion() Region { return c.config.Region }
+
+// ReadClock returns an estimate of the cluster's wall clock: the median over the nodes that the client uses.
+func (c *Client) ReadClock() Timestamp { return c.getClockAt(c.time.ReadMonotonic()) }
+
+func (c *Client) getClockAt(now hlc.Instant) Timestamp {
+	if c.gateway != nil {
+		return c.time.ReadWall()
+	}
+	return Timestamp(int64(now) + c.clockOffset.Load())
+}
+
+// getDeadline returns the instant at which a blocking call ends.
+func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
+	// The bound keeps the sum from overflowing.
+	const maxTimeout = 365 * 24 * time.Hour
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return now.Add(min(time.Until(deadline), maxTimeout))
+	}
+	return now.Add(c.config.Timeout)
+}
+
+// reserveMemory charges a call to Config.MaxPendingBytes.
+func (c *Client) reserveMemory(byteCount int) *Error {
+	if c.memory.Reserve(byteCount) {
+		return nil
+	}
+	return meta.NewError(meta.CodeOverloaded, "calls in progress hold %d bytes, and %d more exceed the limit",
+		c.memory.GetUsedBytes(), byteCount)
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// Bounds on one connection, beyond which calls fail with ErrOverloaded.
+const (
+	maxReadsInFlight    = 16 << 10
+	maxRequestsInFlight = 256 << 10
+	maxQueuedBytes      = 256 << 20
+)
+
+// slot is a request that has no reply yet. Its index is its CallID.
+type slot struct {
+	// call is nil if the slot is free, or if the call has stopped waiting. In the second case the slot
+	// stays in use until the reply arrives, so that the reply cannot be taken for that of a later request.
+	call      *call
+	expiresAt hlc.Instant
+	isInUse   bool
+	isRead    bool
+}
+
+// connection multiplexes calls on one byte stream. Callers append requests to a queue. One goroutine writes
+// whatever has accumulated, and another reads replies and runs the calls' continuations.
+type connection struct {
+	node *node
+	// lifetime ends when the connection is closed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// wakeWriter has a token whenever queue is not empty and the writer has not seen that.
+	wakeWriter chan struct{}
+	// readCount is the number of slots that hold reads. It changes only under mutex.
+	readCount atomic.Int32
+
+	mutex sync.Mutex
+	// isEstablished is false until the node accepts the hello. Until then requests are only in slots,
+	// so a write that fails in that time is known to have no effect.
+	isEstablished bool
+	isDraining    bool
+	// failure is why the connection was closed, or nil.
+	failure   *Error
+	queue     []byte
+	slots     []slot
+	freeSlots []dataprotocol.CallID
+	// nextExpiry is at or before the expiresAt of every waiting call.
+	nextExpiry hlc.Instant
+	health     health
+}
+
+func newConnection(target *node) *connection {
+	conn := &connection{node: target, wakeWriter: make(chan struct{}, 1), nextExpiry: math.MaxInt64}
+	conn.lifetime, conn.endLifetime = context.WithCancel(target.client.lifetime)
+	return conn
+}
+
+// send queues an attempt of pending. Unless it returns an error, exactly one of pending's
+// handleReply and handleFailure is called later, possibly before send returns.
+func (c *connection) send(pending *call, expiresAt hlc.Instant) *Error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isRead := !pending.isWrite
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case isRead && c.readCount.Load() >= maxReadsInFlight || c.countInFlightLocked() >= maxRequestsInFlight || len(c.queue) > maxQueuedBytes:
+		return meta.NewError(meta.CodeOverloaded, "node %d has not answered %d requests", c.node.id, c.countInFlightLocked())
+	}
+	callID := dataprotocol.CallID(len(c.slots))
+	if last := len(c.freeSlots) - 1; last >= 0 {
+		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
+	} else {
+		c.slots = append(c.slots, slot{})
+	}
+	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: isRead}
+	c.nextExpiry = min(c.nextExpiry, expiresAt)
+	if isRead {
+		c.readCount.Add(1)
+	}
+	if c.isEstablished {
+		c.queueRequestLocked(callID)
+	}
+	c.startMonitoringLocked()
+	return nil
+}
+
+func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
+	queuedBytes := len(c.queue)
+	c.queue = c.slots[callID].call.operation.appendRequest(c.queue, callID)
+	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
+	if queuedBytes == 0 {
+		c.signalWriter()
+	}
+}
+
+func (c *connection) signalWriter() {
+	select {
+	case c.wakeWriter <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) countInFlightLocked() int { return len(c.slots) - len(c.freeSlots) }
+
+// freeSlotLocked returns the call that waits in a slot, if any.
+func (c *connection) freeSlotLocked(callID dataprotocol.CallID) *call {
+	freed := c.slots[callID]
+	c.slots[callID] = slot{}
+	c.freeSlots = append(c.freeSlots, callID)
+	if freed.isRead {
+		c.readCount.Add(-1)
+	}
+	return freed.call
+}
+
+// abandonCallsLocked stops waiting for the calls that isSelected picks, and returns them.
+func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []*call {
+	var abandoned []*call
+	c.nextExpiry = math.MaxInt64
+	for i := range c.slots {
+		waiting := &c.slots[i]
+		switch {
+		case waiting.call == nil:
+		case !isSelected(waiting):
+			c.nextExpiry = min(c.nextExpiry, waiting.expiresAt)
+		case c.isEstablished:
+			abandoned = append(abandoned, waiting.call)
+			waiting.call = nil
+		default:
+			abandoned = append(abandoned, c.freeSlotLocked(dataprotocol.CallID(i)))
+		}
+	}
+	return abandoned
+}
+
+// close fails every waiting call with cause. Only the first call has an effect.
+func (c *connection) close(cause *Error) {
+	c.mutex.Lock()
+	if c.failure != nil {
+		c.mutex.Unlock()
+		return
+	}
+	c.failure = cause
+	// A draining node was marked when it said so, and may be back by now.
+	if cause.Code == meta.CodeUnavailable && !c.isDraining {
+		c.node.markDown(cause, c.node.client.time.ReadMonotonic())
+	}
+	c.node.detachConnection(c)
+	abandoned, wasSent := c.abandonCallsLocked(func(*slot) bool { return true }), c.isEstablished
+	c.queue = nil
+	c.mutex.Unlock()
+	c.endLifetime()
+	for _, pending := range abandoned {
+		pending.handleFailure(cause, wasSent)
+	}
+}

@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	// dialTimeout bounds connecting, the TLS handshake and the hello together.
+	dialTimeout = 1500 * time.Millisecond
+	// maxRetainedQueueBytes is the largest write buffer that is kept for reuse.
+	maxRetainedQueueBytes = 1 << 20
+)
+
+// run opens the stream and reads replies until the connection is closed.
+func (c *connection) run() {
+	err := c.serveStream()
+	if refusal, isRefusal := err.(*Error); isRefusal { //nolint:errorlint // Refusals are returned unwrapped.
+		c.close(refusal)
+	} else if c.node.client.lifetime.Err() != nil {
+		c.close(errClientClosed)
+	} else {
+		c.close(meta.NewError(meta.CodeUnavailable, "node %d at %s: %v", c.node.id, c.node.location.Load().address, err))
+	}
+}
+
+func (c *connection) serveStream() error {
+	timeout := dialTimeout + 2*c.node.getRoundTrip()
+	dialTimer := time.AfterFunc(timeout, func() {
+		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
+		c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
+		c.close(cause)
+	})
+	defer dialTimer.Stop()
+	stream, err := c.dialStream()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(c.lifetime, func() { _ = stream.Close() })
+	reader := dataprotocol.NewFrameReader(stream, dataprotocol.MaxReplyFrameBytes)
+	if err := c.exchangeHello(stream, reader); err != nil {
+		return err
+	}
+	dialTimer.Stop()
+	c.establish()
+	go c.writeRequests(stream)
+	return c.readReplies(reader)
+}
+
+func (c *connection) dialStream() (net.Conn, error) {
+	if c.node.isInProcess {
+		return c.node.client.gateway.Local.Connect(), nil
+	}
+	return c.node.client.dialNode(c.lifetime, c.node.id, c.node.location.Load(), dataprotocol.ALPN)
+}
+
+func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameReader) error {
+	client := c.node.client
+	hello := dataprotocol.Hello{
+		Version: dataprotocol.Version, ClusterID: client.GetTopology().GetClusterId(), NodeID: c.node.id, Token: client.config.Token,
+	}
+	sentAt := client.time.ReadMonotonic()
+	if _, err := stream.Write(hello.AppendTo([]byte(dataprotocol.Preamble))); err != nil {
+		return err
+	}
+	frame, err := reader.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frame.Kind != dataprotocol.KindPong {
+		refusal, err := dataprotocol.DecodeError(frame.Body)
+		if err != nil {
+			return err
+		}
+		return refusal
+	}
+	clock, err := dataprotocol.DecodeTimestampReply(frame.Body)
+	if err == nil {
+		c.node.recordPong(clock, sentAt, client.time.ReadMonotonic())
+	}
+	return err
+}
+
+// establish queues the requests that arrived while the stream was opening.
+func (c *connection) establish() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure != nil {
+		return
+	}
+	c.isEstablished = true
+	c.health.pingedAt = c.node.client.time.ReadMonotonic()
+	c.node.markUp()
+	for i := range c.slots {
+		if c.slots[i].isInUse {
+			c.queueRequestLocked(dataprotocol.CallID(i))
+		}
+	}
+}
+
+// writeRequests adds no wait: a batch is whatever was queued during the previous write and this goroutine's wake-up.
+func (c *connection) writeRequests(stream net.Conn) {
+	var batch []byte
+	for {
+		select {
+		case <-c.wakeWriter:
+		case <-c.lifetime.Done():
+			return
+		}
+		c.mutex.Lock()
+		batch, c.queue = c.queue, batch[:0]
+		c.mutex.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if _, err := stream.Write(batch); err != nil {
+			// The reader delivers the replies that have arrived, and then sees the same failure.
+			return
+		}
+		if cap(batch) > maxRetainedQueueBytes {
+			batch = nil
+		}
+	}
+}
+
+// reply is a frame with the call that waits for it.
+type reply struct {
+	frame dataprotocol.Frame
+	call  *call
+}
+
+func (c *connection) readReplies(reader *dataprotocol.FrameReader) error {
+	var replies []reply
+	for {
+		var err error
+		replies, err = c.matchReplies(reader, replies[:0])
+		for i := range replies {
+			replies[i].call.handleReply(replies[i].frame)
+		}
+		clear(replies)
+		if err == nil {
+			err = reader.Fill()
+		}
+		if err != nil {
+			return err
+		}
+		c.health.hasReceived.Store(true)
+	}
+}
+
+// matchReplies frees the slots of all received replies under one acquisition of the mutex.
+func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []reply) ([]reply, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		frame, isComplete := reader.TakeFrame()
+		if !isComplete {
+			break
+		}
+		switch {
+		case frame.Kind == dataprotocol.KindPong:
+			if err := c.handlePongLocked(frame); err != nil {
+				return replies, err
+			}
+		case frame.Kind == dataprotocol.KindGoAway:
+			c.isDraining = true
+			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), c.node.client.time.ReadMonotonic())
+			c.node.detachConnection(c)
+		case int(frame.CallID) >= len(c.slots) || !c.slots[frame.CallID].isInUse:
+			return replies, fmt.Errorf("reply to call %d, which is not in flight", frame.CallID)
+		default:
+			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
+				replies = append(replies, reply{frame, pending})
+			}
+		}
+	}
+	if c.isDraining && c.countInFlightLocked() == 0 {
+		// Setting failure under the same lock keeps a late send from being taken for an ambiguous one.
+		c.failure = meta.NewError(meta.CodeUnavailable, "node %d has shut down", c.node.id)
+		c.endLifetime()
+	}
+	return replies, nil
+}

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// scanCursor is the rest of a scan. Its encoding ends with a checksum, so that a truncated or
+// mistyped cursor is refused instead of skipping rows.
+type scanCursor struct {
+	timestamp Timestamp
+	span      meta.Span
+}
+
+func (c scanCursor) encode() string {
+	encoded := wire.AppendBytes(wire.AppendBytes(wire.AppendInt(nil, c.timestamp), c.span.Start), c.span.End)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
+}
+
+func decodeCursor(text string) (scanCursor, *Error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if size := len(encoded) - crc32.Size; err == nil && size > 0 && crc32.ChecksumIEEE(encoded[:size]) == binary.BigEndian.Uint32(encoded[size:]) {
+		decoder := wire.NewDecoder(encoded[:size])
+		cursor := scanCursor{wire.ReadInt[Timestamp](decoder), meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
+		if decoder.Finish() == nil && cursor.timestamp > 0 && cursor.span.Validate() == nil {
+			return cursor, nil
+		}
+	}
+	return scanCursor{}, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q was not returned by a scan", text)
+}

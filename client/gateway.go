@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// LocalNode is the data service of the node in which a gateway runs.
+type LocalNode interface {
+	// ReadInline appends the reply frame of a small read that needs no wait, and returns false for any other read.
+	ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool)
+	// Connect returns an in-process connection that speaks the data protocol.
+	Connect() net.Conn
+	// FindRange returns the node's replica that holds key.
+	FindRange(key []byte) (meta.RangeInfo, bool)
+}
+
+// GatewayConfig connects a client to the node in which it runs. Only Tidemark's server uses it.
+type GatewayConfig struct {
+	NodeID NodeID
+	Region Region
+	Time   hlc.Source
+	Local  LocalNode
+	// Directory is the node's own service, which is called in process.
+	Directory tidemarkv1.DirectoryServer
+	// Dial opens an authenticated connection to another node. The client adds the simulated round trip.
+	Dial func(ctx context.Context, nodeID NodeID, address string) (net.Conn, error)
+}
+
+// NewGateway returns the client through which a node serves gRPC and HTTP requests.
+// It does no I/O before the first call, and none while idle.
+func NewGateway(config GatewayConfig) *Client {
+	c := newClient(Config{Region: config.Region}, config.Time)
+	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
+	c.nodes.addGatewayNode()
+	return c
+}
+
+// inProcessDirectory presents a gateway's own Directory service as a gRPC client.
+type inProcessDirectory struct {
+	server tidemarkv1.DirectoryServer
+}
+
+func (d inProcessDirectory) GetTopology(
+	ctx context.Context, request *tidemarkv1.GetTopologyRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.GetTopologyResponse, error) {
+	return d.server.GetTopology(ctx, request)
+}
+
+func (d inProcessDirectory) ListRanges(
+	ctx context.Context, request *tidemarkv1.ListRangesRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.ListRangesResponse, error) {
+	return d.server.ListRanges(ctx, request)
+}
+
+func (d inProcessDirectory) HoldHistory(
+	ctx context.Context, request *tidemarkv1.HoldHistoryRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.HoldHistoryResponse, error) {
+	return d.server.HoldHistory(ctx, request)
+}

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// maxPooledBufferBytes is the largest buffer that a pooled call keeps.
+const maxPooledBufferBytes = 16 << 10
+
+// GetResult is the answer to a read of one key.
+type GetResult struct {
+	// Item is the zero value unless IsFound.
+	Item
+	IsFound       bool
+	ReadTimestamp Timestamp
+	ServedBy      ServedBy
+}
+
+// Get reads one key. An absent key is not an error.
+func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
+	if ctx.Err() != nil {
+		return GetResult{}, addContextError(ctx, exportError(errCanceled))
+	}
+	now := c.time.ReadMonotonic()
+	get := c.readCalls.Get().(*getCall)
+	get.begin(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
+	if !waitForCall(ctx, get.finished) {
+		// The call may still be in flight, so it does not return to the pool.
+		return GetResult{}, addContextError(ctx, exportError(errCanceled))
+	}
+	result, err := get.result, get.err
+	get.recycle(c)
+	return result, addContextError(ctx, err)
+}
+
+// GetAsync is Get without a goroutine, a context or an allocation per call. It copies key, and calls done
+// exactly once, possibly before it returns. The result's key and value are valid only until done returns.
+// done must not block, because it delays the other replies of its connection.
+func (c *Client) GetAsync(key []byte, options ReadOptions, done func(GetResult, error)) {
+	now := c.time.ReadMonotonic()
+	get := c.readCalls.Get().(*getCall)
+	get.done = done
+	get.begin(c, key, &options, now, now.Add(c.config.Timeout), nil)
+}
+
+// getCall is a pooled read of one key.
+type getCall struct {
+	readCall
+	keys [1][]byte
+	// done is nil for a blocking call, which leaves its outcome in result and err and then signals finished.
+	done     func(GetResult, error)
+	result   GetResult
+	err      error
+	finished chan struct{}
+}
+
+func newGetCall() any {
+	get := &getCall{finished: make(chan struct{}, 1)}
+	get.receiver, get.request.Keys = get, get.keys[:]
+	return get
+}
+
+func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) {
+	g.client = client
+	plan, err := client.planRead(options, now, deadline)
+	if err == nil {
+		err = meta.ValidateKey(key)
+	}
+	if err != nil {
+		g.receiveError(err)
+		return
+	}
+	g.keys[0] = append(g.keys[0][:0], key...)
+	g.start(client, &plan, now, canceled)
+}
+
+func (g *getCall) receiveRows() error {
+	result := GetResult{ReadTimestamp: g.reply.Timestamp, ServedBy: g.getServedBy(), IsFound: len(g.reply.Rows) > 0}
+	if result.IsFound {
+		if g.done == nil {
+			g.reply.Rows = bytes.Clone(g.reply.Rows)
+		}
+		row, err := g.reply.Rows.TakeRow()
+		if err != nil {
+			return err
+		}
+		result.Item = Item(row)
+	}
+	g.deliver(&result, nil)
+	return nil
+}
+
+func (g *getCall) receiveError(cause *Error) { g.deliver(&GetResult{}, exportError(cause)) }
+
+func (g *getCall) deliver(result *GetResult, err error) {
+	if g.done == nil {
+		g.result, g.err = *result, err
+		g.finished <- struct{}{}
+		return
+	}
+	g.done(*result, err)
+	g.recycle(g.client)
+}
+
+func (g *getCall) recycle(client *Client) {
+	if g.done == nil {
+		g.result, g.err = GetResult{}, nil
+	}
+	g.done, g.reply.Rows = nil, nil
+	if cap(g.inlineBuffer) > maxPooledBufferBytes {
+		g.inlineBuffer = nil
+	}
+	client.readCalls.Put(g)
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+const (
+	// A node serves each connection on one core, and serves it more cheaply the larger its batches are.
+	// So a further connection is used only while the others have spillReadCount reads in flight.
+	maxConnectionsPerNode = 4
+	spillReadCount        = 512
+	// probeInterval is the least time between connection attempts to a node that is down.
+	probeInterval = 100 * time.Millisecond
+	// assumedRoundTrip ranks a node of another region that has not been measured.
+	assumedRoundTrip = 50 * time.Millisecond
+)
+
+// location is the part of a node's record that routing needs.
+type location struct {
+	region             Region
+	address            string
+	isInRegion         bool
+	isSystemMember     bool
+	simulatedRoundTrip time.Duration
+}
+
+// clockSample is a reading of a node's wall clock.
+type clockSample struct {
+	clock   Timestamp
+	takenAt hlc.Instant
+}
+
+func (s *clockSample) getClockAt(now hlc.Instant) Timestamp { return s.clock.Add(now.Sub(s.takenAt)) }
+
+// outage says why and since when a node is considered down.
+type outage struct {
+	cause *Error
+	since hlc.Instant
+}
+
+// node is the client's view of one node.
+type node struct {
+	client      *Client
+	id          NodeID
+	isInProcess bool
+	location    atomic.Pointer[location]
+	// outage is nil while the node is believed to be up. Calls avoid a node that is down, and probe it instead.
+	outage atomic.Pointer[outage]
+	// clock is nil before the first pong.
+	clock atomic.Pointer[clockSample]
+	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
+	roundTrip   atomic.Int64
+	probedAt    atomic.Int64
+	connections [maxConnectionsPerNode]atomic.Pointer[connection]
+	// mutex serializes opening connections.
+	mutex sync.Mutex
+}
+
+func (n *node) getRoundTrip() time.Duration {
+	return cmp.Or(time.Duration(n.roundTrip.Load()), n.location.Load().simulatedRoundTrip)
+}
+
+// getDistance ranks nodes: the gateway's own, then the region's, then the others by round trip.
+func (n *node) getDistance() time.Duration {
+	switch {
+	case n.isInProcess:
+		return 0
+	case n.location.Load().isInRegion:
+		return 1
+	}
+	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
+}
+
+// recordPong notes the clock in the answer to a ping.
+func (n *node) recordPong(clock Timestamp, sentAt, now hlc.Instant) {
+	roundTrip := max(now.Sub(sentAt), 2)
+	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
+		roundTrip = shortest
+	}
+	n.roundTrip.Store(int64(roundTrip))
+	n.clock.Store(&clockSample{clock: clock.Add(roundTrip / 2), takenAt: now})
+	n.client.nodes.updateClusterClock(now)
+}
+
+// markDown keeps the start of an outage that has already begun.
+func (n *node) markDown(cause *Error, since hlc.Instant) {
+	if current := n.outage.Load(); current != nil {
+		since = current.since
+	}
+	n.outage.Store(&outage{cause: cause, since: since})
+}
+
+func (n *node) markUp() { n.outage.Store(nil) }
+
+// probe checks in the background whether a node that is down is back, or has a new address.
+func (n *node) probe(now hlc.Instant) {
+	probedAt := n.probedAt.Load()
+	if now.Sub(hlc.Instant(probedAt)) < probeInterval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
+		return
+	}
+	n.client.directory.refreshTopology(now)
+	n.getConnection().requestPing()
+}
+
+// getConnection returns the connection for the next request, which may still be opening.
+func (n *node) getConnection() *connection {
+	var best *connection
+	for i := range n.connections {
+		conn := n.connections[i].Load()
+		if conn == nil {
+			return n.openConnection(i)
+		}
+		readCount := conn.readCount.Load()
+		if readCount < spillReadCount {
+			return conn
+		}
+		if best == nil || readCount < best.readCount.Load() {
+			best = conn
+		}
+	}
+	return best
+}
+
+func (n *node) openConnection(index int) *connection {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	conn := n.connections[index].Load()
+	if conn == nil {
+		conn = newConnection(n)
+		n.connections[index].Store(conn)
+		go conn.run()
+	}
+	return conn
+}
+
+// detachConnection keeps further requests from using conn.
+func (n *node) detachConnection(conn *connection) {
+	for i := range n.connections {
+		n.connections[i].CompareAndSwap(conn, nil)
+	}
+}
+
+// dialNode opens a byte stream, secured and delayed as the configuration and the topology require.
+// nodeID is zero for an address of Config.Addresses.
+func (c *Client) dialNode(ctx context.Context, nodeID NodeID, target *location, protocol string) (net.Conn, error) {
+	var conn net.Conn
+	var err error
+	switch {
+	case c.gateway != nil:
+		conn, err = c.gateway.Dial(ctx, nodeID, target.address)
+	case c.config.TLS != nil:
+		dialer := tls.Dialer{Config: c.config.TLS.Clone()}
+		dialer.Config.NextProtos = []string{protocol}
+		conn, err = dialer.DialContext(ctx, "tcp", target.address)
+	default:
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", target.address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewDelayedConn(conn, target.simulatedRoundTrip), nil
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// clockSampleLifetime is how long a node's clock counts toward the cluster's after its last pong.
+	clockSampleLifetime = 10 * time.Second
+	// clockUpdateInterval limits the passes over all nodes that compute the cluster's clock.
+	clockUpdateInterval = 100 * time.Millisecond
+)
+
+// nodeTable holds the nodes that the client has heard of. Readers take no lock.
+type nodeTable struct {
+	client *Client
+	// byID is replaced, never modified. Nodes are never removed.
+	byID     atomic.Pointer[map[NodeID]*node]
+	topology atomic.Pointer[tidemarkv1.Topology]
+
+	mutex          sync.Mutex
+	clockUpdatedAt hlc.Instant
+}
+
+func (t *nodeTable) initialize(client *Client) {
+	t.client = client
+	t.byID.Store(&map[NodeID]*node{})
+}
+
+// addGatewayNode lets a gateway read from its own node without a topology.
+func (t *nodeTable) addGatewayNode() {
+	self := &node{client: t.client, id: t.client.homeNodeID, isInProcess: true}
+	self.location.Store(&location{region: t.client.config.Region, isInRegion: true})
+	t.byID.Store(&map[NodeID]*node{self.id: self})
+}
+
+// find returns nil for an unknown node.
+func (t *nodeTable) find(nodeID NodeID) *node { return (*t.byID.Load())[nodeID] }
+
+func (t *nodeTable) getAll() []*node { return slices.Collect(maps.Values(*t.byID.Load())) }
+
+// update adds the nodes of topology and records changed addresses.
+func (t *nodeTable) update(topology *tidemarkv1.Topology) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.topology.Store(topology)
+	roundTrips := apiconvert.DecodeRoundTrips(topology.GetSimulatedRoundTrips())
+	byID := maps.Clone(*t.byID.Load())
+	for _, record := range topology.GetNodes() {
+		nodeID, region := NodeID(record.GetId()), Region(record.GetRegion())
+		if byID[nodeID] == nil {
+			byID[nodeID] = &node{client: t.client, id: nodeID}
+		}
+		byID[nodeID].location.Store(&location{
+			region:             region,
+			address:            record.GetAddress(),
+			isInRegion:         region == t.client.config.Region,
+			isSystemMember:     record.GetIsSystemMember(),
+			simulatedRoundTrip: roundTrips.GetDuration(t.client.config.Region, region),
+		})
+	}
+	t.byID.Store(&byID)
+}
+
+// updateClusterClock sets the client's clock to the median of the nodes' clocks, so that one wrong clock
+// does not move it. Of two middle values it takes the lower, because a read in the future is refused.
+func (t *nodeTable) updateClusterClock(now hlc.Instant) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.clockUpdatedAt) < clockUpdateInterval {
+		return
+	}
+	t.clockUpdatedAt = now
+	var offsets []int64
+	for _, peer := range *t.byID.Load() {
+		if sample := peer.clock.Load(); sample != nil && now.Sub(sample.takenAt) < clockSampleLifetime {
+			offsets = append(offsets, int64(sample.getClockAt(0)))
+		}
+	}
+	if len(offsets) > 0 {
+		slices.Sort(offsets)
+		t.client.clockOffset.Store(offsets[(len(offsets)-1)/2])
+	}
+}
+
+// GetTopology returns the cluster's nodes as last fetched. The caller must not modify it.
+func (c *Client) GetTopology() *tidemarkv1.Topology { return c.nodes.topology.Load() }

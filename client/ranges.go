@@ -1,0 +1,179 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rangecache"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// The sizes of directory pages: after a failed round, after a cache miss, and for listing.
+const (
+	refreshPageRanges = 32
+	missPageRanges    = 512
+	listPageRanges    = 4096
+)
+
+// gapRetryInterval is the pause before asking again for a key that the directory lacks, as it may just after a split.
+const gapRetryInterval = 20 * time.Millisecond
+
+// Range is the key interval [Start, End) and its location. An empty End is the end of the keyspace.
+type Range struct {
+	RangeID    RangeID
+	Start, End []byte
+	// Leaseholder is a hint, and is zero if unknown.
+	Leaseholder NodeID
+	// Replicas lists the nodes of the voters.
+	Replicas []NodeID
+}
+
+// ListRanges returns up to limit ranges in key order, from the one that contains startKey.
+// To continue, pass the last range's End, unless it is empty.
+func (c *Client) ListRanges(ctx context.Context, startKey []byte, limit int) ([]Range, error) {
+	if limit <= 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %d, expected at least 1", limit)
+	}
+	var ranges []Range
+	err := c.visitRangePages(ctx, startKey, limit, func(page []meta.RangeInfo) {
+		for _, info := range page {
+			entry := rangecache.NewEntry(info)
+			ranges = append(ranges, Range{
+				RangeID: entry.RangeID, Start: bytes.Clone(entry.Span.Start), End: bytes.Clone(entry.Span.End),
+				Leaseholder: entry.Leaseholder, Replicas: entry.GetVoters(),
+			})
+		}
+	})
+	return ranges, err
+}
+
+// WarmCache loads the location of every range, so that no later call waits for the directory.
+// The cache takes about 150 bytes per range.
+func (c *Client) WarmCache(ctx context.Context) error {
+	return c.visitRangePages(ctx, nil, math.MaxInt, func([]meta.RangeInfo) {})
+}
+
+func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, visit func([]meta.RangeInfo)) error {
+	for limit > 0 {
+		page, err := c.directory.fetchRanges(ctx, key, min(limit, listPageRanges))
+		if err != nil {
+			return addContextError(ctx, err)
+		}
+		if len(page) == 0 {
+			break
+		}
+		visit(page)
+		limit -= len(page)
+		end := page[len(page)-1].Descriptor.Span.End
+		if len(end) == 0 || bytes.Compare(end, key) <= 0 {
+			break
+		}
+		key = end
+	}
+	return nil
+}
+
+// findRange returns what is known about the range of key. Its RangeID is zero if nothing is.
+func (c *Client) findRange(key []byte, route Route) *rangecache.Entry {
+	entry := c.ranges.Find(key)
+	if c.gateway == nil || entry.RangeID != 0 && route != RouteLocal {
+		return entry
+	}
+	info, isLocal := c.gateway.Local.FindRange(key)
+	switch {
+	case route == RouteLocal && isLocal:
+		// The replica answers from what it knows, even if the cache knows of a later split.
+		own := rangecache.NewEntry(info)
+		return &own
+	case route == RouteLocal:
+		return &rangecache.Entry{}
+	case isLocal && c.GetTopology() != nil:
+		c.ranges.Update(info)
+		return c.ranges.Find(key)
+	}
+	return entry
+}
+
+// loadRange is findRange that asks the directory if need be, until ctx ends.
+func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*rangecache.Entry, *Error) {
+	for {
+		if entry := c.findRange(key, route); entry.RangeID != 0 {
+			return entry, nil
+		}
+		if route == RouteLocal && c.gateway != nil {
+			return nil, meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of the range of key %.64q", c.homeNodeID, key)
+		}
+		err := c.directory.fillGap(ctx, key)
+		if err == nil {
+			continue
+		}
+		if err.Code != meta.CodeUnavailable {
+			return nil, err
+		}
+		select {
+		case <-time.After(gapRetryInterval):
+		case <-ctx.Done():
+			return nil, meta.NewError(meta.CodeUnavailable, "the range of key %.64q is not known: %s", key, err.Message)
+		}
+	}
+}
+
+// fillGap makes the cache know key. Concurrent misses mostly find that an earlier one's page has covered them.
+func (d *directory) fillGap(ctx context.Context, key []byte) *Error {
+	select {
+	case d.loadTokens <- struct{}{}:
+		defer func() { <-d.loadTokens }()
+	case <-ctx.Done():
+		return meta.NewError(meta.CodeUnavailable, "the directory did not answer in time")
+	}
+	if d.client.GetTopology() == nil {
+		return d.loadTopology(ctx)
+	}
+	if d.client.ranges.Find(key).RangeID != 0 {
+		return nil
+	}
+	if _, err := d.fetchRanges(ctx, key, missPageRanges); err != nil {
+		return err
+	}
+	if d.client.ranges.Find(key).RangeID == 0 {
+		return meta.NewError(meta.CodeUnavailable, "the directory has no entry for it")
+	}
+	return nil
+}
+
+// refreshRange asks the directory about key in the background, in case all the cached replicas are gone.
+func (d *directory) refreshRange(key []byte, now hlc.Instant) {
+	if d.rangeRefresh.tryStart(now, rangeRefreshInterval) {
+		key = bytes.Clone(key)
+		go func() {
+			defer d.rangeRefresh.finish()
+			// On failure the calls that need the descriptor ask again.
+			_, _ = d.fetchRanges(d.client.lifetime, key, refreshPageRanges)
+		}()
+	}
+}
+
+// fetchRanges returns one page of the directory, and caches it.
+func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int) ([]meta.RangeInfo, *Error) {
+	var response *tidemarkv1.ListRangesResponse
+	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) (err error) {
+		response, err = service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+		return err
+	})
+	if err != nil {
+		// The system group's members may have changed.
+		d.refreshTopology(d.client.time.ReadMonotonic())
+		return nil, err
+	}
+	page := make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
+	for i := range page {
+		page[i] = apiconvert.DecodeRange(response.GetRanges()[i])
+	}
+	d.client.ranges.Update(page...)
+	return page, nil
+}

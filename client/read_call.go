@@ -1,0 +1,110 @@
+package client
+
+import (
+	"bytes"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// errRangeSplit ends a read of several keys that turn out to be in more than one range.
+var errRangeSplit = meta.NewError(meta.CodeRangeMismatch, "the keys are in several ranges")
+
+// readReceiver takes the outcome of a readCall.
+type readReceiver interface {
+	// receiveRows ends the call, unless it returns an error because the rows are malformed.
+	// The call's reply is valid only until it returns.
+	receiveRows() error
+	receiveError(cause *Error)
+}
+
+// readCall reads sorted keys, or a span, from one range. A span is cut at the end of the range of its start.
+type readCall struct {
+	call
+	receiver readReceiver
+	request  dataprotocol.ReadRequest
+	// spanEnd is the end of the span before the cut.
+	spanEnd []byte
+	reply   dataprotocol.RowsReply
+	// inlineBuffer holds the reply of a gateway's own node.
+	inlineBuffer []byte
+}
+
+// start runs the call for the Keys, or the Span and limits, that request holds.
+func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
+	r.call = call{
+		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
+		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
+		startedAt:          now, deadline: plan.deadline, canceled: canceled,
+	}
+	r.request.Mode, r.request.Timestamp = plan.mode, plan.timestamp
+	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
+	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
+	r.spanEnd = r.request.Span.End
+	r.dispatch(now)
+}
+
+func (r *readCall) prepareAttempt() *Error {
+	request, entry := &r.request, r.entry
+	if request.IsScan {
+		if request.Span.End = r.spanEnd; !entry.Span.ContainsSpan(request.Span) {
+			request.Span.End = entry.Span.End
+		}
+	} else if len(request.Keys) > 1 && !entry.Span.EndsAfter(request.Keys[len(request.Keys)-1]) {
+		return errRangeSplit
+	}
+	request.RangeID = entry.RangeID
+	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
+	request.ChecksRange = r.attemptCount > 0 || !r.target.location.Load().isInRegion
+	request.Generation, request.LeaseSequence = entry.Generation, entry.LeaseSequence
+	return nil
+}
+
+func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
+	var isAnswered bool
+	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0])
+	return r.inlineBuffer, isAnswered
+}
+
+func (r *readCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return r.request.AppendTo(buffer, callID)
+}
+
+func (r *readCall) handleSuccess(frame dataprotocol.Frame) error {
+	if frame.Kind != dataprotocol.KindRows {
+		return wire.ErrMalformed
+	}
+	if err := r.reply.Decode(frame.Body); err != nil {
+		return err
+	}
+	if len(r.reply.Ranges) > 0 {
+		r.client.ranges.Update(r.reply.Ranges...)
+	}
+	return r.receiver.receiveRows()
+}
+
+func (r *readCall) fail(cause *Error) { r.receiver.receiveError(cause) }
+
+// getResumeKey returns a copy of the key at which the span continues after a successful scan, or nil.
+func (r *readCall) getResumeKey() []byte {
+	if r.reply.ResumeKey != nil {
+		return bytes.Clone(r.reply.ResumeKey)
+	}
+	if !bytes.Equal(r.request.Span.End, r.spanEnd) {
+		return r.request.Span.End
+	}
+	return nil
+}
+
+func (r *readCall) getServedBy() ServedBy {
+	role := RoleFollower
+	if r.reply.IsLeaseholder {
+		role = RoleLeaseholder
+	}
+	return ServedBy{
+		RangeID: r.request.RangeID, NodeID: r.target.id, Region: r.target.location.Load().region,
+		Role: role, IsFirstAttempt: r.attemptCount == 1,
+	}
+}

@@ -1,0 +1,231 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// Bounds on one page of a scan.
+const (
+	DefaultScanLimit = 1000
+	MaxScanLimit     = meta.MaxRequestKeys
+	// maxPageBytes keeps a page with one more row of the largest size below gRPC's default limit of 4 MiB.
+	maxPageBytes = 2 << 20
+	// maxPageRanges bounds the work for a page of mostly empty ranges.
+	maxPageRanges = 4096
+	// maxWaveRanges bounds the ranges read at once, and minPartBytes is the least byte limit for each.
+	maxWaveRanges = 256
+	minPartBytes  = 64 << 10
+)
+
+// ScanRequest selects the keys of a scan: those with Prefix, or those in [Start, End).
+// An empty End is the end of the keyspace, so the zero value selects all keys.
+//
+// The first page of a strong or bounded scan asks every range of the interval for a timestamp.
+// Over many thousands of ranges, narrow the interval or read at an exact staleness.
+type ScanRequest struct {
+	Prefix     []byte
+	Start, End []byte
+	// Limit is the most items in a page: by default DefaultScanLimit, at most MaxScanLimit.
+	Limit int
+	// Cursor is that of the previous page. It overrides the times of ReadOptions.
+	Cursor string
+}
+
+// Scan iterates over the selected keys in order, at one timestamp, a page at a time.
+// It ends after yielding an error. Without a deadline in ctx, each page has Config.Timeout.
+func (c *Client) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
+	return iterateItems(request, func(request ScanRequest) (ReadResult, error) { return c.ScanPage(ctx, request, options) })
+}
+
+func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, error)) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for request := first; ; {
+			page, err := readPage(request)
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if request.Cursor = page.Cursor; page.Cursor == "" {
+				return
+			}
+		}
+	}
+}
+
+// ScanPage reads one page. A page that reaches 2 MiB, or that has crossed thousands of ranges,
+// has a cursor although it has fewer than Limit items.
+func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
+	page, err := c.beginPage(ctx, &request, &options)
+	if err == nil {
+		err = page.readRanges()
+	}
+	if err != nil {
+		return ReadResult{}, addContextError(ctx, exportError(err))
+	}
+	return page.result, nil
+}
+
+// getSpan returns a copy of the selected interval.
+func (r *ScanRequest) getSpan() (meta.Span, *Error) {
+	span := meta.Span{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
+	if len(r.Prefix) > 0 {
+		if len(r.Start) > 0 || len(r.End) > 0 {
+			return span, meta.NewError(meta.CodeInvalidArgument, "prefix excludes start and end")
+		}
+		span = meta.Span{Start: bytes.Clone(r.Prefix), End: bytes.Clone(r.Prefix)}
+		for len(span.End) > 0 && span.End[len(span.End)-1] == 0xff {
+			span.End = span.End[:len(span.End)-1]
+		}
+		if len(span.End) > 0 {
+			span.End[len(span.End)-1]++
+		}
+	}
+	return span, span.Validate()
+}
+
+// pageRead is the state of one ScanPage.
+type pageRead struct {
+	*multiRead
+	// span is what has not been read.
+	span       meta.Span
+	limit      int
+	result     ReadResult
+	byteCount  int
+	rangeCount int
+	isComplete bool
+}
+
+func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *ReadOptions) (*pageRead, *Error) {
+	if request.Limit < 0 || request.Limit > MaxScanLimit {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %d, expected 1 to %d", request.Limit, MaxScanLimit)
+	}
+	span, err := request.getSpan()
+	if err != nil {
+		return nil, err
+	}
+	multi, err := c.beginMultiRead(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if request.Cursor != "" {
+		cursor, err := decodeCursor(request.Cursor)
+		switch {
+		case err != nil:
+			return nil, err
+		case !span.ContainsSpan(cursor.span):
+			return nil, meta.NewError(meta.CodeInvalidArgument, "cursor belongs to a scan of other keys")
+		case options.Timestamp != 0 && options.Timestamp != cursor.timestamp:
+			return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp %s differs from the cursor's, %s", options.Timestamp, cursor.timestamp)
+		}
+		span = cursor.span
+		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
+	}
+	return &pageRead{multiRead: multi, span: span, limit: cmp.Or(request.Limit, DefaultScanLimit)}, nil
+}
+
+// readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
+func (p *pageRead) readRanges() *Error {
+	for width := 1; !p.isComplete; width = p.estimateWidth() {
+		spans, restStart, err := p.splitSpan(p.span, width)
+		if err != nil {
+			return err
+		}
+		// Within one range, the replica chooses the timestamp as it reads.
+		if restStart != nil {
+			if err := p.resolveTimestamp([]meta.Span{p.span}); err != nil {
+				return err
+			}
+		}
+		// The row after the last one of the page shows that more remain, and where.
+		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max((maxPageBytes-p.byteCount)/len(spans), minPartBytes))
+		if err := p.runWave(parts); err != nil {
+			return err
+		}
+		if p.plan.mode != meta.ReadExact {
+			if !bytes.Equal(parts[0].request.Span.End, p.span.End) {
+				// The range has split, so its timestamp does not hold for the whole span.
+				p.isRetried = true
+				if err := p.resolveTimestamp([]meta.Span{p.span}); err != nil {
+					return err
+				}
+				continue
+			}
+			p.plan.mode, p.plan.timestamp = meta.ReadExact, parts[0].reply.Timestamp
+		}
+		if err := p.collectWave(parts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pageRead) estimateWidth() int {
+	rowCount := len(p.result.Items)
+	if rowCount == 0 {
+		return min(4*p.rangeCount+1, maxWaveRanges)
+	}
+	missingRows := min(p.limit+1-rowCount, (maxPageBytes-p.byteCount)*rowCount/p.byteCount+1)
+	return min((missingRows*p.rangeCount+rowCount-1)/rowCount, maxWaveRanges)
+}
+
+// collectWave takes the rows of parts up to the first part that stopped early.
+func (p *pageRead) collectWave(parts []readPart) *Error {
+	for i := range parts {
+		part := &parts[i]
+		p.addServedBy(&p.result, part)
+		p.rangeCount++
+		if err := p.collectItems(part); err != nil || p.isComplete {
+			return err
+		}
+		if part.resumeKey != nil {
+			p.span.Start = part.resumeKey
+			break
+		}
+		if p.span.Start = part.spanEnd; len(part.spanEnd) == 0 {
+			p.isComplete = true
+			return nil
+		}
+	}
+	if p.isComplete = !p.span.EndsAfter(p.span.Start); !p.isComplete && (p.byteCount >= maxPageBytes || p.rangeCount >= maxPageRanges) {
+		p.endBefore(p.span.Start)
+	}
+	return nil
+}
+
+func (p *pageRead) collectItems(part *readPart) *Error {
+	for isFirst := true; len(part.reply.Rows) > 0; isFirst = false {
+		encodedBytes := len(part.reply.Rows)
+		item, err := part.takeItem()
+		if err != nil {
+			return err
+		}
+		if len(p.result.Items) == p.limit || p.byteCount >= maxPageBytes {
+			p.endBefore(item.Key)
+			return nil
+		}
+		if isFirst {
+			expectedRows := encodedBytes/(encodedBytes-len(part.reply.Rows)) + 1
+			p.result.Items = slices.Grow(p.result.Items, min(expectedRows, p.limit-len(p.result.Items)))
+		}
+		p.result.Items = append(p.result.Items, item)
+		p.byteCount += len(item.Key) + len(item.Value)
+	}
+	return nil
+}
+
+// endBefore completes the page, with a cursor that continues at key.
+func (p *pageRead) endBefore(key []byte) {
+	p.isComplete = true
+	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}}.encode()
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"sync/atomic"
+)
+
+// Session reads its own writes, from followers where they have caught up, and never reads older data than it has seen.
+// It is safe for concurrent use.
+//
+// A session remembers the highest timestamp of its reads and writes. A bounded read takes that as a further bound.
+// A read with a Staleness that would be older reads at that timestamp instead. Strong reads, and reads with
+// a Timestamp or a cursor, are unchanged.
+type Session struct {
+	client    *Client
+	timestamp atomic.Int64
+}
+
+// NewSession returns a session that has seen nothing.
+func (c *Client) NewSession() *Session { return &Session{client: c} }
+
+// GetTimestamp returns the highest timestamp that the session has seen.
+func (s *Session) GetTimestamp() Timestamp { return Timestamp(s.timestamp.Load()) }
+
+// ObserveTimestamp makes later reads see everything up to timestamp. It carries a session to another process.
+func (s *Session) ObserveTimestamp(timestamp Timestamp) {
+	for seen := s.timestamp.Load(); seen < int64(timestamp) && !s.timestamp.CompareAndSwap(seen, int64(timestamp)); {
+		seen = s.timestamp.Load()
+	}
+}
+
+func (s *Session) raiseOptions(options ReadOptions) ReadOptions {
+	seen := s.GetTimestamp()
+	switch {
+	case options.validate() != nil:
+	case options.Staleness > 0:
+		options.Staleness, options.Timestamp = 0, max(s.client.ReadClock().Add(-options.Staleness), seen, 1)
+	case options.MaxStaleness > 0 || options.MinTimestamp > 0:
+		options.MinTimestamp = max(options.MinTimestamp, seen)
+	}
+	return options
+}
+
+// Get is Client.Get within the session.
+func (s *Session) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
+	result, err := s.client.Get(ctx, key, s.raiseOptions(options))
+	s.ObserveTimestamp(result.ReadTimestamp)
+	return result, err
+}
+
+// GetMany is Client.GetMany within the session.
+func (s *Session) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
+	result, err := s.client.GetMany(ctx, keys, s.raiseOptions(options))
+	s.ObserveTimestamp(result.ReadTimestamp)
+	return result, err
+}
+
+// ScanPage is Client.ScanPage within the session.
+func (s *Session) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
+	if request.Cursor == "" {
+		options = s.raiseOptions(options)
+	}
+	result, err := s.client.ScanPage(ctx, request, options)
+	s.ObserveTimestamp(result.ReadTimestamp)
+	return result, err
+}
+
+// Scan is Client.Scan within the session.
+func (s *Session) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
+	return iterateItems(request, func(request ScanRequest) (ReadResult, error) { return s.ScanPage(ctx, request, options) })
+}
+
+// Put is Client.Put within the session.
+func (s *Session) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
+	timestamp, err := s.client.Put(ctx, key, value, options)
+	s.ObserveTimestamp(timestamp)
+	return timestamp, err
+}
+
+// Delete is Client.Delete within the session.
+func (s *Session) Delete(ctx context.Context, key []byte, options WriteOptions) (Timestamp, error) {
+	timestamp, err := s.client.Delete(ctx, key, options)
+	s.ObserveTimestamp(timestamp)
+	return timestamp, err
+}
+
+// WriteBatch is Client.WriteBatch within the session.
+func (s *Session) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
+	results, err := s.client.WriteBatch(ctx, writes)
+	for _, result := range results {
+		s.ObserveTimestamp(result.Timestamp)
+	}
+	return results, err
+}

@@ -1,0 +1,239 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// retryClockMargin is how far the leaseholder's clock may be behind the estimate on which a RetryDeadline is based.
+// The rest of meta.RetryWindow is the time in which a write can be retried.
+const retryClockMargin = 10 * time.Second
+
+// WriteOptions holds a write's conditions.
+type WriteOptions struct {
+	// IfTimestamp makes the write fail with ErrConditionFailed unless it is the key's current version.
+	// A pointer to zero requires that the key is absent.
+	IfTimestamp *Timestamp
+	// MinTimestamp makes the write commit at or above it.
+	MinTimestamp Timestamp
+	// MaxTimestamp makes the write fail with ErrTimestampRefused rather than commit above it.
+	MaxTimestamp Timestamp
+	// RequestID makes separate calls idempotent: for one minute, a repeat with the same key and RequestID
+	// returns the first result. Without it, the retries within one call still take effect at most once.
+	RequestID string
+	// SkipRequestID saves the replicas from recording the result, which suits bulk loads that can repeat a write.
+	// The call then fails with ErrOutcomeUnknown at the first attempt that has no definite answer.
+	SkipRequestID bool
+}
+
+// Write is a put or delete of one key.
+type Write struct {
+	Key, Value []byte
+	IsDelete   bool
+	WriteOptions
+}
+
+// WriteResult is the outcome of a Write: an error, or the commit timestamp and the leaseholder that acknowledged it.
+type WriteResult struct {
+	Timestamp Timestamp
+	NodeID    NodeID
+	Region    Region
+	Err       error
+}
+
+// Put sets a key, and returns the commit timestamp once the write is durable and applied on a majority.
+func (c *Client) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
+	return c.writeOne(ctx, Write{Key: key, Value: value, WriteOptions: options})
+}
+
+// Delete removes a key, and returns the commit timestamp. Deleting an absent key succeeds.
+func (c *Client) Delete(ctx context.Context, key []byte, options WriteOptions) (Timestamp, error) {
+	return c.writeOne(ctx, Write{Key: key, IsDelete: true, WriteOptions: options})
+}
+
+func (c *Client) writeOne(ctx context.Context, write Write) (Timestamp, error) {
+	result := c.runWrites(ctx, []Write{write})[0]
+	return result.Timestamp, result.Err
+}
+
+// WriteBatch runs up to 10,000 independent writes of up to 16 MiB concurrently, and returns a result for each.
+// It is neither atomic nor ordered. If it returns an error, no write was attempted.
+func (c *Client) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
+	byteCount := 0
+	for i := range writes {
+		byteCount += len(writes[i].Key) + len(writes[i].Value)
+	}
+	if err := meta.ValidateRequestSize(len(writes), byteCount); err != nil || len(writes) == 0 {
+		return nil, exportError(err)
+	}
+	return c.runWrites(ctx, writes), nil
+}
+
+// WriteAsync starts a write without a goroutine or a context. It copies the key and value, and calls done
+// exactly once, possibly before it returns. done must not block, because it delays the other replies of its connection.
+func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
+	now := c.time.ReadMonotonic()
+	pending := c.writeCalls.Get().(*writeCall)
+	pending.done = done
+	pending.begin(c, &write, now, now.Add(c.config.Timeout), nil)
+}
+
+// writeGroup collects the results of a blocking call.
+type writeGroup struct {
+	results        []WriteResult
+	remainingCount atomic.Int32
+	finished       chan struct{}
+}
+
+func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
+	if ctx.Err() != nil {
+		return newFailedResults(len(writes), addContextError(ctx, exportError(errCanceled)))
+	}
+	group := &writeGroup{results: make([]WriteResult, len(writes)), finished: make(chan struct{})}
+	group.remainingCount.Store(int32(len(writes)))
+	now := c.time.ReadMonotonic()
+	deadline, canceled := c.getDeadline(ctx, now), ctx.Done()
+	for i := range writes {
+		pending := c.writeCalls.Get().(*writeCall)
+		pending.group, pending.groupIndex = group, i
+		pending.begin(c, &writes[i], now, deadline, canceled)
+	}
+	if !waitForCall(ctx, group.finished) {
+		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
+	}
+	for i := range group.results {
+		group.results[i].Err = addContextError(ctx, group.results[i].Err)
+	}
+	return group.results
+}
+
+func newFailedResults(count int, err error) []WriteResult {
+	results := make([]WriteResult, count)
+	for i := range results {
+		results[i].Err = err
+	}
+	return results
+}
+
+// writeCall is a pooled write. It reports to done if that is set, and otherwise to group.
+type writeCall struct {
+	call
+	request dataprotocol.WriteRequest
+	// storage holds the copies of the key and the value.
+	storage       []byte
+	reservedBytes int
+	done          func(WriteResult)
+	group         *writeGroup
+	groupIndex    int
+}
+
+func newWriteCall() any { return &writeCall{} }
+
+func (w *writeCall) begin(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}) {
+	w.call = call{
+		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true,
+		isRepeatable: !write.SkipRequestID, startedAt: now, deadline: deadline, canceled: canceled,
+	}
+	if err := w.buildRequest(write); err != nil {
+		w.fail(err)
+		return
+	}
+	w.key = w.request.Key
+	w.dispatch(now)
+}
+
+func (w *writeCall) buildRequest(write *Write) *Error {
+	w.request.Write = meta.Write{
+		Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, MinTimestamp: write.MinTimestamp, MaxTimestamp: write.MaxTimestamp,
+	}
+	if write.IfTimestamp != nil {
+		w.request.HasCondition, w.request.IfTimestamp = true, *write.IfTimestamp
+	}
+	if err := w.request.Validate(); err != nil {
+		return err
+	}
+	switch {
+	case write.SkipRequestID && write.RequestID != "":
+		return meta.NewError(meta.CodeInvalidArgument, "RequestID %.64q is set together with SkipRequestID", write.RequestID)
+	case write.RequestID != "":
+		// Records are kept per range. With the key in the hash, reuse for another key behaves the same in every range layout.
+		digest := sha256.Sum256(append(wire.AppendBytes(nil, write.Key), write.RequestID...))
+		w.request.RequestID = meta.RequestID(digest[:])
+	case !write.SkipRequestID:
+		binary.LittleEndian.PutUint64(w.request.RequestID[:], rand.Uint64())
+		binary.LittleEndian.PutUint64(w.request.RequestID[8:], rand.Uint64())
+	}
+	size := callOverheadBytes + len(write.Key) + len(write.Value)
+	if err := w.client.reserveMemory(size); err != nil {
+		return err
+	}
+	w.reservedBytes = size
+	w.storage = append(append(w.storage[:0], write.Key...), write.Value...)
+	w.request.Key, w.request.Value = w.storage[:len(write.Key)], w.storage[len(write.Key):]
+	return nil
+}
+
+func (w *writeCall) prepareAttempt() *Error {
+	w.request.RangeID = w.entry.RangeID
+	return nil
+}
+
+func (w *writeCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
+
+// appendRequest runs on an established connection, so the target's clock is known. All attempts that may
+// have an effect carry the same RetryDeadline: it is chosen anew only while every earlier attempt is known to have none.
+func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	if w.isRepeatable && !w.isAmbiguous {
+		now := w.startedAt
+		if w.attemptCount > 1 {
+			now = w.client.time.ReadMonotonic()
+		}
+		w.request.RetryDeadline = w.target.clock.Load().getClockAt(now).Add(meta.RetryWindow - retryClockMargin)
+	}
+	return w.request.AppendTo(buffer, callID)
+}
+
+func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
+	timestamp, err := dataprotocol.DecodeTimestampReply(frame.Body)
+	if err != nil || frame.Kind != dataprotocol.KindCommitted {
+		return wire.ErrMalformed
+	}
+	w.deliver(WriteResult{Timestamp: timestamp, NodeID: w.target.id, Region: w.target.location.Load().region})
+	return nil
+}
+
+// fail reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
+// The exception is a failed condition, which is evaluated at apply and recorded under the RequestID like a success.
+func (w *writeCall) fail(cause *Error) {
+	if w.isAmbiguous && cause.Code != meta.CodeConditionFailed && cause.Code != meta.CodeOutcomeUnknown {
+		cause = meta.NewError(meta.CodeOutcomeUnknown, "the write may or may not take effect: %s", cause.Message)
+	}
+	w.deliver(WriteResult{Err: exportError(cause)})
+}
+
+func (w *writeCall) deliver(result WriteResult) {
+	client, done, group, index := w.client, w.done, w.group, w.groupIndex
+	client.memory.Release(w.reservedBytes)
+	w.done, w.group, w.reservedBytes, w.request.Key, w.request.Value, w.key = nil, nil, 0, nil, nil, nil
+	if cap(w.storage) > maxPooledBufferBytes {
+		w.storage = nil
+	}
+	client.writeCalls.Put(w)
+	if done != nil {
+		done(result)
+		return
+	}
+	group.results[index] = result
+	if group.remainingCount.Add(-1) == 0 {
+		close(group.finished)
+	}
+}
