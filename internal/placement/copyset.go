@@ -12,6 +12,14 @@ const maxCopysetSize = 2 * ReplicationFactor
 // copyset is a comparable set of nodes: ascending IDs, followed by zeros.
 type copyset [maxCopysetSize]meta.NodeID
 
+func newCopyset(nodeIDs []meta.NodeID) copyset {
+	var set copyset
+	for _, nodeID := range nodeIDs {
+		set = set.addNode(nodeID)
+	}
+	return set
+}
+
 func (c *copyset) listNodes() []meta.NodeID {
 	if size := slices.Index(c[:], 0); size >= 0 {
 		return c[:size]

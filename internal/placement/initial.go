@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -43,6 +44,7 @@ func buildRanges(splitKeys [][]byte, getCopyset func(rangeIndex int) []meta.Node
 	boundaries := slices.Concat([][]byte{nil}, splitKeys, [][]byte{nil})
 	ranges := make([]meta.RangeInfo, len(splitKeys)+1)
 	leaseCounts := make(map[meta.NodeID]int)
+	random := rand.New(rand.NewPCG(1, 1))
 	for i := range ranges {
 		nodeIDs := getCopyset(i)
 		descriptor := &meta.Descriptor{
@@ -52,8 +54,8 @@ func buildRanges(splitKeys [][]byte, getCopyset func(rangeIndex int) []meta.Node
 			Replicas:      make([]meta.Replica, len(nodeIDs)),
 			NextReplicaID: meta.ReplicaID(len(nodeIDs) + 1),
 		}
-		// The rotation spreads ties over the regions.
-		leaseholder := nodeIDs[i%len(nodeIDs)]
+		// Random ties spread a node's leases over all its copysets, and so over all its peers when it fails.
+		leaseholder := nodeIDs[random.IntN(len(nodeIDs))]
 		for j, nodeID := range nodeIDs {
 			descriptor.Replicas[j] = meta.Replica{NodeID: nodeID, ID: meta.ReplicaID(j + 1)}
 			if leaseCounts[nodeID] < leaseCounts[leaseholder] {

@@ -30,7 +30,7 @@ func newPermutation(regions []region, random *rand.Rand) permutation {
 	for _, regionIndex := range random.Perm(len(regions)) {
 		region := regions[regionIndex]
 		for _, nodeIndex := range random.Perm(len(region.nodes)) {
-			end += region.share / float64(len(region.nodes))
+			end += region.getNodeShare()
 			segments = append(segments, segment{nodeID: region.nodes[nodeIndex], end: end})
 		}
 	}
@@ -60,7 +60,7 @@ func newLayout(nodes []meta.NodeRecord, peerLimit int) layout {
 	regions := groupByRegion(nodes)
 	var result layout
 	for _, region := range regions {
-		result.blockSize = max(result.blockSize, int(math.Ceil(float64(len(region.nodes))/region.share-positionTolerance)))
+		result.blockSize = max(result.blockSize, int(math.Ceil(1/region.getNodeShare()-positionTolerance)))
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	peers := make(peerGraph)
@@ -85,4 +85,28 @@ func (l layout) getCopyset(rangeIndex int) []meta.NodeID {
 	phase := math.Mod(0.5+float64(block/len(l.permutations))*math.Phi, 1)
 	position := (float64(rangeIndex%l.blockSize) + phase) / float64(l.blockSize)
 	return l.permutations[block%len(l.permutations)].getCopyset(position)
+}
+
+// peerGraph counts, for each node and each of its peers, the copysets that contain both.
+type peerGraph map[meta.NodeID]map[meta.NodeID]int
+
+func (g peerGraph) addCopyset(nodeIDs []meta.NodeID) {
+	for _, nodeID := range nodeIDs {
+		if g[nodeID] == nil {
+			g[nodeID] = make(map[meta.NodeID]int)
+		}
+		for _, peerID := range nodeIDs {
+			if peerID != nodeID {
+				g[nodeID][peerID]++
+			}
+		}
+	}
+}
+
+func (g peerGraph) getMaxPeerCount() int {
+	maxPeerCount := 0
+	for _, peers := range g {
+		maxPeerCount = max(maxPeerCount, len(peers))
+	}
+	return maxPeerCount
 }

@@ -22,15 +22,12 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 			candidates = append(candidates, node)
 		}
 	}
-	if len(candidates) == 0 {
+	// Removing a dead voter without a replacement would tolerate no more failures, and it may return.
+	if len(candidates) < max(1, min(ReplicationFactor, len(current))) {
 		return slices.Sorted(slices.Values(current))
 	}
-	// An even number of voters tolerates no more failures than one fewer. But a group that has
-	// lost one of three voters keeps the other two: they hold the only copies of its state.
+	// An even number of voters tolerates no more failures than one fewer.
 	memberCount := min(maxSystemMembers, len(candidates)-1+len(candidates)%2)
-	if len(candidates) == 2 && len(current) > 1 {
-		memberCount = 2
-	}
 	var members []meta.NodeID
 	countByRegion := make(map[meta.Region]int)
 	for range memberCount {
@@ -58,7 +55,12 @@ func CheckDecommission(nodes []Node, nodeIDs ...meta.NodeID) error {
 		}
 	}
 	var before, after []meta.NodeRecord
+	nodeCount := 0
 	for _, node := range nodes {
+		// Dead and decommissioning nodes count: their replicas need a destination too.
+		if node.Record.Membership != meta.MembershipRemoved {
+			nodeCount++
+		}
 		if node.isMember() {
 			before = append(before, node.Record)
 			if !slices.Contains(nodeIDs, node.Record.ID) {
@@ -66,7 +68,7 @@ func CheckDecommission(nodes []Node, nodeIDs ...meta.NodeID) error {
 			}
 		}
 	}
-	if replicaCount := min(ReplicationFactor, len(before)); len(after) < replicaCount {
+	if replicaCount := min(ReplicationFactor, nodeCount); len(after) < replicaCount {
 		return fmt.Errorf("decommissioning nodes %v would leave %d nodes for %d replicas of each range; add a node first",
 			nodeIDs, len(after), replicaCount)
 	}

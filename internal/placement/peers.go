@@ -1,27 +1,72 @@
 package placement
 
-import "github.com/tidemark-db/tidemark/internal/meta"
+import "slices"
 
-// peerGraph counts, for each node and each of its peers, the copysets that contain both.
-type peerGraph map[meta.NodeID]map[meta.NodeID]int
+// transientPeers is how far a node may exceed its peer limit while ranges move,
+// because the old and new replicas of a range are peers until its order finishes.
+const transientPeers = 4
 
-func (g peerGraph) addCopyset(nodeIDs []meta.NodeID) {
-	for _, nodeID := range nodeIDs {
-		if g[nodeID] == nil {
-			g[nodeID] = make(map[meta.NodeID]int)
-		}
-		for _, peerID := range nodeIDs {
-			if peerID != nodeID {
-				g[nodeID][peerID]++
+type peerLink struct {
+	node       *nodeState
+	rangeCount int
+}
+
+func (n *nodeState) addSharedRanges(peer *nodeState, delta int) {
+	i := n.findPeer(peer)
+	if i < 0 {
+		i, n.peers = len(n.peers), append(n.peers, peerLink{node: peer})
+	}
+	if n.peers[i].rangeCount += delta; n.peers[i].rangeCount == 0 {
+		n.peers = slices.Delete(n.peers, i, i+1)
+	}
+}
+
+// findPeer returns the index of peer in n.peers, or -1.
+func (n *nodeState) findPeer(peer *nodeState) int {
+	return slices.IndexFunc(n.peers, func(link peerLink) bool { return link.node == peer })
+}
+
+// addContacts records that each of nodes shares a range with each of others.
+func addContacts(nodes, others []*nodeState) {
+	for _, node := range nodes {
+		for _, other := range others {
+			if node.isNewContact(other) {
+				node.contacts = append(node.contacts, other)
+				other.contacts = append(other.contacts, node)
 			}
 		}
 	}
 }
 
-func (g peerGraph) getMaxPeerCount() int {
-	maxPeerCount := 0
-	for _, peers := range g {
-		maxPeerCount = max(maxPeerCount, len(peers))
+func (n *nodeState) isNewContact(other *nodeState) bool {
+	return n != other && n.Record.IsLive && other.Record.IsLive && !slices.Contains(n.contacts, other)
+}
+
+func (n *nodeState) countSpareContacts() int {
+	return max(0, max(MaxPeers, n.peerLimit, len(n.peers))+transientPeers-len(n.contacts))
+}
+
+// hasSpareContacts reports whether the node can exchange a range with any copyset.
+func (n *nodeState) hasSpareContacts() bool { return n.countSpareContacts() >= ReplicationFactor }
+
+// canAddContacts reports whether all nodes of source and target may share a range for a while.
+func canAddContacts(source, target []*nodeState) bool {
+	nodes := append(make([]*nodeState, 0, 2*maxCopysetSize), source...)
+	for _, node := range target {
+		if !slices.Contains(source, node) {
+			nodes = append(nodes, node)
+		}
 	}
-	return maxPeerCount
+	for _, node := range nodes {
+		spareCount := node.countSpareContacts()
+		for _, other := range nodes {
+			if node.isNewContact(other) {
+				spareCount--
+			}
+		}
+		if spareCount < 0 {
+			return false
+		}
+	}
+	return true
 }

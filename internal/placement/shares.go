@@ -15,6 +15,9 @@ type region struct {
 	share float64
 }
 
+// getNodeShare returns the fraction of all ranges that one node of the region stores.
+func (r region) getNodeShare() float64 { return r.share / float64(len(r.nodes)) }
+
 // groupByRegion returns the regions of nodes, in name order, with their shares of the replicas.
 func groupByRegion(nodes []meta.NodeRecord) []region {
 	nodesByRegion := make(map[meta.Region][]meta.NodeID)

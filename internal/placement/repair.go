@@ -1,0 +1,122 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// batchSize ranges follow one search for a destination, which divides the cost of searching.
+const batchSize = 8
+
+// needsRepair reports whether the ranges of group must change their replicas. With too few
+// members to replace a dead node, its replicas stay: the node may still return.
+func (p *planner) needsRepair(group *groupState) bool {
+	set := group.copyset
+	if p.replicaCount < min(ReplicationFactor, len(set.nodes)) {
+		return false
+	}
+	return !set.isValid || group.key.hasLearner || !p.isPreferenceMet(group, set.nodes)
+}
+
+// isPreferenceMet reports whether nodes include the region that group prefers for its leases,
+// if it prefers one that has a member.
+func (p *planner) isPreferenceMet(group *groupState, nodes []*nodeState) bool {
+	name := group.key.preferredRegion
+	return name == "" || hasRegion(nodes, name) || !p.regions[name]
+}
+
+// repairRanges gives valid copysets to the ranges that need them, those with the fewest live voters first.
+func (p *planner) repairRanges() {
+	var groupsByLiveCount [maxCopysetSize + 1][]*groupState
+	for _, group := range p.groups {
+		if p.needsRepair(group) {
+			liveCount := countLiveNodes(group.copyset.nodes)
+			groupsByLiveCount[liveCount] = append(groupsByLiveCount[liveCount], group)
+		}
+	}
+	for _, groups := range groupsByLiveCount {
+		// One batch per group and round uses all senders at once.
+		for len(groups) > 0 {
+			groups = slices.DeleteFunc(groups, func(group *groupState) bool { return !p.repairBatch(group) })
+		}
+	}
+}
+
+// repairBatch orders the repair of some ranges of group, and reports whether it could.
+func (p *planner) repairBatch(group *groupState) bool {
+	if !p.canSendReplica(group) {
+		return false
+	}
+	target := p.chooseSurvivors(group)
+	for len(target) < p.replicaCount {
+		node := p.chooseReplacement(group, target)
+		if node == nil {
+			return false
+		}
+		target = append(target, node)
+	}
+	// A batch must be small beside a node's share, or it would unbalance a small cluster.
+	rangeCount := min(batchSize, 1+int(tolerance*target[len(target)-1].evenReplicaCount/2))
+	for i := range rangeCount {
+		if !p.canSendReplica(group) || !canMoveRange(group.copyset.nodes, target) || !p.orderReplicas(group, target) {
+			return i > 0
+		}
+	}
+	return true
+}
+
+// chooseSurvivors returns the largest and cheapest subset of the voters of group that is part of a valid copyset.
+func (p *planner) chooseSurvivors(group *groupState) []*nodeState {
+	var best []*nodeState
+	bestCost := 0.0
+	for mask := 1; mask < 1<<len(group.copyset.nodes); mask++ {
+		var subset []*nodeState
+		cost := 0.0
+		for i, node := range group.copyset.nodes {
+			if mask&(1<<i) != 0 && node.isMember() {
+				subset = append(subset, node)
+				cost += node.getAdditionCost()
+			}
+		}
+		if p.canComplete(group, subset) && cmp.Or(
+			cmp.Compare(len(subset), len(best)),
+			cmp.Compare(countLiveNodes(subset), countLiveNodes(best)),
+			cmp.Compare(bestCost, cost)) > 0 {
+			best, bestCost = subset, cost
+		}
+	}
+	return best
+}
+
+// chooseReplacement returns the cheapest node to add to partial that can take a range now.
+// It returns nil if there is none, or if a much cheaper node is only busy with other orders.
+func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *nodeState {
+	var best *nodeState
+	bestCost, minCost := math.Inf(1), math.Inf(1)
+	candidate := append(slices.Clone(partial), nil)
+	for _, node := range p.members {
+		candidate[len(partial)] = node
+		if !node.canGrow() || node.getAdditionCost() >= bestCost || slices.Contains(partial, node) || !p.canComplete(group, candidate) {
+			continue
+		}
+		cost := node.getAdditionCost() + getPeerCost(candidate)
+		minCost = min(minCost, cost)
+		if cost < bestCost && canMoveRange(group.copyset.nodes, candidate) {
+			best, bestCost = node, cost
+		}
+	}
+	if bestCost > minCost+tolerance/2 {
+		return nil
+	}
+	return best
+}
+
+// canComplete reports whether adding members to partial can make it a valid copyset for group.
+func (p *planner) canComplete(group *groupState, partial []*nodeState) bool {
+	missingRegionCount := p.regionCount - countRegions(partial)
+	if !p.isPreferenceMet(group, partial) {
+		missingRegionCount = max(1, missingRegionCount)
+	}
+	return len(partial)+max(0, missingRegionCount) <= p.replicaCount
+}
