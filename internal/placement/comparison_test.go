@@ -12,7 +12,6 @@ import (
 // BenchmarkLayouts reports the properties of initial placements of 250,000 ranges on 450 nodes.
 func BenchmarkLayouts(b *testing.B) {
 	records := newEmptyCluster(b, 150, 150, 150).listRecords()
-	b.Run("random", func(b *testing.B) { reportLayout(b, newRandomLayout(records)) })
 	for _, peerLimit := range []int{2, 4, 8, 12, 16, 32} {
 		b.Run(fmt.Sprintf("peers=%d", peerLimit), func(b *testing.B) {
 			reportLayout(b, newLayout(records, peerLimit).getCopyset)
