@@ -115,3 +115,6 @@ func (d *Decoder) Finish() error {
 	}
 	return d.Err()
 }
+
+// GetRemainingSize returns the number of bytes not yet consumed.
+func (d *Decoder) GetRemainingSize() int { return len(d.remaining) }
