@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// Follower is what a leader knows of another replica, beyond Raft's own progress.
+type Follower struct {
+	meta.Replica
+	// Applied is the index that the follower last reported, or zero if it has not reported in this term.
+	Applied meta.LogIndex
+	// WaitingSince is when the follower last advanced, fell behind or was sent a heartbeat.
+	WaitingSince hlc.Instant
+	// sentCommit is the highest commit index that the appends sent so far let the follower reach.
+	sentCommit meta.LogIndex
+}
+
+// Followers tracks the other replicas of a range for one term of its leader.
+type Followers []Follower
+
+// Update returns the followers of descriptor, keeping what is known of those that remain.
+func (f Followers) Update(descriptor *meta.Descriptor, leader meta.ReplicaID) Followers {
+	next := make(Followers, 0, len(descriptor.Replicas)-1)
+	for _, member := range descriptor.Replicas {
+		if member.ID == leader {
+			continue
+		}
+		var follower Follower
+		if known := f.Find(member.ID); known != nil {
+			follower = *known
+		}
+		follower.Replica = member
+		next = append(next, follower)
+	}
+	return next
+}
+
+// Find returns the follower with the given ID, or nil.
+func (f Followers) Find(id meta.ReplicaID) *Follower {
+	for i := range f {
+		if f[i].ID == id {
+			return &f[i]
+		}
+	}
+	return nil
+}
+
+// GetMajorityApplied returns the highest index that the leader and a majority of the voters have applied.
+func (f Followers) GetMajorityApplied(leaderApplied meta.LogIndex) meta.LogIndex {
+	indexes := append(make([]meta.LogIndex, 0, 8), leaderApplied)
+	for i := range f {
+		if !f[i].IsLearner {
+			indexes = append(indexes, f[i].Applied)
+		}
+	}
+	slices.Sort(indexes)
+	return min(indexes[(len(indexes)-1)/2], leaderApplied)
+}
+
+// GetAllApplied returns the highest index that every replica has applied.
+func (f Followers) GetAllApplied(leaderApplied meta.LogIndex) meta.LogIndex {
+	for i := range f {
+		leaderApplied = min(leaderApplied, f[i].Applied)
+	}
+	return leaderApplied
+}
+
+// ResendCommit lets the next empty append through, because an earlier message may have been lost.
+func (f *Follower) ResendCommit() { f.sentCommit = 0 }
+
+// PrepareAppend applies early commit to an append from a Ready that is already synced,
+// and reports whether the message is still worth sending.
+//
+// With exactly three voters, the leader and one voting follower are a majority. So a follower that
+// syncs an entry of the leader's term, which the leader synced first, knows that it is committed:
+// it can apply it and say so in its first reply. The later commit broadcast then tells it nothing.
+func (g *Group) PrepareAppend(message *raftpb.Message, follower *Follower) bool {
+	lastIndex := meta.LogIndex(message.Index) + meta.LogIndex(len(message.Entries))
+	if len(message.Entries) > 0 && g.canCommitEarly(lastIndex, meta.Term(message.Term), follower) {
+		message.Commit = max(message.Commit, uint64(lastIndex))
+	}
+	commit := min(meta.LogIndex(message.Commit), lastIndex)
+	isNews := len(message.Entries) > 0 || commit > follower.sentCommit
+	follower.sentCommit = max(follower.sentCommit, commit)
+	return isNews
+}
+
+func (g *Group) canCommitEarly(index meta.LogIndex, term meta.Term, follower *Follower) bool {
+	// The log is consulted because a newer leader may have replaced the entry before it was synced.
+	syncedTerm, err := g.Log.getTerm(index)
+	return err == nil && syncedTerm == term &&
+		!follower.IsLearner && g.state.Descriptor.CountVoters() == 3 && !g.HasPendingConfigChange()
+}

@@ -1,0 +1,259 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
+)
+
+// Flow control of one follower.
+const (
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 4096
+	maxInflightBytes    = 16 << 20
+)
+
+// Group is one replica's side of a range's Raft group.
+//
+// It has no election timer and is never ticked on a schedule: its owner calls Campaign and
+// SendHeartbeats when node-level failure detection says so.
+type Group struct {
+	Log Log
+	id  meta.ReplicaID
+	// state is the replica's applied state.
+	state     *State
+	hardState raftpb.HardState
+	// node is nil until it is needed, and again after Release.
+	node *raft.RawNode
+	// lastIndex includes the leader's proposals that have not yet been in a Ready.
+	lastIndex meta.LogIndex
+	// configIndex is at or above the index of every configuration change in the log.
+	configIndex meta.LogIndex
+}
+
+// Init starts the group with an empty log after state. logBytes accounts for the entries in memory.
+func (g *Group) Init(id meta.ReplicaID, state *State, logBytes *int64) {
+	*g = Group{id: id, state: state, Log: Log{totalBytes: logBytes}}
+	g.ResetLog(state.AppliedIndex, state.AppliedTerm)
+}
+
+// ResetLog empties the log, to continue after a snapshot.
+func (g *Group) ResetLog(index meta.LogIndex, term meta.Term) {
+	g.Log.Reset(index, term)
+	g.lastIndex = index
+	g.mergeHardState(raftpb.HardState{Term: uint64(term), Commit: uint64(index)})
+}
+
+// Append records what a Ready, or a record replayed from disk, says about the log and the hard state.
+func (g *Group) Append(hardState raftpb.HardState, entries []raftpb.Entry) error {
+	g.mergeHardState(hardState)
+	for i := range entries {
+		if entries[i].Type == raftpb.EntryConfChange {
+			g.configIndex = meta.LogIndex(entries[i].Index)
+		}
+	}
+	err := g.Log.Append(entries)
+	g.lastIndex = g.Log.GetLastIndex()
+	return err
+}
+
+// mergeHardState keeps the newer of each part, since replay may meet records older than the saved state.
+func (g *Group) mergeHardState(next raftpb.HardState) {
+	if next.Term > g.hardState.Term || next.Term == g.hardState.Term && next.Vote != raft.None {
+		g.hardState.Term, g.hardState.Vote = next.Term, next.Vote
+	}
+	g.hardState.Commit = max(g.hardState.Commit, next.Commit)
+}
+
+// GetID returns the replica's ID.
+func (g *Group) GetID() meta.ReplicaID { return g.id }
+
+// GetHardState returns the hard state as of the last Append.
+func (g *Group) GetHardState() raftpb.HardState { return g.hardState }
+
+// GetLastIndex returns the index of the last appended entry.
+func (g *Group) GetLastIndex() meta.LogIndex { return g.lastIndex }
+
+// HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.
+func (g *Group) HasPendingConfigChange() bool {
+	return min(g.configIndex, g.lastIndex) > g.state.AppliedIndex
+}
+
+// GetRole returns the current term, and whether this replica leads it.
+func (g *Group) GetRole() (term meta.Term, isLeader bool) {
+	if g.node == nil {
+		return meta.Term(g.hardState.Term), false
+	}
+	status := g.node.BasicStatus()
+	return meta.Term(status.Term), status.RaftState == raft.StateLeader
+}
+
+// Release frees the Raft node of a follower that has nothing in flight. To Raft, the next use is a restart.
+func (g *Group) Release() {
+	if _, isLeader := g.GetRole(); !isLeader && !g.HasReady() && g.lastIndex == g.state.AppliedIndex {
+		g.node = nil
+	}
+}
+
+func (g *Group) getNode() *raft.RawNode {
+	if g.node != nil {
+		return g.node
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(g.id),
+		ElectionTick:              math.MaxInt32,
+		HeartbeatTick:             1,
+		Storage:                   (*groupStorage)(g),
+		Applied:                   uint64(g.state.AppliedIndex),
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  math.MaxUint64,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    raftutil.Logger,
+	})
+	if err != nil {
+		panic(err)
+	}
+	g.node = node
+	return node
+}
+
+// Step delivers a message. Raft refuses only replies from former members, which need no answer.
+func (g *Group) Step(message *raftpb.Message) { _ = g.getNode().Step(*message) }
+
+// HasReady reports whether there is work for TakeReady.
+func (g *Group) HasReady() bool { return g.node != nil && g.node.HasReady() }
+
+// TakeReady returns the pending work. The caller calls Advance before it takes more.
+func (g *Group) TakeReady() raft.Ready { return g.node.Ready() }
+
+// Advance reports that the last Ready is durable and handled.
+func (g *Group) Advance() { g.node.Advance(raft.Ready{}) }
+
+// Propose appends command to the leader's log and returns its index, or false if Raft refuses it.
+func (g *Group) Propose(command *Command, sizeHint int) (meta.LogIndex, bool) {
+	data := command.AppendTo(make([]byte, 0, sizeHint))
+	if command.Kind != CommandChangeReplicas {
+		return g.finishProposal(g.node.Propose(data))
+	}
+	change := describeChange(g.state.Descriptor, command.Descriptor)
+	change.Context = data
+	index, isAppended := g.finishProposal(g.node.ProposeConfChange(change))
+	g.configIndex = g.lastIndex
+	return index, isAppended
+}
+
+func (g *Group) finishProposal(err error) (meta.LogIndex, bool) {
+	if err != nil {
+		return 0, false
+	}
+	g.lastIndex++
+	return g.lastIndex, true
+}
+
+// DecodeEntry replaces command with the content of entry.
+func DecodeEntry(entry *raftpb.Entry, command *Command) error {
+	if entry.Type != raftpb.EntryConfChange {
+		return command.Decode(entry.Data)
+	}
+	var change raftpb.ConfChange
+	if err := change.Unmarshal(entry.Data); err != nil {
+		return err
+	}
+	return command.Decode(change.Context)
+}
+
+// ApplyDescriptor tells Raft that the applied descriptor has replaced previous, by a replica change.
+func (g *Group) ApplyDescriptor(previous *meta.Descriptor) {
+	if g.node != nil {
+		g.node.ApplyConfChange(describeChange(previous, g.state.Descriptor))
+	}
+}
+
+// describeChange returns the one difference between the replicas of two descriptors.
+func describeChange(previous, next *meta.Descriptor) raftpb.ConfChange {
+	for _, member := range next.Replicas {
+		if old, existed := previous.FindReplica(member.ID); !existed {
+			return raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(member.ID)}
+		} else if old.IsLearner && !member.IsLearner {
+			return raftpb.ConfChange{Type: raftpb.ConfChangeAddNode, NodeID: uint64(member.ID)}
+		}
+	}
+	for _, member := range previous.Replicas {
+		if next.HasRemoved(member.ID) {
+			return raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(member.ID)}
+		}
+	}
+	panic("the descriptors have the same replicas")
+}
+
+// Campaign starts an election with a pre-vote, which cannot disturb a leader that others follow.
+func (g *Group) Campaign() { g.Step(&raftpb.Message{Type: raftpb.MsgHup}) }
+
+// ForceCampaign starts an election without a pre-vote.
+func (g *Group) ForceCampaign() { g.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow}) }
+
+// StepDown makes the leader a follower in a new term. etcd/raft has no call for that, so the leader
+// is shown a reply from the next term.
+func (g *Group) StepDown() {
+	term, _ := g.GetRole()
+	g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(g.id), Term: uint64(term) + 1})
+}
+
+// TransferLeadership makes target campaign once it has the whole log. The leader proposes nothing more in its term.
+func (g *Group) TransferLeadership(target meta.ReplicaID) { g.node.TransferLeader(uint64(target)) }
+
+// SendHeartbeats makes the leader send heartbeats. Their replies restart any stalled replication.
+func (g *Group) SendHeartbeats() { g.node.Tick() }
+
+// PauseReplication stops appends to a follower until it answers a heartbeat.
+func (g *Group) PauseReplication(follower meta.ReplicaID) { g.node.ReportUnreachable(uint64(follower)) }
+
+// FinishSnapshot lets the leader probe a follower again, after a snapshot has succeeded or failed.
+func (g *Group) FinishSnapshot(follower meta.ReplicaID) {
+	g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)
+}
+
+// DescribeSnapshot returns the Raft metadata of a snapshot of state.
+func DescribeSnapshot(state *State) raftpb.SnapshotMetadata {
+	metadata := raftpb.SnapshotMetadata{Index: uint64(state.AppliedIndex), Term: uint64(state.AppliedTerm)}
+	for _, member := range state.Descriptor.Replicas {
+		if member.IsLearner {
+			metadata.ConfState.Learners = append(metadata.ConfState.Learners, uint64(member.ID))
+		} else {
+			metadata.ConfState.Voters = append(metadata.ConfState.Voters, uint64(member.ID))
+		}
+	}
+	return metadata
+}
+
+// groupStorage is a Group as raft.Storage.
+type groupStorage Group
+
+func (s *groupStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+	return s.hardState, DescribeSnapshot(s.state).ConfState, nil
+}
+
+func (s *groupStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
+	return s.Log.getSlice(meta.LogIndex(low), meta.LogIndex(high), maxBytes)
+}
+
+func (s *groupStorage) Term(index uint64) (uint64, error) {
+	term, err := s.Log.getTerm(meta.LogIndex(index))
+	return uint64(term), err
+}
+
+func (s *groupStorage) LastIndex() (uint64, error) { return uint64(s.Log.GetLastIndex()), nil }
+
+func (s *groupStorage) FirstIndex() (uint64, error) { return uint64(s.Log.compactedIndex) + 1, nil }
+
+// Snapshot returns no data. The store answers the resulting message by streaming the current state.
+func (s *groupStorage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{Metadata: DescribeSnapshot(s.state)}, nil
+}
