@@ -56,6 +56,7 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 			result, err = m.applyWrite(&command.Writes[i], data)
 			effect.Results = append(effect.Results, result)
 		}
+		m.Requests.expire(m.State.LastWrite)
 	case CommandLease:
 		effect.IsRejected = !m.isVoter(command.Lease.Holder.NodeID)
 		if !effect.IsRejected {

@@ -86,12 +86,12 @@ func (r *Requests) add(record *requestRecord) {
 	r.encoded = record.appendTo(r.encoded)
 }
 
-// Expire releases the records that no write above closed can repeat.
-func (r *Requests) Expire(closed hlc.Timestamp) {
+// expire releases the records that no write above lastWrite can repeat.
+func (r *Requests) expire(lastWrite hlc.Timestamp) {
 	for len(r.encoded) > 0 {
 		decoder := wire.NewDecoder(r.encoded)
 		record := decodeRequestRecord(decoder)
-		if !isExpired(record.result, closed) {
+		if !isExpired(record.result, lastWrite) {
 			return
 		}
 		if r.offsets[record.id] == r.droppedBytes {

@@ -10,7 +10,7 @@ import (
 // Status summarizes a store for metrics and operators.
 type Status struct {
 	ReplicaCount int
-	// LeaseCount is the number of ranges that this node serves as leaseholder.
+	// LeaseCount is the number of ranges that this node serves as leaseholder, or is still handing over.
 	LeaseCount int
 	// WritableLeaseCount is the part of LeaseCount that has no unsettled predecessor.
 	WritableLeaseCount int

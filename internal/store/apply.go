@@ -1,0 +1,127 @@
+package store
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/mvcc"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// applyBatch is the one batch into which all replicas apply. It implements replica.Data.
+type applyBatch struct {
+	*mvcc.Batch
+	data *mvcc.Store
+}
+
+func (b *applyBatch) WriteVersion(write *replica.StampedWrite) int64 {
+	if write.IsDelete {
+		b.Delete(write.Key, write.Timestamp)
+	} else {
+		b.Put(write.Key, write.Value, write.Timestamp)
+	}
+	return mvcc.GetVersionSize(write.Key, write.Value)
+}
+
+func (b *applyBatch) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
+	if err := b.Commit(); err != nil {
+		return 0, err
+	}
+	return b.data.GetVersionTimestamp(key, at)
+}
+
+func (s *Store) commitBatch() {
+	if s.err == nil {
+		s.fail(s.pipeline.batch.Commit())
+	}
+}
+
+// applyAllCommitted applies whatever is durably committed, as recovery would before the next record.
+// Only a delayed apply can have left anything.
+func (r *localReplica) applyAllCommitted() {
+	r.applyThrough(meta.LogIndex(r.group.GetHardState().Commit))
+	r.store.commitBatch()
+	r.publishView()
+}
+
+// applyThrough applies entries into the batch. The caller commits the batch, then publishes a view.
+func (r *localReplica) applyThrough(index meta.LogIndex) {
+	s := r.store
+	if index <= r.state.AppliedIndex {
+		return
+	}
+	if r.group.Log.GetCompactedIndex() > r.state.AppliedIndex || index > r.group.Log.GetLastIndex() {
+		s.fail(fmt.Errorf("range %d: the log lacks committed entries %d to %d", r.getRangeID(), r.state.AppliedIndex+1, index))
+		return
+	}
+	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)[:index-r.state.AppliedIndex]
+	for i := 0; i < len(entries) && s.err == nil; i++ {
+		if err := r.applyEntry(&entries[i]); err != nil {
+			s.fail(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
+		}
+	}
+	r.markDirty()
+}
+
+func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
+	p := &r.store.pipeline
+	command, effect := &p.command, &p.effect
+	if err := replica.DecodeEntry(entry, command); err != nil {
+		return err
+	}
+	previous := r.state.GetInfo()
+	previousEpoch := r.state.Lease.Holder.Epoch
+	if err := r.machine.Apply(meta.Term(entry.Term), command, &p.batch, effect); err != nil {
+		return err
+	}
+	r.recordOutcome(entry, effect)
+	if command.Kind != replica.CommandWrite {
+		r.requestReconcile()
+	}
+	if effect.IsRejected {
+		return nil
+	}
+	if timestamp, isStamped := command.GetFirstTimestamp(); isStamped {
+		// The other side of every promise: if one was false, stop rather than answer wrongly again.
+		if closed := r.getClosed(); timestamp <= closed {
+			return fmt.Errorf("timestamp %d is not above the closed timestamp %d", timestamp, closed)
+		}
+		r.noteWrite(timestamp)
+	}
+	switch command.Kind {
+	case replica.CommandLease:
+		r.handleLeaseChange(previous.Leaseholder, previousEpoch)
+	case replica.CommandSplit:
+		r.handleSplit(previous.Descriptor, effect.Right)
+	case replica.CommandChangeReplicas:
+		r.group.ApplyDescriptor(previous.Descriptor)
+		r.handleDescriptorChange(previous.Descriptor)
+		r.publishToDirectory(r.state.GetInfo())
+		if r.state.Descriptor.HasRemoved(r.group.GetID()) {
+			r.markRemoved()
+		}
+	case replica.CommandNone, replica.CommandWrite:
+	}
+	return nil
+}
+
+func (r *localReplica) handleLeaseChange(previousNode meta.NodeID, previousEpoch meta.Epoch) {
+	r.markChanged()
+	// The directory already names the planned holder of a new cluster's range.
+	if previousEpoch != 0 || previousNode != r.state.Lease.Holder.NodeID {
+		r.publishToDirectory(r.state.GetInfo())
+	}
+}
+
+// publishToDirectory reports a change, on the leader and the holder. If both fail first, the next takeover reports it.
+func (r *localReplica) publishToDirectory(ranges ...meta.RangeInfo) {
+	s := r.store
+	if s.health.isVerified() && (r.leader != nil || r.state.Lease.Holder == s.getHolder()) {
+		for _, info := range ranges {
+			s.deps.Cluster.PublishRange(info)
+		}
+	}
+}

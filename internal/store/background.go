@@ -1,0 +1,35 @@
+package store
+
+// maxBackgroundScans is the concurrency of one scanQueue.
+const maxBackgroundScans = 2
+
+// scanJob reads storage on another thread, and returns what to do with the result on the store's.
+type scanJob func() (finish func())
+
+// scanQueue runs jobs in order, a few at a time. Each replica has at most one job in a queue.
+type scanQueue struct {
+	waiting      []scanJob
+	runningCount int
+}
+
+func (q *scanQueue) add(s *Store, job scanJob) {
+	q.waiting = append(q.waiting, job)
+	q.startNext(s)
+}
+
+func (q *scanQueue) startNext(s *Store) {
+	if len(q.waiting) == 0 || q.runningCount == maxBackgroundScans {
+		return
+	}
+	job := q.waiting[0]
+	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	q.runningCount++
+	s.deps.Executor.Go(func() {
+		finish := job()
+		s.post(func() {
+			finish()
+			q.runningCount--
+			q.startNext(s)
+		})
+	})
+}

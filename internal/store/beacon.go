@@ -1,0 +1,96 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/closedts"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// beacon is the one message that a node sends each peer per interval: its closed timestamp update,
+// and everything that failure detection needs.
+type beacon struct {
+	status beaconStatus
+	// update has epoch zero until the sender has an epoch.
+	update closedts.Update
+}
+
+type beaconStatus struct {
+	// isAvailable means that the sender hears the receiver, and can vote and acknowledge.
+	isAvailable   bool
+	acceptsLeases bool
+	isDiskLow     bool
+	// sharesRanges asks for beacons in return, even if the receiver has no replica yet.
+	sharesRanges bool
+	// needsFullUpdate reports a gap in the receiver's updates.
+	needsFullUpdate bool
+	wall            hlc.Timestamp
+	// clockLead is the sender's measurement of the receiver's clock; see peer.clockLead.
+	clockLead time.Duration
+	// diskCounter is the sender's own, and observedCounter the highest that it has seen from the receiver.
+	diskCounter, observedCounter meta.DiskCounter
+}
+
+func (b *beacon) encode() []byte {
+	status := &b.status
+	buffer := make([]byte, 0, 64+8*len(b.update.Indexes))
+	for _, flag := range []bool{status.isAvailable, status.acceptsLeases, status.isDiskLow, status.sharesRanges, status.needsFullUpdate} {
+		buffer = wire.AppendBool(buffer, flag)
+	}
+	buffer = wire.AppendInt(wire.AppendInt(buffer, status.wall), status.clockLead)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, status.diskCounter), status.observedCounter)
+	return b.update.AppendTo(buffer)
+}
+
+func decodeBeacon(payload []byte) (beacon, error) {
+	decoder := wire.NewDecoder(payload)
+	b := beacon{
+		status: beaconStatus{
+			isAvailable:     decoder.ReadBool(),
+			acceptsLeases:   decoder.ReadBool(),
+			isDiskLow:       decoder.ReadBool(),
+			sharesRanges:    decoder.ReadBool(),
+			needsFullUpdate: decoder.ReadBool(),
+			wall:            wire.ReadInt[hlc.Timestamp](decoder),
+			clockLead:       wire.ReadInt[time.Duration](decoder),
+			diskCounter:     wire.ReadInt[meta.DiskCounter](decoder),
+			observedCounter: wire.ReadInt[meta.DiskCounter](decoder),
+		},
+		update: closedts.DecodeUpdate(decoder),
+	}
+	return b, decoder.Finish()
+}
+
+func (s *Store) sendBeacon(p *peer, update closedts.Update) {
+	b := beacon{update: update, status: beaconStatus{
+		isAvailable:     s.isHearing(p) && s.health.isVerified() && !s.health.isDiskStalled,
+		acceptsLeases:   s.acceptsLeases(),
+		isDiskLow:       s.health.isDiskLow,
+		sharesRanges:    len(p.replicas) > 0,
+		needsFullUpdate: p.stream != nil && p.stream.HasGap(),
+		wall:            s.deps.Time.ReadWall(),
+		clockLead:       max(p.clockLead, 0),
+		diskCounter:     s.health.diskCounter,
+		observedCounter: p.diskCounter,
+	}}
+	s.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encode())
+}
+
+func (s *Store) handleBeacon(p *peer, payload []byte) error {
+	b, err := decodeBeacon(payload)
+	if err != nil {
+		return err
+	}
+	s.checkObservedCounter(p.id, b.status.observedCounter)
+	p.heardAt, p.status = s.now, b.status
+	p.clockLead = b.status.wall.Sub(s.deps.Time.ReadWall())
+	p.diskCounter = max(p.diskCounter, b.status.diskCounter)
+	if b.status.needsFullUpdate {
+		p.sender.RequestFull()
+	}
+	s.receiveUpdate(p, &b.update)
+	s.refreshPeer(p)
+	return nil
+}

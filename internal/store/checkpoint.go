@@ -1,0 +1,67 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// checkpointer bounds the log on disk. A checkpoint costs O(replicas with records since the last one),
+// and sends no message.
+type checkpointer struct {
+	// logBytes is the size of the records since the last checkpoint began.
+	logBytes int64
+	// dirty lists the replicas whose saved state is behind their records.
+	dirty     []*localReplica
+	isRunning bool
+}
+
+func (r *localReplica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.store.checkpoints.dirty = append(r.store.checkpoints.dirty, r)
+	}
+}
+
+// startCheckpoint starts a new segment, and copies into it the entries that are not yet applied.
+func (s *Store) startCheckpoint() {
+	c := &s.checkpoints
+	if c.isRunning || c.logBytes < s.config.CheckpointBytes || !s.health.isVerified() {
+		return
+	}
+	segment, replicas := s.deps.Log.Rotate(), c.dirty
+	c.isRunning, c.dirty = true, nil
+	for _, r := range replicas {
+		r.isDirty = false
+		if entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex); len(entries) > 0 {
+			s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
+		}
+	}
+	c.logBytes = 0
+	s.afterSync(func() { s.finishCheckpoint(segment, replicas) })
+}
+
+// finishCheckpoint saves everything else that the earlier segments hold, and removes them once that is flushed.
+func (s *Store) finishCheckpoint(segment uint64, replicas []*localReplica) {
+	for _, r := range replicas {
+		if !r.isDestroyed {
+			r.saveState()
+		}
+	}
+	s.pipeline.batch.SetLocal([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
+	if s.commitBatch(); s.err != nil {
+		return
+	}
+	s.deps.Executor.Go(func() {
+		err := s.deps.Engine.Flush()
+		if err == nil {
+			err = s.deps.Log.RemoveBefore(segment)
+		}
+		s.post(func() {
+			s.checkpoints.isRunning = false
+			if err != nil {
+				s.fail(fmt.Errorf("checkpointing before log segment %d: %w", segment, err))
+			}
+		})
+	})
+}

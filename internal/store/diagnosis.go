@@ -1,0 +1,139 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// healthyLag is the lag up to which a replica is not considered behind.
+	healthyLag = time.Second
+	// maxLaggingRanges bounds Status.LaggingRanges.
+	maxLaggingRanges = 10
+)
+
+// GetStatus costs O(peers + replicas with unfinished work). A follower at rest has the lag of the stream that it follows.
+func (s *Store) GetStatus() Status {
+	s.readClock()
+	status, wall := s.counts, s.deps.Time.ReadWall()
+	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.pendingBytes.Load()
+	status.IsVerified, status.IsClockHealthy = s.health.isVerified(), s.health.isClockHealthy
+	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled
+
+	activeCounts := map[*peer]int{}
+	var lagging []*localReplica
+	for _, r := range s.listActiveReplicas() {
+		status.ActiveCount++
+		if !r.isServing() && (r.followed == nil || !r.followed.isServing) {
+			status.UnservedCount++
+		}
+		lag := max(wall.Sub(r.getClosed()), 0)
+		if lag > healthyLag {
+			lagging = append(lagging, r)
+		}
+		if r.followed != s.peers.self {
+			activeCounts[r.followed]++
+			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: lag, ReplicaCount: 1})
+		}
+	}
+	if !status.IsVerified {
+		status.UnservedCount = status.ReplicaCount
+	}
+	for _, p := range s.peers.all {
+		if p == s.peers.self {
+			continue
+		}
+		if len(p.replicas) > 0 {
+			status.PeerCount++
+			status.LivePeerCount += getDelta(false, p.isLive)
+		}
+		if restingCount := p.followerCount - activeCounts[p]; restingCount > 0 {
+			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: max(wall.Sub(p.stream.GetClosed()), 0), ReplicaCount: restingCount})
+		}
+	}
+	slices.SortFunc(lagging, func(a, b *localReplica) int { return cmp.Compare(a.getClosed(), b.getClosed()) })
+	for _, r := range lagging[:min(len(lagging), maxLaggingRanges)] {
+		status.LaggingRanges = append(status.LaggingRanges, r.getStatus())
+	}
+	return status
+}
+
+// listActiveReplicas returns the readable replicas that have a timer or are in the pipeline's queue.
+func (s *Store) listActiveReplicas() []*localReplica {
+	var active []*localReplica
+	seen := map[*localReplica]bool{}
+	add := func(r *localReplica) {
+		if !seen[r] && r.isInstalled() {
+			seen[r] = true
+			active = append(active, r)
+		}
+	}
+	s.timers.visitScheduled(add)
+	for _, r := range s.pipeline.queue {
+		add(r)
+	}
+	return active
+}
+
+// GetReplicaStatus describes the local replica that holds key.
+func (s *Store) GetReplicaStatus(key []byte) (ReplicaStatus, bool) {
+	s.readClock()
+	if r := s.findReplica(0, key); r != nil {
+		return r.getStatus(), true
+	}
+	return ReplicaStatus{}, false
+}
+
+// VisitReplicas describes every readable replica, in key order. It is for tests and simulations.
+func (s *Store) VisitReplicas(visit func(ReplicaStatus)) {
+	s.replicas.visitAll(func(r *localReplica) {
+		if r.isInstalled() {
+			visit(r.getStatus())
+		}
+	})
+}
+
+func (r *localReplica) getStatus() ReplicaStatus {
+	status := ReplicaStatus{
+		Range:               r.state.GetInfo(),
+		LeaseEpoch:          r.state.Lease.Holder.Epoch,
+		IsServing:           r.isServing(),
+		AppliedIndex:        r.state.AppliedIndex,
+		ClosedTimestamp:     r.getClosed(),
+		CollectionThreshold: r.state.CollectionThreshold,
+		SizeBytes:           r.state.SizeBytes,
+	}
+	status.Term, status.IsLeader = r.group.GetRole()
+	status.AnnouncedIndex, _ = r.history.GetAnnouncedIndex()
+	status.Lag = max(r.store.deps.Time.ReadWall().Sub(status.ClosedTimestamp), 0)
+	status.Cause, status.Explanation = r.explainLag(status.Lag)
+	return status
+}
+
+func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
+	s, holder := r.store, r.state.Lease.Holder
+	p := s.peers.get(holder.NodeID)
+	_, announcedIndex := r.findAnnouncer()
+	if index, _ := r.history.GetAnnouncedIndex(); index > announcedIndex {
+		announcedIndex = index
+	}
+	switch {
+	case lag <= healthyLag:
+		return LagNone, "The replica is up to date."
+	case !s.health.isClockHealthy:
+		return LagClock, fmt.Sprintf("The clock of node %d differs from most peers' by more than %v.", s.config.NodeID, s.config.MaxClockOffset)
+	case p != s.peers.self && !s.isHearing(p):
+		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.id, s.config.PeerTimeout)
+	case p.stream != nil && p.stream.HasGap():
+		return LagMissedUpdate, fmt.Sprintf("An update from node %d was lost, and the full update has not arrived yet.", p.id)
+	case announcedIndex > r.state.AppliedIndex:
+		return LagUnappliedIndex, fmt.Sprintf("The leaseholder has announced index %d, and the replica has applied %d.", announcedIndex, r.state.AppliedIndex)
+	case r.followed == nil || s.hasEpochEnded(holder.NodeID, holder.Epoch):
+		return LagNoLease, fmt.Sprintf("No node serves the range. Its last lease was held by node %d in epoch %d.", holder.NodeID, holder.Epoch)
+	case p != s.peers.self && p.getProvenClockOffset() < -s.config.MaxClockOffset:
+		return LagClock, fmt.Sprintf("The clock of the leaseholder, node %d, is at least %v behind.", p.id, -p.getProvenClockOffset().Round(time.Millisecond))
+	}
+	return LagNoLease, fmt.Sprintf("The leaseholder, node %d, cannot renew its liveness with the system group, so it closes nothing new.", p.id)
+}

@@ -1,0 +1,220 @@
+package store
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+const (
+	// candidateStagger separates the campaigns of a range's replicas by about one election.
+	candidateStagger = 450 * time.Millisecond
+	// holderGrace is the head start of a fit leaseholder, which after a restart has thousands of elections to run.
+	holderGrace = 5 * time.Second
+	// maxElectionBackoff bounds the pause between the attempts of a range that stays unserved.
+	maxElectionBackoff = 4 * time.Second
+	// leaseMovesPerTick bounds the elections and transfers that a node starts without a request waiting.
+	leaseMovesPerTick = 512
+)
+
+// election is a follower's state while it looks for a leader. Ranges have no election timer:
+// a follower is at rest as long as a live peer announces its range.
+type election struct {
+	// leader is the last replica heard from as leader, and leaderHeardAt when.
+	leader        meta.Replica
+	leaderHeardAt hlc.Instant
+	// unservedSince is when the range was found unserved, or zero.
+	unservedSince hlc.Instant
+	// retryAt is the earliest time of the next campaign or probe.
+	retryAt      hlc.Instant
+	attemptCount int32
+	// isUrged means that a candidate with a shorter log has asked for this replica's vote.
+	isUrged bool
+	// failedHandover is a lease whose holder did not take over the leadership when offered.
+	failedHandover meta.LeaseSequence
+}
+
+func (e *election) reset() { e.unservedSince, e.retryAt, e.attemptCount, e.isUrged = 0, 0, 0, false }
+
+func (e *election) noteLeader(leader meta.Replica, now hlc.Instant) {
+	e.leader = leader
+	e.postpone(now)
+}
+
+// postpone gives another replica's election or leadership time to take effect.
+func (e *election) postpone(now hlc.Instant) {
+	e.leaderHeardAt = now
+	e.reset()
+}
+
+// findAnnouncer returns the live peer that announces the range, and the index that it announces.
+func (r *localReplica) findAnnouncer() (*peer, meta.LogIndex) {
+	var announcer *peer
+	var highest meta.LogIndex
+	for _, member := range r.state.Descriptor.Replicas {
+		if p := r.store.peers.get(member.NodeID); p.isServing {
+			if index, _ := p.stream.GetIndex(r.getRangeID()); index > highest {
+				announcer, highest = p, index
+			}
+		}
+	}
+	return announcer, highest
+}
+
+func (r *localReplica) reconcileFollower() {
+	s, e := r.store, &r.election
+	announcer, index := r.findAnnouncer()
+	// An announcer that the applied lease has replaced is a former leader that has not noticed.
+	isCurrent := announcer != nil && (announcer == r.followed || index > r.state.AppliedIndex)
+	if !isCurrent {
+		r.seekLeader()
+		return
+	}
+	e.reset()
+	if index > r.state.AppliedIndex {
+		if s.now.Sub(e.leaderHeardAt) >= retransmitTimeout {
+			r.sendToNode(announcer.id, &envelope{kind: envelopeProbe})
+		}
+		r.wakeAfter(retransmitTimeout)
+	} else if !r.isPersisting && r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
+		r.group.Release()
+	}
+}
+
+// seekLeader runs while nobody serves the range. It campaigns when it is this replica's turn.
+// A replica that cannot win probes the others, which may know a leader, or that it was removed.
+func (r *localReplica) seekLeader() {
+	s, e := r.store, &r.election
+	if e.unservedSince == 0 {
+		e.unservedSince = s.now
+	}
+	rank, isCandidate := r.getRank()
+	dueAt := max(e.unservedSince, e.leaderHeardAt.Add(s.config.PeerTimeout))
+	if !e.isUrged {
+		dueAt = dueAt.Add(r.getCampaignDelay(rank))
+	}
+	if dueAt = max(dueAt, e.retryAt); s.now < dueAt {
+		s.timers.schedule(r, min(dueAt, s.now.Add(s.config.PeerTimeout)))
+		return
+	}
+	if !isCandidate && e.attemptCount == 0 && s.now.Sub(e.unservedSince) < s.config.PeerTimeout {
+		r.wakeAfter(s.config.CloseInterval)
+		return
+	}
+	if !r.takeLeaseMoveToken() {
+		return
+	}
+	if isCandidate {
+		r.campaign()
+	} else {
+		for _, member := range r.state.Descriptor.Replicas {
+			r.sendToNode(member.NodeID, &envelope{kind: envelopeProbe})
+		}
+	}
+	if e.attemptCount++; e.attemptCount%3 == 0 {
+		s.deps.Cluster.LookUpRange(r.getRangeID())
+	}
+	backoff := min(time.Duration(e.attemptCount)*2*candidateStagger, maxElectionBackoff)
+	e.retryAt, e.isUrged = s.now.Add(backoff+time.Duration(s.random.Int64N(int64(backoff/2)))), false
+	s.timers.schedule(r, e.retryAt)
+}
+
+func (r *localReplica) campaign() {
+	r.store.counts.ElectionCount++
+	if term, _ := r.group.GetRole(); term == replica.InitialTerm && r.state.Lease.Holder.NodeID == r.store.config.NodeID {
+		r.group.ForceCampaign() // A new range has no leader to disturb.
+	} else {
+		r.group.Campaign()
+	}
+	r.observeRole()
+	r.store.pipeline.enqueue(r)
+}
+
+// getRank returns the number of fit voters that should campaign before this one, and whether this one could win.
+func (r *localReplica) getRank() (rank int, isCandidate bool) {
+	s, descriptor := r.store, r.state.Descriptor
+	own := r.getPriority(s.config.NodeID)
+	for _, member := range descriptor.Replicas {
+		if member.ID == r.group.GetID() {
+			isCandidate = !member.IsLearner && s.canLead() && s.hasLiveQuorum(descriptor)
+		} else if !member.IsLearner && s.isAcceptingLeases(member.NodeID) && (r.getPriority(member.NodeID) > own || s.health.isDraining()) {
+			rank++
+		}
+	}
+	return rank, isCandidate
+}
+
+// getPriority orders a range's nodes as leaders: the holder first, then in an order that differs between ranges.
+func (r *localReplica) getPriority(nodeID meta.NodeID) uint32 {
+	if nodeID == r.state.Lease.Holder.NodeID {
+		return 1 << 31
+	}
+	const goldenRatio = 0x9e3779b97f4a7c15
+	mixed := (uint64(r.getRangeID())<<20 ^ uint64(nodeID)) * goldenRatio
+	return uint32((mixed ^ mixed>>32) * goldenRatio >> 33)
+}
+
+func (r *localReplica) getCampaignDelay(rank int) time.Duration {
+	s, holder := r.store, r.state.Lease.Holder
+	delay := time.Duration(rank) * candidateStagger
+	// A node that has just started has not heard from its peers yet, and they may be starting too.
+	isStarting := s.now.Sub(s.health.verifiedAt) < holderGrace
+	if holder.NodeID == s.config.NodeID {
+		return delay
+	}
+	if isStarting || s.isAcceptingLeases(holder.NodeID) && s.peers.get(holder.NodeID).stream.GetEpoch() != holder.Epoch {
+		delay += holderGrace
+	}
+	return delay
+}
+
+// takeLeaseMoveToken paces mass elections and transfers. Ranges with waiting requests go first.
+// If it returns false, the replica has a timer to try again.
+func (r *localReplica) takeLeaseMoveToken() bool {
+	s := r.store
+	if r.waiting != nil {
+		return true
+	}
+	pace := &s.timers.pace
+	if pace.tick != s.timers.current {
+		pace.tick, pace.requestCount = s.timers.current, 0
+	}
+	pace.requestCount++
+	if pace.requestCount <= leaseMovesPerTick {
+		return true
+	}
+	r.wakeAfter(time.Duration(pace.requestCount/leaseMovesPerTick-1) * tickInterval)
+	return false
+}
+
+// hasLiveLeaderOtherThan reports whether a pre-vote from candidate should be ignored, so that one
+// node with a bad link cannot depose a leader that the others can reach.
+func (r *localReplica) hasLiveLeaderOtherThan(candidate meta.NodeID) bool {
+	s := r.store
+	if r.leader != nil {
+		return s.canLead() && s.hasLiveQuorum(r.state.Descriptor)
+	}
+	// Below PeerTimeout, so that two followers that lost the same leader agree that it is gone.
+	recently := s.now.Add(-s.config.PeerTimeout * 2 / 3)
+	if announcer, _ := r.findAnnouncer(); announcer != nil && announcer.id != candidate && announcer == r.followed && announcer.heardAt > recently {
+		return true
+	}
+	return r.election.leader.NodeID != candidate && r.election.leaderHeardAt > recently && s.peers.isLive(r.election.leader.NodeID)
+}
+
+// handleOwnVote adjusts this replica's turn to the answer that it gives a candidate.
+func (r *localReplica) handleOwnVote(reply *raftpb.Message) {
+	switch {
+	case r.leader != nil:
+	case reply.Reject && reply.Type == raftpb.MsgPreVoteResp:
+		r.election.isUrged = true
+		r.requestReconcile()
+	case !reply.Reject && reply.Type == raftpb.MsgVoteResp:
+		candidate, _ := r.findRecipient(meta.ReplicaID(reply.To))
+		r.election.noteLeader(candidate, r.store.now)
+	}
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+type envelopeKind uint8
+
+const (
+	// envelopeRaft carries a Raft message.
+	envelopeRaft envelopeKind = iota
+	// envelopeApplied only reports the applied index.
+	envelopeApplied
+	// envelopeProbe asks the leader, if the receiver is it, to bring the sender up to date.
+	envelopeProbe
+	// envelopeNotFound answers a message to a replica that the node does not have.
+	envelopeNotFound
+	// envelopeRemoved tells a replica that its range has removed it.
+	envelopeRemoved
+	// envelopeFloorRequest asks a predecessor of the lease for an envelopeFloor.
+	envelopeFloorRequest
+	// envelopeFloor reports the highest timestamp that a predecessor closed before it ceased to serve.
+	envelopeFloor
+	// envelopeOrder passes an order on to the next leaseholder.
+	envelopeOrder
+	// envelopeSplitRequest suggests a split key to the leaseholder.
+	envelopeSplitRequest
+	envelopeKindCount
+)
+
+// envelope is a message from one replica to another. A ChannelRaft message is the sender's
+// disk counter followed by the envelopes of any number of ranges.
+type envelope struct {
+	kind     envelopeKind
+	rangeID  meta.RangeID
+	from, to meta.ReplicaID
+	// applied is the sender's applied index.
+	applied meta.LogIndex
+
+	message raftpb.Message // envelopeRaft
+	// compactable is an index that all replicas have applied, if the sender is the leader.
+	compactable meta.LogIndex // envelopeRaft
+
+	// leaseSequence is the applied lease that names the sender as a predecessor.
+	leaseSequence meta.LeaseSequence // envelopeFloor
+	epoch         meta.Epoch         // envelopeFloor
+	floor         hlc.Timestamp      // envelopeFloor
+
+	order    meta.Order // envelopeOrder
+	splitKey []byte     // envelopeSplitRequest
+}
+
+func (e *envelope) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(buffer, e.kind), e.rangeID)
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.from), e.to), e.applied)
+	switch e.kind {
+	case envelopeRaft:
+		buffer = raftutil.AppendMessage(wire.AppendInt(buffer, e.compactable), &e.message)
+	case envelopeFloor:
+		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.leaseSequence), e.epoch), e.floor)
+	case envelopeOrder:
+		buffer = wire.AppendInt(wire.AppendInt(buffer, e.order.Leaseholder), len(e.order.Replicas))
+		for _, nodeID := range e.order.Replicas {
+			buffer = wire.AppendInt(buffer, nodeID)
+		}
+	case envelopeSplitRequest:
+		buffer = wire.AppendBytes(buffer, e.splitKey)
+	default:
+	}
+	return buffer
+}
+
+// decode replaces e. Nothing in it aliases the decoder's buffer.
+func (e *envelope) decode(decoder *wire.Decoder) {
+	*e = envelope{
+		kind:    wire.ReadInt[envelopeKind](decoder),
+		rangeID: wire.ReadInt[meta.RangeID](decoder),
+		from:    wire.ReadInt[meta.ReplicaID](decoder),
+		to:      wire.ReadInt[meta.ReplicaID](decoder),
+		applied: wire.ReadInt[meta.LogIndex](decoder),
+	}
+	switch e.kind {
+	case envelopeRaft:
+		e.compactable, e.message = wire.ReadInt[meta.LogIndex](decoder), raftutil.DecodeMessage(decoder)
+		e.message.From, e.message.To = uint64(e.from), uint64(e.to)
+	case envelopeFloor:
+		e.leaseSequence, e.epoch = wire.ReadInt[meta.LeaseSequence](decoder), wire.ReadInt[meta.Epoch](decoder)
+		e.floor = wire.ReadInt[hlc.Timestamp](decoder)
+	case envelopeOrder:
+		e.order = meta.Order{RangeID: e.rangeID, Leaseholder: wire.ReadInt[meta.NodeID](decoder)}
+		for range decoder.ReadCount() {
+			e.order.Replicas = append(e.order.Replicas, wire.ReadInt[meta.NodeID](decoder))
+		}
+	case envelopeSplitRequest:
+		e.splitKey = bytes.Clone(decoder.ReadBytes())
+	default:
+		if e.kind >= envelopeKindCount {
+			decoder.Fail()
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/closedts"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// diskStallTimeout is the age of a sync at which the node tells its peers to carry on without it.
+// Followers of a written range stop advancing at the start of the stall, and must recover within 3 s.
+const diskStallTimeout = 1500 * time.Millisecond
+
+// health is what a node knows about its own fitness to vote, to lead and to write.
+type health struct {
+	liveness meta.Liveness
+	// openedAt is when the store opened, and verifiedAt when it got its first epoch.
+	openedAt, verifiedAt     hlc.Instant
+	bootCounter, diskCounter meta.DiskCounter
+
+	isClockHealthy bool
+	isDiskStalled  bool
+	isDiskLow      bool
+	// isShuttingDown is set by the node itself, and isRetiring by its record in the system group.
+	isShuttingDown, isRetiring bool
+}
+
+// isVerified reports whether the system group has accepted this disk as current.
+func (h *health) isVerified() bool { return h.verifiedAt != 0 }
+
+func (h *health) isDraining() bool { return h.isShuttingDown || h.isRetiring }
+
+// canLead reports whether the node could use a lease now.
+func (s *Store) canLead() bool {
+	return s.now < s.health.liveness.ValidUntil && s.health.isClockHealthy && !s.health.isDiskStalled
+}
+
+// acceptsLeases reports whether peers should give this node leases, or leave elections to it.
+func (s *Store) acceptsLeases() bool { return s.canLead() && !s.health.isDraining() }
+
+// refreshLiveness picks up the latest acknowledged heartbeat.
+func (s *Store) refreshLiveness() {
+	liveness := s.deps.Cluster.GetLiveness()
+	if liveness.Epoch == 0 {
+		s.health.liveness.ValidUntil = 0
+		return
+	}
+	isNewEpoch := liveness.Epoch != s.health.liveness.Epoch
+	s.health.liveness = liveness
+	if !isNewEpoch {
+		return
+	}
+	if !s.health.isVerified() {
+		s.health.verifiedAt = s.now
+	}
+	// The old epoch's leases are void. Each is regained by a takeover, above that epoch's expiration.
+	s.clock.Reset()
+	for _, p := range s.peers.all {
+		p.sender = closedts.Sender{}
+	}
+	s.replicas.visitAll(func(r *localReplica) {
+		r.announced = nil
+		r.requestReconcile()
+	})
+	s.closing.nextAt = s.now
+}
+
+// HandleNodeChange reacts to a new record of a node, or to a new epoch of this one.
+func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
+	s.readClock()
+	if nodeID == s.config.NodeID {
+		s.refreshLiveness()
+		record, _ := s.deps.Cluster.GetNode(nodeID)
+		s.setHealthFlag(&s.health.isRetiring, record.Membership != meta.MembershipActive)
+	} else if p := s.peers.get(nodeID); p != nil {
+		s.refreshPeer(p)
+	}
+}
+
+// SetDraining makes the node hand over its leases and decline new ones.
+func (s *Store) SetDraining(isDraining bool) { s.setHealthFlag(&s.health.isShuttingDown, isDraining) }
+
+// SetDiskLow makes the node, and the leaseholders that replicate to it, refuse puts.
+func (s *Store) SetDiskLow(isLow bool) { s.health.isDiskLow = isLow }
+
+// IsClockHealthy reports whether the clock agrees with most peers, within the clock bound.
+func (s *Store) IsClockHealthy() bool { return s.health.isClockHealthy }
+
+// setHealthFlag sets a flag that decides whether leaders may go on leading.
+func (s *Store) setHealthFlag(flag *bool, value bool) {
+	if *flag == value {
+		return
+	}
+	*flag = value
+	s.replicas.visitAll(func(r *localReplica) {
+		if r.leader != nil {
+			r.requestReconcile()
+		}
+	})
+}
+
+// checkClock counts this node's own opinion along with its live peers'.
+func (s *Store) checkClock() {
+	nodeCount, disagreeingCount := 0, 0
+	var worst time.Duration
+	for _, p := range s.peers.all {
+		if !p.isLive {
+			continue
+		}
+		nodeCount++
+		if offset := p.getProvenClockOffset(); offset.Abs() > s.config.MaxClockOffset {
+			disagreeingCount++
+			worst = offset
+		}
+	}
+	isHealthy := 2*disagreeingCount <= nodeCount
+	if isHealthy && !s.health.isClockHealthy {
+		s.deps.Logger.Info("the clock agrees with the peers again")
+	} else if !isHealthy && s.health.isClockHealthy {
+		s.deps.Logger.Error("giving up all leases until the clock is corrected: it disagrees with most peers",
+			"offset", -worst, "bound", s.config.MaxClockOffset, "disagreeing_peers", disagreeingCount)
+	}
+	s.setHealthFlag(&s.health.isClockHealthy, isHealthy)
+}
+
+func (s *Store) checkDiskStall() {
+	startedAt := s.pipeline.syncStartedAt
+	isStalled := startedAt != 0 && s.now.Sub(startedAt) > diskStallTimeout
+	if isStalled && !s.health.isDiskStalled {
+		s.deps.Logger.Warn("a sync of the Raft log is stalled; peers will take over", "duration", s.now.Sub(startedAt))
+	}
+	s.setHealthFlag(&s.health.isDiskStalled, isStalled)
+}
+
+// GetBootCounter returns the log's counter of synced writes as it was at Open.
+func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter }
+
+// IsDiskCheckedByPeers reports whether each peer has reported the highest counter that it has seen
+// from this node, or has had PeerTimeout to do so.
+func (s *Store) IsDiskCheckedByPeers() bool {
+	s.readClock()
+	for _, p := range s.peers.all {
+		if len(p.replicas) > 0 && p.heardAt == 0 && s.now.Sub(s.health.openedAt) < s.config.PeerTimeout {
+			return false
+		}
+	}
+	return s.err == nil
+}
+
+func (s *Store) checkObservedCounter(from meta.NodeID, observed meta.DiskCounter) {
+	if observed > s.health.diskCounter {
+		s.fail(fmt.Errorf("%w: it holds %d synced writes, and node %d has seen %d", ErrStaleDisk, s.health.diskCounter, from, observed))
+	}
+}

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/google/btree"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// replicaIndex finds replicas by range ID and by key. Lookups are safe for concurrent use.
+// The spans of its replicas never overlap, and a replica's start key never changes.
+type replicaIndex struct {
+	byID sync.Map // meta.RangeID to *localReplica
+
+	mutex   sync.RWMutex
+	byStart *btree.BTreeG[indexEntry]
+}
+
+type indexEntry struct {
+	start   []byte
+	replica *localReplica
+}
+
+func (x *replicaIndex) init() {
+	x.byStart = btree.NewG(32, func(a, b indexEntry) bool { return bytes.Compare(a.start, b.start) < 0 })
+}
+
+func (x *replicaIndex) insert(r *localReplica) {
+	x.byID.Store(r.getRangeID(), r)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.byStart.ReplaceOrInsert(indexEntry{start: r.state.Descriptor.Span.Start, replica: r})
+}
+
+func (x *replicaIndex) remove(r *localReplica) {
+	x.byID.Delete(r.getRangeID())
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.byStart.Delete(indexEntry{start: r.state.Descriptor.Span.Start})
+}
+
+func (x *replicaIndex) get(rangeID meta.RangeID) *localReplica {
+	value, _ := x.byID.Load(rangeID)
+	r, _ := value.(*localReplica)
+	return r
+}
+
+// findPreceding returns the replica with the highest start at or below key. It may end before key.
+func (x *replicaIndex) findPreceding(key []byte) (found *localReplica) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	x.byStart.DescendLessOrEqual(indexEntry{start: key}, func(entry indexEntry) bool {
+		found = entry.replica
+		return false
+	})
+	return found
+}
+
+// The remaining methods run on the store's thread, the only writer, and so need no lock.
+
+// overlapsOther reports whether the descriptor's span overlaps the replica of another range.
+func (x *replicaIndex) overlapsOther(descriptor *meta.Descriptor) (overlaps bool) {
+	if r := x.findPreceding(descriptor.Span.Start); r != nil && r.getRangeID() != descriptor.RangeID {
+		overlaps = r.state.Descriptor.Span.Overlaps(descriptor.Span)
+	}
+	x.byStart.AscendGreaterOrEqual(indexEntry{start: descriptor.Span.Start}, func(entry indexEntry) bool {
+		if entry.replica.getRangeID() == descriptor.RangeID {
+			return true
+		}
+		overlaps = overlaps || descriptor.Span.EndsAfter(entry.start)
+		return false
+	})
+	return overlaps
+}
+
+func (x *replicaIndex) getCount() int { return x.byStart.Len() }
+
+// visitAll is for events that concern every replica of the node, such as a new epoch.
+func (x *replicaIndex) visitAll(visit func(*localReplica)) {
+	x.byStart.Ascend(func(entry indexEntry) bool {
+		visit(entry.replica)
+		return true
+	})
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// maxOutboxBytes is the size at which a peer's message is sent without waiting for more envelopes.
+const maxOutboxBytes = 1 << 20
+
+func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
+	if s.err != nil {
+		return
+	}
+	p := s.peers.getOrCreate(to)
+	if len(p.outbox) == 0 {
+		p.outbox = wire.AppendInt(make([]byte, 0, 512), s.health.diskCounter)
+		s.peers.pending = append(s.peers.pending, p)
+	}
+	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxBytes {
+		p.flush(s.deps.Network)
+	}
+}
+
+// send addresses e from this replica to another. The applied index must be visible in storage.
+func (r *localReplica) send(to meta.Replica, e *envelope) {
+	e.rangeID, e.from, e.to, e.applied = r.getRangeID(), r.group.GetID(), to.ID, r.state.AppliedIndex
+	r.store.sendEnvelope(to.NodeID, e)
+}
+
+// sendToNode sends e to the range's replica on another node, if there is one.
+func (r *localReplica) sendToNode(nodeID meta.NodeID, e *envelope) {
+	if member, isMember := r.state.Descriptor.FindNode(nodeID); isMember && member.ID != r.group.GetID() {
+		r.send(member, e)
+	}
+}
+
+// sendRaftMessage sends a message of a finished Ready, and reports whether it did.
+func (r *localReplica) sendRaftMessage(message *raftpb.Message) bool {
+	to, isKnown := r.findRecipient(meta.ReplicaID(message.To))
+	if !isKnown {
+		return false
+	}
+	e := envelope{kind: envelopeRaft}
+	switch message.Type {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if !r.prepareLeaderMessage(message, to) {
+			return false
+		}
+		e.compactable = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.handleOwnVote(message)
+	default:
+	}
+	e.message = *message
+	r.send(to, &e)
+	return true
+}
+
+func (r *localReplica) findRecipient(id meta.ReplicaID) (meta.Replica, bool) {
+	if member, isMember := r.state.Descriptor.FindReplica(id); isMember {
+		return member, true
+	}
+	if i := slices.IndexFunc(r.strangers, func(stranger meta.Replica) bool { return stranger.ID == id }); i >= 0 {
+		return r.strangers[i], true
+	}
+	return meta.Replica{}, false
+}
+
+// rememberSender lets replies reach a replica that was added after the applied descriptor.
+func (r *localReplica) rememberSender(sender meta.Replica) {
+	if _, isKnown := r.findRecipient(sender.ID); !isKnown {
+		r.strangers = append(r.strangers, sender)
+	}
+}
+
+func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
+	decoder := wire.NewDecoder(payload)
+	p.diskCounter = max(p.diskCounter, wire.ReadInt[meta.DiskCounter](decoder))
+	var e envelope
+	for decoder.HasMore() {
+		if e.decode(decoder); decoder.Err() == nil {
+			s.routeEnvelope(p.id, &e)
+		}
+	}
+	return decoder.Err()
+}
+
+// routeEnvelope never creates a replica. Only a split or a snapshot does, so every replica has data,
+// and no split can meet Raft state that already exists.
+func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
+	r := s.replicas.get(e.rangeID)
+	sender := meta.Replica{NodeID: from, ID: e.from}
+	isReply := e.kind == envelopeNotFound || e.kind == envelopeRemoved
+	switch {
+	case r == nil:
+		if !isReply {
+			s.sendEnvelope(from, &envelope{kind: envelopeNotFound, rangeID: e.rangeID, from: e.to, to: e.from})
+		}
+	case e.to > r.group.GetID():
+		// The range has added this node again, so it must have removed the old replica first.
+		r.markRemoved()
+	case e.to < r.group.GetID() || r.isRemoved || !r.isInstalled():
+	case r.state.Descriptor.HasRemoved(e.from) && !isReply:
+		r.send(sender, &envelope{kind: envelopeRemoved})
+	default:
+		r.handleEnvelope(sender, e)
+	}
+}
+
+func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
+	switch e.kind {
+	case envelopeRaft:
+		r.handleRaftMessage(sender, e)
+	case envelopeApplied:
+		r.handleAppliedReport(sender, e.applied)
+	case envelopeProbe:
+		r.handleAppliedReport(sender, e.applied)
+		r.contactFollower(sender)
+	case envelopeNotFound:
+		r.handleMissingReplica(sender)
+	case envelopeRemoved:
+		r.markRemoved()
+	case envelopeFloorRequest:
+		r.reportFloor()
+	case envelopeFloor:
+		r.handleFloor(sender, e)
+	case envelopeOrder:
+		r.acceptOrder(e.order)
+	case envelopeSplitRequest:
+		r.splitForLoad(e.splitKey)
+	case envelopeKindCount:
+	}
+}
+
+func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
+	switch e.message.Type {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.rememberSender(sender)
+		r.compactableIndex = max(r.compactableIndex, e.compactable)
+		if term, _ := r.group.GetRole(); meta.Term(e.message.Term) >= term {
+			r.election.noteLeader(sender, r.store.now)
+		}
+	case raftpb.MsgPreVote:
+		if r.hasLiveLeaderOtherThan(sender.NodeID) {
+			r.handleAppliedReport(sender, e.applied)
+			r.contactFollower(sender)
+			return
+		}
+		r.rememberSender(sender)
+	case raftpb.MsgVote:
+		r.rememberSender(sender)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.handleAppliedReport(sender, e.applied)
+		if follower := r.findFollower(sender.ID); follower != nil && (e.message.Reject || e.message.Type == raftpb.MsgHeartbeatResp) {
+			follower.ResendCommit()
+		}
+	default:
+	}
+	r.step(&e.message)
+}
+
+// step delivers a Raft message, and notices at once if it ends or starts a leadership.
+func (r *localReplica) step(message *raftpb.Message) {
+	r.group.Step(message)
+	r.observeRole()
+	r.store.pipeline.enqueue(r)
+}
+
+// HandleDirectoryEntry destroys the local replica of the range if the directory shows that it was removed.
+func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
+	if r := s.replicas.get(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
+		r.markRemoved()
+	}
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// orderTimeout is how long an order stays in force without being repeated.
+const orderTimeout = 20 * time.Second
+
+type activeOrder struct {
+	meta.Order
+	expiresAt hlc.Instant
+}
+
+// HandleOrder starts moving a range, if this node is, or is about to be, its leaseholder.
+func (s *Store) HandleOrder(order meta.Order) {
+	s.readClock()
+	r := s.replicas.get(order.RangeID)
+	if r == nil || !r.isInstalled() {
+		return
+	}
+	if r.leader == nil && r.state.Lease.Holder.NodeID != s.config.NodeID {
+		// The order went by an outdated directory entry.
+		s.deps.Cluster.PublishRange(r.state.GetInfo())
+		return
+	}
+	r.acceptOrder(order)
+}
+
+func (r *localReplica) acceptOrder(order meta.Order) {
+	r.order = &activeOrder{Order: order, expiresAt: r.store.now.Add(orderTimeout)}
+	r.requestReconcile()
+}
+
+// executeOrder takes the next step of the order. Replicas change one at a time, and are added before
+// others are removed, so the range never has fewer copies than it started with.
+func (r *localReplica) executeOrder() {
+	if r.order == nil || r.store.now >= r.order.expiresAt {
+		r.order = nil
+		return
+	}
+	order := r.order.Order
+	r.wakeAfter(retransmitTimeout)
+	if !r.canProposeControl() {
+		return
+	}
+	if len(order.Replicas) > 0 {
+		if next, isBlocked := r.planReplicaChange(order.Replicas); next != nil {
+			r.proposeDescriptor(next)
+			return
+		} else if isBlocked {
+			return
+		}
+	}
+	self := r.store.config.NodeID
+	isSurplus := len(order.Replicas) > 0 && !slices.Contains(order.Replicas, self)
+	if !isSurplus && (order.Leaseholder == 0 || order.Leaseholder == self) {
+		r.order = nil
+		r.publishToDirectory(r.state.GetInfo())
+		return
+	}
+	successor := r.findFitFollower(order.Leaseholder)
+	if successor == nil && isSurplus {
+		successor = r.chooseSuccessor(func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) })
+	}
+	if successor != nil {
+		r.send(successor.Replica, &envelope{kind: envelopeOrder, order: order})
+		r.order = nil
+		r.startTransfer(successor.Replica, nil)
+	}
+}
+
+// planReplicaChange returns the next descriptor on the way to having voters on exactly the target
+// nodes, this one aside. Without one, isBlocked says whether there is a step that must wait.
+func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Descriptor, isBlocked bool) {
+	s, current := r.store, r.state.Descriptor
+	isSurplus := func(member meta.Replica) bool {
+		return !slices.Contains(targets, member.NodeID) && member.NodeID != s.config.NodeID
+	}
+	next = current.CloneNextGeneration()
+	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isSurplus(member) }); i >= 0 {
+		next.Replicas = slices.Delete(next.Replicas, i, i+1)
+		return next, false
+	}
+	if i := slices.IndexFunc(targets, func(nodeID meta.NodeID) bool { return !hasNode(current, nodeID) }); i >= 0 {
+		next.Replicas = append(next.Replicas, meta.Replica{NodeID: targets[i], ID: next.NextReplicaID, IsLearner: true})
+		next.NextReplicaID++
+		return next, false
+	}
+	for i, member := range current.Replicas {
+		if member.IsLearner && r.isCaughtUp(r.findFollower(member.ID)) {
+			next.Replicas[i].IsLearner = false
+			return next, false
+		}
+	}
+	if current.CountVoters() < len(current.Replicas) {
+		return nil, true
+	}
+	for i, member := range current.Replicas {
+		if isSurplus(member) {
+			if next.Replicas = slices.Delete(slices.Clone(current.Replicas), i, i+1); s.hasLiveQuorum(next) {
+				return next, false
+			}
+			isBlocked = true
+		}
+	}
+	return nil, isBlocked
+}
+
+// proposeDescriptor tells a removed replica so only once a majority no longer needs its vote.
+func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
+	previous := r.state.Descriptor
+	r.propose(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
+		for _, member := range previous.Replicas {
+			if refusal == nil && next.HasRemoved(member.ID) && r.store.peers.isLive(member.NodeID) {
+				r.send(member, &envelope{kind: envelopeRemoved})
+			}
+		}
+	}})
+}

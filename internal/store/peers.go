@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/closedts"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// peerRetention is how long a silent node that shares no range is remembered.
+const peerRetention = 10 * time.Second
+
+// peer is a node that shares a range with this one. Failure detection is per peer, never per range.
+// This node is its own peer, so that leaseholder and follower reads get their promises the same way.
+type peer struct {
+	id meta.NodeID
+	// replicas are the local replicas of the shared ranges. It stays empty for this node.
+	replicas map[meta.RangeID]*localReplica
+
+	// heardAt is when the last beacon arrived, and status what it said.
+	heardAt hlc.Instant
+	status  beaconStatus
+	// isLive means that beacons flow both ways and the peer takes part in Raft.
+	isLive bool
+	// isServing means that the peer is live and that its stream's epoch is not known to have ended.
+	isServing bool
+	// clockLead is the peer's wall clock at sending minus this node's at receipt.
+	clockLead time.Duration
+	// diskCounter is the highest count of synced writes that the peer has reported.
+	diskCounter meta.DiskCounter
+
+	sender closedts.Sender
+	// stream is nil until the peer has sent an update.
+	stream *closedts.Stream
+	// followerCount is the number of local replicas that follow stream.
+	followerCount int
+
+	// outbox holds the envelopes of the next ChannelRaft message.
+	outbox []byte
+}
+
+// getProvenClockOffset returns how far the peer's clock is certain to be ahead (positive) or behind.
+// Network delay only lowers a measured lead, so it cannot cause a false alarm.
+func (p *peer) getProvenClockOffset() time.Duration {
+	if p.clockLead > 0 {
+		return p.clockLead
+	}
+	return -max(p.status.clockLead, 0)
+}
+
+type peerSet struct {
+	self *peer
+	byID map[meta.NodeID]*peer
+	// all is in ascending order of ID, and includes self.
+	all []*peer
+	// pending are the peers with a non-empty outbox.
+	pending []*peer
+}
+
+func (ps *peerSet) init(self meta.NodeID) {
+	ps.byID = map[meta.NodeID]*peer{}
+	ps.self = ps.getOrCreate(self)
+	ps.self.isLive = true
+}
+
+func (ps *peerSet) get(id meta.NodeID) *peer { return ps.byID[id] }
+
+func (ps *peerSet) getOrCreate(id meta.NodeID) *peer {
+	p := ps.byID[id]
+	if p == nil {
+		p = &peer{id: id, replicas: map[meta.RangeID]*localReplica{}}
+		ps.byID[id] = p
+		ps.all = append(ps.all, p)
+		slices.SortFunc(ps.all, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	}
+	return p
+}
+
+func (ps *peerSet) isLive(id meta.NodeID) bool {
+	p := ps.byID[id]
+	return p != nil && p.isLive
+}
+
+// link records that r is shared with the nodes of descriptor.
+func (ps *peerSet) link(r *localReplica, descriptor *meta.Descriptor) {
+	for _, member := range descriptor.Replicas {
+		if member.NodeID != ps.self.id {
+			ps.getOrCreate(member.NodeID).replicas[descriptor.RangeID] = r
+		}
+	}
+}
+
+func (ps *peerSet) unlink(descriptor *meta.Descriptor) {
+	for _, member := range descriptor.Replicas {
+		delete(ps.byID[member.NodeID].replicas, descriptor.RangeID)
+	}
+}
+
+// flush sends each peer one message with all its envelopes.
+func (ps *peerSet) flush(network meta.Network) {
+	for _, p := range ps.pending {
+		p.flush(network)
+	}
+	ps.pending = ps.pending[:0]
+}
+
+func (p *peer) flush(network meta.Network) {
+	if len(p.outbox) > 0 {
+		network.Send(p.id, meta.ChannelRaft, p.outbox)
+		p.outbox = nil
+	}
+}
+
+// detectFailures runs once per interval, in O(peers).
+func (s *Store) detectFailures() {
+	// Time in which this node itself did not run says nothing about its peers.
+	stoppedFor := max(s.now.Sub(s.closing.nextAt), 0)
+	s.peers.all = slices.DeleteFunc(s.peers.all, func(p *peer) bool {
+		if p == s.peers.self {
+			return false
+		}
+		if p.heardAt != 0 && stoppedFor > s.config.CloseInterval {
+			p.heardAt = min(p.heardAt.Add(stoppedFor), s.now)
+		}
+		s.refreshPeer(p)
+		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && s.now.Sub(p.heardAt) > peerRetention
+		if isUnused {
+			delete(s.peers.byID, p.id)
+		}
+		return isUnused
+	})
+	s.checkClock()
+	s.checkDiskStall()
+}
+
+func (s *Store) isHearing(p *peer) bool {
+	return p.heardAt != 0 && s.now.Sub(p.heardAt) < s.config.PeerTimeout
+}
+
+// refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
+func (s *Store) refreshPeer(p *peer) {
+	isLive := s.isHearing(p) && p.status.isAvailable
+	isServing := isLive && p.stream != nil && !s.hasEpochEnded(p.id, p.stream.GetEpoch())
+	if isLive == p.isLive && isServing == p.isServing {
+		return
+	}
+	p.isLive, p.isServing = isLive, isServing
+	for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {
+		p.replicas[rangeID].requestReconcile()
+	}
+}
+
+func (s *Store) hasEpochEnded(nodeID meta.NodeID, epoch meta.Epoch) bool {
+	record, _ := s.deps.Cluster.GetNode(nodeID)
+	return record.Epoch > epoch
+}
+
+// isAcceptingLeases reports whether a node is live and will take leases.
+func (s *Store) isAcceptingLeases(nodeID meta.NodeID) bool {
+	if nodeID == s.config.NodeID {
+		return s.acceptsLeases()
+	}
+	p := s.peers.get(nodeID)
+	return p != nil && p.isServing && p.status.acceptsLeases
+}
+
+// hasLiveQuorum reports whether a majority of the descriptor's voters is live, this node included.
+func (s *Store) hasLiveQuorum(descriptor *meta.Descriptor) bool {
+	balance := 0
+	for _, member := range descriptor.Replicas {
+		switch {
+		case member.IsLearner:
+		case s.peers.isLive(member.NodeID):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}

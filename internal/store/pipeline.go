@@ -1,0 +1,256 @@
+package store
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// maxReplicasPerPass bounds one call of Process, so that closing and heartbeats run on time
+// when tens of thousands of ranges wake together.
+const maxReplicasPerPass = 4096
+
+// pipeline moves the ranges that have work through three stages:
+//
+//  1. Take the range's Ready, and append its records to the shared log.
+//  2. Sync the log, once for all ranges. One sync runs at a time; the next collects whatever arrives meanwhile.
+//  3. Apply the committed entries of all ranges in one batch, then publish views, send messages and answer clients.
+//
+// A range has at most one Ready in the pipeline. Its messages leave only in stage 3, so a leader
+// has synced every entry before it sends it, which early commit relies on.
+type pipeline struct {
+	queue []*localReplica
+	// open waits for the next sync, and syncing for the one in progress.
+	open, syncing syncGroup
+	// syncStartedAt is zero while no sync is in progress.
+	syncStartedAt hlc.Instant
+	// durable waits for stage 3.
+	durable syncGroup
+	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
+	delayed []delayedApply
+
+	batch   applyBatch
+	record  []byte
+	command replica.Command
+	effect  replica.Effect
+}
+
+type syncGroup struct {
+	readies   []pendingReady
+	callbacks []func()
+}
+
+// moveTo appends the group to other and empties it.
+func (g *syncGroup) moveTo(other *syncGroup) {
+	other.readies = append(other.readies, g.readies...)
+	other.callbacks = append(other.callbacks, g.callbacks...)
+	g.reset()
+}
+
+func (g *syncGroup) reset() {
+	clear(g.readies)
+	g.readies, g.callbacks = g.readies[:0], nil
+}
+
+func (g *syncGroup) isEmpty() bool { return len(g.readies) == 0 && len(g.callbacks) == 0 }
+
+// pendingReady is what remains to be done for a Ready once its records are durable.
+type pendingReady struct {
+	replica *localReplica
+	// isFromRaft is false for a snapshot that creates the replica, and for a delayed apply.
+	isFromRaft  bool
+	snapshot    *snapshot
+	commitIndex meta.LogIndex
+	messages    []raftpb.Message
+	// appliedBefore is the applied index at the start of stage 3.
+	appliedBefore meta.LogIndex
+}
+
+type delayedApply struct {
+	replica *localReplica
+	index   meta.LogIndex
+	dueAt   hlc.Instant
+}
+
+func (p *pipeline) enqueue(r *localReplica) {
+	if !r.isQueued {
+		r.isQueued = true
+		p.queue = append(p.queue, r)
+	}
+}
+
+// runPipeline advances all stages until nothing more can be done without a sync.
+func (s *Store) runPipeline() {
+	p := &s.pipeline
+	s.releaseDelayedApplies()
+	for budget := maxReplicasPerPass; s.err == nil; {
+		s.finishDurable()
+		count := min(len(p.queue), budget)
+		if count == 0 {
+			break
+		}
+		for i := range count {
+			r := p.queue[i]
+			r.advance()
+			if r.isQueued = false; r.needsReconcile {
+				p.enqueue(r)
+			}
+		}
+		budget -= count
+		p.queue = p.queue[:copy(p.queue, p.queue[count:])]
+	}
+	s.startCheckpoint()
+	s.limitRetainedLog()
+	s.startSync()
+}
+
+// advance is stage 1.
+func (r *localReplica) advance() {
+	s := r.store
+	if r.isRemoved && !r.isPersisting && !r.isDestroyed {
+		r.applyAllCommitted()
+		s.appendRecord(r, &logRecord{kind: recordDestroy})
+		r.destroy()
+	}
+	if r.isRemoved || !r.isInstalled() {
+		r.needsReconcile = false
+		return
+	}
+	if r.needsReconcile {
+		r.reconcile()
+	}
+	r.serveWaiting()
+	if s.now < r.heldUntil {
+		s.timers.schedule(r, r.heldUntil)
+	} else if !r.isPersisting && r.group.HasReady() {
+		ready := r.group.TakeReady()
+		r.persist(&ready)
+	}
+}
+
+func (r *localReplica) persist(ready *raft.Ready) {
+	s := r.store
+	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages}
+	if count := len(ready.CommittedEntries); count > 0 {
+		pending.commitIndex = meta.LogIndex(ready.CommittedEntries[count-1].Index)
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.applyAllCommitted()
+		pending.snapshot = r.persistSnapshot(ready.Snapshot.Data)
+	}
+	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
+		s.fail(r.group.Append(ready.HardState, ready.Entries))
+		s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
+	}
+	r.isPersisting = true
+	if ready.MustSync || pending.snapshot != nil {
+		s.pipeline.open.readies = append(s.pipeline.open.readies, pending)
+	} else {
+		s.pipeline.durable.readies = append(s.pipeline.durable.readies, pending)
+	}
+}
+
+// SyncDisk calls done, on the store's thread, after a synced write that begins after this call.
+func (s *Store) SyncDisk(done func(meta.DiskCounter)) {
+	s.post(func() { s.afterSync(func() { done(s.health.diskCounter) }) })
+}
+
+// afterSync calls done once everything appended so far is durable and applied.
+func (s *Store) afterSync(done func()) {
+	s.pipeline.open.callbacks = append(s.pipeline.open.callbacks, done)
+}
+
+// startSync is stage 2.
+func (s *Store) startSync() {
+	p := &s.pipeline
+	if p.syncStartedAt != 0 || p.open.isEmpty() || s.err != nil {
+		return
+	}
+	p.open, p.syncing, p.syncStartedAt = p.syncing, p.open, s.now
+	s.deps.Log.Sync(func(counter meta.DiskCounter, err error) {
+		s.deps.Executor.Post(func() {
+			if err != nil {
+				// After a failed sync the kernel may have dropped the pages, and a retry would report success.
+				s.fail(fmt.Errorf("syncing the Raft log: %w", err))
+				return
+			}
+			s.health.diskCounter, p.syncStartedAt = counter, 0
+			p.syncing.moveTo(&p.durable)
+		})
+	})
+}
+
+// finishDurable is stage 3.
+func (s *Store) finishDurable() {
+	durable := &s.pipeline.durable
+	for i := range durable.readies {
+		durable.readies[i].apply()
+	}
+	if s.commitBatch(); s.err != nil {
+		return
+	}
+	for i := range durable.readies {
+		durable.readies[i].finish()
+	}
+	callbacks := durable.callbacks
+	durable.reset()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (p *pendingReady) apply() {
+	r, s := p.replica, p.replica.store
+	p.appliedBefore = r.state.AppliedIndex
+	if p.snapshot != nil {
+		r.installSnapshot(p.snapshot)
+	}
+	// Raft counts these entries as applied from now on, which is safe to postpone only without a replica change.
+	if delay := s.faults.ApplyDelay; delay > 0 && p.isFromRaft && p.commitIndex != 0 && !r.group.HasPendingConfigChange() {
+		s.pipeline.delayed = append(s.pipeline.delayed, delayedApply{replica: r, index: p.commitIndex, dueAt: s.now.Add(delay)})
+		return
+	}
+	r.applyThrough(p.commitIndex)
+}
+
+func (p *pendingReady) finish() {
+	r := p.replica
+	hasApplied := r.state.AppliedIndex != p.appliedBefore || p.snapshot != nil
+	if hasApplied {
+		r.publishView()
+	}
+	hasReported := false
+	for i := range p.messages {
+		hasReported = r.sendRaftMessage(&p.messages[i]) || hasReported
+	}
+	if p.isFromRaft {
+		r.group.Advance()
+		r.observeRole()
+	}
+	if p.isFromRaft || p.snapshot != nil {
+		r.isPersisting = false
+	}
+	if hasApplied && !hasReported && r.leader == nil && r.election.leader.ID != 0 {
+		r.send(r.election.leader, &envelope{kind: envelopeApplied})
+	}
+	r.acknowledgeProposals()
+	r.compactLog()
+	if r.waiting != nil || r.isRemoved || r.group.HasReady() {
+		r.store.pipeline.enqueue(r)
+	}
+}
+
+func (s *Store) releaseDelayedApplies() {
+	p := &s.pipeline
+	for len(p.delayed) > 0 && (p.delayed[0].dueAt <= s.now || s.faults.ApplyDelay == 0) {
+		if due := p.delayed[0]; !due.replica.isDestroyed {
+			p.durable.readies = append(p.durable.readies, pendingReady{replica: due.replica, commitIndex: due.index})
+		}
+		p.delayed = p.delayed[1:]
+	}
+}

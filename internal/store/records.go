@@ -1,0 +1,80 @@
+package store
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+type recordKind uint8
+
+const (
+	// recordAppend sets the hard state, and replaces the replica's log from its first entry on.
+	recordAppend recordKind = iota
+	// recordSnapshot replaces the replica, or creates it. Keeping the data in the log makes a
+	// snapshot durable with the next group commit, instead of a flush of the engine.
+	recordSnapshot
+	// recordDestroy deletes the replica.
+	recordDestroy
+)
+
+// maxRetainedRecordBytes bounds the encoding buffer that is kept between records.
+const maxRetainedRecordBytes = 4 << 20
+
+// logRecord is one record of the node's shared log. Replaying the records in order, and applying
+// entries as soon as a hard state commits them, repeats everything that the engine may have lost.
+type logRecord struct {
+	kind      recordKind
+	rangeID   meta.RangeID
+	replicaID meta.ReplicaID
+
+	hardState raftpb.HardState // recordAppend
+	entries   []raftpb.Entry   // recordAppend
+	snapshot  []byte           // recordSnapshot
+}
+
+func (l *logRecord) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, l.kind), l.rangeID), l.replicaID)
+	switch l.kind {
+	case recordAppend:
+		buffer = raftutil.AppendEntries(raftutil.AppendHardState(buffer, l.hardState), l.entries)
+	case recordSnapshot:
+		buffer = wire.AppendBytes(buffer, l.snapshot)
+	case recordDestroy:
+	}
+	return buffer
+}
+
+// decodeLogRecord returns a record whose snapshot aliases encoded.
+func decodeLogRecord(encoded []byte) (logRecord, error) {
+	decoder := wire.NewDecoder(encoded)
+	l := logRecord{
+		kind:      wire.ReadInt[recordKind](decoder),
+		rangeID:   wire.ReadInt[meta.RangeID](decoder),
+		replicaID: wire.ReadInt[meta.ReplicaID](decoder),
+	}
+	switch l.kind {
+	case recordAppend:
+		l.hardState, l.entries = raftutil.DecodeHardState(decoder), raftutil.DecodeEntries(decoder)
+	case recordSnapshot:
+		l.snapshot = decoder.ReadBytes()
+	case recordDestroy:
+	default:
+		decoder.Fail()
+	}
+	return l, decoder.Finish()
+}
+
+// appendRecord adds a record of r to the log. It becomes durable with the next sync.
+func (s *Store) appendRecord(r *localReplica, record *logRecord) {
+	record.rangeID, record.replicaID = r.getRangeID(), r.group.GetID()
+	encoded := record.appendTo(s.pipeline.record[:0])
+	s.deps.Log.Append(encoded)
+	if cap(encoded) <= maxRetainedRecordBytes {
+		s.pipeline.record = encoded
+	}
+	s.checkpoints.logBytes += int64(len(encoded))
+	r.markDirty()
+}

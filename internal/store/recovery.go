@@ -1,0 +1,119 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
+	"github.com/tidemark-db/tidemark/internal/replica"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// replayBatchBytes is how much log is replayed into one batch.
+const replayBatchBytes = 256 << 10
+
+// recover loads the saved replicas, then replays the log over them. Promises are not stored:
+// a replica starts with only its last write closed.
+func (s *Store) recover() error {
+	if exists, err := checkIdentity(s.data, s.config.NodeID); err != nil {
+		return err
+	} else if !exists {
+		return errors.New("the engine holds no store")
+	}
+	if err := s.data.ScanLocal([]byte{keyReplica}, s.loadReplica); err != nil {
+		return fmt.Errorf("loading a replica: %w", err)
+	}
+	if err := s.data.ScanLocal([]byte{keyRequests}, s.loadRequests); err != nil {
+		return fmt.Errorf("loading request records: %w", err)
+	}
+	var firstSegment uint64
+	if _, err := readLocal(s.data, []byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
+		return err
+	}
+	if err := s.deps.Log.Replay(firstSegment, s.replayRecord); err != nil {
+		return fmt.Errorf("replaying the Raft log: %w", err)
+	}
+	s.commitBatch()
+	s.replicas.visitAll(func(r *localReplica) {
+		r.publishView()
+		r.resumeMaintenance()
+	})
+	return s.err
+}
+
+func (s *Store) loadReplica(_, value []byte) error {
+	decoder := wire.NewDecoder(value)
+	id, hardState, state := wire.ReadInt[meta.ReplicaID](decoder), raftutil.DecodeHardState(decoder), replica.DecodeState(decoder)
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	return s.addReplica(id, &replica.Machine{State: state}).group.Append(hardState, nil)
+}
+
+func (s *Store) loadRequests(key, value []byte) error {
+	if len(key) != len(makeRequestsKey(0, 0)) {
+		return wire.ErrMalformed
+	}
+	rangeID := meta.RangeID(binary.BigEndian.Uint64(key[1:]))
+	r := s.replicas.get(rangeID)
+	if r == nil {
+		return fmt.Errorf("range %d has no replica", rangeID)
+	}
+	err := r.machine.Requests.Load(value, r.state.Descriptor.Span)
+	r.savedRequests.endOffset = r.machine.Requests.GetEndOffset()
+	r.savedRequests.chunks = append(r.savedRequests.chunks, hlc.Timestamp(binary.BigEndian.Uint64(key[9:])))
+	return err
+}
+
+// replayRecord repeats one record. The engine may already be ahead of it.
+func (s *Store) replayRecord(encoded []byte) error {
+	record, err := decodeLogRecord(encoded)
+	if err != nil {
+		return err
+	}
+	before := s.checkpoints.logBytes
+	if s.checkpoints.logBytes += int64(len(encoded)); before/replayBatchBytes != s.checkpoints.logBytes/replayBatchBytes {
+		s.commitBatch()
+	}
+	r := s.replicas.get(record.rangeID)
+	if r == nil || r.group.GetID() != record.replicaID {
+		if s.wasDestroyed(record.rangeID, record.replicaID) {
+			return s.err
+		}
+		if r != nil || record.kind != recordSnapshot {
+			return fmt.Errorf("the log names replica %d of range %d, which the engine lacks", record.replicaID, record.rangeID)
+		}
+	}
+	switch record.kind {
+	case recordAppend:
+		if err := r.group.Append(record.hardState, record.entries); err != nil {
+			return fmt.Errorf("range %d: %w", record.rangeID, err)
+		}
+		r.markDirty()
+		r.applyThrough(meta.LogIndex(record.hardState.Commit))
+		r.group.Log.Compact(r.state.AppliedIndex)
+	case recordSnapshot:
+		s.fail(s.replaySnapshot(r, &record))
+	case recordDestroy:
+		r.destroy()
+	}
+	return s.err
+}
+
+func (s *Store) replaySnapshot(r *localReplica, record *logRecord) error {
+	decoded, err := decodeSnapshot(record.snapshot)
+	if err != nil {
+		return err
+	}
+	if r == nil {
+		r = s.addReplica(record.replicaID, &replica.Machine{State: decoded.state})
+		r.installSnapshot(decoded)
+	} else if decoded.state.AppliedIndex > r.state.AppliedIndex {
+		r.installSnapshot(decoded)
+	}
+	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
+	return nil
+}

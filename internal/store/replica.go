@@ -1,0 +1,129 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/closedts"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// localReplica is this node's replica of a range. Only view and loadUnits are shared with readers.
+type localReplica struct {
+	// view is nil before the replica's data is installed and after it is destroyed.
+	view      atomic.Pointer[view]
+	loadUnits atomic.Uint32
+
+	store   *Store
+	machine replica.Machine
+	state   *replica.State // &machine.State
+	group   replica.Group
+	history closedts.History
+
+	// leader is not nil while the replica leads its group.
+	leader   *leadership
+	election election
+	waiting  *waitingRequests
+	order    *activeOrder
+	// strangers are senders that the applied descriptor does not list yet, so that replies can reach them.
+	strangers []meta.Replica
+
+	// announced is the descriptor to whose nodes this node has announced the range, or nil.
+	announced *meta.Descriptor
+	// followed is the peer whose stream history follows, or nil.
+	followed *peer
+
+	// compactableIndex is what the leader knows all replicas to have applied.
+	compactableIndex meta.LogIndex
+	// firstUncollected is about the oldest write that garbage collection has not examined, or zero.
+	firstUncollected hlc.Timestamp
+	savedRequests    savedRequests
+	sampler          *loadSampler
+	heldUntil        hlc.Instant
+	wakeTick         tick
+
+	// Membership of the store's work lists, which hold each replica at most once.
+	isQueued, isChanged, isDirty, isRetaining, isMaintained bool
+
+	needsReconcile bool
+	// isSplitOff marks the right half of a split until a member first reports it missing.
+	isSplitOff bool
+	// isPersisting is true from taking a Ready until it is finished.
+	isPersisting bool
+	// isRemoved replicas take no more input, and are destroyed once their Ready is finished.
+	isRemoved   bool
+	isDestroyed bool
+}
+
+// addReplica registers a replica, which reserves its span. It is not readable until it publishes a view.
+func (s *Store) addReplica(id meta.ReplicaID, machine *replica.Machine) *localReplica {
+	r := &localReplica{store: s, machine: *machine}
+	r.state = &r.machine.State
+	r.group.Init(id, r.state, &s.retention.logBytes)
+	s.replicas.insert(r)
+	s.peers.link(r, r.state.Descriptor)
+	return r
+}
+
+func (r *localReplica) getRangeID() meta.RangeID { return r.state.Descriptor.RangeID }
+
+func (r *localReplica) isInstalled() bool { return r.view.Load() != nil }
+
+// handleDescriptorChange updates what depends on the set of replicas.
+func (r *localReplica) handleDescriptorChange(previous *meta.Descriptor) {
+	r.store.peers.unlink(previous)
+	r.store.peers.link(r, r.state.Descriptor)
+	r.strangers = nil
+	if r.leader != nil {
+		r.leader.followers = r.leader.followers.Update(r.state.Descriptor, r.group.GetID())
+	}
+	r.markChanged()
+	r.requestReconcile()
+}
+
+// requestReconcile makes the pipeline call reconcile.
+func (r *localReplica) requestReconcile() {
+	r.needsReconcile = true
+	r.store.pipeline.enqueue(r)
+}
+
+// reconcile compares the replica with its surroundings, starts whatever is missing, and sets a timer
+// if work remains. It is idempotent, so any event that may matter can ask for it.
+func (r *localReplica) reconcile() {
+	r.needsReconcile = false
+	if !r.store.health.isVerified() {
+		return
+	}
+	if r.leader != nil {
+		r.reconcileLeader()
+	} else {
+		r.reconcileFollower()
+	}
+}
+
+// markRemoved acts on the knowledge that the range no longer includes this replica.
+func (r *localReplica) markRemoved() {
+	r.isRemoved = true
+	r.store.pipeline.enqueue(r)
+}
+
+// destroy deletes the replica and its data, and leaves a tombstone so that its ID is never used again.
+func (r *localReplica) destroy() {
+	s, descriptor := r.store, r.state.Descriptor
+	r.endLeadership()
+	r.failWaiting(s.newNoReplicaError(descriptor.RangeID))
+	r.isRemoved, r.isDestroyed = true, true
+	r.announce()
+	r.follow(nil)
+	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
+	s.replicas.remove(r)
+	s.peers.unlink(descriptor)
+
+	// Readers check the view after reading, so it must go before the data does.
+	r.view.Store(nil)
+	s.commitBatch()
+	s.fail(s.pipeline.batch.ClearSpan(descriptor.Span))
+	r.deleteSavedState()
+	s.commitBatch()
+}

@@ -1,0 +1,175 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/mvcc"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+const (
+	// maxMaintenanceVisits bounds the replicas visited in one interval.
+	maxMaintenanceVisits = 1024
+	// maxCollectedVersions bounds one garbage collection batch.
+	maxCollectedVersions = 8192
+)
+
+// retainer releases what is no longer needed: log entries, request records and old versions.
+// It visits only replicas that have been written, and all its decisions are local, so it wakes no idle range.
+type retainer struct {
+	// logBytes is the size of all entries in memory.
+	logBytes int64
+	// retaining lists the replicas that keep applied entries, by the time at which they began to.
+	retaining []*localReplica
+	// visits is in order of dueAt.
+	visits      []maintenanceVisit
+	collections scanQueue
+}
+
+type maintenanceVisit struct {
+	replica *localReplica
+	dueAt   hlc.Instant
+}
+
+// compactLog drops the entries that every replica has applied.
+func (r *localReplica) compactLog() {
+	if r.leader != nil {
+		r.compactableIndex = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
+	}
+	r.group.Log.Compact(min(r.compactableIndex, r.state.AppliedIndex))
+	if !r.isRetaining && r.group.Log.GetCompactedIndex() < r.state.AppliedIndex {
+		r.isRetaining = true
+		r.store.retention.retaining = append(r.store.retention.retaining, r)
+	}
+}
+
+// limitRetainedLog drops applied entries while they exceed their budget. A follower that lacks them gets a snapshot.
+func (s *Store) limitRetainedLog() {
+	retention := &s.retention
+	for count := len(retention.retaining); count > 0 && retention.logBytes > s.config.RetainedLogBytes; count-- {
+		r := retention.retaining[0]
+		retention.retaining[0], retention.retaining = nil, retention.retaining[1:]
+		// Dropping the entries after a snapshot in flight would only call for another.
+		if retention.logBytes < 2*s.config.RetainedLogBytes && s.outgoing.isSending(r) {
+			retention.retaining = append(retention.retaining, r)
+			continue
+		}
+		r.isRetaining = false
+		r.group.Log.Compact(r.state.AppliedIndex)
+	}
+}
+
+// noteWrite makes sure that maintenance will come back for what a write leaves behind.
+func (r *localReplica) noteWrite(timestamp hlc.Timestamp) {
+	if r.firstUncollected == 0 {
+		r.firstUncollected = timestamp
+	}
+	if !r.isMaintained {
+		r.scheduleMaintenance()
+	}
+}
+
+// resumeMaintenance is noteWrite for state that came from disk or from a snapshot.
+func (r *localReplica) resumeMaintenance() {
+	if r.state.LastWrite > r.state.CollectionThreshold {
+		r.firstUncollected = 0
+		r.noteWrite(r.state.CollectionThreshold + 1)
+	} else if !r.isMaintained && !r.machine.Requests.IsEmpty() {
+		r.scheduleMaintenance()
+	}
+}
+
+func (r *localReplica) scheduleMaintenance() {
+	s := r.store
+	r.isMaintained = true
+	interval := min(s.config.Retention/4, meta.RetryWindow/2)
+	s.retention.visits = append(s.retention.visits, maintenanceVisit{replica: r, dueAt: s.now.Add(max(interval, time.Millisecond))})
+}
+
+func (s *Store) runMaintenance() {
+	retention := &s.retention
+	for count := 0; count < maxMaintenanceVisits && len(retention.visits) > 0 && retention.visits[0].dueAt <= s.now; count++ {
+		r := retention.visits[0].replica
+		retention.visits[0], retention.visits = maintenanceVisit{}, retention.visits[1:]
+		if !r.isDestroyed {
+			r.maintain()
+		}
+	}
+	s.commitBatch()
+}
+
+func (r *localReplica) maintain() {
+	if r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
+		r.group.Log.Compact(r.state.AppliedIndex)
+		if !r.machine.Requests.IsEmpty() {
+			r.machine.Requests = replica.Requests{}
+			r.resaveState()
+		}
+		r.requestReconcile()
+	}
+	// One scan per half retention period keeps the cost per write constant.
+	threshold := r.getCollectableThreshold()
+	isDue := threshold >= r.state.LastWrite || threshold.Sub(r.firstUncollected) >= r.store.config.Retention/2
+	if r.firstUncollected != 0 && isDue {
+		r.collectGarbage(threshold)
+	} else {
+		r.finishMaintenance()
+	}
+}
+
+func (r *localReplica) finishMaintenance() {
+	r.isMaintained = false
+	if r.firstUncollected != 0 || !r.machine.Requests.IsEmpty() {
+		r.scheduleMaintenance()
+	}
+}
+
+// getCollectableThreshold counts retention back from the closed timestamp, so no local clock can shorten it.
+// It collects nothing while the node may have missed a history hold.
+func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
+	s := r.store
+	if s.now >= s.health.liveness.ValidUntil {
+		return 0
+	}
+	return min(r.getClosed().Add(-s.config.Retention), s.deps.Cluster.GetHistoryHold())
+}
+
+func (r *localReplica) collectGarbage(threshold hlc.Timestamp) {
+	s, descriptor := r.store, r.state.Descriptor
+	s.retention.collections.add(s, func() func() {
+		garbage, err := s.data.FindGarbage(descriptor.Span, threshold, maxCollectedVersions)
+		return func() {
+			if s.fail(err); err != nil || r.isDestroyed {
+				return
+			}
+			isCurrent := r.state.Descriptor == descriptor && threshold <= r.getCollectableThreshold()
+			if isCurrent && r.deleteGarbage(garbage, threshold) && garbage.IsPartial {
+				r.collectGarbage(threshold)
+			} else {
+				r.finishMaintenance()
+			}
+		}
+	})
+}
+
+// deleteGarbage saves the state with the deletions, so that replay never meets a collected version.
+func (r *localReplica) deleteGarbage(garbage *mvcc.Garbage, threshold hlc.Timestamp) bool {
+	s := r.store
+	if !s.pipeline.batch.Collect(garbage) {
+		return false
+	}
+	r.state.CollectionThreshold = max(r.state.CollectionThreshold, threshold)
+	r.state.SizeBytes = max(r.state.SizeBytes-garbage.Bytes, 0)
+	if !garbage.IsPartial {
+		r.firstUncollected = 0
+		if r.state.LastWrite > threshold {
+			r.firstUncollected = threshold + 1
+		}
+	}
+	r.restrictView(r.state.Descriptor, r.state.CollectionThreshold)
+	r.saveState()
+	s.commitBatch()
+	return true
+}

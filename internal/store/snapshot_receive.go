@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+const (
+	// maxIncomingSnapshots and maxIncomingSnapshotBytes bound the snapshots being assembled in memory.
+	// A larger snapshot is accepted when it is the only one.
+	maxIncomingSnapshots     = 512
+	maxIncomingSnapshotBytes = 128 << 20
+	// maxSnapshotBytes keeps a snapshot within one log record.
+	maxSnapshotBytes = 1000 << 20
+)
+
+type snapshotReceiver struct {
+	transfers []*incomingSnapshot
+}
+
+type incomingSnapshot struct {
+	sender   meta.NodeID
+	id       transferID
+	sequence int
+	header   snapshotHeader
+	encoded  []byte
+	deadline hlc.Instant
+}
+
+func (in *snapshotReceiver) hasRoomFor(sizeBytes int64) bool {
+	for _, transfer := range in.transfers {
+		sizeBytes += max(transfer.header.state.SizeBytes, int64(len(transfer.encoded)))
+	}
+	return len(in.transfers) == 0 || len(in.transfers) < maxIncomingSnapshots && sizeBytes <= maxIncomingSnapshotBytes
+}
+
+// receiveSnapshotMessage reports whether the transfer may go on.
+func (s *Store) receiveSnapshotMessage(from meta.NodeID, m *snapshotMessage) (bool, error) {
+	in := &s.incoming
+	i := slices.IndexFunc(in.transfers, func(transfer *incomingSnapshot) bool { return transfer.sender == from && transfer.id == m.transferID })
+	if i < 0 {
+		isAccepted := m.kind == snapshotOffer && in.hasRoomFor(m.offer.state.SizeBytes) && s.needsSnapshot(&m.offer)
+		if isAccepted {
+			in.transfers = append(in.transfers, &incomingSnapshot{sender: from, id: m.transferID, header: m.offer, deadline: s.now.Add(snapshotTimeout)})
+		}
+		return isAccepted, nil
+	}
+	transfer := in.transfers[i]
+	if m.sequence != transfer.sequence+1 {
+		return m.sequence <= transfer.sequence, nil
+	}
+	transfer.sequence, transfer.deadline = m.sequence, s.now.Add(snapshotTimeout)
+	transfer.encoded = append(transfer.encoded, m.piece...)
+	if m.kind == snapshotPiece && len(transfer.encoded) <= maxSnapshotBytes {
+		return true, nil
+	}
+	in.transfers = slices.Delete(in.transfers, i, i+1)
+	if len(transfer.encoded) > maxSnapshotBytes {
+		return false, errors.New("the snapshot exceeds the size limit")
+	}
+	return s.acceptSnapshot(transfer)
+}
+
+// needsSnapshot refuses a snapshot that overlaps another local replica: that one has yet to apply
+// a split, which will create the range, or to learn of its removal.
+func (s *Store) needsSnapshot(header *snapshotHeader) bool {
+	descriptor := header.state.Descriptor
+	member, isMember := descriptor.FindReplica(header.to)
+	if !isMember || member.NodeID != s.config.NodeID {
+		return false
+	}
+	r := s.replicas.get(descriptor.RangeID)
+	if r == nil {
+		return !s.health.isDiskLow && !s.replicas.overlapsOther(descriptor) && !s.wasDestroyed(descriptor.RangeID, header.to)
+	}
+	return r.group.GetID() == header.to && r.isInstalled() && !r.isRemoved &&
+		header.leaderTerm != 0 && header.state.AppliedIndex > r.state.AppliedIndex
+}
+
+// acceptSnapshot hands a complete snapshot to Raft, or creates the replica from it.
+func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
+	decoded, err := decodeSnapshot(transfer.encoded)
+	if err == nil {
+		err = decoded.validate()
+	}
+	header := &transfer.header
+	if err != nil {
+		return false, err
+	}
+	if header.state = decoded.state; !s.needsSnapshot(header) {
+		return false, nil
+	}
+	sender := meta.Replica{NodeID: transfer.sender, ID: header.from}
+	r := s.replicas.get(decoded.state.Descriptor.RangeID)
+	if r == nil {
+		r = s.addReplica(header.to, &replica.Machine{State: decoded.state})
+		r.isPersisting = true
+		s.pipeline.open.readies = append(s.pipeline.open.readies, pendingReady{replica: r, snapshot: r.persistSnapshot(transfer.encoded)})
+	} else {
+		r.rememberSender(sender)
+		r.step(&raftpb.Message{
+			Type: raftpb.MsgSnap, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
+			Snapshot: &raftpb.Snapshot{Metadata: replica.DescribeSnapshot(&decoded.state), Data: transfer.encoded},
+		})
+	}
+	r.election.noteLeader(sender, s.now)
+	return true, nil
+}

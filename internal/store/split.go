@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// remeasureInterval is the pause before a range that could not split is measured again.
+const remeasureInterval = 10 * time.Second
+
+// Split makes key the start of a range, and calls done once a majority has applied that.
+// It is safe for concurrent use.
+func (s *Store) Split(key []byte, done func(*meta.Error)) {
+	s.postToReplica(0, key, done, func(r *localReplica) { r.requestSplit(key, done) })
+}
+
+func (r *localReplica) requestSplit(key []byte, done func(*meta.Error)) {
+	r.addOperation(func() bool { return r.trySplit(key, done) }, done)
+}
+
+func (r *localReplica) trySplit(key []byte, done func(*meta.Error)) bool {
+	s, span := r.store, r.state.Descriptor.Span
+	switch {
+	case !span.ContainsKey(key):
+		done(s.newMismatchError(r.state.GetInfo()))
+		return true
+	case bytes.Equal(key, span.Start):
+		done(nil)
+		return true
+	case !r.canProposeControl():
+		return false
+	}
+	timestamp, isStamped := s.clock.Next(r.state.GetWriteFloor(), s.health.liveness.Expiration)
+	if !isStamped {
+		return false
+	}
+	rightID, isAllocated := s.deps.Cluster.AllocateRangeID()
+	if !isAllocated {
+		return false
+	}
+	s.counts.SplitCount++
+	split := replica.Split{Key: key, RightID: rightID, Timestamp: timestamp}
+	r.propose(&replica.Command{Kind: replica.CommandSplit, Split: split}, 0, proposal{done: done})
+	return true
+}
+
+// handleSplit creates the right half. Both halves are saved atomically, and then become readable.
+func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *replica.Machine) {
+	s := r.store
+	right := s.addReplica(r.group.GetID(), rightMachine)
+	r.resaveState()
+	right.saveState()
+	s.commitBatch()
+	right.publishView()
+	r.publishView()
+
+	r.handleDescriptorChange(previous)
+	r.sampler = nil
+	right.noteWrite(r.firstUncollected)
+	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
+		right.election.noteLeader(holder, s.now)
+	}
+	right.isSplitOff = true
+	right.requestReconcile()
+	r.publishToDirectory(r.state.GetInfo(), right.state.GetInfo())
+}
+
+// checkSize splits a range that has grown past the limit. Its size is only an estimate, so it is measured first.
+func (r *localReplica) checkSize() {
+	s, leader := r.store, r.leader
+	if r.state.SizeBytes <= s.config.SplitBytes || s.now < leader.measureAt {
+		return
+	}
+	leader.measureAt = math.MaxInt64
+	descriptor, estimatedBytes := r.state.Descriptor, r.state.SizeBytes
+	s.load.measurements.add(s, func() func() {
+		sizeBytes, middleKey, err := s.data.MeasureSpan(descriptor.Span)
+		return func() {
+			leader.measureAt = 0
+			if s.fail(err); err != nil || r.leader != leader {
+				return
+			}
+			if r.state.Descriptor != descriptor {
+				r.requestReconcile()
+				return
+			}
+			r.state.SizeBytes += sizeBytes - estimatedBytes
+			if r.state.SizeBytes > s.config.SplitBytes {
+				r.splitForSize(middleKey)
+			}
+		}
+	})
+}
+
+// splitForSize takes a nil key for a range that holds the versions of a single key.
+func (r *localReplica) splitForSize(key []byte) {
+	s, leader := r.store, r.leader
+	leader.measureAt = s.now.Add(remeasureInterval)
+	if key == nil {
+		return
+	}
+	r.requestSplit(key, func(*meta.Error) {
+		leader.measureAt = 0
+		r.wakeAfter(0)
+	})
+}
+
+// splitForLoad acts on the suggestion of any replica. If it fails, the load will suggest it again.
+func (r *localReplica) splitForLoad(key []byte) {
+	s := r.store
+	if r.leader == nil {
+		r.sendToNode(r.state.Lease.Holder.NodeID, &envelope{kind: envelopeSplitRequest, splitKey: key})
+	} else if s.now >= r.leader.loadSplitAt {
+		r.leader.loadSplitAt = s.now.Add(loadWindow)
+		r.requestSplit(key, func(*meta.Error) {})
+	}
+}

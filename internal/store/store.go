@@ -1,0 +1,170 @@
+// Package store runs all replicas of a node.
+//
+// One thread runs the protocol: it steps the ranges that have work, writes their log records with one
+// sync, applies their entries in one batch and sends one message per peer. An idle range has no
+// timer and no traffic. Reads bypass that thread; see read.go.
+//
+// The package does no I/O of its own and is deterministic given its Dependencies.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/mvcc"
+)
+
+// ErrStaleDisk means that a peer has seen this node sync more than its disk holds.
+var ErrStaleDisk = errors.New("the data directory is an old copy")
+
+// Store holds a node's replicas. Its methods must be called on the thread of its Executor,
+// unless they say that they are safe for concurrent use.
+type Store struct {
+	// Fields that any goroutine may use.
+	config       Config
+	deps         Dependencies
+	data         *mvcc.Store
+	replicas     replicaIndex
+	pendingBytes atomic.Int64
+
+	// err is the first fatal error. After it, nothing leaves the node.
+	err error
+	// now is the monotonic clock at the last entry into the store.
+	now    hlc.Instant
+	clock  *hlc.Clock
+	random *rand.Rand
+	health health
+	faults Faults
+	counts Status
+
+	peers       peerSet
+	closing     closer
+	pipeline    pipeline
+	timers      timerWheel
+	checkpoints checkpointer
+	retention   retainer
+	outgoing    snapshotSender
+	incoming    snapshotReceiver
+	load        loadMeter
+}
+
+// Open recovers a store from its engine and log.
+func Open(config Config, deps Dependencies) (*Store, error) {
+	s := &Store{
+		config: config,
+		deps:   deps,
+		data:   mvcc.NewStore(deps.Engine),
+		clock:  hlc.NewClock(deps.Time, config.MaxClockOffset),
+		random: rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
+	}
+	s.readClock()
+	s.replicas.init()
+	s.peers.init(config.NodeID)
+	s.pipeline.batch.Batch, s.pipeline.batch.data = s.data.NewBatch(), s.data
+	s.timers.start(s.now)
+	if err := s.recover(); err != nil {
+		return nil, fmt.Errorf("recovering the replicas of node %d: %w", config.NodeID, err)
+	}
+	s.readClock()
+	s.health = health{isClockHealthy: true, openedAt: s.now, bootCounter: deps.Log.GetCounter(), diskCounter: deps.Log.GetCounter()}
+	return s, nil
+}
+
+// Close releases the store's views of the engine. The executor must have stopped.
+func (s *Store) Close() error {
+	var err error
+	for _, snapshot := range s.outgoing.active {
+		err = errors.Join(err, snapshot.exporter.Close())
+	}
+	s.outgoing.active = nil
+	return err
+}
+
+// Process runs the timers and all pending work, and returns when it must be called again.
+// An error is fatal to the node.
+func (s *Store) Process() (hlc.Instant, error) {
+	s.readClock()
+	s.refreshLiveness()
+	isCloseDue := s.now >= s.closing.nextAt
+	if isCloseDue {
+		s.detectFailures()
+		s.runMaintenance()
+		s.rollLoadWindow()
+		s.expireSnapshots()
+	}
+	s.timers.expire(s.now, (*localReplica).requestReconcile)
+	s.runPipeline()
+	if s.err != nil {
+		return 0, s.err
+	}
+	if isCloseDue {
+		s.closeInterval()
+	}
+	s.peers.flush(s.deps.Network)
+	nextPieceAt := s.sendSnapshots()
+	if len(s.pipeline.queue) > 0 {
+		s.post(func() {})
+	}
+	return min(s.timers.getNext(s.closing.nextAt), nextPieceAt), s.err
+}
+
+// HandleMessage handles a peer's message on one of the store's channels.
+func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []byte) {
+	s.readClock()
+	var err error
+	switch {
+	case from == s.config.NodeID:
+		err = errors.New("the sender is this node")
+	case channel == meta.ChannelClosedTimestamp:
+		err = s.handleBeacon(s.peers.getOrCreate(from), payload)
+	case !s.health.isVerified():
+		// Until its disk is known to be current, the node neither votes nor acknowledges.
+	case channel == meta.ChannelRaft:
+		err = s.handleEnvelopes(s.peers.getOrCreate(from), payload)
+	case channel == meta.ChannelSnapshot:
+		err = s.handleSnapshotMessage(from, payload)
+	}
+	if err != nil {
+		s.deps.Logger.Warn("dropped a peer's message", "node", from, "channel", channel, "error", err)
+	}
+}
+
+func (s *Store) readClock() { s.now = s.deps.Time.ReadMonotonic() }
+
+// post runs task on the store's thread. It is safe for concurrent use.
+func (s *Store) post(task func()) {
+	s.deps.Executor.Post(func() {
+		s.readClock()
+		task()
+	})
+}
+
+// fail records err, if it is the first fatal error.
+func (s *Store) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// getHolder returns the identity under which this node holds leases now.
+func (s *Store) getHolder() lease.Holder {
+	return lease.Holder{NodeID: s.config.NodeID, Epoch: s.health.liveness.Epoch}
+}
+
+// Faults are the injected faults that act inside the store.
+type Faults struct {
+	// A write to HoldKey gets its timestamp and index, and then its range's replication stops for HoldDuration.
+	HoldKey      []byte
+	HoldDuration time.Duration
+	// ApplyDelay delays applying committed entries.
+	ApplyDelay time.Duration
+}
+
+// SetFaults replaces the injected faults. Delays that have begun run to their end.
+func (s *Store) SetFaults(faults Faults) { s.faults = faults }

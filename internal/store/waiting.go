@@ -1,0 +1,123 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// waitTimeout is how long a request waits for its range before the caller is told to try again.
+const waitTimeout = time.Second
+
+// requestOverheadBytes is the memory of a pending request apart from its keys and values.
+const requestOverheadBytes = 512
+
+// waitingRequests holds the requests that need the leaseholder and have had no effect yet.
+// They wait through short interruptions, such as an election after a split or a transfer.
+type waitingRequests struct {
+	writes     []pendingWrite
+	operations []operation
+}
+
+// operation is any request to the leaseholder other than a write.
+type operation struct {
+	deadline hlc.Instant
+	// try returns false if the operation must wait. Otherwise it has answered the request, or will.
+	try  func() bool
+	fail func(*meta.Error)
+}
+
+func (r *localReplica) getWaiting() *waitingRequests {
+	if r.waiting == nil {
+		r.waiting = &waitingRequests{}
+	}
+	if !r.isServing() {
+		r.needsReconcile = true
+	}
+	r.store.pipeline.enqueue(r)
+	return r.waiting
+}
+
+func (r *localReplica) addOperation(try func() bool, fail func(*meta.Error)) {
+	waiting := r.getWaiting()
+	waiting.operations = append(waiting.operations, operation{deadline: r.store.now.Add(waitTimeout), try: try, fail: fail})
+}
+
+// expectsToServe reports whether this node serves the range, or soon will.
+func (r *localReplica) expectsToServe() bool {
+	s := r.store
+	if r.leader != nil {
+		return r.leader.handover == nil || r.state.Lease.Holder.NodeID == s.config.NodeID
+	}
+	return r.state.Lease.Holder.NodeID == s.config.NodeID && s.health.isClockHealthy
+}
+
+// serveWaiting starts the requests that can start, and fails those that have waited too long.
+func (r *localReplica) serveWaiting() {
+	waiting := r.waiting
+	if waiting == nil {
+		return
+	}
+	if !r.expectsToServe() {
+		r.failWaiting(r.newNotLeaseholderError())
+		return
+	}
+	now := r.store.now
+	waiting.operations = slices.DeleteFunc(waiting.operations, func(o operation) bool {
+		isDone := o.try()
+		if !isDone && now >= o.deadline {
+			o.fail(r.newUnavailableError())
+			return true
+		}
+		return isDone
+	})
+	// While a Ready is in the pipeline, writes collect into one entry.
+	if !r.isPersisting && now >= r.heldUntil {
+		waiting.writes = r.proposeWrites(waiting.writes)
+	}
+	for len(waiting.writes) > 0 && now >= waiting.writes[0].deadline {
+		waiting.writes[0].finish(r.store, 0, r.newUnavailableError())
+		waiting.writes = waiting.writes[1:]
+	}
+	if len(waiting.writes) == 0 && len(waiting.operations) == 0 {
+		r.waiting = nil
+	} else {
+		r.wakeAfter(2 * tickInterval)
+	}
+}
+
+func (r *localReplica) failWaiting(refusal *meta.Error) {
+	waiting := r.waiting
+	if waiting == nil {
+		return
+	}
+	r.waiting = nil
+	for i := range waiting.writes {
+		waiting.writes[i].finish(r.store, 0, refusal)
+	}
+	for _, o := range waiting.operations {
+		o.fail(refusal)
+	}
+}
+
+// admit reserves memory for a request until it is answered. It is safe for concurrent use.
+func (s *Store) admit(sizeBytes int64) *meta.Error {
+	if s.pendingBytes.Add(sizeBytes) <= s.config.PendingBytes {
+		return nil
+	}
+	s.pendingBytes.Add(-sizeBytes)
+	return meta.NewError(meta.CodeOverloaded, "node %d has %d bytes of requests in progress", s.config.NodeID, s.config.PendingBytes)
+}
+
+// postToReplica runs task on the store's thread with the replica of rangeID, or else of key.
+func (s *Store) postToReplica(rangeID meta.RangeID, key []byte, fail func(*meta.Error), task func(*localReplica)) {
+	s.post(func() {
+		if r := s.findReplica(rangeID, key); r != nil {
+			task(r)
+		} else {
+			fail(s.newNoReplicaError(rangeID))
+		}
+	})
+}

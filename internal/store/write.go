@@ -1,0 +1,161 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+const (
+	// maxEntryBytes is the size at which an entry takes no further write.
+	maxEntryBytes = 1 << 20
+	// encodedWriteOverheadBytes bounds the encoding of a write apart from its key and value.
+	encodedWriteOverheadBytes = 56
+)
+
+// pendingWrite is an admitted write that has not been answered.
+type pendingWrite struct {
+	write    *meta.Write
+	done     func(hlc.Timestamp, *meta.Error)
+	deadline hlc.Instant
+	// result is set when the write's entry applies.
+	result replica.Result
+}
+
+func getAdmissionSize(write *meta.Write) int64 {
+	return int64(len(write.Key) + len(write.Value) + requestOverheadBytes)
+}
+
+func (w *pendingWrite) finish(s *Store, timestamp hlc.Timestamp, refusal *meta.Error) {
+	s.pendingBytes.Add(-getAdmissionSize(w.write))
+	w.done(timestamp, refusal)
+}
+
+// Write proposes a write, and calls done once a majority has synced and applied it, or it has failed.
+// It is safe for concurrent use. done must not block, and write must not change until done is called.
+// If rangeID is zero, the range is that of the key.
+func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	if refusal := s.admit(getAdmissionSize(write)); refusal != nil {
+		done(0, refusal)
+		return
+	}
+	s.deps.Executor.Post(func() {
+		s.readClock()
+		pending := pendingWrite{write: write, done: done, deadline: s.now.Add(waitTimeout)}
+		r := s.findReplica(rangeID, write.Key)
+		if r == nil {
+			pending.finish(s, 0, s.newNoReplicaError(rangeID))
+			return
+		}
+		waiting := r.getWaiting()
+		waiting.writes = append(waiting.writes, pending)
+	})
+}
+
+// proposeWrites stamps writes and appends them to the log in one step, and returns those that must wait.
+func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
+	s := r.store
+	if len(writes) == 0 || !r.isWritable() {
+		return writes
+	}
+	command := &s.pipeline.command
+	*command = replica.Command{Kind: replica.CommandWrite, Writes: command.Writes[:0]}
+	stampedCount, consumedCount, entryBytes := 0, 0, 0
+	for ; consumedCount < len(writes) && entryBytes < maxEntryBytes; consumedCount++ {
+		pending := writes[consumedCount]
+		timestamp, refusal := r.stampWrite(pending.write)
+		if refusal != nil {
+			pending.finish(s, 0, refusal)
+			continue
+		}
+		if timestamp == 0 {
+			break
+		}
+		command.Writes = append(command.Writes, replica.StampedWrite{Write: *pending.write, Timestamp: timestamp})
+		entryBytes += len(pending.write.Key) + len(pending.write.Value) + encodedWriteOverheadBytes
+		writes[stampedCount] = pending
+		stampedCount++
+		r.noteLeaseholderRequest()
+		r.sampleLoad(pending.write.Key, writeLoadUnits)
+		if s.faults.HoldDuration > 0 && bytes.Equal(pending.write.Key, s.faults.HoldKey) {
+			r.heldUntil = s.now.Add(s.faults.HoldDuration)
+		}
+	}
+	if stampedCount > 0 {
+		r.propose(command, entryBytes, proposal{writes: writes[:stampedCount:stampedCount]})
+	}
+	return writes[consumedCount:]
+}
+
+// stampWrite returns the write's timestamp, a refusal, or neither if the write must wait for the clock.
+func (r *localReplica) stampWrite(write *meta.Write) (hlc.Timestamp, *meta.Error) {
+	s := r.store
+	if !r.state.Descriptor.Span.ContainsKey(write.Key) {
+		return 0, s.newMismatchError(r.state.GetInfo())
+	}
+	if refusal := r.checkCapacity(write); refusal != nil {
+		return 0, refusal
+	}
+	floor := r.state.GetWriteFloor()
+	if write.MinTimestamp > floor+1 {
+		if floor = write.MinTimestamp - 1; s.clock.IsBeyondBound(floor) {
+			return 0, s.newBeyondBoundError("min_timestamp", write.MinTimestamp)
+		}
+	}
+	timestamp, isStamped := s.clock.Next(floor, s.health.liveness.Expiration)
+	if !isStamped {
+		return 0, nil
+	}
+	if deadline := write.RetryDeadline; deadline != 0 && (timestamp > deadline || timestamp < deadline.Add(-meta.RetryWindow)) {
+		refusal := meta.NewError(meta.CodeRetryDeadline, "the retry deadline %d does not fit the clock, %d", deadline, timestamp)
+		refusal.Timestamp = timestamp
+		return 0, refusal
+	}
+	return timestamp, nil
+}
+
+// checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
+func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
+	s := r.store
+	if s.deps.Engine.IsOverloaded() {
+		return meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", s.config.NodeID)
+	}
+	if write.IsDelete {
+		return nil
+	}
+	if r.state.SizeBytes > s.config.MaxRangeBytes {
+		r.checkSize()
+		return meta.NewError(meta.CodeOverloaded, "range %d holds %d bytes of versions, above the limit of %d, until it splits or they expire",
+			r.getRangeID(), r.state.SizeBytes, s.config.MaxRangeBytes)
+	}
+	for _, member := range r.state.Descriptor.Replicas {
+		p := s.peers.get(member.NodeID)
+		if p.isLive && p.status.isDiskLow || p == s.peers.self && s.health.isDiskLow {
+			return meta.NewError(meta.CodeOverloaded, "node %d, a replica of range %d, is low on disk space", p.id, r.getRangeID())
+		}
+	}
+	return nil
+}
+
+// answerWrite translates the result of an applied write.
+func (r *localReplica) answerWrite(pending *pendingWrite) {
+	s, result := r.store, pending.result
+	var refusal *meta.Error
+	switch result.Outcome {
+	case replica.OutcomeCommitted:
+		pending.finish(s, result.Timestamp, nil)
+		return
+	case replica.OutcomeConditionFailed:
+		refusal = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Version, pending.write.IfTimestamp)
+		refusal.Timestamp = result.Version
+	case replica.OutcomeAboveMaxTimestamp:
+		refusal = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
+	case replica.OutcomeOutsideRange:
+		refusal = s.newMismatchError(r.state.GetInfo())
+	case replica.OutcomeLeaseChanged:
+		refusal = r.newNotLeaseholderError()
+	}
+	pending.finish(s, 0, refusal)
+}
