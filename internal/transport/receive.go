@@ -25,27 +25,28 @@ type Receiver struct {
 	Executor eventloop.Executor
 }
 
-// ServeConnection takes an accepted connection that starts with Preamble, and blocks while it is in use.
-// The caller has terminated TLS, and has checked that the other end is a node.
-func (t *Transport) ServeConnection(conn net.Conn) {
+// ServeConnection takes an accepted connection that starts with Preamble. The caller has terminated TLS,
+// and has checked that the other end is a node. If the connection comes from DialTunnel, the result is
+// its stream, for the caller to serve. Otherwise ServeConnection blocks until the connection ends, and returns nil.
+func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 	defer t.closeOnShutdown(conn)()
 	h, err := receiveHello(conn, t.config.ClusterID, t.config.NodeID)
 	if err != nil {
 		t.config.Logger.Debug("refused peer connection", "remote_address", conn.RemoteAddr(), "error", err)
 		_ = conn.Close()
-		return
+		return nil
 	}
 	from := t.getOrAddPeer(h.from)
 	from.endpoint.Store(&h.endpoint)
 	if h.channel == tunnelChannel {
-		t.config.ServeTunnel(from.addTunnel(conn, t.metrics))
-		return
+		return from.addTunnel(conn, t.metrics)
 	}
 	from.replaceIncoming(h.channel, conn)
 	if err := t.receiveFrames(conn, from, h.channel); errors.Is(err, errCorruptFrame) {
 		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", h.channel.String(), "error", err)
 	}
 	_ = conn.Close()
+	return nil
 }
 
 // receiveFrames stops reading while the channel's event loop is behind, and TCP then holds back the sender.

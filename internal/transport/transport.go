@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -30,8 +29,6 @@ type Config struct {
 	BacklogBytes int
 	// IdleTimeout closes a connection after one to two such periods without a message.
 	IdleTimeout time.Duration
-	// ServeTunnel takes the accepted end of a connection from DialTunnel.
-	ServeTunnel func(net.Conn)
 	Registerer  prometheus.Registerer
 	Logger      *slog.Logger
 }
@@ -78,6 +75,13 @@ func (t *Transport) SetReceiver(channel meta.Channel, receiver Receiver) {
 func (t *Transport) UpdateNode(record meta.NodeRecord) {
 	if record.ID != t.config.NodeID {
 		t.getOrAddPeer(record.ID).setRecordedEndpoint(endpoint{address: record.Address, region: record.Region})
+	}
+}
+
+// SuggestAddress overrides a node's address until its record changes or the node itself connects.
+func (t *Transport) SuggestAddress(record meta.NodeRecord) {
+	if record.ID != t.config.NodeID {
+		t.getOrAddPeer(record.ID).endpoint.Store(&endpoint{address: record.Address, region: record.Region})
 	}
 }
 

@@ -38,8 +38,7 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 	config := Config{
 		ClusterID: "cluster", NodeID: nodeID, Region: "east", Address: "127.0.0.1:0",
 		BacklogBytes: 8 << 20, IdleTimeout: time.Minute,
-		ServeTunnel: func(conn net.Conn) { _, _ = io.Copy(conn, conn); _ = conn.Close() },
-		Logger:      slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, option := range options {
 		option(&config)
@@ -60,7 +59,11 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 				return
 			}
 			node.acceptCount.Add(1)
-			go node.ServeConnection(conn)
+			go func() {
+				if stream := node.ServeConnection(conn); stream != nil {
+					_, _ = io.Copy(stream, stream)
+				}
+			}()
 		}
 	}()
 	t.Cleanup(node.stop)

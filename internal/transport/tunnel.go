@@ -20,7 +20,7 @@ type tunnel struct {
 	hasGap atomic.Bool
 }
 
-// DialTunnel opens a connection to the Config.ServeTunnel of another node, for a gateway or a forwarded call.
+// DialTunnel opens a connection to the client protocols of another node, for a gateway or a forwarded call.
 // It is authenticated and encrypted like peer traffic, and has no simulated delay.
 func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Conn, error) {
 	to := t.findPeer(nodeID)
