@@ -189,7 +189,9 @@ func (d *directory) listTargets() []directoryTarget {
 			targets[i].rank += penaltyRank
 		}
 	}
-	slices.SortStableFunc(targets, func(a, b directoryTarget) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.nodeID, b.nodeID)) })
+	slices.SortStableFunc(targets, func(a, b directoryTarget) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.nodeID, b.nodeID))
+	})
 	return targets
 }
 

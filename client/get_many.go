@@ -138,7 +138,7 @@ func (r *keyRead) splitGroups(groups []keyGroup) ([]keyGroup, *Error) {
 
 func (r *keyRead) collectItems(part *readPart, group keyGroup) *Error {
 	if r.responseBytes += len(part.reply.Rows); r.responseBytes > meta.MaxResponseBytes {
-		return meta.NewError(meta.CodeInvalidArgument, "the keys and values exceed %d bytes; read fewer keys at once", meta.MaxResponseBytes)
+		return meta.NewResponseSizeError()
 	}
 	r.addServedBy(&r.result, part)
 	for index := group.start; len(part.reply.Rows) > 0; index++ {

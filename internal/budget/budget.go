@@ -7,22 +7,33 @@ import "sync/atomic"
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
+	// parent, if not nil, is charged too.
+	parent *Budget
 }
 
 // New returns a budget of limitBytes.
 func New(limitBytes int) *Budget { return &Budget{limitBytes: int64(limitBytes)} }
 
+// NewShare returns a budget that may take up to limitBytes of b.
+func (b *Budget) NewShare(limitBytes int) *Budget {
+	return &Budget{limitBytes: int64(limitBytes), parent: b}
+}
+
 // Reserve takes byteCount bytes, or takes nothing and returns false. It never waits.
 func (b *Budget) Reserve(byteCount int) bool {
-	if b.usedBytes.Add(int64(byteCount)) > b.limitBytes {
-		b.Release(byteCount)
+	if b.usedBytes.Add(int64(byteCount)) > b.limitBytes || b.parent != nil && !b.parent.Reserve(byteCount) {
+		b.usedBytes.Add(-int64(byteCount))
 		return false
 	}
 	return true
 }
 
 // Release returns reserved bytes.
-func (b *Budget) Release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
+func (b *Budget) Release(byteCount int) {
+	for ; b != nil; b = b.parent {
+		b.usedBytes.Add(-int64(byteCount))
+	}
+}
 
 // GetUsedBytes returns the sum of all reservations.
 func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }

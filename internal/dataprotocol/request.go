@@ -1,7 +1,9 @@
 package dataprotocol
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -59,6 +61,18 @@ func (r *ReadRequest) GetFirstKey() []byte {
 		return r.Keys[0]
 	}
 	return r.Span.Start
+}
+
+// Clone returns a copy that does not alias the frame from which r was decoded.
+func (r *ReadRequest) Clone() ReadRequest {
+	clone := *r
+	clone.Span = meta.Span{Start: bytes.Clone(r.Span.Start), End: bytes.Clone(r.Span.End)}
+	clone.Keys = make([][]byte, len(r.Keys))
+	storage := slices.Concat(r.Keys...)
+	for i, key := range r.Keys {
+		clone.Keys[i], storage = storage[:len(key):len(key)], storage[len(key):]
+	}
+	return clone
 }
 
 // AppendTo appends the request's frame.

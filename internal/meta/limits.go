@@ -3,6 +3,11 @@ package meta
 // MaxResponseBytes bounds the keys and values that one multi-key read returns.
 const MaxResponseBytes = 64 << 20
 
+// NewResponseSizeError refuses a read whose rows exceed MaxResponseBytes.
+func NewResponseSizeError() *Error {
+	return NewError(CodeInvalidArgument, "the keys and values exceed %d bytes; read fewer keys at once", MaxResponseBytes)
+}
+
 // ValidateKey checks the length of a key that is read or written.
 func ValidateKey(key []byte) *Error {
 	if len(key) == 0 || len(key) > MaxKeyBytes {

@@ -1,0 +1,204 @@
+package dataservice
+
+import (
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	// stallTimeout disconnects a client that does not take its replies, or does not finish a hello or a large request.
+	stallTimeout = 10 * time.Second
+	// refreshInterval is how often a busy connection is authorized again, and extends its write deadline.
+	refreshInterval = time.Second
+	maxHelloBytes   = 16 << 10
+)
+
+// connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
+// which is the backpressure on a slow client.
+type connection struct {
+	service *Service
+	stream  net.Conn
+	// memory keeps one stuck client from taking the whole budget.
+	memory *budget.Budget
+
+	// Used only by the connection's goroutine.
+	reader       *dataprotocol.FrameReader
+	inline       responder
+	request      dataprotocol.ReadRequest
+	authorize    AuthorizeFunc
+	token        string
+	canWrite     bool
+	authorizedAt hlc.Instant
+
+	// writeMutex keeps frames whole, and guards deadlineSetAt.
+	writeMutex    sync.Mutex
+	deadlineSetAt hlc.Instant
+
+	completions completionQueue
+}
+
+func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
+	memory := service.memory.NewShare(service.config.MaxPendingBytes / 3)
+	c := &connection{service: service, stream: stream, memory: memory, authorize: authorize}
+	c.inline = responder{service: service, memory: memory}
+	c.completions.responder = responder{service: service, memory: memory}
+	return c
+}
+
+// acceptHello answers the client's first frame, and reports whether requests may follow.
+func (c *connection) acceptHello() bool {
+	_ = c.stream.SetReadDeadline(time.Now().Add(stallTimeout))
+	var preamble [len(dataprotocol.Preamble)]byte
+	if _, err := io.ReadFull(c.stream, preamble[:]); err != nil || string(preamble[:]) != dataprotocol.Preamble {
+		return false
+	}
+	// The client sends nothing more before the answer, so this reader buffers no request.
+	frame, err := dataprotocol.NewFrameReader(c.stream, maxHelloBytes).ReadFrame()
+	if err != nil || frame.Kind != dataprotocol.KindHello {
+		return false
+	}
+	_ = c.stream.SetReadDeadline(time.Time{})
+	c.reader = dataprotocol.NewFrameReader(c.stream, dataprotocol.MaxRequestFrameBytes)
+
+	// The lock keeps a shutdown's KindGoAway from overtaking the answer.
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if refusal := c.checkHello(frame.Body); refusal != nil {
+		c.writeLocked(dataprotocol.AppendError(nil, 0, refusal))
+		return false
+	}
+	return c.writeLocked(c.appendPong(nil))
+}
+
+func (c *connection) checkHello(body []byte) *meta.Error {
+	config := &c.service.config
+	hello, err := dataprotocol.DecodeHello(body)
+	if err != nil || hello.Version != dataprotocol.Version {
+		return meta.NewError(meta.CodeInvalidArgument, "the client's protocol version is %d, expected %d", hello.Version, dataprotocol.Version)
+	}
+	c.token = hello.Token
+	if refusal := c.renewAuthorization(); refusal != nil {
+		return refusal
+	}
+	if hello.NodeID != config.NodeID || hello.ClusterID != config.ClusterID && hello.ClusterID != "" && config.ClusterID != "" {
+		return meta.NewError(meta.CodeUnavailable, "the address belongs to node %d of cluster %q, expected node %d of cluster %.64q",
+			config.NodeID, config.ClusterID, hello.NodeID, hello.ClusterID)
+	}
+	return c.service.addConnection(c)
+}
+
+func (c *connection) renewAuthorization() (refusal *meta.Error) {
+	if now := c.service.config.Time.ReadMonotonic(); c.authorizedAt == 0 || now.Sub(c.authorizedAt) >= refreshInterval {
+		c.authorizedAt = now
+		c.canWrite, refusal = c.authorize(c.token)
+	}
+	return refusal
+}
+
+func (c *connection) appendPong(buffer []byte) []byte {
+	return dataprotocol.AppendTimestampReply(buffer, dataprotocol.KindPong, 0, c.service.config.Time.ReadWall())
+}
+
+// serveRequests alternates between one read of the stream and one write, until either fails.
+func (c *connection) serveRequests() {
+	defer c.inline.reset()
+	for {
+		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > dataprotocol.MaxBufferBytes {
+			if !c.serveLargeFrame(frameBytes) {
+				return
+			}
+		} else if c.reader.Fill() != nil {
+			return
+		}
+		if c.renewAuthorization() != nil {
+			return
+		}
+		for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
+			if !c.handleFrame(frame) || len(c.inline.buffer) >= flushBytes && !c.flush(&c.inline) {
+				return
+			}
+		}
+		if !c.flush(&c.inline) {
+			return
+		}
+	}
+}
+
+// serveLargeFrame receives a frame that needs a buffer of its own, or refuses it unread if memory is short.
+func (c *connection) serveLargeFrame(frameBytes int) bool {
+	_ = c.stream.SetReadDeadline(time.Now().Add(stallTimeout + time.Duration(frameBytes)*time.Microsecond))
+	defer c.stream.SetReadDeadline(time.Time{}) //nolint:errcheck // It fails only on a closed stream, which the next read reports.
+	if frameBytes > dataprotocol.MaxRequestFrameBytes {
+		return false
+	}
+	if !c.memory.Reserve(frameBytes) {
+		callID, err := c.reader.SkipFrame()
+		c.refuse(callID, c.service.newOverloadedError())
+		return err == nil
+	}
+	frame, err := c.reader.ReadFrame()
+	c.memory.Release(frameBytes)
+	return err == nil && c.renewAuthorization() == nil && c.handleFrame(frame)
+}
+
+// handleFrame returns false if the client has violated the protocol.
+func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
+	switch frame.Kind {
+	case dataprotocol.KindRead:
+		c.handleRead(frame)
+	case dataprotocol.KindWrite:
+		c.startWrite(frame)
+	case dataprotocol.KindPing:
+		c.inline.buffer = c.appendPong(c.inline.buffer)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *connection) handleRead(frame dataprotocol.Frame) {
+	if err := c.request.Decode(frame.Body); err != nil {
+		c.refuse(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
+	} else if refusal := c.request.Validate(); refusal != nil {
+		c.refuse(frame.CallID, refusal)
+	} else if isLargeRead(&c.request) || !c.inline.tryRead(frame.CallID, &c.request) {
+		c.deferRead(frame.CallID, len(frame.Body))
+	}
+}
+
+// refuse answers from the connection's goroutine.
+func (c *connection) refuse(callID dataprotocol.CallID, refusal *meta.Error) {
+	c.inline.buffer = dataprotocol.AppendError(c.inline.buffer, callID, refusal)
+}
+
+// flush writes and resets replies, and reports whether the connection is still usable.
+func (c *connection) flush(replies *responder) bool {
+	isWritten := true
+	if len(replies.buffer) > 0 {
+		c.writeMutex.Lock()
+		isWritten = c.writeLocked(replies.buffer)
+		c.writeMutex.Unlock()
+	}
+	replies.reset()
+	return isWritten
+}
+
+func (c *connection) writeLocked(frames []byte) bool {
+	// Moving the deadline costs a timer update, so it is not done for every write.
+	if now := c.service.config.Time.ReadMonotonic(); now.Sub(c.deadlineSetAt) >= refreshInterval || len(frames) > freeBufferBytes {
+		c.deadlineSetAt = now
+		_ = c.stream.SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(len(frames))*time.Microsecond))
+	}
+	if _, err := c.stream.Write(frames); err != nil {
+		_ = c.stream.Close()
+		return false
+	}
+	return true
+}

@@ -1,0 +1,193 @@
+package dataservice
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// What a deferred request is charged besides its encoding. A large read also has a goroutine.
+const (
+	requestOverheadBytes   = 384
+	keyOverheadBytes       = 24
+	largeReadOverheadBytes = 16 << 10
+)
+
+// completion is a request that the store has finished with.
+type completion interface {
+	// appendReply runs outside the store's thread, and returns the request's charge.
+	appendReply(replies *responder) (reservedBytes int)
+}
+
+// completionQueue takes completions from the store's thread without blocking it. A goroutine drains the queue
+// while it is not empty. Each entry stays charged until its reply is written, which bounds the queue.
+type completionQueue struct {
+	mutex      sync.Mutex
+	queued     []completion
+	isDraining bool
+	// spare and responder belong to the draining goroutine.
+	spare     []completion
+	responder responder
+}
+
+func (c *connection) queueCompletion(finished completion) {
+	queue := &c.completions
+	queue.mutex.Lock()
+	queue.queued = append(queue.queued, finished)
+	needsGoroutine := !queue.isDraining
+	queue.isDraining = true
+	queue.mutex.Unlock()
+	if needsGoroutine {
+		go c.drainCompletions()
+	}
+}
+
+// drainCompletions also runs after the stream has failed, to release the charges.
+func (c *connection) drainCompletions() {
+	queue := &c.completions
+	for {
+		queue.mutex.Lock()
+		batch := queue.queued
+		if len(batch) == 0 {
+			queue.isDraining = false
+			queue.mutex.Unlock()
+			return
+		}
+		queue.queued = queue.spare
+		queue.mutex.Unlock()
+
+		reservedBytes := 0
+		for _, finished := range batch {
+			reservedBytes += finished.appendReply(&queue.responder)
+			if len(queue.responder.buffer) >= flushBytes {
+				c.flush(&queue.responder)
+			}
+		}
+		c.flush(&queue.responder)
+		c.memory.Release(reservedBytes)
+		clear(batch)
+		queue.spare = batch[:0]
+	}
+}
+
+type goAway struct{}
+
+func (goAway) appendReply(replies *responder) int {
+	replies.buffer = dataprotocol.AppendSignal(replies.buffer, dataprotocol.KindGoAway)
+	return 0
+}
+
+func (c *connection) queueGoAway() { c.queueCompletion(goAway{}) }
+
+// deferredRequest is what the two kinds of request that outlive their frame share.
+type deferredRequest struct {
+	conn          *connection
+	callID        dataprotocol.CallID
+	reservedBytes int
+	// timestamp and refusal are the store's answer.
+	timestamp hlc.Timestamp
+	refusal   *meta.Error
+}
+
+type deferredWrite struct {
+	deferredRequest
+	request dataprotocol.WriteRequest
+}
+
+func (c *connection) startWrite(frame dataprotocol.Frame) {
+	size := len(frame.Body) + requestOverheadBytes
+	if !c.canWrite {
+		c.refuse(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
+		return
+	}
+	write := &deferredWrite{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, reservedBytes: size}}
+	if err := write.request.Decode(bytes.Clone(frame.Body)); err != nil {
+		c.refuse(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "write request: %v", err))
+	} else if refusal := write.request.Validate(); refusal != nil {
+		c.refuse(frame.CallID, refusal)
+	} else if !c.memory.Reserve(size) {
+		c.refuse(frame.CallID, c.service.newOverloadedError())
+	} else {
+		c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.complete)
+	}
+}
+
+func (w *deferredWrite) complete(timestamp hlc.Timestamp, refusal *meta.Error) {
+	w.timestamp, w.refusal = timestamp, refusal
+	w.conn.queueCompletion(w)
+}
+
+func (w *deferredWrite) appendReply(replies *responder) int {
+	if w.refusal != nil {
+		replies.buffer = dataprotocol.AppendError(replies.buffer, w.callID, replies.service.addCurrentRange(w.refusal, w.request.Key))
+	} else {
+		replies.buffer = dataprotocol.AppendTimestampReply(replies.buffer, dataprotocol.KindCommitted, w.callID, w.timestamp)
+	}
+	return w.reservedBytes
+}
+
+// deferredRead is a read that is large, or that waits for its timestamp to be closed, or both.
+type deferredRead struct {
+	deferredRequest
+	request dataprotocol.ReadRequest
+}
+
+// deferRead takes over c.request.
+func (c *connection) deferRead(callID dataprotocol.CallID, encodedBytes int) {
+	isLarge := isLargeRead(&c.request)
+	size := encodedBytes + requestOverheadBytes + keyOverheadBytes*len(c.request.Keys)
+	if isLarge {
+		size += largeReadOverheadBytes
+	}
+	if !c.memory.Reserve(size) {
+		c.inline.appendRefusal(callID, &c.request, c.service.newOverloadedError())
+		return
+	}
+	read := &deferredRead{deferredRequest{conn: c, callID: callID, reservedBytes: size}, c.request.Clone()}
+	if isLarge && read.request.Mode != meta.ReadStrong {
+		go read.runLarge(false)
+	} else {
+		read.closeTimestamp()
+	}
+}
+
+func (r *deferredRead) closeTimestamp() {
+	r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.complete)
+}
+
+func (r *deferredRead) complete(timestamp hlc.Timestamp, refusal *meta.Error) {
+	r.timestamp, r.refusal = timestamp, refusal
+	if isLargeRead(&r.request) {
+		go r.runLarge(true)
+	} else {
+		r.conn.queueCompletion(r)
+	}
+}
+
+func (r *deferredRead) appendReply(replies *responder) int {
+	replies.finishRead(r.callID, &r.request, r.timestamp, r.refusal)
+	return r.reservedBytes
+}
+
+// runLarge reads into a buffer of its own, so that the connection's other requests wait only for the write.
+func (r *deferredRead) runLarge(isClosed bool) {
+	service := r.conn.service
+	replies := responder{service: service, memory: r.conn.memory}
+	service.largeReadTokens <- struct{}{}
+	isAnswered := true
+	if isClosed {
+		r.appendReply(&replies)
+	} else {
+		isAnswered = replies.tryRead(r.callID, &r.request)
+	}
+	<-service.largeReadTokens
+	r.conn.flush(&replies)
+	if isAnswered {
+		r.conn.memory.Release(r.reservedBytes)
+	} else {
+		r.closeTimestamp()
+	}
+}

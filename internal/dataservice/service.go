@@ -1,0 +1,187 @@
+// Package dataservice serves reads and writes: per-range requests in the data protocol from this node's store,
+// and the public gRPC KV service through a gateway client.
+//
+// A connection's goroutine reads a batch of requests, answers the small reads into one buffer, and writes it.
+// That path has no allocation, lock or goroutine switch per read. Everything that waits or takes long leaves it.
+package dataservice
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"runtime"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	defaultMaxPendingBytes = 256 << 20
+	// maxConnections bounds the fixed buffers of connections, which are not charged to the budget.
+	maxConnections = 8192
+)
+
+// Store is the part of store.Store that serves users. Its methods may be called from any goroutine.
+type Store interface {
+	Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error)
+	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
+	Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error))
+	FindRange(key []byte) (meta.RangeInfo, bool)
+}
+
+// Config holds a service's settings and dependencies.
+type Config struct {
+	// ClusterID and NodeID are compared with what a client expects. An empty ClusterID matches any.
+	ClusterID string
+	NodeID    meta.NodeID
+	Store     Store
+	Time      hlc.Source
+	// Registerer receives tidemark_reads_total. It may be nil.
+	Registerer prometheus.Registerer
+	// MaxPendingBytes bounds the requests in progress and the unsent replies of all connections. Zero selects 256 MiB.
+	MaxPendingBytes int
+}
+
+// AuthorizeFunc authenticates a connection by the token of its hello, which may be empty.
+// It is called again about once a second while requests arrive, so that a revoked token stops working.
+type AuthorizeFunc func(token string) (canWrite bool, err *meta.Error)
+
+// Service serves per-range requests. It is safe for concurrent use.
+type Service struct {
+	config  Config
+	memory  *budget.Budget
+	metrics *readMetrics
+	// largeReadTokens leaves processor time for point reads while large reads queue.
+	largeReadTokens  chan struct{}
+	inlineResponders sync.Pool
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	isDraining  bool
+	// drained is closed once the service is draining and has no connection.
+	drained chan struct{}
+}
+
+// New returns a service with no connection.
+func New(config Config) *Service {
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
+	s := &Service{
+		config:          config,
+		memory:          budget.New(config.MaxPendingBytes),
+		metrics:         newReadMetrics(config.Registerer),
+		largeReadTokens: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),
+		connections:     map[*connection]struct{}{},
+		drained:         make(chan struct{}),
+	}
+	s.inlineResponders.New = func() any { return &responder{service: s, memory: s.memory} }
+	return s
+}
+
+// ServeConnection serves the data protocol, from its preamble on, until the stream ends. It closes stream.
+func (s *Service) ServeConnection(stream net.Conn, authorize AuthorizeFunc) {
+	defer stream.Close()
+	conn := newConnection(s, stream, authorize)
+	defer s.removeConnection(conn)
+	if conn.acceptHello() {
+		conn.serveRequests()
+	}
+}
+
+// Shutdown tells clients to go elsewhere, and waits until they have their replies and disconnect.
+// When ctx ends, it closes the remaining connections.
+func (s *Service) Shutdown(ctx context.Context) {
+	s.mutex.Lock()
+	if !s.isDraining {
+		s.isDraining = true
+		for conn := range s.connections {
+			conn.queueGoAway()
+		}
+		if len(s.connections) == 0 {
+			close(s.drained)
+		}
+	}
+	s.mutex.Unlock()
+	select {
+	case <-s.drained:
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for conn := range s.connections {
+			// Closing a TLS connection may block while it sends its last record.
+			go conn.stream.Close() //nolint:errcheck // The connection's goroutine sees the result.
+		}
+	}
+}
+
+func (s *Service) addConnection(conn *connection) *meta.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.isDraining:
+		return meta.NewError(meta.CodeUnavailable, "node %d is shutting down", s.config.NodeID)
+	case len(s.connections) >= maxConnections:
+		return meta.NewError(meta.CodeOverloaded, "node %d has %d client connections", s.config.NodeID, maxConnections)
+	}
+	s.connections[conn] = struct{}{}
+	return nil
+}
+
+func (s *Service) removeConnection(conn *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isAdded := s.connections[conn]; isAdded {
+		delete(s.connections, conn)
+		if s.isDraining && len(s.connections) == 0 {
+			close(s.drained)
+		}
+	}
+}
+
+// Connect implements client.LocalNode. The gateway has already authorized its callers.
+func (s *Service) Connect() net.Conn {
+	clientEnd, serviceEnd := net.Pipe()
+	go s.ServeConnection(serviceEnd, func(string) (bool, *meta.Error) { return true, nil })
+	return clientEnd
+}
+
+// ReadInline implements client.LocalNode.
+func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool) {
+	if isLargeRead(request) {
+		return buffer, false
+	}
+	inline := s.inlineResponders.Get().(*responder)
+	inline.buffer = buffer
+	isAnswered := inline.tryRead(0, request)
+	buffer, inline.buffer = inline.buffer, nil
+	inline.reset()
+	s.inlineResponders.Put(inline)
+	return buffer, isAnswered
+}
+
+// FindRange implements client.LocalNode.
+func (s *Service) FindRange(key []byte) (meta.RangeInfo, bool) { return s.config.Store.FindRange(key) }
+
+// addCurrentRange tells a client whose descriptor is outdated about the local range that does hold key.
+// After a split, that saves it a request to the directory. The store's error is not modified.
+func (s *Service) addCurrentRange(refusal *meta.Error, key []byte) *meta.Error {
+	if refusal.Code != meta.CodeRangeMismatch && refusal.Code != meta.CodeNoLocalReplica && len(refusal.Ranges) > 0 {
+		return refusal
+	}
+	info, isLocal := s.config.Store.FindRange(key)
+	if !isLocal {
+		return refusal
+	}
+	extended := *refusal
+	extended.Ranges = append([]meta.RangeInfo{info}, refusal.Ranges...)
+	return &extended
+}
+
+func (s *Service) newOverloadedError() *meta.Error {
+	return meta.NewError(meta.CodeOverloaded, "node %d holds %d bytes of requests and replies in progress",
+		s.config.NodeID, s.memory.GetUsedBytes())
+}

@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/base64"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// Encoding is how keys and values appear in parameters and in JSON.
+type Encoding string
+
+// The encodings.
+const (
+	EncodingText   Encoding = "utf8"
+	EncodingBase64 Encoding = "base64"
+)
+
+// ParseEncoding accepts the value of the parameter "encoding", which may be empty.
+func ParseEncoding(text string) (Encoding, error) {
+	switch text {
+	case "", string(EncodingText):
+		return EncodingText, nil
+	case string(EncodingBase64):
+		return EncodingBase64, nil
+	}
+	return "", newArgumentError("encoding is %.64q, expected base64 or utf8", text)
+}
+
+// base64Normalizer also accepts the URL alphabet, and a "+" that reached a query string unescaped.
+var base64Normalizer = strings.NewReplacer("-", "+", " ", "+", "_", "/")
+
+// Decode returns the bytes of the parameter or field with the given name.
+func (e Encoding) Decode(name, text string) ([]byte, error) {
+	if e != EncodingBase64 {
+		if !utf8.ValidString(text) {
+			return nil, newArgumentError("%s %.64q is not valid UTF-8; use encoding=base64", name, text)
+		}
+		return []byte(text), nil
+	}
+	data, err := base64.RawStdEncoding.DecodeString(base64Normalizer.Replace(strings.TrimRight(text, "=")))
+	if err != nil {
+		return nil, newArgumentError("%s %.64q is not valid base64", name, text)
+	}
+	return data, nil
+}
+
+// appendString appends data as a JSON string. It returns false if the encoding cannot represent data.
+func (e Encoding) appendString(buffer, data []byte) ([]byte, bool) {
+	buffer = append(buffer, '"')
+	if e == EncodingBase64 {
+		return append(base64.StdEncoding.AppendEncode(buffer, data), '"'), true
+	}
+	const hexDigits = "0123456789abcdef"
+	start := 0
+	for i, b := range data {
+		if !needsEscape[b] {
+			continue
+		}
+		buffer, start = append(buffer, data[start:i]...), i+1
+		if b < ' ' {
+			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[b>>4], hexDigits[b&0xf])
+		} else {
+			buffer = append(buffer, '\\', b)
+		}
+	}
+	return append(append(buffer, data[start:]...), '"'), utf8.Valid(data)
+}
+
+var needsEscape = func() (table [256]bool) {
+	for b := range table {
+		table[b] = b < ' ' || b == '"' || b == '\\'
+	}
+	return table
+}()
+
+// hasLoneSurrogate reports whether JSON text has a \u escape of half a UTF-16 pair without the other half.
+func hasLoneSurrogate(text []byte) bool {
+	const escapeBytes = len(`\u0000`)
+	parseEscape := func(text []byte) rune {
+		if len(text) < escapeBytes || text[0] != '\\' || text[1] != 'u' {
+			return 0
+		}
+		unit, _ := strconv.ParseUint(string(text[2:escapeBytes]), 16, 16)
+		return rune(unit)
+	}
+	for {
+		index := bytes.IndexByte(text, '\\')
+		if index < 0 {
+			return false
+		}
+		text = text[index:]
+		skippedBytes := min(2, len(text))
+		if unit := parseEscape(text); utf16.IsSurrogate(unit) {
+			if utf16.DecodeRune(unit, parseEscape(text[escapeBytes:])) == utf8.RuneError {
+				return true
+			}
+			skippedBytes = 2 * escapeBytes
+		}
+		text = text[skippedBytes:]
+	}
+}

@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	// maxPendingBytes bounds the bodies and responses of requests in progress.
+	maxPendingBytes = 512 << 20
+	// requestOverheadBytes is what every request is charged: its goroutine, its buffers and a small response.
+	requestOverheadBytes = 32 << 10
+	// stallTimeout disconnects a client that holds a large body or response without transferring it.
+	stallTimeout = 30 * time.Second
+)
+
+type handler struct {
+	gateway *client.Client
+	memory  *budget.Budget
+}
+
+// Register adds /v1/get, /v1/scan, /v1/put and /v1/delete to mux. The caller authorizes the requests.
+func Register(mux *http.ServeMux, gateway *client.Client) {
+	h := &handler{gateway: gateway, memory: budget.New(maxPendingBytes)}
+	mux.Handle("GET /v1/get", h.admit(h.serveGet))
+	mux.Handle("GET /v1/scan", h.admit(h.serveScan))
+	mux.Handle("POST /v1/put", h.admit(h.servePut))
+	mux.Handle("POST /v1/delete", h.admit(h.serveDelete))
+}
+
+// admit charges a request to the budget while serve runs, and sends the error that serve returns.
+func (h *handler) admit(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		bodyBytes := int(min(r.ContentLength, maxBodyBytes))
+		if bodyBytes < 0 {
+			bodyBytes = maxBodyBytes
+		}
+		// A body or query is held as text, as decoded strings and as bytes.
+		size := requestOverheadBytes + 3*(bodyBytes+len(r.URL.RawQuery))
+		err := h.reserveMemory(size)
+		if err == nil {
+			defer h.memory.Release(size)
+			err = serve(w, r)
+		}
+		if err != nil {
+			WriteError(w, err)
+		}
+	}
+}
+
+func (h *handler) reserveMemory(byteCount int) error {
+	if h.memory.Reserve(byteCount) {
+		return nil
+	}
+	return meta.NewError(meta.CodeOverloaded, "HTTP requests in progress hold %d bytes", h.memory.GetUsedBytes())
+}
