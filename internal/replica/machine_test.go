@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// versionList is Data that keeps every version in log order.
+type versionList []StampedWrite
+
+func (v *versionList) WriteVersion(write *StampedWrite) int64 {
+	*v = append(*v, *write)
+	return 10
+}
+
+func (v *versionList) GetVersionTimestamp(key []byte, at hlc.Timestamp) (version hlc.Timestamp, _ error) {
+	for _, write := range *v {
+		if string(write.Key) == string(key) && write.Timestamp <= at {
+			if version = write.Timestamp; write.IsDelete {
+				version = 0
+			}
+		}
+	}
+	return version, nil
+}
+
+func newTestState() State {
+	return NewState(meta.RangeInfo{Leaseholder: 1, LeaseSequence: 1, Descriptor: &meta.Descriptor{
+		RangeID: 1, Generation: 1, NextReplicaID: 4,
+		Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: 2, ID: 2}, {NodeID: 3, ID: 3}},
+	}})
+}
+
+type testMachine struct {
+	*Machine
+	t    *testing.T
+	data *versionList
+}
+
+func newTestMachine(t *testing.T) testMachine {
+	return testMachine{Machine: &Machine{State: newTestState()}, t: t, data: &versionList{}}
+}
+
+// apply passes the command through its encoding, as the log does.
+func (m testMachine) apply(command Command) Effect {
+	m.t.Helper()
+	var decoded Command
+	var effect Effect
+	if err := decoded.Decode(command.AppendTo(nil)); err != nil {
+		m.t.Fatal(err)
+	}
+	if err := m.Apply(2, &decoded, m.data, &effect); err != nil {
+		m.t.Fatal(err)
+	}
+	return effect
+}
+
+func (m testMachine) expectWrite(write meta.Write, at hlc.Timestamp, expected Result) {
+	m.t.Helper()
+	effect := m.apply(Command{Kind: CommandWrite, LeaseSequence: 1, Writes: []StampedWrite{{Write: write, Timestamp: at}}})
+	if effect.Results[0] != expected {
+		m.t.Fatalf("write at %d: got %+v, expected %+v", at, effect.Results[0], expected)
+	}
+}
+
+func TestConditionsAreEvaluatedAtApply(t *testing.T) {
+	m, key := newTestMachine(t), []byte("k")
+	m.expectWrite(meta.Write{Key: key, HasCondition: true}, 10, Result{Timestamp: 10})
+	m.expectWrite(meta.Write{Key: key, HasCondition: true}, 20, Result{Outcome: OutcomeConditionFailed, Timestamp: 20, Version: 10})
+	m.expectWrite(meta.Write{Key: key, IsDelete: true, HasCondition: true, IfTimestamp: 10}, 30, Result{Timestamp: 30})
+	m.expectWrite(meta.Write{Key: key, MaxTimestamp: 39}, 40, Result{Outcome: OutcomeAboveMaxTimestamp, Timestamp: 40})
+	m.expectWrite(meta.Write{Key: key, HasCondition: true, MaxTimestamp: 50}, 50, Result{Timestamp: 50})
+	if len(*m.data) != 3 {
+		t.Fatalf("%d versions were written, expected 3", len(*m.data))
+	}
+}
+
+func TestRetryReturnsTheRecordedResultWithinTheWindow(t *testing.T) {
+	m, write := newTestMachine(t), meta.Write{Key: []byte("k"), RequestID: meta.RequestID{1}, MaxTimestamp: 10}
+	lastRepeat := hlc.Timestamp(10).Add(meta.RetryWindow)
+	m.expectWrite(write, 10, Result{Timestamp: 10})
+	m.expectWrite(write, lastRepeat, Result{Timestamp: 10})
+	write.MaxTimestamp = 0
+	m.expectWrite(write, lastRepeat+1, Result{Timestamp: lastRepeat + 1})
+	m.expectWrite(write, lastRepeat+2, Result{Timestamp: lastRepeat + 1})
+}
+
+func TestRequestRecordsStayBounded(t *testing.T) {
+	m, step := newTestMachine(t), hlc.Timestamp(meta.RetryWindow/10)
+	for i := range hlc.Timestamp(200) {
+		m.expectWrite(meta.Write{RequestID: meta.RequestID{byte(i), 1}}, (i+1)*step, Result{Timestamp: (i + 1) * step})
+	}
+	if count := len(m.Requests.offsets); count != 11 {
+		t.Fatalf("%d records remain, expected the 11 of the last window", count)
+	}
+}
+
+func TestSplitDividesKeysAndRequestRecords(t *testing.T) {
+	left := newTestMachine(t)
+	lowWrite, highWrite := meta.Write{Key: []byte("a"), RequestID: meta.RequestID{1}}, meta.Write{Key: []byte("m"), RequestID: meta.RequestID{2}}
+	left.expectWrite(lowWrite, 10, Result{Timestamp: 10})
+	left.expectWrite(highWrite, 20, Result{Timestamp: 20})
+	right := left
+	right.Machine = left.apply(Command{Kind: CommandSplit, LeaseSequence: 1, Split: Split{Key: []byte("m"), RightID: 9, Timestamp: 30}}).Right
+
+	if state := right.State; state.LastWrite != 30 || state.AppliedIndex != InitialIndex || state.Descriptor.RangeID != 9 {
+		t.Fatalf("the right half starts as %+v", state)
+	}
+	left.expectWrite(lowWrite, 40, Result{Timestamp: 10})
+	left.expectWrite(highWrite, 50, Result{Outcome: OutcomeOutsideRange})
+	right.expectWrite(highWrite, 40, Result{Timestamp: 20})
+	if count := len(right.Requests.offsets); count != 1 {
+		t.Fatalf("the right half has %d request records, expected 1", count)
+	}
+}
+
+func TestCommandOfAnotherLeaseHasNoEffect(t *testing.T) {
+	m := newTestMachine(t)
+	m.apply(Command{Kind: CommandLease, LeaseSequence: 1, Lease: lease.Lease{Holder: lease.Holder{NodeID: 2, Epoch: 1}, Start: 5, Sequence: 2}})
+	m.expectWrite(meta.Write{Key: []byte("k")}, 10, Result{Outcome: OutcomeLeaseChanged})
+	if len(*m.data) != 0 || m.State.LastWrite != 0 || m.State.AppliedIndex != InitialIndex+2 {
+		t.Fatalf("the write left data %v and state %+v", *m.data, m.State)
+	}
+}
+
+func TestLeaseholderCannotBeRemoved(t *testing.T) {
+	m := newTestMachine(t)
+	next := m.State.Descriptor.CloneNextGeneration()
+	next.Replicas = next.Replicas[1:]
+	if effect := m.apply(Command{Kind: CommandChangeReplicas, LeaseSequence: 1, Descriptor: next}); !effect.IsRejected || m.State.Descriptor.Generation != 1 {
+		t.Fatalf("the descriptor became %+v", m.State.Descriptor)
+	}
+}
+
+func TestWriteBelowThePreviousOneIsAnError(t *testing.T) {
+	m := newTestMachine(t)
+	m.expectWrite(meta.Write{}, 10, Result{Timestamp: 10})
+	if err := m.Apply(2, &Command{Kind: CommandWrite, LeaseSequence: 1, Writes: []StampedWrite{{Timestamp: 10}}}, m.data, &Effect{}); err == nil {
+		t.Fatal("two writes were applied at one timestamp")
+	}
+}
+
+func FuzzDecodeCommand(f *testing.F) {
+	for _, seed := range []Command{
+		{Kind: CommandWrite, Writes: []StampedWrite{{Write: meta.Write{Key: []byte("k"), Value: []byte("v"), RequestID: meta.RequestID{3}}, Timestamp: 4}}},
+		{Kind: CommandLease, Lease: lease.Lease{Predecessors: []lease.Holder{{NodeID: 1, Epoch: 2}}}},
+		{Kind: CommandSplit, Split: Split{Key: []byte("m"), RightID: 2, Timestamp: 3}},
+		{Kind: CommandChangeReplicas, Descriptor: newTestState().Descriptor},
+	} {
+		f.Add(seed.AppendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var command, again Command
+		if command.Decode(encoded) != nil || command.Kind == CommandNone {
+			return
+		}
+		if err := again.Decode(command.AppendTo(nil)); err != nil || !reflect.DeepEqual(again, command) {
+			t.Fatalf("round trip changed %+v to %+v: %v", command, again, err)
+		}
+	})
+}
