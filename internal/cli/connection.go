@@ -1,15 +1,27 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
+	"net/url"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/rpcclient"
 	"github.com/tidemark-db/tidemark/internal/security"
 )
 
-const defaultAddress = "127.0.0.1:7400"
+const (
+	defaultPort    = "7400"
+	defaultAddress = "127.0.0.1:" + defaultPort
+
+	dataTimeout  = 5 * time.Second
+	adminTimeout = 30 * time.Second
+)
 
 // credentialFlags say how a command authenticates.
 type credentialFlags struct {
@@ -48,16 +60,83 @@ func (f *credentialFlags) loadTLSConfig() (*tls.Config, error) {
 	return security.LoadClientTLS(f.certsDirectory, clientName)
 }
 
-// connectionFlags say how a command reaches a cluster.
-type connectionFlags struct {
+// hostFlags say how a command reaches a cluster through one node.
+type hostFlags struct {
 	credentialFlags
-	hosts  []string
+	host    string
+	timeout time.Duration
+}
+
+func (f *hostFlags) register(command *cobra.Command, defaultTimeout time.Duration) {
+	command.Flags().StringVar(&f.host, "host", defaultAddress, "gRPC `address` of any node")
+	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of each request")
+	f.credentialFlags.register(command)
+}
+
+// getAddress returns --host, with the default port if it has none.
+func (f *hostFlags) getAddress() (string, error) {
+	address := f.host
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		address = net.JoinHostPort(strings.Trim(address, "[]"), defaultPort)
+	}
+	if parsed, err := url.Parse("//" + address); err != nil || parsed.Host != address || parsed.Hostname() == "" {
+		return "", newUsageError("--host %q is not HOST or HOST:PORT, such as %s", f.host, defaultAddress)
+	}
+	if f.timeout <= 0 {
+		return "", newUsageError("--timeout %s must be positive", f.timeout)
+	}
+	return address, nil
+}
+
+// connect returns a client of the node at --host, which the caller closes.
+func (f *hostFlags) connect() (*rpcclient.Client, error) {
+	address, err := f.getAddress()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := f.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return rpcclient.New(rpcclient.Config{Address: address, TLS: tlsConfig, Token: f.token, Timeout: f.timeout})
+}
+
+// runWithNode makes run the command's action, with a client of the node at --host.
+func runWithNode(command *cobra.Command, defaultTimeout time.Duration, run func(node *rpcclient.Client, arguments []string) error) {
+	var flags hostFlags
+	flags.register(command, defaultTimeout)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		node, err := flags.connect()
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		return run(node, arguments)
+	}
+}
+
+// connectionFlags say how a command reaches every node of a cluster, with the Go client.
+type connectionFlags struct {
+	hostFlags
 	region string
 }
 
 func (f *connectionFlags) register(command *cobra.Command) {
-	flags := command.Flags()
-	flags.StringSliceVar(&f.hosts, "host", []string{defaultAddress}, "gRPC `address` of any node; separate several with commas")
-	flags.StringVar(&f.region, "region", "", "the client's `region` (default: that of --host)")
-	f.credentialFlags.register(command)
+	f.hostFlags.register(command, adminTimeout)
+	command.Flags().StringVar(&f.region, "region", "", "the client's `region` (default: that of --host)")
+}
+
+// dial returns a Go client, which the caller closes.
+func (f *connectionFlags) dial(ctx context.Context) (*client.Client, error) {
+	address, err := f.getAddress()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := f.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, client.Config{
+		Addresses: []string{address}, Region: client.Region(f.region), TLS: tlsConfig, Token: f.token, Timeout: f.timeout,
+	})
 }

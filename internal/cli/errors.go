@@ -7,15 +7,33 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rpcclient"
 )
 
-// Exit codes.
+// Exit codes. docs/cli.md lists them.
 const (
-	exitSuccess     = 0
-	exitFailure     = 1
-	exitUsage       = 2
-	exitInterrupted = 130
+	exitSuccess         = 0
+	exitFailure         = 1
+	exitUsage           = 2
+	exitConditionFailed = 3
+	exitUnavailable     = 4
+	exitOutcomeUnknown  = 5
+	exitDenied          = 6
+	exitInterrupted     = 130
 )
+
+var exitCodes = map[meta.Code]int{
+	meta.CodeInvalidArgument:  exitUsage,
+	meta.CodeConditionFailed:  exitConditionFailed,
+	meta.CodeUnavailable:      exitUnavailable,
+	meta.CodeOverloaded:       exitUnavailable,
+	meta.CodeNotClosed:        exitUnavailable,
+	meta.CodeOutcomeUnknown:   exitOutcomeUnknown,
+	meta.CodeUnauthenticated:  exitDenied,
+	meta.CodePermissionDenied: exitDenied,
+}
 
 // usageError is an error in the command line.
 type usageError struct{ error }
@@ -32,13 +50,30 @@ func reportError(command *cobra.Command, err error) int {
 		lines[i] = escapeText(strings.ReplaceAll(line, "\t", "  "))
 	}
 	command.PrintErrln("Error:", strings.Join(lines, "\n"))
-	switch {
-	case errors.As(err, new(usageError)):
+	if _, isUsage := errors.AsType[usageError](err); isUsage {
 		command.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
-	case errors.Is(err, context.Canceled):
+	}
+	if failure, isConnectError := errors.AsType[*rpcclient.ConnectError](err); isConnectError {
+		command.PrintErrln(getConnectHint(failure.Reason))
+	}
+	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal && exitCodes[refusal.Code] != 0 {
+		return exitCodes[refusal.Code]
+	}
+	if errors.Is(err, context.Canceled) {
 		return exitInterrupted
+	}
+	return exitFailure
+}
+
+// getConnectHint suggests a fix. gRPC reports the reason for a failed connection only as text.
+func getConnectHint(reason string) string {
+	switch {
+	case strings.Contains(reason, "connection refused"):
+		return "No node listens there. Start one with 'tidemark demo' or 'tidemark start', or pass --host."
+	case strings.Contains(reason, "certificate"):
+		return "Check that --certs-dir belongs to this cluster, and that the node's certificate names the host in --host."
 	default:
-		return exitFailure
+		return "Check that --host is a node's gRPC address (not its HTTP address), and pass --certs-dir exactly if the node has it."
 	}
 }

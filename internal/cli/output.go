@@ -6,10 +6,16 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"text/tabwriter"
+	"time"
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
 )
 
 // addJSONFlag adds --json to a command that prints data.
@@ -54,4 +60,80 @@ func escapeText(text string) string {
 		text = text[size:]
 	}
 	return escaped.String()
+}
+
+// table aligns columns. Nothing is written before flush.
+type table struct{ writer *tabwriter.Writer }
+
+func newTable(output io.Writer, headings ...string) table {
+	t := table{writer: tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+	t.addRow(headings...)
+	return t
+}
+
+// addRow escapes the cells.
+func (t table) addRow(cells ...string) {
+	for i, cell := range cells {
+		cells[i] = escapeText(cell)
+	}
+	fmt.Fprintln(t.writer, strings.Join(cells, "\t"))
+}
+
+func (t table) flush() error { return t.writer.Flush() }
+
+// formatNumber formats an identifier or index, without separators.
+func formatNumber[T ~uint32 | ~uint64 | ~int](number T) string {
+	return strconv.FormatUint(uint64(number), 10)
+}
+
+// formatCount formats a quantity, with thousands separators.
+func formatCount[T uint64 | int](count T) string { return humanize.Comma(int64(count)) }
+
+// formatQuantity formats a count with a noun that has a regular plural.
+func formatQuantity[T uint64 | int](count T, noun string) string {
+	return formatCount(count) + " " + english.PluralWord(int(count), noun, "")
+}
+
+// formatDuration keeps about three significant digits.
+func formatDuration(duration time.Duration) string {
+	switch magnitude := duration.Abs(); {
+	case magnitude < 10*time.Millisecond:
+		return fmt.Sprintf("%.2fms", duration.Seconds()*1000)
+	case magnitude < time.Second:
+		return duration.Round(time.Millisecond).String()
+	case magnitude < time.Minute:
+		return duration.Round(100 * time.Millisecond).String()
+	default:
+		return duration.Round(time.Second).String()
+	}
+}
+
+// formatTimestamp shows a timestamp as flags take it, and as a time.
+func formatTimestamp(nanoseconds int64) string {
+	return fmt.Sprintf("%d (%s)", nanoseconds, hlc.Timestamp(nanoseconds).Time().Format("2006-01-02T15:04:05.000Z07:00"))
+}
+
+// printLine writes one formatted line, escaped.
+func printLine(output io.Writer, format string, arguments ...any) error {
+	_, err := fmt.Fprintln(output, escapeText(fmt.Sprintf(format, arguments...)))
+	return err
+}
+
+// outputFlags are those of a command that takes or prints keys.
+type outputFlags struct {
+	isJSON   bool
+	encoding byteEncoding
+}
+
+func (f *outputFlags) register(command *cobra.Command) {
+	addJSONFlag(command, &f.isJSON)
+	f.encoding.register(command)
+}
+
+// formatKey returns key in the form of the selected output.
+func (f outputFlags) formatKey(key []byte) (string, error) {
+	if f.isJSON {
+		return f.encoding.formatJSON(key)
+	}
+	return f.encoding.formatText(key), nil
 }

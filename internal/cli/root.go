@@ -10,12 +10,17 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
-const environmentPrefix = "TIDEMARK_"
+const (
+	environmentPrefix = "TIDEMARK_"
+	// repeatedSignalDelay absorbs a signal that arrives twice, once directly and once through the process group.
+	repeatedSignalDelay = time.Second
+)
 
 // newRootCommand lists every command, in the order of the help text.
 func newRootCommand() *cobra.Command {
@@ -26,20 +31,31 @@ func newRootCommand() *cobra.Command {
 
 Every flag can also come from an environment variable: --data-dir from TIDEMARK_DATA_DIR, and so on.`,
 		Example:       "  tidemark demo\n  tidemark get shipment/0000000042 --staleness 3s",
+		Version:       readBuildInfo().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Run a cluster") // start, init, demo
+	addCommandGroup(root, "Run a cluster", newDemoCommand(), newStartCommand(), newInitCommand(), newCertsCommand())
 
-	addCommandGroup(root, "Read and write") // get, scan, put, delete
+	addCommandGroup(root, "Read and write", newGetCommand(), newScanCommand(), newPutCommand(), newDeleteCommand())
 
 	addCommandGroup(root, "Move data in and out") // import, export
 
-	addCommandGroup(root, "Inspect and administer") // status, ranges, ...
+	addCommandGroup(root, "Inspect and administer", newStatusCommand(), newRangesCommand(), newSplitCommand(),
+		newTransferLeaseCommand(), newLeasePreferenceCommand(), newDrainCommand(), newDecommissionCommand())
 
 	addCommandGroup(root, "Measure") // bench
 
+	root.AddCommand(newVersionCommand())
 	return root
+}
+
+// newParentCommand adds subcommands to parent. By itself, cobra answers a misspelled subcommand with help and success.
+func newParentCommand(parent *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {
+	parent.AddCommand(subcommands...)
+	parent.Args = cobra.NoArgs
+	parent.RunE = func(*cobra.Command, []string) error { return parent.Help() }
+	return parent
 }
 
 func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
@@ -51,11 +67,11 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 }
 
 // RunProcess runs the process's command line and returns its exit code.
-// The first SIGINT or SIGTERM cancels the command's context, and a second one ends the process.
+// The first SIGINT or SIGTERM cancels the command's context, and a later one ends the process.
 func RunProcess() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() { time.AfterFunc(repeatedSignalDelay, stop) })
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 

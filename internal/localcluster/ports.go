@@ -1,0 +1,99 @@
+package localcluster
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+)
+
+// Ports come in blocks: blockNodeCount gRPC ports, then as many HTTP ports. A cluster reserves a block by binding
+// the UDP port with the block's first number, so the ports of a node that is down stay free for its restart, and the
+// reservation ends with the process. All blocks are below the ports that the kernel gives to outgoing connections.
+const (
+	firstPort      = 7400
+	blockNodeCount = 100
+	blockPortCount = 2 * blockNodeCount
+	blockCount     = 125
+	// firstRandomBlock leaves the lowest blocks to demos.
+	firstRandomBlock = 15
+)
+
+// port is a node's gRPC port.
+type port int
+
+func (p port) getAddress() string     { return net.JoinHostPort("127.0.0.1", strconv.Itoa(int(p))) }
+func (p port) getHTTPAddress() string { return (p + blockNodeCount).getAddress() }
+func (p port) getBlock() int          { return int(p-firstPort) / blockPortCount }
+
+func getFirstPort(block int) port { return port(firstPort + block*blockPortCount) }
+
+// isFree reports whether both ports of a node can be bound.
+func (p port) isFree() bool {
+	for _, address := range []string{p.getAddress(), p.getHTTPAddress()} {
+		listener, err := net.Listen("tcp", address)
+		if err != nil || listener.Close() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// portPool holds one cluster's reservations.
+type portPool struct {
+	firstBlock   int
+	reservations map[int]io.Closer
+	assigned     []port
+}
+
+func newPortPool(prefersDefaultPorts bool) *portPool {
+	pool := &portPool{reservations: map[int]io.Closer{}}
+	if !prefersDefaultPorts {
+		pool.firstBlock = firstRandomBlock + rand.N(blockCount/2)
+	}
+	return pool
+}
+
+// claimPort assigns the given port if its block can be reserved and the port is free.
+func (p *portPool) claimPort(candidate port) bool {
+	if slices.Contains(p.assigned, candidate) || !p.reserveBlock(candidate.getBlock()) || !candidate.isFree() {
+		return false
+	}
+	p.assigned = append(p.assigned, candidate)
+	return true
+}
+
+// allocatePort assigns the lowest available port.
+func (p *portPool) allocatePort() (port, error) {
+	for block := p.firstBlock; block < blockCount; block++ {
+		for offset := port(0); offset < blockNodeCount && p.reserveBlock(block); offset++ {
+			if candidate := getFirstPort(block) + offset; p.claimPort(candidate) {
+				return candidate, nil
+			}
+		}
+	}
+	return 0, errors.New("no free pair of loopback ports is left; stop another demo")
+}
+
+func (p *portPool) reserveBlock(block int) bool {
+	if _, isReserved := p.reservations[block]; isReserved {
+		return true
+	}
+	reservation, err := net.ListenPacket("udp", getFirstPort(block).getAddress())
+	if err == nil {
+		p.reservations[block] = reservation
+	}
+	return err == nil
+}
+
+// Close releases all blocks.
+func (p *portPool) Close() error {
+	var errs []error
+	for _, reservation := range p.reservations {
+		errs = append(errs, reservation.Close())
+	}
+	clear(p.reservations)
+	return errors.Join(errs...)
+}

@@ -1,0 +1,245 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rpcclient"
+	"github.com/tidemark-db/tidemark/internal/sample"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// FollowerReadStaleness is the staleness at which followers serve reads.
+const FollowerReadStaleness = 3 * time.Second
+
+const (
+	// The interval between polls grows with the node count, so polling takes a bounded share of the machine.
+	basePollInterval    = 50 * time.Millisecond
+	pollIntervalPerNode = 2 * time.Millisecond
+	pollConcurrency     = 32
+	statusTimeout       = 5 * time.Second
+)
+
+// bringIntoService takes started processes to the state that Start promises.
+func (c *Cluster) bringIntoService(ctx context.Context) error {
+	if !c.isReopened {
+		c.config.ReportProgress(Progress{Stage: "Initializing"})
+		if err := c.initialize(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.waitUntilServing(ctx, c.config.ReportProgress); err != nil {
+		return err
+	}
+	if !c.isReopened && c.layout.Sample.KeyCount > 0 {
+		if err := c.loadSample(ctx); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.layout.IsLoaded, c.isPublished = true, true
+	if err := c.writeLayoutLocked(); err != nil {
+		return err
+	}
+	return c.writeManifestLocked()
+}
+
+func (c *Cluster) initialize(ctx context.Context) error {
+	processes := c.ListProcesses()
+	request := &tidemarkv1.InitRequest{
+		SplitKeys:         sample.Shipments.ListSplitKeys(c.layout.Sample.KeyCount, c.layout.Sample.RangeCount),
+		ExpectedNodeCount: uint32(len(processes)),
+	}
+	// Init waits for every node, so it must be cancelled if one of them exits.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		cancel(c.poll(ctx, func() (bool, error) { return false, findFirstExit(processes) }))
+	}()
+	return c.poll(ctx, func() (bool, error) {
+		node, err := processes[0].NewRPCClient()
+		if err != nil {
+			return true, err
+		}
+		defer node.Close()
+		_, err = node.Init(ctx, request)
+		if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal && refusal.Code == meta.CodeConditionFailed {
+			return true, nil // An earlier Start was interrupted after this step.
+		}
+		if _, isStarting := errors.AsType[*rpcclient.ConnectError](err); isStarting || ctx.Err() != nil {
+			return false, nil
+		}
+		return true, err
+	})
+}
+
+func findFirstExit(processes []*Process) error {
+	for _, process := range processes {
+		if err := process.checkExit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// poll calls check until it returns true or an error, or until ctx ends.
+func (c *Cluster) poll(ctx context.Context, check func() (bool, error)) error {
+	interval := basePollInterval + time.Duration(len(c.ListProcesses()))*pollIntervalPerNode
+	for {
+		if isDone, err := check(); isDone || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(interval):
+		}
+	}
+}
+
+// WaitUntilServing waits until every running node is ready and every range has a leaseholder that accepts writes.
+func (c *Cluster) WaitUntilServing(ctx context.Context) error {
+	if err := c.waitUntilServing(ctx, func(Progress) {}); err != nil {
+		return err
+	}
+	return c.writeManifest()
+}
+
+func (c *Cluster) waitUntilServing(ctx context.Context, reportProgress func(Progress)) error {
+	var obstacle error
+	err := c.poll(ctx, func() (bool, error) {
+		if err := c.checkFatalExits(); err != nil {
+			return true, err
+		}
+		progress, err := c.checkServing(ctx)
+		if reportProgress(progress); ctx.Err() == nil {
+			obstacle = err
+		}
+		return err == nil, nil
+	})
+	if err != nil && errors.Is(err, context.DeadlineExceeded) {
+		return errors.Join(fmt.Errorf("wait until every range serves: %w", err), obstacle)
+	}
+	return err
+}
+
+// checkFatalExits tolerates exits that leave a majority, as of a decommissioned node, except in a new cluster.
+func (c *Cluster) checkFatalExits() error {
+	c.mutex.Lock()
+	processes, isNew := c.processes, !c.layout.IsLoaded
+	c.mutex.Unlock()
+	exitCount := 0
+	for _, process := range processes {
+		if process.checkExit() != nil {
+			exitCount++
+		}
+	}
+	if isNew || 2*exitCount > len(processes) {
+		return findFirstExit(processes)
+	}
+	return nil
+}
+
+// checkServing returns nil if the cluster serves, and otherwise one reason why it does not.
+func (c *Cluster) checkServing(ctx context.Context) (Progress, error) {
+	processes := c.ListProcesses()
+	responses := make([]*tidemarkv1.GetNodeStatusResponse, len(processes))
+	var group errgroup.Group
+	group.SetLimit(pollConcurrency)
+	for i, process := range processes {
+		if process.IsRunning() {
+			group.Go(func() (err error) {
+				responses[i], err = process.checkReady(ctx)
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	progress := Progress{Stage: "Waiting for ranges to serve"}
+	unservedCount := uint64(0)
+	for _, response := range responses {
+		progress.DoneCount += int(response.GetStatus().GetWritableLeaseCount())
+		progress.TotalCount = max(progress.TotalCount, int(response.GetSystem().GetRangeCount()))
+		unservedCount += response.GetStatus().GetUnservedReplicaCount()
+	}
+	switch {
+	case err != nil:
+		return progress, err
+	case progress.TotalCount == 0:
+		return progress, errors.New("the system group has no leader")
+	case progress.DoneCount < progress.TotalCount || unservedCount > 0:
+		return progress, fmt.Errorf("%d of %d ranges accept writes, and %d replicas have no live leaseholder",
+			progress.DoneCount, progress.TotalCount, unservedCount)
+	default:
+		return progress, nil
+	}
+}
+
+// WaitUntilReady waits until the node has joined its cluster and serves requests.
+func (p *Process) WaitUntilReady(ctx context.Context) error {
+	var obstacle error
+	err := p.cluster.poll(ctx, func() (bool, error) {
+		_, obstacle = p.checkReady(ctx)
+		return obstacle == nil, p.checkExit()
+	})
+	if err != nil {
+		return errors.Join(err, obstacle)
+	}
+	return p.cluster.writeManifest()
+}
+
+// checkReady records the node's ID. It returns the status, if there is one, even with an error.
+func (p *Process) checkReady(ctx context.Context) (*tidemarkv1.GetNodeStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	// A new connection has no reconnection backoff to wait for.
+	node, err := p.NewRPCClient()
+	if err != nil {
+		return nil, err
+	}
+	defer node.Close()
+	response, err := node.GetNodeStatus(ctx, &tidemarkv1.GetNodeStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.node.ID = meta.NodeID(response.GetStatus().GetNode().GetId())
+	if !response.GetStatus().GetIsReady() {
+		return response, fmt.Errorf("the node at %s is not ready; warnings: %q", p.node.Address, response.GetStatus().GetWarnings())
+	}
+	return response, nil
+}
+
+// loadSample writes the shipments, and waits until reads at FollowerReadStaleness on any node's clock see them.
+func (c *Cluster) loadSample(ctx context.Context) error {
+	loader, err := c.Dial(ctx, c.layout.Nodes[0].Region)
+	if err != nil {
+		return err
+	}
+	defer loader.Close()
+	if err := loader.WarmCache(ctx); err != nil {
+		return err
+	}
+	keyCount := c.layout.Sample.KeyCount
+	load := sample.Load{Shape: sample.Shipments, KeyCount: keyCount, ValueBytes: c.layout.Sample.ValueBytes}
+	load.ReportProgress = func(rowCount int) {
+		c.config.ReportProgress(Progress{Stage: "Loading shipments", DoneCount: rowCount, TotalCount: keyCount})
+	}
+	if err := load.Run(ctx, sample.NewPutRows(loader)); err != nil {
+		return err
+	}
+	c.config.ReportProgress(Progress{Stage: "Waiting until the shipments are three seconds old"})
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(FollowerReadStaleness + 2*c.config.ClockOffset):
+		return nil
+	}
+}
