@@ -118,6 +118,14 @@ func (s *Service) Shutdown(ctx context.Context) {
 	}
 }
 
+// Close returns once no read uses the store, whose engine may then be closed. The caller has closed all connections.
+func (s *Service) Close() {
+	s.Shutdown(context.Background())
+	for range cap(s.largeReadTokens) {
+		s.largeReadTokens <- struct{}{}
+	}
+}
+
 func (s *Service) addConnection(conn *connection) *meta.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

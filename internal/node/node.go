@@ -49,7 +49,7 @@ type Dependencies struct {
 
 // Node is one process's share of the cluster.
 type Node struct {
-	// Store is added when package store has a Store type: Store *store.Store.
+	Store  *store.Store
 	Member *system.Member
 }
 

@@ -122,6 +122,13 @@ func (g *Guard) AuthorizePeer(state *tls.ConnectionState) *meta.Error {
 	return refusal
 }
 
+// AuthorizeClient reports whether the caller on a connection of the data protocol may write, and refuses
+// one that may not even read. state is as for AuthorizePeer.
+func (g *Guard) AuthorizeClient(state *tls.ConnectionState, token string) (canWrite bool, refusal *meta.Error) {
+	role, refusal := g.authorize(state, token, RoleReader)
+	return role >= RoleWriter, refusal
+}
+
 // authorize returns the caller's role if it is at least required. A token overrides a certificate.
 func (g *Guard) authorize(state *tls.ConnectionState, token string, required Role) (Role, *meta.Error) {
 	role := RoleAnonymous

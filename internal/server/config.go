@@ -110,7 +110,6 @@ func (c *Config) checkValues() (problems []error) {
 	}
 	require(c.DataDirectory != "", "--data-dir is empty")
 	require(regionPattern.MatchString(string(c.Region)), "--region %q must be 1 to 63 letters, digits, '.', '_' or '-'", c.Region)
-	require(!c.IsInsecure || c.CertsDirectory == "", "--insecure contradicts --certs-dir %q", c.CertsDirectory)
 	require(c.Retention >= minRetention, "--retention %s is below %s, so history would be collected under %s-old reads",
 		c.Retention, minRetention, followerReadStaleness)
 	require(c.CloseInterval >= minCloseInterval, "--close-interval %s is below %s", c.CloseInterval, minCloseInterval)
@@ -130,25 +129,30 @@ func (c *Config) getWorstLag() time.Duration {
 	return c.CloseInterval + c.MaxClockOffset + replicationAllowance
 }
 
+// logWarnings reports settings that are usable, but leave three-second reads little margin.
+func (c *Config) logWarnings() {
+	if lag := c.getWorstLag(); lag+c.CloseInterval > followerReadStaleness*2/3 {
+		c.Logger.Warn("one late update can make followers refuse three-second-old reads; lower --close-interval or --max-clock-offset",
+			"close_interval", c.CloseInterval, "max_clock_offset", c.MaxClockOffset, "worst_lag", lag)
+	}
+	if c.IsInsecure {
+		c.Logger.Warn("--insecure: anyone who can connect can read, write and administer the cluster")
+	}
+}
+
 func (c *Config) checkAddresses() []error {
-	problems := []error{c.checkBindAddress("--listen", c.ListenAddress), c.checkBindAddress("--http", c.HTTPAddress)}
+	listenHost, _, listenErr := parseAddress("--listen", c.ListenAddress)
+	_, _, httpErr := parseAddress("--http", c.HTTPAddress)
+	problems := []error{listenErr, httpErr}
 	if c.AdvertiseAddress != "" {
 		problems = append(problems, checkDialAddress("--advertise", c.AdvertiseAddress))
-	} else if host, _, err := net.SplitHostPort(c.ListenAddress); err == nil && isWildcardHost(host) {
+	} else if listenErr == nil && isWildcardHost(listenHost) {
 		problems = append(problems, fmt.Errorf("--listen %q binds every interface, so --advertise must name one", c.ListenAddress))
 	}
 	for _, address := range c.JoinAddresses {
 		problems = append(problems, checkDialAddress("--join", address))
 	}
 	return problems
-}
-
-func (c *Config) checkBindAddress(flag, address string) error {
-	host, _, err := parseAddress(flag, address)
-	if err == nil && !isLoopbackHost(host) && c.CertsDirectory == "" && !c.IsInsecure {
-		return fmt.Errorf("%s %q is not a loopback address: pass --certs-dir, or --insecure to serve without TLS or authorization", flag, address)
-	}
-	return err
 }
 
 func checkDialAddress(flag, address string) error {
@@ -168,11 +172,6 @@ func parseAddress(flag, address string) (host string, port uint64, err error) {
 		return "", 0, fmt.Errorf("%s %q is not HOST:PORT with a port from 0 to 65535", flag, address)
 	}
 	return host, port, nil
-}
-
-func isLoopbackHost(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
 }
 
 func isWildcardHost(host string) bool {

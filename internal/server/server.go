@@ -1,17 +1,134 @@
 // Package server runs one node as a process: it connects package node to real disks, sockets and
 // clocks, brings the node into a cluster, and serves the gRPC and HTTP interfaces.
+//
+// The frontend listens from the start, and refuses most requests until it is given a runningNode.
 package server
 
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/datadir"
+	"github.com/tidemark-db/tidemark/internal/discovery"
+	"github.com/tidemark-db/tidemark/internal/faults"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/node"
+	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/system"
 )
+
+// process holds what outlives a node ID.
+type process struct {
+	config    Config
+	guard     *security.Guard
+	directory *datadir.Directory
+	time      *hlc.SystemSource
+	memory    memoryPlan
+	// fs passes through disk if fault injection is on.
+	fs   vfs.FS
+	disk faults.Disk
+}
 
 // Run serves until ctx ends or the node fails. When ctx ends, it hands over the node's leases, finishes the
 // requests in flight and returns nil, within config.ShutdownTimeout.
-func Run(_ context.Context, config Config) error {
-	if err := config.Validate(); err != nil {
+func Run(ctx context.Context, config Config) error {
+	p, err := newProcess(config)
+	if err != nil {
 		return err
 	}
-	return errors.ErrUnsupported
+	defer p.directory.Close()
+	for {
+		err := p.runIdentity(ctx)
+		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+			return nil
+		}
+		if !node.NeedsNewIdentity(err) {
+			return err
+		}
+		config.Logger.Warn("setting the data aside and joining under a new node ID", "former_node", p.directory.GetIdentity().NodeID, "reason", err)
+		if err := p.directory.ResetIdentity(); err != nil {
+			return fmt.Errorf("set the data aside: %w", err)
+		}
+	}
+}
+
+func newProcess(config Config) (*process, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	p := &process{config: config, time: hlc.NewSystemSource(), memory: planMemory(config.MemoryBytes), fs: vfs.Default}
+	var err error
+	p.guard, err = security.NewGuard(security.Config{
+		CertsDirectory:   config.CertsDirectory,
+		IsInsecure:       config.IsInsecure,
+		ListenAddresses:  []string{config.ListenAddress, config.HTTPAddress},
+		AdvertiseAddress: config.AdvertiseAddress,
+		Logger:           config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if p.directory, err = datadir.Open(config.DataDirectory, config.Region); err != nil {
+		return nil, err
+	}
+	if config.HasFaultInjection {
+		p.fs = p.disk.WrapFS(p.fs)
+	}
+	config.logWarnings()
+	p.time.SetOffset(config.ClockOffset)
+	p.memory.limitGoHeap()
+	return p, nil
+}
+
+// runIdentity serves under the data directory's current identity, and joins a cluster first if it has no node ID.
+func (p *process) runIdentity(ctx context.Context) error {
+	view, err := p.readView()
+	if err != nil {
+		return err
+	}
+	front, err := p.startFrontend(p.listSeeds(view))
+	if err != nil {
+		return err
+	}
+	defer front.stop()
+	if p.directory.GetIdentity().NodeID == 0 {
+		view, err = p.joinCluster(ctx, front.discovery)
+	} else {
+		var news discovery.News
+		news, err = front.discovery.AnnounceSelf(ctx, p.directory.GetIdentity().NodeID, view)
+		view = news.View
+	}
+	if err != nil {
+		return err
+	}
+	return p.runNode(ctx, front, view)
+}
+
+// readView returns nil if the directory has never had a node ID.
+func (p *process) readView() (*system.View, error) {
+	encoded, err := p.directory.ReadNodes()
+	if errors.Is(err, fs.ErrNotExist) && p.directory.GetIdentity().NodeID == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("read the node records: %w", err)
+	}
+	return system.DecodeView(encoded)
+}
+
+// listSeeds returns --join, and for a node that has given up its ID also the system group's last known members.
+func (p *process) listSeeds(view *system.View) []string {
+	seeds := slices.Clone(p.config.JoinAddresses)
+	if identity := p.directory.GetIdentity(); view != nil && identity.NodeID == 0 && identity.ClusterID != "" {
+		for _, record := range view.Nodes {
+			if record.IsSystemMember && !slices.Contains(seeds, record.Address) {
+				seeds = append(seeds, record.Address)
+			}
+		}
+	}
+	return seeds
 }

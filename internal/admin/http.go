@@ -1,0 +1,202 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/httpapi"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// httpRequest is a request with its "encoding" parameter parsed.
+type httpRequest struct {
+	*http.Request
+	writer   http.ResponseWriter
+	encoding httpapi.Encoding
+}
+
+// RegisterHTTP adds /v1/ranges, /v1/status and /v1/admin to mux. The caller authorizes the requests.
+// Replies other than ranges are the gRPC responses in the JSON mapping of Protocol Buffers.
+func (s *Service) RegisterHTTP(mux *http.ServeMux) {
+	for pattern, serve := range map[string]func(context.Context, httpRequest) (any, error){
+		"GET /v1/ranges":                  s.serveRanges,
+		"GET /v1/status":                  func(ctx context.Context, _ httpRequest) (any, error) { return s.GetClusterStatus(ctx, nil) },
+		"GET /v1/status/node":             func(ctx context.Context, _ httpRequest) (any, error) { return s.GetNodeStatus(ctx, nil) },
+		"GET /v1/status/key":              s.serveDiagnosis,
+		"POST /v1/admin/split":            s.serveSplit,
+		"POST /v1/admin/transfer-lease":   s.serveTransferLease,
+		"POST /v1/admin/drain":            s.serveDrain,
+		"POST /v1/admin/decommission":     s.serveDecommission,
+		"POST /v1/admin/lease-preference": s.serveLeasePreference,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			var reply any
+			encoding, err := httpapi.ParseEncoding(request.URL.Query().Get("encoding"))
+			if err == nil {
+				reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
+			}
+			if message, isMessage := reply.(proto.Message); isMessage && err == nil {
+				var encoded json.RawMessage
+				encoded, err = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+				reply = encoded
+			}
+			if err != nil {
+				httpapi.WriteError(writer, err)
+			} else {
+				httpapi.WriteJSON(writer, reply)
+			}
+		})
+	}
+}
+
+// rangeJSON is a range in the request's encoding. An empty End is the end of the keyspace.
+type rangeJSON struct {
+	RangeID     uint64   `json:"range_id"`
+	Start       string   `json:"start"`
+	End         string   `json:"end"`
+	Leaseholder uint32   `json:"leaseholder"`
+	Replicas    []uint32 `json:"replicas"`
+	Learners    []uint32 `json:"learners,omitempty"`
+	// Encoding is "base64" if the bounds are in base64 although the request did not ask for it, because they are not UTF-8.
+	Encoding httpapi.Encoding `json:"encoding,omitempty"`
+}
+
+type rangesJSON struct {
+	Ranges []rangeJSON `json:"ranges"`
+	Cursor string      `json:"cursor,omitempty"`
+}
+
+func (r httpRequest) encodeRange(encoded *tidemarkv1.Range) rangeJSON {
+	start, end := encoded.GetStart(), encoded.GetEnd()
+	result := rangeJSON{RangeID: encoded.GetRangeId(), Start: string(start), End: string(end), Leaseholder: encoded.GetLeaseholder()}
+	if r.encoding != httpapi.EncodingBase64 && (!utf8.Valid(start) || !utf8.Valid(end)) {
+		result.Encoding = httpapi.EncodingBase64
+	}
+	if r.encoding == httpapi.EncodingBase64 || result.Encoding == httpapi.EncodingBase64 {
+		result.Start, result.End = base64.StdEncoding.EncodeToString(start), base64.StdEncoding.EncodeToString(end)
+	}
+	for _, replica := range encoded.GetReplicas() {
+		if replica.GetIsLearner() {
+			result.Learners = append(result.Learners, replica.GetNodeId())
+		} else {
+			result.Replicas = append(result.Replicas, replica.GetNodeId())
+		}
+	}
+	return result
+}
+
+func (s *Service) serveRanges(ctx context.Context, request httpRequest) (any, error) {
+	query := request.URL.Query()
+	if query.Has("key") {
+		key, err := request.encoding.Decode("key", query.Get("key"))
+		if err != nil {
+			return nil, err
+		}
+		found, err := s.lookUpRange(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		return rangesJSON{Ranges: []rangeJSON{request.encodeRange(apiconvert.EncodeRange(found))}}, nil
+	}
+	startKey, err := base64.RawURLEncoding.DecodeString(query.Get("cursor"))
+	if err != nil {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q is not from a reply of /v1/ranges", query.Get("cursor"))
+	}
+	limit, err := strconv.ParseUint(query.Get("limit"), 10, 32)
+	if query.Has("limit") && (err != nil || limit == 0) {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %.64q, expected a positive number", query.Get("limit"))
+	}
+	page, err := s.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+	reply := rangesJSON{Ranges: []rangeJSON{}}
+	for _, encoded := range page.GetRanges() {
+		reply.Ranges = append(reply.Ranges, request.encodeRange(encoded))
+		reply.Cursor = base64.RawURLEncoding.EncodeToString(encoded.GetEnd())
+	}
+	return reply, err
+}
+
+func (s *Service) serveDiagnosis(ctx context.Context, request httpRequest) (any, error) {
+	key, err := request.encoding.Decode("key", request.URL.Query().Get("key"))
+	if err != nil {
+		return nil, err
+	}
+	return s.DiagnoseKey(ctx, &tidemarkv1.DiagnoseKeyRequest{Key: key})
+}
+
+// decodeKeyBody reads the JSON body into body, and returns the decoded value of its field with the given name.
+func (r httpRequest) decodeKeyBody(body any, name string, field **string) ([]byte, error) {
+	if err := httpapi.DecodeBody(r.writer, r.Request, body); err != nil {
+		return nil, err
+	}
+	if *field == nil {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "field %s is missing", name)
+	}
+	return r.encoding.Decode(name, **field)
+}
+
+func (s *Service) serveSplit(ctx context.Context, request httpRequest) (any, error) {
+	var body struct {
+		Key *string `json:"key"`
+	}
+	key, err := request.decodeKeyBody(&body, "key", &body.Key)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.Split(ctx, &tidemarkv1.SplitRequest{Key: key})
+	return request.encodeRange(response.GetRange()), err
+}
+
+func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (any, error) {
+	var body struct {
+		Key    *string `json:"key"`
+		NodeID uint32  `json:"node_id"`
+	}
+	key, err := request.decodeKeyBody(&body, "key", &body.Key)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.TransferLease(ctx, &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: body.NodeID})
+	return request.encodeRange(response.GetRange()), err
+}
+
+func (s *Service) serveLeasePreference(ctx context.Context, request httpRequest) (any, error) {
+	var body struct {
+		Prefix *string `json:"prefix"`
+		Region string  `json:"region"`
+	}
+	prefix, err := request.decodeKeyBody(&body, "prefix", &body.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	return s.SetLeasePreference(ctx, &tidemarkv1.SetLeasePreferenceRequest{Prefix: prefix, Region: body.Region})
+}
+
+func (s *Service) serveDrain(ctx context.Context, request httpRequest) (any, error) {
+	var body struct {
+		NodeID uint32 `json:"node_id"`
+	}
+	if err := httpapi.DecodeBody(request.writer, request.Request, &body); err != nil {
+		return nil, err
+	}
+	return s.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: body.NodeID})
+}
+
+func (s *Service) serveDecommission(ctx context.Context, request httpRequest) (any, error) {
+	var body struct {
+		NodeID      uint32 `json:"node_id"`
+		IsCancelled bool   `json:"is_cancelled"`
+	}
+	if err := httpapi.DecodeBody(request.writer, request.Request, &body); err != nil {
+		return nil, err
+	}
+	return s.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: body.NodeID, IsCancelled: body.IsCancelled})
+}

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/datadir"
+)
+
+// minReservedBytes leaves room for a memtable flush, a compaction and the log that deletes append.
+const minReservedBytes = 1 << 30
+
+// diskMonitor decides when the disk is low. It is safe for concurrent use.
+type diskMonitor struct {
+	measureSpace    func() (datadir.Space, error)
+	isFullSimulated func() bool
+	// setLow is called on every change, and must not block.
+	setLow func(isLow bool)
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	space datadir.Space
+	isLow bool
+}
+
+// getReservedBytes returns the free space below which puts are refused: 1% of the disk,
+// but at least minReservedBytes, unless that is more than a quarter of the disk.
+func getReservedBytes(totalBytes uint64) uint64 {
+	return min(max(totalBytes/100, minReservedBytes), totalBytes/4)
+}
+
+// checkSpace leaves the low state only with a quarter more than the reserve, so that it does not oscillate.
+func (m *diskMonitor) checkSpace() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	space, err := m.measureSpace()
+	if err != nil {
+		m.logger.Warn("cannot measure free disk space", "error", err)
+		return
+	}
+	if m.isFullSimulated() {
+		space.AvailableBytes = 0
+	}
+	m.space = space
+	requiredBytes := getReservedBytes(space.TotalBytes)
+	if m.isLow {
+		requiredBytes += requiredBytes / 4
+	}
+	if isLow := space.AvailableBytes < requiredBytes; isLow != m.isLow {
+		m.isLow = isLow
+		m.setLow(isLow)
+		if isLow {
+			m.logger.Warn("the disk is nearly full; refusing puts", "available_bytes", space.AvailableBytes, "reserved_bytes", requiredBytes)
+		} else {
+			m.logger.Info("the disk has space again; accepting puts", "available_bytes", space.AvailableBytes)
+		}
+	}
+}
+
+func (m *diskMonitor) getSpace() datadir.Space {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.space
+}

@@ -1,0 +1,150 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/discovery"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/system"
+)
+
+// frontend owns the listeners and the servers behind them.
+type frontend struct {
+	guard     *security.Guard
+	discovery *discovery.Service
+	registry  *prometheus.Registry
+	// running is nil until the node has started. services is complete before it is set.
+	running  atomic.Pointer[runningNode]
+	services grpcServices
+
+	grpcServer *grpc.Server
+	health     *health.Server
+	httpServer *http.Server
+	// httpRequests is read-locked by each HTTP request that uses the node, so that stop can wait for them.
+	httpRequests   sync.RWMutex
+	stopDispatcher context.CancelFunc
+	servers        sync.WaitGroup
+}
+
+func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
+	listener, httpListener, err := p.bindListeners()
+	if err != nil {
+		return nil, err
+	}
+	identity := p.directory.GetIdentity()
+	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version)}
+	f.discovery = discovery.NewService(discovery.Config{
+		Self: system.JoinRequest{
+			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),
+		},
+		ClusterID:     identity.ClusterID,
+		SeedAddresses: seedAddresses,
+		TLS:           p.guard.NewPeerTLSConfig(),
+		Logger:        p.config.Logger,
+	})
+	f.createGRPCServer()
+	f.createHTTPServer(p.config.Logger)
+	sharedPort := &dispatcher{
+		Listener:   listener,
+		tlsConfig:  p.guard.NewServerTLSConfig("h2", dataprotocol.ALPN),
+		logger:     p.config.Logger,
+		serveData:  f.serveData,
+		servePeer:  f.servePeer,
+		grpcConns:  make(chan net.Conn),
+		grpcClosed: make(chan struct{}),
+	}
+	var ctx context.Context
+	ctx, f.stopDispatcher = context.WithCancel(context.Background())
+	f.servers.Go(func() { sharedPort.serve(ctx) })
+	f.servers.Go(func() { _ = f.grpcServer.Serve(sharedPort) })
+	f.servers.Go(func() { f.serveHTTP(httpListener) })
+	return f, nil
+}
+
+// bindListeners replaces the configured addresses with the bound ones, so that a new identity keeps the ports.
+func (p *process) bindListeners() (listener, httpListener net.Listener, err error) {
+	config := &p.config
+	if listener, err = net.Listen("tcp", config.ListenAddress); err != nil {
+		return nil, nil, fmt.Errorf("--listen %s: %w", config.ListenAddress, err)
+	}
+	if httpListener, err = net.Listen("tcp", config.HTTPAddress); err != nil {
+		_ = listener.Close()
+		return nil, nil, fmt.Errorf("--http %s: %w", config.HTTPAddress, err)
+	}
+	config.ListenAddress, config.HTTPAddress = withBoundPort(config.ListenAddress, listener), withBoundPort(config.HTTPAddress, httpListener)
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
+	if config.OnListening != nil {
+		config.OnListening(config.ListenAddress, config.HTTPAddress)
+		config.OnListening = nil
+	}
+	return listener, httpListener, nil
+}
+
+func withBoundPort(address string, listener net.Listener) string {
+	host, _, _ := net.SplitHostPort(address)
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	return net.JoinHostPort(host, port)
+}
+
+// getAdvertisedHTTPAddress replaces a wildcard host of --http with the host of --advertise.
+func (p *process) getAdvertisedHTTPAddress() string {
+	host, port, _ := net.SplitHostPort(p.config.HTTPAddress)
+	if isWildcardHost(host) {
+		host, _, _ = net.SplitHostPort(p.config.AdvertiseAddress)
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (f *frontend) setRunning(running *runningNode) {
+	f.services.setRunning(running)
+	f.running.Store(running)
+	f.discovery.SetRunning(&discovery.RunningNode{GetView: running.node.GetView, Admit: running.node.Member.Join, Forwarder: running.forwarder})
+}
+
+func (f *frontend) servePeer(conn *acceptedConn) net.Conn {
+	running := f.running.Load()
+	if running == nil || f.guard.AuthorizePeer(conn.tlsState) != nil {
+		_ = conn.Close()
+		return nil
+	}
+	return running.transport.ServeConnection(conn)
+}
+
+func (f *frontend) serveData(conn *acceptedConn) {
+	defer conn.Close()
+	if running := f.running.Load(); running != nil {
+		running.data.ServeConnection(conn, func(token string) (bool, *meta.Error) { return f.guard.AuthorizeClient(conn.tlsState, token) })
+	}
+}
+
+// finishRequests stops taking gRPC and HTTP requests, and waits for those in flight until ctx ends.
+func (f *frontend) finishRequests(ctx context.Context) {
+	defer context.AfterFunc(ctx, f.grpcServer.Stop)()
+	var group sync.WaitGroup
+	group.Go(f.grpcServer.GracefulStop)
+	group.Go(func() { _ = f.httpServer.Shutdown(ctx) })
+	group.Wait()
+}
+
+// stop closes all connections, and returns when no request uses the node any more. It may be called again.
+func (f *frontend) stop() {
+	f.stopDispatcher()
+	_ = f.httpServer.Close()
+	f.grpcServer.Stop()
+	f.servers.Wait()
+	f.httpRequests.Lock()
+	defer f.httpRequests.Unlock()
+	f.running.Store(nil)
+}

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/discovery"
+	"github.com/tidemark-db/tidemark/internal/forward"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/security"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// Static windows turn off gRPC's bandwidth probes, which cost a round of pings per lone request.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
+	maxConcurrentStreams  = 1024
+	// maxStreamWorkers goroutines keep their grown stacks between calls.
+	maxStreamWorkers = 16
+	minPingInterval  = 5 * time.Second
+)
+
+var grpcPolicy = security.Policy{
+	"/grpc.health.v1.Health/":                        security.RoleAnonymous,
+	"/grpc.reflection.v1.ServerReflection/":          security.RoleReader,
+	"/grpc.reflection.v1alpha.ServerReflection/":     security.RoleReader,
+	"/tidemark.v1.KV/":                               security.RoleWriter,
+	tidemarkv1.KV_Get_FullMethodName:                 security.RoleReader,
+	tidemarkv1.KV_Scan_FullMethodName:                security.RoleReader,
+	"/tidemark.v1.Directory/":                        security.RoleReader,
+	"/tidemark.v1.Admin/":                            security.RoleAdmin,
+	tidemarkv1.Admin_GetClusterStatus_FullMethodName: security.RoleReader,
+	tidemarkv1.Admin_GetNodeStatus_FullMethodName:    security.RoleReader,
+	tidemarkv1.Admin_DiagnoseKey_FullMethodName:      security.RoleReader,
+	"/tidemark.v1.Cluster/":                          security.RoleNode,
+}
+
+// grpcServices is registered before the node exists, because a gRPC server takes no service once it runs.
+// The interceptors keep calls away from the embedded interfaces until setRunning has filled them.
+type grpcServices struct {
+	tidemarkv1.KVServer
+	tidemarkv1.DirectoryServer
+	tidemarkv1.AdminServer
+	discovery *discovery.Service
+}
+
+func (s *grpcServices) setRunning(running *runningNode) {
+	s.KVServer, s.DirectoryServer, s.AdminServer = running.kv, running.admin, running.admin
+}
+
+// Init is the one method of the Admin service that works before the node runs.
+func (s *grpcServices) Init(ctx context.Context, request *tidemarkv1.InitRequest) (*tidemarkv1.InitResponse, error) {
+	return s.discovery.Init(ctx, request)
+}
+
+func (f *frontend) createGRPCServer() {
+	f.grpcServer = grpc.NewServer(append(f.guard.NewServerOptions(grpcPolicy),
+		grpc.Creds(dispatcherCredentials{insecure.NewCredentials()}),
+		grpc.ChainUnaryInterceptor(f.interceptUnary),
+		grpc.ChainStreamInterceptor(f.interceptStream),
+		grpc.ForceServerCodecV2(apiconvert.Codec{}),
+		grpc.MaxRecvMsgSize(forward.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxConcurrentStreams),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.NumStreamWorkers(uint32(min(runtime.GOMAXPROCS(0), maxStreamWorkers))),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	)...)
+	f.services.discovery = f.discovery
+	f.health = health.NewServer()
+	f.setServing(false)
+	tidemarkv1.RegisterKVServer(f.grpcServer, &f.services)
+	tidemarkv1.RegisterDirectoryServer(f.grpcServer, &f.services)
+	tidemarkv1.RegisterAdminServer(f.grpcServer, &f.services)
+	tidemarkv1.RegisterClusterServer(f.grpcServer, f.discovery)
+	healthv1.RegisterHealthServer(f.grpcServer, f.health)
+	reflection.Register(f.grpcServer)
+}
+
+// setServing sets the gRPC health of the server and of the KV service.
+func (f *frontend) setServing(isServing bool) {
+	status := healthv1.HealthCheckResponse_NOT_SERVING
+	if isServing {
+		status = healthv1.HealthCheckResponse_SERVING
+	}
+	f.health.SetServingStatus("", status)
+	f.health.SetServingStatus(tidemarkv1.KV_ServiceDesc.ServiceName, status)
+}
+
+// checkRunning refuses the methods that need the node while there is none.
+func (f *frontend) checkRunning(method string) error {
+	if f.running.Load() != nil || method == tidemarkv1.Admin_Init_FullMethodName ||
+		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, "/tidemark.v1.Cluster/") {
+		return nil
+	}
+	return apiconvert.ToStatus(f.discovery.NewNotRunningError())
+}
+
+func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := f.checkRunning(info.FullMethod); err != nil {
+		return nil, err
+	}
+	response, err := handler(ctx, request)
+	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+		return nil, apiconvert.ToStatus(refusal)
+	}
+	return response, err
+}
+
+func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := f.checkRunning(info.FullMethod); err != nil {
+		return err
+	}
+	return handler(server, stream)
+}
+
+// dispatcherCredentials tells gRPC about the TLS session that the dispatcher has terminated.
+type dispatcherCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c dispatcherCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if accepted, isAccepted := conn.(*acceptedConn); isAccepted && accepted.tlsState != nil {
+		return conn, credentials.TLSInfo{State: *accepted.tlsState}, nil
+	}
+	return c.TransportCredentials.ServerHandshake(conn)
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tidemark-db/tidemark/internal/httpapi"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/security"
+)
+
+const (
+	httpHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+var httpPolicy = security.Policy{
+	"/healthz":      security.RoleAnonymous,
+	"/readyz":       security.RoleAnonymous,
+	"/{$}":          security.RoleReader,
+	"/metrics":      security.RoleReader,
+	"/v1/get":       security.RoleReader,
+	"/v1/scan":      security.RoleReader,
+	"/v1/ranges":    security.RoleReader,
+	"/v1/status":    security.RoleReader,
+	"/v1/status/":   security.RoleReader,
+	"/v1/put":       security.RoleWriter,
+	"/v1/delete":    security.RoleWriter,
+	"/v1/admin/":    security.RoleAdmin,
+	"/v1/faults":    security.RoleAdmin,
+	"/debug/pprof/": security.RoleAdmin,
+}
+
+func (f *frontend) createHTTPServer(logger *slog.Logger) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", f.serveReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(f.registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/v1/", f.serveAPI)
+	mux.Handle("GET /{$}", http.RedirectHandler("/v1/status", http.StatusFound))
+	f.httpServer = &http.Server{
+		Handler:           f.guard.WrapHandler(httpPolicy, mux),
+		ReadHeaderTimeout: httpHeaderTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		// A get names its keys in the URL.
+		MaxHeaderBytes: meta.MaxRequestBytes,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (f *frontend) serveHTTP(listener net.Listener) {
+	if tlsConfig := f.guard.NewServerTLSConfig("h2", "http/1.1"); tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	_ = f.httpServer.Serve(listener)
+}
+
+func (f *frontend) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	refusal := f.discovery.NewNotRunningError()
+	if running := f.running.Load(); running != nil {
+		refusal = running.monitor.checkReady()
+	}
+	if refusal != nil {
+		httpapi.WriteError(writer, refusal)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+func (f *frontend) serveAPI(writer http.ResponseWriter, request *http.Request) {
+	f.httpRequests.RLock()
+	defer f.httpRequests.RUnlock()
+	if running := f.running.Load(); running != nil {
+		running.httpAPI.ServeHTTP(writer, request)
+	} else {
+		httpapi.WriteError(writer, f.discovery.NewNotRunningError())
+	}
+}

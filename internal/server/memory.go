@@ -1,0 +1,44 @@
+package server
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.
+// What they leave of the Go heap holds replicas, the directory, connections and garbage.
+type memoryPlan struct {
+	// engineBytes is Pebble's memtables and block cache, which are outside the Go heap.
+	engineBytes int64
+	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
+	goHeapBytes      int64
+	pendingBytes     int64
+	retainedLogBytes int64
+	// clientBytes holds the requests and replies of client connections.
+	clientBytes int
+	// backlogBytes applies to each connection to a peer.
+	backlogBytes int
+}
+
+// minBacklogBytes holds several snapshot chunks or writes of the largest size.
+const minBacklogBytes = 8 << 20
+
+func planMemory(totalBytes int64) memoryPlan {
+	return memoryPlan{
+		engineBytes:      totalBytes / 4,
+		goHeapBytes:      totalBytes - totalBytes/4,
+		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
+		retainedLogBytes: totalBytes / 32,
+		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),
+		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),
+	}
+}
+
+// limitGoHeap leaves the limit to GOMEMLIMIT if that is set.
+func (m memoryPlan) limitGoHeap() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(m.goHeapBytes)
+	}
+}

@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// scrapeTimeout bounds the wait for the event loops. A scrape then reports the last sample.
+const scrapeTimeout = 500 * time.Millisecond
+
+func newRegistry(version string) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "tidemark_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version},
+	}).Set(1)
+	return registry
+}
+
+// nodeCollector reports the node's state at the time of a scrape.
+type nodeCollector struct {
+	monitor *monitor
+	engine  *pebbleengine.Engine
+}
+
+// Describe sends nothing, because the set of metrics depends on who leads the system group.
+func (c *nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	output := metricOutput(metrics)
+	running, space := c.monitor.running, c.monitor.disk.getSpace()
+	output.addStoreStatus(c.monitor.sampleStatus(ctx))
+	metrics <- c.monitor.lags.getMetric()
+	output.addFlag("tidemark_ready", "1 if /readyz succeeds.", c.monitor.checkReady() == nil)
+	output.addFlag("tidemark_live", "1 if the system group acknowledges this node's heartbeats.", running.node.IsLive())
+	self, _ := running.node.GetView().GetNode(running.id)
+	output.addGauge("tidemark_node_id", "This node's ID.", int64(running.id))
+	output.addGauge("tidemark_epoch", "This node's liveness epoch.", int64(self.Epoch))
+	output.addGauge("tidemark_disk_available_bytes", "Free space of the data directory's file system.", int64(space.AvailableBytes))
+	output.addGauge("tidemark_disk_total_bytes", "Size of the data directory's file system.", int64(space.TotalBytes))
+	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(c.engine.GetDiskBytes()))
+	output.addFlag("tidemark_engine_overloaded", "1 while writes are refused because compactions are behind.", c.engine.IsOverloaded())
+
+	isLeader := running.node.Member.GetLeader() == running.id
+	output.addFlag("tidemark_system_leader", "1 if this node leads the system group.", isLeader)
+	if !isLeader {
+		return
+	}
+	if summary, err := eventloop.Await(ctx, running.node.Member.GetSummary); err == nil {
+		output.addGauge("tidemark_ranges", "Ranges in the cluster. From the system leader only.", int64(summary.RangeCount))
+		output.addGauge("tidemark_under_replicated_ranges", "Ranges that lack a live voter. From the system leader only.", int64(summary.UnderReplicatedCount))
+		output.addGauge("tidemark_unavailable_ranges", "Ranges without a live majority. From the system leader only.", int64(summary.UnavailableCount))
+	}
+}
+
+type metricOutput chan<- prometheus.Metric
+
+func (o metricOutput) addStoreStatus(status *store.Status) {
+	o.addGauge("tidemark_replicas", "Replicas on this node.", int64(status.ReplicaCount))
+	o.addGauge("tidemark_leases", "Ranges that this node serves as leaseholder.", int64(status.LeaseCount))
+	o.addGauge("tidemark_writable_leases", "Leases that wait for no predecessor.", int64(status.WritableLeaseCount))
+	o.addGauge("tidemark_active_replicas", "Replicas with unfinished work.", int64(status.ActiveCount))
+	o.addGauge("tidemark_unserved_replicas", "Replicas that no live leaseholder covers.", int64(status.UnservedCount))
+	o.addGauge("tidemark_peers", "Nodes that share a range with this one.", int64(status.PeerCount))
+	o.addGauge("tidemark_live_peers", "Peers that were heard from recently.", int64(status.LivePeerCount))
+	o.addGauge("tidemark_pending_bytes", "Size of the requests that the store has accepted and not answered.", status.PendingBytes)
+	o.addFlag("tidemark_clock_healthy", "1 if the clock agrees with most peers.", status.IsClockHealthy)
+	o.addFlag("tidemark_disk_low", "1 while puts are refused for lack of disk space.", status.IsDiskLow)
+	o.addFlag("tidemark_disk_stalled", "1 while a sync is overdue.", status.IsDiskStalled)
+	o.addCounter("tidemark_elections_total", "Raft elections started.", status.ElectionCount)
+	o.addCounter("tidemark_lease_takeovers_total", "Leases taken over.", status.TakeoverCount)
+	o.addCounter("tidemark_lease_transfers_total", "Leases handed to another node.", status.TransferCount)
+	o.addCounter("tidemark_splits_total", "Ranges split.", status.SplitCount)
+	o.addCounter("tidemark_snapshots_total", "Range snapshots.", status.SnapshotCount)
+	o.addCounter("tidemark_full_updates_total", "Full closed timestamp updates.", status.FullUpdateCount)
+}
+
+func (o metricOutput) addGauge(name, help string, value int64) {
+	o <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}
+
+func (o metricOutput) addCounter(name, help string, value uint64) {
+	o <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (o metricOutput) addFlag(name, help string, isSet bool) {
+	if isSet {
+		o.addGauge(name, help, 1)
+	} else {
+		o.addGauge(name, help, 0)
+	}
+}
+
+var lagBucketSeconds = [...]float64{0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.35, 0.4, 0.45, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60}
+
+// lagHistogram takes weighted observations, which a prometheus.Histogram cannot. The zero value is empty.
+type lagHistogram struct {
+	mutex      sync.Mutex
+	count      uint64
+	sumSeconds float64
+	// cumulativeCounts[i] counts the observations at or below lagBucketSeconds[i].
+	cumulativeCounts [len(lagBucketSeconds)]uint64
+}
+
+func (h *lagHistogram) addSamples(samples []store.LagSample) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, sample := range samples {
+		seconds := max(sample.Lag, 0).Seconds()
+		h.count += uint64(sample.ReplicaCount)
+		h.sumSeconds += seconds * float64(sample.ReplicaCount)
+		for i, bound := range lagBucketSeconds {
+			if seconds <= bound {
+				h.cumulativeCounts[i] += uint64(sample.ReplicaCount)
+			}
+		}
+	}
+}
+
+func (h *lagHistogram) getMetric() prometheus.Metric {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	buckets := make(map[float64]uint64, len(lagBucketSeconds))
+	for i, bound := range lagBucketSeconds {
+		buckets[bound] = h.cumulativeCounts[i]
+	}
+	description := prometheus.NewDesc("tidemark_closed_timestamp_lag_seconds",
+		"Age of the closed timestamp of every follower replica, idle ones included, sampled about once a second.", nil, nil)
+	return prometheus.MustNewConstHistogram(description, h.count, h.sumSeconds, buckets)
+}

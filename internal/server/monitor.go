@@ -1,0 +1,102 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/store"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// sampleInterval is no multiple of a usual closing interval, so lag samples cover all its phases.
+	sampleInterval        = 1037 * time.Millisecond
+	startupSampleInterval = 100 * time.Millisecond
+	// startupTimeout is how long a live node waits for its last replicas to be served before it is ready regardless.
+	startupTimeout = 20 * time.Second
+)
+
+// monitor samples the store and the disk, and derives the node's readiness. It is safe for concurrent use.
+type monitor struct {
+	running    *runningNode
+	logger     *slog.Logger
+	version    string
+	startTime  time.Time
+	setServing func(bool)
+	disk       *diskMonitor
+	lags       lagHistogram
+
+	// lastStatus is never nil.
+	lastStatus atomic.Pointer[store.Status]
+	// hasStarted is set once the node's replicas have all been served.
+	hasStarted atomic.Bool
+	isStopping atomic.Bool
+}
+
+func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServing func(bool)) *monitor {
+	m := &monitor{running: running, logger: logger, version: p.config.Version, startTime: time.Now(), setServing: setServing}
+	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
+		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
+	}}
+	m.lastStatus.Store(&store.Status{})
+	return m
+}
+
+func (m *monitor) run(ctx context.Context) {
+	lastNotLiveTime := time.Now()
+	for interval := time.Duration(0); sleep(ctx, interval); {
+		m.disk.checkSpace()
+		status := m.sampleStatus(ctx)
+		switch {
+		case m.hasStarted.Load():
+			m.lags.addSamples(status.FollowerLags)
+			interval = sampleInterval
+		case !m.running.node.IsLive() || !status.IsVerified:
+			lastNotLiveTime, interval = time.Now(), startupSampleInterval
+		case status.UnservedCount == 0 || time.Since(lastNotLiveTime) > startupTimeout:
+			m.hasStarted.Store(true)
+			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
+		default:
+			interval = startupSampleInterval
+		}
+		m.setServing(m.checkReady() == nil)
+	}
+}
+
+// sampleStatus returns the previous status if ctx ends before the store answers.
+func (m *monitor) sampleStatus(ctx context.Context) *store.Status {
+	if status, err := eventloop.Query(ctx, m.running.storeLoop, m.running.node.Store.GetStatus); err == nil {
+		m.lastStatus.Store(&status)
+	}
+	return m.lastStatus.Load()
+}
+
+// checkReady returns why a load balancer should avoid the node, or nil.
+func (m *monitor) checkReady() *meta.Error {
+	var reason string
+	switch {
+	case m.isStopping.Load():
+		reason = "is stopping"
+	case !m.running.node.IsLive():
+		reason = "has no acknowledged heartbeat"
+	case !m.hasStarted.Load():
+		reason = "is starting"
+	default:
+		return nil
+	}
+	return meta.NewError(meta.CodeUnavailable, "node %d %s", m.running.id, reason)
+}
+
+func (m *monitor) describeProcess(status *tidemarkv1.NodeStatus) {
+	space := m.disk.getSpace()
+	status.Version = m.version
+	status.Uptime = durationpb.New(time.Since(m.startTime))
+	status.IsReady = m.checkReady() == nil
+	status.DiskAvailableBytes, status.DiskTotalBytes = space.AvailableBytes, space.TotalBytes
+}

@@ -1,0 +1,190 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/admin"
+	"github.com/tidemark-db/tidemark/internal/dataservice"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/forward"
+	"github.com/tidemark-db/tidemark/internal/httpapi"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/node"
+	"github.com/tidemark-db/tidemark/internal/system"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const peerIdleTimeout = time.Minute
+
+// runningNode is an opened node and the services around it. Its fields are constant.
+type runningNode struct {
+	id                    meta.NodeID
+	node                  *node.Node
+	storeLoop, systemLoop *eventloop.Loop
+	transport             *transport.Transport
+	addresses             *addressBook
+	monitor               *monitor
+
+	forwarder *forward.Forwarder
+	admin     *admin.Service
+	data      *dataservice.Service
+	gateway   *client.Client
+	kv        tidemarkv1.KVServer
+	httpAPI   *http.ServeMux
+}
+
+// runNode opens the node and serves until ctx ends, which is a graceful shutdown, or until the node fails.
+func (p *process) runNode(ctx context.Context, front *frontend, view *system.View) (err error) {
+	nodeCtx, stopNode := context.WithCancelCause(context.Background())
+	defer stopNode(nil)
+	disks, err := p.openStorage(stopNode)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disks.close()) }()
+	r, err := p.openNode(front, disks, view)
+	if err != nil {
+		return err
+	}
+	p.createServices(r, front)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { stopNode(r.storeLoop.Run(nodeCtx, r.node.ProcessStore)) })
+	tasks.Go(func() { stopNode(r.systemLoop.Run(nodeCtx, r.node.ProcessSystem)) })
+	tasks.Go(func() { r.addresses.persistViews(nodeCtx) })
+	tasks.Go(func() { r.addresses.announceWhileNotLive(nodeCtx, r.node, front.discovery) })
+	tasks.Go(func() { r.monitor.run(nodeCtx) })
+	front.setRunning(r)
+
+	select {
+	case <-nodeCtx.Done():
+		err = context.Cause(nodeCtx)
+	case <-ctx.Done():
+		p.shutDown(nodeCtx, front, r)
+	}
+	stopNode(nil)
+	r.transport.Close()
+	r.forwarder.Close()
+	r.gateway.Close()
+	front.stop()
+	r.data.Close()
+	// The loops wait for their background tasks, which an injected stall would hold forever.
+	p.disk.SetState(false, false)
+	p.time.SetOffset(p.config.ClockOffset)
+	tasks.Wait()
+	return errors.Join(err, r.node.Store.Close())
+}
+
+func (p *process) openNode(front *frontend, disks *storage, view *system.View) (*runningNode, error) {
+	identity := p.directory.GetIdentity()
+	logger := p.config.Logger.With("node", identity.NodeID)
+	r := &runningNode{id: identity.NodeID, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
+	r.transport = transport.New(transport.Config{
+		ClusterID:    identity.ClusterID,
+		NodeID:       r.id,
+		Region:       p.config.Region,
+		Address:      p.config.AdvertiseAddress,
+		TLS:          p.guard.NewPeerTLSConfig(),
+		RoundTrips:   p.config.RoundTrips,
+		BacklogBytes: p.memory.backlogBytes,
+		IdleTimeout:  peerIdleTimeout,
+		Registerer:   front.registry,
+		Logger:       logger,
+	})
+	r.addresses = newAddressBook(r.id, r.transport, p.directory, logger)
+	r.addresses.handleViewChange(view, true)
+	var err error
+	r.node, err = node.Open(p.newNodeConfig(r.id), node.Dependencies{
+		Time:           p.time,
+		Engine:         disks.engine,
+		StoreLog:       disks.storeLog,
+		SystemLog:      disks.systemLog,
+		Network:        r.transport,
+		StoreExecutor:  r.storeLoop,
+		SystemExecutor: r.systemLoop,
+		Logger:         logger,
+		View:           view,
+		OnViewChange:   r.addresses.handleViewChange,
+	})
+	if err != nil {
+		r.transport.Close()
+		return nil, err
+	}
+	for channel := range meta.ChannelCount {
+		loop := r.storeLoop
+		if channel == meta.ChannelSystemRequest || channel == meta.ChannelSystemRaft {
+			loop = r.systemLoop
+		}
+		r.transport.SetReceiver(channel, transport.Receiver{Deliver: r.node.Deliver, Executor: loop})
+	}
+	r.monitor = newMonitor(p, r, logger, front.setServing)
+	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, engine: disks.engine})
+	return r, nil
+}
+
+func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
+	config := node.NewConfig(nodeID)
+	config.Store.RandomSeed = rand.Uint64()
+	config.Store.CloseInterval = p.config.CloseInterval
+	config.Store.PeerTimeout = max(config.Store.PeerTimeout, 3*p.config.CloseInterval)
+	config.Store.MaxClockOffset = p.config.MaxClockOffset
+	config.Store.Retention = p.config.Retention
+	config.Store.SplitBytes = p.config.SplitBytes
+	config.Store.MaxRangeBytes = max(config.Store.MaxRangeBytes, 2*p.config.SplitBytes)
+	config.Store.PendingBytes = p.memory.pendingBytes
+	config.Store.RetainedLogBytes = p.memory.retainedLogBytes
+	config.System.RandomSeed = rand.Uint64()
+	config.System.Address = p.config.AdvertiseAddress
+	config.System.HTTPAddress = p.getAdvertisedHTTPAddress()
+	config.System.MaxClockOffset = p.config.MaxClockOffset
+	config.System.DeadNodeTimeout = p.config.DeadNodeTimeout
+	return config
+}
+
+func (p *process) createServices(r *runningNode, front *frontend) {
+	clusterID := p.directory.GetIdentity().ClusterID
+	r.forwarder = forward.New(forward.Config{
+		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
+	})
+	r.admin = admin.NewService(admin.Config{
+		ClusterID:       clusterID,
+		NodeID:          r.id,
+		Node:            r.node,
+		StoreExecutor:   r.storeLoop,
+		Forwarder:       r.forwarder,
+		Time:            p.time,
+		RoundTrips:      p.config.RoundTrips,
+		DescribeProcess: r.monitor.describeProcess,
+	})
+	r.data = dataservice.New(dataservice.Config{
+		ClusterID: clusterID, NodeID: r.id, Store: r.node.Store, Time: p.time, Registerer: front.registry, MaxPendingBytes: p.memory.clientBytes,
+	})
+	r.gateway = client.NewGateway(client.GatewayConfig{
+		NodeID:    r.id,
+		Region:    p.config.Region,
+		Time:      p.time,
+		Local:     r.data,
+		Directory: r.admin,
+		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
+			return r.transport.DialTunnel(ctx, nodeID)
+		},
+	})
+	r.kv = dataservice.NewKVServer(r.gateway)
+	r.httpAPI = http.NewServeMux()
+	httpapi.Register(r.httpAPI, r.gateway)
+	r.admin.RegisterHTTP(r.httpAPI)
+	r.httpAPI.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "there is no endpoint %.16s %.100s", request.Method, request.URL.Path))
+	})
+	injector := &faultInjector{process: p, running: r}
+	r.httpAPI.Handle("GET /v1/faults", injector)
+	r.httpAPI.Handle("POST /v1/faults", injector)
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	handoverPollInterval = 20 * time.Millisecond
+	// handoverStallTimeout ends a handover that makes no progress, as when the other replicas are down.
+	handoverStallTimeout = 3 * time.Second
+	// requestGracePeriod outlasts a request with the default timeout. It ends streams that would stay open forever.
+	requestGracePeriod = 6 * time.Second
+)
+
+// shutDown moves the node's work elsewhere. It returns early if ctx ends.
+func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode) {
+	ctx, cancel := context.WithTimeout(ctx, p.config.ShutdownTimeout)
+	defer cancel()
+	r.monitor.logger.Info("stopping")
+	r.monitor.isStopping.Store(true)
+	front.health.Shutdown()
+	r.node.StartDraining()
+	r.waitForHandover(ctx)
+
+	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() { front.finishRequests(ctx) })
+	group.Go(func() { r.data.Shutdown(ctx) })
+	group.Wait()
+}
+
+// waitForHandover returns when the node has no lease and does not lead the system group, or when that cannot happen.
+func (r *runningNode) waitForHandover(ctx context.Context) {
+	lowestCount, progressTime := math.MaxInt, time.Now()
+	for r.hasSuccessor() && sleep(ctx, handoverPollInterval) {
+		status, err := eventloop.Query(ctx, r.storeLoop, r.node.Store.GetStatus)
+		remainingCount := status.LeaseCount
+		if r.node.Member.GetLeader() == r.id && len(r.node.GetView().ListMembers()) > 1 {
+			remainingCount++
+		}
+		switch {
+		case err != nil || remainingCount == 0:
+			return
+		case remainingCount < lowestCount:
+			lowestCount, progressTime = remainingCount, time.Now()
+		case time.Since(progressTime) > handoverStallTimeout:
+			r.monitor.logger.Warn("stopping without a complete handover, because no other replica takes over", "lease_count", status.LeaseCount)
+			return
+		}
+	}
+}
+
+// hasSuccessor reports whether any other node could take a lease.
+func (r *runningNode) hasSuccessor() bool {
+	return slices.ContainsFunc(r.node.GetView().Nodes, func(record meta.NodeRecord) bool {
+		return record.ID != r.id && record.IsLive && record.Membership == meta.MembershipActive
+	})
+}

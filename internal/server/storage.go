@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/discovery"
+	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftlog"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/system"
+)
+
+// storage is a node's open engine and logs.
+type storage struct {
+	engine              *pebbleengine.Engine
+	storeLog, systemLog *raftlog.Log
+}
+
+func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
+	var opened storage
+	var err error
+	opened.engine, err = pebbleengine.Open(pebbleengine.Config{
+		FS:           p.fs,
+		Directory:    p.directory.GetEnginePath(),
+		MemoryBytes:  p.memory.engineBytes,
+		Logger:       p.config.Logger,
+		OnFatalError: onFatalError,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if opened.storeLog, err = raftlog.Open(p.fs, p.directory.GetLogPath()); err != nil {
+		return nil, errors.Join(err, opened.engine.Close())
+	}
+	if opened.systemLog, err = raftlog.Open(p.fs, p.directory.GetSystemLogPath()); err != nil {
+		return nil, errors.Join(err, opened.engine.Close(), opened.storeLog.Close())
+	}
+	return &opened, nil
+}
+
+func (s *storage) close() error {
+	return errors.Join(s.storeLog.Close(), s.systemLog.Close(), s.engine.Close())
+}
+
+// joinCluster obtains a node ID, and creates the node's storage.
+func (p *process) joinCluster(ctx context.Context, service *discovery.Service) (*system.View, error) {
+	p.config.Logger.Info("waiting for init, or for a cluster to admit this node", "address", p.config.AdvertiseAddress, "join", p.config.JoinAddresses)
+	result, err := service.JoinCluster(ctx, p.createSystemGroup)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.createStorage(result); err != nil {
+		return nil, fmt.Errorf("create the storage of node %d: %w", result.NodeID, err)
+	}
+	if err := p.directory.WriteNodes(result.View.Encode()); err != nil {
+		return nil, err
+	}
+	return result.View, p.directory.CommitJoin(result.ClusterID, result.NodeID, p.config.Region)
+}
+
+func (p *process) createSystemGroup(request system.InitRequest) (system.JoinResult, error) {
+	log, err := raftlog.Open(p.fs, p.directory.GetSystemLogPath())
+	if err != nil {
+		return system.JoinResult{}, err
+	}
+	result, err := eventloop.Await(context.Background(), func(done func(system.JoinResult, error)) { system.Initialize(log, request, done) })
+	return result, errors.Join(err, log.Close())
+}
+
+func (p *process) createStorage(result system.JoinResult) error {
+	// A failure of the engine is also the result of Bootstrap.
+	created, err := p.openStorage(func(error) {})
+	if err != nil {
+		return err
+	}
+	err = errors.Join(store.Bootstrap(created.engine, result.NodeID, result.Ranges), createSegment(created.storeLog), createSegment(created.systemLog))
+	return errors.Join(err, created.close())
+}
+
+// createSegment gives a log a file, so that a later start can tell a lost log from an unused one.
+func createSegment(log *raftlog.Log) error {
+	if err := log.Replay(0, func([]byte) error { return nil }); err != nil {
+		return err
+	}
+	_, err := eventloop.Await(context.Background(), func(done func(meta.DiskCounter, error)) { log.Sync(done) })
+	return err
+}
