@@ -1,6 +1,7 @@
 package pebbleengine
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -43,13 +44,26 @@ func (c Config) getMemTableBytes() uint64 { return uint64(min(c.MemoryBytes/8, m
 // comparer orders keys bytewise. Split lets the bloom filters hold user keys instead of versions.
 // Index keys are not shortened, because a truncated version suffix would change a key's prefix.
 var comparer = &pebble.Comparer{
-	Name:           "tidemark.v1",
-	Compare:        pebble.DefaultComparer.Compare,
-	Equal:          pebble.DefaultComparer.Equal,
-	AbbreviatedKey: pebble.DefaultComparer.AbbreviatedKey,
-	Split:          engine.GetPrefixLength,
-	Separator:      func(buffer, key, _ []byte) []byte { return append(buffer, key...) },
-	Successor:      func(buffer, key []byte) []byte { return append(buffer, key...) },
+	Name:                 "tidemark.v1",
+	Compare:              pebble.DefaultComparer.Compare,
+	Equal:                pebble.DefaultComparer.Equal,
+	AbbreviatedKey:       pebble.DefaultComparer.AbbreviatedKey,
+	Split:                engine.GetPrefixLength,
+	ComparePointSuffixes: bytes.Compare,
+	CompareRangeSuffixes: bytes.Compare,
+	Separator:            func(buffer, key, _ []byte) []byte { return append(buffer, key...) },
+	Successor:            func(buffer, key []byte) []byte { return append(buffer, key...) },
+	ImmediateSuccessor:   appendNextPrefix,
+}
+
+// appendNextPrefix appends a bound above all keys that have prefix and below all higher prefixes.
+func appendNextPrefix(buffer, prefix []byte) []byte {
+	buffer = append(buffer, prefix...)
+	if bytes.HasSuffix(prefix, []byte(engine.KeyTerminator)) && prefix[0] == engine.PrefixVersion {
+		buffer[len(buffer)-1]++
+		return buffer
+	}
+	return append(buffer, 0)
 }
 
 func (e *Engine) newOptions() *pebble.Options {

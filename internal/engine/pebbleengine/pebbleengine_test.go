@@ -1,0 +1,172 @@
+package pebbleengine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const testDirectory = "/engine"
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// openEngine returns an engine, which the caller closes, and the channel that receives its fatal error.
+func openEngine(t *testing.T, fs vfs.FS) (*Engine, <-chan error) {
+	t.Helper()
+	fatalErrors := make(chan error, 1)
+	e, err := Open(Config{
+		FS: fs, Directory: testDirectory, MemoryBytes: MinMemoryBytes, Logger: slog.New(slog.DiscardHandler),
+		OnFatalError: func(err error) { fatalErrors <- err },
+	})
+	requireNoError(t, err)
+	return e, fatalErrors
+}
+
+func formatKey(index int) string { return fmt.Sprintf("key%08d", index) }
+
+func makeValue(index int) []byte {
+	value := make([]byte, 1000)
+	_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+	return value
+}
+
+// writeKeys commits the keys in [start, end), one at a time.
+func writeKeys(e *Engine, start, end int) error {
+	batch := e.NewBatch()
+	for index := start; index < end; index++ {
+		batch.Set([]byte(formatKey(index)), makeValue(index))
+		if err := batch.Commit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// countKeys checks that the engine holds a prefix of what writeKeys wrote, and returns its length.
+func countKeys(t *testing.T, e *Engine) (count int, err error) {
+	t.Helper()
+	iterator, err := e.NewIterator(nil, []byte{0xff})
+	if err != nil {
+		return 0, err
+	}
+	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
+		if string(iterator.Key()) != formatKey(count) || string(iterator.Value()) != string(makeValue(count)) {
+			t.Fatalf("entry %d has key %q or a wrong value", count, iterator.Key())
+		}
+		count++
+	}
+	return count, iterator.Close()
+}
+
+func checkKeyCount(t *testing.T, fs vfs.FS, minCount int) {
+	t.Helper()
+	e, _ := openEngine(t, fs)
+	count, err := countKeys(t, e)
+	requireNoError(t, cmp.Or(err, e.Close()))
+	if count < minCount {
+		t.Fatalf("%d keys remain, expected at least %d", count, minCount)
+	}
+}
+
+// interceptTableWrites calls intercept before each write to a table file.
+func interceptTableWrites(fs vfs.FS, intercept func() error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+			return intercept()
+		}
+		return nil
+	}))
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+func TestCrashKeepsAPrefixWithAllFlushedCommits(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	e, _ := openEngine(t, fs)
+	for start := 0; start < 8000; start += 2000 {
+		requireNoError(t, cmp.Or(writeKeys(e, start, start+500), e.Flush(), writeKeys(e, start+500, start+2000)))
+		checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), start+500)
+	}
+	requireNoError(t, e.Close())
+}
+
+func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
+	var isFull atomic.Bool
+	fs := vfs.NewMem()
+	e, fatalErrors := openEngine(t, interceptTableWrites(fs, func() error {
+		if isFull.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	requireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), writeKeys(e, 100, 120)))
+	isFull.Store(true)
+	for _, err := range []error{e.Flush(), <-fatalErrors, writeKeys(e, 120, 121)} {
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("got %v, expected ENOSPC", err)
+		}
+	}
+	requireNoError(t, e.Close())
+	checkKeyCount(t, fs, 100)
+}
+
+func TestCorruptTableIsFatalAndNeverServed(t *testing.T) {
+	fs := vfs.NewMem()
+	e, _ := openEngine(t, fs)
+	requireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), e.Close()))
+	names, err := fs.List(testDirectory)
+	requireNoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".sst") {
+			data, err := fs.UnsafeGetFileDataBuffer(fs.PathJoin(testDirectory, name))
+			requireNoError(t, err)
+			data[len(data)/2] ^= 1
+		}
+	}
+	e, fatalErrors := openEngine(t, fs)
+	if _, err := countKeys(t, e); err == nil || !strings.Contains(err.Error(), ".sst is corrupt") || !errors.Is(err, <-fatalErrors) {
+		t.Fatalf("reading returned %v, expected the corruption of a table", err)
+	}
+	requireNoError(t, e.Close())
+}
+
+func TestOverloadIsReportedBeforeCommitsBlock(t *testing.T) {
+	released := make(chan struct{})
+	e, _ := openEngine(t, interceptTableWrites(vfs.NewMem(), func() error { <-released; return nil }))
+	keyCount := int(e.config.getMemTableBytes()) * overloadMemTableCount / 1100
+	requireNoError(t, writeKeys(e, 0, keyCount))
+	waitUntil(t, "the engine is overloaded", e.IsOverloaded)
+	close(released)
+	waitUntil(t, "the overload ends", func() bool { return !e.IsOverloaded() })
+	requireNoError(t, e.Close())
+}
+
+func TestDirectoryInUseIsRefused(t *testing.T) {
+	e, _ := openEngine(t, vfs.NewMem())
+	if _, err := Open(e.config); err == nil || !strings.Contains(err.Error(), testDirectory) {
+		t.Fatalf("a second Open returned %v", err)
+	}
+	requireNoError(t, e.Close())
+}

@@ -1,0 +1,272 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/internal/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+type versionID struct {
+	key       string
+	timestamp hlc.Timestamp
+}
+
+// model is the specification of a store: a set of versions.
+type model map[versionID]version
+
+// getSortedIDs returns the versions in span, keys ascending and timestamps descending.
+func (m model) getSortedIDs(span meta.Span) []versionID {
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(m)), func(id versionID) bool { return !span.ContainsKey([]byte(id.key)) })
+	slices.SortFunc(ids, func(a, b versionID) int {
+		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(b.timestamp, a.timestamp))
+	})
+	return ids
+}
+
+func (m model) readSpan(span meta.Span, at hlc.Timestamp) (rows rowList) {
+	seen := make(map[string]bool)
+	for _, id := range m.getSortedIDs(span) {
+		if id.timestamp <= at && !seen[id.key] {
+			seen[id.key] = true
+			if !m[id].isTombstone {
+				rows.WriteRow([]byte(id.key), m[id].value, id.timestamp)
+			}
+		}
+	}
+	return rows
+}
+
+func (m model) readKey(key []byte, at hlc.Timestamp) rowList {
+	return m.readSpan(meta.Span{Start: key, End: append(cloneKey(key), 0)}, at)
+}
+
+// getGarbage returns the versions that are shadowed at threshold, and the tombstones that shadow them.
+func (m model) getGarbage(span meta.Span, threshold hlc.Timestamp) map[versionID]bool {
+	garbage, seen := make(map[versionID]bool), make(map[string]bool)
+	for _, id := range m.getSortedIDs(span) {
+		if id.timestamp <= threshold {
+			if seen[id.key] || m[id].isTombstone {
+				garbage[id] = true
+			}
+			seen[id.key] = true
+		}
+	}
+	return garbage
+}
+
+type snapshot struct {
+	span     meta.Span
+	exporter *Exporter
+	versions model
+}
+
+// storeMachine applies random operations to a store and to the model.
+type storeMachine struct {
+	store              *Store
+	batch              *Batch
+	committed, pending model
+	now                hlc.Timestamp
+	threshold          hlc.Timestamp // the highest passed to FindGarbage; reads stay at or above it
+	garbage            *Garbage
+	snapshot           *snapshot
+}
+
+var keyGenerator = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 0, 3)
+
+func drawSpan(t *rapid.T) meta.Span {
+	return meta.Span{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
+}
+
+func (m *storeMachine) drawReadTimestamp(t *rapid.T) hlc.Timestamp {
+	return max(m.threshold, m.now+1-hlc.Timestamp(rapid.Int64Range(0, int64(m.now)+1).Draw(t, "age")))
+}
+
+func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp) {
+	v := version{timestamp: at, isTombstone: rapid.IntRange(0, 3).Draw(t, "kind") == 3}
+	if v.isTombstone {
+		m.batch.Delete(key, at)
+	} else {
+		v.value = bytes.Repeat(fmt.Append(nil, at), rapid.IntRange(0, 40).Draw(t, "repeatCount"))
+		m.batch.Put(key, v.value, at)
+	}
+	m.pending[versionID{string(key), at}] = v
+}
+
+func (m *storeMachine) WriteKeys(t *rapid.T) {
+	for _, key := range rapid.SliceOfN(keyGenerator, 1, 10).Draw(t, "keys") {
+		m.now++
+		m.addWrite(t, key, m.now)
+	}
+	if rapid.Bool().Draw(t, "commits") {
+		m.Commit(t)
+	}
+}
+
+func (m *storeMachine) OverwriteKey(t *rapid.T) {
+	key := keyGenerator.Draw(t, "key")
+	for range rapid.IntRange(1, 4*maxStepCount).Draw(t, "versionCount") {
+		m.now++
+		m.addWrite(t, key, m.now)
+	}
+}
+
+func (m *storeMachine) ReplayOlderWrite(t *rapid.T) {
+	m.addWrite(t, keyGenerator.Draw(t, "key"), max(1, m.now-hlc.Timestamp(rapid.IntRange(0, 50).Draw(t, "age"))))
+}
+
+func (m *storeMachine) Commit(t *rapid.T) {
+	requireNoError(t, m.batch.Commit())
+	m.committed = maps.Clone(m.pending)
+}
+
+func (m *storeMachine) Flush(t *rapid.T) { requireNoError(t, m.store.storage.Flush()) }
+
+func (m *storeMachine) ClearSpan(t *rapid.T) { m.clearSpan(t, drawSpan(t)) }
+
+func (m *storeMachine) clearSpan(t *rapid.T, span meta.Span) {
+	requireNoError(t, m.batch.ClearSpan(span))
+	maps.DeleteFunc(m.pending, func(id versionID, _ version) bool { return span.ContainsKey([]byte(id.key)) })
+}
+
+// TransferSnapshot opens a snapshot, or installs the one that was opened earlier.
+func (m *storeMachine) TransferSnapshot(t *rapid.T) {
+	if m.snapshot == nil {
+		span := drawSpan(t)
+		exporter, err := m.store.NewExporter(span)
+		requireNoError(t, err)
+		m.snapshot = &snapshot{span, exporter, m.committed}
+		return
+	}
+	s := m.snapshot
+	if rapid.Bool().Draw(t, "clears") {
+		m.clearSpan(t, s.span)
+	}
+	for isDone := false; !isDone; {
+		chunk, isLast, err := s.exporter.ReadChunk(rapid.IntRange(0, 2000).Draw(t, "maxBytes"))
+		requireNoError(t, cmp.Or(err, m.batch.Import(s.span, chunk)))
+		isDone = isLast
+	}
+	for _, id := range s.versions.getSortedIDs(s.span) {
+		m.pending[id] = s.versions[id]
+	}
+	m.snapshot = nil
+	requireNoError(t, s.exporter.Close())
+}
+
+// CollectGarbage searches for garbage, or collects what was found earlier.
+func (m *storeMachine) CollectGarbage(t *rapid.T) {
+	if m.garbage != nil {
+		if m.batch.Collect(m.garbage) {
+			for _, v := range m.garbage.versions {
+				delete(m.pending, versionID{string(v.key), v.timestamp})
+			}
+		}
+		m.garbage = nil
+		return
+	}
+	span, maxCount := drawSpan(t), rapid.IntRange(1, 100).Draw(t, "maxCount")
+	m.threshold = min(m.now, m.threshold+hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "advance")))
+	var err error
+	m.garbage, err = m.store.FindGarbage(span, m.threshold, maxCount)
+	requireNoError(t, err)
+	expected, remaining := m.committed.getGarbage(span, m.threshold), maps.Clone(m.committed)
+	var sizeBytes int64
+	for _, v := range m.garbage.versions {
+		id := versionID{string(v.key), v.timestamp}
+		requireEqual(t, expected[id], true)
+		sizeBytes += GetVersionSize(v.key, remaining[id].value)
+		delete(remaining, id)
+	}
+	requireEqual(t, len(m.garbage.versions), min(maxCount, len(expected)))
+	requireEqual(t, m.garbage.IsPartial, len(expected) > maxCount)
+	requireEqual(t, m.garbage.Bytes, sizeBytes)
+	requireRows(t, remaining.readSpan(span, m.threshold), m.committed.readSpan(span, m.threshold))
+}
+
+func (m *storeMachine) Get(t *rapid.T) {
+	keys, at := rapid.SliceOfN(keyGenerator, 1, 40).Draw(t, "keys"), m.drawReadTimestamp(t)
+	var actual, expected rowList
+	for _, key := range keys {
+		expected = append(expected, m.committed.readKey(key, at)...)
+	}
+	requireNoError(t, m.store.Get(keys, at, &actual))
+	requireRows(t, actual, expected)
+
+	timestamp, err := m.store.GetVersionTimestamp(keys[0], at)
+	requireNoError(t, err)
+	requireEqual(t, timestamp, append(m.committed.readKey(keys[0], at), row{})[0].timestamp)
+}
+
+func (m *storeMachine) Scan(t *rapid.T) {
+	span, at := drawSpan(t), m.drawReadTimestamp(t)
+	rowLimit, byteLimit := rapid.IntRange(0, 100).Draw(t, "rowLimit"), rapid.IntRange(0, 3000).Draw(t, "byteLimit")
+	expected := m.committed.readSpan(span, at)
+	count, sizeBytes := 0, 0
+	for ; count < min(rowLimit, len(expected)) && (byteLimit == 0 || sizeBytes < byteLimit); count++ {
+		sizeBytes += len(expected[count].key) + len(expected[count].value)
+	}
+	var actual rowList
+	resumeKey, err := m.store.Scan(span, at, rowLimit, byteLimit, &actual)
+	requireNoError(t, err)
+	requireRows(t, actual, expected[:count])
+	requireEqual(t, resumeKey != nil, count < len(expected))
+	if resumeKey != nil {
+		requireEqual(t, string(resumeKey), expected[count].key)
+	}
+}
+
+func (m *storeMachine) MeasureSpan(t *rapid.T) {
+	span := drawSpan(t)
+	ids := m.committed.getSortedIDs(span)
+	var totalBytes int64
+	leftBytes := make(map[string]int64) // by each key at which a split is possible
+	for index, id := range ids {
+		if index > 0 && id.key != ids[index-1].key {
+			leftBytes[id.key] = totalBytes
+		}
+		totalBytes += GetVersionSize([]byte(id.key), m.committed[id].value)
+	}
+	sizeBytes, middleKey, err := m.store.MeasureSpan(span)
+	requireNoError(t, err)
+	requireEqual(t, sizeBytes, totalBytes)
+	requireEqual(t, middleKey != nil, len(leftBytes) > 0)
+	getLargerHalf := func(key string) int64 { return max(leftBytes[key], totalBytes-leftBytes[key]) }
+	for key := range leftBytes {
+		requireEqual(t, getLargerHalf(string(middleKey)) <= getLargerHalf(key), true)
+	}
+}
+
+// Check compares the present state of every key.
+func (m *storeMachine) Check(t *rapid.T) {
+	var actual rowList
+	_, err := m.store.Scan(meta.Span{}, hlc.MaxTimestamp, 1000, 0, &actual)
+	requireNoError(t, err)
+	requireRows(t, actual, m.committed.readSpan(meta.Span{}, hlc.MaxTimestamp))
+}
+
+func runStoreMachine(t *rapid.T, store *Store) {
+	machine := &storeMachine{store: store, batch: store.NewBatch(), committed: model{}, pending: model{}}
+	defer func() {
+		if machine.snapshot != nil {
+			requireNoError(t, machine.snapshot.exporter.Close())
+		}
+	}()
+	t.Repeat(rapid.StateMachineActions(machine))
+}
+
+func TestStoreOnMemoryEngineMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(memengine.New())) })
+}
+
+func TestStoreOnPebbleMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openPebble(t))) })
+}

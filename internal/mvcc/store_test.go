@@ -1,0 +1,266 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// reporter is what testing.TB and rapid.T have in common.
+type reporter interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+	Errorf(format string, arguments ...any)
+	Cleanup(func())
+}
+
+type row struct {
+	key, value string
+	timestamp  hlc.Timestamp
+}
+
+type rowList []row
+
+func (l *rowList) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
+	*l = append(*l, row{string(key), string(value), timestamp})
+}
+
+func requireNoError(t reporter, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func requireEqual[T comparable](t reporter, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("got %#v, expected %#v", actual, expected)
+	}
+}
+
+func requireRows(t reporter, actual, expected rowList) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("got rows %#v, expected %#v", actual, expected)
+	}
+}
+
+func openPebble(t reporter) engine.Engine {
+	return openPebbleIn(t, vfs.NewMem(), "/engine", pebbleengine.MinMemoryBytes)
+}
+
+func openPebbleIn(t reporter, fs vfs.FS, directory string, memoryBytes int64) engine.Engine {
+	storage, err := pebbleengine.Open(pebbleengine.Config{
+		FS: fs, Directory: directory, MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler),
+		OnFatalError: func(err error) { t.Errorf("fatal engine error: %v", err) },
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, storage.Close()) })
+	return storage
+}
+
+func formatKey(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", index) }
+
+func scanAll(t reporter, store *Store, at hlc.Timestamp) (rows rowList) {
+	t.Helper()
+	_, err := store.Scan(meta.Span{}, at, 1<<30, 0, &rows)
+	requireNoError(t, err)
+	return rows
+}
+
+// countingEngine counts iterator moves and range deletions.
+type countingEngine struct {
+	engine.Engine
+	moveCount, rangeDeleteCount int
+}
+
+type countingIterator struct {
+	engine.Iterator
+	counts *countingEngine
+}
+
+type countingBatch struct {
+	engine.Batch
+	counts *countingEngine
+}
+
+func (e *countingEngine) NewBatch() engine.Batch { return countingBatch{e.Engine.NewBatch(), e} }
+
+func (e *countingEngine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
+	iterator, err := e.Engine.NewIterator(lower, upper)
+	return countingIterator{iterator, e}, err
+}
+
+func (b countingBatch) DeleteRange(lower, upper []byte) {
+	b.counts.rangeDeleteCount++
+	b.Batch.DeleteRange(lower, upper)
+}
+
+func (i countingIterator) Next() bool {
+	i.counts.moveCount++
+	return i.Iterator.Next()
+}
+
+func (i countingIterator) SeekGE(key []byte) bool {
+	i.counts.moveCount++
+	return i.Iterator.SeekGE(key)
+}
+
+func (i countingIterator) SeekPrefixGE(key []byte) bool {
+	i.counts.moveCount++
+	return i.Iterator.SeekPrefixGE(key)
+}
+
+func TestReadsSeekPastManyVersions(t *testing.T) {
+	storage := &countingEngine{Engine: memengine.New()}
+	store := NewStore(storage)
+	batch := store.NewBatch()
+	for timestamp := hlc.Timestamp(1); timestamp <= 100_000; timestamp++ {
+		batch.Put([]byte("a"), nil, timestamp)
+	}
+	batch.Put([]byte("b"), nil, 1)
+	requireNoError(t, batch.Commit())
+	requireRows(t, scanAll(t, store, 50_000), rowList{{"a", "", 50_000}, {"b", "", 1}})
+	garbage, err := store.FindGarbage(meta.Span{}, 1, 10)
+	requireNoError(t, err)
+	requireEqual(t, garbage.IsEmpty(), true)
+	if storage.moveCount > 5*maxStepCount {
+		t.Fatalf("the iterators moved %d times", storage.moveCount)
+	}
+}
+
+func TestClearSpanUsesARangeTombstoneOnlyForLargeSpans(t *testing.T) {
+	storage := &countingEngine{Engine: memengine.New()}
+	store := NewStore(storage)
+	batch := store.NewBatch()
+	const keyCount = 2 * maxPointDeleteCount
+	for index := range keyCount + 1 {
+		batch.Put(formatKey(index), nil, 1)
+	}
+	requireNoError(t, batch.Commit())
+	requireNoError(t, batch.ClearSpan(meta.Span{End: formatKey(160)}))
+	requireEqual(t, storage.rangeDeleteCount, 0)
+	requireNoError(t, batch.ClearSpan(meta.Span{Start: formatKey(160), End: formatKey(keyCount)}))
+	requireEqual(t, storage.rangeDeleteCount, 1)
+	requireNoError(t, batch.Commit())
+	requireRows(t, scanAll(t, store, 1), rowList{{string(formatKey(keyCount)), "", 1}})
+}
+
+func TestGarbageFoundBeforeASnapshotIsNotCollected(t *testing.T) {
+	for _, unrelatedCount := range []int{0, 100} {
+		store, key, span := NewStore(memengine.New()), []byte("a"), meta.Span{End: []byte("b")}
+		batch := store.NewBatch()
+		batch.Put(key, nil, 1)
+		batch.Delete(key, 2)
+		requireNoError(t, batch.Commit())
+		exporter, err := store.NewExporter(span)
+		requireNoError(t, err)
+		chunk, _, err := exporter.ReadChunk(1000)
+		requireNoError(t, cmp.Or(err, exporter.Close()))
+
+		put, err := store.FindGarbage(span, 2, 1)
+		requireEqual(t, batch.Collect(put), true)
+		requireNoError(t, cmp.Or(err, batch.Commit()))
+		tombstone, err := store.FindGarbage(span, 2, 1)
+		requireNoError(t, cmp.Or(err, batch.ClearSpan(span), batch.Import(span, chunk)))
+		requireEqual(t, batch.Collect(tombstone), false)
+		for index := range unrelatedCount {
+			requireNoError(t, batch.ClearSpan(meta.Span{Start: formatKey(index), End: formatKey(index + 1)}))
+		}
+		requireNoError(t, batch.Commit())
+		requireEqual(t, batch.Collect(tombstone), false)
+		requireNoError(t, batch.Commit())
+		requireRows(t, scanAll(t, store, 2), nil)
+	}
+}
+
+func TestLocalKeysAreSeparateFromVersions(t *testing.T) {
+	store := NewStore(openPebble(t))
+	batch := store.NewBatch()
+	for _, key := range []string{"a", "b", "b\xff", "b1", "c"} {
+		batch.SetLocal([]byte(key), []byte("value"))
+	}
+	batch.DeleteLocal([]byte("b1"))
+	batch.Put([]byte("b2"), nil, 1)
+	requireNoError(t, batch.Commit())
+	var rows rowList
+	requireNoError(t, store.ScanLocal([]byte("b"), func(key, value []byte) error { rows.WriteRow(key, value, 0); return nil }))
+	requireRows(t, rows, rowList{{"b", "value", 0}, {"b\xff", "value", 0}})
+	requireRows(t, scanAll(t, store, 1), rowList{{"b2", "", 1}})
+	expected := errors.New("stop")
+	requireEqual(t, store.ScanLocal(nil, func(_, _ []byte) error { return expected }), expected)
+}
+
+func TestCorruptVersionIsNeverServed(t *testing.T) {
+	storage := memengine.New()
+	batch := storage.NewBatch()
+	batch.Set(appendVersionKey(nil, []byte("a"), 1), []byte("no tag"))
+	requireNoError(t, batch.Commit())
+	var rows rowList
+	store := NewStore(storage)
+	_, err := store.Scan(meta.Span{}, 1, 10, 0, &rows)
+	requireEqual(t, errors.Is(err, ErrCorrupt), true)
+	requireEqual(t, errors.Is(store.Get([][]byte{[]byte("a")}, 1, &rows), ErrCorrupt), true)
+	requireRows(t, rows, nil)
+}
+
+func FuzzKeyOrder(f *testing.F) {
+	f.Add([]byte(""), int64(1), []byte("\x00"), int64(1))
+	f.Add([]byte("a\x00\x01"), int64(5), []byte("a"), int64(0xfffe<<40))
+	f.Fuzz(func(t *testing.T, keyA []byte, timestampA int64, keyB []byte, timestampB int64) {
+		timestampA, timestampB = max(timestampA, 1), max(timestampB, 1)
+		a, b := appendVersionKey(nil, keyA, hlc.Timestamp(timestampA)), appendVersionKey(nil, keyB, hlc.Timestamp(timestampB))
+		requireEqual(t, bytes.Compare(a, b), cmp.Or(bytes.Compare(keyA, keyB), cmp.Compare(timestampB, timestampA)))
+		prefix := appendPrefix(nil, keyA)
+		requireEqual(t, engine.GetPrefixLength(a), len(prefix))
+		requireEqual(t, engine.GetPrefixLength(prefix), len(prefix))
+	})
+}
+
+func FuzzDecodeVersion(f *testing.F) {
+	f.Add(appendVersionKey(nil, []byte("a\x00"), 7), []byte{tagValue, 'v'})
+	f.Add([]byte("\x02\x00\x00\x01\xff\xff\xff\xff\xff\xff\xff\x00"), []byte{tagTombstone})
+	f.Fuzz(func(t *testing.T, engineKey, engineValue []byte) {
+		var key []byte
+		prefix, v, err := decodeVersion(engineKey, engineValue)
+		if err == nil {
+			key, err = appendUserKey(nil, prefix)
+		}
+		if err != nil {
+			requireEqual(t, errors.Is(err, ErrCorrupt), true)
+			return
+		}
+		requireEqual(t, string(appendVersionKey(nil, key, v.timestamp)), string(engineKey))
+		requireEqual(t, string(appendVersionValue(nil, v)), string(engineValue))
+	})
+}
+
+func FuzzImport(f *testing.F) {
+	for _, chunk := range []string{"", "\x01b\x05\x00\x01v\x01b\x04\x01", "\x01b\x05\x00\x01v\x01z\x04\x01", "\x01b\x00\x00\x00", "\x01b\x05\x00\x09v"} {
+		f.Add([]byte(chunk))
+	}
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		store, span := NewStore(memengine.New()), meta.Span{Start: []byte("a"), End: []byte("m")}
+		batch := store.NewBatch()
+		importError := batch.Import(span, chunk)
+		requireNoError(t, batch.Commit())
+		totalBytes, _, totalError := store.MeasureSpan(meta.Span{})
+		spanBytes, _, spanError := store.MeasureSpan(span)
+		requireNoError(t, cmp.Or(totalError, spanError))
+		requireEqual(t, spanBytes, totalBytes)
+		requireEqual(t, totalBytes > 0, importError == nil && len(chunk) > 0)
+	})
+}
