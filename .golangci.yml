@@ -51,6 +51,7 @@ linters:
     thelper:
       test: {name: false}
       benchmark: {begin: false}
+      tb: {name: false}
   exclusions:
     rules:
       # Releasing a resource on a path that has its result already.

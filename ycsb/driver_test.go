@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/magiconair/properties"
+
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+)
+
+func startCluster(t *testing.T) settings {
+	t.Helper()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
+	return settings{host: cluster.GetManifest().Nodes[0].Address}
+}
+
+func TestCoreWorkloads(t *testing.T) {
+	s := startCluster(t)
+	// With dataintegrity, go-ycsb verifies every field that it reads, and exits if one is wrong.
+	s.overrides = []string{"recordcount=200", "operationcount=200", "threadcount=4", "dataintegrity=true"}
+	if err := s.runPhases(clustertest.NewContext(t), []string{"load", "a", "b", "c", "f", "d", "e"}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestConcurrentUpdatesKeepAllFields(t *testing.T) {
+	ctx := clustertest.NewContext(t)
+	database, err := startCluster(t).openDriver(ctx, properties.NewProperties())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	expected := record{}
+	for i := range 5 {
+		expected[fmt.Sprint("field", i)] = fmt.Append(nil, "value", i)
+	}
+	for _, table := range []string{"users", "users2"} {
+		if err := database.Insert(ctx, table, "1", record{"field0": []byte("old")}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var group sync.WaitGroup
+	for field, value := range expected {
+		group.Go(func() {
+			if err := database.Update(ctx, "users", "1", record{field: value}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	rows, err := database.Scan(ctx, "users", "", 10, nil)
+	if err != nil || len(rows) != 1 || !maps.EqualFunc(rows[0], expected, slices.Equal) {
+		t.Fatalf("Scan returned %q, %v; expected only %q", rows, err, expected)
+	}
+}
