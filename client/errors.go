@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -46,10 +47,18 @@ func exportError(refusal *Error) error {
 
 // addContextError makes errors.Is also match the error of a context that has ended.
 func addContextError(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() == nil {
+	if err == nil {
+		return nil
+	}
+	cause := ctx.Err()
+	// A call may reach the deadline just before the context's own timer does.
+	if deadline, hasDeadline := ctx.Deadline(); cause == nil && hasDeadline && time.Until(deadline) < time.Millisecond {
+		cause = context.DeadlineExceeded
+	}
+	if cause == nil {
 		return err
 	}
-	return fmt.Errorf("%w: %w", err, ctx.Err())
+	return fmt.Errorf("%w: %w", err, cause)
 }
 
 // waitForCall waits until done is readable, and returns false if ctx is canceled first. At ctx's deadline

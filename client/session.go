@@ -6,10 +6,9 @@ import (
 	"sync/atomic"
 )
 
-// Session reads its own writes, from followers where they have caught up, and never reads older data than it has seen.
-// It is safe for concurrent use.
+// Session reads its own writes, from followers once they have caught up. It is safe for concurrent use.
 //
-// A session remembers the highest timestamp of its reads and writes. A bounded read takes that as a further bound.
+// A session remembers the highest timestamp of its writes. A bounded read takes that as a further bound.
 // A read with a Staleness that would be older reads at that timestamp instead. Strong reads, and reads with
 // a Timestamp or a cursor, are unchanged.
 type Session struct {
@@ -17,13 +16,14 @@ type Session struct {
 	timestamp atomic.Int64
 }
 
-// NewSession returns a session that has seen nothing.
+// NewSession returns a session that has written nothing.
 func (c *Client) NewSession() *Session { return &Session{client: c} }
 
-// GetTimestamp returns the highest timestamp that the session has seen.
+// GetTimestamp returns the highest timestamp that the session has written or observed.
 func (s *Session) GetTimestamp() Timestamp { return Timestamp(s.timestamp.Load()) }
 
-// ObserveTimestamp makes later reads see everything up to timestamp. It carries a session to another process.
+// ObserveTimestamp makes later reads see everything up to timestamp. It carries a session to another process,
+// and with each ReadTimestamp it makes reads monotonic, at the cost of more reads from leaseholders.
 func (s *Session) ObserveTimestamp(timestamp Timestamp) {
 	for seen := s.timestamp.Load(); seen < int64(timestamp) && !s.timestamp.CompareAndSwap(seen, int64(timestamp)); {
 		seen = s.timestamp.Load()
@@ -44,16 +44,12 @@ func (s *Session) raiseOptions(options ReadOptions) ReadOptions {
 
 // Get is Client.Get within the session.
 func (s *Session) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
-	result, err := s.client.Get(ctx, key, s.raiseOptions(options))
-	s.ObserveTimestamp(result.ReadTimestamp)
-	return result, err
+	return s.client.Get(ctx, key, s.raiseOptions(options))
 }
 
 // GetMany is Client.GetMany within the session.
 func (s *Session) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
-	result, err := s.client.GetMany(ctx, keys, s.raiseOptions(options))
-	s.ObserveTimestamp(result.ReadTimestamp)
-	return result, err
+	return s.client.GetMany(ctx, keys, s.raiseOptions(options))
 }
 
 // ScanPage is Client.ScanPage within the session.
@@ -61,9 +57,7 @@ func (s *Session) ScanPage(ctx context.Context, request ScanRequest, options Rea
 	if request.Cursor == "" {
 		options = s.raiseOptions(options)
 	}
-	result, err := s.client.ScanPage(ctx, request, options)
-	s.ObserveTimestamp(result.ReadTimestamp)
-	return result, err
+	return s.client.ScanPage(ctx, request, options)
 }
 
 // Scan is Client.Scan within the session.

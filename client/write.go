@@ -212,9 +212,10 @@ func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
 }
 
 // fail reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
-// The exception is a failed condition, which is evaluated at apply and recorded under the RequestID like a success.
+// The exceptions are the refusals that are decided at apply, and recorded under the RequestID like a success.
 func (w *writeCall) fail(cause *Error) {
-	if w.isAmbiguous && cause.Code != meta.CodeConditionFailed && cause.Code != meta.CodeOutcomeUnknown {
+	isRecorded := cause.Code == meta.CodeConditionFailed || cause.Code == meta.CodeTimestampRefused && cause.Timestamp != 0
+	if w.isAmbiguous && !isRecorded && cause.Code != meta.CodeOutcomeUnknown {
 		cause = meta.NewError(meta.CodeOutcomeUnknown, "the write may or may not take effect: %s", cause.Message)
 	}
 	w.deliver(WriteResult{Err: exportError(cause)})

@@ -121,7 +121,7 @@ func (c *connection) serveRequests() {
 			return
 		}
 		for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
-			if !c.handleFrame(frame) || len(c.inline.buffer) >= flushBytes && !c.flush(&c.inline) {
+			if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flush(&c.inline) {
 				return
 			}
 		}

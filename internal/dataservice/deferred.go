@@ -62,7 +62,7 @@ func (c *connection) drainCompletions() {
 		reservedBytes := 0
 		for _, finished := range batch {
 			reservedBytes += finished.appendReply(&queue.responder)
-			if len(queue.responder.buffer) >= flushBytes {
+			if queue.responder.needsFlush() {
 				c.flush(&queue.responder)
 			}
 		}

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// flushBytes is the size at which a buffer of replies is written although more requests wait.
-	flushBytes = 64 << 10
+	// A buffer of replies is written at either bound, although more requests wait. The count keeps
+	// a node whose reads go to disk from looking silent, which would make its clients repeat them.
+	flushBytes        = 64 << 10
+	flushRequestCount = 256
 	// freeBufferBytes is how far a buffer grows before it is charged to the budget, and the unit of the charges.
 	freeBufferBytes = 2 * flushBytes
 	// maxSmallReadRows is the most rows of a read that runs between point reads.
@@ -30,6 +32,8 @@ type responder struct {
 	// replyStart is where the current reply begins in buffer, and rowError is why its rows are being dropped.
 	replyStart int
 	rowError   *meta.Error
+	// requestCount counts the calls of needsFlush since the last reset.
+	requestCount int
 	// Successful reads since the last reset.
 	followerReadCount, leaseholderReadCount int
 }
@@ -55,6 +59,12 @@ func (r *responder) reserveBuffer(size int) bool {
 	return r.rowError == nil
 }
 
+// needsFlush is called after each request.
+func (r *responder) needsFlush() bool {
+	r.requestCount++
+	return len(r.buffer) >= flushBytes || r.requestCount >= flushRequestCount
+}
+
 // reset empties the buffer after it has been written, and publishes the counts.
 func (r *responder) reset() {
 	r.buffer = r.buffer[:0]
@@ -68,7 +78,7 @@ func (r *responder) reset() {
 	if r.leaseholderReadCount > 0 {
 		r.service.metrics.leaseholderReads.Add(float64(r.leaseholderReadCount))
 	}
-	r.followerReadCount, r.leaseholderReadCount = 0, 0
+	r.requestCount, r.followerReadCount, r.leaseholderReadCount = 0, 0, 0
 }
 
 // tryRead appends the reply to a valid request, or returns false if the leaseholder must first close a timestamp.

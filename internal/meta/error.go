@@ -40,6 +40,7 @@ type Error struct {
 	Message string
 	// Timestamp is the closed timestamp for CodeNotClosed, the key's current version for
 	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeRetryDeadline.
+	// For CodeTimestampRefused it is nonzero only if the refusal is recorded under the write's RequestID.
 	Timestamp hlc.Timestamp
 	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
 	Ranges []RangeInfo

@@ -152,6 +152,7 @@ func (r *localReplica) answerWrite(pending *pendingWrite) {
 		refusal.Timestamp = result.Version
 	case replica.OutcomeAboveMaxTimestamp:
 		refusal = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
+		refusal.Timestamp = result.Timestamp
 	case replica.OutcomeOutsideRange:
 		refusal = s.newMismatchError(r.state.GetInfo())
 	case replica.OutcomeLeaseChanged:

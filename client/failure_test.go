@@ -1,0 +1,141 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// failures lists the ways in which a node fails and recovers. A killed node returns on another port.
+var failures = map[string]struct{ fail, recover func(*fakecluster.Node) }{
+	"killed": {(*fakecluster.Node).Kill, (*fakecluster.Node).Start},
+	"paused": {func(n *fakecluster.Node) { n.SetPaused(true) }, func(n *fakecluster.Node) { n.SetPaused(false) }},
+}
+
+func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
+	for name, failure := range failures {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			db := dialNode(t, cluster, 3)
+			getKey(t, db, "a", stale)
+			failure.fail(cluster.GetNode(3))
+			expectEqual(t, "served elsewhere", getKey(t, db, "a", stale).ServedBy.NodeID != 3, true)
+			expectEqual(t, "next read avoids the node", getKey(t, db, "a", stale).ServedBy.IsFirstAttempt, true)
+			_, err := db.Get(newContext(t), []byte("a"), client.ReadOptions{Staleness: time.Second, Route: client.RouteNearestOnly})
+			expectError(t, err, client.ErrUnavailable)
+			failure.recover(cluster.GetNode(3))
+			waitUntil(t, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
+		})
+	}
+}
+
+func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"us-east", "us-west", "eu-west", "eu-west"}})
+	db := dialNode(t, cluster, 3)
+	getKey(t, db, "a", stale)
+	cluster.FreezeDirectory()
+	cluster.GetNode(3).Kill()
+	getKey(t, db, "a", stale)
+	cluster.MoveReplicas("", 1, 2, 4)
+	waitUntil(t, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 4 })
+}
+
+func TestWritesFollowTheLeaseOfAFailedNode(t *testing.T) {
+	for name, failure := range failures {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			db := dialNode(t, cluster, 3)
+			putKey(t, db, "a", "1")
+			failure.fail(cluster.GetNode(1))
+			time.AfterFunc(100*time.Millisecond, func() { cluster.MoveLease("", 2) })
+			putKey(t, db, "a", "2")
+			expectEqual(t, "node", getKey(t, db, "a", strong).ServedBy.NodeID, 2)
+		})
+	}
+}
+
+func TestReadWaitsForItsFollowerWhileTheLeaseholderIsDown(t *testing.T) {
+	for name, failure := range failures {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			db := dialNode(t, cluster, 3)
+			getKey(t, db, "a", strong)
+			failure.fail(cluster.GetNode(1))
+			cluster.GetNode(2).SetLag(time.Hour)
+			cluster.GetNode(3).SetLag(3*time.Second + 50*time.Millisecond)
+			expectEqual(t, "node", getKey(t, db, "a", stale).ServedBy.NodeID, 3)
+		})
+	}
+}
+
+func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
+	runOnBothClients(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		cluster.Load("a", "1")
+		cluster.Load("z", "2")
+		cluster.GetNode(1).SetPaused(true)
+		cluster.GetNode(2).SetPaused(true)
+		cluster.GetNode(3).SetLag(time.Minute)
+		ctx := newContext(t)
+		page, err := db.ScanPage(ctx, client.ScanRequest{}, client.ReadOptions{MaxStaleness: 10 * time.Minute})
+		expectEqual(t, "error", err, nil)
+		expectEqual(t, "items", formatItems(page.Items), "[a=1 z=2]")
+
+		_, err = db.Get(ctx, []byte("a"), stale)
+		expectError(t, err, client.ErrNotClosed)
+		_, err = db.GetMany(ctx, toBytes("a", "z"), strong)
+		expectError(t, err, client.ErrUnavailable)
+		_, err = db.Put(ctx, []byte("a"), nil, client.WriteOptions{})
+		expectError(t, err, client.ErrUnavailable)
+		expectEqual(t, "context error after the refusals", ctx.Err(), nil)
+
+		cluster.GetNode(1).SetPaused(false)
+		putKey(t, db, "a", "healed")
+	})
+}
+
+func TestGracefulShutdownFailsNoRequest(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db, ctx := dialNode(t, cluster, 1), newContext(t)
+	running, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	var callCount atomic.Int64
+	for i := range 8 {
+		workers.Go(func() {
+			for key := []byte(formatKey(i)); running.Err() == nil; callCount.Add(1) {
+				// Without a RequestID, a write that loses its reply fails.
+				if _, err := db.Put(ctx, key, nil, client.WriteOptions{SkipRequestID: true}); err != nil {
+					t.Errorf("Put: %v", err)
+				}
+				if _, err := db.Get(ctx, key, stale); err != nil {
+					t.Errorf("Get: %v", err)
+				}
+			}
+		})
+	}
+	waitUntil(t, "calls are running", func() bool { return callCount.Load() > 100 })
+	cluster.MoveLease("", 2)
+	cluster.GetNode(1).GetService().Shutdown(ctx)
+	expectEqual(t, "context error after Shutdown", ctx.Err(), nil)
+	cluster.GetNode(1).Kill()
+	countAtShutdown := callCount.Load()
+	waitUntil(t, "calls continue", func() bool { return callCount.Load() > countAtShutdown+100 })
+	stop()
+	workers.Wait()
+}
+
+func TestCloseEndsCallsInFlight(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	getKey(t, db, "a", strong)
+	cluster.GetNode(1).SetPaused(true)
+	results := make(chan error, 2)
+	db.GetAsync([]byte("a"), strong, func(_ client.GetResult, err error) { results <- err })
+	db.Close()
+	expectError(t, <-results, client.ErrUnavailable)
+}

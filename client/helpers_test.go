@@ -1,0 +1,131 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/fakecluster"
+)
+
+// testTimeout only ends a test that hangs.
+const testTimeout = 30 * time.Second
+
+var (
+	stale  = client.ReadOptions{Staleness: 3 * time.Second}
+	strong = client.ReadOptions{}
+)
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func startCluster(t *testing.T, config fakecluster.Config) *fakecluster.Cluster {
+	t.Parallel()
+	if config.Regions == nil {
+		config.Regions = fakecluster.ThreeRegions
+	}
+	cluster := fakecluster.Start(config)
+	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+func dialNode(t *testing.T, cluster *fakecluster.Cluster, nodeID client.NodeID) *client.Client {
+	t.Helper()
+	db, err := cluster.Dial(nodeID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(db.Close)
+	return db
+}
+
+// runOnBothClients runs a test in the region of node 3, through a remote client and through that node's gateway.
+func runOnBothClients(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, *client.Client)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("remote", func(t *testing.T) {
+		cluster := startCluster(t, config)
+		test(t, cluster, dialNode(t, cluster, 3))
+	})
+	t.Run("gateway", func(t *testing.T) {
+		cluster := startCluster(t, config)
+		test(t, cluster, cluster.GetNode(3).GetGateway())
+	})
+}
+
+func putKey(t *testing.T, db *client.Client, key, value string) client.Timestamp {
+	t.Helper()
+	timestamp, err := db.Put(newContext(t), []byte(key), []byte(value), client.WriteOptions{})
+	if err != nil {
+		t.Fatalf("Put(%q): %v", key, err)
+	}
+	return timestamp
+}
+
+func getKey(t *testing.T, db *client.Client, key string, options client.ReadOptions) client.GetResult {
+	t.Helper()
+	result, err := db.Get(newContext(t), []byte(key), options)
+	if err != nil {
+		t.Fatalf("Get(%q, %+v): %v", key, options, err)
+	}
+	return result
+}
+
+// expectError returns err as a *client.Error of the expected class.
+func expectError(t *testing.T, err, expected error) *client.Error {
+	t.Helper()
+	typed, isTyped := errors.AsType[*client.Error](err)
+	if !isTyped || !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+	return typed
+}
+
+func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+func waitUntil(t *testing.T, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func formatKey(index int) string { return fmt.Sprintf("key/%05d", index) }
+
+// formatKeys returns every step-th key below end, from step on.
+func formatKeys(step, end int) []string {
+	var keys []string
+	for i := step; i < end; i += step {
+		keys = append(keys, formatKey(i))
+	}
+	return keys
+}
+
+func toBytes(keys ...string) [][]byte {
+	converted := make([][]byte, len(keys))
+	for i, key := range keys {
+		converted[i] = []byte(key)
+	}
+	return converted
+}
+
+func formatItems(items []client.Item) string {
+	var pairs []string
+	for _, item := range items {
+		pairs = append(pairs, string(item.Key)+"="+string(item.Value))
+	}
+	return fmt.Sprint(pairs)
+}

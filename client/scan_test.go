@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// Ranges split and keys are written between the pages.
+func TestScanMatchesASnapshot(t *testing.T) {
+	t.Parallel()
+	drawKey := rapid.StringMatching(`[a-d]{1,3}`)
+	rapid.Check(t, func(r *rapid.T) {
+		cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions})
+		defer cluster.Close()
+		db, ctx := cluster.GetNode(3).GetGateway(), newContext(t)
+		snapshot := rapid.MapOf(drawKey, rapid.Just(true)).Draw(r, "keys")
+		for key := range snapshot {
+			cluster.Load(key, "old")
+		}
+		splitKeys := rapid.SliceOfDistinct(drawKey, rapid.ID).Draw(r, "split keys")
+		request := client.ScanRequest{Prefix: []byte(rapid.StringMatching(`[a-d]?`).Draw(r, "prefix")), Limit: rapid.IntRange(1, 8).Draw(r, "limit")}
+		options := rapid.SampledFrom([]client.ReadOptions{strong, stale, {MaxStaleness: time.Minute}}).Draw(r, "options")
+		var keys []string
+		for isFirst := true; isFirst || request.Cursor != ""; isFirst = false {
+			for range rapid.IntRange(0, len(splitKeys)).Draw(r, "split count") {
+				cluster.Split(splitKeys[0])
+				splitKeys = splitKeys[1:]
+			}
+			page, err := db.ScanPage(ctx, request, options)
+			if err != nil || page.Cursor != "" && len(page.Items) != request.Limit || !isFirst && len(page.Items) == 0 {
+				r.Fatalf("page has items %s, cursor %q and error %v", formatItems(page.Items), page.Cursor, err)
+			}
+			for _, item := range page.Items {
+				keys = append(keys, string(item.Key)+"="+string(item.Value))
+			}
+			request.Cursor = page.Cursor
+			if _, err := db.Put(ctx, []byte(drawKey.Draw(r, "written key")), []byte("new"), client.WriteOptions{}); err != nil {
+				r.Fatal(err)
+			}
+		}
+		var expected []string
+		for _, key := range slices.Sorted(maps.Keys(snapshot)) {
+			if strings.HasPrefix(key, string(request.Prefix)) {
+				expected = append(expected, key+"=old")
+			}
+		}
+		if !slices.Equal(keys, expected) {
+			r.Fatalf("scan returned %v, expected %v", keys, expected)
+		}
+	})
+}
+
+func collectScan(t *testing.T, db *client.Client, request client.ScanRequest) (items []client.Item, pageCount int) {
+	t.Helper()
+	for pageCount == 0 || request.Cursor != "" {
+		page, err := db.ScanPage(newContext(t), request, strong)
+		expectEqual(t, "error", err, nil)
+		items, pageCount, request.Cursor = append(items, page.Items...), pageCount+1, page.Cursor
+	}
+	return items, pageCount
+}
+
+func TestScanPagesAreBoundedInBytes(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: formatKeys(3, 10)})
+	for i := range 10 {
+		cluster.Load(formatKey(i), strings.Repeat("v", meta.MaxValueBytes))
+	}
+	items, pageCount := collectScan(t, dialNode(t, cluster, 3), client.ScanRequest{})
+	expectEqual(t, "item count", len(items), 10)
+	expectEqual(t, "page count", pageCount, 5)
+}
+
+func TestScanCrossesThousandsOfEmptyRanges(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: formatKeys(1, 5000)})
+	cluster.Load("z", "last")
+	items, pageCount := collectScan(t, dialNode(t, cluster, 3), client.ScanRequest{})
+	expectEqual(t, "items", formatItems(items), "[z=last]")
+	expectEqual(t, "page count", pageCount, 2)
+}
+
+func TestScanOfAPrefixThatEndsInTheHighestByte(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	for _, key := range []string{"a\xfe", "a\xff", "a\xff\xff", "b", "\xff\xff1"} {
+		cluster.Load(key, "")
+	}
+	db := dialNode(t, cluster, 3)
+	for prefix, expected := range map[string]string{"a\xff": "[a\xff= a\xff\xff=]", "\xff": "[\xff\xff1=]"} {
+		items, _ := collectScan(t, db, client.ScanRequest{Prefix: []byte(prefix)})
+		expectEqual(t, "items", formatItems(items), expected)
+	}
+}
+
+func TestMalformedScansAreRefused(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a1", "")
+	cluster.Load("a2", "")
+	db, ctx := dialNode(t, cluster, 3), newContext(t)
+	page, err := db.ScanPage(ctx, client.ScanRequest{Prefix: []byte("a"), Limit: 1}, stale)
+	expectEqual(t, "error", err, nil)
+	for _, request := range []client.ScanRequest{
+		{Limit: -1}, {Limit: client.MaxScanLimit + 1}, {Prefix: []byte("a"), End: []byte("b")}, {Start: []byte("b"), End: []byte("a")},
+		{Cursor: "?"}, {Cursor: page.Cursor[:len(page.Cursor)-2]}, {Cursor: page.Cursor, Prefix: []byte("b")},
+	} {
+		_, err := db.ScanPage(ctx, request, stale)
+		expectError(t, err, client.ErrInvalidArgument)
+	}
+	_, err = db.ScanPage(ctx, client.ScanRequest{Cursor: page.Cursor}, client.ReadOptions{Timestamp: page.ReadTimestamp + 1})
+	expectError(t, err, client.ErrInvalidArgument)
+
+	cluster.CollectHistory(page.ReadTimestamp + 1)
+	_, err = db.ScanPage(ctx, client.ScanRequest{Cursor: page.Cursor}, stale)
+	expectError(t, err, client.ErrHistoryCollected)
+}

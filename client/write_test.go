@@ -1,0 +1,216 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+type applyFunc = func() (client.Timestamp, *meta.Error)
+
+func TestWriteConditions(t *testing.T) {
+	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		cluster.MoveLease("", 3)
+		ctx, key, ifAbsent := newContext(t), []byte("a"), client.WriteOptions{IfTimestamp: new(client.Timestamp)}
+		first, err := db.Put(ctx, key, []byte("1"), ifAbsent)
+		expectEqual(t, "first put", err, nil)
+		_, err = db.Put(ctx, key, []byte("2"), ifAbsent)
+		expectEqual(t, "current version", expectError(t, err, client.ErrConditionFailed).Timestamp, first)
+		_, err = db.Put(ctx, key, []byte("2"), client.WriteOptions{MaxTimestamp: first})
+		expectError(t, err, client.ErrTimestampRefused)
+		minimum := first.Add(100 * time.Millisecond)
+		deleted, err := db.Delete(ctx, key, client.WriteOptions{IfTimestamp: &first, MinTimestamp: minimum})
+		expectEqual(t, "delete", err, nil)
+		expectEqual(t, "at or above MinTimestamp", deleted >= minimum, true)
+		expectEqual(t, "IsFound", getKey(t, db, "a", strong).IsFound, false)
+	})
+}
+
+func TestRequestIDIsScopedToItsKey(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	for _, key := range []string{"a", "a", "b"} {
+		_, err := db.Put(newContext(t), []byte(key), nil, client.WriteOptions{RequestID: "order-7"})
+		expectEqual(t, "error", err, nil)
+	}
+	expectEqual(t, "versions", [2]int{cluster.CountVersions("a"), cluster.CountVersions("b")}, [2]int{1, 1})
+}
+
+func TestWriteBatchHasAResultForEachWrite(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
+	cluster.MoveLease("m", 2)
+	db, ctx := dialNode(t, cluster, 3), newContext(t)
+	results, err := db.WriteBatch(ctx, []client.Write{
+		{Key: []byte("a"), Value: make([]byte, meta.MaxValueBytes)},
+		{Key: []byte("b"), Value: make([]byte, meta.MaxValueBytes+1)},
+		{Key: []byte("z"), IsDelete: true},
+		{Key: []byte("c"), WriteOptions: client.WriteOptions{MinTimestamp: 2, MaxTimestamp: 1}},
+	})
+	expectEqual(t, "error", err, nil)
+	expectEqual(t, "nodes", [2]client.NodeID{results[0].NodeID, results[2].NodeID}, [2]client.NodeID{1, 2})
+	expectError(t, results[1].Err, client.ErrInvalidArgument)
+	expectError(t, results[3].Err, client.ErrInvalidArgument)
+	_, err = db.WriteBatch(ctx, make([]client.Write, meta.MaxRequestKeys+1))
+	expectError(t, err, client.ErrInvalidArgument)
+}
+
+// loseFirstReply makes node 1 apply a write, pass its lease to node 2, and die before it answers.
+func loseFirstReply(cluster *fakecluster.Cluster, observe func(*meta.Write)) {
+	cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (client.Timestamp, *meta.Error) {
+		observe(write)
+		timestamp, refusal := apply()
+		cluster.MoveLease("", 2)
+		cluster.GetNode(1).Kill()
+		return timestamp, refusal
+	})
+}
+
+func TestAmbiguousWriteIsRetriedWithTheSameIdentity(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.GetNode(2).SetClockOffset(time.Second)
+	attempts := make(chan meta.Write, 10)
+	loseFirstReply(cluster, func(write *meta.Write) { attempts <- *write })
+	cluster.GetNode(2).InterceptWrites(func(write *meta.Write, apply applyFunc) (client.Timestamp, *meta.Error) {
+		attempts <- *write
+		return apply()
+	})
+	db := dialNode(t, cluster, 3)
+	timestamp, err := db.Put(newContext(t), []byte("a"), nil, client.WriteOptions{IfTimestamp: new(client.Timestamp)})
+	expectEqual(t, "error", err, nil)
+	expectEqual(t, "timestamp", timestamp, getKey(t, db, "a", strong).Timestamp)
+	expectEqual(t, "versions", cluster.CountVersions("a"), 1)
+	first, second := <-attempts, <-attempts
+	expectEqual(t, "RequestID", second.RequestID, first.RequestID)
+	expectEqual(t, "RetryDeadline", second.RetryDeadline, first.RetryDeadline)
+}
+
+func TestRefusalAfterAnAmbiguousAttemptIsAnUnknownOutcome(t *testing.T) {
+	for _, code := range []meta.Code{
+		meta.CodeOverloaded, meta.CodeUnavailable, meta.CodeTimestampRefused, meta.CodeRetryDeadline, meta.CodePermissionDenied,
+	} {
+		t.Run(string(code), func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			db := dialNode(t, cluster, 3)
+			putKey(t, db, "connect", "")
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			loseFirstReply(cluster, func(*meta.Write) {})
+			cluster.GetNode(2).InterceptWrites(func(*meta.Write, applyFunc) (client.Timestamp, *meta.Error) {
+				return 0, meta.NewError(code, "injected")
+			})
+			_, err := db.Put(ctx, []byte("a"), nil, client.WriteOptions{})
+			expectError(t, err, client.ErrOutcomeUnknown)
+		})
+	}
+}
+
+func TestRecordedRefusalAfterAnAmbiguousAttemptIsReturned(t *testing.T) {
+	for expected, options := range map[error]client.WriteOptions{
+		client.ErrConditionFailed:  {IfTimestamp: new(client.Timestamp(7))},
+		client.ErrTimestampRefused: {MaxTimestamp: 7},
+	} {
+		t.Run(expected.Error(), func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			loseFirstReply(cluster, func(*meta.Write) {})
+			_, err := dialNode(t, cluster, 3).Put(newContext(t), []byte("a"), nil, options)
+			expectError(t, err, expected)
+		})
+	}
+}
+
+func TestWriteWithoutRequestIDIsNotRepeated(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	attempts := make(chan meta.Write, 1)
+	loseFirstReply(cluster, func(write *meta.Write) { attempts <- *write })
+	db, options := dialNode(t, cluster, 3), client.WriteOptions{SkipRequestID: true}
+	_, err := db.Put(newContext(t), []byte("a"), nil, options)
+	expectError(t, err, client.ErrOutcomeUnknown)
+	expectEqual(t, "RequestID", (<-attempts).RequestID, meta.RequestID{})
+	expectEqual(t, "versions", cluster.CountVersions("a"), 1)
+}
+
+func TestWriteThatWasNeverSentIsRedirected(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	expectEqual(t, "WarmCache", db.WarmCache(newContext(t)), nil)
+	cluster.GetNode(1).SetPaused(true)
+	cluster.MoveLease("", 2)
+	_, err := db.Put(newContext(t), []byte("a"), nil, client.WriteOptions{SkipRequestID: true})
+	expectEqual(t, "error", err, nil)
+}
+
+func TestRetryDeadlineFollowsTheLeaseholdersClock(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	leaseholder := cluster.GetNode(1)
+	leaseholder.SetClockOffset(time.Hour)
+	var attemptCount atomic.Int32
+	leaseholder.InterceptWrites(func(_ *meta.Write, apply applyFunc) (client.Timestamp, *meta.Error) {
+		attemptCount.Add(1)
+		return apply()
+	})
+	db := dialNode(t, cluster, 3)
+	putKey(t, db, "a", "1")
+	expectEqual(t, "attempts", attemptCount.Load(), 1)
+	leaseholder.SetClockOffset(2 * time.Hour)
+	putKey(t, db, "a", "2")
+}
+
+func TestWriteInFlightEndsWithItsContext(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	putKey(t, db, "connect", "")
+	canceled, cancel := context.WithCancel(t.Context())
+	cluster.GetNode(1).InterceptWrites(func(_ *meta.Write, apply applyFunc) (client.Timestamp, *meta.Error) {
+		cancel()
+		<-t.Context().Done()
+		return apply()
+	})
+	_, err := db.Put(canceled, []byte("a"), nil, client.WriteOptions{})
+	expectError(t, err, client.ErrOutcomeUnknown)
+	expectEqual(t, "is context.Canceled", errors.Is(err, context.Canceled), true)
+	_, err = db.Put(canceled, []byte("a"), nil, client.WriteOptions{})
+	expectError(t, err, client.ErrUnavailable)
+
+	expiring, cancelExpiring := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancelExpiring()
+	_, err = db.Put(expiring, []byte("a"), nil, client.WriteOptions{})
+	expectError(t, err, client.ErrOutcomeUnknown)
+	expectEqual(t, "is context.DeadlineExceeded", errors.Is(err, context.DeadlineExceeded), true)
+}
+
+func TestPendingWritesAreBounded(t *testing.T) {
+	for name, limits := range map[string]struct{ clientBytes, nodeBytes int }{"client": {4 << 20, 0}, "node": {0, 12 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{MaxPendingBytes: limits.nodeBytes})
+			db, err := client.Dial(newContext(t), client.Config{
+				Addresses: []string{cluster.GetNode(3).GetAddress()}, MaxPendingBytes: limits.clientBytes, Timeout: testTimeout,
+			})
+			expectEqual(t, "Dial", err, nil)
+			defer db.Close()
+			released := make(chan struct{})
+			cluster.GetNode(1).InterceptWrites(func(_ *meta.Write, apply applyFunc) (client.Timestamp, *meta.Error) {
+				<-released
+				return apply()
+			})
+			results := make(chan error, 8)
+			for range cap(results) {
+				db.WriteAsync(client.Write{Key: []byte("a"), Value: make([]byte, 1<<20)}, func(result client.WriteResult) { results <- result.Err })
+			}
+			for range 5 {
+				expectError(t, <-results, client.ErrOverloaded)
+			}
+			close(released)
+			for range 3 {
+				expectEqual(t, "admitted write", <-results, nil)
+			}
+			putKey(t, db, "a", "after the overload")
+			expectEqual(t, "versions", cluster.CountVersions("a"), 4)
+		})
+	}
+}

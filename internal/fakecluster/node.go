@@ -1,0 +1,181 @@
+package fakecluster
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/dataservice"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// WriteInterceptor decides what a node does with a write, and answers it. apply runs the write.
+type WriteInterceptor func(write *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error)
+
+// Node is one member of a Cluster. It is safe for concurrent use.
+type Node struct {
+	cluster     *Cluster
+	id          meta.NodeID
+	region      meta.Region
+	time        *hlc.SystemSource
+	lag         atomic.Int64
+	pageCount   atomic.Int64
+	isPaused    atomic.Bool
+	interceptor atomic.Pointer[WriteInterceptor]
+	process     atomic.Pointer[process]
+}
+
+// process is a node from one Start to the next Kill.
+type process struct {
+	address  string
+	service  *dataservice.Service
+	gateway  *client.Client
+	registry *prometheus.Registry
+	lifetime context.Context
+	kill     func()
+	// grpcConns takes the connections that do not start with the data protocol's preamble.
+	grpcConns chan net.Conn
+	listener  net.Listener
+}
+
+func newNode(cluster *Cluster, id meta.NodeID, region meta.Region) *Node {
+	return &Node{cluster: cluster, id: id, region: region, time: hlc.NewSystemSource()}
+}
+
+// Start starts the node on a new port.
+func (n *Node) Start() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	p := &process{address: listener.Addr().String(), registry: prometheus.NewRegistry(), grpcConns: make(chan net.Conn), listener: listener}
+	p.service = dataservice.New(dataservice.Config{
+		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
+	})
+	p.gateway = client.NewGateway(client.GatewayConfig{
+		NodeID: n.id, Region: n.region, Time: n.time, Local: p.service, Directory: directory{node: n},
+		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes))
+	tidemarkv1.RegisterDirectoryServer(server, directory{node: n})
+	tidemarkv1.RegisterKVServer(server, dataservice.NewKVServer(p.gateway))
+	var cancel context.CancelFunc
+	p.lifetime, cancel = context.WithCancel(context.Background())
+	p.kill = sync.OnceFunc(func() {
+		cancel()
+		_ = listener.Close()
+		p.gateway.Close()
+		server.Stop()
+	})
+	n.process.Store(p)
+	go server.Serve(grpcListener{p}) //nolint:errcheck // It ends with the process.
+	go n.acceptConnections(p)
+}
+
+// Kill closes the node's listener and connections.
+func (n *Node) Kill() { n.process.Load().kill() }
+
+// SetPaused makes the node stop reading and writing its connections, which stay open.
+func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
+
+// SetLag sets how far the node's closed timestamp is behind the true time. It is zero at first.
+func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }
+
+// SetClockOffset steps the node's wall clock.
+func (n *Node) SetClockOffset(offset time.Duration) { n.time.SetOffset(offset) }
+
+// InterceptWrites passes the node's writes to intercept, or to none if that is nil.
+func (n *Node) InterceptWrites(intercept WriteInterceptor) { n.interceptor.Store(&intercept) }
+
+// GetAddress returns the address of the gRPC services and the data protocol.
+func (n *Node) GetAddress() string { return n.process.Load().address }
+
+// GetService returns the node's data service.
+func (n *Node) GetService() *dataservice.Service { return n.process.Load().service }
+
+// GetGateway returns the node's own client.
+func (n *Node) GetGateway() *client.Client { return n.process.Load().gateway }
+
+// GetRegistry returns the node's metrics.
+func (n *Node) GetRegistry() *prometheus.Registry { return n.process.Load().registry }
+
+// CountDirectoryPages returns how many pages of the directory the node has served.
+func (n *Node) CountDirectoryPages() int { return int(n.pageCount.Load()) }
+
+func (n *Node) acceptConnections(p *process) {
+	for {
+		accepted, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		context.AfterFunc(p.lifetime, func() { _ = accepted.Close() })
+		go func() {
+			conn := &pausableConn{Conn: accepted, reader: bufio.NewReader(accepted), node: n, process: p}
+			if start, _ := conn.reader.Peek(len(dataprotocol.Preamble)); string(start) == dataprotocol.Preamble {
+				p.service.ServeConnection(conn, func(string) (bool, *meta.Error) { return true, nil })
+				return
+			}
+			select {
+			case p.grpcConns <- conn:
+			case <-p.lifetime.Done():
+			}
+		}()
+	}
+}
+
+type grpcListener struct{ *process }
+
+func (l grpcListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.grpcConns:
+		return conn, nil
+	case <-l.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l grpcListener) Close() error   { return nil }
+func (l grpcListener) Addr() net.Addr { return l.listener.Addr() }
+
+type pausableConn struct {
+	net.Conn
+	reader  *bufio.Reader
+	node    *Node
+	process *process
+}
+
+func (c *pausableConn) Read(buffer []byte) (int, error) {
+	size, err := c.reader.Read(buffer)
+	if !c.waitWhilePaused() {
+		return 0, net.ErrClosed
+	}
+	return size, err
+}
+
+func (c *pausableConn) Write(data []byte) (int, error) {
+	if !c.waitWhilePaused() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
+// waitWhilePaused returns false if the node has been killed.
+func (c *pausableConn) waitWhilePaused() bool {
+	for c.node.isPaused.Load() && c.process.lifetime.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return c.process.lifetime.Err() == nil
+}
