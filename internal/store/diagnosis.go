@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 const (
@@ -91,6 +94,15 @@ func (s *Store) VisitReplicas(visit func(ReplicaStatus)) {
 	s.replicas.visitAll(func(r *localReplica) {
 		if r.isInstalled() {
 			visit(r.getStatus())
+		}
+	})
+}
+
+// VisitViews shows what a concurrent reader would find now, in key order. It is for simulations, which call it at every step.
+func (s *Store) VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp)) {
+	s.replicas.visitAll(func(r *localReplica) {
+		if v, closed := r.loadView(); v != nil {
+			visit(v.info, closed, v.threshold)
 		}
 	})
 }
