@@ -83,13 +83,7 @@ func (r *ScanRequest) getSpan() (meta.Span, *Error) {
 		if len(r.Start) > 0 || len(r.End) > 0 {
 			return span, meta.NewError(meta.CodeInvalidArgument, "prefix excludes start and end")
 		}
-		span = meta.Span{Start: bytes.Clone(r.Prefix), End: bytes.Clone(r.Prefix)}
-		for len(span.End) > 0 && span.End[len(span.End)-1] == 0xff {
-			span.End = span.End[:len(span.End)-1]
-		}
-		if len(span.End) > 0 {
-			span.End[len(span.End)-1]++
-		}
+		span = meta.NewPrefixSpan(r.Prefix)
 	}
 	return span, span.Validate()
 }

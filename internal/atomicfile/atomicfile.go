@@ -1,4 +1,4 @@
-// Package atomicfile replaces small files so that readers and crashes see the old content or the new.
+// Package atomicfile replaces files so that readers and crashes see the old content or the new.
 package atomicfile
 
 import (
@@ -16,13 +16,28 @@ var ErrLocked = errors.New("in use by another process")
 
 // Replace durably sets the content and mode of the file at path.
 func Replace(path string, content []byte, mode fs.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	return replaceFrom(path, "."+filepath.Base(path)+".*", mode, func(file io.Writer) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+// ReplaceStream is Replace for the content that write produces, if it succeeds. The content may be
+// large, so what a crash leaves behind is not hidden: it is named PATH.*.partial.
+func ReplaceStream(path string, mode fs.FileMode, write func(io.Writer) error) error {
+	return replaceFrom(path, filepath.Base(path)+".*.partial", mode, write)
+}
+
+func replaceFrom(path, temporaryPattern string, mode fs.FileMode, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), temporaryPattern)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err := write(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if err := errors.Join(file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

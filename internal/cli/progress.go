@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -57,4 +58,11 @@ func (p *progressLine) erase() {
 		p.stage = ""
 		fmt.Fprint(p.output, "\r\x1b[K")
 	}
+}
+
+// formatProgressBar draws the fraction doneCount/totalCount. totalCount is positive.
+func formatProgressBar(doneCount, totalCount int64) string {
+	const width = 30
+	fraction := min(1, float64(doneCount)/float64(totalCount))
+	return fmt.Sprintf("[%-*s] %3.0f%%", width, strings.Repeat("=", int(fraction*width)), 100*fraction)
 }

@@ -12,6 +12,18 @@ type Span struct {
 	Start, End []byte
 }
 
+// NewPrefixSpan returns the span of the keys that have prefix. It does not alias prefix.
+func NewPrefixSpan(prefix []byte) Span {
+	end := bytes.Clone(prefix)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return Span{Start: bytes.Clone(prefix), End: end}
+}
+
 // ContainsKey reports whether key is in the span.
 func (s Span) ContainsKey(key []byte) bool {
 	return bytes.Compare(key, s.Start) >= 0 && s.EndsAfter(key)

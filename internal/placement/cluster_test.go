@@ -44,20 +44,20 @@ func makeSplitKeys(rangeCount int) [][]byte {
 }
 
 // newTestCluster returns an initialized cluster with regionSizes[i] nodes in region i.
-func newTestCluster(t testing.TB, rangeCount int, regionSizes ...int) *testCluster {
-	t.Helper()
-	c := newEmptyCluster(t, regionSizes...)
+func newTestCluster(tb testing.TB, rangeCount int, regionSizes ...int) *testCluster {
+	tb.Helper()
+	c := newEmptyCluster(tb, regionSizes...)
 	ranges, err := PlaceRanges(c.listRecords(), makeSplitKeys(rangeCount))
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	c.addRanges(ranges)
 	return c
 }
 
-func newEmptyCluster(t testing.TB, regionSizes ...int) *testCluster {
+func newEmptyCluster(tb testing.TB, regionSizes ...int) *testCluster {
 	c := &testCluster{
-		t: t, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(),
+		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(),
 		sharedRangeCounts: make(map[meta.NodeID]map[meta.NodeID]int),
 	}
 	c.addNodes(regionSizes...)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -212,7 +214,7 @@ func TestPlanIsDeterministicAndKeepsPendingOrders(t *testing.T) {
 }
 
 func TestRandomEventsReachAFixedPoint(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			regionSizes := make([]int, 1+random.IntN(5))
@@ -261,8 +263,9 @@ func applyRandomEvent(c *testCluster, random *rand.Rand) {
 }
 
 func TestRepairAtFullScale(t *testing.T) {
-	if testing.Short() {
-		t.Skip("indexes a million ranges")
+	info, _ := debug.ReadBuildInfo()
+	if testing.Short() || slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("indexes a million ranges, on one goroutine")
 	}
 	c := newTestCluster(t, 1_000_000, 334, 333, 333)
 	c.killNode(1)

@@ -1,0 +1,148 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("starts node processes")
+	}
+	cluster := clustertest.Start(t, config)
+	database, err := cluster.Dial(clustertest.NewContext(t), localcluster.RegionUSEast)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(database.Close)
+	return cluster, database
+}
+
+// scanAll returns each row as "key=value".
+func scanAll(t *testing.T, database *client.Client) []string {
+	t.Helper()
+	var rows []string
+	for item, err := range database.Scan(clustertest.NewContext(t), client.ScanRequest{}, client.ReadOptions{}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		rows = append(rows, string(item.Key)+"="+string(item.Value))
+	}
+	return rows
+}
+
+func putRow(t *testing.T, database *client.Client, key, value []byte) {
+	t.Helper()
+	if _, err := database.Put(clustertest.NewContext(t), key, value, client.WriteOptions{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// checkCommand runs tidemark against cluster, and checks its exit code and a part of its output.
+func checkCommand(t *testing.T, cluster *localcluster.Cluster, expectedCode int, expectedOutput string, arguments ...string) {
+	t.Helper()
+	arguments = append(arguments, "--host", cluster.GetManifest().Nodes[0].Address)
+	command := exec.CommandContext(clustertest.NewContext(t), clustertest.BuildBinary(t), arguments...)
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedOutput) {
+		t.Fatalf("tidemark %q: %v, output %q; expected exit code %d and %q", arguments, err, output, expectedCode, expectedOutput)
+	}
+}
+
+func TestBackupAndRestoreCommands(t *testing.T) {
+	t.Parallel()
+	source, sourceDatabase := startCluster(t, localcluster.Config{NodeCount: 3, Sample: localcluster.Sample{RangeCount: 150, KeyCount: 3000}})
+	target, targetDatabase := startCluster(t, localcluster.Config{NodeCount: 1})
+	directory := t.TempDir()
+	backupPath, inputPath := filepath.Join(directory, "backup.jsonl"), filepath.Join(directory, "input")
+	writeInput := func(content []byte) {
+		if err := os.WriteFile(inputPath, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	writeInput([]byte("Report\r\nID;Status\r\n1;held\r\n2;held\r\n1;delivered\r\n"))
+	checkCommand(t, source, 0, "Imported 3 rows", "import", inputPath, "--key-column", "id", "--key-prefix", "order/")
+	checkCommand(t, source, 0, "skipped 3", "import", inputPath, "--key-column", "id", "--key-prefix", "order/", "--skip-existing")
+	checkCommand(t, source, 0, `{"key":"order/1","value":"{\"ID\":\"1\",\"Status\":\"delivered\"}"}`, "export", "-", "--prefix", "order/")
+	putRow(t, sourceDatabase, []byte{0}, nil)
+	putRow(t, sourceDatabase, bytes.Repeat([]byte{0xff}, meta.MaxKeyBytes), bytes.Repeat([]byte{0xfe, 0}, meta.MaxValueBytes/2))
+	checkCommand(t, source, 0, "Exported 3,004 rows", "export", backupPath)
+	checkCommand(t, source, 2, "pass --overwrite", "export", backupPath)
+	backup, err := os.ReadFile(backupPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	checkCommand(t, source, 1, "timestamp_refused", "export", backupPath, "--overwrite", "--timestamp", "2200-01-01T00:00:00Z")
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 2 {
+		t.Errorf("after a failed export the directory has %v (error: %v), expected the input and the first export", entries, err)
+	}
+	writeInput(backup[:bytes.LastIndexByte(backup[:len(backup)-1], '\n')+1])
+	checkCommand(t, target, 1, "incomplete", "import", inputPath)
+	if rows := scanAll(t, targetDatabase); len(rows) > 0 {
+		t.Errorf("the import of a truncated export wrote %d rows, expected none", len(rows))
+	}
+	checkCommand(t, target, 0, "Imported 3,004 rows", "import", backupPath)
+	if actual, expected := scanAll(t, targetDatabase), scanAll(t, sourceDatabase); !slices.Equal(actual, expected) {
+		t.Errorf("the restored cluster has %d rows, which differ from the %d of the source", len(actual), len(expected))
+	}
+}
+
+func TestExportOutlastsRetentionAndANodeFailure(t *testing.T) {
+	t.Parallel()
+	const retention, keyCount = 5 * time.Second, 600
+	cluster, database := startCluster(t, localcluster.Config{
+		NodeCount: 3, Sample: localcluster.Sample{RangeCount: 60, KeyCount: keyCount}, NodeArguments: []string{"--retention", retention.String()},
+	})
+	ctx, expected := clustertest.NewContext(t), scanAll(t, database)
+	collectedTimestamp := database.ReadClock().Add(-time.Second)
+
+	// The export reads only a few partitions ahead of this pipe.
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		_, err := Export(ctx, database, writer, ExportOptions{})
+		writer.CloseWithError(err)
+	}()
+	firstByte := make([]byte, 1)
+	if _, err := reader.Read(firstByte); err != nil {
+		t.Fatal(err)
+	}
+	writes := make([]client.Write, keyCount)
+	for i := range writes {
+		writes[i] = client.Write{Key: fmt.Appendf(nil, "shipment/%010d", i), IsDelete: true}
+	}
+	if _, err := database.WriteBatch(ctx, writes); err != nil || len(scanAll(t, database)) > 0 {
+		t.Fatalf("deleting all keys failed: %v", err)
+	}
+	time.Sleep(2 * retention)
+	// Garbage collection has run up to the hold once an earlier timestamp is refused.
+	clustertest.WaitUntil(t, func() error {
+		if _, err := database.Get(ctx, writes[keyCount-1].Key, client.ReadOptions{Timestamp: collectedTimestamp}); !errors.Is(err, client.ErrHistoryCollected) {
+			return fmt.Errorf("a read before the hold did not fail with history_collected: %w", err)
+		}
+		return nil
+	})
+	if err := cluster.FindProcess(cluster.GetManifest().Nodes[0].ID).Kill(); err != nil {
+		t.Fatal(err)
+	}
+	if rows, err := readAll(io.MultiReader(bytes.NewReader(firstByte), reader), InputOptions{}); err != nil || !slices.Equal(rows, expected) {
+		t.Errorf("the export has %d rows with error %v, expected the %d from before the deletes", len(rows), err, len(expected))
+	}
+}

@@ -1,0 +1,97 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// maxHeaderLine bounds the title lines that may precede the header.
+const maxHeaderLine = 50
+
+// csvLayout is where a table starts, and how its cells are separated.
+type csvLayout struct {
+	// byteOffset and lineOffset count what precedes the table.
+	byteOffset, lineOffset int
+	delimiter              rune
+	// cells is the table's first line.
+	cells []string
+}
+
+// findLayout finds the header: the first line that some delimiter splits into several cells, one of
+// which names the key column. With options.Columns, it is the first line, split into as many cells.
+func findLayout(start []byte, options InputOptions) (csvLayout, error) {
+	keyName := cmp.Or(options.KeyColumn, columnKey)
+	isFirstRow := func(cells []string) bool {
+		if len(options.Columns) > 0 {
+			return len(cells) == len(options.Columns)
+		}
+		return countNonBlank(cells) > 1 && slices.ContainsFunc(cells, func(cell string) bool {
+			return normalizeName(cell) == normalizeName(keyName)
+		})
+	}
+	var position, widest csvLayout
+	for line := range bytes.Lines(start) {
+		if bytes.Contains(bytes.TrimRight(line, "\r\n"), []byte("\r")) {
+			return csvLayout{}, newLineError(position.lineOffset+1, errors.New("lines end with CR alone; save the file with LF or CRLF"))
+		}
+		var matches []csvLayout
+		for _, position.delimiter = range ",;\t|" {
+			position.cells = splitLine(line, position.delimiter)
+			if isFirstRow(position.cells) {
+				matches = append(matches, position)
+			}
+			if countNonBlank(position.cells) > countNonBlank(widest.cells) {
+				widest = position
+			}
+		}
+		if len(matches) == 1 {
+			return matches[0], nil
+		}
+		if len(matches) > 1 {
+			return csvLayout{}, newLineError(position.lineOffset+1, fmt.Errorf("both %q and %q could be the delimiter; quote the cells that contain the other",
+				matches[0].delimiter, matches[1].delimiter))
+		}
+		if len(options.Columns) > 0 && len(bytes.TrimSpace(line)) > 0 {
+			return csvLayout{}, newLineError(position.lineOffset+1, fmt.Errorf("expected %d cells, as in --columns", len(options.Columns)))
+		}
+		position.byteOffset += len(line)
+		if position.lineOffset++; position.lineOffset == maxHeaderLine {
+			break
+		}
+	}
+	return csvLayout{}, fmt.Errorf("found no header with a column %q and at least one other; line %d has %.40q; "+
+		"name the key's column with --key-column, or pass --columns if there is no header", keyName, widest.lineOffset+1, widest.cells)
+}
+
+func splitLine(line []byte, delimiter rune) []string {
+	parser := csv.NewReader(bytes.NewReader(line))
+	parser.Comma, parser.LazyQuotes = delimiter, true
+	// Lazy parsing of one line fails only if the line is empty.
+	cells, _ := parser.Read()
+	// Lazy quotes can make a wrong delimiter split a quoted line.
+	if slices.ContainsFunc(cells, func(cell string) bool { return strings.Count(cell, `"`)%2 == 1 }) {
+		return nil
+	}
+	return cells
+}
+
+// hasPaddedCells reports whether a space follows every delimiter of the first line.
+func (l csvLayout) hasPaddedCells() bool {
+	return l.delimiter != '\t' && len(l.cells) > 1 &&
+		!slices.ContainsFunc(l.cells[1:], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
+}
+
+func countNonBlank(cells []string) int {
+	count := 0
+	for _, cell := range cells {
+		if strings.TrimSpace(cell) != "" {
+			count++
+		}
+	}
+	return count
+}

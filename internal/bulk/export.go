@@ -1,0 +1,246 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+const (
+	// scanConcurrency partitions are read at once, and each may be pagesPerPartition pages of
+	// about 2 MiB ahead of the output.
+	scanConcurrency   = 8
+	pagesPerPartition = 4
+	// A partition is 1/minPartitionCount of the ranges, but at most maxPartitionRanges.
+	minPartitionCount  = 100
+	maxPartitionRanges = 32
+	directoryPageSize  = 4096
+	// followerLag is the age at which followers are expected to serve a timestamp.
+	followerLag    = time.Second
+	releaseTimeout = 2 * time.Second
+)
+
+// ExportOptions selects the snapshot.
+type ExportOptions struct {
+	// Prefix restricts the export to the keys that have it.
+	Prefix []byte
+	// Timestamp is the time of the snapshot. Zero includes every write acknowledged before the call.
+	Timestamp client.Timestamp
+	// ReportProgress, if set, is called with the number of partitions written so far, and their total.
+	ReportProgress func(writtenCount, totalCount int)
+}
+
+// ExportResult describes a complete export.
+type ExportResult struct {
+	Timestamp client.Timestamp
+	RowCount  int64
+	SHA256    string
+	// FollowerFraction is the fraction of the reads of ranges that followers served.
+	FollowerFraction float64
+}
+
+// partition is an interval of keys that one goroutine reads.
+type partition struct {
+	span meta.Span
+	// pages is closed after the last page, and only then.
+	pages chan exportPage
+}
+
+type exportPage struct {
+	lines    []byte
+	rowCount int
+	servedBy []client.ServedBy
+}
+
+// Export writes all rows at one timestamp to output, in key order, reading from the nearest replicas.
+// It holds the timestamp against garbage collection for as long as it runs. After an error, the output
+// has no end record.
+func Export(ctx context.Context, database *client.Client, output io.Writer, options ExportOptions) (ExportResult, error) {
+	timestamp, err := chooseTimestamp(ctx, database, options)
+	if err != nil {
+		return ExportResult{}, fmt.Errorf("choosing the export's timestamp: %w", err)
+	}
+	var hold *client.Hold
+	if err := retryTransient(ctx, func() (err error) { hold, err = database.HoldHistory(ctx, timestamp); return err }); err != nil {
+		return ExportResult{}, fmt.Errorf("holding timestamp %s: %w", timestamp, err)
+	}
+	defer func() {
+		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+		// A hold that is not released expires.
+		_ = hold.Release(releaseContext)
+	}()
+	spans, err := listPartitionSpans(ctx, database, meta.NewPrefixSpan(options.Prefix))
+	if err != nil {
+		return ExportResult{}, fmt.Errorf("listing ranges: %w", err)
+	}
+	if err := sleepFor(ctx, min(followerLag, timestamp.Add(followerLag).Sub(database.ReadClock()))); err != nil {
+		return ExportResult{}, err
+	}
+	options.Timestamp = timestamp
+
+	group, groupContext := errgroup.WithContext(ctx)
+	partitions := make(chan partition, scanConcurrency-1)
+	group.Go(func() error {
+		for _, span := range spans {
+			next := partition{span: span, pages: make(chan exportPage, pagesPerPartition)}
+			if err := sendItem(groupContext, partitions, next); err != nil {
+				return err
+			}
+			group.Go(func() error { return scanPartition(groupContext, database, next, timestamp) })
+		}
+		return nil
+	})
+	var result ExportResult
+	group.Go(func() (err error) {
+		result, err = writePartitions(groupContext, output, partitions, len(spans), options)
+		return err
+	})
+	err = group.Wait()
+	return result, err
+}
+
+func chooseTimestamp(ctx context.Context, database *client.Client, options ExportOptions) (client.Timestamp, error) {
+	// A strong scan asks every leaseholder for a timestamp, which can take longer than one request may.
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	if options.Timestamp != 0 {
+		// The read refuses a timestamp that is in the future, or has been collected.
+		_, err := database.ScanPage(ctx, client.ScanRequest{Prefix: options.Prefix, Limit: 1}, client.ReadOptions{Timestamp: options.Timestamp})
+		return options.Timestamp, err
+	}
+	var page client.ReadResult
+	err := retryTransient(ctx, func() (err error) {
+		page, err = database.ScanPage(ctx, client.ScanRequest{Prefix: options.Prefix, Limit: 1}, client.ReadOptions{})
+		return err
+	})
+	return page.ReadTimestamp, err
+}
+
+// listPartitionSpans divides span at range boundaries. The result covers span whatever the directory says.
+func listPartitionSpans(ctx context.Context, database *client.Client, span meta.Span) ([]meta.Span, error) {
+	starts := [][]byte{span.Start}
+	for isComplete := false; !isComplete; {
+		var ranges []client.Range
+		if err := retryTransient(ctx, func() (err error) {
+			ranges, err = database.ListRanges(ctx, starts[len(starts)-1], directoryPageSize)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		previousCount := len(starts)
+		for _, next := range ranges {
+			if bytes.Compare(next.End, starts[len(starts)-1]) > 0 && span.ContainsKey(next.End) {
+				starts = append(starts, next.End)
+			}
+		}
+		isComplete = len(starts) == previousCount
+	}
+	var spans []meta.Span
+	for chunk := range slices.Chunk(starts, min(maxPartitionRanges, 1+len(starts)/minPartitionCount)) {
+		if len(spans) > 0 {
+			spans[len(spans)-1].End = chunk[0]
+		}
+		spans = append(spans, meta.Span{Start: chunk[0], End: span.End})
+	}
+	return spans, nil
+}
+
+func scanPartition(ctx context.Context, database *client.Client, source partition, timestamp client.Timestamp) error {
+	request := client.ScanRequest{Start: source.span.Start, End: source.span.End, Limit: client.MaxScanLimit}
+	for {
+		var result client.ReadResult
+		if err := retryTransient(ctx, func() (err error) {
+			result, err = database.ScanPage(ctx, request, client.ReadOptions{Timestamp: timestamp})
+			return err
+		}); err != nil {
+			return fmt.Errorf("reading from key %.64q: %w", request.Start, err)
+		}
+		if err := sendItem(ctx, source.pages, encodePage(result)); err != nil {
+			return err
+		}
+		if request.Cursor = result.Cursor; result.Cursor == "" {
+			close(source.pages)
+			return nil
+		}
+	}
+}
+
+func encodePage(result client.ReadResult) exportPage {
+	const syntaxBytesPerRow = 32
+	byteCount := 0
+	for _, item := range result.Items {
+		byteCount += len(item.Key) + len(item.Value) + syntaxBytesPerRow
+	}
+	page := exportPage{lines: make([]byte, 0, byteCount), rowCount: len(result.Items), servedBy: result.ServedBy}
+	for _, item := range result.Items {
+		page.lines = appendExportRow(page.lines, item.Key, item.Value)
+	}
+	return page
+}
+
+// writePartitions writes the header, the pages of partitionCount partitions in order, and the end record.
+func writePartitions(ctx context.Context, output io.Writer, partitions <-chan partition, partitionCount int, options ExportOptions) (ExportResult, error) {
+	header := exportHeader{Version: exportVersion, Timestamp: options.Timestamp.String(), Prefix: string(options.Prefix), Note: exportNote}
+	if err := writeRecord(output, header); err != nil {
+		return ExportResult{}, err
+	}
+	result, digest := ExportResult{Timestamp: options.Timestamp}, sha256.New()
+	readCounts := make(map[client.Role]float64)
+	for i := range partitionCount {
+		source, _, err := receiveItem(ctx, partitions)
+		if err != nil {
+			return ExportResult{}, err
+		}
+		for {
+			page, isOpen, err := receiveItem(ctx, source.pages)
+			if err != nil {
+				return ExportResult{}, err
+			}
+			if !isOpen {
+				break
+			}
+			if _, err := io.MultiWriter(output, digest).Write(page.lines); err != nil {
+				return ExportResult{}, err
+			}
+			result.RowCount += int64(page.rowCount)
+			for _, servedBy := range page.servedBy {
+				readCounts[servedBy.Role]++
+			}
+		}
+		if options.ReportProgress != nil {
+			options.ReportProgress(i+1, partitionCount)
+		}
+	}
+	result.SHA256 = hex.EncodeToString(digest.Sum(nil))
+	result.FollowerFraction = readCounts[client.RoleFollower] / max(1, readCounts[client.RoleFollower]+readCounts[client.RoleLeaseholder])
+	return result, writeRecord(output, exportEnd{IsEnd: true, RowCount: result.RowCount, SHA256: result.SHA256})
+}
+
+func sendItem[T any](ctx context.Context, channel chan<- T, item T) error {
+	select {
+	case channel <- item:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func receiveItem[T any](ctx context.Context, channel <-chan T) (item T, isOpen bool, err error) {
+	select {
+	case item, isOpen = <-channel:
+		return item, isOpen, nil
+	case <-ctx.Done():
+		return item, false, context.Cause(ctx)
+	}
+}

@@ -1,0 +1,203 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// jsonSource reads one JSON object per line.
+type jsonSource struct {
+	options InputOptions
+	scanner *bufio.Scanner
+	line    int
+	// schema fits the members of the latest row. It is nil before the first.
+	schema *schema
+	// verifier is nil unless the input is an export.
+	verifier *exportVerifier
+
+	decoder *jsontext.Decoder
+	// names and values hold the members of the current line. values alias the line.
+	names                []string
+	values               []jsontext.Value
+	key, value, encoding []byte
+}
+
+func newJSONSource(text io.Reader, options InputOptions) *jsonSource {
+	scanner := bufio.NewScanner(text)
+	scanner.Buffer(make([]byte, lookaheadBytes), maxRecordBytes)
+	return &jsonSource{options: options, scanner: scanner, decoder: new(jsontext.Decoder)}
+}
+
+func (s *jsonSource) readRow() (Row, error) {
+	for s.scanner.Scan() {
+		s.line++
+		text := bytes.TrimSpace(s.scanner.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		row, isRow, err := s.parseLine(text)
+		if err != nil {
+			return Row{}, newLineError(s.line, err)
+		}
+		if isRow {
+			row.Line = s.line
+			return row, nil
+		}
+	}
+	switch err := s.scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return Row{}, newLineError(s.line+1, fmt.Errorf("the line is longer than %d bytes; expected one JSON object per line", maxRecordBytes))
+	case err != nil:
+		return Row{}, err
+	case s.verifier != nil && !s.verifier.hasEnded:
+		return Row{}, fmt.Errorf("%w: it ends at line %d, without its end record", ErrIncompleteExport, s.line)
+	}
+	return Row{}, io.EOF
+}
+
+func (s *jsonSource) parseLine(text []byte) (row Row, isRow bool, err error) {
+	if err := s.splitObject(text); err != nil {
+		if s.verifier != nil {
+			err = fmt.Errorf("%w: %w", ErrIncompleteExport, err)
+		}
+		return Row{}, false, err
+	}
+	switch {
+	case s.verifier != nil && s.verifier.hasEnded:
+		return Row{}, false, errors.New("data follows the end record of an export; import each file by itself")
+	case slices.Contains(s.names, memberExportHeader):
+		if s.schema != nil || s.verifier != nil {
+			return Row{}, false, errors.New("an export starts in the middle of the input; import each file by itself")
+		}
+		// An export describes itself.
+		s.options = InputOptions{}
+		s.verifier, err = newExportVerifier(text)
+		return Row{}, false, err
+	case slices.Contains(s.names, memberExportEnd):
+		if s.verifier == nil {
+			return Row{}, false, fmt.Errorf("%w: it has an end record, but no header", ErrIncompleteExport)
+		}
+		return Row{}, false, s.verifier.checkEnd(text)
+	case s.verifier != nil:
+		s.verifier.addRow(text)
+	}
+	row, err = s.buildRow(text)
+	return row, true, err
+}
+
+// splitObject sets names and values to the members of the object in text.
+func (s *jsonSource) splitObject(text []byte) error {
+	switch {
+	case text[0] == '[':
+		return errors.New("found a JSON array, expected one object per line; convert it with jq -c '.[]'")
+	case text[0] != '{':
+		return fmt.Errorf("found %.40q, expected one JSON object per line", text)
+	case !utf8.Valid(text):
+		return errNotUTF8
+	}
+	err := s.readMembers(text)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the JSON object does not end on its line; the input is truncated, or needs jq -c to put each object on one line")
+	}
+	if syntaxError, isSyntaxError := errors.AsType[*jsontext.SyntacticError](err); isSyntaxError {
+		return fmt.Errorf("invalid JSON at byte %d: %w", syntaxError.ByteOffset+1, syntaxError.Err)
+	}
+	return err
+}
+
+func (s *jsonSource) readMembers(text []byte) error {
+	s.decoder.Reset(bytes.NewBuffer(text))
+	s.names, s.values = s.names[:0], s.values[:0]
+	if _, err := s.decoder.ReadToken(); err != nil {
+		return err
+	}
+	for {
+		name, err := s.decoder.ReadToken()
+		if err != nil {
+			return err
+		}
+		if name.Kind() == '}' {
+			break
+		}
+		s.names = append(s.names, name.String())
+		value, err := s.decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		end := int(s.decoder.InputOffset())
+		s.values = append(s.values, text[end-len(value):end])
+	}
+	if rest := text[s.decoder.InputOffset():]; len(rest) > 0 {
+		return fmt.Errorf("%.40q follows the object, expected one JSON object per line", rest)
+	}
+	return nil
+}
+
+func (s *jsonSource) buildRow(text []byte) (row Row, err error) {
+	if err := s.updateSchema(); err != nil {
+		return Row{}, err
+	}
+	key := s.values[s.schema.keyIndex]
+	if key.Kind() != '"' && len(bytes.Trim(key, "-0123456789")) > 0 {
+		return Row{}, fmt.Errorf("key is %.40s, expected a string or an integer", key)
+	}
+	value := jsontext.Value(text)
+	if s.schema.valueIndex != noColumn {
+		if value = s.values[s.schema.valueIndex]; value.Kind() == 'n' {
+			return Row{}, errors.New(`value is null; write "" for an empty value, or remove the line`)
+		}
+	}
+	var keyErr, valueErr, encodingErr error
+	s.key, keyErr = appendText(s.key[:0], key)
+	s.value, valueErr = appendText(s.value[:0], value)
+	if s.encoding = s.encoding[:0]; s.schema.encodingIndex != noColumn {
+		s.encoding, encodingErr = appendText(s.encoding, s.values[s.schema.encodingIndex])
+	}
+	if err := errors.Join(keyErr, valueErr, encodingErr); err != nil {
+		return Row{}, err
+	}
+	return s.schema.decodeRow(Row{Key: s.key, Value: s.value}, s.encoding)
+}
+
+// updateSchema adapts the schema to the members of the current line. The first row decides for all
+// the others whether the value is one member or the whole object.
+func (s *jsonSource) updateSchema() (err error) {
+	if s.schema != nil && slices.Equal(s.schema.names, s.names) {
+		return nil
+	}
+	previous, options := s.schema, s.options
+	options.IsWholeRow = options.IsWholeRow || previous != nil && previous.valueIndex == noColumn
+	if s.schema, err = newSchema(slices.Clone(s.names), options); err != nil {
+		return err
+	}
+	if previous != nil && previous.valueIndex != noColumn && s.schema.valueIndex == noColumn {
+		return fmt.Errorf("there is no member %q among %.40q, unlike in the earlier lines", previous.names[previous.valueIndex], s.names)
+	}
+	return nil
+}
+
+// appendText appends the content of a string, or the compact JSON of any other value.
+func appendText(buffer []byte, value jsontext.Value) ([]byte, error) {
+	if value.Kind() == '"' {
+		return jsontext.AppendUnquote(buffer, value)
+	}
+	return jsontext.AppendFormat(buffer, value)
+}
+
+func (s *jsonSource) describeInput() string {
+	switch {
+	case s.verifier != nil:
+		return "an export at timestamp " + s.verifier.header.Timestamp
+	case s.schema != nil:
+		return "JSON Lines, " + s.schema.describeColumns()
+	default:
+		return "JSON Lines"
+	}
+}
