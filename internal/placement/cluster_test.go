@@ -56,6 +56,7 @@ func newTestCluster(tb testing.TB, rangeCount int, regionSizes ...int) *testClus
 }
 
 func newEmptyCluster(tb testing.TB, regionSizes ...int) *testCluster {
+	tb.Helper()
 	c := &testCluster{
 		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(),
 		sharedRangeCounts: make(map[meta.NodeID]map[meta.NodeID]int),
