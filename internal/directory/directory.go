@@ -45,9 +45,20 @@ func New() *Directory {
 	}
 }
 
-// Merge keeps the descriptor with the higher generation and, independently, the leaseholder with
-// the higher lease sequence. It returns false if info holds nothing new, or if it contradicts
-// the start key or the ID of a known range.
+// Combine returns, of two values for one range, the descriptor with the higher generation and,
+// independently, the leaseholder with the higher lease sequence. A tie goes to known.
+func Combine(known, update meta.RangeInfo) meta.RangeInfo {
+	if update.Descriptor.Generation > known.Descriptor.Generation {
+		known.Descriptor = update.Descriptor
+	}
+	if update.LeaseSequence > known.LeaseSequence {
+		known.Leaseholder, known.LeaseSequence = update.Leaseholder, update.LeaseSequence
+	}
+	return known
+}
+
+// Merge adds info, or combines it with the range's entry. It returns false if info holds nothing new,
+// or if it contradicts the start key or the ID of a known range.
 func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
 	previous, isStartKnown := d.tree.Get(info)
 	current := info
@@ -55,13 +66,7 @@ func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
 		if previous.Descriptor.RangeID != info.Descriptor.RangeID {
 			return Change{}, false
 		}
-		current = previous
-		if info.Descriptor.Generation > previous.Descriptor.Generation {
-			current.Descriptor = info.Descriptor
-		}
-		if info.LeaseSequence > previous.LeaseSequence {
-			current.Leaseholder, current.LeaseSequence = info.Leaseholder, info.LeaseSequence
-		}
+		current = Combine(previous, info)
 		if current == previous {
 			return Change{}, false
 		}

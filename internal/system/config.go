@@ -31,8 +31,8 @@ type Config struct {
 	// TickInterval is the period of the leader's Raft heartbeats and of its batches of node heartbeats.
 	TickInterval time.Duration
 	// ElectionTimeout is the shortest silence of the leader after which a voter campaigns.
-	// Each attempt adds a random jitter of up to ElectionJitter.
-	ElectionTimeout, ElectionJitter time.Duration
+	// Each further voter waits ElectionStagger longer, which avoids split votes.
+	ElectionTimeout, ElectionStagger time.Duration
 	// StallTimeout is how long a leader tolerates an unfinished sync, a missing quorum or a disagreeing clock.
 	StallTimeout time.Duration
 	// DiskCheckTimeout is how long a starting member waits for all other voters to compare disk counters,
@@ -65,7 +65,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		DeadNodeTimeout:     5 * time.Minute,
 		TickInterval:        100 * time.Millisecond,
 		ElectionTimeout:     600 * time.Millisecond,
-		ElectionJitter:      400 * time.Millisecond,
+		ElectionStagger:     200 * time.Millisecond,
 		StallTimeout:        time.Second,
 		DiskCheckTimeout:    time.Second,
 		PlanInterval:        200 * time.Millisecond,

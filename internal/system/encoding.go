@@ -40,3 +40,16 @@ func decodeNodeID(decoder *wire.Decoder) meta.NodeID {
 	}
 	return nodeID
 }
+
+func decodeRandomID(decoder *wire.Decoder) (id [16]byte) {
+	copy(id[:], decoder.ReadFixed(len(id)))
+	return id
+}
+
+// appendInt is wire.AppendInt in the shape that appendList takes.
+func appendInt[T wire.Integer](value T, buffer []byte) []byte { return wire.AppendInt(buffer, value) }
+
+// estimateRangeBytes is close to the size of the encoding of info.
+func estimateRangeBytes(info meta.RangeInfo) int {
+	return 16 + len(info.Descriptor.Span.Start) + len(info.Descriptor.Span.End) + 4*len(info.Descriptor.Replicas)
+}

@@ -96,6 +96,14 @@ func (v *View) hasSameTopology(other *View) bool {
 	})
 }
 
+// hasUrgentChange reports whether the views differ in more than which nodes are live.
+func (v *View) hasUrgentChange(previous *View) bool {
+	return v.HistoryHold != previous.HistoryHold || !slices.EqualFunc(v.Nodes, previous.Nodes, func(a, b meta.NodeRecord) bool {
+		a.IsLive = b.IsLive
+		return a == b
+	})
+}
+
 func (u viewUpdate) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, u.baseVersion)
 	buffer = wire.AppendInt(buffer, u.version)

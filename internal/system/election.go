@@ -1,0 +1,122 @@
+package system
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+)
+
+// maxElectionBackoff bounds the multiple of ElectionTimeout that a candidate waits for votes.
+const maxElectionBackoff = 8
+
+// election replaces Raft's own election timer and quorum check, whose jitter cannot be seeded.
+type election struct {
+	// deadline is when this replica campaigns, unless it leads.
+	deadline hlc.Instant
+	// failureCount is the number of consecutive elections that this replica entered and did not finish.
+	failureCount int
+	lastLeader   memberID
+	heardAt      map[memberID]hlc.Instant
+	// leaderHeardAt is the arrival of the last append or heartbeat of a current term.
+	leaderHeardAt hlc.Instant
+	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
+	nextTick hlc.Instant
+	// unpausedSince is the start of the time in which the leader has run without a pause.
+	// Silence before it says nothing about other nodes.
+	unpausedSince hlc.Instant
+}
+
+func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
+	r.election.heardAt[memberID(message.From)] = now
+	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
+		r.election.lastLeader, r.election.leaderHeardAt, r.election.failureCount = memberID(message.From), now, 0
+		r.scheduleElection(now, r.config.ElectionTimeout)
+	}
+}
+
+// hasRecentLeader reports whether to ignore a pre-vote, so that one voter with a bad link cannot depose a leader.
+func (r *replica) hasRecentLeader(now hlc.Instant) bool {
+	// Voters hear the last heartbeat at different times. The margin lets the first to time out win.
+	timeout := r.config.ElectionTimeout - 2*r.config.TickInterval
+	return r.election.nextTick != 0 || r.election.leaderHeardAt != 0 && now.Sub(r.election.leaderHeardAt) < timeout
+}
+
+// scheduleElection staggers the voters by rank, so that one has won before the next campaigns.
+func (r *replica) scheduleElection(now hlc.Instant, timeout time.Duration) {
+	rank := 0
+	for _, id := range r.voters {
+		if id < r.id && id != r.election.lastLeader {
+			rank++
+		}
+	}
+	jitter := time.Duration(r.random.Int64N(int64(r.config.ElectionStagger/8) + 1))
+	r.election.deadline = now.Add(timeout + time.Duration(rank)*r.config.ElectionStagger + jitter)
+}
+
+// processElection campaigns or ticks, and returns the next deadline.
+func (r *replica) processElection(now hlc.Instant) hlc.Instant {
+	e := &r.election
+	role := r.raft.BasicStatus().RaftState
+	if role == raft.StateLeader {
+		if now >= e.nextTick {
+			r.tickLeader(now)
+		}
+		return e.nextTick
+	}
+	e.nextTick, e.unpausedSince = 0, 0
+	if now < e.deadline {
+		return e.deadline
+	}
+	// A replica with a stalled disk would be a useless leader.
+	if slices.Contains(r.voters, r.id) && r.writer.getSyncDuration(now) < r.config.TickInterval {
+		if role == raft.StateCandidate {
+			e.failureCount++ // The voters' disks may be slower than the timeout.
+		}
+		r.fail(r.raft.Campaign())
+	}
+	r.scheduleElection(now, r.config.ElectionTimeout*time.Duration(min(1+e.failureCount, maxElectionBackoff)))
+	return e.deadline
+}
+
+func (r *replica) tickLeader(now hlc.Instant) {
+	e := &r.election
+	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
+		e.unpausedSince = now
+	}
+	e.nextTick, e.lastLeader, e.failureCount = now.Add(r.config.TickInterval), r.id, 0
+	r.scheduleElection(now, r.config.ElectionTimeout)
+	r.raft.Tick()
+	if now.Sub(e.unpausedSince) > r.config.StallTimeout && !r.hasQuorum(r.voters, now) {
+		r.stepDown("no majority of voters answers")
+	} else if r.leader != nil {
+		r.leader.tick(now)
+	} else if len(r.voters) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout {
+		r.stepDown("the disk stalled before the term's first entry applied")
+	}
+}
+
+func (r *replica) isResponsive(id memberID, now hlc.Instant) bool {
+	heardAt, isKnown := r.election.heardAt[id]
+	return id == r.id || isKnown && now.Sub(heardAt) <= r.config.StallTimeout
+}
+
+func (r *replica) hasQuorum(voters []memberID, now hlc.Instant) bool {
+	responsiveCount := 0
+	for _, id := range voters {
+		if r.isResponsive(id, now) {
+			responsiveCount++
+		}
+	}
+	return 2*responsiveCount > len(voters)
+}
+
+// stepDown ends this leader's term. RawNode has no such call, but any message of a higher term has that effect.
+func (r *replica) stepDown(reason string) {
+	r.Logger.Warn("gave up leadership of the system group", "reason", reason)
+	r.step(raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(r.id), To: uint64(r.id), Term: r.hardState.Term + 1})
+	r.stopLeading()
+}

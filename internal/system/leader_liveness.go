@@ -1,0 +1,110 @@
+package system
+
+import (
+	"errors"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) {
+	now := l.Time.ReadMonotonic()
+	session, heartbeat := l.getSession(node.id), r.heartbeat.heartbeat
+	sendOutcome := func(outcome heartbeatOutcome) {
+		l.sendReply(from, &reply{destination: node.id, outcome: outcome, incarnation: heartbeat.Incarnation, record: node.liveness}, r.viewVersion)
+		session.sentVersion = l.state.viewVersion
+	}
+	session.route, session.hotRanges = from, r.hotRanges
+	wall := heartbeat.Expiration.Add(-l.config.LivenessTTL)
+	if node.id != l.config.NodeID {
+		l.clocks.RecordSample(node.id, wall, now)
+	}
+	// A process that has not passed the disk check says nothing about other nodes.
+	isRegistered := heartbeat.Incarnation == node.liveness.Incarnation
+	if isRegistered {
+		l.handleEpochEndRequests(r.epochEnds)
+	}
+	switch {
+	case l.clocks.IsTooFarAhead(wall, now):
+		sendOutcome(outcomeClockAhead)
+	case isRegistered && session.endingEpoch == node.liveness.Epoch:
+		sendOutcome(outcomeEpochEnding)
+	default:
+		l.proposals.enqueue(r.heartbeat, func(err error) {
+			switch {
+			case err == nil:
+				if node.liveness.Counter == heartbeat.Counter {
+					session.renewedAt = max(session.renewedAt, now)
+				}
+				sendOutcome(outcomeApplied)
+			case errors.Is(err, ErrStaleDisk):
+				sendOutcome(outcomeStaleDisk)
+			case errors.Is(err, ErrNodeReplaced):
+				sendOutcome(outcomeReplaced)
+			case errors.Is(err, ErrDecommissioned):
+				sendOutcome(outcomeDecommissioned)
+			}
+		})
+	}
+}
+
+func (l *leader) handleEpochEndRequests(requests []epochEndRequest) {
+	for _, request := range requests {
+		node := l.state.getNode(request.nodeID)
+		switch {
+		case node == nil || node.liveness.Epoch != request.epoch:
+		case !node.liveness.IsLive:
+			l.endEpoch(node) // No process holds this epoch, so there is nothing to wait for.
+		case request.wasLive:
+			l.getSession(node.id).endingEpoch = request.epoch
+		}
+	}
+}
+
+// checkNodes ends epochs, marks nodes as dead and removes nodes, each when it is due.
+func (l *leader) checkNodes(now hlc.Instant) {
+	// After a pause of the leader, heartbeats are still queued or on their way.
+	earliestExpiry := l.election.unpausedSince.Add(l.config.HeartbeatInterval + l.config.RequestTimeout)
+	l.nextExpiry = now.Add(l.config.LivenessTTL)
+	for _, node := range l.state.nodes {
+		session := l.getSession(node.id)
+		expiry := max(session.renewedAt.Add(l.config.LivenessTTL), earliestExpiry)
+		switch {
+		case l.state.canRemove(node):
+			l.changeNode(node, removeNodeCommand{node.id})
+		case node.liveness.IsLive && now >= expiry:
+			l.endEpoch(node)
+		case node.liveness.IsLive:
+			l.nextExpiry = min(l.nextExpiry, expiry)
+		case !node.isDead && (node.isReplaced || now >= earliestExpiry && now.Sub(session.renewedAt) >= l.config.DeadNodeTimeout):
+			l.changeNode(node, markDeadCommand{node.id})
+		}
+	}
+}
+
+func (l *leader) endEpoch(node *nodeState) {
+	l.changeNode(node, endEpochCommand{nodeID: node.id, epoch: node.liveness.Epoch, lastCounter: node.liveness.Counter})
+}
+
+// changeNode proposes c, unless another command of the leader about this node is in flight.
+func (l *leader) changeNode(node *nodeState, c command) {
+	session := l.getSession(node.id)
+	if session.isChangePending {
+		return
+	}
+	session.isChangePending = true
+	before := *node
+	l.proposals.enqueueUrgently(c, func(error) {
+		session.isChangePending = false
+		switch {
+		case node.membership == meta.MembershipRemoved && before.membership != meta.MembershipRemoved:
+			l.Logger.Info("removed a node", "node", node.id)
+		case node.membership == meta.MembershipRemoved:
+		case node.isDead && !before.isDead:
+			l.Logger.Warn("a node is dead; replacing its replicas", "node", node.id, "is_replaced", node.isReplaced)
+		case before.liveness.IsLive && !node.liveness.IsLive:
+			l.Logger.Info("ended a node's epoch", "node", node.id, "epoch", before.liveness.Epoch,
+				"is_requested", session.endingEpoch == before.liveness.Epoch)
+		}
+	})
+}

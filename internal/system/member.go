@@ -1,0 +1,243 @@
+package system
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/directory"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/liveness"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// dormantWakeInterval is the timer of a member that has nothing to wait for.
+const dormantWakeInterval = time.Hour
+
+// MemberDependencies are a Member's connections to time, disk, network and threads.
+type MemberDependencies struct {
+	Time     hlc.Source
+	Log      store.Log
+	Network  meta.Network
+	Executor eventloop.Executor
+	Logger   *slog.Logger
+	// GetView returns the view of the node's Agent. It is safe for concurrent use.
+	GetView func() *View
+}
+
+// host is what all parts of a member share. It outlives the replicas.
+type host struct {
+	MemberDependencies
+	config     Config
+	random     *rand.Rand
+	writer     *logWriter
+	counters   counterTable
+	clocks     *liveness.ClockMonitor
+	isDraining bool
+	// err is the first fatal error. After it, the member sends nothing.
+	err error
+
+	// The next fields are read by other goroutines.
+	publishedDirectory atomic.Pointer[directory.Snapshot]
+	publishedLeader    atomic.Uint32
+	hasSuccessor       atomic.Bool
+}
+
+// Member is a node's part of the system group. It is dormant until the leader sends it a replica,
+// and again after that replica has been removed. Unless stated, methods are called on the system thread.
+type Member struct {
+	*host
+	replica *replica // nil while dormant
+	// lastMemberID is the ID of the latest replica. Messages for a lower or a removed ID are dropped.
+	lastMemberID memberID
+	diskCheck    *diskCheck // nil once passed
+}
+
+// OpenMember recovers a member from its log.
+func OpenMember(config Config, dependencies MemberDependencies) (*Member, error) {
+	var recovered recovery
+	err := dependencies.Log.Replay(0, recovered.replayRecord)
+	if err == nil {
+		err = recovered.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("replay the system log: %w", err)
+	}
+	h := &host{
+		MemberDependencies: dependencies,
+		config:             config,
+		random:             newRandom(config, dependencies.Time),
+		counters:           recovered.counters,
+		clocks:             liveness.NewClockMonitor(config.MaxClockOffset, config.LivenessTTL, config.StallTimeout),
+	}
+	h.writer = &logWriter{host: h, counter: dependencies.Log.GetCounter()}
+	m := &Member{host: h, lastMemberID: recovered.memberID}
+	if !recovered.isPresent {
+		return m, nil
+	}
+	if m.replica = newReplica(h, &recovered); h.err != nil {
+		return nil, h.err
+	}
+	m.diskCheck = &diskCheck{host: h, nonce: h.random.Uint64(), startedAt: h.Time.ReadMonotonic()}
+	for _, id := range m.replica.voters {
+		if id != m.replica.id {
+			m.diskCheck.otherVoters = append(m.diskCheck.otherVoters, id.getNodeID())
+		}
+	}
+	return m, nil
+}
+
+// newRandom mixes in the wall clock, so that two processes differ even if their seeds do not.
+func newRandom(config Config, source hlc.Source) *rand.Rand {
+	return rand.New(rand.NewPCG(config.RandomSeed, uint64(source.ReadWall())))
+}
+
+// Process is the eventloop.ProcessFunc of the system thread.
+func (m *Member) Process() (hlc.Instant, error) {
+	now := m.Time.ReadMonotonic()
+	next := now.Add(dormantWakeInterval)
+	if m.err != nil {
+		return next, m.err
+	}
+	if m.replica != nil && m.replica.isRemoved() {
+		m.Logger.Info("left the system group")
+		m.replaceReplica(m.replica.id, false)
+	}
+	if m.diskCheck != nil && m.diskCheck.advance(now) {
+		m.diskCheck = nil
+		m.replica.scheduleElection(now, 0)
+	}
+	if m.diskCheck != nil {
+		next = m.diskCheck.nextProbe
+	} else if m.replica != nil {
+		next = m.replica.process(now)
+	}
+	if m.writer.needsSync() {
+		m.saveCounters()
+		m.writer.startSync(now)
+	}
+	return next, m.err
+}
+
+// StartDraining makes the member hand over leadership, now and whenever it gains it.
+func (m *Member) StartDraining() { m.isDraining = true }
+
+// HandleRequest takes a message of ChannelSystemRequest.
+func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
+	request, err := decodeRequest(payload)
+	if err != nil {
+		m.Logger.Warn("dropped a system request", "from", from, "error", err)
+		return
+	}
+	if m.err != nil {
+		return
+	}
+	if m.replica != nil && m.replica.leader != nil {
+		m.replica.leader.handleRequest(from, request)
+		return
+	}
+	if from != request.origin {
+		return
+	}
+	// The agent may be unable to reach the leader itself, so its request is passed on.
+	redirect := reply{destination: from, leader: m.GetLeader()}
+	if redirect.leader != 0 {
+		redirect.term = meta.Term(m.replica.hardState.Term)
+		m.Network.Send(redirect.leader, meta.ChannelSystemRequest, payload)
+	}
+	if m.hasState() {
+		redirect.view = m.replica.state.getViewUpdate(request.viewVersion)
+	} else if view := m.GetView(); view.Version > request.viewVersion {
+		redirect.view = view.getFullUpdate()
+	}
+	if redirect.leader != 0 || redirect.view.version != 0 {
+		m.Network.Send(from, meta.ChannelSystemReply, redirect.encode())
+	}
+}
+
+// HandleMemberMessage takes a message of ChannelSystemRaft.
+func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
+	message, err := decodeMemberMessage(payload)
+	if err != nil {
+		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
+		return
+	}
+	if m.fail(m.mergeCounters(from, message.counters)); m.err != nil {
+		return
+	}
+	m.clocks.RecordSample(from, message.wall, m.Time.ReadMonotonic())
+	if message.kind == messageProbe {
+		if m.hasState() {
+			m.sendToMember(from, &memberMessage{kind: messageProbeReply, nonce: message.nonce})
+		}
+		return
+	}
+	// A leader addresses a higher ID only after the removal of all lower ones has committed.
+	to, isFromLeader := memberID(message.raft.To), message.raft.Type == raftpb.MsgApp || message.raft.Type == raftpb.MsgHeartbeat
+	if isFromLeader && to > m.lastMemberID && to.getNodeID() == m.config.NodeID {
+		m.Logger.Info("joining the system group", "leader", from)
+		m.replaceReplica(to, true)
+	}
+	if m.diskCheck != nil {
+		m.diskCheck.handleMessage(from, message)
+	} else if m.replica != nil && m.replica.id == to {
+		m.replica.handleMessage(message)
+	}
+}
+
+func (m *Member) hasState() bool { return m.replica != nil && m.replica.state != nil }
+
+// replaceReplica discards the current replica, if any, and creates an empty one if isPresent.
+func (m *Member) replaceReplica(id memberID, isPresent bool) {
+	if m.replica != nil {
+		m.replica.stopLeading()
+	}
+	m.replica, m.diskCheck, m.lastMemberID = nil, nil, id
+	m.publishedDirectory.Store(nil)
+	m.publishedLeader.Store(0)
+	m.writer.removeWhenDurable(m.startSegment(id, isPresent))
+	if isPresent {
+		m.replica = newReplica(m.host, &recovery{memberID: id})
+	}
+}
+
+// saveCounters appends the counters of the current members, and forgets the others.
+func (m *Member) saveCounters() {
+	if m.hasState() {
+		m.counters = slices.DeleteFunc(m.counters, func(counter memberCounter) bool {
+			node := m.replica.state.getNode(counter.nodeID)
+			return node != nil && node.memberID == 0
+		})
+	}
+	m.Log.Append(encodeCountersRecord(m.counters))
+}
+
+// startSegment rotates the log and returns the new segment.
+func (h *host) startSegment(id memberID, isPresent bool) uint64 {
+	segment := h.Log.Rotate()
+	h.writer.appendDurably(encodeMemberRecord(id, isPresent))
+	return segment
+}
+
+func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
+	if h.err != nil {
+		return
+	}
+	h.counters.raiseCounter(memberCounter{nodeID: h.config.NodeID, counter: h.writer.counter})
+	message.wall, message.counters = h.Time.ReadWall(), h.counters
+	h.Network.Send(to, meta.ChannelSystemRaft, message.encode())
+}
+
+// fail stops the member, unless err is nil.
+func (h *host) fail(err error) {
+	if h.err == nil {
+		h.err = err
+	}
+}

@@ -1,0 +1,168 @@
+package system
+
+import (
+	"github.com/tidemark-db/tidemark/internal/liveness"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// request goes from an agent to the leader, directly or through one other member.
+// It holds a heartbeat or a directory batch.
+type request struct {
+	origin      meta.NodeID
+	viewVersion ViewVersion
+
+	isHeartbeat bool
+	heartbeat   heartbeatCommand
+	hotRanges   []meta.RangeLoad
+	epochEnds   []epochEndRequest
+
+	batch directoryBatch
+}
+
+// epochEndRequest asks that an epoch not be extended.
+type epochEndRequest struct {
+	nodeID meta.NodeID
+	epoch  meta.Epoch
+	// wasLive is what the requester knew. A request made before the node had started does not apply once it has.
+	wasLive bool
+}
+
+// batchID is random, so that a reply cannot be taken for that of another batch or process. Zero means none.
+type batchID uint64
+
+type directoryBatch struct {
+	id      batchID
+	update  updateDirectoryCommand
+	lookups []meta.RangeID
+}
+
+// heartbeatOutcome is the leader's answer to a heartbeat.
+type heartbeatOutcome uint8
+
+const (
+	outcomeNone heartbeatOutcome = iota
+	outcomeApplied
+	outcomeEpochEnding
+	outcomeClockAhead
+	outcomeStaleDisk
+	outcomeReplaced
+	outcomeDecommissioned
+)
+
+// reply goes from a member to an agent, directly or through one other member. Most parts are usually empty.
+// The leader also sends replies unasked: to announce itself, to push node records, and to deliver orders.
+type reply struct {
+	destination meta.NodeID
+	// leader is zero if the sender knows of none.
+	leader meta.NodeID
+	term   meta.Term
+	view   viewUpdate
+
+	outcome heartbeatOutcome
+	// incarnation is that of the heartbeat. record is the node's committed record.
+	incarnation liveness.Incarnation
+	record      liveness.Record
+
+	batchID      batchID
+	firstRangeID meta.RangeID // of a new block, or zero
+	entries      []meta.RangeInfo
+
+	orders []meta.Order
+}
+
+func (r *request) encode() []byte {
+	buffer := wire.AppendInt(make([]byte, 0, 64), r.origin)
+	buffer = wire.AppendInt(buffer, r.viewVersion)
+	buffer = wire.AppendBool(buffer, r.isHeartbeat)
+	if r.isHeartbeat {
+		buffer = r.heartbeat.appendFields(buffer)
+		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
+		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
+	}
+	buffer = wire.AppendInt(buffer, r.batch.id)
+	buffer = appendList(buffer, r.batch.update.ranges, meta.RangeInfo.AppendTo)
+	buffer = wire.AppendBool(buffer, r.batch.update.allocatesRangeIDs)
+	return appendList(buffer, r.batch.lookups, appendInt)
+}
+
+func decodeRequest(payload []byte) (*request, error) {
+	decoder := wire.NewDecoder(payload)
+	r := &request{origin: decodeNodeID(decoder), viewVersion: wire.ReadInt[ViewVersion](decoder), isHeartbeat: decoder.ReadBool()}
+	if r.isHeartbeat {
+		r.heartbeat = decodeHeartbeatFields(decoder)
+		r.hotRanges = decodeList(decoder, decodeRangeLoad)
+		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
+		if r.heartbeat.nodeID != r.origin {
+			decoder.Fail()
+		}
+	} else {
+		r.batch = directoryBatch{
+			id:      wire.ReadInt[batchID](decoder),
+			update:  updateDirectoryCommand{decodeList(decoder, meta.DecodeRangeInfo), decoder.ReadBool()},
+			lookups: decodeList(decoder, wire.ReadInt[meta.RangeID]),
+		}
+	}
+	return r, decoder.Finish()
+}
+
+func (r *reply) encode() []byte {
+	buffer := wire.AppendInt(make([]byte, 0, 80), r.destination)
+	buffer = wire.AppendInt(buffer, r.leader)
+	buffer = wire.AppendInt(buffer, r.term)
+	buffer = r.view.appendTo(buffer)
+	buffer = wire.AppendInt(buffer, r.outcome)
+	buffer = wire.AppendInt(buffer, r.incarnation)
+	buffer = r.record.AppendTo(buffer)
+	buffer = wire.AppendInt(buffer, r.batchID)
+	buffer = wire.AppendInt(buffer, r.firstRangeID)
+	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
+	return appendList(buffer, r.orders, appendOrder)
+}
+
+func decodeReply(payload []byte) (*reply, error) {
+	decoder := wire.NewDecoder(payload)
+	r := &reply{
+		destination:  decodeNodeID(decoder),
+		leader:       wire.ReadInt[meta.NodeID](decoder),
+		term:         wire.ReadInt[meta.Term](decoder),
+		view:         decodeViewUpdate(decoder),
+		outcome:      decodeEnum(decoder, outcomeDecommissioned),
+		incarnation:  wire.ReadInt[liveness.Incarnation](decoder),
+		record:       liveness.DecodeRecord(decoder),
+		batchID:      wire.ReadInt[batchID](decoder),
+		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
+		entries:      decodeList(decoder, meta.DecodeRangeInfo),
+		orders:       decodeList(decoder, decodeOrder),
+	}
+	return r, decoder.Finish()
+}
+
+func (r epochEndRequest) appendTo(buffer []byte) []byte {
+	return wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, r.nodeID), r.epoch), r.wasLive)
+}
+
+func decodeEpochEndRequest(decoder *wire.Decoder) epochEndRequest {
+	return epochEndRequest{nodeID: decodeNodeID(decoder), epoch: wire.ReadInt[meta.Epoch](decoder), wasLive: decoder.ReadBool()}
+}
+
+func appendRangeLoad(load meta.RangeLoad, buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, load.RangeID), load.RequestsPerSecond)
+}
+
+func decodeRangeLoad(decoder *wire.Decoder) meta.RangeLoad {
+	return meta.RangeLoad{RangeID: wire.ReadInt[meta.RangeID](decoder), RequestsPerSecond: wire.ReadInt[uint32](decoder)}
+}
+
+func appendOrder(order meta.Order, buffer []byte) []byte {
+	buffer = appendList(wire.AppendInt(buffer, order.RangeID), order.Replicas, appendInt)
+	return wire.AppendInt(buffer, order.Leaseholder)
+}
+
+func decodeOrder(decoder *wire.Decoder) meta.Order {
+	return meta.Order{
+		RangeID:     wire.ReadInt[meta.RangeID](decoder),
+		Replicas:    decodeList(decoder, decodeNodeID),
+		Leaseholder: wire.ReadInt[meta.NodeID](decoder),
+	}
+}

@@ -1,0 +1,288 @@
+package system
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// transferTimeoutTicks is how long a leadership transfer may block proposals. Only leaders tick.
+	transferTimeoutTicks = 6
+	// maxInflightAppends and maxInflightChunks bound, in messages and in ChunkBytes, what a follower has not acknowledged.
+	maxInflightAppends = 64
+	maxInflightChunks  = 4
+)
+
+// replica drives one Raft node with asynchronous storage writes, so that a sync never blocks the thread.
+type replica struct {
+	*host
+	id        memberID
+	raft      *raft.RawNode
+	storage   *raft.MemoryStorage
+	hardState raftpb.HardState
+	state     *state     // nil until the first snapshot
+	voters    []memberID // of state
+	election  election
+	// leader is set from when this replica has applied an entry of its own term as Raft leader.
+	leader    *leader
+	snapshots snapshots
+}
+
+// raftStorage describes a snapshot of the applied state. Its contents are sent separately, in chunks.
+type raftStorage struct {
+	*raft.MemoryStorage
+	replica *replica
+}
+
+func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{Metadata: s.replica.state.getSnapshotMetadata()}, nil
+}
+
+func newReplica(h *host, recovered *recovery) *replica {
+	r := &replica{host: h, id: recovered.memberID, storage: raft.NewMemoryStorage(), hardState: recovered.hardState}
+	r.election.heardAt = make(map[memberID]hlc.Instant)
+	r.snapshots = snapshots{logBytes: recovered.logBytes, snapshotBytes: recovered.snapshotBytes}
+	if recovered.state != nil {
+		r.installState(recovered.state)
+	}
+	r.fail(r.storage.SetHardState(r.hardState))
+	r.fail(r.storage.Append(recovered.entries))
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.id),
+		ElectionTick:              transferTimeoutTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{MemoryStorage: r.storage, replica: r},
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(h.config.ChunkBytes),
+		MaxCommittedSizePerReady:  math.MaxUint64,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightChunks * uint64(h.config.ChunkBytes),
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	r.fail(err)
+	r.handleReady()
+	return r
+}
+
+// process runs the replica's timers and output, and returns its next deadline.
+func (r *replica) process(now hlc.Instant) hlc.Instant {
+	r.handleReady()
+	next := r.processElection(now)
+	if r.leader != nil {
+		next = min(next, r.leader.process(now))
+	}
+	r.processSnapshots(now)
+	r.handleReady()
+	if r.leader != nil {
+		r.leader.pushView(now)
+	}
+	return next
+}
+
+// isRemoved reports whether this replica's removal has committed. The leader sends nothing to a
+// removed replica, so it may learn that only from the agent's view.
+func (r *replica) isRemoved() bool {
+	if r.state == nil {
+		return false
+	}
+	view := r.GetView()
+	record, _ := view.GetNode(r.config.NodeID)
+	return r.state.getNode(r.config.NodeID).memberID != r.id || view.Version > r.state.viewVersion && !record.IsSystemMember
+}
+
+func (r *replica) handleMessage(message *memberMessage) {
+	now := r.Time.ReadMonotonic()
+	switch message.kind {
+	case messageRaft:
+		r.handleRaftMessage(message.raft, now)
+	case messageChunk:
+		r.handleChunk(message, now)
+	case messageChunkAck:
+		r.handleChunkAck(message, now)
+	case messageProbe, messageProbeReply:
+	}
+}
+
+func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
+	switch message.Type {
+	case raftpb.MsgHeartbeat:
+		// The commit index of a heartbeat is never above what this replica has acknowledged.
+		if lastIndex := r.getLastIndex(); message.Commit > lastIndex {
+			r.fail(fmt.Errorf("%w: the system log ends at index %d, and has acknowledged %d", ErrStaleDisk, lastIndex, message.Commit))
+			return
+		}
+	case raftpb.MsgApp:
+		if r.writer.isFull() {
+			return
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if r.state == nil || r.writer.isFull() || message.Type == raftpb.MsgPreVote && r.hasRecentLeader(now) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+	default:
+		return
+	}
+	r.recordContact(&message, now)
+	r.step(message)
+}
+
+// step ignores Raft's errors, which concern only responses from removed members.
+func (r *replica) step(message raftpb.Message) { _ = r.raft.Step(message) }
+
+func (r *replica) getLastIndex() uint64 {
+	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails.
+	return lastIndex
+}
+
+func (r *replica) handleReady() {
+	for r.err == nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		status := r.raft.BasicStatus()
+		if status.RaftState != raft.StateLeader {
+			r.stopLeading()
+		}
+		for i := range ready.Messages {
+			switch message := &ready.Messages[i]; message.Type {
+			case raftpb.MsgStorageAppend:
+				r.saveReady(&ready, message.Responses)
+			case raftpb.MsgStorageApply:
+				r.applyEntries(message.Entries, &status)
+				r.deliverMessages(message.Responses)
+			case raftpb.MsgSnap:
+				r.startTransfer(message)
+			default:
+				r.deliverMessages(ready.Messages[i : i+1])
+			}
+		}
+		// A leader is announced only once it accepts requests.
+		var leaderID memberID
+		if r.state != nil && r.state.appliedTerm == status.Term {
+			leaderID = memberID(status.Lead)
+		}
+		r.publishedLeader.Store(uint32(leaderID.getNodeID()))
+	}
+}
+
+func (r *replica) saveReady(ready *raft.Ready, responses []raftpb.Message) {
+	use, isVoteChanged := snapshotUnused, false
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		use = snapshotInstall
+		r.installState(r.snapshots.incoming.decoder.state)
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		isVoteChanged = raft.MustSync(ready.HardState, r.hardState, 0)
+		r.hardState = ready.HardState
+	}
+	r.fail(r.storage.Append(ready.Entries))
+	record := encodeRaftRecord(use, ready.HardState, ready.Entries)
+	r.snapshots.logBytes += len(record)
+	if use != snapshotUnused || isVoteChanged || len(ready.Entries) > 0 {
+		r.writer.appendDurably(record)
+	} else if !raft.IsEmptyHardState(ready.HardState) {
+		r.Log.Append(record) // A commit index can be learned again.
+	}
+	if use == snapshotInstall {
+		r.finishSnapshot()
+	}
+	if len(responses) > 0 {
+		r.writer.runWhenDurable(func() { r.deliverMessages(responses) })
+	}
+}
+
+func (r *replica) deliverMessages(messages []raftpb.Message) {
+	for _, message := range messages {
+		if memberID(message.To) == r.id {
+			r.step(message)
+			continue
+		}
+		if message.Type == raftpb.MsgVoteResp && !message.Reject {
+			r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
+		}
+		r.sendToMember(memberID(message.To).getNodeID(), &memberMessage{kind: messageRaft, raft: message})
+	}
+}
+
+func (r *replica) installState(s *state) {
+	r.state = s
+	metadata := s.getSnapshotMetadata()
+	r.fail(r.storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
+	r.setVoters(&metadata.ConfState)
+	r.publishDirectory()
+}
+
+func (r *replica) setVoters(confState *raftpb.ConfState) {
+	r.voters = nil
+	for _, id := range confState.Voters {
+		r.voters = append(r.voters, memberID(id))
+	}
+}
+
+func (r *replica) publishDirectory() {
+	snapshot := r.state.directory.GetSnapshot()
+	r.publishedDirectory.Store(&snapshot)
+}
+
+func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus) {
+	for _, entry := range entries {
+		if err := r.applyEntry(&entry); err != nil {
+			r.fail(fmt.Errorf("apply entry %d of the system log: %w", entry.Index, err))
+			return
+		}
+		r.state.appliedIndex, r.state.appliedTerm = entry.Index, entry.Term
+		if r.leader == nil && status.RaftState == raft.StateLeader && entry.Term == status.Term {
+			r.leader = newLeader(r, meta.Term(entry.Term))
+		}
+	}
+	if len(r.state.directoryChanges) > 0 {
+		if r.leader != nil {
+			r.leader.controller.recordChanges(r.state.directoryChanges)
+		}
+		r.state.directoryChanges = nil
+		r.publishDirectory()
+	}
+}
+
+func (r *replica) applyEntry(entry *raftpb.Entry) error {
+	if entry.Type == raftpb.EntryConfChange {
+		var change raftpb.ConfChange
+		if err := change.Unmarshal(entry.Data); err != nil {
+			return err
+		}
+		r.state.applyMemberChange(change)
+		r.setVoters(r.raft.ApplyConfChange(change))
+		return nil
+	}
+	for decoder := wire.NewDecoder(entry.Data); decoder.HasMore(); {
+		command := decodeCommand(decoder)
+		if err := decoder.Err(); err != nil {
+			return err
+		}
+		if refusal := command.apply(r.state); r.leader != nil {
+			r.leader.proposals.finishNext(refusal)
+		}
+	}
+	return nil
+}
+
+func (r *replica) stopLeading() {
+	r.snapshots.transfers = nil
+	r.hasSuccessor.Store(false)
+	if leader := r.leader; leader != nil {
+		r.leader = nil
+		leader.proposals.failAll(&NotLeaderError{})
+	}
+}

@@ -1,0 +1,271 @@
+package system
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/directory"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/liveness"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/placement"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// memberID is the Raft ID of one replica of the group. The low half is its node. The high half
+// grows with each addition, so that a node that is removed and added again starts as a new replica.
+type memberID uint64
+
+func newMemberID(nodeID meta.NodeID, version ViewVersion) memberID {
+	return memberID(version)<<32 | memberID(nodeID)
+}
+
+func (id memberID) getNodeID() meta.NodeID { return meta.NodeID(id) }
+
+// state is the replicated state machine.
+type state struct {
+	appliedIndex, appliedTerm uint64
+
+	clusterID   string
+	viewVersion ViewVersion
+	nodes       []*nodeState // nodes[i].id is i+1
+	nextRangeID meta.RangeID
+	preferences []placement.LeasePreference // ascending by prefix; replaced, never modified
+	holds       []historyHold
+	// initialRanges[i] is range i+1 as the cluster began. It is immutable, and nil once no node needs it.
+	initialRanges []meta.RangeInfo
+
+	directory *directory.Directory
+	counts    *directory.Counts
+	// directoryChanges holds the entries that changed since the replica last emptied it.
+	directoryChanges []meta.RangeInfo
+}
+
+type nodeState struct {
+	id         meta.NodeID
+	identity   JoinRequest
+	membership meta.Membership
+	liveness   liveness.Record
+	// isDead means that the node's replicas are replaced. A heartbeat clears it.
+	isDead bool
+	// isReplaced means that another node joined at the same address. The node is dead as soon as it is
+	// not live, and is removed once it holds nothing. Until then, a restart on its own disk clears it.
+	isReplaced bool
+	memberID   memberID // zero unless the node holds a replica of the group
+	isVoter    bool
+	// version is the viewVersion of the last change that getRecord or isDead shows.
+	version ViewVersion
+	// report comes from the last heartbeat. Snapshots omit it.
+	report nodeReport
+}
+
+type historyHold struct {
+	id        HoldID
+	timestamp hlc.Timestamp
+	ttl       time.Duration
+}
+
+func newState() *state {
+	return &state{directory: directory.New(), counts: directory.NewCounts()}
+}
+
+// getNode returns nil for an unknown node.
+func (s *state) getNode(nodeID meta.NodeID) *nodeState {
+	if nodeID == 0 || int(nodeID) > len(s.nodes) {
+		return nil
+	}
+	return s.nodes[nodeID-1]
+}
+
+func (s *state) findStore(storeID StoreID) *nodeState {
+	for _, node := range s.nodes {
+		if node.identity.StoreID == storeID {
+			return node
+		}
+	}
+	return nil
+}
+
+func (s *state) addNode(identity JoinRequest) *nodeState {
+	node := &nodeState{id: meta.NodeID(len(s.nodes) + 1), identity: identity, liveness: liveness.NewRecord()}
+	s.nodes = append(s.nodes, node)
+	s.markChanged(node)
+	return node
+}
+
+func (s *state) markChanged(node *nodeState) {
+	s.viewVersion++
+	node.version = s.viewVersion
+}
+
+// mergeRange returns the range's entry, or false if info changed nothing.
+func (s *state) mergeRange(info meta.RangeInfo) (meta.RangeInfo, bool) {
+	change, isChanged := s.directory.Merge(info)
+	if isChanged {
+		s.counts.ApplyChange(change)
+	}
+	return change.Current, isChanged
+}
+
+// releaseInitialRanges drops the initial ranges once every node has sent a heartbeat or is dead.
+// A node that starts without them receives its replicas by snapshot.
+func (s *state) releaseInitialRanges() {
+	isAwaited := func(node *nodeState) bool { return !node.hasStarted() && !node.isDead }
+	if s.initialRanges != nil && !slices.ContainsFunc(s.nodes, isAwaited) {
+		s.initialRanges = nil
+	}
+}
+
+func (s *state) getHistoryHold() hlc.Timestamp {
+	lowest := hlc.MaxTimestamp
+	for _, hold := range s.holds {
+		lowest = min(lowest, hold.timestamp)
+	}
+	return lowest
+}
+
+// getViewUpdate returns what a node that has baseVersion lacks.
+func (s *state) getViewUpdate(baseVersion ViewVersion) viewUpdate {
+	if baseVersion >= s.viewVersion {
+		return viewUpdate{historyHold: hlc.MaxTimestamp}
+	}
+	update := viewUpdate{baseVersion: baseVersion, version: s.viewVersion, historyHold: s.getHistoryHold()}
+	for _, node := range s.nodes {
+		if node.version > baseVersion {
+			update.nodes = append(update.nodes, node.getRecord())
+		}
+	}
+	return update
+}
+
+func (s *state) getView() *View {
+	update := s.getViewUpdate(0)
+	return &View{Version: update.version, Nodes: update.nodes, HistoryHold: update.historyHold}
+}
+
+func (s *state) listPlacementNodes() []placement.Node {
+	nodes := make([]placement.Node, len(s.nodes))
+	for i, node := range s.nodes {
+		nodes[i] = placement.Node{Record: node.getRecord(), IsDead: node.isDead}
+	}
+	return nodes
+}
+
+func (s *state) getSnapshotMetadata() raftpb.SnapshotMetadata {
+	metadata := raftpb.SnapshotMetadata{Index: s.appliedIndex, Term: s.appliedTerm}
+	for _, node := range s.nodes {
+		if node.isVoter {
+			metadata.ConfState.Voters = append(metadata.ConfState.Voters, uint64(node.memberID))
+		} else if node.memberID != 0 {
+			metadata.ConfState.Learners = append(metadata.ConfState.Learners, uint64(node.memberID))
+		}
+	}
+	return metadata
+}
+
+// applyMemberChange mirrors a Raft configuration change in the node records.
+func (s *state) applyMemberChange(change raftpb.ConfChange) {
+	id := memberID(change.NodeID)
+	node := s.getNode(id.getNodeID())
+	node.memberID, node.isVoter = id, change.Type == raftpb.ConfChangeAddNode
+	if change.Type == raftpb.ConfChangeRemoveNode {
+		node.memberID = 0
+	}
+	s.markChanged(node)
+}
+
+func (n *nodeState) hasStarted() bool { return n.liveness.Incarnation != 0 }
+
+// isAvailable reports whether the node can take a new role now.
+func (n *nodeState) isAvailable() bool {
+	return n.liveness.IsLive && n.membership == meta.MembershipActive && !n.report.isClockWrong
+}
+
+func (n *nodeState) getRecord() meta.NodeRecord {
+	return meta.NodeRecord{
+		ID:              n.id,
+		Region:          n.identity.Region,
+		Address:         n.identity.Address,
+		HTTPAddress:     n.identity.HTTPAddress,
+		Membership:      n.membership,
+		Epoch:           n.liveness.Epoch,
+		IsLive:          n.liveness.IsLive,
+		EndedExpiration: n.liveness.EndedExpiration,
+		IsSystemMember:  n.memberID != 0,
+	}
+}
+
+// appendCore appends everything but the ranges.
+func (s *state) appendCore(buffer []byte) []byte {
+	buffer = wire.AppendInt(buffer, s.appliedIndex)
+	buffer = wire.AppendInt(buffer, s.appliedTerm)
+	buffer = wire.AppendBytes(buffer, s.clusterID)
+	buffer = wire.AppendInt(buffer, s.viewVersion)
+	buffer = wire.AppendInt(buffer, s.nextRangeID)
+	buffer = appendList(buffer, s.nodes, (*nodeState).appendTo)
+	buffer = appendList(buffer, s.preferences, appendPreference)
+	return appendList(buffer, s.holds, historyHold.appendTo)
+}
+
+func decodeCore(decoder *wire.Decoder) *state {
+	s := newState()
+	s.appliedIndex = wire.ReadInt[uint64](decoder)
+	s.appliedTerm = wire.ReadInt[uint64](decoder)
+	s.clusterID = decoder.ReadString()
+	s.viewVersion = wire.ReadInt[ViewVersion](decoder)
+	s.nextRangeID = wire.ReadInt[meta.RangeID](decoder)
+	s.nodes = decodeList(decoder, decodeNodeState)
+	s.preferences = decodeList(decoder, decodePreference)
+	s.holds = decodeList(decoder, decodeHistoryHold)
+	for i, node := range s.nodes {
+		node.id = meta.NodeID(i + 1)
+	}
+	return s
+}
+
+func (n *nodeState) appendTo(buffer []byte) []byte {
+	buffer = n.identity.appendTo(buffer)
+	buffer = wire.AppendInt(buffer, n.membership)
+	buffer = n.liveness.AppendTo(buffer)
+	buffer = wire.AppendBool(buffer, n.isDead)
+	buffer = wire.AppendBool(buffer, n.isReplaced)
+	buffer = wire.AppendInt(buffer, n.memberID)
+	buffer = wire.AppendBool(buffer, n.isVoter)
+	return wire.AppendInt(buffer, n.version)
+}
+
+func decodeNodeState(decoder *wire.Decoder) *nodeState {
+	return &nodeState{
+		identity:   decodeJoinRequest(decoder),
+		membership: decodeEnum(decoder, meta.MembershipRemoved),
+		liveness:   liveness.DecodeRecord(decoder),
+		isDead:     decoder.ReadBool(),
+		isReplaced: decoder.ReadBool(),
+		memberID:   wire.ReadInt[memberID](decoder),
+		isVoter:    decoder.ReadBool(),
+		version:    wire.ReadInt[ViewVersion](decoder),
+	}
+}
+
+func appendPreference(preference placement.LeasePreference, buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(buffer, preference.Prefix), preference.Region)
+}
+
+func decodePreference(decoder *wire.Decoder) placement.LeasePreference {
+	return placement.LeasePreference{Prefix: bytes.Clone(decoder.ReadBytes()), Region: meta.Region(decoder.ReadString())}
+}
+
+func (h historyHold) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(append(buffer, h.id[:]...), h.timestamp), h.ttl)
+}
+
+func decodeHistoryHold(decoder *wire.Decoder) historyHold {
+	return historyHold{
+		id:        decodeRandomID(decoder),
+		timestamp: wire.ReadInt[hlc.Timestamp](decoder),
+		ttl:       wire.ReadInt[time.Duration](decoder),
+	}
+}
