@@ -5,6 +5,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
@@ -13,6 +14,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/system"
 )
+
+// messageOverheadBytes is the memory of a queued message beyond its payload.
+const messageOverheadBytes = 96
 
 // Config holds a node's settings. Start from NewConfig.
 type Config struct {
@@ -33,10 +37,10 @@ type Dependencies struct {
 	// Engine has been through store.Bootstrap.
 	Engine engine.Engine
 	// StoreLog and SystemLog are separate logs that have not been replayed. SystemLog stays empty
-	// unless the node becomes a member of the system group. It is replayed with firstSegment 0,
-	// which must mean the oldest segment that remains.
-	StoreLog, SystemLog store.Log
-	Network             meta.Network
+	// unless the node becomes a member of the system group.
+	StoreLog  store.Log
+	SystemLog system.Log
+	Network   meta.Network
 	// StoreExecutor runs ProcessStore, and SystemExecutor runs ProcessSystem.
 	StoreExecutor, SystemExecutor eventloop.Executor
 	Logger                        *slog.Logger
@@ -51,33 +55,121 @@ type Dependencies struct {
 type Node struct {
 	Store  *store.Store
 	Member *system.Member
+
+	agent                         *system.Agent
+	storeExecutor, systemExecutor eventloop.Executor
+	inboxBytes                    int64
+	queuedBytes                   [meta.ChannelCount]atomic.Int64
 }
 
 // Open recovers a node from its engine and logs.
-func Open(config Config, dependencies Dependencies) (*Node, error) { return nil, errors.ErrUnsupported }
+func Open(config Config, dependencies Dependencies) (*Node, error) {
+	agent := system.NewAgent(config.System, system.AgentDependencies{
+		Time:         dependencies.Time,
+		Network:      dependencies.Network,
+		Logger:       dependencies.Logger,
+		View:         dependencies.View,
+		OnViewChange: dependencies.OnViewChange,
+	})
+	member, err := system.OpenMember(config.System, system.MemberDependencies{
+		Time:     dependencies.Time,
+		Log:      dependencies.SystemLog,
+		Network:  dependencies.Network,
+		Executor: dependencies.SystemExecutor,
+		Logger:   dependencies.Logger,
+		GetView:  agent.GetView,
+	})
+	if err != nil {
+		return nil, err
+	}
+	localStore, err := store.Open(config.Store, store.Dependencies{
+		Time:     dependencies.Time,
+		Engine:   dependencies.Engine,
+		Log:      dependencies.StoreLog,
+		Network:  dependencies.Network,
+		Cluster:  agent,
+		Executor: dependencies.StoreExecutor,
+		Logger:   dependencies.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	agent.SetStore(localStore)
+	return &Node{
+		Store:          localStore,
+		Member:         member,
+		agent:          agent,
+		storeExecutor:  dependencies.StoreExecutor,
+		systemExecutor: dependencies.SystemExecutor,
+		inboxBytes:     config.InboxBytes,
+	}, nil
+}
 
 // ProcessStore is the eventloop.ProcessFunc of the store's thread.
-func (n *Node) ProcessStore() (hlc.Instant, error) { return 0, errors.ErrUnsupported }
+func (n *Node) ProcessStore() (hlc.Instant, error) {
+	// The store flushes the sync that the agent asks for, and the agent sends what the store publishes.
+	n.agent.StartHeartbeat()
+	storeDeadline, err := n.Store.Process()
+	if err != nil {
+		return 0, err
+	}
+	agentDeadline, err := n.agent.Process()
+	return min(storeDeadline, agentDeadline), err
+}
 
 // ProcessSystem is the eventloop.ProcessFunc of the system thread.
-func (n *Node) ProcessSystem() (hlc.Instant, error) { return 0, errors.ErrUnsupported }
+func (n *Node) ProcessSystem() (hlc.Instant, error) { return n.Member.Process() }
 
 // Deliver queues a message for its channel's thread, and keeps payload. It is safe for concurrent use and never blocks.
-func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {}
+func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
+	queuedBytes, sizeBytes := &n.queuedBytes[channel], int64(len(payload))+messageOverheadBytes
+	// An empty inbox takes a message of any size.
+	if total := queuedBytes.Add(sizeBytes); total > max(n.inboxBytes, sizeBytes) {
+		queuedBytes.Add(-sizeBytes)
+		return
+	}
+	n.GetExecutor(channel).Post(func() {
+		queuedBytes.Add(-sizeBytes)
+		switch channel {
+		case meta.ChannelSystemRequest:
+			n.Member.HandleRequest(from, payload)
+		case meta.ChannelSystemRaft:
+			n.Member.HandleMemberMessage(from, payload)
+		case meta.ChannelSystemReply:
+			n.agent.HandleReply(from, payload)
+		default:
+			n.Store.HandleMessage(from, channel, payload)
+		}
+	})
+}
+
+// GetExecutor returns the executor of the thread that handles a channel.
+func (n *Node) GetExecutor(channel meta.Channel) eventloop.Executor {
+	if channel == meta.ChannelSystemRequest || channel == meta.ChannelSystemRaft {
+		return n.systemExecutor
+	}
+	return n.storeExecutor
+}
 
 // GetView returns the latest node records. It is safe for concurrent use.
-func (n *Node) GetView() *system.View { return nil }
+func (n *Node) GetView() *system.View { return n.agent.GetView() }
 
 // IsLive reports whether the node's epoch is valid now. It is safe for concurrent use.
-func (n *Node) IsLive() bool { return false }
+func (n *Node) IsLive() bool { return n.agent.IsLive() }
 
 // StartDraining prepares a shutdown: the node hands over its leases and the system group's leadership,
 // and its record becomes MembershipDraining until it restarts. It is safe for concurrent use. The handover
-// is complete when the store has no leases and Member.GetLeader is another node.
-func (n *Node) StartDraining() {}
+// is complete when the store has no leases and Member.CanHandOverLeadership is false.
+func (n *Node) StartDraining() {
+	n.systemExecutor.Post(n.Member.StartDraining)
+	n.storeExecutor.Post(func() {
+		n.Store.SetDraining(true)
+		n.agent.StartDraining()
+	})
+}
 
 // NeedsNewIdentity reports whether err, from Open or a ProcessFunc, means that the node must set
 // its data aside and join under a new ID.
 func NeedsNewIdentity(err error) bool {
-	return errors.Is(err, system.ErrStaleDisk) || errors.Is(err, system.ErrNodeReplaced)
+	return errors.Is(err, store.ErrStaleDisk) || errors.Is(err, system.ErrNodeReplaced)
 }

@@ -119,11 +119,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View) (
 		return nil, err
 	}
 	for channel := range meta.ChannelCount {
-		loop := r.storeLoop
-		if channel == meta.ChannelSystemRequest || channel == meta.ChannelSystemRaft {
-			loop = r.systemLoop
-		}
-		r.transport.SetReceiver(channel, transport.Receiver{Deliver: r.node.Deliver, Executor: loop})
+		r.transport.SetReceiver(channel, transport.Receiver{Deliver: r.node.Deliver, Executor: r.node.GetExecutor(channel)})
 	}
 	r.monitor = newMonitor(p, r, logger, front.setServing)
 	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, engine: disks.engine})

@@ -43,7 +43,7 @@ func (r *runningNode) waitForHandover(ctx context.Context) {
 	for r.hasSuccessor() && sleep(ctx, handoverPollInterval) {
 		status, err := eventloop.Query(ctx, r.storeLoop, r.node.Store.GetStatus)
 		remainingCount := status.LeaseCount
-		if r.node.Member.GetLeader() == r.id && len(r.node.GetView().ListMembers()) > 1 {
+		if r.node.Member.CanHandOverLeadership() {
 			remainingCount++
 		}
 		switch {

@@ -61,7 +61,7 @@ type Agent struct {
 	isSyncing     bool
 	isDraining    bool
 	lastOutcome   heartbeatOutcome
-	// epochEnds has at most one request per node. Each travels with every heartbeat until the node's record changes.
+	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
 }
 
@@ -89,7 +89,9 @@ func (a *Agent) IsLive() bool {
 func (a *Agent) GetLiveness() meta.Liveness { return a.holder.GetLiveness() }
 
 // GetNode implements store.Cluster.
-func (a *Agent) GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool) { return a.GetView().GetNode(nodeID) }
+func (a *Agent) GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool) {
+	return a.GetView().GetNode(nodeID)
+}
 
 // GetHistoryHold implements store.Cluster.
 func (a *Agent) GetHistoryHold() hlc.Timestamp { return a.GetView().HistoryHold }
@@ -173,6 +175,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds})
 	}
+	a.epochEnds = nil
 }
 
 func (a *Agent) sendRequest(to meta.NodeID, r *request) {
@@ -249,10 +252,6 @@ func (a *Agent) updateView(update viewUpdate) {
 		return
 	}
 	a.view.Store(view)
-	a.epochEnds = slices.DeleteFunc(a.epochEnds, func(request epochEndRequest) bool {
-		record, _ := view.GetNode(request.nodeID)
-		return record.Epoch > request.epoch || record.IsLive && !request.wasLive
-	})
 	if a.dependencies.OnViewChange != nil {
 		a.dependencies.OnViewChange(view, !view.hasSameTopology(previous))
 	}

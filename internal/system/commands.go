@@ -293,7 +293,9 @@ type setPreferenceCommand struct{ preference placement.LeasePreference }
 func (c setPreferenceCommand) apply(s *state) error {
 	preferences := slices.Clone(s.preferences)
 	index, isPresent := slices.BinarySearchFunc(preferences, c.preference.Prefix,
-		func(preference placement.LeasePreference, prefix []byte) int { return bytes.Compare(preference.Prefix, prefix) })
+		func(preference placement.LeasePreference, prefix []byte) int {
+			return bytes.Compare(preference.Prefix, prefix)
+		})
 	if isPresent {
 		preferences = slices.Delete(preferences, index, index+1)
 	}

@@ -9,23 +9,17 @@ import (
 	"github.com/tidemark-db/tidemark/internal/placement"
 )
 
-const (
-	// maxQueuedChanges bounds the directory changes that wait for the planner. Beyond it, the index is rebuilt.
-	maxQueuedChanges = 1 << 20
-	// A node's request rate has changed if it differs from the planned one by loadChangeFraction of that,
-	// plus minLoadChange requests per second.
-	loadChangeFraction = 0.1
-	minLoadChange      = 20
-)
+// maxQueuedChanges bounds the directory changes that wait for the planner. Beyond it, the index is rebuilt.
+const maxQueuedChanges = 1 << 20
 
 // controller runs the placement planner in the background, and delivers its orders.
 // It does nothing while no input has changed and no order is unfinished.
 type controller struct {
 	leader *leader
 	// index is nil before the first run. It belongs to the background task while isRunning.
-	index     *placement.RangeIndex
-	isRunning bool
-	nextRun   hlc.Instant
+	index                      *placement.RangeIndex
+	isRunning                  bool
+	nextRun, nextLoadBalancing hlc.Instant
 	// changes holds the directory entries that index lacks, unless needsRebuild.
 	changes      []meta.RangeInfo
 	needsRebuild bool
@@ -58,8 +52,8 @@ func (c *controller) tick(now hlc.Instant) {
 	}
 	l := c.leader
 	c.nextRun = now.Add(l.config.PlanInterval)
-	isRebuild := c.index == nil || c.needsRebuild
-	if !isRebuild && len(c.changes) == 0 && len(c.orders) == 0 && !c.hasChangedInputs() {
+	isRebuild, isLoadDue := c.index == nil || c.needsRebuild, c.isLoadBalancingDue(now)
+	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.orders) == 0 && !c.hasChangedInputs() {
 		return
 	}
 	if isRebuild {
@@ -84,6 +78,9 @@ func (c *controller) tick(now hlc.Instant) {
 			index.UpdateRange(info)
 		}
 		planned := placement.Plan(index, nodes, orders)
+		if isLoadDue {
+			planned = placement.BalanceLoad(index, nodes, planned)
+		}
 		l.Executor.Post(func() {
 			c.isRunning, c.orders = false, planned
 			if l.replica.leader == l {
@@ -91,6 +88,15 @@ func (c *controller) tick(now hlc.Instant) {
 			}
 		})
 	})
+}
+
+// isLoadBalancingDue is true once per placement.LoadInterval, unless no node has a hot range.
+func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
+	if now < c.nextLoadBalancing {
+		return false
+	}
+	c.nextLoadBalancing = now.Add(placement.LoadInterval)
+	return slices.ContainsFunc(c.leader.sessions, func(s *session) bool { return len(s.hotRanges) > 0 })
 }
 
 func (c *controller) describeNode(node *nodeState) placement.Node {
@@ -103,12 +109,12 @@ func (c *controller) describeNode(node *nodeState) placement.Node {
 
 func (c *controller) hasChangedInputs() bool {
 	s := c.leader.state
-	isSamePreference := func(a, b placement.LeasePreference) bool { return a.Region == b.Region && slices.Equal(a.Prefix, b.Prefix) }
+	isSamePreference := func(a, b placement.LeasePreference) bool {
+		return a.Region == b.Region && slices.Equal(a.Prefix, b.Prefix)
+	}
 	isSameNode := func(planned placement.Node, node *nodeState) bool {
 		current := c.describeNode(node)
-		plannedRate, currentRate := float64(planned.Load.RequestsPerSecond), float64(current.Load.RequestsPerSecond)
-		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
-			max(currentRate-plannedRate, plannedRate-currentRate) < loadChangeFraction*plannedRate+minLoadChange
+		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow
 	}
 	return !slices.EqualFunc(c.preferences, s.preferences, isSamePreference) || !slices.EqualFunc(c.nodes, s.nodes, isSameNode)
 }

@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // Errors that stop a node. They are returned, wrapped, by Agent.Process and Member.Process.
 var (
 	// ErrStaleDisk means that the data directory is an old copy. The node sets it aside and joins under a new ID.
-	ErrStaleDisk = errors.New("the data directory is older than what this node has acknowledged")
+	ErrStaleDisk = store.ErrStaleDisk
 	// ErrNodeReplaced means that another node has joined at this node's address and the ID has been
 	// removed. The node sets its data aside and joins under a new ID.
 	ErrNodeReplaced = errors.New("this node has been replaced and removed from the cluster")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
-	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -48,13 +47,13 @@ type InitRequest struct {
 // Initialize writes a new cluster's state to the empty system log of request.FirstMember, and calls
 // done, from any goroutine, with that node's JoinResult once the state is durable. The caller then
 // reopens the log and starts the node. All other nodes get their results from Member.Join.
-func Initialize(log store.Log, request InitRequest, done func(JoinResult, error)) {
+func Initialize(log Log, request InitRequest, done func(JoinResult, error)) {
 	s, err := newInitialState(request)
 	if err != nil {
 		done(JoinResult{}, meta.NewError(meta.CodeInvalidArgument, "%v", err))
 		return
 	}
-	if err := log.Replay(0, func([]byte) error { return errors.New("it is not empty") }); err != nil {
+	if err := log.Replay(log.GetOldestSegment(), func([]byte) error { return errors.New("it is not empty") }); err != nil {
 		done(JoinResult{}, fmt.Errorf("initialize the system log: %w", err))
 		return
 	}

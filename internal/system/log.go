@@ -5,8 +5,16 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/raftutil"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
+
+// Log is a member's own log. Its checkpoints are records, so it is replayed from whichever segment is the oldest.
+type Log interface {
+	store.Log
+	GetOldestSegment() uint64
+}
 
 // recordKind is the first byte of a record of the system log.
 //
@@ -46,8 +54,7 @@ func encodeCountersRecord(counters []memberCounter) []byte {
 }
 
 func encodeRaftRecord(use snapshotUse, hardState raftpb.HardState, entries []raftpb.Entry) []byte {
-	record := appendProto(&hardState, []byte{byte(recordRaft), byte(use)})
-	return appendList(record, entries, func(entry raftpb.Entry, buffer []byte) []byte { return appendProto(&entry, buffer) })
+	return raftutil.AppendEntries(raftutil.AppendHardState([]byte{byte(recordRaft), byte(use)}, hardState), entries)
 }
 
 func encodeChunkRecord(chunkIndex int, chunk []byte) []byte {
@@ -78,8 +85,8 @@ func (r *recovery) replayRecord(record []byte) error {
 	case recordCounters:
 		r.counters = decodeList(decoder, decodeMemberCounter)
 	case recordRaft:
-		use, hardState := decodeEnum(decoder, snapshotInstall), decodeProto[raftpb.HardState](decoder)
-		entries := decodeList(decoder, decodeProto[raftpb.Entry])
+		use, hardState := decodeEnum(decoder, snapshotInstall), raftutil.DecodeHardState(decoder)
+		entries := raftutil.DecodeEntries(decoder)
 		if hardState != (raftpb.HardState{}) {
 			r.hardState = hardState
 		}

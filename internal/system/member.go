@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // dormantWakeInterval is the timer of a member that has nothing to wait for.
@@ -24,7 +23,7 @@ const dormantWakeInterval = time.Hour
 // MemberDependencies are a Member's connections to time, disk, network and threads.
 type MemberDependencies struct {
 	Time     hlc.Source
-	Log      store.Log
+	Log      Log
 	Network  meta.Network
 	Executor eventloop.Executor
 	Logger   *slog.Logger
@@ -63,7 +62,7 @@ type Member struct {
 // OpenMember recovers a member from its log.
 func OpenMember(config Config, dependencies MemberDependencies) (*Member, error) {
 	var recovered recovery
-	err := dependencies.Log.Replay(0, recovered.replayRecord)
+	err := dependencies.Log.Replay(dependencies.Log.GetOldestSegment(), recovered.replayRecord)
 	if err == nil {
 		err = recovered.validate()
 	}

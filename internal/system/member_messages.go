@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -12,7 +13,7 @@ type memberMessageKind uint8
 const (
 	// messageRaft has a raft message.
 	messageRaft memberMessageKind = iota
-	// messageChunk has a part of a snapshot, the addresses and term of a MsgSnap, and the transfer's ID as nonce.
+	// messageChunk has a part of a snapshot, and the transfer's ID as nonce.
 	messageChunk
 	// messageChunkAck has the nonce and the chunkIndex of a chunk that is durable.
 	messageChunkAck
@@ -28,6 +29,7 @@ type memberMessage struct {
 	wall     hlc.Timestamp
 	counters []memberCounter
 
+	// raft has only From, To and Term, unless kind is messageRaft.
 	raft       raftpb.Message
 	nonce      uint64
 	chunkIndex int
@@ -38,7 +40,11 @@ func (m *memberMessage) encode() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 128+m.raft.Size()+len(m.chunk)), m.kind)
 	buffer = wire.AppendInt(buffer, m.wall)
 	buffer = appendList(buffer, m.counters, memberCounter.appendTo)
-	buffer = appendProto(&m.raft, buffer)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, m.raft.From), m.raft.To)
+	if m.kind == messageRaft {
+		return raftutil.AppendMessage(buffer, &m.raft)
+	}
+	buffer = wire.AppendInt(buffer, m.raft.Term)
 	buffer = wire.AppendInt(buffer, m.nonce)
 	buffer = wire.AppendInt(buffer, m.chunkIndex)
 	return wire.AppendBytes(buffer, m.chunk)
@@ -47,38 +53,19 @@ func (m *memberMessage) encode() []byte {
 func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 	decoder := wire.NewDecoder(payload)
 	m := &memberMessage{
-		kind:       decodeEnum(decoder, messageProbeReply),
-		wall:       wire.ReadInt[hlc.Timestamp](decoder),
-		counters:   decodeList(decoder, decodeMemberCounter),
-		raft:       decodeProto[raftpb.Message](decoder),
-		nonce:      wire.ReadInt[uint64](decoder),
-		chunkIndex: wire.ReadInt[int](decoder),
-		chunk:      decoder.ReadBytes(),
+		kind:     decodeEnum(decoder, messageProbeReply),
+		wall:     wire.ReadInt[hlc.Timestamp](decoder),
+		counters: decodeList(decoder, decodeMemberCounter),
 	}
+	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)
+	if m.kind == messageRaft {
+		m.raft = raftutil.DecodeMessage(decoder)
+	} else {
+		m.raft.Term = wire.ReadInt[uint64](decoder)
+		m.nonce = wire.ReadInt[uint64](decoder)
+		m.chunkIndex = wire.ReadInt[int](decoder)
+		m.chunk = decoder.ReadBytes()
+	}
+	m.raft.From, m.raft.To = from, to
 	return m, decoder.Finish()
-}
-
-// protoMessage is a pointer to a type of package raftpb.
-type protoMessage[T any] interface {
-	*T
-	Size() int
-	MarshalTo(buffer []byte) (int, error)
-	Unmarshal(encoded []byte) error
-}
-
-func appendProto[T any, P protoMessage[T]](message P, buffer []byte) []byte {
-	size := message.Size()
-	buffer = append(wire.AppendInt(buffer, size), make([]byte, size)...)
-	if _, err := message.MarshalTo(buffer[len(buffer)-size:]); err != nil {
-		panic(err) // The generated code has no failing path.
-	}
-	return buffer
-}
-
-func decodeProto[T any, P protoMessage[T]](decoder *wire.Decoder) T {
-	var message T
-	if P(&message).Unmarshal(decoder.ReadBytes()) != nil {
-		decoder.Fail()
-	}
-	return message
 }

@@ -2,8 +2,6 @@ package system
 
 import (
 	"fmt"
-	"io"
-	"log"
 	"math"
 
 	"go.etcd.io/raft/v3"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -70,7 +69,7 @@ func newReplica(h *host, recovered *recovery) *replica {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger:                    raftutil.Logger,
 	})
 	r.fail(err)
 	r.handleReady()
@@ -132,9 +131,7 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 		if r.state == nil || r.writer.isFull() || message.Type == raftpb.MsgPreVote && r.hasRecentLeader(now) {
 			return
 		}
-	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 	default:
-		return
 	}
 	r.recordContact(&message, now)
 	r.step(message)

@@ -123,7 +123,7 @@ func (r *replica) startTransfer(request *raftpb.Message) {
 		encoder: newSnapshotEncoder(r.state),
 		message: memberMessage{
 			kind:  messageChunk,
-			raft:  raftpb.Message{Type: raftpb.MsgSnap, From: request.From, To: request.To, Term: request.Term},
+			raft:  raftpb.Message{From: request.From, To: request.To, Term: request.Term},
 			nonce: r.random.Uint64(),
 		},
 	}
@@ -188,6 +188,7 @@ func (r *replica) handleChunk(message *memberMessage, now hlc.Instant) {
 	if incoming.decoder.isComplete {
 		// Raft ignores the snapshot if the log has caught up meanwhile. Otherwise saveReady installs it.
 		message.raft.Snapshot = &raftpb.Snapshot{Metadata: incoming.decoder.state.getSnapshotMetadata()}
+		message.raft.Type = raftpb.MsgSnap
 		r.step(message.raft)
 		r.handleReady()
 		s.incoming = nil
