@@ -194,7 +194,7 @@ func describeChange(previous, next *meta.Descriptor) raftpb.ConfChange {
 }
 
 // Campaign starts an election with a pre-vote, which cannot disturb a leader that others follow.
-func (g *Group) Campaign() { g.Step(&raftpb.Message{Type: raftpb.MsgHup}) }
+func (g *Group) Campaign() { _ = g.getNode().Campaign() }
 
 // ForceCampaign starts an election without a pre-vote.
 func (g *Group) ForceCampaign() { g.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow}) }
