@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Batch describes consecutive seeds to run in parallel.
+type Batch struct {
+	FirstSeed   Seed
+	SeedCount   int
+	WorkerCount int
+	// MaxFailureCount is the number of failures after which no further seed starts.
+	MaxFailureCount int
+}
+
+// Summary is the outcome of a Batch.
+type Summary struct {
+	RunCount      int
+	SimulatedTime time.Duration
+	Counts        Counts
+	// Failures is in ascending order of seed.
+	Failures []Result
+}
+
+// RunBatch runs the seeds of batch.
+func RunBatch(batch Batch) Summary {
+	summary := Summary{Counts: Counts{}}
+	var mutex sync.Mutex
+	takeSeed := func() (Seed, bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if summary.RunCount == batch.SeedCount || len(summary.Failures) >= batch.MaxFailureCount {
+			return 0, false
+		}
+		summary.RunCount++
+		return batch.FirstSeed + Seed(summary.RunCount-1), true
+	}
+	addResult := func(result Result) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		summary.SimulatedTime += result.SimulatedTime
+		summary.Counts.Add(result.Counts)
+		if result.Err != nil {
+			summary.Failures = append(summary.Failures, result)
+		}
+	}
+	var workers sync.WaitGroup
+	for range batch.WorkerCount {
+		workers.Go(func() {
+			for seed, isTaken := takeSeed(); isTaken; seed, isTaken = takeSeed() {
+				addResult(Run(seed, nil))
+			}
+		})
+	}
+	workers.Wait()
+	slices.SortFunc(summary.Failures, func(a, b Result) int { return cmp.Compare(a.Seed, b.Seed) })
+	return summary
+}

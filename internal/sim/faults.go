@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/placement"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// fault injects one fault at a running process. It ends by itself after duration.
+type fault func(s *simulation, p *process, duration time.Duration)
+
+// listFaults repeats the faults that should be more frequent.
+func listFaults() []fault {
+	return []fault{
+		injectIsolation, injectIsolation, injectOneWayIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
+		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause,
+		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk,
+		injectClockStep, injectClockStep, injectClusterClockStep, injectSlowStore,
+	}
+}
+
+// injectFaults runs the fault phase. Each run uses its own subset of the faults and operations,
+// since one kind of fault can hide the bugs that another would expose.
+func (s *simulation) injectFaults() {
+	r, p := s.random, &s.parameters
+	s.runFor(r.drawDuration(0, 3*time.Second))
+	s.isInjectingFaults, s.noise = true, p.noise
+	if faults := drawSubset(r, listFaults()); len(faults) > 0 {
+		s.repeatAtRandom(p.faultInterval, func() {
+			if target := s.drawFaultTarget(); target != nil {
+				duration := s.drawFaultDuration()
+				s.noteFault(duration)
+				drawElement(r, faults...)(s, target, duration)
+			}
+		})
+	}
+	if operations := drawSubset(r, listOperations()); len(operations) > 0 {
+		s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
+	}
+	s.repeatAtRandom(p.writeInterval, s.startRandomWrite)
+	s.repeatAtRandom(p.readInterval, s.startRandomRead)
+	s.runFor(p.faultPhase)
+	s.isInjectingFaults, s.noise = false, networkNoise{}
+}
+
+func drawSubset[T any](r random, elements []T) []T {
+	omittedPercent := drawElement(r, 0, 50, 75)
+	return slices.DeleteFunc(elements, func(T) bool { return r.drawChance(omittedPercent) })
+}
+
+// repeatAtRandom calls action until the end of the fault phase.
+func (s *simulation) repeatAtRandom(meanInterval time.Duration, action func()) {
+	s.schedule(s.random.drawDuration(0, 2*meanInterval), func() {
+		if s.isInjectingFaults {
+			s.repeatAtRandom(meanInterval, action)
+			action()
+		}
+	})
+}
+
+// drawFaultTarget prefers the nodes whose failure matters most.
+func (s *simulation) drawFaultTarget() *process {
+	switch s.random.IntN(5) {
+	case 0:
+		return s.findSystemLeader()
+	case 1, 2:
+		return s.getLeaseholder(s.drawKey()).getRunningProcess()
+	default:
+		return s.drawMachine().getRunningProcess()
+	}
+}
+
+func (s *simulation) drawFaultDuration() time.Duration {
+	return s.random.drawSkewedDuration(s.parameters.maxFaultDuration, 2)
+}
+
+// noteFault records that something is broken for duration from now.
+func (s *simulation) noteFault(duration time.Duration) {
+	s.faultsEndAt = max(s.faultsEndAt, s.now+duration)
+}
+
+// heal waits for the end of all faults, and corrects the clocks. Timestamps that a majority has
+// accepted are floors forever, so unless only one clock was wrong, the fastest clock becomes the true one.
+func (s *simulation) heal() {
+	for _, p := range s.listProcesses() {
+		p.failsNextSync = false
+	}
+	for s.now < s.faultsEndAt {
+		s.runFor(s.faultsEndAt - s.now)
+	}
+	s.tracef("all faults have ended")
+	if !s.parameters.hasOneBadClock {
+		s.clusterClockOffset = s.highestClockOffset
+	}
+	for _, m := range s.machines {
+		s.correctClock(m)
+	}
+}
+
+func (s *simulation) drawChannels() channelSet {
+	return drawElement(s.random, allChannels, allChannels, allChannels, storeChannels, systemChannels, raftChannel, updateChannel, snapshotChannel)
+}
+
+func injectIsolation(s *simulation, p *process, duration time.Duration) {
+	s.isolate(p.machine, s.drawChannels(), duration)
+}
+
+func injectOneWayIsolation(s *simulation, p *process, duration time.Duration) {
+	channels, isOutbound := s.drawChannels(), s.random.drawChance(50)
+	for _, other := range s.machines {
+		if isOutbound {
+			s.cutOneWay(p.machine, other, channels, duration)
+		} else {
+			s.cutOneWay(other, p.machine, channels, duration)
+		}
+	}
+}
+
+func injectLinkCut(s *simulation, p *process, duration time.Duration) {
+	other, channels := s.drawMachine(), s.drawChannels()
+	if s.random.drawChance(70) {
+		s.cutOneWay(p.machine, other, channels, duration)
+	}
+	if s.random.drawChance(70) {
+		s.cutOneWay(other, p.machine, channels, duration)
+	}
+}
+
+func injectBipartition(s *simulation, _ *process, duration time.Duration) {
+	sides := s.random.Uint32()
+	for _, a := range s.machines {
+		for _, b := range s.machines {
+			if sides>>a.index&1 != sides>>b.index&1 {
+				s.cutOneWay(a, b, allChannels, duration)
+			}
+		}
+	}
+}
+
+func injectHeldLinks(s *simulation, p *process, duration time.Duration) {
+	channels := s.drawChannels()
+	for _, other := range s.machines {
+		if s.random.drawChance(60) {
+			s.holdOneWay(p.machine, other, channels, duration)
+		}
+		if s.random.drawChance(30) {
+			s.holdOneWay(other, p.machine, channels, duration)
+		}
+	}
+}
+
+func injectCrash(_ *simulation, p *process, duration time.Duration) { p.machine.restartAfter(duration) }
+
+func injectQuickRestart(_ *simulation, p *process, _ time.Duration) { p.machine.restartAfter(0) }
+
+func injectPowerLoss(s *simulation, _ *process, duration time.Duration) {
+	for _, p := range s.listProcesses() {
+		p.machine.restartAfter(s.random.drawDuration(0, duration/4))
+	}
+}
+
+func injectGracefulRestart(s *simulation, p *process, duration time.Duration) {
+	s.tracef("%v: starts draining", p.machine)
+	p.node.StartDraining()
+	s.schedule(duration/2, func() {
+		if p.machine.process == p {
+			p.machine.restartAfter(duration / 2)
+		}
+	})
+}
+
+func injectPause(s *simulation, p *process, duration time.Duration) {
+	s.tracef("%v: pauses for %v", p.machine, duration)
+	p.machine.pausedUntil = s.now + duration
+}
+
+func injectSlowDisk(s *simulation, p *process, duration time.Duration) {
+	s.tracef("%v: the disk is slow for %v", p.machine, duration)
+	p.machine.diskSlowUntil = s.now + duration
+}
+
+func injectDiskStall(s *simulation, p *process, duration time.Duration) {
+	s.tracef("%v: the disk stalls for %v", p.machine, duration)
+	p.machine.diskStalledUntil = s.now + duration
+}
+
+func injectSyncFailure(s *simulation, p *process, _ time.Duration) {
+	s.tracef("%v: the next sync fails", p.machine)
+	p.failsNextSync = true
+}
+
+func injectResourceShortage(s *simulation, p *process, duration time.Duration) {
+	setShortage := p.machine.disk.engine.SetOverloaded
+	if s.random.drawChance(50) {
+		setShortage = p.node.Store.SetDiskLow
+	}
+	s.tracef("%v: is short of disk space or compactions for %v", p.machine, duration)
+	p.storeThread.Post(func() { setShortage(true) })
+	s.schedule(duration, func() { p.storeThread.Post(func() { setShortage(false) }) })
+}
+
+func injectSlowStore(s *simulation, p *process, duration time.Duration) {
+	faults := drawElement(s.random, store.Faults{ApplyDelay: duration / 4}, store.Faults{HoldKey: s.drawKey().GetKey(), HoldDuration: duration / 4})
+	s.tracef("%v: store faults %+v for %v", p.machine, faults, duration)
+	p.storeThread.Post(func() { p.node.Store.SetFaults(faults) })
+	s.schedule(duration, func() { p.storeThread.Post(func() { p.node.Store.SetFaults(store.Faults{}) }) })
+}
+
+// injectClockStep moves a wall clock by anything from a fraction of the clock bound to hours.
+func injectClockStep(s *simulation, p *process, duration time.Duration) {
+	m := p.machine
+	if s.parameters.hasOneBadClock {
+		m = s.machines[s.parameters.keyCount%s.parameters.machineCount]
+	}
+	size := drawElement(s.random, 500*time.Millisecond, 2*time.Second, 10*time.Second, 5*time.Hour)
+	s.setClockOffset(m, m.clock.offset+s.random.drawDuration(-size, size))
+	s.schedule(duration, func() { s.correctClock(m) })
+}
+
+// injectClusterClockStep moves all clocks forward together, which ages request records and versions.
+func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
+	step := s.random.drawDuration(0, 90*time.Second)
+	s.clusterClockOffset += step
+	for _, m := range s.machines {
+		s.setClockOffset(m, m.clock.offset+step)
+	}
+}
+
+// canLoseNode reports whether every range and the system group would keep a majority without any one node.
+func (s *simulation) canLoseNode() bool {
+	leader := s.findSystemLeader()
+	if s.hasLostNode || s.parameters.machineCount < placement.ReplicationFactor || leader == nil {
+		return false
+	}
+	return len(s.listSystemVoters(leader)) >= placement.ReplicationFactor && !slices.ContainsFunc(s.listRanges(), func(r rangeState) bool {
+		return r.Descriptor.CountVoters() < placement.ReplicationFactor
+	})
+}
+
+func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
+	if s.canLoseNode() && p.machine.process == p {
+		s.tracef("%v: loses its disk", p.machine)
+		s.hasLostNode = true
+		s.counts[CounterEmptyDisk]++
+		p.machine.restartAfter(duration)
+		p.machine.disk = newDisk()
+	}
+}
+
+// injectOldDisk copies the disk, and restores the copy once the system group has acknowledged a later heartbeat.
+// An old disk that nobody else has seen overtaken cannot be detected.
+func injectOldDisk(s *simulation, p *process, duration time.Duration) {
+	m := p.machine
+	backup := m.disk.clone()
+	backup.losePower(s.random)
+	s.schedule(s.parameters.node.System.LivenessTTL+time.Second, func() {
+		if !s.isInjectingFaults || !s.canLoseNode() || m.getRunningProcess() != p || !p.node.IsLive() {
+			return
+		}
+		s.tracef("%v: gets an old disk", m)
+		m.restartAfter(duration)
+		s.hasLostNode, m.hasOldDisk, m.disk = true, true, backup
+	})
+}

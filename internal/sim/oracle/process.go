@@ -1,0 +1,183 @@
+package oracle
+
+import (
+	"encoding/binary"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// KeySet has bit i set if it includes key i.
+type KeySet uint64
+
+// AllKeys includes every key.
+const AllKeys = ^KeySet(0)
+
+// ViewSource enumerates what a node's readers can see: each replica's range, closed timestamp and collection threshold.
+type ViewSource interface {
+	VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
+}
+
+// ProcessChecker checks the invariant on all replicas of one process.
+type ProcessChecker struct {
+	model   *Model
+	nodeID  meta.NodeID
+	storage engine.Engine
+	keys    []keyState
+	// ranges holds the replicas of the last check, in key order.
+	ranges []checkedRange
+	// readable is the set of keys that had a replica at the last check.
+	readable KeySet
+
+	// The state of the check in progress.
+	visitView    func(info meta.RangeInfo, closed, threshold hlc.Timestamp)
+	visitedCount int
+	visitedKeys  KeySet
+}
+
+type keyState struct {
+	closed, threshold hlc.Timestamp
+	// The engine agrees with the model at all timestamps in [correctFrom, correctUntil),
+	// provided that the model still has versionCount versions.
+	correctFrom, correctUntil hlc.Timestamp
+	versionCount              int
+}
+
+type checkedRange struct {
+	info       meta.RangeInfo
+	first, end KeyIndex
+}
+
+// NewProcessChecker returns the checker of a process that runs as nodeID on storage.
+func (m *Model) NewProcessChecker(nodeID meta.NodeID, storage engine.Engine) *ProcessChecker {
+	c := &ProcessChecker{model: m, nodeID: nodeID, storage: storage, keys: make([]keyState, len(m.keys))}
+	c.visitView = c.checkView
+	return c
+}
+
+// decodeVersion decodes an engine entry whose user key is one byte.
+func decodeVersion(engineKey, engineValue []byte) (KeyIndex, version) {
+	timestamp := hlc.Timestamp(^binary.BigEndian.Uint64(engineKey[len(engineKey)-engine.VersionSuffixBytes:]))
+	return getKeyIndex(engineKey[1:]), version{timestamp: timestamp, isDelete: engineValue[0] == 0, value: engineValue[1:]}
+}
+
+// GetKeySet returns the key that an engine key is a version of, if any.
+func GetKeySet(engineKey []byte) KeySet {
+	if engineKey[0] != engine.PrefixVersion {
+		return 0
+	}
+	return 1 << getKeyIndex(engineKey[1:])
+}
+
+// ObserveSet checks an entry that the process adds to a batch.
+func (c *ProcessChecker) ObserveSet(engineKey, engineValue []byte) {
+	if engineKey[0] == engine.PrefixVersion {
+		key, v := decodeVersion(engineKey, engineValue)
+		c.model.observeVersion(c.nodeID, key, v)
+	}
+}
+
+// ObserveCommit notes that the engine's versions of some keys have changed.
+func (c *ProcessChecker) ObserveCommit(changed KeySet) {
+	for key := range c.keys {
+		if changed&(1<<key) != 0 {
+			c.keys[key].versionCount = 0
+		}
+	}
+}
+
+// CheckViews checks that every read that the process would serve now returns what the model does.
+// Together with the check of each commit against the closed timestamps so far, that is the invariant.
+// It costs O(keys), and reads the engine only for keys that have changed.
+func (c *ProcessChecker) CheckViews(source ViewSource) {
+	c.visitedCount, c.visitedKeys = 0, 0
+	source.VisitViews(c.visitView)
+	c.ranges, c.readable = c.ranges[:c.visitedCount], c.visitedKeys
+}
+
+func (c *ProcessChecker) checkView(info meta.RangeInfo, closed, threshold hlc.Timestamp) {
+	if c.visitedCount == len(c.ranges) {
+		c.ranges = append(c.ranges, checkedRange{})
+	}
+	checked := &c.ranges[c.visitedCount]
+	c.visitedCount++
+	if checked.info != info {
+		checked.info = info
+		checked.first, checked.end = c.model.ListKeys(info.Descriptor.Span)
+		c.model.observeRange(info, checked.first, checked.end)
+	}
+	for key := checked.first; key < checked.end; key++ {
+		if c.visitedKeys&(1<<key) != 0 {
+			Fail("node %d has two replicas of key %s", c.nodeID, key)
+		}
+		c.visitedKeys |= 1 << key
+		state := &c.keys[key]
+		if closed != state.closed || threshold != state.threshold {
+			c.checkTimestamps(key, closed, threshold)
+		}
+		isKnownCorrect := state.versionCount == len(c.model.keys[key].versions) && state.correctFrom <= threshold && closed < state.correctUntil
+		if threshold <= closed && !isKnownCorrect {
+			c.checkData(key)
+		}
+	}
+}
+
+func (c *ProcessChecker) checkTimestamps(key KeyIndex, closed, threshold hlc.Timestamp) {
+	state, history := &c.keys[key], &c.model.keys[key]
+	history.closed = max(history.closed, closed)
+	switch {
+	case closed < state.closed && c.readable&(1<<key) != 0:
+		Fail("the closed timestamp of key %s on node %d falls from %d to %d", key, c.nodeID, state.closed, closed)
+	case closed > c.model.getClockLimit():
+		Fail("node %d closes %d for key %s, beyond the clock bound of every node", c.nodeID, closed, key)
+	case threshold != 0 && threshold.Add(c.model.retention) > history.closed:
+		Fail("node %d collects key %s up to %d, within the retention period before %d", c.nodeID, key, threshold, history.closed)
+	}
+	state.closed, state.threshold = closed, threshold
+	history.closedByNode[c.nodeID] = max(history.closedByNode[c.nodeID], closed)
+}
+
+// checkData finds the longest interval around the closed timestamp in which the engine agrees with the model.
+func (c *ProcessChecker) checkData(key KeyIndex) {
+	state, history := &c.keys[key], &c.model.keys[key]
+	stored := c.listStoredVersions(key)
+	state.versionCount, state.correctFrom, state.correctUntil = len(history.versions), 0, hlc.MaxTimestamp
+	var visible hlc.Timestamp
+	for i, expected := range history.versions {
+		if last := len(stored) - 1; last >= 0 && stored[last] == expected.timestamp {
+			visible, stored = expected.getVisibleTimestamp(), stored[:last]
+		}
+		if visible == expected.getVisibleTimestamp() {
+			continue
+		}
+		if expected.timestamp > state.closed {
+			state.correctUntil = expected.timestamp
+			return
+		}
+		state.correctFrom = hlc.MaxTimestamp
+		if i+1 < len(history.versions) {
+			state.correctFrom = history.versions[i+1].timestamp
+		}
+		if state.correctFrom > state.threshold {
+			Fail("invariant: node %d serves key %s from %d to %d, and shows version %d in place of the write at %d",
+				c.nodeID, key, state.threshold, state.closed, visible, expected.timestamp)
+		}
+	}
+}
+
+// listStoredVersions returns timestamps in descending order. Their values were checked when they were written.
+func (c *ProcessChecker) listStoredVersions(key KeyIndex) []hlc.Timestamp {
+	lower, upper := append([]byte{engine.PrefixVersion}, key.GetKey()...), append([]byte{engine.PrefixVersion}, (key+1).GetKey()...)
+	iterator, err := c.storage.NewIterator(lower, upper)
+	if err != nil {
+		panic(err)
+	}
+	defer iterator.Close()
+	var timestamps []hlc.Timestamp
+	for isValid := iterator.SeekGE(lower); isValid; isValid = iterator.Next() {
+		_, v := decodeVersion(iterator.Key(), iterator.Value())
+		timestamps = append(timestamps, v.timestamp)
+	}
+	return timestamps
+}
