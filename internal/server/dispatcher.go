@@ -43,7 +43,7 @@ func (c *acceptedConn) Read(buffer []byte) (int, error) {
 // dispatcher shares one port among gRPC, the data protocol and the peer protocol. It terminates TLS and
 // looks at the first bytes. As a net.Listener it yields only the gRPC connections.
 type dispatcher struct {
-	net.Listener
+	*net.TCPListener
 	tlsConfig *tls.Config
 	logger    *slog.Logger
 	// serveData and servePeer block, and close the connection. servePeer may instead return a tunnelled stream.
@@ -59,9 +59,9 @@ type dispatcher struct {
 // serve returns when ctx has ended and all connections other than gRPC's are closed.
 func (d *dispatcher) serve(ctx context.Context) {
 	defer d.handlers.Wait()
-	context.AfterFunc(ctx, func() { _ = d.Listener.Close() })
+	context.AfterFunc(ctx, func() { _ = d.TCPListener.Close() })
 	for {
-		conn, err := d.Listener.Accept()
+		conn, err := d.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
@@ -71,7 +71,7 @@ func (d *dispatcher) serve(ctx context.Context) {
 		}
 		d.handlers.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			d.serveConnection(conn)
+			d.serveConnection(transport.NewSocket(conn))
 		})
 	}
 }

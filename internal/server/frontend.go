@@ -57,13 +57,13 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	f.createGRPCServer()
 	f.createHTTPServer(p.config.Logger)
 	sharedPort := &dispatcher{
-		Listener:   listener,
-		tlsConfig:  p.guard.NewServerTLSConfig("h2", dataprotocol.ALPN),
-		logger:     p.config.Logger,
-		serveData:  f.serveData,
-		servePeer:  f.servePeer,
-		grpcConns:  make(chan net.Conn),
-		grpcClosed: make(chan struct{}),
+		TCPListener: listener.(*net.TCPListener),
+		tlsConfig:   p.guard.NewServerTLSConfig("h2", dataprotocol.ALPN),
+		logger:      p.config.Logger,
+		serveData:   f.serveData,
+		servePeer:   f.servePeer,
+		grpcConns:   make(chan net.Conn),
+		grpcClosed:  make(chan struct{}),
 	}
 	var ctx context.Context
 	ctx, f.stopDispatcher = context.WithCancel(context.Background())

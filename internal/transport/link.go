@@ -73,11 +73,9 @@ func (l *link) reset() {
 	l.resetLocked()
 }
 
-// resetLocked closes the connection and discards the bytes that the kernel still holds.
 func (l *link) resetLocked() {
 	if l.socket != nil {
-		_ = l.socket.SetLinger(0)
-		_ = l.socket.Close()
+		l.socket.abort()
 		l.conn, l.socket = nil, nil
 	}
 }
@@ -113,10 +111,7 @@ func (l *link) dial() (net.Conn, *backlogSocket, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	socket, err := newBacklogSocket(tcpConn)
-	if err != nil {
-		return nil, nil, errors.Join(err, tcpConn.Close())
-	}
+	socket := &backlogSocket{socket: newSocket(tcpConn)}
 	conn, err := l.transport.startSession(l.transport.ctx, socket, l.peer, l.channel)
 	if err != nil {
 		return nil, nil, err

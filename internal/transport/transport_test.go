@@ -60,7 +60,7 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 			}
 			node.acceptCount.Add(1)
 			go func() {
-				if stream := node.ServeConnection(conn); stream != nil {
+				if stream := node.ServeConnection(NewSocket(conn.(*net.TCPConn))); stream != nil {
 					_, _ = io.Copy(stream, stream)
 				}
 			}()

@@ -27,11 +27,11 @@ func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Con
 	if to == nil {
 		return nil, fmt.Errorf("the address of node %d is unknown", nodeID)
 	}
-	socket, err := connectTCP(ctx, to.endpoint.Load().address)
+	tcpConn, err := connectTCP(ctx, to.endpoint.Load().address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := t.startSession(ctx, socket, to, tunnelChannel)
+	conn, err := t.startSession(ctx, newSocket(tcpConn), to, tunnelChannel)
 	if err != nil {
 		return nil, err
 	}

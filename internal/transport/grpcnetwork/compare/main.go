@@ -123,7 +123,7 @@ func startNetwork(nodeID meta.NodeID, loop *eventloop.Loop, deliver func(meta.No
 	}
 	go func() {
 		for {
-			go network.ServeConnection(requireValue(listener.Accept()))
+			go network.ServeConnection(transport.NewSocket(requireValue(listener.Accept()).(*net.TCPConn)))
 		}
 	}()
 	return network

@@ -7,3 +7,11 @@ import "syscall"
 // setAcknowledgementTimeout does nothing where TCP_USER_TIMEOUT is missing. A connection
 // through a silent partition then recovers with TCP's own retransmissions.
 func setAcknowledgementTimeout(_, _ string, _ syscall.RawConn) error { return nil }
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Read(int(descriptor), buffer)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}

@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// socket is a TCP connection whose reads and writes bypass the Go scheduler's system call hooks.
+// The calls never block, and the hooks wake the runtime's monitor thread, which makes up 40% of
+// the cost of a message to an idle process (journal/transport.md).
+type socket struct {
+	net.Conn
+	raw            syscall.RawConn
+	reader, writer socketCall
+}
+
+// socketCall is the state of the calls in one direction, so that a call allocates no closure.
+type socketCall struct {
+	mutex sync.Mutex
+	data  []byte
+	// mustWait makes attempt return false, so that it is repeated, while the socket is not ready.
+	mustWait bool
+	size     int
+	err      error
+	attempt  func(descriptor uintptr) (isFinished bool)
+}
+
+// NewSocket returns a connection that behaves like conn, with fewer thread wake-ups.
+func NewSocket(conn *net.TCPConn) net.Conn { return newSocket(conn) }
+
+func newSocket(conn *net.TCPConn) *socket {
+	s := &socket{Conn: conn}
+	s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+	s.reader.bindSystemCall(readDescriptor)
+	s.writer.bindSystemCall(writeDescriptor)
+	return s
+}
+
+func (c *socketCall) bindSystemCall(call func(descriptor uintptr, data []byte) (int, error)) {
+	c.attempt = func(descriptor uintptr) bool {
+		for c.err = syscall.EINTR; c.err == syscall.EINTR; { //nolint:errorlint // A system call's error is never wrapped.
+			c.size, c.err = call(descriptor, c.data)
+		}
+		if c.err == syscall.EAGAIN { //nolint:errorlint // As above.
+			c.size, c.err = 0, nil
+			return !c.mustWait
+		}
+		return true
+	}
+}
+
+// runLocked makes one successful call, through poll, which is a method of a syscall.RawConn.
+func (c *socketCall) runLocked(name string, poll func(func(uintptr) bool) error, data []byte, mustWait bool) (int, error) {
+	c.data, c.mustWait = data, mustWait
+	err := poll(c.attempt)
+	c.data = nil
+	if err == nil {
+		err = os.NewSyscallError(name, c.err)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return c.size, nil
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	s.reader.mutex.Lock()
+	defer s.reader.mutex.Unlock()
+	size, err := s.reader.runLocked("read", s.raw.Read, buffer, true)
+	if size == 0 && err == nil && len(buffer) > 0 {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+func (s *socket) Write(data []byte) (writtenBytes int, err error) {
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	for size := 0; err == nil && writtenBytes < len(data); writtenBytes += size {
+		size, err = s.writer.runLocked("write", s.raw.Write, data[writtenBytes:], true)
+	}
+	return writtenBytes, err
+}
+
+// tryWrite writes what the kernel takes at once.
+func (s *socket) tryWrite(data []byte) (int, error) {
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	return s.writer.runLocked("write", s.raw.Write, data, false)
+}
+
+// abort closes the connection and discards the bytes that the kernel still holds.
+func (s *socket) abort() {
+	_ = s.Conn.(*net.TCPConn).SetLinger(0)
+	_ = s.Close()
+}

@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"errors"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// setAcknowledgementTimeout makes the kernel fail a connection whose data stays unacknowledged.
+func setAcknowledgementTimeout(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
+}
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return callRaw(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return callRaw(unix.SYS_WRITE, descriptor, data)
+}
+
+func callRaw(number, descriptor uintptr, data []byte) (int, error) {
+	size, _, errno := unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}
