@@ -44,7 +44,7 @@ Every flag can also come from an environment variable: --data-dir from TIDEMARK_
 	addCommandGroup(root, "Inspect and administer", newStatusCommand(), newRangesCommand(), newSplitCommand(),
 		newTransferLeaseCommand(), newLeasePreferenceCommand(), newDrainCommand(), newDecommissionCommand())
 
-	addCommandGroup(root, "Measure") // bench
+	addCommandGroup(root, "Measure", newBenchCommand())
 
 	root.AddCommand(newVersionCommand())
 	return root

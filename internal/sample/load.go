@@ -14,8 +14,8 @@ import (
 const (
 	maxBatchRows  = 500
 	maxBatchBytes = 128 << 10
-	// defaultLoadConcurrency keeps 32 MiB in flight, which fills a 150 ms round trip at 200 MB/s.
-	defaultLoadConcurrency = 256
+	// DefaultLoadConcurrency keeps 32 MiB in flight, which fills a 150 ms round trip at 200 MB/s.
+	DefaultLoadConcurrency = 256
 	maxBatchAttempts       = 8
 	firstRetryDelay        = 100 * time.Millisecond
 )
@@ -51,7 +51,7 @@ func (l Load) Run(ctx context.Context, putRows PutRowsFunc) error {
 	batchRows := min(maxBatchRows, max(maxBatchBytes/l.ValueBytes, 1))
 	workerCount := l.Concurrency
 	if workerCount <= 0 {
-		workerCount = defaultLoadConcurrency
+		workerCount = DefaultLoadConcurrency
 	}
 	workerCount = min(workerCount, (l.KeyCount+batchRows-1)/batchRows)
 

@@ -1,0 +1,121 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+var grpcRoutes = map[client.Route]tidemarkv1.Route{
+	client.RouteNearest:     tidemarkv1.Route_ROUTE_NEAREST,
+	client.RouteNearestOnly: tidemarkv1.Route_ROUTE_NEAREST_ONLY,
+	client.RouteLeaseholder: tidemarkv1.Route_ROUTE_LEASEHOLDER,
+	client.RouteLocal:       tidemarkv1.Route_ROUTE_LOCAL,
+}
+
+// grpcDriver sends each request as a unary call to a random node of its region.
+type grpcDriver struct {
+	clusterClock
+	gateways []tidemarkv1.KVClient
+	timeout  time.Duration
+}
+
+func (d *grpcDriver) StartRead(call *ReadCall) {
+	go func() {
+		if err := d.readPages(call, d.gateways[rand.N(len(d.gateways))]); err != nil {
+			call.Finish(apiconvert.FromStatus(err))
+			return
+		}
+		call.Finish(nil)
+	}()
+}
+
+type grpcPage interface {
+	GetReadTimestamp() int64
+	GetItems() []*tidemarkv1.Item
+	GetServedBy() []*tidemarkv1.ServedBy
+}
+
+func (d *grpcDriver) readPages(call *ReadCall, gateway tidemarkv1.KVClient) error {
+	ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
+	defer cancel()
+	options := &tidemarkv1.ReadOptions{Route: grpcRoutes[call.Route]}
+	switch call.Mode {
+	case meta.ReadExact:
+		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(call.Bound)}
+	case meta.ReadBounded:
+		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(call.Bound)}
+	case meta.ReadStrong:
+	}
+	if !call.IsScan {
+		page, err := gateway.Get(ctx, &tidemarkv1.GetRequest{Keys: call.Keys, Options: options})
+		addGRPCPage(call, page)
+		return err
+	}
+	for request := (&tidemarkv1.ScanRequest{Start: call.Span.Start, End: call.Span.End}); ; {
+		request.Limit, request.Options = uint32(call.getPageLimit()), options
+		page, err := gateway.Scan(ctx, request)
+		addGRPCPage(call, page)
+		if !call.needsNextPage(page.GetCursor()) {
+			return err
+		}
+		request = &tidemarkv1.ScanRequest{Cursor: page.GetCursor()}
+	}
+}
+
+func addGRPCPage(call *ReadCall, page grpcPage) {
+	var servedBy []client.ServedBy
+	for _, replica := range page.GetServedBy() {
+		servedBy = append(servedBy, client.ServedBy{
+			Region: meta.Region(replica.GetRegion()), Role: client.Role(replica.GetRole()), IsFirstAttempt: replica.GetIsFirstAttempt(),
+		})
+	}
+	call.AddPage(hlc.Timestamp(page.GetReadTimestamp()), servedBy...)
+	for _, item := range page.GetItems() {
+		call.AddRow(item.GetKey(), item.GetValue(), hlc.Timestamp(item.GetTimestamp()))
+	}
+}
+
+func (d *grpcDriver) StartWrite(call *WriteCall) {
+	go func() {
+		defer call.Finish()
+		ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
+		defer cancel()
+		request := &tidemarkv1.WriteRequest{}
+		for _, write := range call.Writes {
+			request.Mutations = append(request.Mutations, encodeMutation(write))
+		}
+		response, err := d.gateways[rand.N(len(d.gateways))].Write(ctx, request)
+		// Only a status with details is the node's own verdict.
+		if len(status.Convert(err).Details()) > 0 {
+			call.FailAll(apiconvert.FromStatus(err))
+			return
+		}
+		if len(response.GetResults()) != len(call.Results) {
+			call.FailAll(client.ErrOutcomeUnknown)
+			return
+		}
+		for i, result := range response.GetResults() {
+			call.Results[i] = client.WriteResult{Timestamp: hlc.Timestamp(result.GetTimestamp())}
+			if failure := result.GetError(); failure != nil {
+				call.Results[i].Err = &meta.Error{Code: meta.Code(failure.GetCode()), Message: failure.GetMessage()}
+			}
+		}
+	}()
+}
+
+func encodeMutation(write client.Write) *tidemarkv1.Mutation {
+	options := &tidemarkv1.WriteOptions{IfTimestamp: (*int64)(write.IfTimestamp)}
+	if write.IsDelete {
+		return &tidemarkv1.Mutation{Operation: &tidemarkv1.Mutation_Delete{Delete: &tidemarkv1.DeleteRequest{Key: write.Key, Options: options}}}
+	}
+	return &tidemarkv1.Mutation{Operation: &tidemarkv1.Mutation_Put{Put: &tidemarkv1.PutRequest{Key: write.Key, Value: write.Value, Options: options}}}
+}

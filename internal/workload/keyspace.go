@@ -1,0 +1,126 @@
+package workload
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/sample"
+)
+
+// maxNewKeyCount bounds the keys of ScopeNew.
+const maxNewKeyCount = 1 << 26
+
+// keySet is a union of index intervals, whose members are numbered consecutively from zero.
+type keySet struct {
+	firstKeys []sample.KeyIndex
+	// firstNumbers[i] is the number of firstKeys[i].
+	firstNumbers []uint32
+	keyCount     int
+	// stride is the distance between the numbers of consecutive ranks. It is coprime to keyCount.
+	stride uint64
+}
+
+func newKeySpan(firstKey, keyCount int) *keySet {
+	set := &keySet{stride: 1}
+	set.addInterval(sample.KeyIndex(firstKey), keyCount)
+	return set
+}
+
+func (s *keySet) addInterval(firstKey sample.KeyIndex, keyCount int) {
+	s.firstKeys, s.firstNumbers = append(s.firstKeys, firstKey), append(s.firstNumbers, uint32(s.keyCount))
+	s.keyCount += keyCount
+}
+
+// scatterRanks sets a stride near keyCount divided by the golden ratio. Any number of leading
+// ranks is then spread almost evenly over the set, so the hottest keys are in different ranges.
+func (s *keySet) scatterRanks() {
+	for s.stride = uint64(float64(s.keyCount)/math.Phi) + 1; ; s.stride++ {
+		divisor, remainder := s.stride, uint64(s.keyCount)
+		for remainder != 0 {
+			divisor, remainder = remainder, divisor%remainder
+		}
+		if divisor == 1 {
+			return
+		}
+	}
+}
+
+// getKey maps the ranks [0, keyCount) one-to-one to the members. shift rotates that mapping.
+func (s *keySet) getKey(rank int, shift uint64) sample.KeyIndex {
+	number := uint32((uint64(rank)*s.stride + shift) % uint64(s.keyCount))
+	interval := findInterval(s.firstNumbers, number)
+	return s.firstKeys[interval] + sample.KeyIndex(number-s.firstNumbers[interval])
+}
+
+// findInterval returns the last index whose element is at most value. starts ascends from zero.
+func findInterval[T ~uint32](starts []T, value T) int {
+	index, isFound := slices.BinarySearch(starts, value)
+	if isFound {
+		return index
+	}
+	return index - 1
+}
+
+// keySpace divides the keys into those of the written ranges and those of the idle ranges.
+type keySpace struct {
+	keyCount int
+	// rangeStarts holds the first key of each range that has keys.
+	rangeStarts            []sample.KeyIndex
+	written, idle, newKeys *keySet
+}
+
+// newKeySpace chooses the written ranges at random, because every tenth range
+// would coincide with the period of a round-robin placement.
+func newKeySpace(spec Spec, keyCount int, rangeStartKeys [][]byte, seed uint64) *keySpace {
+	space := &keySpace{
+		keyCount: keyCount, rangeStarts: []sample.KeyIndex{0}, written: &keySet{}, idle: &keySet{},
+		newKeys: newKeySpan(keyCount, min(spec.Keys.GetCapacity()-keyCount, maxNewKeyCount)),
+	}
+	var key []byte
+	for _, startKey := range rangeStartKeys {
+		first := sort.Search(keyCount, func(i int) bool {
+			key = spec.Keys.AppendKey(key[:0], sample.KeyIndex(i))
+			return bytes.Compare(key, startKey) >= 0
+		})
+		space.rangeStarts = append(space.rangeStarts, sample.KeyIndex(first%keyCount))
+	}
+	slices.Sort(space.rangeStarts)
+	space.rangeStarts = slices.Compact(space.rangeStarts)
+
+	rangeCount := len(space.rangeStarts)
+	writtenCount := max(int(math.Round(spec.WrittenRangeFraction*float64(rangeCount))), 1)
+	rangeEnds := append(slices.Clone(space.rangeStarts[1:]), sample.KeyIndex(keyCount))
+	for i, position := range rand.New(rand.NewPCG(seed, 0)).Perm(rangeCount) {
+		set := space.idle
+		if position < writtenCount {
+			set = space.written
+		}
+		set.addInterval(space.rangeStarts[i], int(rangeEnds[i]-space.rangeStarts[i]))
+	}
+	space.written.scatterRanks()
+	space.idle.scatterRanks()
+	return space
+}
+
+// keyBitmap is a set of keys that is safe for concurrent use.
+type keyBitmap []atomic.Uint64
+
+func newKeyBitmap(keyCount int) keyBitmap { return make(keyBitmap, (keyCount+63)/64) }
+
+func (b keyBitmap) addKey(key sample.KeyIndex) { b[key/64].Or(1 << (key % 64)) }
+
+// iterateKeys yields the members in ascending order.
+func (b keyBitmap) iterateKeys(yield func(sample.KeyIndex) bool) {
+	for i := range b {
+		for word := b[i].Load(); word != 0; word &= word - 1 {
+			if !yield(sample.KeyIndex(i*64 + bits.TrailingZeros64(word))) {
+				return
+			}
+		}
+	}
+}
