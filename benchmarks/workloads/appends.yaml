@@ -1,0 +1,3 @@
+# New shipments arrive at the end of the keyspace.
+writes:
+  - {popularity: {scope: new, distribution: sequential}}

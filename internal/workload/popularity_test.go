@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/sample"
+)
+
+func TestZipfMatchesItsDefinition(t *testing.T) {
+	const rankCount, drawCount = 50, 400_000
+	for _, exponent := range []float64{0.5, 0.99, 1, 1.5} {
+		distribution, random := newZipf(exponent, rankCount), rand.New(rand.NewPCG(1, 2))
+		var counts [rankCount]float64
+		for range drawCount {
+			counts[distribution.drawRank(random)]++
+		}
+		totalWeight := 0.0
+		for rank := range counts {
+			totalWeight += math.Pow(float64(rank+1), -exponent)
+		}
+		for rank, count := range counts {
+			expected := drawCount * math.Pow(float64(rank+1), -exponent) / totalWeight
+			if math.Abs(count-expected) > 5*math.Sqrt(expected) {
+				t.Errorf("exponent %g: rank %d was drawn %g times, expected %.0f", exponent, rank, count, expected)
+			}
+		}
+	}
+}
+
+func newTestKeySpace() (Spec, *keySpace) {
+	spec := Config{}.applyDefaults().Spec
+	return spec, newKeySpace(spec, 100_003, sample.Shipments.ListSplitKeys(100_003, 1000), 1)
+}
+
+func TestRanksCoverEveryKeyOnceAndSpreadTheHottest(t *testing.T) {
+	_, space := newTestKeySpace()
+	keys := map[sample.KeyIndex]bool{}
+	for _, set := range []*keySet{space.written, space.idle} {
+		for rank := range set.keyCount {
+			keys[set.getKey(rank, 12345)] = true
+		}
+	}
+	hotRanges := map[int]bool{}
+	for rank := range 30 {
+		hotRanges[findInterval(space.rangeStarts, space.written.getKey(rank, 0))] = true
+	}
+	if len(keys) != 100_003 || keys[100_003] || len(space.written.firstKeys) != 100 || len(hotRanges) != 30 {
+		t.Errorf("%d keys, %d written ranges, and the 30 hottest keys in %d ranges; expected 100003, 100 and 30",
+			len(keys), len(space.written.firstKeys), len(hotRanges))
+	}
+}
+
+func TestDefaultWorkloadWritesATenthOfTheRangesAndReadsThemMost(t *testing.T) {
+	spec, space := newTestKeySpace()
+	random := rand.New(rand.NewPCG(1, 2))
+	countRanges := func(request *RequestSpec) map[int]int {
+		sampler, err := newKeySampler(request, space, Shard{0, 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		counts := map[int]int{}
+		for range 10_000 {
+			keys, _ := sampler.drawKeys(nil, random, 0)
+			counts[findInterval(space.rangeStarts, keys[0])]++
+		}
+		return counts
+	}
+	writeCounts, readCounts := countRanges(&spec.Writes[0].RequestSpec), countRanges(&spec.Reads[0].RequestSpec)
+	writtenReadCount := 0
+	for rangeIndex := range writeCounts {
+		writtenReadCount += readCounts[rangeIndex]
+	}
+	if len(writeCounts) != 100 || writtenReadCount < 7000 || len(readCounts) < 500 {
+		t.Errorf("%d written ranges got %d of 10000 reads, which touched %d ranges", len(writeCounts), writtenReadCount, len(readCounts))
+	}
+}
+
+func TestHotSpotsMoveAndGeneratorsAppendDistinctKeys(t *testing.T) {
+	_, space := newTestKeySpace()
+	random := rand.New(rand.NewPCG(1, 2))
+	keys := map[sample.KeyIndex]bool{}
+	hot, _ := newKeySampler(&RequestSpec{Popularity: Popularity{Distribution: DistributionZipf, Exponent: 10, Scope: ScopeAll, MoveEvery: time.Second}}, space, Shard{0, 1})
+	for step := range 6 {
+		key, _ := hot.drawKey(random, time.Duration(step)*time.Second/2, 1)
+		keys[key] = true
+	}
+	if len(keys) != 3 {
+		t.Errorf("the hottest key took %d values in three periods", len(keys))
+	}
+
+	clear(keys)
+	for generator := range 2 {
+		appender, _ := newKeySampler(&RequestSpec{Popularity: Popularity{Distribution: DistributionSequential, Scope: ScopeNew}}, space, Shard{generator, 2})
+		for range 5 {
+			key, _ := appender.drawKey(random, 0, 1)
+			keys[key] = true
+		}
+	}
+	if len(keys) != 10 || !keys[100_003] || !keys[100_012] {
+		t.Errorf("two generators appended %v, expected 100003 to 100012", keys)
+	}
+}
+
+func TestBurstsMultiplyTheRate(t *testing.T) {
+	config := newTestConfig(newMemoryStore())
+	config.Spec.Burst = Burst{Period: 200 * time.Millisecond, Duration: 100 * time.Millisecond, Factor: 4}
+	if count := runTestLoad(t, config).ReadLatency.Count; count < 1990 || count > 2010 {
+		t.Errorf("%d reads were scheduled, expected about 2000", count)
+	}
+}
+
+func TestBadWorkloadFilesNameTheField(t *testing.T) {
+	for content, expected := range map[string]string{
+		"reeds: []":                          "reeds",
+		"reads: [{operation: put}]":          `reads[0].operation is "put"`,
+		"reads: [{key_count: [5, 2]}]":       "the maximum of reads[0].key_count is 2",
+		"reads: [{key_count: many}]":         "line 1",
+		"reads: [{absent_fraction: .nan}]":   "absent_fraction is NaN",
+		`{"writes": [{"value_bytes": 4}]}`:   "writes[0].value_bytes is 4",
+		"writes: [{popularity: {scope: x}}]": `writes[0].popularity.scope is "x"`,
+		"burst: {period: 1s, duration: 2s}":  "burst.duration is 2s",
+		"reads_per_second: -1":               `rate "-1"`,
+	} {
+		path := filepath.Join(t.TempDir(), "workload.yaml")
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ReadSpecFile(path); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: the error is %v, expected it to contain %q", content, err, expected)
+		}
+	}
+}
