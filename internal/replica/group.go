@@ -215,6 +215,13 @@ func (g *Group) SendHeartbeats() { g.node.Tick() }
 // PauseReplication stops appends to a follower until it answers a heartbeat.
 func (g *Group) PauseReplication(follower meta.ReplicaID) { g.node.ReportUnreachable(uint64(follower)) }
 
+// AcknowledgeApplied tells the leader that a follower holds what both have applied. If the follower's own
+// acknowledgement was lost and the entries are compacted, Raft would insist on a snapshot that the follower does not need.
+func (g *Group) AcknowledgeApplied(follower meta.ReplicaID, applied meta.LogIndex) {
+	term, _ := g.GetRole()
+	g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(follower), Term: uint64(term), Index: uint64(min(applied, g.state.AppliedIndex))})
+}
+
 // FinishSnapshot lets the leader probe a follower again, after a snapshot has succeeded or failed.
 func (g *Group) FinishSnapshot(follower meta.ReplicaID) {
 	g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)

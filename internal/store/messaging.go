@@ -158,6 +158,7 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 		r.handleAppliedReport(sender, e.applied)
 		if follower := r.findFollower(sender.ID); follower != nil && (e.message.Reject || e.message.Type == raftpb.MsgHeartbeatResp) {
 			follower.ResendCommit()
+			r.group.AcknowledgeApplied(sender.ID, e.applied)
 		}
 	default:
 	}
