@@ -116,7 +116,15 @@ func (r *localReplica) handleLeaseChange(previousNode meta.NodeID, previousEpoch
 	}
 }
 
-// publishToDirectory reports a change, on the leader and the holder. If both fail first, the next takeover reports it.
+// publishOnServing reports the changes that an earlier leader may have failed to report, and that this
+// replica may know only from a snapshot. The directory already holds the first lease of a new cluster's range.
+func (r *localReplica) publishOnServing() {
+	if r.state.Lease.Sequence > 1 || r.state.Descriptor.Generation > 1 {
+		r.publishToDirectory(r.state.GetInfo())
+	}
+}
+
+// publishToDirectory reports a change, on the leader and the holder. If both fail first, publishOnServing reports it.
 func (r *localReplica) publishToDirectory(ranges ...meta.RangeInfo) {
 	s := r.store
 	if s.health.isVerified() && (r.leader != nil || r.state.Lease.Holder == s.getHolder()) {

@@ -110,6 +110,9 @@ func (r *localReplica) reconcileLeader() {
 	}
 	r.superviseFollowers()
 	isServing := r.isServing()
+	if isServing && !leader.isCounted {
+		r.publishOnServing()
+	}
 	r.countLease(isServing || leader.handover != nil, isServing && r.state.Lease.IsSettled())
 	if isServing != (r.announced != nil) {
 		r.markChanged()
