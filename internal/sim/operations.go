@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
 	"github.com/tidemark-db/tidemark/internal/sim/oracle"
@@ -68,13 +70,18 @@ func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
 	}
 }
 
-// decommission repeats the request until the node has exited.
+// decommission repeats the request until it is refused or the node has exited.
 func (s *simulation) decommission(m *machine) {
-	if m.isRetired {
+	if m.isRetired || !m.isDecommissioning {
 		return
 	}
 	if leader := s.findSystemLeader(); leader != nil {
-		leader.node.Member.SetMembership(m.disk.nodeID, meta.MembershipDecommissioning, func(system.NodeSummary, error) {})
+		leader.node.Member.SetMembership(m.disk.nodeID, meta.MembershipDecommissioning, func(_ system.NodeSummary, err error) {
+			if errors.Is(err, &meta.Error{Code: meta.CodeConditionFailed}) {
+				s.tracef("%v: stays: %v", m, err)
+				m.isDecommissioning = false
+			}
+		})
 	}
 	s.schedule(pollInterval*4, func() { s.decommission(m) })
 }

@@ -115,7 +115,7 @@ func (p *process) checkDirectory(r rangeState) error {
 	}
 	entry, isFound := directory.FindKey(r.key.GetKey())
 	if !isFound || entry.Descriptor.Generation != r.Descriptor.Generation || entry.Leaseholder != r.Leaseholder {
-		return fmt.Errorf("the directory has %+v with leaseholder n%d, expected leaseholder n%d", entry.Descriptor, entry.Leaseholder, r.Leaseholder)
+		return fmt.Errorf("the directory has leaseholder n%d, expected n%d, or an older descriptor", entry.Leaseholder, r.Leaseholder)
 	}
 	return nil
 }
