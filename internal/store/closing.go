@@ -76,7 +76,8 @@ func hasNode(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
 
 // receiveUpdate costs O(entries of the update): unchanged ranges read the timestamp from the stream.
 func (s *Store) receiveUpdate(p *peer, update *closedts.Update) {
-	if update.Epoch == 0 || p.stream != nil && update.Epoch < p.stream.GetEpoch() {
+	// After a fatal error no view is published, so the streams that the views follow must stand still.
+	if s.err != nil || update.Epoch == 0 || p.stream != nil && update.Epoch < p.stream.GetEpoch() {
 		return
 	}
 	if p.stream == nil || update.Epoch > p.stream.GetEpoch() {
