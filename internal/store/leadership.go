@@ -167,7 +167,8 @@ func (r *localReplica) superviseFollowers() {
 			follower.WaitingSince = 0
 			continue
 		}
-		if follower.Applied >= r.group.GetLastIndex() && follower.WaitingSince != 0 {
+		// With early commit a follower applies first, and its acknowledgement may be lost.
+		if min(follower.Applied, r.state.AppliedIndex) >= r.group.GetLastIndex() && follower.WaitingSince != 0 {
 			continue
 		}
 		if s.now.Sub(follower.WaitingSince) >= retransmitTimeout {
