@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/closedts"
@@ -13,12 +14,20 @@ import (
 // Followers of a written range stop advancing at the start of the stall, and must recover within 3 s.
 const diskStallTimeout = 1500 * time.Millisecond
 
+// cutOffTimeout exceeds the time in which all nodes regain their liveness after an outage of the system group.
+const cutOffTimeout = 2 * time.Second
+
 // health is what a node knows about its own fitness to vote, to lead and to write.
 type health struct {
 	liveness meta.Liveness
 	// openedAt is when the store opened, and verifiedAt when it got its first epoch.
 	openedAt, verifiedAt     hlc.Instant
 	bootCounter, diskCounter meta.DiskCounter
+
+	// cutOffSince is when the node was first without valid liveness while a peer had it, or zero.
+	// isCutOff follows after cutOffTimeout.
+	cutOffSince hlc.Instant
+	isCutOff    bool
 
 	isClockHealthy bool
 	isDiskStalled  bool
@@ -132,6 +141,19 @@ func (s *Store) checkDiskStall() {
 		s.deps.Logger.Warn("a sync of the Raft log is stalled; peers will take over", "duration", s.now.Sub(startedAt))
 	}
 	s.setHealthFlag(&s.health.isDiskStalled, isStalled)
+}
+
+// checkCutOff notices that heartbeats go unanswered for this node only. If they still arrive,
+// its epoch never ends, so no peer would take over the leases that it cannot use.
+func (s *Store) checkCutOff() {
+	h := &s.health
+	hasFitPeer := slices.ContainsFunc(s.peers.all, func(p *peer) bool { return s.isAcceptingLeases(p.id) })
+	if s.now < h.liveness.ValidUntil || !hasFitPeer {
+		h.cutOffSince = 0
+	} else if h.cutOffSince == 0 {
+		h.cutOffSince = s.now
+	}
+	s.setHealthFlag(&h.isCutOff, h.cutOffSince != 0 && s.now.Sub(h.cutOffSince) > cutOffTimeout)
 }
 
 // GetBootCounter returns the log's counter of synced writes as it was at Open.

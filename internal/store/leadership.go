@@ -99,7 +99,7 @@ func getDelta(before, after bool) int {
 
 func (r *localReplica) reconcileLeader() {
 	s, leader := r.store, r.leader
-	if !s.health.isClockHealthy {
+	if !s.health.isClockHealthy || s.health.isCutOff {
 		r.stepDown()
 		return
 	}

@@ -135,6 +135,7 @@ func (s *Store) detectFailures() {
 	})
 	s.checkClock()
 	s.checkDiskStall()
+	s.checkCutOff()
 }
 
 func (s *Store) isHearing(p *peer) bool {
