@@ -129,7 +129,10 @@ func (r *FrameReader) Fill() error {
 	if bufferBytes = max(min(bufferBytes, MaxBufferBytes), frameBytes); bufferBytes != len(r.buffer) {
 		r.buffer = make([]byte, bufferBytes)
 	}
-	keptBytes := copy(r.buffer, r.unread)
+	keptBytes := len(r.unread)
+	if keptBytes > 0 && &r.unread[0] != &r.buffer[0] {
+		copy(r.buffer, r.unread)
+	}
 	readBytes, err := r.source.Read(r.buffer[keptBytes:])
 	r.unread = r.buffer[:keptBytes+readBytes]
 	r.isSaturated = len(r.unread) == len(r.buffer)

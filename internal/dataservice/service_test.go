@@ -1,0 +1,196 @@
+package dataservice
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+func waitUntil(t *testing.T, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// countingConn counts the calls that would be system calls.
+type countingConn struct {
+	net.Conn
+	readCount, writeCount atomic.Int32
+}
+
+func (c *countingConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.readCount.Add(1)
+	return size, err
+}
+
+func (c *countingConn) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.Conn.Write(data)
+}
+
+func TestBatchOfReadsCostsOneReadOneWriteAndNoAllocation(t *testing.T) {
+	service := newTestService(&constantStore{value: make([]byte, 16)}, 0)
+	clientEnd, serviceEnd := net.Pipe()
+	counted := &countingConn{Conn: serviceEnd}
+	go service.ServeConnection(counted, authorizeWriter)
+	c := connectClient(t, clientEnd)
+	const batchSize, runCount = 50, 100
+	batch := bytes.Repeat(encodeGet(1), batchSize)
+	counted.readCount.Store(0)
+	counted.writeCount.Store(0)
+	allocationCount := testing.AllocsPerRun(runCount-1, func() {
+		c.send(batch)
+		for range batchSize {
+			c.expectFrame(dataprotocol.KindRows)
+		}
+	})
+	if allocationCount != 0 || counted.readCount.Load() != runCount || counted.writeCount.Load() != runCount {
+		t.Errorf("%d batches took %d reads, %d writes and %v allocations each",
+			runCount, counted.readCount.Load(), counted.writeCount.Load(), allocationCount)
+	}
+	waitUntil(t, "all reads are counted", func() bool { return testutil.ToFloat64(service.metrics.followerReads) == batchSize*runCount })
+}
+
+func TestHelloIsChecked(t *testing.T) {
+	service := newTestService(&constantStore{}, 0)
+	authorize := func(token string) (bool, *meta.Error) {
+		if token != "" {
+			return false, meta.NewError(meta.CodeUnauthenticated, "unknown token")
+		}
+		return false, nil
+	}
+	for hello, code := range map[dataprotocol.Hello]meta.Code{
+		{Version: dataprotocol.Version + 1, NodeID: testNodeID}:                 meta.CodeInvalidArgument,
+		{Version: dataprotocol.Version, NodeID: testNodeID + 1}:                 meta.CodeUnavailable,
+		{Version: dataprotocol.Version, NodeID: testNodeID, ClusterID: "other"}: meta.CodeUnavailable,
+		{Version: dataprotocol.Version, NodeID: testNodeID, Token: "wrong"}:     meta.CodeUnauthenticated,
+	} {
+		sendHello(t, dialTCP(t, service, authorize), hello).expectError(code)
+	}
+	reader := connectClient(t, dialTCP(t, service, authorize))
+	reader.send(encodePut("k", 1))
+	reader.expectError(meta.CodePermissionDenied)
+}
+
+func TestRevokedTokenEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	var isRevoked atomic.Bool
+	c := connectClient(t, dialTCP(t, newTestService(&constantStore{}, 0), func(string) (bool, *meta.Error) {
+		if isRevoked.Load() {
+			return false, meta.NewError(meta.CodeUnauthenticated, "revoked")
+		}
+		return true, nil
+	}))
+	isRevoked.Store(true)
+	time.Sleep(refreshInterval)
+	c.send(encodeGet(1))
+	if frame, err := c.reader.ReadFrame(); err == nil {
+		t.Fatalf("a revoked client got a frame of kind %d", frame.Kind)
+	}
+}
+
+func TestRequestsBeyondTheLimitsAreRefused(t *testing.T) {
+	service := newTestService(&constantStore{value: make([]byte, meta.MaxValueBytes)}, 0)
+	c := connectClient(t, dialTCP(t, service, authorizeWriter))
+	encodeRead := func(read meta.Read) []byte { return (&dataprotocol.ReadRequest{Read: read}).AppendTo(nil, 1) }
+	for _, frame := range [][]byte{
+		encodePut("", 1), encodePut(string(make([]byte, meta.MaxKeyBytes+1)), 1), encodePut("k", meta.MaxValueBytes+1),
+		encodeGet(meta.MaxRequestKeys + 1), encodeGet(meta.MaxResponseBytes/meta.MaxValueBytes + 1),
+		encodeRead(meta.Read{Mode: 9}), encodeRead(meta.Read{IsScan: true, RowLimit: -1}),
+		encodeRead(meta.Read{IsScan: true, Span: meta.Span{Start: []byte("b"), End: []byte("a")}}),
+	} {
+		c.send(frame)
+		c.expectError(meta.CodeInvalidArgument)
+	}
+	c.send(encodePut("k", meta.MaxValueBytes))
+	c.expectFrame(dataprotocol.KindCommitted)
+	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+}
+
+func TestLargeScanDoesNotDelayPointReads(t *testing.T) {
+	store := &constantStore{scanGate: make(chan struct{})}
+	c := connectClient(t, dialTCP(t, newTestService(store, 0), authorizeWriter))
+	scan := dataprotocol.ReadRequest{Read: meta.Read{Mode: meta.ReadExact, IsScan: true, RowLimit: 1000}}
+	c.send(append(scan.AppendTo(nil, 7), encodeGet(1)...))
+	first := c.expectFrame(dataprotocol.KindRows).CallID
+	close(store.scanGate)
+	if second := c.expectFrame(dataprotocol.KindRows).CallID; first != 1 || second != 7 {
+		t.Fatalf("replies are for calls %d and %d, expected 1 and 7", first, second)
+	}
+}
+
+func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
+	const maxPendingBytes = 24 << 20
+	service := newTestService(&constantStore{value: make([]byte, 10<<10)}, maxPendingBytes)
+	stuck := connectClient(t, service.Connect())
+	// Each request asks for 2 MB. The client takes no reply, and the pipe has no buffer.
+	go stuck.stream.Write(bytes.Repeat(encodeGet(200), 1000)) //nolint:errcheck // It fails when the stream is closed.
+	waitUntil(t, "the share is nearly used", func() bool { return service.memory.GetUsedBytes() > maxPendingBytes/6 })
+
+	healthy := connectClient(t, service.Connect())
+	for range 20 {
+		healthy.send(encodeGet(200))
+		healthy.expectFrame(dataprotocol.KindRows)
+	}
+	healthy.send(encodeGet(1000))
+	healthy.expectError(meta.CodeOverloaded)
+	_ = stuck.stream.Close()
+	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+}
+
+// slowStore answers a write when the test calls what it takes from pending.
+type slowStore struct {
+	constantStore
+	pending chan func(hlc.Timestamp, *meta.Error)
+}
+
+func (s *slowStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	s.pending <- done
+}
+
+func TestShutdownWaitsForRepliesAndRefusesNewClients(t *testing.T) {
+	store := &slowStore{pending: make(chan func(hlc.Timestamp, *meta.Error))}
+	service := newTestService(store, 0)
+	c := connectClient(t, dialTCP(t, service, authorizeWriter))
+	c.send(encodePut("k", 1))
+	done := <-store.pending
+	stopped := make(chan struct{})
+	go func() {
+		service.Shutdown(context.Background())
+		close(stopped)
+	}()
+	c.expectFrame(dataprotocol.KindGoAway)
+	sendHello(t, dialTCP(t, service, authorizeWriter), validHello).expectError(meta.CodeUnavailable)
+	done(5, nil)
+	c.expectFrame(dataprotocol.KindCommitted)
+	_ = c.stream.Close()
+	<-stopped
+}
+
+func FuzzServeConnection(f *testing.F) {
+	f.Add(append(encodeGet(2), encodePut("k", 3)...))
+	f.Add(append(encodeGet(200), dataprotocol.AppendSignal(nil, dataprotocol.KindPing)...))
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		service := newTestService(&constantStore{}, 0)
+		c := connectClient(t, service.Connect())
+		go io.Copy(io.Discard, c.stream) //nolint:errcheck // It ends when the stream is closed.
+		_, _ = c.stream.Write(frames)
+		_ = c.stream.Close()
+		service.Shutdown(t.Context())
+		waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+	})
+}
