@@ -3,7 +3,6 @@ package dataservice
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"syscall"
 	"testing"
 
@@ -21,19 +20,17 @@ func readProcessCPUNanoseconds(b *testing.B) int64 {
 // BenchmarkPointRead reports the CPU time of both ends of a connection, without storage and without routing.
 func BenchmarkPointRead(b *testing.B) {
 	for _, batchSize := range []int{1, 16, 256} {
-		for name, dial := range map[string]func(testing.TB, *Service, AuthorizeFunc) net.Conn{"tcp": dialTCP, "grpc": dialGRPC} {
-			b.Run(fmt.Sprintf("%s/batch=%d", name, batchSize), func(b *testing.B) {
-				c := connectClient(b, dial(b, newTestService(&constantStore{value: make([]byte, 256)}, 0), authorizeWriter))
-				batch := bytes.Repeat(encodeGet(1), batchSize)
-				start := readProcessCPUNanoseconds(b)
-				for b.Loop() {
-					c.send(batch)
-					for range batchSize {
-						c.expectFrame(dataprotocol.KindRows)
-					}
+		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
+			c := connectClient(b, dialTCP(b, newTestService(&constantStore{value: make([]byte, 256)}, 0), authorizeWriter))
+			batch := bytes.Repeat(encodeGet(1), batchSize)
+			start := readProcessCPUNanoseconds(b)
+			for b.Loop() {
+				c.send(batch)
+				for range batchSize {
+					c.expectFrame(dataprotocol.KindRows)
 				}
-				b.ReportMetric(float64(readProcessCPUNanoseconds(b)-start)/float64(b.N*batchSize), "cpu-ns/read")
-			})
-		}
+			}
+			b.ReportMetric(float64(readProcessCPUNanoseconds(b)-start)/float64(b.N*batchSize), "cpu-ns/read")
+		})
 	}
 }

@@ -1119,94 +1119,6 @@ func (x *WriteResponse) GetResults() []*WriteResult {
 	return nil
 }
 
-type ExchangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExchangeRequest) Reset() {
-	*x = ExchangeRequest{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExchangeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExchangeRequest) ProtoMessage() {}
-
-func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
-func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ExchangeRequest) GetFrames() []byte {
-	if x != nil {
-		return x.Frames
-	}
-	return nil
-}
-
-type ExchangeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []byte                 `protobuf:"bytes,1,opt,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExchangeResponse) Reset() {
-	*x = ExchangeResponse{}
-	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExchangeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExchangeResponse) ProtoMessage() {}
-
-func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
-func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *ExchangeResponse) GetFrames() []byte {
-	if x != nil {
-		return x.Frames
-	}
-	return nil
-}
-
 var File_tidemark_v1_kv_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_kv_proto_rawDesc = "" +
@@ -1278,24 +1190,19 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\"C\n" +
 	"\rWriteResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.tidemark.v1.WriteResultR\aresults\")\n" +
-	"\x0fExchangeRequest\x12\x16\n" +
-	"\x06frames\x18\x01 \x01(\fR\x06frames\"*\n" +
-	"\x10ExchangeResponse\x12\x16\n" +
-	"\x06frames\x18\x01 \x01(\fR\x06frames*q\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.tidemark.v1.WriteResultR\aresults*q\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUTE_NEAREST\x10\x01\x12\x16\n" +
 	"\x12ROUTE_NEAREST_ONLY\x10\x02\x12\x15\n" +
 	"\x11ROUTE_LEASEHOLDER\x10\x03\x12\x0f\n" +
-	"\vROUTE_LOCAL\x10\x042\x85\x03\n" +
+	"\vROUTE_LOCAL\x10\x042\xb8\x02\n" +
 	"\x02KV\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\x128\n" +
 	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x18.tidemark.v1.PutResponse\x12A\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1b.tidemark.v1.DeleteResponse\x12>\n" +
-	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12K\n" +
-	"\bExchange\x12\x1c.tidemark.v1.ExchangeRequest\x1a\x1d.tidemark.v1.ExchangeResponse(\x010\x01B>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
+	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
 
 var (
 	file_tidemark_v1_kv_proto_rawDescOnce sync.Once
@@ -1310,7 +1217,7 @@ func file_tidemark_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_tidemark_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tidemark_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tidemark_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tidemark_v1_kv_proto_goTypes = []any{
 	(Route)(0),                  // 0: tidemark.v1.Route
 	(*ReadOptions)(nil),         // 1: tidemark.v1.ReadOptions
@@ -1329,14 +1236,12 @@ var file_tidemark_v1_kv_proto_goTypes = []any{
 	(*WriteRequest)(nil),        // 14: tidemark.v1.WriteRequest
 	(*WriteResult)(nil),         // 15: tidemark.v1.WriteResult
 	(*WriteResponse)(nil),       // 16: tidemark.v1.WriteResponse
-	(*ExchangeRequest)(nil),     // 17: tidemark.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),    // 18: tidemark.v1.ExchangeResponse
-	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
-	(*Error)(nil),               // 20: tidemark.v1.Error
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(*Error)(nil),               // 18: tidemark.v1.Error
 }
 var file_tidemark_v1_kv_proto_depIdxs = []int32{
-	19, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
-	19, // 1: tidemark.v1.ReadOptions.max_staleness:type_name -> google.protobuf.Duration
+	17, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
+	17, // 1: tidemark.v1.ReadOptions.max_staleness:type_name -> google.protobuf.Duration
 	0,  // 2: tidemark.v1.ReadOptions.route:type_name -> tidemark.v1.Route
 	1,  // 3: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
 	2,  // 4: tidemark.v1.GetResponse.items:type_name -> tidemark.v1.Item
@@ -1349,22 +1254,20 @@ var file_tidemark_v1_kv_proto_depIdxs = []int32{
 	9,  // 11: tidemark.v1.Mutation.put:type_name -> tidemark.v1.PutRequest
 	11, // 12: tidemark.v1.Mutation.delete:type_name -> tidemark.v1.DeleteRequest
 	13, // 13: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
-	20, // 14: tidemark.v1.WriteResult.error:type_name -> tidemark.v1.Error
+	18, // 14: tidemark.v1.WriteResult.error:type_name -> tidemark.v1.Error
 	15, // 15: tidemark.v1.WriteResponse.results:type_name -> tidemark.v1.WriteResult
 	4,  // 16: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
 	6,  // 17: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
 	9,  // 18: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
 	11, // 19: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
 	14, // 20: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
-	17, // 21: tidemark.v1.KV.Exchange:input_type -> tidemark.v1.ExchangeRequest
-	5,  // 22: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
-	7,  // 23: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
-	10, // 24: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
-	12, // 25: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
-	16, // 26: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
-	18, // 27: tidemark.v1.KV.Exchange:output_type -> tidemark.v1.ExchangeResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
+	5,  // 21: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
+	7,  // 22: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
+	10, // 23: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
+	12, // 24: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
+	16, // 25: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
+	21, // [21:26] is the sub-list for method output_type
+	16, // [16:21] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1393,7 +1296,7 @@ func file_tidemark_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_kv_proto_rawDesc), len(file_tidemark_v1_kv_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

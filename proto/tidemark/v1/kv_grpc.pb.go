@@ -19,12 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName      = "/tidemark.v1.KV/Get"
-	KV_Scan_FullMethodName     = "/tidemark.v1.KV/Scan"
-	KV_Put_FullMethodName      = "/tidemark.v1.KV/Put"
-	KV_Delete_FullMethodName   = "/tidemark.v1.KV/Delete"
-	KV_Write_FullMethodName    = "/tidemark.v1.KV/Write"
-	KV_Exchange_FullMethodName = "/tidemark.v1.KV/Exchange"
+	KV_Get_FullMethodName    = "/tidemark.v1.KV/Get"
+	KV_Scan_FullMethodName   = "/tidemark.v1.KV/Scan"
+	KV_Put_FullMethodName    = "/tidemark.v1.KV/Put"
+	KV_Delete_FullMethodName = "/tidemark.v1.KV/Delete"
+	KV_Write_FullMethodName  = "/tidemark.v1.KV/Write"
 )
 
 // KVClient is the client API for KV service.
@@ -45,8 +44,6 @@ type KVClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// Write runs independent writes concurrently, and returns a result for each. It is not atomic.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Exchange carries the Go client's multiplexed per-range requests.
-	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ExchangeRequest, ExchangeResponse], error)
 }
 
 type kVClient struct {
@@ -107,19 +104,6 @@ func (c *kVClient) Write(ctx context.Context, in *WriteRequest, opts ...grpc.Cal
 	return out, nil
 }
 
-func (c *kVClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ExchangeRequest, ExchangeResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_Exchange_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[ExchangeRequest, ExchangeResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type KV_ExchangeClient = grpc.BidiStreamingClient[ExchangeRequest, ExchangeResponse]
-
 // KVServer is the server API for KV service.
 // All implementations must embed UnimplementedKVServer
 // for forward compatibility.
@@ -138,8 +122,6 @@ type KVServer interface {
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// Write runs independent writes concurrently, and returns a result for each. It is not atomic.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
-	// Exchange carries the Go client's multiplexed per-range requests.
-	Exchange(grpc.BidiStreamingServer[ExchangeRequest, ExchangeResponse]) error
 	mustEmbedUnimplementedKVServer()
 }
 
@@ -164,9 +146,6 @@ func (UnimplementedKVServer) Delete(context.Context, *DeleteRequest) (*DeleteRes
 }
 func (UnimplementedKVServer) Write(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
-}
-func (UnimplementedKVServer) Exchange(grpc.BidiStreamingServer[ExchangeRequest, ExchangeResponse]) error {
-	return status.Error(codes.Unimplemented, "method Exchange not implemented")
 }
 func (UnimplementedKVServer) mustEmbedUnimplementedKVServer() {}
 func (UnimplementedKVServer) testEmbeddedByValue()            {}
@@ -279,13 +258,6 @@ func _KV_Write_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	return interceptor(ctx, in, info, handler)
 }
 
-func _KV_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(KVServer).Exchange(&grpc.GenericServerStream[ExchangeRequest, ExchangeResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type KV_ExchangeServer = grpc.BidiStreamingServer[ExchangeRequest, ExchangeResponse]
-
 // KV_ServiceDesc is the grpc.ServiceDesc for KV service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -314,13 +286,6 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KV_Write_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Exchange",
-			Handler:       _KV_Exchange_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "tidemark/v1/kv.proto",
 }
