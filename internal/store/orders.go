@@ -93,10 +93,17 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 		return next, false
 	}
 	for i, member := range current.Replicas {
-		if member.IsLearner && r.isCaughtUp(r.findFollower(member.ID)) {
-			next.Replicas[i].IsLearner = false
-			return next, false
+		if !member.IsLearner || !r.isCaughtUp(r.findFollower(member.ID)) {
+			continue
 		}
+		// A dead voter leaves first. With four voters of which one is dead, the quorum would need the new one.
+		isDeadSurplus := func(voter meta.Replica) bool { return isSurplus(voter) && !s.peers.isLive(voter.NodeID) }
+		if dead := slices.IndexFunc(next.Replicas, isDeadSurplus); dead >= 0 && current.CountVoters() > 2 {
+			next.Replicas = slices.Delete(next.Replicas, dead, dead+1)
+		} else {
+			next.Replicas[i].IsLearner = false
+		}
+		return next, false
 	}
 	if current.CountVoters() < len(current.Replicas) {
 		return nil, true
