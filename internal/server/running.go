@@ -85,7 +85,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 
 func (p *process) openNode(front *frontend, disks *storage, view *system.View) (*runningNode, error) {
 	identity := p.directory.GetIdentity()
-	logger := p.config.Logger.With("node", identity.NodeID)
+	logger := p.config.Logger.With("local_node", identity.NodeID)
 	r := &runningNode{id: identity.NodeID, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
 	r.transport = transport.New(transport.Config{
 		ClusterID:    identity.ClusterID,

@@ -1,0 +1,202 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const testTimeout = 45 * time.Second
+
+var testRegions = []meta.Region{"us-east", "us-west", "eu-west"}
+
+// testNode is a call of Run in the test's process. Its config holds the bound addresses, so a restart reuses them.
+type testNode struct {
+	t      *testing.T
+	config Config
+	cancel context.CancelFunc
+	// waitForExit returns the result of Run.
+	waitForExit func() error
+}
+
+func newTestNode(t *testing.T, options ...func(*Config)) *testNode {
+	config := NewConfig()
+	config.DataDirectory, config.ListenAddress, config.HTTPAddress = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
+	config.HasFaultInjection = true
+	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	for _, option := range options {
+		option(&config)
+	}
+	return &testNode{t: t, config: config}
+}
+
+// start returns once the node listens or has failed.
+func (n *testNode) start() *testNode {
+	ctx, cancel := context.WithCancel(context.Background())
+	started, result := make(chan struct{}), make(chan error, 1)
+	markStarted := sync.OnceFunc(func() { close(started) })
+	config := n.config
+	config.OnListening = func(address, httpAddress string) {
+		n.config.ListenAddress, n.config.HTTPAddress = address, httpAddress
+		markStarted()
+	}
+	go func() {
+		result <- Run(ctx, config)
+		markStarted()
+	}()
+	waitForExit := sync.OnceValue(func() error { return <-result })
+	n.cancel, n.waitForExit = cancel, waitForExit
+	n.t.Cleanup(func() {
+		cancel()
+		_ = waitForExit()
+	})
+	<-started
+	return n
+}
+
+func stopNodes(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.cancel()
+	}
+	for _, n := range nodes {
+		if err := n.waitForExit(); err != nil {
+			n.t.Errorf("Run returned %v", err)
+		}
+	}
+}
+
+// startNodes starts nodes that all name the first one as their seed, which itself names none.
+func startNodes(t *testing.T, count int, options ...func(*Config)) (nodes []*testNode) {
+	for i := range count {
+		n := newTestNode(t, options...)
+		n.config.Region = testRegions[i%len(testRegions)]
+		if i > 0 {
+			n.config.JoinAddresses = []string{nodes[0].config.ListenAddress}
+		}
+		nodes = append(nodes, n.start())
+	}
+	t.Cleanup(func() {
+		for _, n := range nodes {
+			n.cancel()
+		}
+	})
+	return nodes
+}
+
+// startCluster returns ready nodes, with ranges that start at "", "b", "c" and "d".
+func startCluster(t *testing.T, count int) []*testNode {
+	t.Parallel()
+	nodes := startNodes(t, count)
+	request := &tidemarkv1.InitRequest{ExpectedNodeCount: uint32(count), SplitKeys: [][]byte{{'b'}, {'c'}, {'d'}}}
+	if _, err := nodes[count-1].getAdmin().Init(newContext(t), request); err != nil {
+		t.Fatal(err)
+	}
+	waitUntilReady(nodes...)
+	return nodes
+}
+
+func newContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func (n *testNode) dial() *grpc.ClientConn {
+	connection, err := grpc.NewClient(n.config.ListenAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func (n *testNode) getAdmin() tidemarkv1.AdminClient { return tidemarkv1.NewAdminClient(n.dial()) }
+
+// callHTTP sends a POST if body is not empty. The status is zero if there was no reply.
+func (n *testNode) callHTTP(path, body string) (status int, reply string) {
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(n.t.Context(), method, "http://"+n.config.HTTPAddress+path, strings.NewReader(body))
+	if err != nil {
+		return 0, err.Error()
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	content, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(content)
+}
+
+func (n *testNode) expectHTTP(path, body string, expectedStatus int, expectedText string) string {
+	n.t.Helper()
+	status, reply := n.callHTTP(path, body)
+	if status != expectedStatus || !strings.Contains(reply, expectedText) {
+		n.t.Fatalf("%s %s: status %d and reply %.500s, expected %d and %q", path, body, status, reply, expectedStatus, expectedText)
+	}
+	return reply
+}
+
+func (n *testNode) waitForHTTP(path, body, expectedText string) {
+	n.t.Helper()
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(25 * time.Millisecond) {
+		_, reply := n.callHTTP(path, body)
+		if strings.Contains(reply, expectedText) {
+			return
+		}
+		if time.Now().After(deadline) {
+			n.t.Fatalf("%s %s: reply %.2000s, expected %q", path, body, reply, expectedText)
+		}
+	}
+}
+
+func waitUntilReady(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.t.Helper()
+		n.waitForHTTP("/readyz", "", "ok\n")
+	}
+}
+
+func (n *testNode) getID() uint32 {
+	n.t.Helper()
+	var reply struct {
+		Status struct{ Node struct{ ID uint32 } }
+	}
+	if err := json.Unmarshal([]byte(n.expectHTTP("/v1/status/node", "", http.StatusOK, "")), &reply); err != nil {
+		n.t.Fatal(err)
+	}
+	return reply.Status.Node.ID
+}
+
+func (n *testNode) putValue(key, value string) {
+	n.t.Helper()
+	n.expectHTTP("/v1/put?timeout=30s", fmt.Sprintf(`{"key": %q, "value": %q}`, key, value), http.StatusOK, "timestamp")
+}
+
+func (n *testNode) expectValue(key, value string) {
+	n.t.Helper()
+	n.expectHTTP("/v1/get?timeout=30s&key="+key, "", http.StatusOK, fmt.Sprintf(`"value":%q`, value))
+}
+
+// waitForLocalValue waits until the node's own replica serves the value.
+func (n *testNode) waitForLocalValue(key, value string) {
+	n.t.Helper()
+	n.waitForHTTP("/v1/get?route=local&max_staleness=3s&key="+key, "", fmt.Sprintf(`"value":%q`, value))
+}

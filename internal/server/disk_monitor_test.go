@@ -1,0 +1,27 @@
+package server
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/datadir"
+)
+
+func TestDiskMonitorHasHysteresis(t *testing.T) {
+	space := datadir.Space{TotalBytes: 50 << 30}
+	var changes []uint64
+	monitor := diskMonitor{
+		measureSpace:    func() (datadir.Space, error) { return space, nil },
+		isFullSimulated: func() bool { return false },
+		setLow:          func(bool) { changes = append(changes, space.AvailableBytes>>20) },
+		logger:          slog.New(slog.DiscardHandler),
+	}
+	for _, availableMiB := range []uint64{2000, 1100, 1000, 1100, 1000, 1300, 1100} {
+		space.AvailableBytes = availableMiB << 20
+		monitor.checkSpace()
+	}
+	if expected := []uint64{1000, 1300}; !slices.Equal(changes, expected) || monitor.isLow {
+		t.Errorf("the state changed at %v MiB and ended with isLow %t, expected %v and false", changes, monitor.isLow, expected)
+	}
+}

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestRolesOverTLS(t *testing.T) {
+	t.Parallel()
+	options := security.IssueOptions{Directory: t.TempDir(), Lifetime: time.Hour}
+	authority := requireValue(security.CreateAuthority(options))
+	options.Lifetime /= 2
+	err := errors.Join(authority.IssueNode([]string{"127.0.0.1"}, options),
+		authority.IssueClient("admin", security.RoleAdmin, options), authority.IssueClient("reader", security.RoleReader, options))
+	if err != nil {
+		t.Fatal(err)
+	}
+	loadTLS := func(name string) *tls.Config { return requireValue(security.LoadClientTLS(options.Directory, name)) }
+	nodes := startNodes(t, 4, func(c *Config) { c.CertsDirectory = options.Directory })
+	address, ctx := nodes[0].config.ListenAddress, newContext(t)
+	dialAs := func(name string) *grpc.ClientConn {
+		connection := requireValue(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(loadTLS(name)))))
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+
+	request := &tidemarkv1.InitRequest{ExpectedNodeCount: 4, SplitKeys: [][]byte{{'b'}, {'c'}, {'d'}}}
+	_, err = tidemarkv1.NewAdminClient(dialAs("reader")).Init(ctx, request)
+	expectCode(t, err, meta.CodePermissionDenied, "admin role")
+	created := requireValue(tidemarkv1.NewAdminClient(dialAs("admin")).Init(ctx, request))
+	_, err = tidemarkv1.NewClusterClient(dialAs("admin")).Probe(ctx, &tidemarkv1.ProbeRequest{})
+	expectCode(t, err, meta.CodePermissionDenied, "node role")
+	for _, key := range []string{"a", "b", "c", "d"} {
+		requireValue(tidemarkv1.NewKVClient(dialAs("admin")).Put(ctx, &tidemarkv1.PutRequest{Key: []byte(key), Value: []byte("sealed")}))
+	}
+	for _, status := range requireValue(tidemarkv1.NewAdminClient(dialAs("reader")).GetClusterStatus(ctx, nil)).GetNodes() {
+		if status.GetError() != "" {
+			t.Errorf("status of node %d: %s", status.GetNode().GetId(), status.GetError())
+		}
+	}
+
+	reader := requireValue(client.Dial(ctx, client.Config{Addresses: []string{address}, TLS: loadTLS("reader")}))
+	defer reader.Close()
+	if result := requireValue(reader.Get(ctx, []byte("c"), client.ReadOptions{})); string(result.Value) != "sealed" {
+		t.Errorf("value is %q, expected sealed", result.Value)
+	}
+	_, err = reader.Put(ctx, []byte("c"), nil, client.WriteOptions{})
+	expectCode(t, err, meta.CodePermissionDenied, "")
+
+	// An administrator's certificate does not admit a peer, even with the right cluster and node IDs.
+	peer := transport.New(transport.Config{ClusterID: created.GetClusterId(), NodeID: 99, TLS: loadTLS("admin")})
+	defer peer.Close()
+	peer.UpdateNode(meta.NodeRecord{ID: 1, Address: created.GetNodes()[0].GetAddress()})
+	if _, err := peer.DialTunnel(ctx, 1); err == nil {
+		t.Error("a client certificate opened a peer connection")
+	}
+
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: loadTLS("reader"), DisableKeepAlives: true}}
+	for path, expected := range map[string]int{"/v1/get?key=a": 200, "/metrics": 200, "/v1/status": 200, "/debug/pprof/": 403, "/v1/faults": 403} {
+		response := requireValue(httpClient.Do(requireValue(http.NewRequestWithContext(ctx, http.MethodGet, "https://"+nodes[1].config.HTTPAddress+path, strings.NewReader("")))))
+		if _ = response.Body.Close(); response.StatusCode != expected {
+			t.Errorf("%s as a reader: status %d, expected %d", path, response.StatusCode, expected)
+		}
+	}
+}
