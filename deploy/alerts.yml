@@ -1,0 +1,101 @@
+# Prometheus alert rules for one cluster. alerts_test.yml tests them.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: Restart it. After --dead-node-timeout its replicas are rebuilt on other nodes.
+
+      - alert: TidemarkNodeNotLive
+        expr: tidemark_live == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but its heartbeats are not acknowledged."
+          description: Check its network path to the other regions, its disk and its clock.
+
+      - alert: TidemarkNoSystemLeader
+        expr: max(tidemark_system_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The system group has no leader."
+          description: Leases cannot be renewed, so writes stop. Restore a majority of the system group's nodes.
+
+      - alert: TidemarkRangesUnavailable
+        expr: max(tidemark_unavailable_ranges) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have no live majority."
+          description: Restart the nodes that tidemark status lists as dead.
+
+      - alert: TidemarkRangesUnderReplicated
+        expr: max(tidemark_under_replicated_ranges) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges lack a replica."
+          description: Check that each region has a live node with free disk space.
+
+      - alert: TidemarkFollowersBehind
+        expr: >
+          1 - sum by (region) (rate(tidemark_closed_timestamp_lag_seconds_bucket{le=~"3(\\.0)?"}[2m]))
+            / sum by (region) (rate(tidemark_closed_timestamp_lag_seconds_count[2m])) > 0.01
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of the followers in {{ $labels.region }} cannot serve three-second-old reads."
+          description: Run tidemark status for the cause.
+
+      - alert: TidemarkClockOffset
+        expr: tidemark_clock_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with its peers."
+          description: The node holds no leases until its time synchronization is fixed.
+
+      - alert: TidemarkDiskFillingUp
+        expr: tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk free."
+          description: Add nodes or disk space.
+
+      - alert: TidemarkDiskLow
+        expr: tidemark_disk_low == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses puts for lack of disk space."
+          description: It recovers by itself once space is free.
+
+      - alert: TidemarkDiskStalled
+        expr: tidemark_disk_stalled == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} do not finish."
+          description: Check the device. Other nodes take over the leases.
+
+      - alert: TidemarkOverloaded
+        expr: tidemark_engine_overloaded == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes because compactions are behind."
+          description: Lower the write rate, or add nodes.
+
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiration_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days."
+          description: Replace the files in --certs-dir. The node needs no restart.
