@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -39,7 +40,7 @@ func NewGuard(config Config) (*Guard, error) {
 	guard := &Guard{advertisedHost: stripPort(config.AdvertiseAddress)}
 	if config.CertsDirectory == "" {
 		for _, address := range config.ListenAddresses {
-			if !config.IsInsecure && !IsLoopbackAddress(address) {
+			if !config.IsInsecure && !isLoopbackAddress(address) {
 				return nil, fmt.Errorf("listen address %q is not on loopback, so it needs --certs-dir or --insecure", address)
 			}
 		}
@@ -58,8 +59,8 @@ func NewGuard(config Config) (*Guard, error) {
 	return guard, nil
 }
 
-// IsLoopbackAddress reports whether address, with or without a port, names the loopback interface.
-func IsLoopbackAddress(address string) bool {
+// isLoopbackAddress reports whether address, with or without a port, names the loopback interface.
+func isLoopbackAddress(address string) bool {
 	host := stripPort(address)
 	ip, err := netip.ParseAddr(host)
 	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
@@ -113,6 +114,14 @@ func (g *Guard) NewPeerTLSConfig() *tls.Config {
 			return verifyNodeChain(state.PeerCertificates, g.credentials.getCurrent().authorities)
 		},
 	}
+}
+
+// GetExpiration returns when the node's certificate expires. It is zero without TLS.
+func (g *Guard) GetExpiration() time.Time {
+	if g.credentials == nil {
+		return time.Time{}
+	}
+	return g.credentials.getCurrent().certificate.Leaf.NotAfter
 }
 
 // AuthorizePeer returns nil if an accepted connection may use the peer protocol. It is for connections

@@ -14,7 +14,7 @@ import (
 // and passes the remaining requests to next. Clients send a token as "Authorization: Bearer TOKEN" or,
 // so that a browser can prompt for it, as the password of basic authentication.
 func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
-	authorized := g.requireRole(RoleNode, next)
+	authorized := next
 	if g.credentials != nil {
 		// A ServeMux resolves the policy, so the policy and next agree on what a path means.
 		mux := http.NewServeMux()
@@ -43,19 +43,18 @@ func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
 		if _, password, isBasic := request.BasicAuth(); isBasic {
 			token = password
 		}
-		role, refusal := g.authorize(request.TLS, token, required)
-		if refusal != nil {
+		if _, refusal := g.authorize(request.TLS, token, required); refusal != nil {
 			writeRefusal(writer, refusal)
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(WithRole(request.Context(), role)))
+		next.ServeHTTP(writer, request)
 	})
 }
 
 // checkOrigin refuses what a browser sends on behalf of another site. Unlike http.CrossOriginProtection,
 // it covers GET too, because reads have side effects (profiles, load) and observable timing.
 func (g *Guard) checkOrigin(request *http.Request) *meta.Error {
-	if g.credentials == nil && IsLoopbackAddress(request.RemoteAddr) && !g.isOwnHost(stripPort(request.Host)) {
+	if g.credentials == nil && isLoopbackAddress(request.RemoteAddr) && !g.isOwnHost(stripPort(request.Host)) {
 		return meta.NewError(meta.CodePermissionDenied,
 			"the Host header %q does not name this node; use localhost, an IP address or the --advertise host", request.Host)
 	}

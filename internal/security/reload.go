@@ -20,7 +20,7 @@ type nodeCredentials struct {
 	authorities *x509.CertPool
 	certificate tls.Certificate
 	tokenRoles  map[tokenHash]Role
-	expiresAt   time.Time
+	reloadAt   time.Time
 }
 
 // reloader rereads a certificates directory on use, so an idle node does no work for it.
@@ -37,7 +37,7 @@ type reloader struct {
 func newReloader(directory string, logger *slog.Logger) (*reloader, error) {
 	r := &reloader{directory: directory, logger: logger}
 	r.fileVersions = r.readFileVersions()
-	loaded := &nodeCredentials{expiresAt: time.Now().Add(reloadInterval)}
+	loaded := &nodeCredentials{reloadAt: time.Now().Add(reloadInterval)}
 	if err := loaded.loadCertificates(directory); err != nil {
 		return nil, err
 	}
@@ -50,13 +50,13 @@ func newReloader(directory string, logger *slog.Logger) (*reloader, error) {
 
 // getCurrent returns credentials that are at most reloadInterval older than the last valid files.
 func (r *reloader) getCurrent() *nodeCredentials {
-	if current := r.current.Load(); time.Now().Before(current.expiresAt) {
+	if current := r.current.Load(); time.Now().Before(current.reloadAt) {
 		return current
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	next := *r.current.Load()
-	if time.Now().Before(next.expiresAt) {
+	if time.Now().Before(next.reloadAt) {
 		return &next
 	}
 	if versions := r.readFileVersions(); versions != r.fileVersions {
@@ -69,7 +69,7 @@ func (r *reloader) getCurrent() *nodeCredentials {
 			r.logger.Warn("keeping the previous tokens", "error", err)
 		}
 	}
-	next.expiresAt = time.Now().Add(reloadInterval)
+	next.reloadAt = time.Now().Add(reloadInterval)
 	r.current.Store(&next)
 	return &next
 }

@@ -5,7 +5,6 @@
 package security
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -49,21 +48,6 @@ func ParseClientRole(name string) (Role, error) {
 // For gRPC, a key is a method ("/package.Service/Method") or a service ("/package.Service/"),
 // and the method wins. For HTTP, a key is an http.ServeMux pattern other than "/".
 type Policy map[string]Role
-
-type roleKey struct{}
-
-// WithRole returns a context whose caller has the given role.
-func WithRole(ctx context.Context, role Role) context.Context {
-	return context.WithValue(ctx, roleKey{}, role)
-}
-
-// Authorize returns nil if the caller that a Guard recorded in ctx has at least the required role.
-// It is for handlers that carry operations of several roles, such as a stream of reads and writes.
-// The result is constant for a given ctx.
-func Authorize(ctx context.Context, required Role) *meta.Error {
-	role, _ := ctx.Value(roleKey{}).(Role)
-	return checkRole(role, required)
-}
 
 func checkRole(role, required Role) *meta.Error {
 	switch {

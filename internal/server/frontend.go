@@ -44,7 +44,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		return nil, err
 	}
 	identity := p.directory.GetIdentity()
-	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version)}
+	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version, p.guard)}
 	f.discovery = discovery.NewService(discovery.Config{
 		Self: system.JoinRequest{
 			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),

@@ -11,18 +11,24 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/security"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // scrapeTimeout bounds the wait for the event loops. A scrape then reports the last sample.
 const scrapeTimeout = 500 * time.Millisecond
 
-func newRegistry(version string) *prometheus.Registry {
+func newRegistry(version string, guard *security.Guard) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name: "tidemark_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": version},
 	}).Set(1)
+	if !guard.GetExpiration().IsZero() {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "tidemark_certificate_expiration_timestamp_seconds", Help: "When the node's certificate expires.",
+		}, func() float64 { return float64(guard.GetExpiration().Unix()) })
+	}
 	return registry
 }
 
