@@ -76,6 +76,7 @@ func TestReadWaitsForItsFollowerWhileTheLeaseholderIsDown(t *testing.T) {
 
 func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		cluster.Load("a", "1")
 		cluster.Load("z", "2")
 		cluster.GetNode(1).SetPaused(true)

@@ -20,12 +20,14 @@ var (
 )
 
 func newContext(t *testing.T) context.Context {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 func startCluster(t *testing.T, config fakecluster.Config) *fakecluster.Cluster {
+	t.Helper()
 	t.Parallel()
 	if config.Regions == nil {
 		config.Regions = fakecluster.ThreeRegions
@@ -77,14 +79,19 @@ func getKey(t *testing.T, db *client.Client, key string, options client.ReadOpti
 	return result
 }
 
-// expectError returns err as a *client.Error of the expected class.
-func expectError(t *testing.T, err, expected error) *client.Error {
+func expectError(t *testing.T, err, expected error) {
 	t.Helper()
-	typed, isTyped := errors.AsType[*client.Error](err)
-	if !isTyped || !errors.Is(err, expected) {
+	if !errors.Is(err, expected) {
 		t.Fatalf("error is %v, expected %v", err, expected)
 	}
-	return typed
+}
+
+// getErrorTimestamp returns the timestamp of an error of the expected class.
+func getErrorTimestamp(t *testing.T, err, expected error) client.Timestamp {
+	t.Helper()
+	expectError(t, err, expected)
+	typed, _ := errors.AsType[*client.Error](err)
+	return typed.Timestamp
 }
 
 func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {

@@ -16,6 +16,7 @@ import (
 
 func TestReadsTakeTheirRoute(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		cluster.Load("a", "1")
 		follower := client.ServedBy{RangeID: 1, NodeID: 3, Region: "eu-west", Role: client.RoleFollower, IsFirstAttempt: true}
 		leaseholder := client.ServedBy{RangeID: 1, NodeID: 1, Region: "us-east", Role: client.RoleLeaseholder, IsFirstAttempt: true}
@@ -45,6 +46,7 @@ func TestGetTellsAnEmptyValueFromAnAbsentKey(t *testing.T) {
 
 func TestLaggingFollowerFallsBackOrRefuses(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		cluster.GetNode(1).SetLag(time.Minute)
 		cluster.GetNode(3).SetLag(time.Minute)
 		for _, options := range []client.ReadOptions{stale, {MaxStaleness: time.Second}} {
@@ -54,7 +56,7 @@ func TestLaggingFollowerFallsBackOrRefuses(t *testing.T) {
 		for _, route := range []client.Route{client.RouteNearestOnly, client.RouteLocal} {
 			for _, staleness := range []time.Duration{0, time.Second} {
 				_, err := db.Get(newContext(t), []byte("a"), client.ReadOptions{Staleness: staleness, Route: route})
-				closed := expectError(t, err, client.ErrNotClosed).Timestamp
+				closed := getErrorTimestamp(t, err, client.ErrNotClosed)
 				expectEqual(t, "node at the closed timestamp", getKey(t, db, "a", client.ReadOptions{Timestamp: closed, Route: route}).ServedBy.NodeID, 3)
 			}
 		}
@@ -65,6 +67,7 @@ func TestLaggingFollowerFallsBackOrRefuses(t *testing.T) {
 
 func TestRestrictedRoutesNeedAReplica(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		cluster.MoveReplicas("", 1, 2)
 		for _, route := range []client.Route{client.RouteNearestOnly, client.RouteLocal} {
 			_, err := db.GetMany(newContext(t), toBytes("a", "b"), client.ReadOptions{Staleness: time.Second, Route: route})
@@ -92,6 +95,7 @@ func TestReadsBeyondTheReadableHistoryAreRefused(t *testing.T) {
 
 func TestGetManyKeepsRequestOrder(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{SplitKeys: []string{"b", "d"}}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		for _, key := range []string{"a", "b", "c", "e"} {
 			cluster.Load(key, strings.ToUpper(key))
 		}
@@ -163,6 +167,7 @@ func TestStalenessFollowsTheClustersClock(t *testing.T) {
 
 func TestSplitsAreLearnedWithoutTheDirectory(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		getKey(t, db, "a", stale)
 		cluster.FreezeDirectory()
 		keys := formatKeys(1, 40)
@@ -231,6 +236,7 @@ func TestSessionReadsItsOwnWrites(t *testing.T) {
 
 func TestConcurrentAsyncReadsGetTheirOwnRows(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{SplitKeys: formatKeys(10, 100)}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		for i := range 100 {
 			cluster.Load(formatKey(i), strings.Repeat(formatKey(i), i))
 		}

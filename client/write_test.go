@@ -16,12 +16,13 @@ type applyFunc = func() (client.Timestamp, *meta.Error)
 
 func TestWriteConditions(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		cluster.MoveLease("", 3)
 		ctx, key, ifAbsent := newContext(t), []byte("a"), client.WriteOptions{IfTimestamp: new(client.Timestamp)}
 		first, err := db.Put(ctx, key, []byte("1"), ifAbsent)
 		expectEqual(t, "first put", err, nil)
 		_, err = db.Put(ctx, key, []byte("2"), ifAbsent)
-		expectEqual(t, "current version", expectError(t, err, client.ErrConditionFailed).Timestamp, first)
+		expectEqual(t, "current version", getErrorTimestamp(t, err, client.ErrConditionFailed), first)
 		_, err = db.Put(ctx, key, []byte("2"), client.WriteOptions{MaxTimestamp: first})
 		expectError(t, err, client.ErrTimestampRefused)
 		minimum := first.Add(100 * time.Millisecond)

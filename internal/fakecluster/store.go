@@ -66,12 +66,12 @@ func (s store) findReplicaLocked(read *meta.Read) (meta.RangeInfo, *meta.Error) 
 	return info, nil
 }
 
-func (s store) findLeaseLocked(read *meta.Read) (meta.RangeInfo, *meta.Error) {
+func (s store) checkLeaseLocked(read *meta.Read) *meta.Error {
 	info, refusal := s.findReplicaLocked(read)
 	if refusal == nil && info.Leaseholder != s.id {
 		refusal = &meta.Error{Code: meta.CodeNotLeaseholder, Message: "the lease is elsewhere", Ranges: []meta.RangeInfo{info}}
 	}
-	return info, refusal
+	return refusal
 }
 
 func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
@@ -128,7 +128,7 @@ func (c *Cluster) scanLocked(read *meta.Read, at hlc.Timestamp, rows meta.RowWri
 
 func (s store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
 	s.cluster.mutex.Lock()
-	_, refusal := s.findLeaseLocked(read)
+	refusal := s.checkLeaseLocked(read)
 	timestamp := read.Timestamp
 	switch clock := s.time.ReadWall(); {
 	case refusal != nil:
@@ -159,7 +159,7 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, refusal := s.findLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); refusal != nil {
+	if refusal := s.checkLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); refusal != nil {
 		return 0, refusal
 	}
 	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp)

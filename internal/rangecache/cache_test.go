@@ -54,7 +54,7 @@ func TestFindReturnsTheNewestDescriptorInAnyOrderOfUpdates(t *testing.T) {
 		for page := range slices.Chunk(history, rapid.IntRange(1, 200).Draw(t, "page size")) {
 			cache.Update(page...)
 		}
-		for _, key := range append(keys, nil, []byte("\xff\xff\xff\xff\xff\xff")) {
+		for _, key := range slices.Concat(keys, [][]byte{nil, []byte("\xff\xff\xff\xff\xff\xff")}) {
 			expected := &meta.Descriptor{}
 			for _, info := range history {
 				if info.Descriptor.Span.ContainsKey(key) && info.Descriptor.Generation > expected.Generation {
