@@ -179,7 +179,7 @@ func (g *Group) ApplyDescriptor(previous *meta.Descriptor) {
 // describeChange returns the one difference between the replicas of two descriptors.
 func describeChange(previous, next *meta.Descriptor) raftpb.ConfChange {
 	for _, member := range next.Replicas {
-		if old, existed := previous.FindReplica(member.ID); !existed {
+		if old, existed := previous.FindReplica(member.ID); !existed || member.IsLearner && !old.IsLearner {
 			return raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(member.ID)}
 		} else if old.IsLearner && !member.IsLearner {
 			return raftpb.ConfChange{Type: raftpb.ConfChangeAddNode, NodeID: uint64(member.ID)}

@@ -58,7 +58,7 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 		}
 		m.Requests.expire(m.State.LastWrite)
 	case CommandLease:
-		effect.IsRejected = !m.isVoter(command.Lease.Holder.NodeID)
+		effect.IsRejected = !isVoter(m.State.Descriptor, command.Lease.Holder.NodeID)
 		if !effect.IsRejected {
 			m.State.Lease = command.Lease
 		}
@@ -72,8 +72,8 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 	return err
 }
 
-func (m *Machine) isVoter(nodeID meta.NodeID) bool {
-	member, isMember := m.State.Descriptor.FindNode(nodeID)
+func isVoter(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
+	member, isMember := descriptor.FindNode(nodeID)
 	return isMember && !member.IsLearner
 }
 
@@ -142,10 +142,9 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 	return right, errors.Join(m.Requests.Load(records, leftDescriptor.Span), right.Requests.Load(records, rightDescriptor.Span))
 }
 
-// applyDescriptor refuses a descriptor that is not the next generation or that removes the leaseholder.
+// applyDescriptor refuses a descriptor that is not the next generation or that demotes or removes the leaseholder.
 func (m *Machine) applyDescriptor(next *meta.Descriptor) bool {
-	_, keepsHolder := next.FindNode(m.State.Lease.Holder.NodeID)
-	if next.Generation != m.State.Descriptor.Generation+1 || !keepsHolder {
+	if next.Generation != m.State.Descriptor.Generation+1 || !isVoter(next, m.State.Lease.Holder.NodeID) {
 		return false
 	}
 	m.State.Descriptor = next

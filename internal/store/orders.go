@@ -77,6 +77,9 @@ func (r *localReplica) executeOrder() {
 
 // planReplicaChange returns the next descriptor on the way to having voters on exactly the target
 // nodes, this one aside. Without one, isBlocked says whether there is a step that must wait.
+//
+// A voter is demoted before it is removed. Raft changes its quorum only at apply, so others may still
+// need that vote; the entry that removes the learner tells a majority, durably, of the demotion.
 func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Descriptor, isBlocked bool) {
 	s, current := r.store, r.state.Descriptor
 	isSurplus := func(member meta.Replica) bool {
@@ -110,16 +113,16 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 	}
 	for i, member := range current.Replicas {
 		if isSurplus(member) {
-			if next.Replicas = slices.Delete(slices.Clone(current.Replicas), i, i+1); s.hasLiveQuorum(next) {
+			if next.Replicas[i].IsLearner = true; s.hasLiveQuorum(next) {
 				return next, false
 			}
-			isBlocked = true
+			next.Replicas[i].IsLearner, isBlocked = false, true
 		}
 	}
 	return nil, isBlocked
 }
 
-// proposeDescriptor tells a removed replica so only once a majority no longer needs its vote.
+// proposeDescriptor tells a removed replica so, because Raft sends it nothing more.
 func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
 	previous := r.state.Descriptor
 	r.propose(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
