@@ -14,8 +14,8 @@ import (
 const (
 	DefaultScanLimit = 1000
 	MaxScanLimit     = meta.MaxRequestKeys
-	// maxPageBytes keeps a page with one more row of the largest size below gRPC's default limit of 4 MiB.
-	maxPageBytes = 2 << 20
+	// maxPageBytes of keys and values keep an encoded page below gRPC's default limit of 4 MiB.
+	maxPageBytes = 3 << 20
 	// maxPageRanges bounds the work for a page of mostly empty ranges.
 	maxPageRanges = 4096
 	// maxWaveRanges bounds the ranges read at once, and minPartBytes is the least byte limit for each.
@@ -63,7 +63,7 @@ func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, err
 	}
 }
 
-// ScanPage reads one page. A page that reaches 2 MiB, or that has crossed thousands of ranges,
+// ScanPage reads one page. A page that reaches 3 MiB, or that has crossed thousands of ranges,
 // has a cursor although it has fewer than Limit items.
 func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
 	page, err := c.beginPage(ctx, &request, &options)
@@ -204,7 +204,7 @@ func (p *pageRead) collectItems(part *readPart) *Error {
 		if err != nil {
 			return err
 		}
-		if len(p.result.Items) == p.limit || p.byteCount >= maxPageBytes {
+		if len(p.result.Items) == p.limit || p.byteCount+len(item.Key)+len(item.Value) > maxPageBytes {
 			p.endBefore(item.Key)
 			return nil
 		}
