@@ -115,6 +115,7 @@ func (g *Group) getNode() *raft.RawNode {
 		MaxInflightBytes:          maxInflightBytes,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		Logger:                    raftutil.Logger,
 	})
 	if err != nil {
