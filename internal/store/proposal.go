@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -88,6 +90,15 @@ func (r *localReplica) acknowledgeProposals() {
 		r.requestReconcile()
 	}
 	r.checkSize()
+}
+
+// abandonSplitOffWrites runs before a snapshot. A follower that skips a split by snapshot reports an index
+// beyond the writes to the right half, which it has not applied.
+func (r *localReplica) abandonSplitOffWrites() {
+	isSplitOff := func(pending pendingWrite) bool { return !r.state.Descriptor.Span.ContainsKey(pending.write.Key) }
+	if slices.ContainsFunc(r.leader.proposals, func(p proposal) bool { return slices.ContainsFunc(p.writes, isSplitOff) }) {
+		r.abandonProposals("the range split before a majority applied the request")
+	}
 }
 
 // abandonProposals answers all proposals with outcome_unknown. Their entries may still commit.

@@ -143,6 +143,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 	header := snapshotHeader{from: r.group.GetID(), to: request.target.ID, state: *r.state}
 	if r.leader != nil {
 		header.leaderTerm = r.leader.term
+		r.abandonSplitOffWrites()
 	}
 	s.sendSnapshotMessage(request.target.NodeID, &snapshotMessage{kind: snapshotOffer, transferID: transfer.id, offer: header})
 }
