@@ -29,10 +29,10 @@ func (s *simulation) injectFaults() {
 	s.isInjectingFaults, s.noise = true, p.noise
 	if faults := drawSubset(r, listFaults()); len(faults) > 0 {
 		s.repeatAtRandom(p.faultInterval, func() {
-			if target := s.drawFaultTarget(); target != nil {
+			if target := s.drawFaultTarget(); target != nil && s.now > s.calmUntil {
 				duration := s.drawFaultDuration()
-				s.noteFault(duration)
 				drawElement(r, faults...)(s, target, duration)
+				s.noteFault(duration)
 			}
 		})
 	}
@@ -249,18 +249,26 @@ func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
 	}
 }
 
-// injectOldDisk copies the disk, and restores the copy once the system group has acknowledged a later heartbeat.
-// An old disk that nobody else has seen overtaken cannot be detected.
+// injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has
+// seen it overtaken, so no fault is injected until every node has had the time to see that.
 func injectOldDisk(s *simulation, p *process, duration time.Duration) {
+	if s.calmUntil != 0 || !s.canLoseNode() || p.machine.process != p {
+		return
+	}
 	m := p.machine
 	backup := m.disk.clone()
 	backup.losePower(s.random)
-	s.schedule(s.parameters.node.System.LivenessTTL+time.Second, func() {
-		if !s.isInjectingFaults || !s.canLoseNode() || m.getRunningProcess() != p || !p.node.IsLive() {
+	s.calmUntil = max(s.now, s.faultsEndAt) + s.parameters.node.System.LivenessTTL + time.Second
+	s.schedule(s.calmUntil-s.now, func() {
+		if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || !m.process.node.IsLive() }) {
 			return
 		}
-		s.tracef("%v: gets an old disk", m)
-		m.restartAfter(duration)
-		s.hasLostNode, m.hasOldDisk, m.disk = true, true, backup
+		s.schedule(s.random.drawDuration(0, 2*time.Second), func() {
+			if s.isInjectingFaults && s.canLoseNode() && m.process != nil {
+				s.tracef("%v: gets an old disk", m)
+				m.restartAfter(duration)
+				s.hasLostNode, m.hasOldDisk, m.disk = true, true, backup
+			}
+		})
 	})
 }

@@ -49,6 +49,8 @@ type simulation struct {
 	isInjectingFaults bool
 	// faultsEndAt is when the last fault injected so far ends.
 	faultsEndAt time.Duration
+	// calmUntil is the end of the run's one pause in the injection of faults, or zero.
+	calmUntil time.Duration
 	// hasLostNode is true once a disk has been lost or a node decommissioned. A range survives only one such loss at a time.
 	hasLostNode     bool
 	isReadSuspended bool
