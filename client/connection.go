@@ -18,6 +18,12 @@ const (
 	maxQueuedBytes      = 256 << 20
 )
 
+// These are shared, because they are returned at the highest rates.
+var (
+	errQueueFull   = meta.NewError(meta.CodeOverloaded, "the node has too many unanswered requests of this client")
+	errNodeStalled = meta.NewError(meta.CodeUnavailable, "the node has stopped answering")
+)
+
 // slot is a request that has no reply yet. Its index is its CallID.
 type slot struct {
 	// call is nil if the slot is free, or if the call has stopped waiting. In the second case the slot
@@ -67,11 +73,8 @@ func (c *connection) send(pending *call, expiresAt hlc.Instant) *Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isRead := !pending.isWrite
-	switch {
-	case c.failure != nil:
-		return c.failure
-	case isRead && c.readCount.Load() >= maxReadsInFlight || c.countInFlightLocked() >= maxRequestsInFlight || len(c.queue) > maxQueuedBytes:
-		return meta.NewError(meta.CodeOverloaded, "node %d has not answered %d requests", c.node.id, c.countInFlightLocked())
+	if err := c.admitLocked(isRead); err != nil {
+		return err
 	}
 	callID := dataprotocol.CallID(len(c.slots))
 	if last := len(c.freeSlots) - 1; last >= 0 {
@@ -89,6 +92,20 @@ func (c *connection) send(pending *call, expiresAt hlc.Instant) *Error {
 	}
 	c.startMonitoringLocked()
 	return nil
+}
+
+func (c *connection) admitLocked(isRead bool) *Error {
+	hasTooManyReads := isRead && (c.health.isCongested || c.readCount.Load() >= maxReadsInFlight)
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case !hasTooManyReads && c.countInFlightLocked() < maxRequestsInFlight && len(c.queue) <= maxQueuedBytes:
+		return nil
+	case c.health.silence >= pingSilence:
+		// The queue is full because the node has stopped, so another replica may well have capacity.
+		return errNodeStalled
+	}
+	return errQueueFull
 }
 
 func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {

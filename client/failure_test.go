@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -128,6 +129,34 @@ func TestGracefulShutdownFailsNoRequest(t *testing.T) {
 	waitUntil(t, "calls continue", func() bool { return callCount.Load() > countAtShutdown+100 })
 	stop()
 	workers.Wait()
+}
+
+func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	// Large replies are written often, so the node is slow but never silent.
+	cluster.Load("a", string(make([]byte, 16<<10)))
+	cluster.GetNode(3).SetReadDelay(time.Millisecond)
+	var sentCount, overloadedCount atomic.Int32
+	waitUntil(t, "a read is refused", func() bool {
+		for range 100 {
+			sentCount.Add(1)
+			db.GetAsync([]byte("a"), stale, func(_ client.GetResult, err error) {
+				if errors.Is(err, client.ErrOverloaded) {
+					overloadedCount.Add(1)
+				}
+			})
+		}
+		return overloadedCount.Load() > 0
+	})
+	if sentCount.Load() > 50_000 {
+		t.Errorf("the first refusal came after %d reads, which is the bound on their count", sentCount.Load())
+	}
+	cluster.GetNode(3).SetReadDelay(0)
+	waitUntil(t, "reads succeed again", func() bool {
+		result, err := db.Get(newContext(t), []byte("a"), stale)
+		return err == nil && result.ServedBy.NodeID == 3
+	})
 }
 
 func TestCloseEndsCallsInFlight(t *testing.T) {

@@ -22,6 +22,9 @@ const (
 	closeSilence = 5 * time.Second
 	// uploadTimePerByte is that of a slow link, 1 MB/s.
 	uploadTimePerByte = time.Microsecond
+	// maxQueueDelay is how long a ping may wait behind many reads before further reads are refused.
+	// A bound on the count alone would let a slow node's queue grow until every read in it times out.
+	maxQueueDelay = 250 * time.Millisecond
 	// clockPingInterval is how often a connection in use samples its node's clock.
 	clockPingInterval = time.Second
 )
@@ -67,9 +70,11 @@ type health struct {
 	hasReceived atomic.Bool
 	isMonitored bool
 	// silence counts monitor intervals rather than elapsed time, so that a pause of this process blames no node.
-	silence             time.Duration
-	isMarkedDown        bool
-	isPingInFlight      bool
+	silence        time.Duration
+	isMarkedDown   bool
+	isPingInFlight bool
+	// isCongested is true while the node answers, but the ping in flight has waited for more than maxQueueDelay.
+	isCongested         bool
 	pingedAt            hlc.Instant
 	largestRequestBytes int
 }
@@ -102,7 +107,7 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame) error {
 	if err != nil {
 		return err
 	}
-	c.health.isPingInFlight = false
+	c.health.isPingInFlight, c.health.isCongested = false, false
 	c.node.recordPong(clock, c.health.pingedAt, c.node.client.time.ReadMonotonic())
 	if !c.isDraining {
 		c.node.markUp()
@@ -119,9 +124,11 @@ func (c *connection) checkHealth(now hlc.Instant) bool {
 	} else {
 		state.silence += monitorInterval
 	}
-	if state.silence >= pingSilence || now.Sub(state.pingedAt) >= clockPingInterval {
+	isBusy := c.readCount.Load() >= spillReadCount
+	if isBusy || state.silence >= pingSilence || now.Sub(state.pingedAt) >= clockPingInterval {
 		c.queuePingLocked(now)
 	}
+	state.isCongested = isBusy && state.silence < pingSilence && now.Sub(state.pingedAt) > maxQueueDelay+c.node.getRoundTrip()
 	excess := state.silence - c.node.getRoundTrip() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
 
 	var cause *Error

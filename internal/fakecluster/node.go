@@ -30,6 +30,7 @@ type Node struct {
 	region      meta.Region
 	time        *hlc.SystemSource
 	lag         atomic.Int64
+	readDelay   atomic.Int64
 	pageCount   atomic.Int64
 	isPaused    atomic.Bool
 	interceptor atomic.Pointer[WriteInterceptor]
@@ -93,6 +94,9 @@ func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
 
 // SetLag sets how far the node's closed timestamp is behind the true time. It is zero at first.
 func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }
+
+// SetReadDelay makes each read take this long.
+func (n *Node) SetReadDelay(delay time.Duration) { n.readDelay.Store(int64(delay)) }
 
 // SetClockOffset steps the node's wall clock.
 func (n *Node) SetClockOffset(offset time.Duration) { n.time.SetOffset(offset) }

@@ -75,6 +75,7 @@ func (s store) checkLeaseLocked(read *meta.Read) *meta.Error {
 }
 
 func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	time.Sleep(time.Duration(s.readDelay.Load()))
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
