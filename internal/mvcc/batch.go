@@ -13,7 +13,10 @@ const (
 	// maxPointDeleteCount is the most versions that ClearSpan deletes one by one. Range tombstones slow
 	// down every later read of the memtable, so they are kept for large spans.
 	maxPointDeleteCount = 2048
-	// maxRetainedBufferBytes bounds the buffer that a batch keeps between commits.
+	// maxReplacedKeyCount is the most keys that one commit removes from the cache one by one.
+	// Beyond it, clearing the whole cache costs less than blocking the writer.
+	maxReplacedKeyCount = 1 << 19
+	// maxRetainedBufferBytes bounds a buffer that is kept for reuse.
 	maxRetainedBufferBytes = 4 << 20
 )
 
@@ -21,11 +24,12 @@ const (
 type Batch struct {
 	store *Store
 	inner engine.Batch
-	// writes holds the uncommitted puts and deletes. Their keys and values point into writeBuffer.
+	// writes holds the uncommitted puts and deletes that were not cleared. Their keys and values point into writeBuffer.
 	writes      []write
 	writeBuffer []byte
 	// replacedSpans holds the spans of the uncommitted calls of ClearSpan and Import.
 	replacedSpans          []meta.Span
+	cacheChanges           cacheChanges
 	keyBuffer, valueBuffer []byte
 }
 
@@ -54,8 +58,9 @@ func (b *Batch) addWrite(key []byte, v version) {
 	}
 	b.setVersion(key, v)
 	start := len(b.writeBuffer)
-	b.writeBuffer = append(b.writeBuffer, key...)
-	b.writes = append(b.writes, write{key: b.writeBuffer[start:]})
+	b.writeBuffer = append(append(b.writeBuffer, key...), v.value...)
+	key, v.value = b.writeBuffer[start:][:len(key)], b.writeBuffer[start+len(key):]
+	b.writes = append(b.writes, write{key, v})
 }
 
 func (b *Batch) setVersion(key []byte, v version) {
@@ -83,10 +88,18 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 	for c.seekKey(span.Start); c.isValid && len(versions) <= maxPointDeleteCount; c.nextVersion() {
 		versions = append(versions, write{cloneKey(c.key), version{timestamp: c.timestamp}})
 	}
+	if b.store.cache != nil {
+		for c.seekKey(span.Start); c.isValid && !b.cacheChanges.isTooLarge; c.nextKey() {
+			b.addReplacedKey(c.key)
+		}
+	}
 	if err := c.close(); err != nil {
 		return err
 	}
-	if len(versions) > maxPointDeleteCount || b.hasUncommittedVersions(span) {
+	writeCount := len(b.writes)
+	b.writes = slices.DeleteFunc(b.writes, func(w write) bool { return span.ContainsKey(w.key) })
+	mayHaveUncommitted := len(b.writes) < writeCount || slices.ContainsFunc(b.replacedSpans, span.Overlaps)
+	if len(versions) > maxPointDeleteCount || mayHaveUncommitted {
 		b.inner.DeleteRange(encodeSpan(span))
 	} else {
 		for _, v := range versions {
@@ -97,19 +110,24 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 	return nil
 }
 
-// hasUncommittedVersions reports whether the batch may have added versions in span.
-func (b *Batch) hasUncommittedVersions(span meta.Span) bool {
-	return slices.ContainsFunc(b.replacedSpans, span.Overlaps) ||
-		slices.ContainsFunc(b.writes, func(w write) bool { return span.ContainsKey(w.key) })
-}
-
 // Import adds the versions of a chunk from an Exporter. If the chunk is not valid for span, it adds none.
 func (b *Batch) Import(span meta.Span, chunk []byte) error {
 	if err := ValidateChunk(span, chunk); err != nil {
 		return err
 	}
 	b.addReplacedSpan(span)
-	return visitChunk(span, chunk, b.setVersion)
+	return visitChunk(span, chunk, func(key []byte, v version) {
+		b.setVersion(key, v)
+		b.addReplacedKey(key)
+	})
+}
+
+func (b *Batch) addReplacedKey(key []byte) {
+	if changes := &b.cacheChanges; len(changes.replacedKeys) == maxReplacedKeyCount {
+		changes.isTooLarge = true
+	} else if b.store.cache != nil {
+		changes.replacedKeys = append(changes.replacedKeys, hashKey(key))
+	}
 }
 
 func (b *Batch) addReplacedSpan(span meta.Span) {
@@ -134,6 +152,13 @@ func (b *Batch) DeleteLocal(key []byte) {
 func (b *Batch) Commit() error {
 	err := b.inner.Commit()
 	b.store.replacements.addSpans(b.replacedSpans)
+	if b.store.cache != nil && len(b.writes)+len(b.replacedSpans)+len(b.cacheChanges.collectedKeys) > 0 {
+		if err != nil { // the engine's state is unknown
+			b.writes, b.cacheChanges.isTooLarge = nil, true
+		}
+		b.store.cache.applyCommit(b.writes, b.replacedSpans, &b.cacheChanges)
+	}
+	b.cacheChanges = cacheChanges{}
 	clear(b.writes)
 	b.writes, b.writeBuffer, b.replacedSpans = b.writes[:0], b.writeBuffer[:0], nil
 	if cap(b.writeBuffer) > maxRetainedBufferBytes {

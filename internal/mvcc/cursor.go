@@ -42,9 +42,9 @@ func (c *cursor) close() error { return cmp.Or(c.iterator.Close(), c.err) }
 func (c *cursor) getError() error { return cmp.Or(c.iterator.Err(), c.err) }
 
 // seekKey moves to the newest version of the first key at or after key.
-func (c *cursor) seekKey(key []byte) bool {
+func (c *cursor) seekKey(key []byte) {
 	c.seekBuffer, c.prefix = appendPrefix(c.seekBuffer[:0], key), c.prefix[:0]
-	return c.finishMove(c.iterator.SeekGE(c.seekBuffer))
+	c.finishMove(c.iterator.SeekGE(c.seekBuffer))
 }
 
 // seekVersion moves to key's newest version at or below at. Until the next seek, it sees no other key.
@@ -57,10 +57,7 @@ func (c *cursor) seekVersion(key []byte, at hlc.Timestamp) bool {
 func (c *cursor) nextVersion() bool { return c.finishMove(c.iterator.Next()) }
 
 // nextKey moves to the newest version of the next key.
-func (c *cursor) nextKey() bool {
-	c.skipNewerVersions(0)
-	return c.isValid
-}
+func (c *cursor) nextKey() { c.skipNewerVersions(0) }
 
 // skipNewerVersions moves to the current key's newest version at or below at.
 // If there is none, it moves to the next key and returns false.

@@ -73,6 +73,9 @@ func (b *Batch) Collect(garbage *Garbage) bool {
 	}
 	for _, v := range garbage.versions {
 		b.deleteVersion(v.key, v.timestamp)
+		if v.isTombstone {
+			b.cacheChanges.collectedKeys = append(b.cacheChanges.collectedKeys, v.key)
+		}
 	}
 	return true
 }

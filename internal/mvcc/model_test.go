@@ -46,7 +46,16 @@ func (m model) readSpan(span meta.Span, at hlc.Timestamp) (rows rowList) {
 }
 
 func (m model) readKey(key []byte, at hlc.Timestamp) rowList {
-	return m.readSpan(meta.Span{Start: key, End: append(cloneKey(key), 0)}, at)
+	visible := version{isTombstone: true}
+	for id, v := range m {
+		if id.key == string(key) && id.timestamp <= at && id.timestamp > visible.timestamp {
+			visible = v
+		}
+	}
+	if visible.isTombstone {
+		return nil
+	}
+	return rowList{{string(key), string(visible.value), visible.timestamp}}
 }
 
 // getGarbage returns the versions that are shadowed at threshold, and the tombstones that shadow them.
@@ -245,22 +254,30 @@ func (m *storeMachine) MeasureSpan(t *rapid.T) {
 	}
 }
 
-// Check compares the present state of every key.
-func (m *storeMachine) Check(t *rapid.T) {
-	var actual rowList
-	_, err := m.store.Scan(meta.Span{}, hlc.MaxTimestamp, 1000, 0, &actual)
-	requireNoError(t, err)
-	requireRows(t, actual, m.committed.readSpan(meta.Span{}, hlc.MaxTimestamp))
+// Check does nothing between operations, because a read would change the state of the cache.
+func (m *storeMachine) Check(*rapid.T) {}
+
+func (m *storeMachine) checkAllKeys(t *rapid.T) {
+	for _, at := range []hlc.Timestamp{hlc.MaxTimestamp, m.threshold} {
+		requireRows(t, scanAll(t, m.store, at), m.committed.readSpan(meta.Span{}, at))
+	}
+}
+
+func newStoreMachine(store *Store) *storeMachine {
+	return &storeMachine{store: store, batch: store.NewBatch(), committed: model{}, pending: model{}}
 }
 
 func runStoreMachine(t *rapid.T, store *Store) {
-	machine := &storeMachine{store: store, batch: store.NewBatch(), committed: model{}, pending: model{}}
+	machine := newStoreMachine(store)
 	defer func() {
 		if machine.snapshot != nil {
 			requireNoError(t, machine.snapshot.exporter.Close())
 		}
 	}()
-	t.Repeat(rapid.StateMachineActions(machine))
+	for range 2 {
+		t.Repeat(rapid.StateMachineActions(machine))
+	}
+	machine.checkAllKeys(t)
 }
 
 func TestStoreOnMemoryEngineMatchesModel(t *testing.T) {

@@ -11,6 +11,11 @@ func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error 
 	if len(keys) == 0 {
 		return nil
 	}
+	if s.cache != nil {
+		read := s.startCachedRead(at, maxRunFillsPerRead)
+		read.getKeys(keys, rows)
+		return read.finish()
+	}
 	c, err := openCursor(s.storage, meta.Span{})
 	if err != nil {
 		return err
@@ -26,6 +31,13 @@ func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error 
 // GetVersionTimestamp returns the timestamp of the version of key that a read at the timestamp at returns,
 // or zero if key is absent or deleted.
 func (s *Store) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
+	if s.cache != nil {
+		read := s.startCachedRead(at, 0) // the caller is applying a write, so load no neighbours
+		if v := read.getKey(hashKey(key), key); !v.isTombstone {
+			return v.timestamp, read.finish()
+		}
+		return 0, read.finish()
+	}
 	var row timestampWriter
 	err := s.Get([][]byte{key}, at, &row)
 	return row.timestamp, err
@@ -42,8 +54,13 @@ func (w *timestampWriter) WriteRow(_, _ []byte, timestamp hlc.Timestamp) { w.tim
 // After an error, discard the rows written.
 func (s *Store) Scan(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
 	output := scanOutput{rows: rows, remainingRows: rowLimit, byteLimit: byteLimit}
-	err = s.scanEngine(span, at, &output)
-	return output.resumeKey, err
+	if s.cache == nil {
+		err = s.scanEngine(span, at, &output)
+		return output.resumeKey, err
+	}
+	read := s.startCachedRead(at, maxRunFillsPerRead)
+	read.scanSpan(span, &output)
+	return output.resumeKey, read.finish()
 }
 
 func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *scanOutput) error {

@@ -7,6 +7,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -15,11 +16,33 @@ import (
 // Store is the versioned view of one engine. All writes to the engine must go through one Store.
 type Store struct {
 	storage      engine.Engine
+	cache        *cache // nil if there is none
 	replacements replacementHistory
 }
 
-// NewStore returns a store over storage.
+// NewStore returns a store that reads everything from storage.
 func NewStore(storage engine.Engine) *Store { return &Store{storage: storage} }
+
+// NewCachedStore returns a store that keeps recently read keys in cacheBytes of memory, which becomes resident
+// as it fills. Its answers are those of storage, except that it may still serve versions that were collected.
+func NewCachedStore(storage engine.Engine, cacheBytes int64) (*Store, error) {
+	if cacheBytes < MinCacheBytes {
+		return nil, fmt.Errorf("cacheBytes %d is below the minimum %d", cacheBytes, MinCacheBytes)
+	}
+	cache, err := newCache(int(cacheBytes))
+	if err != nil {
+		return nil, fmt.Errorf("create a read cache of %d bytes: %w", cacheBytes, err)
+	}
+	return &Store{storage: storage, cache: cache}, nil
+}
+
+// GetCacheStats returns zeros for a store without a cache.
+func (s *Store) GetCacheStats() CacheStats {
+	if s.cache == nil {
+		return CacheStats{}
+	}
+	return s.cache.getStats()
+}
 
 // ScanLocal visits, in order, the local keys that start with prefix, until visit returns an error.
 // key and value are valid only during the visit.

@@ -209,12 +209,16 @@ func TestCorruptVersionIsNeverServed(t *testing.T) {
 	batch := storage.NewBatch()
 	batch.Set(appendVersionKey(nil, []byte("a"), 1), []byte("no tag"))
 	requireNoError(t, batch.Commit())
-	var rows rowList
-	store := NewStore(storage)
-	_, err := store.Scan(meta.Span{}, 1, 10, 0, &rows)
-	requireEqual(t, errors.Is(err, ErrCorrupt), true)
-	requireEqual(t, errors.Is(store.Get([][]byte{[]byte("a")}, 1, &rows), ErrCorrupt), true)
-	requireRows(t, rows, nil)
+	cached := newCachedStore(t, storage, 1<<20)
+	for _, store := range []*Store{NewStore(storage), cached, cached} {
+		var rows rowList
+		_, scanError := store.Scan(meta.Span{}, 1, 10, 0, &rows)
+		_, timestampError := store.GetVersionTimestamp([]byte("a"), 1)
+		for _, err := range []error{scanError, timestampError, store.Get([][]byte{[]byte("a")}, 1, &rows)} {
+			requireEqual(t, errors.Is(err, ErrCorrupt), true)
+		}
+		requireRows(t, rows, nil)
+	}
 }
 
 func FuzzKeyOrder(f *testing.F) {

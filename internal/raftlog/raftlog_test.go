@@ -259,6 +259,7 @@ func TestCrashKeepsAPrefixWithAllSyncedRecords(t *testing.T) {
 }
 
 func runUntilCrash(t *testing.T, random *rand.Rand, fs *vfs.MemFS, model *crashModel) *vfs.MemFS {
+	t.Helper()
 	var crashed *vfs.MemFS
 	remainingOperations := -1
 	log, _, err := replayLog(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {

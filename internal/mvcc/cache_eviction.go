@@ -1,0 +1,70 @@
+package mvcc
+
+import "github.com/tidemark-db/tidemark/internal/mvcc/ring"
+
+// An eviction step relocates at most these multiples of the bytes that it must free.
+const (
+	referencedRelocationFactor   = 16
+	unreferencedRelocationFactor = 4
+)
+
+// evictLocked frees the oldest records if the ring is full, in time proportional to the bytes freed.
+//
+// It is the CLOCK algorithm: a live record that was read is relocated to the head. While a quarter of the ring
+// holds superseded versions, records that were not read are relocated too, so that overwrites do not push out
+// data that fits.
+func (c *cache) evictLocked() {
+	position, head := c.ring.GetTail(), c.ring.GetHead()
+	excessBytes := int(head-position) - c.evictionBytes
+	if excessBytes <= 0 {
+		return
+	}
+	if c.isWarming.Load() {
+		c.isWarming.Store(false)
+	}
+	targetBytes, freedBytes, relocatedBytes := excessBytes+c.evictionStepBytes, 0, 0
+	for freedBytes < targetBytes && position < head {
+		r := getRecord(c.ring, position)
+		flags, sizeBytes, relocationFactor := r.flags.Load(), r.getSize(), 0
+		if flags&flagReferenced != 0 {
+			relocationFactor = referencedRelocationFactor
+		} else if c.liveBytes < c.evictionBytes/4*3 {
+			relocationFactor = unreferencedRelocationFactor
+		}
+		switch {
+		case flags&flagLive == 0:
+			freedBytes += sizeBytes
+		case relocatedBytes < relocationFactor*targetBytes && c.relocateRecordLocked(position):
+			relocatedBytes += sizeBytes
+		case r.kind == kindRun:
+			c.removeRunLocked(position)
+			freedBytes += sizeBytes
+		default:
+			c.retireRecordLocked(position) // the new tail empties its slot
+			freedBytes += sizeBytes
+		}
+		position += ring.Address(sizeBytes)
+	}
+	c.runs.publish() // no reader with the new tail may get an index that points below it
+	c.ring.FreeBefore(position)
+}
+
+// relocateRecordLocked replaces a live record by a copy at the head, and returns false if there is no room.
+func (c *cache) relocateRecordLocked(address ring.Address) bool {
+	original := getRecord(c.ring, address)
+	newAddress, r := c.appendRecordLocked(original.kind, original.getKey(), original.getValue(), original.timestamp)
+	if r == nil {
+		return false
+	}
+	r.previous, r.jump, r.jumpTimestamp, r.jumpLevel = original.previous, original.jump, original.jumpTimestamp, original.jumpLevel
+	if r.kind == kindRun {
+		c.retireRecordLocked(address)
+		c.activateRecordLocked(newAddress)
+		c.runs.addRun(newAddress)
+		return true
+	}
+	hash := hashKey(r.getKey())
+	slot, _ := c.table.findRow(hash, r.getKey(), address)
+	c.setRowLocked(slot, hash, newAddress)
+	return true
+}

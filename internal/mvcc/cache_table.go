@@ -1,0 +1,130 @@
+package mvcc
+
+import (
+	"bytes"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+)
+
+const (
+	slotsPerBucket = 8 // one cache line
+	bucketBytes    = int(unsafe.Sizeof(bucket{}))
+	// A slot has tagBits of the hash. The other bits address 2^57 bytes: 45 years at 100 MB/s.
+	tagBits = 10
+	tagMask = 1<<tagBits - 1
+	// A table of at least minStagedTableBytes uses only initialTableBytes until that is half full,
+	// so that a node with few keys does not touch all of it.
+	initialTableBytes   = 2 << 20
+	minStagedTableBytes = 4 * initialTableBytes
+	// prefetchCount is how many rows are requested from memory together.
+	prefetchCount = 16
+)
+
+// slot holds the address of a row's newest version. It is empty if that is below the ring's tail.
+type slot struct{ word atomic.Uint64 }
+
+type bucket [slotsPerBucket]slot
+
+func (s *slot) setRow(hash keyHash, address ring.Address) {
+	s.word.Store(uint64(address)/ring.Alignment<<tagBits | uint64(hash)&tagMask)
+}
+
+func (s *slot) getAddress() ring.Address {
+	return ring.Address(s.word.Load() >> tagBits * ring.Alignment)
+}
+
+// getMatch returns the address if the tag is that of hash, and otherwise zero.
+func (s *slot) getMatch(hash keyHash) ring.Address {
+	if word := s.word.Load(); (word^uint64(hash))&tagMask == 0 {
+		return ring.Address(word >> tagBits * ring.Alignment)
+	}
+	return 0
+}
+
+// rowTable is a set-associative hash table: a key has one bucket, and a full bucket evicts its oldest row.
+type rowTable struct {
+	ring            *ring.Ring
+	buckets         []bucket
+	usedBucketCount atomic.Uint64
+}
+
+func (t *rowTable) initialize(memory *ring.Ring, sizeBytes int) error {
+	bucketCount := sizeBytes / bucketBytes
+	words, err := ring.AllocateWords(memory, bucketCount*slotsPerBucket)
+	if err != nil {
+		return err
+	}
+	t.ring, t.buckets = memory, unsafe.Slice((*bucket)(unsafe.Pointer(&words[0])), bucketCount)
+	if sizeBytes >= minStagedTableBytes {
+		bucketCount = initialTableBytes / bucketBytes
+	}
+	t.usedBucketCount.Store(uint64(bucketCount))
+	return nil
+}
+
+// isCrowded reports whether the table should expand.
+func (t *rowTable) isCrowded(rowCount int) bool {
+	bucketCount := int(t.usedBucketCount.Load())
+	return bucketCount < len(t.buckets) && rowCount > bucketCount*slotsPerBucket/2
+}
+
+// expand starts using all buckets. All rows must have been freed.
+func (t *rowTable) expand() { t.usedBucketCount.Store(uint64(len(t.buckets))) }
+
+func (t *rowTable) getBucket(hash keyHash) *bucket {
+	index, _ := bits.Mul64(uint64(hash), t.usedBucketCount.Load())
+	return &t.buckets[index]
+}
+
+// findRow returns the slot and address of key's row, or a nil slot.
+func (t *rowTable) findRow(hash keyHash, key []byte, tail ring.Address) (*slot, ring.Address) {
+	bucket := t.getBucket(hash)
+	for index := range bucket {
+		if address := bucket[index].getMatch(hash); address >= tail && bytes.Equal(getRecord(t.ring, address).getKey(), key) {
+			return &bucket[index], address
+		}
+	}
+	return nil, 0
+}
+
+// findOldestSlot returns an empty slot for hash, or else the one whose row is closest to eviction.
+func (t *rowTable) findOldestSlot(hash keyHash) *slot {
+	bucket := t.getBucket(hash)
+	oldest := &bucket[0]
+	for index := range bucket {
+		if bucket[index].getAddress() < oldest.getAddress() {
+			oldest = &bucket[index]
+		}
+	}
+	return oldest
+}
+
+// prefetchRows overlaps the cache misses of up to prefetchCount lookups. Go has no prefetch instruction,
+// but the compiler keeps atomic loads, and the processor issues those of a short loop together.
+func (t *rowTable) prefetchRows(hashes []keyHash, tail ring.Address) {
+	if len(hashes) < 2 {
+		return
+	}
+	var buckets [prefetchCount]*bucket
+	for index, hash := range hashes {
+		buckets[index] = t.getBucket(hash)
+		buckets[index][0].word.Load()
+	}
+	var records [prefetchCount]*record
+	recordCount := 0
+	for index, hash := range hashes {
+		for slotIndex := range slotsPerBucket {
+			if address := buckets[index][slotIndex].getMatch(hash); address >= tail {
+				records[recordCount] = getRecord(t.ring, address)
+				recordCount++
+				break
+			}
+		}
+	}
+	for _, r := range records[:recordCount] {
+		r.flags.Load()
+	}
+}

@@ -1,0 +1,325 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+)
+
+func newCachedStore(t reporter, storage engine.Engine, cacheBytes int64) *Store {
+	store, err := NewCachedStore(storage, cacheBytes)
+	requireNoError(t, err)
+	return store
+}
+
+// checkCacheAccounting compares the cache's counters and run index with the records in its ring.
+func checkCacheAccounting(t reporter, c *cache) {
+	var rowCount, runCount, liveBytes int
+	for address := c.ring.GetTail(); address < c.ring.GetHead(); {
+		r := getRecord(c.ring, address)
+		if r.flags.Load()&flagLive != 0 {
+			liveBytes += r.getSize()
+			if r.kind == kindRun {
+				runCount++
+			} else {
+				_, found := c.table.findRow(hashKey(r.getKey()), r.getKey(), c.ring.GetTail())
+				requireEqual(t, found, address)
+				rowCount++
+			}
+		}
+		address += ring.Address(r.getSize())
+	}
+	requireEqual(t, [...]int{c.rowCount, c.runs.current.Len(), c.liveBytes, len(c.runFills)}, [...]int{rowCount, runCount, liveBytes, 0})
+}
+
+func TestCachedStoreMatchesModel(t *testing.T) {
+	for _, cacheBytes := range []int64{MinCacheBytes, 16 << 10, 256 << 10} {
+		rapid.Check(t, func(t *rapid.T) {
+			store := newCachedStore(t, memengine.New(), cacheBytes)
+			runStoreMachine(t, store)
+			checkCacheAccounting(t, store.cache)
+		})
+	}
+}
+
+// hookedEngine calls afterView, once, when the next view has been opened, and afterCommit after each commit.
+type hookedEngine struct {
+	engine.Engine
+	afterView, afterCommit func()
+}
+
+type hookedBatch struct {
+	engine.Batch
+	hooks *hookedEngine
+}
+
+func (e *hookedEngine) NewBatch() engine.Batch { return hookedBatch{e.Engine.NewBatch(), e} }
+
+func (e *hookedEngine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
+	iterator, err := e.Engine.NewIterator(lower, upper)
+	if hook := e.afterView; hook != nil {
+		e.afterView = nil
+		hook()
+	}
+	return iterator, err
+}
+
+func (b hookedBatch) Commit() error {
+	err := b.Batch.Commit()
+	b.hooks.afterCommit()
+	return err
+}
+
+// TestFillsThatOverlapCommitsLeaveNothingStale commits between a fill's view of the engine and its insertion,
+// and fills between a commit to the engine and the commit's update of the cache.
+func TestFillsThatOverlapCommitsLeaveNothingStale(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		storage := &hookedEngine{Engine: memengine.New()}
+		m := newStoreMachine(newCachedStore(t, storage, rapid.SampledFrom([]int64{8 << 10, 1 << 20}).Draw(t, "cacheBytes")))
+		readUnchecked := func() {
+			var rows rowList
+			span, at := drawSpan(t), m.drawReadTimestamp(t)
+			var err error
+			switch rapid.IntRange(0, 3).Draw(t, "readKind") {
+			case 0:
+				_, err = m.store.GetVersionTimestamp(span.Start, at)
+			case 1:
+				err = m.store.Get([][]byte{span.Start, span.End}, at, &rows)
+			case 2:
+				_, err = m.store.Scan(span, at, 100, 0, &rows)
+			}
+			requireNoError(t, err)
+		}
+		storage.afterCommit = readUnchecked
+		mutations := rapid.SampledFrom([]func(*rapid.T){m.WriteKeys, m.ReplayOlderWrite, m.ClearSpan, m.TransferSnapshot, m.CollectGarbage})
+		for range 30 {
+			mutations.Draw(t, "mutation")(t)
+			storage.afterView = func() { m.Commit(t) }
+			readUnchecked()
+			storage.afterView = nil
+			if rapid.IntRange(0, 2).Draw(t, "checks") == 0 {
+				m.Get(t)
+				m.Scan(t)
+			}
+		}
+		m.checkAllKeys(t)
+		checkCacheAccounting(t, m.store.cache)
+	})
+}
+
+// TestConcurrentReadersAgreeWithEngine reads at committed timestamps while one writer adds newer versions,
+// reinstalls snapshots and causes evictions.
+func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
+	const keyCount = 400
+	for _, cacheBytes := range []int64{16 << 10, 128 << 10, 1 << 20} {
+		storage := openPebble(t)
+		cached, uncached := newCachedStore(t, storage, cacheBytes), NewStore(storage)
+		var committed, readCount atomic.Int64
+		var isDone atomic.Bool
+		var readers sync.WaitGroup
+		for seed := range uint64(4) {
+			readers.Go(func() {
+				for random := rand.New(rand.NewPCG(seed, 1)); !isDone.Load() && !t.Failed(); readCount.Add(1) {
+					at := hlc.Timestamp(committed.Load() - random.Int64N(1<<random.IntN(9)))
+					compareRandomRead(t, random, cached, uncached, keyCount, at)
+				}
+			})
+		}
+		random, batch := rand.New(rand.NewPCG(0, 0)), cached.NewBatch()
+		for now := hlc.Timestamp(1); (now < 3000 || readCount.Load() < 1500) && !t.Failed(); now++ {
+			index := random.IntN(1 + random.IntN(keyCount))
+			switch kind := random.IntN(100); {
+			case kind == 0:
+				reinstallSpan(t, cached, batch, meta.Span{Start: formatKey(index), End: formatKey(index + 20)})
+			case kind < 30:
+				batch.Delete(formatKey(index), now)
+			default:
+				batch.Put(formatKey(index), bytes.Repeat([]byte{byte(now)}, random.IntN(200)), now)
+			}
+			requireNoError(t, batch.Commit())
+			committed.Store(int64(now))
+			for int64(now) > 2*readCount.Load()+100 && !t.Failed() {
+				runtime.Gosched()
+			}
+		}
+		isDone.Store(true)
+		readers.Wait()
+		checkCacheAccounting(t, cached.cache)
+	}
+}
+
+func reinstallSpan(t *testing.T, store *Store, batch *Batch, span meta.Span) {
+	t.Helper()
+	exporter, err := store.NewExporter(span)
+	requireNoError(t, err)
+	chunk, _, err := exporter.ReadChunk(1 << 30)
+	requireNoError(t, cmp.Or(err, exporter.Close(), batch.ClearSpan(span), batch.Import(span, chunk)))
+}
+
+func compareRandomRead(t *testing.T, random *rand.Rand, cached, uncached *Store, keyCount int, at hlc.Timestamp) {
+	t.Helper()
+	var keys [][]byte
+	for range 1 + random.IntN(4) {
+		keys = append(keys, formatKey(random.IntN(1+random.IntN(keyCount))))
+	}
+	rowLimit := random.IntN(40)
+	var results [2]rowList
+	for index, store := range []*Store{cached, uncached} {
+		resumeKey, err := store.Scan(meta.Span{Start: keys[0]}, at, rowLimit, 0, &results[index])
+		results[index].WriteRow(resumeKey, nil, 0)
+		if err = errors.Join(err, store.Get(keys, at, &results[index])); err != nil {
+			t.Error(err)
+		}
+	}
+	if !slices.Equal(results[0], results[1]) {
+		t.Errorf("at %d the cache returned %v, and the engine %v", at, results[0], results[1])
+	}
+}
+
+func putKeys(t testing.TB, store *Store, start, end, valueBytes int, at hlc.Timestamp) {
+	t.Helper()
+	batch, value := store.NewBatch(), make([]byte, valueBytes)
+	source := rand.NewChaCha8([32]byte{})
+	for index := start; index < end; index++ {
+		_, _ = source.Read(value)
+		batch.Put(formatKey(index), value, at)
+		if index%1000 == 0 {
+			requireNoError(t, batch.Commit())
+		}
+	}
+	requireNoError(t, batch.Commit())
+}
+
+func getKey(t reporter, store *Store, key []byte, at hlc.Timestamp) (rows rowList) {
+	requireNoError(t, store.Get([][]byte{key}, at, &rows))
+	return rows
+}
+
+func countEngineReads(store *Store, read func()) uint64 {
+	before := store.GetCacheStats().EngineReadCount
+	read()
+	return store.GetCacheStats().EngineReadCount - before
+}
+
+func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
+	store, key := newCachedStore(t, memengine.New(), 64<<20), formatKey(0)
+	requireRows(t, getKey(t, store, key, 1), nil)
+	putKeys(t, store, 0, 1, 0, 1)
+	getKey(t, store, key, 1)
+	const versionCount, interval = 100_000, hlc.Timestamp(100 * time.Microsecond)
+	batch := store.NewBatch()
+	for count := hlc.Timestamp(1); count <= versionCount; count++ {
+		batch.Put(key, nil, count*interval)
+	}
+	requireNoError(t, batch.Commit())
+	requireEqual(t, countEngineReads(store, func() {
+		for count := hlc.Timestamp(1); count <= versionCount; count += 7 {
+			requireRows(t, getKey(t, store, key, count*interval+count%2), rowList{{string(key), "", count * interval}})
+		}
+	}), 0)
+}
+
+func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
+	store := newCachedStore(t, memengine.New(), 1<<20)
+	putKeys(t, store, 0, 1000, 16, 1)
+	requireEqual(t, len(scanAll(t, store, 1)), 1000)
+	batch := store.NewBatch()
+	for index := range 990 {
+		batch.Delete(formatKey(index), 2)
+	}
+	requireNoError(t, batch.Commit())
+	requireEqual(t, countEngineReads(store, func() {
+		requireEqual(t, len(scanAll(t, store, 1)), 1000)
+		requireRows(t, getKey(t, store, append(formatKey(5), 'x'), 1), nil)
+		requireEqual(t, len(scanAll(t, store, 2)), 10)
+	}), 0)
+	requireEqual(t, len(scanAll(t, store, 2)), 10)
+	found, _ := store.cache.runs.findRun(store.cache.runs.current, nil)
+	requireEqual(t, found.getKeyCount(), 10)
+	requireEqual(t, len(scanAll(t, store, 1)), 1000)
+}
+
+func TestHotKeysSurviveEviction(t *testing.T) {
+	store := newCachedStore(t, memengine.New(), 1<<20)
+	const keyCount, hotKeyCount = 30_000, 100
+	putKeys(t, store, 0, keyCount, 256, 1)
+	var hotMissCount uint64
+	for index := range keyCount {
+		getKey(t, store, formatKey(index), 1)
+		hotMissCount += countEngineReads(store, func() { getKey(t, store, formatKey(index%hotKeyCount*7), 1) })
+	}
+	if stats := store.GetCacheStats(); hotMissCount > hotKeyCount || stats.LiveBytes > 1<<20 {
+		t.Fatalf("%d misses on %d hot keys; %+v", hotMissCount, hotKeyCount, stats)
+	}
+}
+
+func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
+	storage := openPebble(t)
+	store := newCachedStore(t, storage, 128<<20)
+	const keyCount = 140_000
+	putKeys(t, store, 0, keyCount, 1, 1)
+	putKeys(t, store, 0, 3, meta.MaxValueBytes, 2)
+	for index := 0; index < keyCount; index += maxRunKeyCount {
+		requireEqual(t, len(getKey(t, store, formatKey(index), 2)), 1)
+	}
+	requireEqual(t, int(store.cache.table.usedBucketCount.Load()), len(store.cache.table.buckets))
+	requireRows(t, scanAll(t, store, 2), scanAll(t, NewStore(storage), 2))
+	requireEqual(t, countEngineReads(store, func() { getKey(t, store, formatKey(1), 2) }), 0)
+	checkCacheAccounting(t, store.cache)
+}
+
+func encodePut(key byte) []byte { return []byte{1, key, 1, 0, 0} }
+
+func TestImportDuringAFillDiscardsIt(t *testing.T) {
+	for _, paddingCount := range []int{0, maxReplacedKeyCount} {
+		for _, isScan := range []bool{false, true} {
+			storage := &hookedEngine{Engine: memengine.New(), afterCommit: func() {}}
+			store := newCachedStore(t, storage, 1<<20)
+			_, err := store.GetVersionTimestamp([]byte("b"), 1)
+			requireNoError(t, err)
+			storage.afterView = func() {
+				batch := store.NewBatch()
+				chunk := slices.Concat(bytes.Repeat(encodePut('a'), paddingCount), encodePut('b'), encodePut('c'))
+				requireNoError(t, cmp.Or(batch.Import(meta.Span{}, chunk), batch.Commit()))
+			}
+			if isScan {
+				requireRows(t, scanAll(t, store, 1), nil)
+			} else {
+				_, err = store.GetVersionTimestamp([]byte("c"), 1)
+				requireNoError(t, err)
+			}
+			requireRows(t, scanAll(t, store, 1), scanAll(t, NewStore(storage), 1))
+		}
+	}
+}
+
+func TestCollectedTombstoneLeavesNothingInTheCache(t *testing.T) {
+	storage, key := memengine.New(), []byte("a")
+	store := newCachedStore(t, storage, 1<<20)
+	batch := store.NewBatch()
+	batch.Delete(key, 2)
+	requireNoError(t, batch.Commit())
+	garbage, err := store.FindGarbage(meta.Span{}, 2, 10)
+	batch.Put(key, nil, 1)
+	requireNoError(t, cmp.Or(err, batch.Commit()))
+	requireRows(t, scanAll(t, store, 2), nil)
+	requireRows(t, getKey(t, store, key, 1), rowList{{"a", "", 1}})
+	batch.Collect(garbage)
+	requireNoError(t, batch.Commit())
+	requireRows(t, scanAll(t, store, 2), scanAll(t, NewStore(storage), 2))
+}

@@ -1,0 +1,29 @@
+package ring
+
+import (
+	"fmt"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// minMappedBytes is the size from which memory is mapped. Below it, in tests and the simulation, memory comes
+// from the Go heap, where the race detector sees it.
+const minMappedBytes = 2 << 20
+
+// AllocateWords returns zeroed memory that stays valid while owner is reachable. The Go collector neither
+// scans it nor counts it towards its heap goal, and it becomes resident only when it is touched.
+func AllocateWords[Owner any](owner *Owner, wordCount int) ([]uint64, error) {
+	sizeBytes := wordCount * Alignment
+	if sizeBytes < minMappedBytes {
+		return make([]uint64, wordCount), nil
+	}
+	memory, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes of memory: %w", sizeBytes, err)
+	}
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // saves TLB misses where the kernel supports it
+	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	return unsafe.Slice((*uint64)(unsafe.Pointer(&memory[0])), wordCount), nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package ring
+
+// AllocateWords returns zeroed memory that the Go collector does not scan.
+func AllocateWords[Owner any](_ *Owner, wordCount int) ([]uint64, error) {
+	return make([]uint64, wordCount), nil
+}

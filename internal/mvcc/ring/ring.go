@@ -1,0 +1,125 @@
+// Package ring is a circular memory allocator with one writer and readers that take no lock.
+//
+// The writer allocates at the head and frees at the tail. Addresses grow forever, so an address below the
+// tail is recognizably stale, and links between allocations never need to be cleared. A reader pins the ring;
+// freed memory is reused only after every reader that could have seen it has unpinned. The writer never waits
+// for a reader: if one stays pinned for too long, allocations fail.
+package ring
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+// Alignment divides every address and size.
+const Alignment = 8
+
+const (
+	stripeCount = 64
+	// paddingBytes keeps fields that different cores write out of one pair of cache lines.
+	paddingBytes = 128
+)
+
+// Address locates an allocation. Zero is below every tail.
+type Address uint64
+
+// Ring is safe for concurrent use by pinned readers and one writer.
+type Ring struct {
+	// memory has room for one allocation past capacityBytes, so that none wraps around.
+	memory        []uint64
+	capacityBytes uint64
+	tail          atomic.Uint64
+	// phase selects the counters that new readers use. The others drain, and then the phases swap.
+	phase atomic.Uint32
+	_     [paddingBytes]byte
+
+	// The writer owns these. reusableEnd <= tailAtSwap <= tail <= head <= reusableEnd + capacityBytes.
+	head        Address
+	tailAtSwap  Address // the tail when the phases last swapped
+	reusableEnd Address // no pinned reader has a lower tail
+	_           [paddingBytes]byte
+
+	stripes [stripeCount]struct {
+		readerCounts [2]atomic.Int32
+		_            [paddingBytes - 8]byte
+	}
+}
+
+// New returns a ring that takes about capacityBytes + maxAllocationBytes of memory.
+func New(capacityBytes, maxAllocationBytes int) (*Ring, error) {
+	r := &Ring{capacityBytes: uint64(capacityBytes / Alignment * Alignment)}
+	start := Address(r.capacityBytes)
+	r.head, r.tailAtSwap, r.reusableEnd = start, start, start
+	r.tail.Store(uint64(start))
+	var err error
+	r.memory, err = AllocateWords(r, (capacityBytes+maxAllocationBytes)/Alignment+1)
+	return r, err
+}
+
+// GetPointer returns the memory at address, which must be at or above the caller's tail.
+func (r *Ring) GetPointer(address Address) unsafe.Pointer {
+	return unsafe.Pointer(&r.memory[uint64(address)%r.capacityBytes/Alignment])
+}
+
+// GetHead returns the address of the next allocation. Only the writer calls it.
+func (r *Ring) GetHead() Address { return r.head }
+
+// GetTail returns the lowest address that is not freed.
+func (r *Ring) GetTail() Address { return Address(r.tail.Load()) }
+
+// Allocate returns the address of sizeBytes of uninitialized memory, or false if there is no room.
+func (r *Ring) Allocate(sizeBytes int) (Address, bool) {
+	address, end := r.head, r.head+Address(sizeBytes)
+	for swapCount := 0; uint64(end-r.reusableEnd) > r.capacityBytes; swapCount++ {
+		if swapCount == 2 || !r.swapPhases() {
+			return 0, false
+		}
+	}
+	r.head = end
+	return address, true
+}
+
+// FreeBefore frees the memory below tail. Readers that pin later do not see it.
+func (r *Ring) FreeBefore(tail Address) {
+	r.tail.Store(uint64(tail))
+	r.swapPhases()
+}
+
+// swapPhases swaps the phases if the inactive one has no reader. Two swaps in a row have seen every counter
+// at zero, so each reader that loaded a tail below the one at the first swap has unpinned.
+func (r *Ring) swapPhases() bool {
+	inactive := r.phase.Load() ^ 1
+	for index := range r.stripes {
+		if r.stripes[index].readerCounts[inactive].Load() != 0 {
+			return false
+		}
+	}
+	r.reusableEnd, r.tailAtSwap = r.tailAtSwap, r.GetTail()
+	r.phase.Store(inactive)
+	return true
+}
+
+// Pin keeps the memory at and above Tail readable until Release.
+type Pin struct {
+	Tail        Address
+	readerCount *atomic.Int32
+}
+
+var (
+	// stripeIndexes gives each processor its own stripe, most of the time.
+	stripeIndexes   = sync.Pool{New: func() any { return new(lastStripeIndex.Add(1) % stripeCount) }}
+	lastStripeIndex atomic.Uint32
+)
+
+// Pin starts a read.
+func (r *Ring) Pin() Pin {
+	stripeIndex := stripeIndexes.Get().(*uint32)
+	readerCount := &r.stripes[*stripeIndex].readerCounts[r.phase.Load()]
+	stripeIndexes.Put(stripeIndex)
+	readerCount.Add(1)
+	return Pin{Tail: r.GetTail(), readerCount: readerCount}
+}
+
+// Release ends the read.
+func (p Pin) Release() { p.readerCount.Add(-1) }

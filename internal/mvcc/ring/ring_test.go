@@ -1,0 +1,36 @@
+package ring
+
+import "testing"
+
+func TestMemoryIsReusedOnlyAfterEarlierReadersRelease(t *testing.T) {
+	for _, capacityBytes := range []int{1 << 10, 8 << 20} {
+		r, err := New(capacityBytes, capacityBytes/2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkAllocation := func(expected bool) Address {
+			t.Helper()
+			address, isAllocated := r.Allocate(capacityBytes / 2)
+			if isAllocated != expected {
+				t.Fatalf("Allocate returned %t, expected %t", isAllocated, expected)
+			}
+			return address
+		}
+		first, second := checkAllocation(true), checkAllocation(true)
+		checkAllocation(false)
+
+		earlier := r.Pin()
+		r.FreeBefore(second)
+		checkAllocation(false)
+		later := r.Pin()
+		earlier.Release()
+		third := checkAllocation(true)
+		if earlier.Tail != first || later.Tail != second || third <= second || r.GetPointer(third) != r.GetPointer(first) {
+			t.Fatalf("tails %d and %d, addresses %d, %d and %d", earlier.Tail, later.Tail, first, second, third)
+		}
+		r.FreeBefore(third)
+		checkAllocation(false)
+		later.Release()
+		checkAllocation(true)
+	}
+}
