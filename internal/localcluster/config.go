@@ -41,6 +41,8 @@ type Config struct {
 	Regions []meta.Region
 	// Sample selects the initial ranges and the shipments to load. The default is one empty range.
 	Sample Sample
+	// SkipsLoad creates the ranges of Sample and leaves the shipments to the caller.
+	SkipsLoad bool
 
 	RoundTrips transport.RoundTrips
 	// ClockOffset bounds the offset, in either direction, that each node draws.

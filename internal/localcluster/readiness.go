@@ -36,7 +36,7 @@ func (c *Cluster) bringIntoService(ctx context.Context) error {
 	if err := c.waitUntilServing(ctx, c.config.ReportProgress); err != nil {
 		return err
 	}
-	if !c.isReopened && c.layout.Sample.KeyCount > 0 {
+	if !c.isReopened && c.layout.Sample.KeyCount > 0 && !c.config.SkipsLoad {
 		if err := c.loadSample(ctx); err != nil {
 			return err
 		}

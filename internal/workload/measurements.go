@@ -188,7 +188,7 @@ type measurements struct {
 	Duration                                time.Duration
 	Regions                                 map[meta.Region]*regionMeasurements
 	Server                                  *ServerUsage
-	GeneratorCPUSeconds                     float64
+	GeneratorCPUSeconds, StealFraction      float64
 	UnverifiedKeyCount                      int
 }
 
@@ -207,6 +207,7 @@ func (m *measurements) merge(other *measurements) {
 	m.Start, m.Duration = other.Start, max(m.Duration, other.Duration)
 	m.Server = cmp.Or(m.Server, other.Server)
 	m.GeneratorCPUSeconds += other.GeneratorCPUSeconds
+	m.StealFraction = max(m.StealFraction, other.StealFraction)
 	m.UnverifiedKeyCount += other.UnverifiedKeyCount
 	for region, measured := range other.Regions {
 		m.getRegion(region).merge(measured)

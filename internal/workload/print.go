@@ -11,7 +11,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-const mebibyte = 1 << 20
+const (
+	mebibyte              = 1 << 20
+	maxQuietStealFraction = 0.02
+)
 
 // PrintSummary writes the report, without its time series, as text.
 func (r *Report) PrintSummary(output io.Writer) error {
@@ -33,6 +36,9 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		}
 	}
 	fmt.Fprintf(table, "Generator CPU\t%.2f s\n", r.GeneratorCPUSeconds)
+	if r.StealFraction > maxQuietStealFraction {
+		fmt.Fprintf(table, "Warning\tthe hypervisor withheld %.0f%% of this machine's CPU time, which inflates latencies and CPU times\n", 100*r.StealFraction)
+	}
 	fmt.Fprintf(table, "Checked\t%d reads and %d writes, warm-up included: %d violations\n", r.CheckedReadCount, r.CheckedWriteCount, r.ViolationCount)
 	if r.UnverifiedKeyCount > 0 {
 		fmt.Fprintf(table, "Warning\t%d keys could not be read back, so lost writes may have gone unnoticed\n", r.UnverifiedKeyCount)

@@ -42,6 +42,8 @@ type Report struct {
 	ReadsPerServerCPUSecond float64      `json:"reads_per_server_cpu_second"`
 	GeneratorCPUSeconds     float64      `json:"generator_cpu_seconds"`
 	Server                  *ServerUsage `json:"server,omitempty"`
+	// StealFraction is the part of the generator's machine that its hypervisor withheld. It distorts all timings.
+	StealFraction float64 `json:"steal_fraction"`
 
 	Regions map[meta.Region]RegionReport `json:"regions"`
 	// Seconds has one element for each second of the measured period.
@@ -199,7 +201,7 @@ func (m *measurements) buildReport(result checker.Result) *Report {
 		Result: result, UnverifiedKeyCount: m.UnverifiedKeyCount,
 		ServerCPUSeconds:        serverCPUSeconds,
 		ReadsPerServerCPUSecond: divideOrZero(float64(reads.SucceededCount), serverCPUSeconds),
-		GeneratorCPUSeconds:     m.GeneratorCPUSeconds, Server: m.Server,
+		GeneratorCPUSeconds:     m.GeneratorCPUSeconds, Server: m.Server, StealFraction: m.StealFraction,
 		Regions: regions, Seconds: total.Seconds,
 	}
 }

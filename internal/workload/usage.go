@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
@@ -124,10 +123,12 @@ func (r *run) measureUsage(ctx context.Context, measured *measurements) {
 	for i, url := range source.URLs {
 		scrapers.Go(func() { nodes[i] = source.monitorNode(ctx, url, end) })
 	}
-	startCPU := getProcessCPU()
+	startCPU, startTicks := getProcessCPU(), readMachineTicks()
 	_ = sleepUntil(ctx, end)
 	measured.Duration = min(time.Since(start), r.config.Duration)
 	measured.GeneratorCPUSeconds = (getProcessCPU() - startCPU).Seconds()
+	endTicks := readMachineTicks()
+	measured.StealFraction = divideOrZero(endTicks.stolen-startTicks.stolen, endTicks.total-startTicks.total)
 	scrapers.Wait()
 	if len(nodes) > 0 {
 		measured.Server = summarizeUsage(nodes, measured.Duration)
@@ -224,11 +225,4 @@ func summarizeUsage(nodes []nodeUsage, duration time.Duration) *ServerUsage {
 	usage.PeerBytesPerSecond = divideOrZero(total.peerBytes, duration.Seconds())
 	usage.LagP99Milliseconds, usage.LagP999Milliseconds = total.getLagBound(0.99), total.getLagBound(0.999)
 	return usage
-}
-
-func getProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	// Getrusage fails only for invalid arguments.
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

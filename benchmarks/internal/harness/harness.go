@@ -1,0 +1,119 @@
+// Package harness holds what the benchmark commands share: a scratch directory with a built
+// binary, checked runs, and a table of results against targets.
+package harness
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/tidemark-db/tidemark/internal/workload"
+)
+
+const modulePath = "github.com/tidemark-db/tidemark"
+
+// Environment is where a benchmark runs.
+type Environment struct {
+	// Directory is deleted when the benchmark ends.
+	Directory string
+	// Executable is the tidemark binary, and NodeArguments are added to each node's command.
+	Executable    string
+	NodeArguments []string
+	Table         Table
+}
+
+// RunMain parses arguments with flags, calls benchmark, prints its table and exits.
+// A missed target is a result. An error or a wrong answer exits with 1.
+func RunMain(flags *flag.FlagSet, arguments []string, benchmark func(context.Context, *Environment) error) {
+	log.SetFlags(log.Ltime)
+	debug.SetGCPercent(workload.GCPercent)
+	var environment Environment
+	parent := flags.String("data-dir", os.TempDir(), "`directory`, on the disk to measure, in which a scratch directory is created")
+	nodeFlags := flags.String("node-flags", "", "further `flags` of tidemark start, separated by spaces")
+	flags.StringVar(&environment.Executable, "tidemark", "", "`path` of the binary that runs the nodes (default: built from this checkout)")
+	err := flags.Parse(arguments)
+	if err == nil && flags.NArg() > 0 {
+		err = fmt.Errorf("unexpected argument %q", flags.Arg(0))
+	}
+	if err == nil {
+		environment.NodeArguments = strings.Fields(*nodeFlags)
+		err = environment.runBenchmark(*parent, benchmark)
+	}
+	if err = errors.Join(err, environment.Table.Print(os.Stdout)); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func (e *Environment) runBenchmark(parent string, benchmark func(context.Context, *Environment) error) (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if parent, err = filepath.Abs(parent); err != nil {
+		return err
+	}
+	if e.Directory, err = os.MkdirTemp(parent, "tidemark-benchmark-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(e.Directory)
+	if e.Executable == "" {
+		e.Executable, err = e.buildTidemark(ctx)
+	} else {
+		e.Executable, err = filepath.Abs(e.Executable)
+	}
+	if err != nil {
+		return err
+	}
+	return benchmark(ctx, e)
+}
+
+// buildTidemark builds in the product's own module, so that a benchmark's dependencies cannot change its versions.
+func (e *Environment) buildTidemark(ctx context.Context) (string, error) {
+	root, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", modulePath).Output()
+	if err != nil {
+		return "", fmt.Errorf("find the checkout of %s, or pass --tidemark: %w", modulePath, err)
+	}
+	return e.BuildProgram(ctx, "tidemark", strings.TrimSpace(string(root)), "./cmd/tidemark")
+}
+
+// BuildProgram builds a main package in moduleDirectory, and returns the path of the binary.
+func (e *Environment) BuildProgram(ctx context.Context, name, moduleDirectory, packagePath string) (string, error) {
+	path := filepath.Join(e.Directory, name)
+	if output, err := exec.CommandContext(ctx, "go", "-C", moduleDirectory, "build", "-o", path, packagePath).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", packagePath, err, output)
+	}
+	return path, nil
+}
+
+// RunLoad runs the generator and logs one line. A violation or an incomplete read-back is an error.
+func (e *Environment) RunLoad(ctx context.Context, label string, config workload.Config) (*workload.Report, error) {
+	config.HistoryPath = filepath.Join(e.Directory, "history")
+	report, err := workload.Run(ctx, config)
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	e.Table.countChecks(report)
+	log.Printf("%s: %.0f reads/s (p50 %.2f, p99 %.2f ms), %.0f writes/s (p99 %.1f ms), %d failed; cores: %.2f server, %.2f generator; steal %.0f%%",
+		label, report.ReadsPerSecond, report.ReadLatency.P50, report.ReadP99Milliseconds, report.WritesPerSecond, report.WriteP99Milliseconds,
+		report.FailedReadCount+report.FailedWriteCount,
+		report.ServerCPUSeconds/report.DurationSeconds, report.GeneratorCPUSeconds/report.DurationSeconds, 100*report.StealFraction)
+	if report.ViolationCount > 0 || report.UnverifiedKeyCount > 0 {
+		failure := fmt.Errorf("%s: %d violations, and %d keys could not be read back", label, report.ViolationCount, report.UnverifiedKeyCount)
+		return nil, errors.Join(failure, report.PrintSummary(os.Stderr))
+	}
+	return report, nil
+}
+
+// IsLoadHeld reports whether a run completed its open-loop rates without a failure.
+func IsLoadHeld(config workload.Config, report *workload.Report) bool {
+	const minFraction = 0.97
+	return report.FailedReadCount+report.FailedWriteCount == 0 &&
+		report.ReadsPerSecond >= minFraction*float64(config.ReadsPerSecond) && report.WritesPerSecond >= minFraction*float64(config.WritesPerSecond)
+}

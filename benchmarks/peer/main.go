@@ -1,0 +1,144 @@
+// Command peer runs three Tidemark nodes beside three etcd members, on the same cores, data and
+// durability, drives both with one generator, and prints the ratios against their targets.
+// It is a module of its own, so that etcd is no dependency of the product. It needs Linux and taskset.
+//
+//	go -C benchmarks/peer run .
+//	go -C benchmarks/peer run . --rows mix --keys 100000 --repeats 1
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/workload"
+)
+
+const nodeCount = 3
+
+// comparison is one execution of the command.
+type comparison struct {
+	*harness.Environment
+	keyCount, rangeCount, coresPerNode int
+	searchStepCount, repeatCount       int
+	searchDuration, duration           time.Duration
+	etcdGCPercent                      int
+	rowNames                           string
+
+	etcd, tidemark, tidemarkUnary *store
+	// etcdRates caches the result of each search, because two rows share one.
+	etcdRates map[workloadName]workload.Rate
+	// runCount seeds each run differently, so that it has other hot keys.
+	runCount uint64
+}
+
+// store is one system behind one interface.
+type store struct {
+	name     string
+	target   workload.Target
+	readMode workload.ReadMode
+	// saturated caches the closed-loop run of each workload.
+	saturated map[workloadName]trial
+}
+
+func newStore(name string, target workload.Target, readMode workload.ReadMode) *store {
+	return &store{name, target, readMode, map[workloadName]trial{}}
+}
+
+func main() {
+	c := &comparison{etcdRates: map[workloadName]workload.Rate{}}
+	flags := flag.NewFlagSet("peer", flag.ExitOnError)
+	flags.IntVar(&c.keyCount, "keys", 1_000_000, "`number` of keys")
+	flags.IntVar(&c.rangeCount, "ranges", 100, "`number` of Tidemark's ranges")
+	flags.IntVar(&c.coresPerNode, "cores-per-node", max(runtime.NumCPU()/8, 1), "`number` of cores to which each node and member is pinned; the generator gets the rest")
+	flags.IntVar(&c.searchStepCount, "search-steps", 5, "`number` of bisection steps in the search for the highest rate")
+	flags.DurationVar(&c.searchDuration, "search-duration", 2*time.Second, "length of one step")
+	flags.IntVar(&c.repeatCount, "repeats", 3, "`number` of alternating runs at the rates found")
+	flags.DurationVar(&c.duration, "duration", 5*time.Second, "length of one such run")
+	flags.IntVar(&c.etcdGCPercent, "etcd-gogc", 400, "etcd's GOGC; above the default of 100, it trades memory for CPU")
+	flags.StringVar(&c.rowNames, "rows", "mix,reads,writes,unary,scans", "`names` of the rows to measure")
+	harness.RunMain(flags, os.Args[1:], c.runComparison)
+}
+
+func (c *comparison) runComparison(ctx context.Context, environment *harness.Environment) error {
+	c.Environment = environment
+	var selected []row
+	for name := range strings.SplitSeq(c.rowNames, ",") {
+		index := slices.IndexFunc(rows, func(r row) bool { return r.name == name })
+		if index < 0 {
+			return fmt.Errorf("--rows has %q, expected mix, reads, writes, unary or scans", name)
+		}
+		selected = append(selected, rows[index])
+	}
+	if c.coresPerNode < 1 || nodeCount*c.coresPerNode >= runtime.NumCPU() || c.repeatCount < 1 || c.searchStepCount < 1 {
+		return fmt.Errorf("--cores-per-node is %d on %d cores, --repeats is %d and --search-steps is %d; each must be positive and leave the generator a core",
+			c.coresPerNode, runtime.NumCPU(), c.repeatCount, c.searchStepCount)
+	}
+	c.Table.Setup = fmt.Sprintf("peer: 3 nodes with %d ranges and 3 etcd members, %d cores each, %d keys of %d bytes; median (range) of %d runs of %s",
+		c.rangeCount, c.coresPerNode, c.keyCount, workload.DefaultValueBytes, c.repeatCount, c.duration)
+
+	etcd, err := c.startEtcd(ctx)
+	defer etcd.stopMembers()
+	if err != nil {
+		return err
+	}
+	cluster, err := c.startTidemark(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	connection, err := workload.Connect(ctx, cluster.GetManifest(), workload.ConnectOptions{})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	unaryConnection, err := workload.Connect(ctx, cluster.GetManifest(), workload.ConnectOptions{Interface: workload.InterfaceGRPC})
+	if err != nil {
+		return err
+	}
+	defer unaryConnection.Close()
+	c.etcd = newStore("etcd", etcd.buildTarget(connection.RangeStartKeys), workload.ModeBounded)
+	c.tidemark = newStore("tidemark", connection.Target, workload.ModeExact)
+	c.tidemarkUnary = newStore("tidemark unary", unaryConnection.Target, workload.ModeExact)
+
+	err = pinProcess(ctx, os.Getpid(), nodeCount*c.coresPerNode, runtime.NumCPU()-nodeCount*c.coresPerNode)
+	for i, node := range cluster.GetManifest().Nodes {
+		err = errors.Join(err, pinProcess(ctx, node.PID, i*c.coresPerNode, c.coresPerNode), pinProcess(ctx, etcd.members[i].Process.Pid, i*c.coresPerNode, c.coresPerNode))
+	}
+	for _, r := range selected {
+		if err == nil {
+			err = c.measureRow(ctx, r)
+		}
+	}
+	return err
+}
+
+func (c *comparison) startTidemark(ctx context.Context) (*localcluster.Cluster, error) {
+	log.Printf("starting and loading tidemark")
+	return localcluster.Start(ctx, localcluster.Config{
+		Executable: c.Executable, Directory: filepath.Join(c.Directory, "cluster"), NodeCount: nodeCount,
+		Sample:        localcluster.Sample{KeyCount: c.keyCount, RangeCount: c.rangeCount, ValueBytes: workload.DefaultValueBytes},
+		NodeArguments: append([]string{"--max-procs", strconv.Itoa(c.coresPerNode)}, c.NodeArguments...),
+	})
+}
+
+// pinProcess restricts all threads of a process to coreCount cores.
+func pinProcess(ctx context.Context, pid, firstCore, coreCount int) error {
+	cores := fmt.Sprintf("%d-%d", firstCore, firstCore+coreCount-1)
+	if output, err := exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", cores, strconv.Itoa(pid)).CombinedOutput(); err != nil {
+		return fmt.Errorf("pin process %d to cores %s: %w: %s", pid, cores, err, output)
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
+	"github.com/tidemark-db/tidemark/internal/workload"
+)
+
+const (
+	readsPerWrite          = 12.5
+	maxReadP99Milliseconds = 5
+	// searchHeadroom puts the top of the search above the closed-loop rate, which an open loop can exceed.
+	searchHeadroom = 1.25
+	// A run that misses the latency bound is repeated at backOffFactor times the rate, maxAttemptCount times in all.
+	backOffFactor   = 0.7
+	maxAttemptCount = 3
+)
+
+type workloadName string
+
+const (
+	workloadMix    workloadName = "mix"
+	workloadReads  workloadName = "reads"
+	workloadWrites workloadName = "writes"
+	workloadScans  workloadName = "scans"
+)
+
+// row is one target. Its figure is requests per server CPU-second: writes for workloadWrites, and otherwise reads.
+type row struct {
+	name, measure string
+	workload      workloadName
+	isUnary       bool
+	minRatio      float64
+}
+
+var rows = []row{
+	{"mix", "Reads per CPU-second, 12.5:1 mix", workloadMix, false, 10},
+	{"reads", "Reads per CPU-second, no writes", workloadReads, false, 20},
+	{"writes", "Writes per CPU-second, closed loop", workloadWrites, false, 4},
+	{"unary", "Unary gRPC reads per CPU-second", workloadReads, true, 2},
+	{"scans", "100-key scans per CPU-second", workloadScans, false, 10},
+}
+
+// trial is one run.
+type trial struct {
+	*workload.Report
+	rate                 workload.Rate
+	requestsPerSecond    float64
+	requestsPerCPUSecond float64
+	// isHeld means that all requests succeeded at the offered rate, and isFast also that the latency bound held.
+	isHeld, isFast bool
+}
+
+func compareEfficiency(a, b trial) int {
+	return cmp.Compare(a.requestsPerCPUSecond, b.requestsPerCPUSecond)
+}
+
+func (c *comparison) runTrial(ctx context.Context, s *store, name workloadName, rate workload.Rate, duration time.Duration) (trial, error) {
+	c.runCount++
+	config := workload.Config{
+		Target: s.target, DefaultMode: s.readMode, KeyCount: c.keyCount, IsLoaded: true, Seed: c.runCount,
+		ReadsPerSecond: rate, WarmUp: time.Second, Duration: duration,
+	}
+	switch name {
+	case workloadMix:
+		config.WritesPerSecond = rate / readsPerWrite
+		if duration > c.searchDuration {
+			// Measured reads then see the versions that this run wrote.
+			config.WarmUp = workload.DefaultStaleness
+		}
+	case workloadWrites:
+		config.ReadsPerSecond, config.WritesPerSecond = 0, rate
+	case workloadScans:
+		config.Spec.Reads = []workload.ReadSpec{{RequestSpec: workload.RequestSpec{Operation: workload.OperationScan, KeyCount: workload.IntRange{Min: 100, Max: 100}}}}
+	case workloadReads:
+	}
+	label := fmt.Sprintf("%s, %s at %.0f", s.name, name, float64(rate))
+	if rate == workload.MaxRate {
+		label = fmt.Sprintf("%s, %s in a closed loop", s.name, name)
+	}
+	report, err := c.RunLoad(ctx, label, config)
+	if err != nil {
+		return trial{}, err
+	}
+	if report.Server.FailedScrapeCount > 0 {
+		// Incomplete CPU figures would flatter the store.
+		return trial{Report: report, rate: rate}, nil
+	}
+	result := trial{Report: report, rate: rate, requestsPerSecond: report.ReadsPerSecond}
+	if name == workloadWrites {
+		result.requestsPerSecond = report.WritesPerSecond
+	}
+	result.requestsPerCPUSecond = result.requestsPerSecond * report.DurationSeconds / report.ServerCPUSeconds
+	result.isHeld = harness.IsLoadHeld(config, report) || rate == workload.MaxRate && report.FailedReadCount+report.FailedWriteCount == 0
+	result.isFast = result.isHeld && report.ReadP99Milliseconds <= maxReadP99Milliseconds
+	return result, nil
+}
+
+// saturateStore returns the closed-loop trial of a workload other than workloadMix.
+func (c *comparison) saturateStore(ctx context.Context, s *store, name workloadName) (result trial, err error) {
+	if _, isCached := s.saturated[name]; !isCached {
+		s.saturated[name], err = c.runTrial(ctx, s, name, workload.MaxRate, c.searchDuration)
+	}
+	return s.saturated[name], err
+}
+
+// searchRate bisects for the highest open-loop rate within the latency bound, and returns all its trials,
+// preceded by one at saturation if that is of use.
+func (c *comparison) searchRate(ctx context.Context, s *store, name workloadName) ([]trial, error) {
+	var trials []trial
+	var ceiling float64
+	if name == workloadMix {
+		reads, err := c.saturateStore(ctx, s, workloadReads)
+		if err != nil {
+			return nil, err
+		}
+		writes, err := c.saturateStore(ctx, s, workloadWrites)
+		if err != nil {
+			return nil, err
+		}
+		ceiling = 1 / (1/reads.ReadsPerSecond + 1/(readsPerWrite*writes.WritesPerSecond))
+	} else {
+		saturated, err := c.saturateStore(ctx, s, name)
+		if err != nil {
+			return nil, err
+		}
+		trials, ceiling = append(trials, saturated), saturated.ReadsPerSecond
+	}
+	low, high := workload.Rate(0), workload.Rate(searchHeadroom*ceiling)
+	if s == c.etcd && name == workloadMix {
+		// The mix has no closed loop, so etcd gets one trial near saturation, where it batches best.
+		saturated, err := c.runTrial(ctx, s, name, workload.Rate(0.9*ceiling), c.searchDuration)
+		if err != nil {
+			return nil, err
+		}
+		trials = append(trials, saturated)
+	}
+	for range c.searchStepCount {
+		rate := (low + high) / 2
+		result, err := c.runTrial(ctx, s, name, rate, c.searchDuration)
+		if err != nil {
+			return nil, err
+		}
+		if trials = append(trials, result); result.isFast {
+			low = rate
+		} else {
+			high = rate
+		}
+	}
+	return trials, nil
+}
+
+// chooseRate returns, for etcd, the rate at which it was most efficient, whatever its latency. For Tidemark it
+// returns the highest open-loop rate within the latency bound or, if there is none, the lowest rate tried.
+func (c *comparison) chooseRate(ctx context.Context, s *store, name workloadName) (workload.Rate, error) {
+	if name == workloadWrites {
+		return workload.MaxRate, nil
+	}
+	trials, err := c.searchRate(ctx, s, name)
+	if err != nil {
+		return 0, err
+	}
+	if s == c.etcd {
+		// A trial that fell behind may have dropped writes, which would inflate its reads per CPU-second.
+		if held := slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return !t.isHeld }); len(held) > 0 {
+			trials = held
+		}
+		return slices.MaxFunc(trials, compareEfficiency).rate, nil
+	}
+	rate := trials[len(trials)-1].rate
+	for _, result := range trials {
+		if result.isFast && result.rate != workload.MaxRate {
+			// Bisection tries the passing rates in ascending order.
+			rate = result.rate
+		}
+	}
+	return rate, nil
+}
+
+func (c *comparison) measureRow(ctx context.Context, r row) error {
+	subject := c.tidemark
+	if r.isUnary {
+		subject = c.tidemarkUnary
+	}
+	etcdRate, isKnown := c.etcdRates[r.workload]
+	var err error
+	if !isKnown {
+		if etcdRate, err = c.chooseRate(ctx, c.etcd, r.workload); err != nil {
+			return err
+		}
+		c.etcdRates[r.workload] = etcdRate
+	}
+	rate, err := c.chooseRate(ctx, subject, r.workload)
+	if err != nil {
+		return err
+	}
+	etcdTrials, trials := make([]trial, c.repeatCount), make([]trial, c.repeatCount)
+	isFast := true
+	for i := range c.repeatCount {
+		if etcdTrials[i], err = c.runTrial(ctx, c.etcd, r.workload, etcdRate, c.duration); err != nil {
+			return err
+		}
+		for attempt := 1; ; attempt++ {
+			if trials[i], err = c.runTrial(ctx, subject, r.workload, rate, c.duration); err != nil {
+				return err
+			}
+			if trials[i].isFast || !isFast || rate == workload.MaxRate || attempt == maxAttemptCount {
+				break
+			}
+			rate *= backOffFactor
+		}
+		isFast = isFast && trials[i].isFast
+	}
+
+	median, description := summarizeTrials(trials, r.workload)
+	etcdMedian, etcdDescription := summarizeTrials(etcdTrials, r.workload)
+	result := fmt.Sprintf("%.1fx etcd", median/etcdMedian)
+	if !isFast {
+		result += ", but with failures or a read p99 above 5 ms"
+	}
+	c.Table.AddRow(r.measure, result, fmt.Sprintf(">= %gx", r.minRatio), isFast && median >= r.minRatio*etcdMedian)
+	c.Table.AddFigure("  tidemark", description)
+	c.Table.AddFigure("  etcd", etcdDescription)
+	return nil
+}
+
+// summarizeTrials returns the median of the requests per CPU-second, and a description.
+func summarizeTrials(trials []trial, name workloadName) (float64, string) {
+	slices.SortFunc(trials, compareEfficiency)
+	median := trials[len(trials)/2]
+	p99 := median.ReadP99Milliseconds
+	if name == workloadWrites {
+		p99 = median.WriteP99Milliseconds
+	}
+	return median.requestsPerCPUSecond, fmt.Sprintf("%.0f (%.0f to %.0f), %.1f µs each, at %.0f/s with p99 %.1f ms",
+		median.requestsPerCPUSecond, trials[0].requestsPerCPUSecond, trials[len(trials)-1].requestsPerCPUSecond,
+		1e6/median.requestsPerCPUSecond, median.requestsPerSecond, p99)
+}
