@@ -140,6 +140,7 @@ func (c *comparison) searchRate(ctx context.Context, s *store, name workloadName
 		}
 		trials = append(trials, saturated)
 	}
+	isHighTried := false
 	for range c.searchStepCount {
 		rate := (low + high) / 2
 		result, err := c.runTrial(ctx, s, name, rate, c.searchDuration)
@@ -149,7 +150,10 @@ func (c *comparison) searchRate(ctx context.Context, s *store, name workloadName
 		if trials = append(trials, result); result.isFast {
 			low = rate
 		} else {
-			high = rate
+			high, isHighTried = rate, true
+		}
+		if !isHighTried {
+			high = max(high, searchHeadroom*searchHeadroom*low)
 		}
 	}
 	return trials, nil

@@ -2,7 +2,10 @@ package checker
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -453,4 +456,48 @@ func FuzzBlock(f *testing.F) {
 			t.Errorf("%d bytes hold %d writes", len(content), result.CheckedWriteCount)
 		}
 	})
+}
+
+// BenchmarkLongRun records and checks 600 s of 120,000 writes/s and 200,000 sampled reads/s, which
+// are skewed over 40 million keys. It needs about 3 GB in the temporary directory.
+func BenchmarkLongRun(b *testing.B) {
+	const writeCount, readsPerThreeWrites, writtenKeyCount, keyCount = 72_000_000, 5, 4_000_000, 40_000_000
+	file, err := os.Create(filepath.Join(b.TempDir(), "history"))
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer file.Close()
+	now := hlc.FromTime(time.Now())
+	writer := NewHistoryWriter(file, Assumptions{Shape: sample.Shipments, Writer: testWriter, Fence: now})
+	recorder, random := writer.NewRecorder(), rand.New(rand.NewPCG(1, 1))
+	newest, loadTime := make([]event, writtenKeyCount), now.Add(-time.Minute)
+	for sequence := range uint32(writeCount) {
+		now += 8333
+		key, returned := sample.KeyIndex(random.IntN(writtenKeyCount)), Time(now/1000)
+		write := Write{Interval: Interval{returned - 70_000, returned}, Key: key, ID: sample.WriteID{Writer: testWriter, Sequence: sequence}, Timestamp: now}
+		recorder.RecordWrite(write)
+		newest[key] = event{id: write.ID, version: now}
+		for i := 0; sequence%3 == 0 && i < readsPerThreeWrites; i++ {
+			key := sample.KeyIndex(math.Pow(keyCount, random.Float64())) - 1
+			read := event{version: loadTime + hlc.Timestamp(key)*1000}
+			if key < writtenKeyCount && newest[key].version != 0 {
+				read = newest[key]
+			}
+			read.key, read.flags, read.timestamp, read.Returned = key, flagPresent|flagFirstKey, now, returned
+			recorder.appendEvent(read)
+		}
+	}
+	if _, err := writer.Finish(nil); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		history, err := OpenHistory(file)
+		if err != nil {
+			b.Fatal(err)
+		}
+		if result := checkHistories(b, Options{}, history); result.ViolationCount != 0 || result.CheckedWriteCount != writeCount {
+			b.Fatalf("the result is %+v", result)
+		}
+		b.ReportMetric(float64(history.blocks[trailerPartition][0].offset)/1e9, "history-GB")
+	}
 }
