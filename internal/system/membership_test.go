@@ -1,0 +1,231 @@
+package system
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+func useShortDeadTimeout(config *Config) { config.DeadNodeTimeout = 10 * time.Second }
+
+func (c *testCluster) setMembership(node *testNode, membership meta.Membership) (NodeSummary, error) {
+	c.t.Helper()
+	return callLeader(c, func(m *Member, done func(NodeSummary, error)) { m.SetMembership(node.id, membership, done) })
+}
+
+func (c *testCluster) getSummary() Summary {
+	c.t.Helper()
+	summary, err := callLeader(c, (*Member).GetSummary)
+	requireNoError(c.t, err)
+	return summary
+}
+
+func (c *testCluster) waitUntilRemoved(node *testNode) {
+	c.t.Helper()
+	c.waitUntil("the node is removed", time.Minute, func() bool { return c.getState().getNode(node.id).membership == meta.MembershipRemoved })
+}
+
+func TestGroupGrowsToItsSize(t *testing.T) {
+	for nodeCount, expectedVoterCount := range map[int]int{1: 1, 2: 1, 3: 3, 4: 3, 5: 5, 12: 5} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			c := startTestCluster(t, nodeCount, 10, nil)
+			voters := c.listVoters()
+			requireEqual(t, "the voter count", len(voters), expectedVoterCount)
+			requireEqual(t, "the member count", len(c.nodes[0].disk.view.ListMembers()), expectedVoterCount)
+			countByRegion := make(map[meta.Region]int)
+			for _, node := range voters {
+				if countByRegion[node.identity.Region]++; countByRegion[node.identity.Region] > max(1, len(voters)/2) {
+					t.Fatalf("region %s has a majority of %d voters", node.identity.Region, len(voters))
+				}
+			}
+		})
+	}
+}
+
+func TestClusterRestartsFromDisk(t *testing.T) {
+	for _, test := range []struct{ nodeCount, absentCount int }{{1, 0}, {3, 0}, {3, 1}, {9, 0}, {9, 2}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startTestCluster(t, test.nodeCount, 10, nil)
+			absent := c.listVoters()[:test.absentCount]
+			for _, node := range c.nodes {
+				node.kill()
+			}
+			for _, node := range c.nodes {
+				if !slices.Contains(absent, node) {
+					node.start()
+				}
+			}
+			c.waitUntilHealthy()
+			for _, node := range c.nodes {
+				requireNoError(t, node.exitError)
+				if node.process != nil {
+					requireEqual(t, "the epoch", node.process.agent.GetLiveness().Epoch, 2)
+				}
+			}
+		})
+	}
+}
+
+func TestDeadVoterIsReplacedAndRejoinsUsefully(t *testing.T) {
+	c := startTestCluster(t, 9, 90, useShortDeadTimeout)
+	c.enableRanges()
+	victim := c.listFollowers()[0]
+	victim.kill()
+	c.runFor(5 * time.Second)
+	requireEqual(t, "the under-replicated count", c.getSummary().UnderReplicatedCount, 30)
+	requireEqual(t, "IsDead before the timeout", c.getSummary().Nodes[victim.id-1].IsDead, false)
+	c.waitUntil("the ranges are repaired", time.Minute, func() bool { return c.getSummary().UnderReplicatedCount == 0 })
+	c.waitUntilHealthy()
+	if voters := c.listVoters(); len(voters) != 5 || slices.Contains(voters, victim) {
+		t.Fatalf("the group has %d voters, expected 5 without node %d", len(voters), victim.id)
+	}
+
+	victim.start()
+	c.waitUntil("the node has replicas again", time.Minute, func() bool { return c.getSummary().Nodes[victim.id-1].Counts.ReplicaCount >= 20 })
+	requireEqual(t, "the removed replica", victim.getReplica(), nil)
+
+	// The node is added again, as a new replica, once it is the only candidate.
+	for _, node := range c.listNonMembers() {
+		if node != victim {
+			node.kill()
+		}
+	}
+	c.listFollowers()[0].kill()
+	c.waitUntil("the node votes again", time.Minute, func() bool { return slices.Contains(c.listVoters(), victim) })
+}
+
+func TestThreeVotersKeepADeadOneThatHasNoReplacement(t *testing.T) {
+	c := startTestCluster(t, 3, 10, useShortDeadTimeout)
+	c.listFollowers()[0].kill()
+	c.runFor(time.Minute)
+	requireEqual(t, "the voter count", len(c.listVoters()), 3)
+}
+
+func TestNodeFindsTheGroupAfterAllItsMembersHaveChanged(t *testing.T) {
+	c := startTestCluster(t, 15, 10, nil)
+	c.enableRanges()
+	sleeper := c.listNonMembers()[0]
+	sleeper.kill()
+	for _, node := range c.listVoters() {
+		_, err := c.setMembership(node, meta.MembershipDecommissioning)
+		requireNoError(t, err)
+		c.waitUntilRemoved(node)
+	}
+	c.runFor(2 * time.Second)
+	sleeper.start()
+	c.waitUntil("the node is live", 30*time.Second, sleeper.process.agent.IsLive)
+}
+
+func TestDecommissionOfTheLeader(t *testing.T) {
+	c := startTestCluster(t, 6, 60, nil)
+	c.enableRanges()
+	leaving := c.getLeaderNode()
+	progress, err := c.setMembership(leaving, meta.MembershipDecommissioning)
+	requireNoError(t, err)
+	requireEqual(t, "the replica count at the start", progress.Counts.ReplicaCount, 30)
+	c.requireContinuousLiveness(15*time.Second, leaving)
+	requireErrorIs(t, leaving.exitError, ErrDecommissioned)
+	progress, err = c.setMembership(leaving, meta.MembershipDecommissioning)
+	requireNoError(t, err)
+	if progress.Record.Membership != meta.MembershipRemoved || progress.Record.IsSystemMember || progress.Counts.ReplicaCount != 0 {
+		t.Fatalf("the node is %+v, expected it removed and empty", progress)
+	}
+	requireEqual(t, "the voter count", len(c.listVoters()), 5)
+	_, err = c.setMembership(leaving, meta.MembershipActive)
+	requireCode(t, err, meta.CodeConditionFailed)
+}
+
+func TestDecommissionIsRefusedIfTooFewNodesRemain(t *testing.T) {
+	c := startTestCluster(t, 4, 10, nil)
+	_, err := c.setMembership(c.nodes[3], meta.MembershipDecommissioning)
+	requireNoError(t, err)
+	_, err = c.setMembership(c.nodes[0], meta.MembershipDecommissioning)
+	requireCode(t, err, meta.CodeConditionFailed)
+	_, err = c.setMembership(&testNode{id: 99}, meta.MembershipDraining)
+	requireCode(t, err, meta.CodeInvalidArgument)
+	cancelled, err := c.setMembership(c.nodes[3], meta.MembershipActive)
+	requireNoError(t, err)
+	requireEqual(t, "the membership", cancelled.Record.Membership, meta.MembershipActive)
+}
+
+func TestDrainLastsUntilRestart(t *testing.T) {
+	c := startTestCluster(t, 9, 90, nil)
+	c.enableRanges()
+	node := c.listNonMembers()[0]
+	node.runOnStore((*Agent).StartDraining)
+	c.waitUntil("the node has no lease", 10*time.Second, func() bool { return c.getSummary().Nodes[node.id-1].Counts.LeaseCount == 0 })
+	requireEqual(t, "the membership", c.getSummary().Nodes[node.id-1].Record.Membership, meta.MembershipDraining)
+	node.kill()
+	node.start()
+	c.waitUntil("the leases return", 10*time.Second, func() bool { return c.getSummary().Nodes[node.id-1].Counts.LeaseCount >= 8 })
+}
+
+func TestEmptyDiskReplacesTheNodeAtItsAddress(t *testing.T) {
+	c := startTestCluster(t, 3, 30, nil)
+	c.enableRanges()
+	old := c.getLeaderNode()
+	old.kill()
+	replacement := c.joinNode(old.identity.Region, old.identity.Address)
+	c.waitUntilRemoved(old) // The default dead node timeout is longer than this wait.
+	if voters := c.listVoters(); len(voters) != 3 || !slices.Contains(voters, replacement) {
+		t.Fatalf("the group has %d voters, expected 3 with node %d", len(voters), replacement.id)
+	}
+	old.start()
+	c.runFor(5 * time.Second)
+	requireErrorIs(t, old.exitError, ErrNodeReplaced)
+}
+
+func TestOldDiskOfANonMemberIsRefused(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	node := c.listNonMembers()[0]
+	backup := node.copyDisk()
+	c.runFor(2 * time.Second)
+	node.kill()
+	node.disk = backup
+	node.start()
+	agent := node.process.agent
+	c.runFor(2 * time.Second)
+	requireErrorIs(t, node.exitError, ErrStaleDisk)
+	requireEqual(t, "the epoch that the process held", agent.GetLiveness().Epoch, 0)
+}
+
+// The leader is down, so only the other follower can tell, and it has heard of the counter only through the leader.
+func TestOldDiskOfAVoterIsDetectedWithoutAQuorum(t *testing.T) {
+	for _, isFullRestart := range []bool{false, true} {
+		t.Run(fmt.Sprintf("full restart %t", isFullRestart), func(t *testing.T) {
+			c := startTestCluster(t, 3, 10, nil)
+			leader, node, witness := c.getLeaderNode(), c.listFollowers()[0], c.listFollowers()[1]
+			backup := node.copyDisk()
+			c.runFor(2 * time.Second)
+			leader.kill()
+			node.kill()
+			if isFullRestart {
+				witness.kill()
+				witness.start()
+			}
+			node.disk = backup
+			node.start()
+			stale := node.getReplica()
+			hardState := stale.hardState
+			c.runFor(10 * time.Second)
+			requireErrorIs(t, node.exitError, ErrStaleDisk)
+			requireEqual(t, "the old disk's hard state", stale.hardState, hardState)
+			leader.start()
+			c.waitUntilHealthy()
+		})
+	}
+}
+
+func TestDiskCopiedBeforeTheNodeBecameAMemberIsDetected(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	node := c.listFollowers()[0]
+	node.kill()
+	// Only the system log is old, so that the heartbeat's counter does not give it away.
+	node.disk.systemLog = c.addNode(node.identity).disk.systemLog
+	node.start()
+	c.runFor(2 * time.Second)
+	requireErrorIs(t, node.exitError, ErrStaleDisk)
+}

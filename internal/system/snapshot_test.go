@@ -1,0 +1,109 @@
+package system
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+func useSmallCheckpoints(config *Config) {
+	config.CheckpointBytes, config.RetainedEntryCount, config.ChunkBytes = 4<<10, 5, 1<<10
+}
+
+func (n *testNode) listRecords() (records [][]byte) {
+	log := n.disk.systemLog
+	requireNoError(n.cluster.t, log.Replay(log.GetOldestSegment(), func(record []byte) error {
+		records = append(records, bytes.Clone(record))
+		return nil
+	}))
+	return records
+}
+
+func (n *testNode) encodeDirectory() []byte {
+	snapshot, _ := n.process.member.GetDirectory()
+	ranges, _ := snapshot.ListPage(nil, snapshot.CountRanges())
+	return encodeRanges(ranges)
+}
+
+func TestLogStaysBounded(t *testing.T) {
+	c := startTestCluster(t, 3, 100, useSmallCheckpoints)
+	c.runFor(10 * time.Minute)
+	for _, node := range c.nodes {
+		if sizeBytes := len(bytes.Join(node.listRecords(), nil)); sizeBytes > 32<<10 {
+			t.Errorf("the log of node %d has %d bytes, expected at most 32 KiB", node.id, sizeBytes)
+		}
+		firstIndex, _ := node.getReplica().storage.FirstIndex()
+		if entryCount := node.getReplica().getLastIndex() - firstIndex; entryCount > 200 {
+			t.Errorf("node %d keeps %d entries in memory, expected at most 200", node.id, entryCount)
+		}
+	}
+}
+
+func TestFollowerCatchesUpBySnapshotDespiteLossAndCrashes(t *testing.T) {
+	c := startTestCluster(t, 3, 500, useSmallCheckpoints)
+	leader, follower := c.getLeaderNode(), c.listFollowers()[0]
+	follower.kill()
+	ranges, _ := c.getState().directory.ListPage(nil, 100)
+	leader.runOnStore(func(agent *Agent) {
+		for i, info := range ranges {
+			left, right := splitRange(info, meta.RangeID(100_000+i))
+			agent.PublishRange(left)
+			agent.PublishRange(right)
+		}
+	})
+	c.runFor(5 * time.Minute)
+	c.lossFraction = 0.05
+	follower.start()
+	c.waitUntil("a part of the snapshot has arrived", time.Minute, func() bool { return follower.getReplica().snapshots.chunkCount > 3 })
+	follower.kill()
+	follower.start()
+	c.waitUntil("the follower has the directory", time.Minute, func() bool { return bytes.Equal(follower.encodeDirectory(), leader.encodeDirectory()) })
+	c.runFor(time.Second)
+	follower.kill()
+	follower.start()
+	if !bytes.Equal(follower.encodeDirectory(), leader.encodeDirectory()) {
+		t.Fatal("the directory differs after a restart")
+	}
+}
+
+func TestLargeDirectoryTravelsInBoundedMessages(t *testing.T) {
+	c := startTestCluster(t, 3, 100_000, nil)
+	if c.largestMessageBytes > 1<<20 {
+		t.Fatalf("the largest message has %d bytes, expected at most 1 MiB", c.largestMessageBytes)
+	}
+	c.requireContinuousLiveness(time.Second)
+	snapshot, _ := c.listFollowers()[0].process.member.GetDirectory()
+	requireEqual(t, "the range count on a follower", snapshot.CountRanges(), 100_000)
+}
+
+func TestFailedSyncStopsTheNode(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	node, failure := c.getLeaderNode(), errors.New("injected failure")
+	node.disk.systemLog.FailSyncs(failure)
+	c.requireContinuousLiveness(5*time.Second, node)
+	requireErrorIs(t, node.exitError, failure)
+}
+
+func TestReplayRefusesALogWithAMissingRecord(t *testing.T) {
+	c := startTestCluster(t, 1, 10, nil)
+	c.runFor(5 * time.Second)
+	records := c.nodes[0].listRecords()
+	for name, isDropped := range map[string]func(index int) bool{
+		"snapshot": func(index int) bool { return recordKind(records[index][0]) == recordChunk },
+		"entries":  func(index int) bool { return index > 10 && index < 20 },
+	} {
+		var recovered recovery
+		var err error
+		for index, record := range records {
+			if !isDropped(index) {
+				err = errors.Join(err, recovered.replayRecord(record))
+			}
+		}
+		if errors.Join(err, recovered.validate()) == nil {
+			t.Errorf("a log without its %s was accepted", name)
+		}
+	}
+}
