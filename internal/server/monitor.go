@@ -59,7 +59,7 @@ func (m *monitor) run(ctx context.Context) {
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
 			lastNotLiveTime, interval = time.Now(), startupSampleInterval
-		case status.UnservedCount == 0 || time.Since(lastNotLiveTime) > startupTimeout:
+		case status.UnservedCount == 0 && !m.running.node.Member.IsGroupForming() || time.Since(lastNotLiveTime) > startupTimeout:
 			m.hasStarted.Store(true)
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
 		default:

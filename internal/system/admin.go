@@ -108,6 +108,10 @@ func (m *Member) GetLeader() meta.NodeID { return meta.NodeID(m.publishedLeader.
 // A shutdown waits until it is false. It is safe for concurrent use.
 func (m *Member) CanHandOverLeadership() bool { return m.hasSuccessor.Load() }
 
+// IsGroupForming reports whether this node leads a group that still waits for initial nodes or changes its
+// membership. Until then, a new cluster may not survive the loss of this node. It is safe for concurrent use.
+func (m *Member) IsGroupForming() bool { return m.isForming.Load() }
+
 func (m *Member) runOnLeader(refuse func(error), task func(*leader)) {
 	m.Executor.Post(func() {
 		if m.replica == nil || m.replica.leader == nil {

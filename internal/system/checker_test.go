@@ -54,7 +54,7 @@ func (k *checker) checkProcess(p *testProcess) {
 	if r == nil || r.state == nil {
 		return
 	}
-	hash := crc32.ChecksumIEEE(r.state.appendCore(nil)) + uint32(r.state.directory.CountRanges())
+	hash := crc32.ChecksumIEEE(r.state.encodeCore()) + uint32(r.state.directory.CountRanges())
 	if previous, isKnown := k.stateHashes[r.state.appliedIndex]; isKnown && previous != hash {
 		t.Fatalf("node %d has a different state at index %d", p.node.id, r.state.appliedIndex)
 	}

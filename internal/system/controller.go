@@ -83,7 +83,7 @@ func (c *controller) tick(now hlc.Instant) {
 		}
 		l.Executor.Post(func() {
 			c.isRunning, c.orders = false, planned
-			if l.replica.leader == l {
+			if l.isCurrent() {
 				c.deliverOrders(l.Time.ReadMonotonic())
 			}
 		})

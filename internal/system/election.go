@@ -90,11 +90,12 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	e.nextTick, e.lastLeader, e.failureCount = now.Add(r.config.TickInterval), r.id, 0
 	r.scheduleElection(now, r.config.ElectionTimeout)
 	r.raft.Tick()
-	if now.Sub(e.unpausedSince) > r.config.StallTimeout && !r.hasQuorum(r.voters, now) {
+	switch {
+	case now.Sub(e.unpausedSince) > r.config.StallTimeout && !r.hasQuorum(r.voters, now):
 		r.stepDown("no majority of voters answers")
-	} else if r.leader != nil {
+	case r.leader != nil:
 		r.leader.tick(now)
-	} else if len(r.voters) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout {
+	case len(r.voters) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout:
 		r.stepDown("the disk stalled before the term's first entry applied")
 	}
 }

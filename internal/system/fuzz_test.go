@@ -105,13 +105,13 @@ func FuzzApplyCommands(f *testing.F) {
 		s := newFuzzState(t)
 		for decoder := wire.NewDecoder(input); decoder.HasMore(); {
 			if c := decodeCommand(decoder); decoder.Err() == nil {
-				if before := s.appendCore(nil); c.apply(s) != nil && !bytes.Equal(before, s.appendCore(nil)) {
+				if before := s.encodeCore(); c.apply(s) != nil && !bytes.Equal(before, s.encodeCore()) {
 					t.Fatalf("the refused command %+v changed the state", c)
 				}
 			}
 		}
 		copied := copyState(t, s)
-		if !bytes.Equal(copied.appendCore(nil), s.appendCore(nil)) || copied.directory.CountRanges() != s.directory.CountRanges() {
+		if !bytes.Equal(copied.encodeCore(), s.encodeCore()) || copied.directory.CountRanges() != s.directory.CountRanges() {
 			t.Fatal("the state differs after a snapshot")
 		}
 	})

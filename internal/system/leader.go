@@ -57,6 +57,9 @@ func newLeader(r *replica, term meta.Term) *leader {
 	return l
 }
 
+// isCurrent is false once this leadership has ended.
+func (l *leader) isCurrent() bool { return l.leader == l }
+
 // getSession takes the ID of a node in the state.
 func (l *leader) getSession(nodeID meta.NodeID) *session {
 	for len(l.sessions) < int(nodeID) {
@@ -72,6 +75,7 @@ func (l *leader) tick(now hlc.Instant) {
 	l.expireHolds(now)
 	l.proposals.flush(l.raft)
 	l.repairMembership(now)
+	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges != nil)
 	l.considerTransfer(now)
 	l.controller.tick(now)
 }

@@ -47,6 +47,7 @@ type host struct {
 	publishedDirectory atomic.Pointer[directory.Snapshot]
 	publishedLeader    atomic.Uint32
 	hasSuccessor       atomic.Bool
+	isForming          atomic.Bool
 }
 
 // Member is a node's part of the system group. It is dormant until the leader sends it a replica,
@@ -119,7 +120,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 		next = m.replica.process(now)
 	}
 	if m.writer.needsSync() {
-		m.saveCounters()
+		m.Log.Append(encodeCountersRecord(m.counters))
 		m.writer.startSync(now)
 	}
 	return next, m.err
@@ -171,6 +172,7 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 	if m.fail(m.mergeCounters(from, message.counters)); m.err != nil {
 		return
 	}
+	m.pruneCounters()
 	m.clocks.RecordSample(from, message.wall, m.Time.ReadMonotonic())
 	if message.kind == messageProbe {
 		if m.hasState() {
@@ -207,15 +209,14 @@ func (m *Member) replaceReplica(id memberID, isPresent bool) {
 	}
 }
 
-// saveCounters appends the counters of the current members, and forgets the others.
-func (m *Member) saveCounters() {
+// pruneCounters forgets the nodes that are not members.
+func (m *Member) pruneCounters() {
 	if m.hasState() {
 		m.counters = slices.DeleteFunc(m.counters, func(counter memberCounter) bool {
 			node := m.replica.state.getNode(counter.nodeID)
 			return node != nil && node.memberID == 0
 		})
 	}
-	m.Log.Append(encodeCountersRecord(m.counters))
 }
 
 // startSegment rotates the log and returns the new segment.

@@ -45,6 +45,16 @@ func TestGroupGrowsToItsSize(t *testing.T) {
 	}
 }
 
+func TestGroupIsFormingUntilItToleratesTheLossOfItsFirstMember(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 10, nil)
+	first := c.nodes[0]
+	c.waitUntilHealthy()
+	c.startAll()
+	c.waitUntil("the group has formed", time.Minute, func() bool { return !first.process.member.IsGroupForming() })
+	first.kill()
+	c.requireContinuousLiveness(5*time.Second, first)
+}
+
 func TestClusterRestartsFromDisk(t *testing.T) {
 	for _, test := range []struct{ nodeCount, absentCount int }{{1, 0}, {3, 0}, {3, 1}, {9, 0}, {9, 2}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {

@@ -278,6 +278,7 @@ func (r *replica) applyEntry(entry *raftpb.Entry) error {
 func (r *replica) stopLeading() {
 	r.snapshots.transfers = nil
 	r.hasSuccessor.Store(false)
+	r.isForming.Store(false)
 	if leader := r.leader; leader != nil {
 		r.leader = nil
 		leader.proposals.failAll(&NotLeaderError{})

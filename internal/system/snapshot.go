@@ -25,7 +25,7 @@ type snapshotEncoder struct {
 func newSnapshotEncoder(s *state) *snapshotEncoder {
 	return &snapshotEncoder{
 		index:         s.appliedIndex,
-		core:          s.appendCore(nil),
+		core:          s.encodeCore(),
 		initialRanges: s.initialRanges,
 		directory:     s.directory.GetSnapshot(),
 	}

@@ -198,9 +198,9 @@ func (n *nodeState) getRecord() meta.NodeRecord {
 	}
 }
 
-// appendCore appends everything but the ranges.
-func (s *state) appendCore(buffer []byte) []byte {
-	buffer = wire.AppendInt(buffer, s.appliedIndex)
+// encodeCore encodes everything but the ranges.
+func (s *state) encodeCore() []byte {
+	buffer := wire.AppendInt(nil, s.appliedIndex)
 	buffer = wire.AppendInt(buffer, s.appliedTerm)
 	buffer = wire.AppendBytes(buffer, s.clusterID)
 	buffer = wire.AppendInt(buffer, s.viewVersion)

@@ -1,0 +1,126 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+func TestApplyHeartbeat(t *testing.T) {
+	live := Record{Epoch: 4, IsLive: true, Expiration: 500, EndedExpiration: 100, Incarnation: 1, Counter: 20}
+	ended := Record{Epoch: 5, EndedExpiration: 500, Incarnation: 1, Counter: 20}
+	for _, test := range []struct {
+		name      string
+		record    Record
+		heartbeat Heartbeat
+		expected  Record
+		isRefused bool
+	}{
+		{"first", NewRecord(), Heartbeat{1, 0, 1, 50}, Record{1, true, 50, 0, 1, 1}, false},
+		{"extension", live, Heartbeat{1, 10, 21, 600}, Record{4, true, 600, 100, 1, 21}, false},
+		{"clock set back", live, Heartbeat{1, 10, 21, 300}, Record{4, true, 500, 100, 1, 21}, false},
+		{"reordered", live, Heartbeat{1, 10, 19, 900}, live, false},
+		{"duplicate after the end", ended, Heartbeat{1, 10, 20, 500}, ended, false},
+		{"new epoch", ended, Heartbeat{1, 10, 21, 300}, Record{5, true, 300, 500, 1, 21}, false},
+		{"restart", live, Heartbeat{2, 20, 21, 300}, Record{5, true, 300, 500, 2, 21}, false},
+		{"restart after the end", ended, Heartbeat{2, 25, 26, 700}, Record{5, true, 700, 500, 2, 26}, false},
+		{"old disk that has since passed the counter", live, Heartbeat{2, 19, 30, 600}, live, true},
+	} {
+		record := test.record
+		if isRefused := !record.ApplyHeartbeat(test.heartbeat); record != test.expected || isRefused != test.isRefused {
+			t.Errorf("%s: the record is %+v and refused is %t, expected %+v and %t", test.name, record, isRefused, test.expected, test.isRefused)
+		}
+	}
+}
+
+func TestEndEpoch(t *testing.T) {
+	live := Record{Epoch: 4, IsLive: true, Expiration: 500, EndedExpiration: 100, Incarnation: 1, Counter: 20}
+	afterClockStep := Record{Epoch: 4, IsLive: true, Expiration: 500, EndedExpiration: 900, Incarnation: 1, Counter: 20}
+	for _, test := range []struct {
+		name        string
+		record      Record
+		epoch       meta.Epoch
+		lastCounter meta.DiskCounter
+		expected    Record
+	}{
+		{"expired", live, 4, 20, Record{5, false, 0, 500, 1, 20}},
+		{"a later heartbeat has applied", live, 4, 19, live},
+		{"already ended", live, 3, 20, live},
+		{"an earlier epoch expired later", afterClockStep, 4, 20, Record{5, false, 0, 900, 1, 20}},
+	} {
+		record := test.record
+		if record.EndEpoch(test.epoch, test.lastCounter); record != test.expected {
+			t.Errorf("%s: the record is %+v, expected %+v", test.name, record, test.expected)
+		}
+	}
+}
+
+func TestHolderCountsValidityFromSending(t *testing.T) {
+	holder, record := NewHolder(7, 1000, 100), NewRecord()
+	record.ApplyHeartbeat(holder.CreateHeartbeat(0, 1, 10_000, 50_000))
+	older := record
+	record.ApplyHeartbeat(holder.CreateHeartbeat(0, 2, 10_500, 50_500))
+	holder.CreateHeartbeat(0, 3, 11_000, 51_000)
+
+	ended, foreign := record, record
+	ended.EndEpoch(1, 2)
+	foreign.Incarnation = 8
+	holder.Acknowledge(ended)
+	holder.Acknowledge(foreign)
+	if actual := holder.GetLiveness(); actual != (meta.Liveness{}) {
+		t.Fatalf("the liveness is %+v after an ended and a foreign record, expected none", actual)
+	}
+	holder.Acknowledge(record)
+	holder.Acknowledge(older)
+	if actual, expected := holder.GetLiveness(), (meta.Liveness{Epoch: 1, Expiration: 51_500, ValidUntil: 11_400}); actual != expected {
+		t.Fatalf("the liveness is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestClockMonitorFollowsTheMajority(t *testing.T) {
+	const origin = hlc.Timestamp(1000 * time.Hour)
+	for _, test := range []struct {
+		name                      string
+		localOffset, peerOffset   time.Duration
+		elapsed                   time.Duration
+		acceptedOffset            time.Duration // the highest, within a second
+		isLocalClockExpectedWrong bool
+	}{
+		{"agreement", 0, 0, 2 * time.Second, 0, false},
+		{"local clock just stepped ahead", time.Hour, 0, 0, 0, false},
+		{"local clock ahead", time.Hour, 0, 2 * time.Second, 0, true},
+		{"local clock behind", -time.Hour, 0, 2 * time.Second, 0, true},
+		{"burst of delayed messages", 0, -5 * time.Second, 0, 0, false},
+		{"all clocks stepped back", -time.Hour, -time.Hour, 0, -time.Hour, false},
+	} {
+		monitor := NewClockMonitor(500*time.Millisecond, 3*time.Second, time.Second)
+		now := hlc.Instant(time.Minute)
+		readWall := func(offset time.Duration) hlc.Timestamp { return origin.Add(now.Sub(0) + offset) }
+		monitor.Update(readWall(0), now)
+		now = now.Add(test.elapsed)
+		monitor.RecordSample(2, readWall(test.peerOffset), now)
+		monitor.RecordSample(3, readWall(test.peerOffset), now)
+		monitor.Update(readWall(test.localOffset), now)
+		if monitor.IsTooFarAhead(readWall(test.acceptedOffset), now) || !monitor.IsTooFarAhead(readWall(test.acceptedOffset+time.Second), now) {
+			t.Errorf("%s: the limit is not within a second above offset %v", test.name, test.acceptedOffset)
+		}
+		if isWrong := monitor.IsLocalClockWrong(now); isWrong != test.isLocalClockExpectedWrong {
+			t.Errorf("%s: IsLocalClockWrong is %t, expected %t", test.name, isWrong, test.isLocalClockExpectedWrong)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Record{1, true, 2, 3, 4, 5}.AppendTo(Heartbeat{6, 7, 8, 9}.AppendTo(nil)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		decoder := wire.NewDecoder(input)
+		heartbeat, record := DecodeHeartbeat(decoder), DecodeRecord(decoder)
+		decoder = wire.NewDecoder(record.AppendTo(heartbeat.AppendTo(nil)))
+		if DecodeHeartbeat(decoder) != heartbeat || DecodeRecord(decoder) != record || decoder.Finish() != nil {
+			t.Fatalf("%+v and %+v do not survive encoding", heartbeat, record)
+		}
+	})
+}
