@@ -56,6 +56,33 @@ type Descriptor struct {
 	Span          Span
 	Replicas      []Replica
 	NextReplicaID ReplicaID
+	// Incoming and Outgoing are zero unless one voter is replacing another. During such a joint
+	// configuration both vote, and a quorum is a majority without the one and a majority without the other.
+	Incoming, Outgoing ReplicaID
+}
+
+// IsJoint reports whether one voter is replacing another.
+func (d *Descriptor) IsJoint() bool { return d.Incoming != 0 }
+
+// HasQuorum reports whether the voters for which isIncluded returns true are a quorum.
+func (d *Descriptor) HasQuorum(isIncluded func(Replica) bool) bool {
+	var oldBalance, newBalance int
+	for _, replica := range d.Replicas {
+		if replica.IsLearner {
+			continue
+		}
+		vote := -1
+		if isIncluded(replica) {
+			vote = 1
+		}
+		if replica.ID != d.Incoming {
+			oldBalance += vote
+		}
+		if replica.ID != d.Outgoing {
+			newBalance += vote
+		}
+	}
+	return oldBalance > 0 && newBalance > 0
 }
 
 // FindNode returns the replica on the given node.
@@ -110,6 +137,7 @@ func (d *Descriptor) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(buffer, d.Span.Start)
 	buffer = wire.AppendBytes(buffer, d.Span.End)
 	buffer = wire.AppendInt(buffer, d.NextReplicaID)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, d.Incoming), d.Outgoing)
 	buffer = wire.AppendInt(buffer, len(d.Replicas))
 	for _, replica := range d.Replicas {
 		buffer = wire.AppendInt(buffer, replica.NodeID)
@@ -126,6 +154,8 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 		Generation:    wire.ReadInt[Generation](decoder),
 		Span:          Span{Start: bytes.Clone(decoder.ReadBytes()), End: bytes.Clone(decoder.ReadBytes())},
 		NextReplicaID: wire.ReadInt[ReplicaID](decoder),
+		Incoming:      wire.ReadInt[ReplicaID](decoder),
+		Outgoing:      wire.ReadInt[ReplicaID](decoder),
 		Replicas:      make([]Replica, decoder.ReadCount()),
 	}
 	for i := range d.Replicas {

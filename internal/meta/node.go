@@ -63,7 +63,7 @@ type NodeLoad struct {
 
 // Order tells a range's leaseholder where the range belongs. It is idempotent, and is repeated
 // until the directory shows the result. The leaseholder adds each missing replica as a learner,
-// promotes it, demotes and removes the surplus replicas and transfers the lease. If its own replica is surplus,
+// swaps it for a surplus voter, removes that and transfers the lease. If its own replica is surplus,
 // it transfers the lease first and passes the order on.
 type Order struct {
 	RangeID RangeID

@@ -29,7 +29,8 @@ type Command struct {
 	// Lease replaces the range's lease.
 	Lease lease.Lease
 	Split Split
-	// Descriptor replaces the descriptor of the previous generation. It differs in one replica.
+	// Descriptor replaces the descriptor of the previous generation. It changes one replica,
+	// or enters or leaves a joint configuration.
 	Descriptor *meta.Descriptor
 }
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -50,16 +48,24 @@ func (f Followers) Find(id meta.ReplicaID) *Follower {
 	return nil
 }
 
-// GetMajorityApplied returns the highest index that the leader and a majority of the voters have applied.
-func (f Followers) GetMajorityApplied(leaderApplied meta.LogIndex) meta.LogIndex {
-	indexes := append(make([]meta.LogIndex, 0, 8), leaderApplied)
+// GetMajorityApplied returns the highest index that the leader and a quorum of descriptor have applied.
+func (f Followers) GetMajorityApplied(descriptor *meta.Descriptor, leaderApplied meta.LogIndex) meta.LogIndex {
+	isAppliedOnQuorum := func(index meta.LogIndex) bool {
+		return descriptor.HasQuorum(func(member meta.Replica) bool {
+			follower := f.Find(member.ID)
+			return follower == nil || follower.Applied >= index // The one member that is no follower is the leader.
+		})
+	}
+	if isAppliedOnQuorum(leaderApplied) {
+		return leaderApplied
+	}
+	var highest meta.LogIndex
 	for i := range f {
-		if !f[i].IsLearner {
-			indexes = append(indexes, f[i].Applied)
+		if index := f[i].Applied; index > highest && isAppliedOnQuorum(index) {
+			highest = index
 		}
 	}
-	slices.Sort(indexes)
-	return min(indexes[(len(indexes)-1)/2], leaderApplied)
+	return highest
 }
 
 // GetAllApplied returns the highest index that every replica has applied.
@@ -93,6 +99,7 @@ func (g *Group) PrepareAppend(message *raftpb.Message, follower *Follower) bool 
 func (g *Group) canCommitEarly(index meta.LogIndex, term meta.Term, follower *Follower) bool {
 	// The log is consulted because a newer leader may have replaced the entry before it was synced.
 	syncedTerm, err := g.Log.getTerm(index)
+	descriptor := g.state.Descriptor
 	return err == nil && syncedTerm == term &&
-		!follower.IsLearner && g.state.Descriptor.CountVoters() == 3 && !g.HasPendingConfigChange()
+		!follower.IsLearner && descriptor.CountVoters() == 3 && !descriptor.IsJoint() && !g.HasPendingConfigChange()
 }

@@ -21,7 +21,7 @@ func TestEarlyCommitConditions(t *testing.T) {
 		"entry not synced":             {messageTerm: 3, expectedCommit: 1},
 		"entry replaced before a sync": {synced: []raftpb.Entry{{Index: 2, Term: 4}}, messageTerm: 3, expectedCommit: 1},
 		"pending replica change": {
-			synced: []raftpb.Entry{entry, {Index: 3, Term: 3, Type: raftpb.EntryConfChange}}, messageTerm: 3, expectedCommit: 1,
+			synced: []raftpb.Entry{entry, {Index: 3, Term: 3, Type: raftpb.EntryConfChangeV2}}, messageTerm: 3, expectedCommit: 1,
 		},
 		"four voters": {
 			synced: []raftpb.Entry{entry}, messageTerm: 3, expectedCommit: 1,
@@ -61,18 +61,28 @@ func TestMajorityAppliedCountsOnlyVoters(t *testing.T) {
 	voter := func(applied meta.LogIndex) Follower { return Follower{Applied: applied} }
 	learner := Follower{Replica: meta.Replica{IsLearner: true}, Applied: 10}
 	for _, test := range []struct {
-		followers Followers
-		expected  meta.LogIndex
+		// The leader has ID 1, and the followers have the IDs from 2.
+		followers          Followers
+		incoming, outgoing meta.ReplicaID
+		expected           meta.LogIndex
 	}{
-		{nil, 10},
-		{Followers{voter(4)}, 4},
-		{Followers{voter(4), voter(7)}, 7},
-		{Followers{voter(4), voter(5), learner}, 5},
-		{Followers{voter(4), voter(6), voter(9)}, 6},
-		{Followers{voter(12), voter(12)}, 10},
+		{expected: 10},
+		{followers: Followers{voter(4)}, expected: 4},
+		{followers: Followers{voter(4), voter(7)}, expected: 7},
+		{followers: Followers{voter(4), voter(5), learner}, expected: 5},
+		{followers: Followers{voter(4), voter(6), voter(9)}, expected: 6},
+		{followers: Followers{voter(12), voter(12)}, expected: 10},
+		{followers: Followers{voter(4), voter(6), voter(9)}, incoming: 2, outgoing: 3, expected: 9},
+		{followers: Followers{voter(4), voter(6), voter(9)}, incoming: 4, outgoing: 2, expected: 6},
+		{followers: Followers{voter(4), voter(6), voter(9)}, incoming: 2, outgoing: 1, expected: 6},
 	} {
-		if applied := test.followers.GetMajorityApplied(10); applied != test.expected {
-			t.Errorf("%+v: got %d, expected %d", test.followers, applied, test.expected)
+		descriptor := &meta.Descriptor{Replicas: []meta.Replica{{ID: 1}}, Incoming: test.incoming, Outgoing: test.outgoing}
+		for i := range test.followers {
+			test.followers[i].ID = meta.ReplicaID(i + 2)
+			descriptor.Replicas = append(descriptor.Replicas, test.followers[i].Replica)
+		}
+		if applied := test.followers.GetMajorityApplied(descriptor, 10); applied != test.expected {
+			t.Errorf("%+v: got %d, expected %d", test, applied, test.expected)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func (g *Group) ResetLog(index meta.LogIndex, term meta.Term) {
 func (g *Group) Append(hardState raftpb.HardState, entries []raftpb.Entry) error {
 	g.mergeHardState(hardState)
 	for i := range entries {
-		if entries[i].Type == raftpb.EntryConfChange {
+		if entries[i].Type == raftpb.EntryConfChangeV2 {
 			g.configIndex = meta.LogIndex(entries[i].Index)
 		}
 	}
@@ -160,10 +160,10 @@ func (g *Group) finishProposal(err error) (meta.LogIndex, bool) {
 
 // DecodeEntry replaces command with the content of entry.
 func DecodeEntry(entry *raftpb.Entry, command *Command) error {
-	if entry.Type != raftpb.EntryConfChange {
+	if entry.Type != raftpb.EntryConfChangeV2 {
 		return command.Decode(entry.Data)
 	}
-	var change raftpb.ConfChange
+	var change raftpb.ConfChangeV2
 	if err := change.Unmarshal(entry.Data); err != nil {
 		return err
 	}
@@ -177,21 +177,32 @@ func (g *Group) ApplyDescriptor(previous *meta.Descriptor) {
 	}
 }
 
-// describeChange returns the one difference between the replicas of two descriptors.
-func describeChange(previous, next *meta.Descriptor) raftpb.ConfChange {
+// describeChange returns the difference between the replicas of two descriptors.
+func describeChange(previous, next *meta.Descriptor) raftpb.ConfChangeV2 {
+	var change raftpb.ConfChangeV2
+	addChange := func(changeType raftpb.ConfChangeType, id meta.ReplicaID) {
+		change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: changeType, NodeID: uint64(id)})
+	}
+	if previous.IsJoint() {
+		return change // An empty change leaves the joint configuration.
+	}
 	for _, member := range next.Replicas {
 		if old, existed := previous.FindReplica(member.ID); !existed || member.IsLearner && !old.IsLearner {
-			return raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(member.ID)}
+			addChange(raftpb.ConfChangeAddLearnerNode, member.ID)
 		} else if old.IsLearner && !member.IsLearner {
-			return raftpb.ConfChange{Type: raftpb.ConfChangeAddNode, NodeID: uint64(member.ID)}
+			addChange(raftpb.ConfChangeAddNode, member.ID)
 		}
 	}
 	for _, member := range previous.Replicas {
 		if next.HasRemoved(member.ID) {
-			return raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(member.ID)}
+			addChange(raftpb.ConfChangeRemoveNode, member.ID)
 		}
 	}
-	panic("the descriptors have the same replicas")
+	if next.IsJoint() {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit
+		addChange(raftpb.ConfChangeAddLearnerNode, next.Outgoing)
+	}
+	return change
 }
 
 // Campaign starts an election with a pre-vote, which cannot disturb a leader that others follow.
@@ -231,11 +242,18 @@ func (g *Group) FinishSnapshot(follower meta.ReplicaID) {
 // DescribeSnapshot returns the Raft metadata of a snapshot of state.
 func DescribeSnapshot(state *State) raftpb.SnapshotMetadata {
 	metadata := raftpb.SnapshotMetadata{Index: uint64(state.AppliedIndex), Term: uint64(state.AppliedTerm)}
-	for _, member := range state.Descriptor.Replicas {
-		if member.IsLearner {
-			metadata.ConfState.Learners = append(metadata.ConfState.Learners, uint64(member.ID))
-		} else {
-			metadata.ConfState.Voters = append(metadata.ConfState.Voters, uint64(member.ID))
+	config, descriptor := &metadata.ConfState, state.Descriptor
+	for _, member := range descriptor.Replicas {
+		switch id := uint64(member.ID); {
+		case member.IsLearner:
+			config.Learners = append(config.Learners, id)
+		case member.ID == descriptor.Outgoing:
+			config.LearnersNext = append(config.LearnersNext, id)
+		default:
+			config.Voters = append(config.Voters, id)
+		}
+		if descriptor.IsJoint() && !member.IsLearner && member.ID != descriptor.Incoming {
+			config.VotersOutgoing = append(config.VotersOutgoing, uint64(member.ID))
 		}
 	}
 	return metadata

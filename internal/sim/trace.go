@@ -72,13 +72,18 @@ func describeReplica(status store.ReplicaStatus) string {
 		status.Term, role, status.Range.LeaseSequence, status.Range.Leaseholder, status.LeaseEpoch, status.AppliedIndex, status.AnnouncedIndex, status.Cause)
 }
 
-// describeRange writes each replica as node/replica ID, with an L after a learner.
+// describeRange writes each replica as node/replica ID, with L after a learner, + after an incoming voter and - after an outgoing one.
 func describeRange(descriptor *meta.Descriptor) string {
 	var members []string
 	for _, member := range descriptor.Replicas {
 		text := fmt.Sprintf("n%d/%d", member.NodeID, member.ID)
-		if member.IsLearner {
+		switch {
+		case member.IsLearner:
 			text += "L"
+		case member.ID == descriptor.Incoming:
+			text += "+"
+		case member.ID == descriptor.Outgoing:
+			text += "-"
 		}
 		members = append(members, text)
 	}

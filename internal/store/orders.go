@@ -40,6 +40,10 @@ func (r *localReplica) acceptOrder(order meta.Order) {
 // executeOrder takes the next step of the order. Replicas change one at a time, and are added before
 // others are removed, so the range never has fewer copies than it started with.
 func (r *localReplica) executeOrder() {
+	if r.state.Descriptor.IsJoint() {
+		r.leaveJointConfiguration()
+		return
+	}
 	if r.order == nil || r.store.now >= r.order.expiresAt {
 		r.order = nil
 		return
@@ -75,6 +79,24 @@ func (r *localReplica) executeOrder() {
 	}
 }
 
+// leaveJointConfiguration demotes the outgoing voter. If that one has won an election meanwhile, it passes the lease on.
+func (r *localReplica) leaveJointConfiguration() {
+	r.wakeAfter(retransmitTimeout)
+	if !r.canProposeControl() {
+		return
+	}
+	next := r.state.Descriptor.CloneNextGeneration()
+	if next.Outgoing == r.group.GetID() {
+		if successor := r.chooseSuccessor(func(meta.NodeID) bool { return true }); successor != nil {
+			r.startTransfer(successor.Replica, nil)
+		}
+		return
+	}
+	i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.ID == next.Outgoing })
+	next.Replicas[i].IsLearner, next.Incoming, next.Outgoing = true, 0, 0
+	r.proposeDescriptor(next)
+}
+
 // planReplicaChange returns the next descriptor on the way to having voters on exactly the target
 // nodes, this one aside. Without one, isBlocked says whether there is a step that must wait.
 //
@@ -99,12 +121,13 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 		if !member.IsLearner || !r.isCaughtUp(r.findFollower(member.ID)) {
 			continue
 		}
-		// A dead voter leaves first. With four voters of which one is dead, the quorum would need the new one.
-		isDeadSurplus := func(voter meta.Replica) bool { return isSurplus(voter) && !s.peers.isLive(voter.NodeID) }
-		if dead := slices.IndexFunc(next.Replicas, isDeadSurplus); dead >= 0 && current.CountVoters() > 2 {
-			next.Replicas = slices.Delete(next.Replicas, dead, dead+1)
-		} else {
-			next.Replicas[i].IsLearner = false
+		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
+		// and removing first would make it need both others if the old one is not.
+		next.Replicas[i].IsLearner = false
+		for _, voter := range current.Replicas {
+			if isSurplus(voter) && (next.Outgoing == 0 || !s.peers.isLive(voter.NodeID)) {
+				next.Incoming, next.Outgoing = member.ID, voter.ID
+			}
 		}
 		return next, false
 	}

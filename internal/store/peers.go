@@ -169,17 +169,7 @@ func (s *Store) isAcceptingLeases(nodeID meta.NodeID) bool {
 	return p != nil && p.isServing && p.status.acceptsLeases
 }
 
-// hasLiveQuorum reports whether a majority of the descriptor's voters is live, this node included.
+// hasLiveQuorum reports whether a quorum of the descriptor's voters is live, this node included.
 func (s *Store) hasLiveQuorum(descriptor *meta.Descriptor) bool {
-	balance := 0
-	for _, member := range descriptor.Replicas {
-		switch {
-		case member.IsLearner:
-		case s.peers.isLive(member.NodeID):
-			balance++
-		default:
-			balance--
-		}
-	}
-	return balance > 0
+	return descriptor.HasQuorum(func(member meta.Replica) bool { return s.peers.isLive(member.NodeID) })
 }

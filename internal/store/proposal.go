@@ -69,7 +69,7 @@ func (r *localReplica) acknowledgeProposals() {
 	if leader == nil || leader.appliedCount == 0 || r.store.err != nil {
 		return
 	}
-	majorityApplied := leader.followers.GetMajorityApplied(r.state.AppliedIndex)
+	majorityApplied := leader.followers.GetMajorityApplied(r.state.Descriptor, r.state.AppliedIndex)
 	for leader.appliedCount > 0 && leader.proposals[0].index <= majorityApplied {
 		p := leader.proposals[0]
 		leader.proposals[0] = proposal{}

@@ -53,14 +53,20 @@ func (c *WriteCall) commit(timestamp hlc.Timestamp, previous version) {
 func (c *WriteCall) CheckAcknowledgement(timestamp hlc.Timestamp, descriptor *meta.Descriptor) {
 	Require(timestamp == c.committedAt, "P1: the write of %q to key %s is acknowledged at %d, and committed at %d",
 		c.write.Value, c.key, timestamp, c.committedAt)
-	appliedCount := 0
-	for _, member := range descriptor.Replicas {
-		if !member.IsLearner && c.model.keys[c.key].closedByNode[member.NodeID] >= timestamp {
-			appliedCount++
+	// A joint configuration is two configurations, each of which lacks one of the voters.
+	for _, omitted := range []meta.ReplicaID{descriptor.Incoming, descriptor.Outgoing} {
+		appliedCount, voterCount := 0, 0
+		for _, member := range descriptor.Replicas {
+			if member.IsLearner || member.ID == omitted {
+				continue
+			}
+			if voterCount++; c.model.keys[c.key].closedByNode[member.NodeID] >= timestamp {
+				appliedCount++
+			}
 		}
+		Require(2*appliedCount > voterCount, "P1: the write to key %s at %d is acknowledged when %d of %d voters have applied it",
+			c.key, timestamp, appliedCount, voterCount)
 	}
-	Require(2*appliedCount > descriptor.CountVoters(), "P1: the write to key %s at %d is acknowledged when %d of %d voters have applied it",
-		c.key, timestamp, appliedCount, descriptor.CountVoters())
 }
 
 // CheckRefusal checks the final refusal of a call, after which the write must never commit.
