@@ -9,11 +9,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-var seedCount = flag.Int("seeds", defaultSeedCount, "number of seeds that TestRandomSeeds runs")
+var seedCount = flag.Int("seeds", 1500, "number of seeds that TestRandomSeeds runs")
 
 // TestRandomSeeds also requires the seeds to reach every rare path, since a check that never runs cannot fail.
 func TestRandomSeeds(t *testing.T) {
-	summary := RunBatch(Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1})
+	batch := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1}
+	if testing.Short() {
+		batch.SeedCount /= 10
+	}
+	summary := RunBatch(batch)
 	for _, failure := range summary.Failures {
 		t.Fatalf("seed %d: %v\nreplay with: go run ./internal/sim/cmd/simulate -trace -seed %d", failure.Seed, failure.Err, failure.Seed)
 	}
