@@ -25,6 +25,8 @@ type leadership struct {
 	// handover, once set, lasts to the end of the term.
 	handover   *handover
 	settlement *settlement
+	// lookUpAt is when a leader that commits nothing next asks the directory about its range, or zero.
+	lookUpAt hlc.Instant
 	// isCounted means that the range is part of Status.LeaseCount, and isCountedWritable of WritableLeaseCount.
 	isCounted, isCountedWritable bool
 	// requestCount counts the requests of the current load window.
@@ -121,17 +123,30 @@ func (r *localReplica) reconcileLeader() {
 	case leader.handover != nil:
 		r.continueHandover()
 	case r.state.AppliedTerm != leader.term || leader.controlIndex > r.state.AppliedIndex:
-		r.wakeAfter(retransmitTimeout)
+		r.awaitCommit()
 	case !isServing:
 		r.acquireLease()
 	case !r.state.Lease.IsSettled():
 		r.settleLease()
 	default:
-		leader.settlement = nil
+		leader.settlement, leader.lookUpAt = nil, 0
 		r.executeOrder()
 		r.shedLease()
 		r.checkSize()
 	}
+}
+
+// awaitCommit consults the directory now and then: the range may have moved on without this replica,
+// and left none of the members that it knows.
+func (r *localReplica) awaitCommit() {
+	s, leader := r.store, r.leader
+	if s.now >= leader.lookUpAt {
+		if leader.lookUpAt != 0 {
+			s.deps.Cluster.LookUpRange(r.getRangeID())
+		}
+		leader.lookUpAt = s.now.Add(maxElectionBackoff)
+	}
+	r.wakeAfter(retransmitTimeout)
 }
 
 func (r *localReplica) stepDown() {
