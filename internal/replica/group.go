@@ -78,6 +78,12 @@ func (g *Group) GetHardState() raftpb.HardState { return g.hardState }
 // GetLastIndex returns the index of the last appended entry.
 func (g *Group) GetLastIndex() meta.LogIndex { return g.lastIndex }
 
+// HasUnappliedEntry reports whether the log holds the given entry, and has not applied it.
+func (g *Group) HasUnappliedEntry(index meta.LogIndex, term meta.Term) bool {
+	logTerm, err := g.Log.getTerm(index)
+	return err == nil && logTerm == term && index > g.state.AppliedIndex
+}
+
 // HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.
 func (g *Group) HasPendingConfigChange() bool {
 	return min(g.configIndex, g.lastIndex) > g.state.AppliedIndex

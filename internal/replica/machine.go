@@ -136,6 +136,8 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 	right := &Machine{State: m.State}
 	right.State.Descriptor = rightDescriptor
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm
+	right.State.LastSplitIndex, right.State.LastSplitTerm = 0, 0
+	m.State.LastSplitIndex, m.State.LastSplitTerm = m.State.AppliedIndex, m.State.AppliedTerm
 
 	records := m.Requests.Encode(0)
 	m.Requests = Requests{}

@@ -24,6 +24,9 @@ type State struct {
 	// LastWrite is the timestamp of the last applied write or split. Timestamps follow the log,
 	// so (LastWrite, AppliedIndex) is a promise.
 	LastWrite hlc.Timestamp
+	// LastSplitIndex and LastSplitTerm identify the entry that last shortened the span, or are zero.
+	LastSplitIndex meta.LogIndex
+	LastSplitTerm  meta.Term
 
 	// The remaining fields describe this replica's copy of the data. They differ between replicas,
 	// travel with snapshots, and never affect the result of a command.
@@ -59,6 +62,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, s.AppliedIndex)
 	buffer = wire.AppendInt(buffer, s.AppliedTerm)
 	buffer = wire.AppendInt(buffer, s.LastWrite)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, s.LastSplitIndex), s.LastSplitTerm)
 	buffer = wire.AppendInt(buffer, s.CollectionThreshold)
 	return wire.AppendInt(buffer, s.SizeBytes)
 }
@@ -71,6 +75,8 @@ func DecodeState(decoder *wire.Decoder) State {
 		AppliedIndex:        wire.ReadInt[meta.LogIndex](decoder),
 		AppliedTerm:         wire.ReadInt[meta.Term](decoder),
 		LastWrite:           wire.ReadInt[hlc.Timestamp](decoder),
+		LastSplitIndex:      wire.ReadInt[meta.LogIndex](decoder),
+		LastSplitTerm:       wire.ReadInt[meta.Term](decoder),
 		CollectionThreshold: wire.ReadInt[hlc.Timestamp](decoder),
 		SizeBytes:           wire.ReadInt[int64](decoder),
 	}

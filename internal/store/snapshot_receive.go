@@ -83,6 +83,20 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 		header.leaderTerm != 0 && header.state.AppliedIndex > r.state.AppliedIndex
 }
 
+// applyLoggedSplit reports whether the log holds the snapshot's last split unapplied, and if so commits it.
+// The snapshot would erase the entry, and with it one of the majority's copies of the right half. Earlier
+// splits are safe: the entry of the next one carried their commit index to a majority.
+func (r *localReplica) applyLoggedSplit(header *snapshotHeader) bool {
+	if !r.group.HasUnappliedEntry(header.state.LastSplitIndex, header.state.LastSplitTerm) {
+		return false
+	}
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
+		Commit: uint64(header.state.LastSplitIndex),
+	})
+	return true
+}
+
 // acceptSnapshot hands a complete snapshot to Raft, or creates the replica from it.
 func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	decoded, err := decodeSnapshot(transfer.encoded)
@@ -104,6 +118,9 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 		s.pipeline.open.readies = append(s.pipeline.open.readies, pendingReady{replica: r, snapshot: r.persistSnapshot(transfer.encoded)})
 	} else {
 		r.rememberSender(sender)
+		if r.applyLoggedSplit(header) {
+			return false, nil
+		}
 		r.step(&raftpb.Message{
 			Type: raftpb.MsgSnap, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
 			Snapshot: &raftpb.Snapshot{Metadata: replica.DescribeSnapshot(&decoded.state), Data: transfer.encoded},
