@@ -1,0 +1,91 @@
+//go:build unix
+
+package raftlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftlog/pebblelog"
+)
+
+const (
+	benchmarkRecordBytes  = 350
+	benchmarkSegmentBytes = 128 << 20
+)
+
+type recordLog interface {
+	Replay(uint64, func([]byte) error) error
+	Append([]byte)
+	Sync(func(meta.DiskCounter, error))
+	Rotate() uint64
+	RemoveBefore(uint64) error
+	Close() error
+}
+
+// getUsage returns the process's CPU time and the bytes that it has written to disks.
+func getUsage(b *testing.B) (time.Duration, int64) {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
+}
+
+// BenchmarkSync appends some records and waits for their sync, with a checkpoint every 128 MiB.
+func BenchmarkSync(b *testing.B) {
+	for _, recordCount := range []int{0, 1, 40, 400} {
+		b.Run(fmt.Sprint(recordCount, "records/segments"), func(b *testing.B) {
+			log, err := Open(vfs.Default, b.TempDir())
+			requireNoError(b, err)
+			runSyncs(b, log, recordCount)
+		})
+		b.Run(fmt.Sprint(recordCount, "records/pebble"), func(b *testing.B) {
+			log, err := pebblelog.Open(vfs.Default, b.TempDir())
+			requireNoError(b, err)
+			runSyncs(b, log, recordCount)
+		})
+	}
+}
+
+func runSyncs(b *testing.B, log recordLog, recordCount int) {
+	requireNoError(b, log.Replay(0, nil))
+	records, result := make([]byte, recordCount*benchmarkRecordBytes), make(chan error, 1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(records)
+	var latencies []time.Duration
+	var removals sync.WaitGroup
+	startCPU, startBytes := getUsage(b)
+	for segmentBytes := 0; b.Loop(); segmentBytes += len(records) {
+		start, segment := time.Now(), uint64(0)
+		if segmentBytes >= benchmarkSegmentBytes {
+			segment, segmentBytes = log.Rotate(), 0
+		}
+		for record := range slices.Chunk(records, benchmarkRecordBytes) {
+			log.Append(record)
+		}
+		log.Sync(func(_ meta.DiskCounter, err error) { result <- err })
+		requireNoError(b, <-result)
+		latencies = append(latencies, time.Since(start))
+		if segment > 0 {
+			removals.Go(func() {
+				if err := log.RemoveBefore(segment); err != nil {
+					b.Error(err)
+				}
+			})
+		}
+	}
+	removals.Wait()
+	requireNoError(b, log.Close())
+	endCPU, endBytes := getUsage(b)
+	slices.Sort(latencies)
+	b.ReportMetric(float64((endCPU-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64(endBytes-startBytes)/float64(b.N), "disk-B/op")
+	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-µs")
+}
