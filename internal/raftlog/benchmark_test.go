@@ -14,22 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/raftlog/pebblelog"
 )
 
 const (
 	benchmarkRecordBytes  = 350
 	benchmarkSegmentBytes = 128 << 20
 )
-
-type recordLog interface {
-	Replay(uint64, func([]byte) error) error
-	Append([]byte)
-	Sync(func(meta.DiskCounter, error))
-	Rotate() uint64
-	RemoveBefore(uint64) error
-	Close() error
-}
 
 // getUsage returns the process's CPU time and the bytes that it has written to disks.
 func getUsage(b *testing.B) (time.Duration, int64) {
@@ -41,20 +31,15 @@ func getUsage(b *testing.B) (time.Duration, int64) {
 // BenchmarkSync appends some records and waits for their sync, with a checkpoint every 128 MiB.
 func BenchmarkSync(b *testing.B) {
 	for _, recordCount := range []int{0, 1, 40, 400} {
-		b.Run(fmt.Sprint(recordCount, "records/segments"), func(b *testing.B) {
+		b.Run(fmt.Sprint(recordCount, "records"), func(b *testing.B) {
 			log, err := Open(vfs.Default, b.TempDir())
-			requireNoError(b, err)
-			runSyncs(b, log, recordCount)
-		})
-		b.Run(fmt.Sprint(recordCount, "records/pebble"), func(b *testing.B) {
-			log, err := pebblelog.Open(vfs.Default, b.TempDir())
 			requireNoError(b, err)
 			runSyncs(b, log, recordCount)
 		})
 	}
 }
 
-func runSyncs(b *testing.B, log recordLog, recordCount int) {
+func runSyncs(b *testing.B, log *Log, recordCount int) {
 	requireNoError(b, log.Replay(0, nil))
 	records, result := make([]byte, recordCount*benchmarkRecordBytes), make(chan error, 1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(records)
