@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 // Bounds on one connection, beyond which calls fail with ErrOverloaded.
@@ -34,14 +35,14 @@ type slot struct {
 	isRead    bool
 }
 
-// connection multiplexes calls on one byte stream. Callers append requests to a queue. One goroutine writes
-// whatever has accumulated, and another reads replies and runs the calls' continuations.
+// connection multiplexes calls on one byte stream. Callers append requests to a queue, which they or a
+// goroutine write. Another goroutine reads replies and runs the calls' continuations.
 type connection struct {
 	node *node
 	// lifetime ends when the connection is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// wakeWriter has a token whenever queue is not empty and the writer has not seen that.
+	// wakeWriter passes the right to write, which isWriting grants, to the writing goroutine.
 	wakeWriter chan struct{}
 	// readCount is the number of slots that hold reads. It changes only under mutex.
 	readCount atomic.Int32
@@ -52,8 +53,13 @@ type connection struct {
 	isEstablished bool
 	isDraining    bool
 	// failure is why the connection was closed, or nil.
-	failure   *Error
-	queue     []byte
+	failure *Error
+	queue   []byte
+	// isWriting is true while someone has undertaken to write all of queue. That one also owns spare.
+	isWriting bool
+	spare     []byte
+	// socket is nil if the stream cannot be written without blocking.
+	socket    transport.TryWriter
 	slots     []slot
 	freeSlots []dataprotocol.CallID
 	// nextExpiry is at or before the expiresAt of every waiting call.
@@ -67,31 +73,43 @@ func newConnection(target *node) *connection {
 	return conn
 }
 
-// send queues an attempt of pending. Unless it returns an error, exactly one of pending's
-// handleReply and handleFailure is called later, possibly before send returns.
-func (c *connection) send(pending *call, expiresAt hlc.Instant) *Error {
+// send queues an attempt of each call. For each, exactly one of handleReply and handleFailure
+// is called, possibly before send returns.
+func (c *connection) send(calls []*call, mode writeMode) {
+	var refusal *Error
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	isRead := !pending.isWrite
-	if err := c.admitLocked(isRead); err != nil {
-		return err
+	if mode == writeAtOnceIfAlone && c.countInFlightLocked() > 0 {
+		mode = writeInBackground
 	}
+	for len(calls) > 0 {
+		if refusal = c.admitLocked(!calls[0].isWrite); refusal != nil {
+			break
+		}
+		c.addCallLocked(calls[0])
+		calls = calls[1:]
+	}
+	c.startMonitoringLocked()
+	c.unlockAndWrite(mode)
+	for _, refused := range calls {
+		refused.handleFailure(refusal, false)
+	}
+}
+
+func (c *connection) addCallLocked(pending *call) {
 	callID := dataprotocol.CallID(len(c.slots))
 	if last := len(c.freeSlots) - 1; last >= 0 {
 		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
 	} else {
 		c.slots = append(c.slots, slot{})
 	}
-	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: isRead}
-	c.nextExpiry = min(c.nextExpiry, expiresAt)
-	if isRead {
+	c.slots[callID] = slot{call: pending, expiresAt: pending.attemptExpiry, isInUse: true, isRead: !pending.isWrite}
+	c.nextExpiry = min(c.nextExpiry, pending.attemptExpiry)
+	if !pending.isWrite {
 		c.readCount.Add(1)
 	}
 	if c.isEstablished {
 		c.queueRequestLocked(callID)
 	}
-	c.startMonitoringLocked()
-	return nil
 }
 
 func (c *connection) admitLocked(isRead bool) *Error {
@@ -112,16 +130,6 @@ func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	queuedBytes := len(c.queue)
 	c.queue = c.slots[callID].call.operation.appendRequest(c.queue, callID)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
-	if queuedBytes == 0 {
-		c.signalWriter()
-	}
-}
-
-func (c *connection) signalWriter() {
-	select {
-	case c.wakeWriter <- struct{}{}:
-	default:
-	}
 }
 
 func (c *connection) countInFlightLocked() int { return len(c.slots) - len(c.freeSlots) }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
@@ -47,7 +49,7 @@ func (c *connection) serveStream() error {
 		return err
 	}
 	dialTimer.Stop()
-	c.establish()
+	c.establish(stream)
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
 }
@@ -87,13 +89,14 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 }
 
 // establish queues the requests that arrived while the stream was opening.
-func (c *connection) establish() {
+func (c *connection) establish(stream net.Conn) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndWrite(writeAtOnce)
 	if c.failure != nil {
 		return
 	}
 	c.isEstablished = true
+	c.socket, _ = stream.(transport.TryWriter)
 	c.health.pingedAt = c.node.client.time.ReadMonotonic()
 	c.node.markUp()
 	for i := range c.slots {
@@ -103,9 +106,52 @@ func (c *connection) establish() {
 	}
 }
 
-// writeRequests adds no wait: a batch is whatever was queued during the previous write and this goroutine's wake-up.
+// writeMode says who writes the requests that a caller has queued.
+type writeMode uint8
+
+const (
+	// writeInBackground wakes the writing goroutine. The requests that arrive meanwhile share its system call.
+	writeInBackground writeMode = iota
+	// writeAtOnce saves that wake-up, for a caller that has no more to send.
+	writeAtOnce
+	// writeAtOnceIfAlone does so only if no other caller is using the connection.
+	writeAtOnceIfAlone
+)
+
+// unlockAndWrite releases the mutex, and makes sure that the queue is written. It never blocks.
+func (c *connection) unlockAndWrite(mode writeMode) {
+	defer c.mutex.Unlock()
+	if c.isWriting || len(c.queue) == 0 {
+		return
+	}
+	c.isWriting = true
+	if c.socket != nil && mode != writeInBackground {
+		batch := c.takeQueueLocked()
+		c.mutex.Unlock()
+		// After a failure, the writing goroutine gets the same one.
+		writtenBytes, _ := c.socket.TryWrite(batch)
+		c.mutex.Lock()
+		if writtenBytes < len(batch) {
+			c.queue = slices.Concat(batch[writtenBytes:], c.queue)
+		}
+		if c.isWriting = len(c.queue) > 0; !c.isWriting {
+			return
+		}
+	}
+	c.wakeWriter <- struct{}{}
+}
+
+// takeQueueLocked returns the queue, which is valid until the next call.
+func (c *connection) takeQueueLocked() []byte {
+	batch := c.queue
+	c.queue, c.spare = c.spare[:0], nil
+	if cap(batch) <= maxRetainedQueueBytes {
+		c.spare = batch
+	}
+	return batch
+}
+
 func (c *connection) writeRequests(stream net.Conn) {
-	var batch []byte
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -113,18 +159,17 @@ func (c *connection) writeRequests(stream net.Conn) {
 			return
 		}
 		c.mutex.Lock()
-		batch, c.queue = c.queue, batch[:0]
+		for len(c.queue) > 0 {
+			batch := c.takeQueueLocked()
+			c.mutex.Unlock()
+			if _, err := stream.Write(batch); err != nil {
+				// The reader delivers the replies that have arrived, and then sees the same failure.
+				return
+			}
+			c.mutex.Lock()
+		}
+		c.isWriting = false
 		c.mutex.Unlock()
-		if len(batch) == 0 {
-			continue
-		}
-		if _, err := stream.Write(batch); err != nil {
-			// The reader delivers the replies that have arrived, and then sees the same failure.
-			return
-		}
-		if cap(batch) > maxRetainedQueueBytes {
-			batch = nil
-		}
 	}
 }
 

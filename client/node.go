@@ -154,18 +154,33 @@ func (n *node) detachConnection(conn *connection) {
 func (c *Client) dialNode(ctx context.Context, nodeID NodeID, target *location, protocol string) (net.Conn, error) {
 	var conn net.Conn
 	var err error
-	switch {
-	case c.gateway != nil:
+	if c.gateway != nil {
 		conn, err = c.gateway.Dial(ctx, nodeID, target.address)
-	case c.config.TLS != nil:
-		dialer := tls.Dialer{Config: c.config.TLS.Clone()}
-		dialer.Config.NextProtos = []string{protocol}
-		conn, err = dialer.DialContext(ctx, "tcp", target.address)
-	default:
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp", target.address)
+	} else {
+		conn, err = dialAddress(ctx, target.address, c.config.TLS, protocol)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return transport.NewDelayedConn(conn, target.simulatedRoundTrip), nil
+}
+
+func dialAddress(ctx context.Context, address string, tlsConfig *tls.Config, protocol string) (net.Conn, error) {
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := transport.NewSocket(dialed.(*net.TCPConn))
+	if tlsConfig == nil {
+		return conn, nil
+	}
+	host, _, _ := net.SplitHostPort(address)
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.ServerName, tlsConfig.NextProtos = cmp.Or(tlsConfig.ServerName, host), []string{protocol}
+	secured := tls.Client(conn, tlsConfig)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secured, nil
 }
