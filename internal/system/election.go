@@ -19,8 +19,9 @@ type election struct {
 	deadline hlc.Instant
 	// failureCount is the number of consecutive elections that this replica entered and did not finish.
 	failureCount int
-	lastLeader   memberID
-	heardAt      map[memberID]hlc.Instant
+	// lastLeader is the last other replica that was seen to lead.
+	lastLeader memberID
+	heardAt    map[memberID]hlc.Instant
 	// leaderHeardAt is the arrival of the last append or heartbeat of a current term.
 	leaderHeardAt hlc.Instant
 	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
@@ -87,7 +88,7 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
 		e.unpausedSince = now
 	}
-	e.nextTick, e.lastLeader, e.failureCount = now.Add(r.config.TickInterval), r.id, 0
+	e.nextTick, e.failureCount = now.Add(r.config.TickInterval), 0
 	r.scheduleElection(now, r.config.ElectionTimeout)
 	r.raft.Tick()
 	switch {

@@ -54,6 +54,11 @@ func newLeader(r *replica, term meta.Term) *leader {
 			l.sendReply(l.getSession(node.id).route, &reply{destination: node.id}, r.state.viewVersion)
 		}
 	}
+	// All other nodes get a full TTL to find this leader. The previous leader has been silent since before
+	// the election, and counting that time lets writes to its leases resume as soon as after any other failure.
+	if previous := r.state.getNode(r.election.lastLeader.getNodeID()); previous != nil && now.Sub(r.logChangedAt) < r.config.LivenessTTL {
+		l.getSession(previous.id).renewedAt = r.logChangedAt
+	}
 	return l
 }
 

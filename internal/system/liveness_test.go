@@ -27,8 +27,18 @@ func (c *testCluster) isolateNodes(nodes ...*testNode) {
 }
 
 func TestAllNodesLearnPromptlyThatAKilledNodesEpochHasEnded(t *testing.T) {
-	c := startTestCluster(t, 9, 10, nil)
-	victim := c.listNonMembers()[0]
+	t.Run("non-member", func(t *testing.T) {
+		c := startTestCluster(t, 9, 10, nil)
+		c.requirePromptEpochEnd(c.listNonMembers()[0])
+	})
+	t.Run("leader", func(t *testing.T) {
+		c := startTestCluster(t, 9, 10, nil)
+		c.requirePromptEpochEnd(c.getLeaderNode())
+	})
+}
+
+func (c *testCluster) requirePromptEpochEnd(victim *testNode) {
+	c.t.Helper()
 	expiration := victim.process.agent.GetLiveness().Expiration
 	victim.kill()
 	for _, node := range c.nodes {
@@ -41,9 +51,9 @@ func TestAllNodesLearnPromptlyThatAKilledNodesEpochHasEnded(t *testing.T) {
 			return node != victim && !slices.Contains(node.process.store.changedNodes, victim.id)
 		})
 	})
-	record, _ := c.nodes[0].process.agent.GetNode(victim.id)
+	record, _ := c.getLeaderNode().process.agent.GetNode(victim.id)
 	if record.Epoch != 2 || record.IsLive || record.EndedExpiration < expiration {
-		t.Fatalf("the record is %+v, expected epoch 2, not live, and an expiration of at least %d", record, expiration)
+		c.t.Fatalf("the record is %+v, expected epoch 2, not live, and an expiration of at least %d", record, expiration)
 	}
 }
 

@@ -34,6 +34,8 @@ type replica struct {
 	// leader is set from when this replica has applied an entry of its own term as Raft leader.
 	leader    *leader
 	snapshots snapshots
+	// logChangedAt is later than the sending of every node heartbeat in the log or the state.
+	logChangedAt hlc.Instant
 }
 
 // raftStorage describes a snapshot of the applied state. Its contents are sent separately, in chunks.
@@ -48,6 +50,7 @@ func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
 
 func newReplica(h *host, recovered *recovery) *replica {
 	r := &replica{host: h, id: recovered.memberID, storage: raft.NewMemoryStorage(), hardState: recovered.hardState}
+	r.logChangedAt = h.Time.ReadMonotonic()
 	r.election.heardAt = make(map[memberID]hlc.Instant)
 	r.snapshots = snapshots{logBytes: recovered.logBytes, snapshotBytes: recovered.snapshotBytes}
 	if recovered.state != nil {
@@ -151,6 +154,11 @@ func (r *replica) handleReady() {
 		status := r.raft.BasicStatus()
 		if status.RaftState != raft.StateLeader {
 			r.stopLeading()
+		}
+		// All that a new leader appends before it accepts requests is an empty entry.
+		isNewLeader := status.RaftState == raft.StateLeader && r.leader == nil
+		if len(ready.Entries) > 0 && !isNewLeader || !raft.IsEmptySnap(ready.Snapshot) {
+			r.logChangedAt = r.Time.ReadMonotonic()
 		}
 		for i := range ready.Messages {
 			switch message := &ready.Messages[i]; message.Type {
