@@ -33,6 +33,7 @@ type testNode struct {
 }
 
 func newTestNode(t *testing.T, options ...func(*Config)) *testNode {
+	t.Helper()
 	config := NewConfig()
 	config.DataDirectory, config.ListenAddress, config.HTTPAddress = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
 	config.HasFaultInjection = true
@@ -80,6 +81,7 @@ func stopNodes(nodes ...*testNode) {
 
 // startNodes starts nodes that all name the first one as their seed, which itself names none.
 func startNodes(t *testing.T, count int, options ...func(*Config)) (nodes []*testNode) {
+	t.Helper()
 	for i := range count {
 		n := newTestNode(t, options...)
 		n.config.Region = testRegions[i%len(testRegions)]
@@ -98,6 +100,7 @@ func startNodes(t *testing.T, count int, options ...func(*Config)) (nodes []*tes
 
 // startCluster returns ready nodes, with ranges that start at "", "b", "c" and "d".
 func startCluster(t *testing.T, count int) []*testNode {
+	t.Helper()
 	t.Parallel()
 	nodes := startNodes(t, count)
 	request := &tidemarkv1.InitRequest{ExpectedNodeCount: uint32(count), SplitKeys: [][]byte{{'b'}, {'c'}, {'d'}}}
@@ -109,6 +112,7 @@ func startCluster(t *testing.T, count int) []*testNode {
 }
 
 func newContext(t *testing.T) context.Context {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -77,7 +76,11 @@ func TestRolesOverTLS(t *testing.T) {
 
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: loadTLS("reader"), DisableKeepAlives: true}}
 	for path, expected := range map[string]int{"/v1/get?key=a": 200, "/metrics": 200, "/v1/status": 200, "/debug/pprof/": 403, "/v1/faults": 403} {
-		response := requireValue(httpClient.Do(requireValue(http.NewRequestWithContext(ctx, http.MethodGet, "https://"+nodes[1].config.HTTPAddress+path, strings.NewReader("")))))
+		request := requireValue(http.NewRequestWithContext(ctx, http.MethodGet, "https://"+nodes[1].config.HTTPAddress+path, http.NoBody))
+		response, err := httpClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if _ = response.Body.Close(); response.StatusCode != expected {
 			t.Errorf("%s as a reader: status %d, expected %d", path, response.StatusCode, expected)
 		}

@@ -83,10 +83,11 @@ func (l *link) resetLocked() {
 // runConnection dials after delay, and returns when the connection has ended.
 func (l *link) runConnection(delay time.Duration) {
 	time.Sleep(delay)
-	conn, socket, err := l.dial()
+	dialled := l.peer.endpoint.Load()
+	conn, socket, err := l.dial(dialled.address)
 	var certificateErr *tls.CertificateVerificationError
 	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
-		l.peer.reportRefusal(l.transport.config.Logger, err)
+		l.peer.handleRefusal(dialled, l.transport.config.Logger, err)
 	}
 
 	l.mutex.Lock()
@@ -106,8 +107,8 @@ func (l *link) runConnection(delay time.Duration) {
 	}
 }
 
-func (l *link) dial() (net.Conn, *backlogSocket, error) {
-	tcpConn, err := connectTCP(l.transport.ctx, l.peer.endpoint.Load().address)
+func (l *link) dial(address string) (net.Conn, *backlogSocket, error) {
+	tcpConn, err := connectTCP(l.transport.ctx, address)
 	if err != nil {
 		return nil, nil, err
 	}

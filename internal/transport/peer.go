@@ -59,10 +59,14 @@ func (p *peer) closeConnections() {
 	p.closeTunnels()
 }
 
-// reportRefusal logs err unless it repeats the previous refusal.
-func (p *peer) reportRefusal(logger *slog.Logger, err error) {
+// handleRefusal returns to the recorded endpoint, because a copy of the peer's data directory may have
+// announced the dialled one. It logs err unless that repeats the previous refusal.
+func (p *peer) handleRefusal(dialled *endpoint, logger *slog.Logger, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.recordedEndpoint.address != "" {
+		p.endpoint.CompareAndSwap(dialled, new(p.recordedEndpoint))
+	}
 	if err.Error() != p.lastRefusal {
 		p.lastRefusal = err.Error()
 		logger.Warn("cannot connect to peer", "peer", p.id, "error", err)

@@ -79,8 +79,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) Write(data []byte) (writtenBytes int, err error) {
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
-	for size := 0; err == nil && writtenBytes < len(data); writtenBytes += size {
+	for err == nil && writtenBytes < len(data) {
+		var size int
 		size, err = s.writer.runLocked("write", s.raw.Write, data[writtenBytes:], true)
+		writtenBytes += size
 	}
 	return writtenBytes, err
 }

@@ -154,6 +154,16 @@ func TestHandshakeRefusesOtherRecipient(t *testing.T) {
 	}
 }
 
+func TestRefusalRestoresRecordedAddress(t *testing.T) {
+	sender, recipient, other := startNode(t, 1), startNode(t, 2), startNode(t, 3)
+	sender.addPeer(recipient)
+	sender.SuggestAddress(meta.NodeRecord{ID: 2, Address: other.config.Address})
+	sendUntilReceived(t, sender, recipient)
+	if other.acceptCount.Load() == 0 || len(other.received) > 0 {
+		t.Errorf("the other node accepted %d connections and %d messages, expected some and none", other.acceptCount.Load(), len(other.received))
+	}
+}
+
 // stalledExecutor queues tasks and never runs them.
 type stalledExecutor struct {
 	inlineExecutor
