@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"regexp"
@@ -160,6 +161,10 @@ func (d *demo) reportExit(process *localcluster.Process, exitErr error) {
 		return
 	}
 	reason, node := "exit status 0", process.GetNode()
+	if exit, hasExited := errors.AsType[*exec.ExitError](exitErr); hasExited && exit.ExitCode() == exitDecommissioned {
+		d.command.PrintErrf("Node %d in %s is decommissioned and has ended.\n", node.ID, node.Region)
+		return
+	}
 	if exitErr != nil {
 		reason = exitErr.Error()
 	}

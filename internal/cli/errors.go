@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/rpcclient"
+	"github.com/tidemark-db/tidemark/internal/system"
 )
 
 // Exit codes. docs/cli.md lists them.
@@ -21,6 +22,7 @@ const (
 	exitUnavailable     = 4
 	exitOutcomeUnknown  = 5
 	exitDenied          = 6
+	exitDecommissioned  = 7
 	exitInterrupted     = 130
 )
 
@@ -55,10 +57,13 @@ func reportError(command *cobra.Command, err error) int {
 		return exitUsage
 	}
 	if failure, isConnectError := errors.AsType[*rpcclient.ConnectError](err); isConnectError {
-		command.PrintErrln(getConnectHint(failure.Reason))
+		command.PrintErrln(getConnectHint(failure))
 	}
 	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal && exitCodes[refusal.Code] != 0 {
 		return exitCodes[refusal.Code]
+	}
+	if errors.Is(err, system.ErrDecommissioned) {
+		return exitDecommissioned
 	}
 	if errors.Is(err, context.Canceled) {
 		return exitInterrupted
@@ -66,12 +71,11 @@ func reportError(command *cobra.Command, err error) int {
 	return exitFailure
 }
 
-// getConnectHint suggests a fix. gRPC reports the reason for a failed connection only as text.
-func getConnectHint(reason string) string {
+func getConnectHint(failure *rpcclient.ConnectError) string {
 	switch {
-	case strings.Contains(reason, "connection refused"):
+	case failure.IsRefused():
 		return "No node listens there. Start one with 'tidemark demo' or 'tidemark start', or pass --host."
-	case strings.Contains(reason, "certificate"):
+	case strings.Contains(failure.Reason, "certificate"):
 		return "Check that --certs-dir belongs to this cluster, and that the node's certificate names the host in --host."
 	default:
 		return "Check that --host is a node's gRPC address (not its HTTP address), and pass --certs-dir exactly if the node has it."

@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	initTimeout = 2 * time.Minute
+	initTimeout           = 2 * time.Minute
+	nodeStartTimeout      = 10 * time.Second
+	nodeStartPollInterval = 100 * time.Millisecond
 	// maxSplitFileBytes keeps the request within a node's message limit of 64 MiB.
 	maxSplitFileBytes = 48 << 20
 )
@@ -59,13 +61,26 @@ Use --encoding base64 for keys that this would alter.`,
 				return newUsageError("--split-keys %s: %w", *splitKeysPath, err)
 			}
 		}
-		response, err := node.Init(command.Context(), request)
+		response, err := requestInit(command, node, request)
 		if err != nil {
 			return err
 		}
 		return printInitResult(command.OutOrStdout(), response, output.isJSON)
 	})
 	return command
+}
+
+// requestInit allows for a node that a script has only just started.
+func requestInit(command *cobra.Command, node *rpcclient.Client, request *tidemarkv1.InitRequest) (*tidemarkv1.InitResponse, error) {
+	line := newProgressLine(command.ErrOrStderr())
+	defer line.erase()
+	for deadline := time.Now().Add(nodeStartTimeout); ; time.Sleep(nodeStartPollInterval) {
+		line.update("Initializing", "")
+		response, err := node.Init(command.Context(), request)
+		if failure, isConnectError := errors.AsType[*rpcclient.ConnectError](err); !isConnectError || !failure.IsRefused() || time.Now().After(deadline) {
+			return response, err
+		}
+	}
 }
 
 func printInitResult(output io.Writer, response *tidemarkv1.InitResponse, isJSON bool) error {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -18,11 +19,13 @@ import (
 
 const (
 	environmentPrefix = "TIDEMARK_"
+	// exclusiveFlagsAnnotation is where cobra's MarkFlagsMutuallyExclusive records its groups.
+	exclusiveFlagsAnnotation = "cobra_annotation_mutually_exclusive"
 	// repeatedSignalDelay absorbs a signal that arrives twice, once directly and once through the process group.
 	repeatedSignalDelay = time.Second
 )
 
-// newRootCommand lists every command, in the order of the help text.
+// newRootCommand lists every command, in the groups of the help text.
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "tidemark",
@@ -36,16 +39,11 @@ Every flag can also come from an environment variable: --data-dir from TIDEMARK_
 		SilenceUsage:  true,
 	}
 	addCommandGroup(root, "Run a cluster", newDemoCommand(), newStartCommand(), newInitCommand(), newCertsCommand())
-
 	addCommandGroup(root, "Read and write", newGetCommand(), newScanCommand(), newPutCommand(), newDeleteCommand())
-
 	addCommandGroup(root, "Move data in and out", newImportCommand(), newExportCommand())
-
 	addCommandGroup(root, "Inspect and administer", newStatusCommand(), newRangesCommand(), newSplitCommand(),
 		newTransferLeaseCommand(), newLeasePreferenceCommand(), newDrainCommand(), newDecommissionCommand())
-
 	addCommandGroup(root, "Measure", newBenchCommand())
-
 	root.AddCommand(newVersionCommand())
 	return root
 }
@@ -99,12 +97,17 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return reportError(command, err)
 }
 
-// applyEnvironment sets each flag that the command line omits from its environment variable.
+// applyEnvironment sets each flag that the command line omits, and does not exclude, from its environment variable.
 func applyEnvironment(flags *pflag.FlagSet) error {
+	overridden := []string{"help"}
+	flags.Visit(func(flag *pflag.Flag) {
+		overridden = append(overridden, flag.Name)
+		overridden = append(overridden, strings.Fields(strings.Join(flag.Annotations[exclusiveFlagsAnnotation], " "))...)
+	})
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "help" {
+		if value := os.Getenv(variable); value != "" && !slices.Contains(overridden, flag.Name) {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
 			}

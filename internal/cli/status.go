@@ -213,8 +213,10 @@ func (p statusPrinter) printNodes(nodes []nodeStatusView) error {
 		listed = slices.DeleteFunc(slices.Clone(nodes), func(node nodeStatusView) bool { return node.State == stateServing && len(node.Warnings) == 0 })
 	}
 	healthyCount := len(nodes) - len(listed)
-	if !p.isComplete {
-		listed = listed[:min(len(listed), maxListedNodes)]
+	if !p.isComplete && len(listed) > maxListedNodes {
+		// Warnings have their own list, so the rows go to the nodes that do not serve.
+		notServing := slices.DeleteFunc(slices.Clone(listed), func(node nodeStatusView) bool { return node.State == stateServing })
+		listed = notServing[:min(len(notServing), maxListedNodes)]
 	}
 	fmt.Fprintln(p.output)
 	if len(listed) > 0 {

@@ -22,7 +22,9 @@ const (
 	basePollInterval    = 50 * time.Millisecond
 	pollIntervalPerNode = 2 * time.Millisecond
 	pollConcurrency     = 32
-	statusTimeout       = 5 * time.Second
+	// maxCommitLead is the default clock bound: after a restart, commit timestamps can be this far ahead of the clock.
+	maxCommitLead = 500 * time.Millisecond
+	statusTimeout = 5 * time.Second
 )
 
 // bringIntoService takes started processes to the state that Start promises.
@@ -239,7 +241,7 @@ func (c *Cluster) loadSample(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-time.After(FollowerReadStaleness + 2*c.config.ClockOffset):
+	case <-time.After(FollowerReadStaleness + maxCommitLead + 2*c.config.ClockOffset):
 		return nil
 	}
 }

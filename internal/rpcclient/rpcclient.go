@@ -5,6 +5,8 @@ package rpcclient
 import (
 	"context"
 	"crypto/tls"
+	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +22,9 @@ import (
 
 // maxResponseBytes exceeds the largest page of a scan and the status of 1,000 nodes.
 const maxResponseBytes = 64 << 20
+
+// boilerplateRemover shortens gRPC's description of a failed connection.
+var boilerplateRemover = strings.NewReplacer("connection error: desc = ", "", "transport: ", "", "Error while dialing: ", "", `\"`, "'", `"`, "")
 
 // Config says how to reach a node.
 type Config struct {
@@ -91,7 +96,7 @@ func (c Config) interceptCall(
 	case isSent:
 		return meta.NewError(meta.CodeUnavailable, "%s did not answer: %s", c.Address, failure.Message)
 	default:
-		return &ConnectError{Address: c.Address, Reason: status.Convert(err).Message()}
+		return &ConnectError{Address: c.Address, Reason: boilerplateRemover.Replace(status.Convert(err).Message())}
 	}
 }
 
@@ -103,7 +108,13 @@ func isWrite(method string) bool {
 // ConnectError means that a call was not sent. It unwraps to a *meta.Error with CodeUnavailable.
 type ConnectError struct {
 	Address string
-	Reason  string
+	// Reason is gRPC's description, the only form in which it reports the cause.
+	Reason string
+}
+
+// IsRefused reports whether nothing listens at the address.
+func (e *ConnectError) IsRefused() bool {
+	return strings.Contains(e.Reason, syscall.ECONNREFUSED.Error())
 }
 
 func (e *ConnectError) Error() string { return e.Unwrap().Error() }

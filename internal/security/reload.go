@@ -20,7 +20,7 @@ type nodeCredentials struct {
 	authorities *x509.CertPool
 	certificate tls.Certificate
 	tokenRoles  map[tokenHash]Role
-	reloadAt   time.Time
+	reloadAt    time.Time
 }
 
 // reloader rereads a certificates directory on use, so an idle node does no work for it.

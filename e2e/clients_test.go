@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"encoding/base64"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+)
+
+// newCurl returns curl, configured to append the HTTP status to the body.
+func newCurl(t *testing.T, configLines ...string) program {
+	t.Helper()
+	curl := newProgram(t, clustertest.FindProgram(t, "curl"))
+	config := strings.Join(append(configLines, "silent", "show-error", `write-out = " status %{http_code}"`), "\n")
+	requireNoError(t, os.WriteFile(filepath.Join(curl.directory, ".curlrc"), []byte(config), 0o600))
+	return curl.withVariables("CURL_HOME=" + curl.directory)
+}
+
+func TestCurl(t *testing.T) {
+	t.Parallel()
+	curl := newCurl(t)
+	node := clustertest.Start(t, localcluster.Config{NodeCount: 1}).ListProcesses()[0]
+	// Without a header, curl labels the JSON as a form.
+	requireContains(t, curl.requireSuccess(node.GetURL("/v1/put"), "-d", `{"key": "k", "value": "kept"}`), `"timestamp"`, "status 200")
+	for _, test := range []struct {
+		path           string
+		arguments      []string
+		expectedStatus int
+		expectedText   string
+	}{
+		{"/healthz", nil, 200, "ok"},
+		{"/readyz", nil, 200, "ok"},
+		{"/v1/ranges", nil, 200, `"leaseholder"`},
+		{"/v1/scan?prefix=k&limit=1", nil, 200, "kept"},
+		{"/v1/get", nil, 400, "invalid_argument"},
+		{"/v1/get?key=k&staleness=soon", nil, 400, "soon"},
+		{"/v1/get?key=k&stalenes=3s", nil, 400, "stalenes"},
+		{"/v1/put", []string{"-d", `{"key": "k", "value": `}, 400, "invalid_argument"},
+		{"/v1/put", []string{"-d", `{"key": "k", "value": "lost", "if_timestamp": "0"}`}, 412, "condition_failed"},
+		{"/v1/put", []string{"-d", `{"key": "k", "value": "lost"}`, "-H", "Origin: http://other.test"}, 403, "permission_denied"},
+		{"/v1/get?key=k", []string{"-H", "Sec-Fetch-Site: cross-site"}, 403, "permission_denied"},
+		{"/v1/get?key=k", []string{"-H", "Host: rebound.test"}, 403, "permission_denied"},
+		{"/v1/faults", []string{"-d", "{}"}, 403, "--fault-injection"},
+		{"/v1/get?key=k", nil, 200, "kept"},
+	} {
+		output := curl.requireSuccess(append(test.arguments, node.GetURL(test.path))...)
+		if !strings.Contains(output, test.expectedText) || !strings.HasSuffix(output, fmt.Sprint("status ", test.expectedStatus)) {
+			t.Errorf("%+v: got %s", test, output)
+		}
+	}
+}
+
+func TestGrpcurl(t *testing.T) {
+	t.Parallel()
+	grpcurl := newProgram(t, clustertest.FindProgram(t, "grpcurl"))
+	address := clustertest.Start(t, localcluster.Config{NodeCount: 1}).GetManifest().Nodes[0].Address
+	encoded := base64.StdEncoding.EncodeToString([]byte("delivered"))
+	requireContains(t, grpcurl.requireSuccess("-plaintext", address, "list"), "tidemark.v1.KV")
+	requireContains(t, grpcurl.requireSuccess("-plaintext", address, "grpc.health.v1.Health/Check"), `"SERVING"`)
+	grpcurl.requireSuccess("-plaintext", "-d", `{"key": "aw==", "value": "`+encoded+`"}`, address, "tidemark.v1.KV/Put")
+	requireContains(t, grpcurl.requireSuccess("-plaintext", "-d", `{"keys": ["aw=="]}`, address, "tidemark.v1.KV/Get"), encoded, "leaseholder")
+	requireContains(t, grpcurl.run("-plaintext", "-d", `{"value": "aw=="}`, address, "tidemark.v1.KV/Put").stderr, "InvalidArgument", "invalid_argument")
+}
+
+func TestNodeJSExample(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(clustertest.GetModuleRoot(t), "examples/nodejs")
+	nodeJS := newProgram(t, clustertest.FindProgram(t, "node")).withDirectory(directory)
+	if _, err := os.Stat(filepath.Join(directory, "node_modules")); err != nil {
+		clustertest.SkipOutsideCI(t, "run 'npm ci' in examples/nodejs first")
+	}
+	for _, hasTLS := range []bool{false, true} {
+		manifest := clustertest.Start(t, localcluster.Config{NodeCount: 3, HasTLS: hasTLS}).GetManifest()
+		address := manifest.Nodes[0].Address
+		if hasTLS {
+			token := createToken(newCLI(t, manifest.Nodes[0]), manifest.CertsDirectory, "writer")
+			nodeJS = nodeJS.withVariables("TIDEMARK_CERTS_DIR="+manifest.CertsDirectory, "TIDEMARK_TOKEN="+token)
+			address = strings.Replace(address, "127.0.0.1", "localhost", 1) // Node.js needs a host name for TLS.
+		}
+		requireContains(t, nodeJS.requireSuccess("shipments.js", address),
+			"condition_failed", "example/1 was in transit", "example/1 is delivered\nexample/2 is at sea\n")
+	}
+}

@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+)
+
+func TestPrometheusFiles(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(clustertest.GetModuleRoot(t), "deploy")
+	promtool := newProgram(t, clustertest.FindProgram(t, "promtool")).withDirectory(directory)
+	promtool.requireSuccess("check", "config", "--syntax-only", "prometheus.yml")
+	promtool.requireSuccess("check", "rules", "alerts.yml")
+	promtool.requireSuccess("test", "rules", "alerts_test.yml")
+
+	// promtool parses the dashboard's queries if they are presented as rules.
+	dashboard := decodeJSON[struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}](t, readFile(t, directory, "grafana-dashboard.json"))
+	var rules []string
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			query, err := json.Marshal(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+			requireNoError(t, err)
+			rules = append(rules, `{"record": "query", "expr": `+string(query)+"}")
+		}
+	}
+	path := filepath.Join(t.TempDir(), "queries.yml")
+	requireNoError(t, os.WriteFile(path, []byte(`{"groups": [{"name": "dashboard", "rules": [`+strings.Join(rules, ",")+"]}]}"), 0o600))
+	if output := promtool.requireSuccess("check", "rules", "--lint", "none", path); len(rules) == 0 {
+		t.Errorf("the dashboard has no query: %s", output)
+	}
+}
+
+func TestMonitoringUsesExistingMetrics(t *testing.T) {
+	t.Parallel()
+	var exposition string
+	for _, process := range clustertest.Start(t, localcluster.Config{NodeCount: 3, HasTLS: true}).ListProcesses() {
+		body, err := process.CallHTTP(t.Context(), "GET", "/metrics", nil)
+		requireNoError(t, err)
+		exposition += string(body)
+	}
+	requireContains(t, exposition, `tidemark_closed_timestamp_lag_seconds_bucket{le="3"}`, `tidemark_reads_total{outcome="ok",role="follower"}`)
+	for _, name := range []string{"alerts.yml", "grafana-dashboard.json"} {
+		metrics := regexp.MustCompile(`\b(tidemark|process|go)_\w+`).FindAllString(readFile(t, clustertest.GetModuleRoot(t), "deploy", name), -1)
+		if len(metrics) == 0 {
+			t.Errorf("%s names no metric", name)
+		}
+		for _, metric := range metrics {
+			if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).MatchString(exposition) {
+				t.Errorf("%s uses %s, which no node exports", name, metric)
+			}
+		}
+	}
+}
+
+// TestSystemdSettings starts a node with the unit's environment file, and loopback addresses.
+func TestSystemdSettings(t *testing.T) {
+	t.Parallel()
+	manifest := clustertest.Start(t, localcluster.Config{NodeCount: 1, HasTLS: true}).GetManifest()
+	variables := regexp.MustCompile(`(?m)^TIDEMARK_(\w+)=.*`).FindAllStringSubmatch(readFile(t, clustertest.GetModuleRoot(t), "deploy/tidemark.env"), -1)
+	launcher := newProgram(t, clustertest.BuildBinary(t))
+	help := launcher.requireSuccess("start", "--help")
+	for _, variable := range variables {
+		requireContains(t, help, "--"+strings.ToLower(strings.ReplaceAll(variable[1], "_", "-"))+" ")
+		launcher = launcher.withVariables(variable[0])
+	}
+	launcher.withVariables(
+		"TIDEMARK_LISTEN=127.0.0.1:0", "TIDEMARK_HTTP=127.0.0.1:0", "TIDEMARK_ADVERTISE=",
+		"TIDEMARK_JOIN="+manifest.Nodes[0].Address, "TIDEMARK_CERTS_DIR="+manifest.CertsDirectory,
+	).start("start").waitForOutput(`"msg":"serving"`)
+}

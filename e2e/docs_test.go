@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+)
+
+var (
+	shellBlockPattern     = regexp.MustCompile("(?ms)^ *```(?:sh|bash)( test)?\n(.*?)^ *```")
+	documentedPortPattern = regexp.MustCompile(`(127\.0\.0\.1|localhost):(7[45]\d\d)\b`)
+	invocationPattern     = regexp.MustCompile(`(?m)(?:^\s*|[(|] ?|\./cmd/|\./)tidemark ([a-z][a-z-]*(?: [a-z][a-z-]*)?)([^|#)\n]*)`)
+	flagPattern           = regexp.MustCompile(`\s(--[a-z][a-z-]*)`)
+	outsideProgramPattern = regexp.MustCompile(`\b(curl|grpcurl|jq)\s`)
+	linkPattern           = regexp.MustCompile(`\]\(([^):#]+)[)#]`)
+)
+
+// listPages returns the content of README.md and docs/*.md, by path.
+func listPages(t *testing.T) map[string]string {
+	t.Helper()
+	root := clustertest.GetModuleRoot(t)
+	entries, err := os.ReadDir(filepath.Join(root, "docs"))
+	requireNoError(t, err)
+	pages := map[string]string{"README.md": readFile(t, root, "README.md")}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".md" {
+			pages["docs/"+entry.Name()] = readFile(t, root, "docs", entry.Name())
+		}
+	}
+	return pages
+}
+
+// TestDocumentedCommandsRun runs each page's code blocks that are marked "sh test", in order and in one shell.
+// The shell starts in a directory with a running cluster in ./demo, whose ports replace 74xx and 75xx.
+func TestDocumentedCommandsRun(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	for path, page := range listPages(t) {
+		var script string
+		for _, block := range shellBlockPattern.FindAllStringSubmatch(page, -1) {
+			if block[1] != "" {
+				script += block[2]
+			}
+		}
+		if script != "" {
+			t.Run(path, func(t *testing.T) {
+				t.Parallel()
+				runDocumentedScript(t, script)
+			})
+		}
+	}
+}
+
+func runDocumentedScript(t *testing.T, script string) {
+	t.Helper()
+	for _, match := range outsideProgramPattern.FindAllStringSubmatch(script, -1) {
+		clustertest.FindProgram(t, match[1])
+	}
+	shell := newProgram(t, clustertest.FindProgram(t, "bash"))
+	requireNoError(t, os.WriteFile(filepath.Join(shell.directory, ".curlrc"), []byte("fail-with-body\nsilent\nshow-error\n"), 0o600))
+	cluster := clustertest.Start(t, localcluster.Config{
+		Directory: filepath.Join(shell.directory, "demo"), NodeCount: 9, HasFaultInjection: true,
+		Sample: localcluster.Sample{KeyCount: 10_000, RangeCount: 100, ValueBytes: 256},
+	})
+	script = documentedPortPattern.ReplaceAllStringFunc(script, func(address string) string {
+		host, portText, _ := strings.Cut(address, ":")
+		port, _ := strconv.Atoi(portText)
+		return fmt.Sprintf("%s:%d", host, getFirstPort(t, cluster)+port-7400)
+	})
+	command := shell.withVariables(
+		"PATH="+filepath.Dir(clustertest.BuildBinary(t))+":"+os.Getenv("PATH"), "CURL_HOME="+shell.directory, "HOME="+shell.directory,
+		"TIDEMARK_HOST="+cluster.GetManifest().Nodes[0].Address,
+	).newCommand("-e", "-x", "-o", "pipefail", "-c", strings.ReplaceAll(script, "go run ./cmd/tidemark", "tidemark"))
+	// Output goes to a file, because a pipe would stay open in the script's background jobs.
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	requireNoError(t, err)
+	defer output.Close()
+	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{Setpgid: true}
+	requireNoError(t, command.Start())
+	killJobs := func() { _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) } // The group may be empty.
+	defer killJobs()
+	defer time.AfterFunc(clustertest.Timeout, killJobs).Stop()
+	if err := command.Wait(); err != nil {
+		t.Errorf("%v\n%s", err, readFile(t, output.Name()))
+	}
+}
+
+// TestDocumentedCommandsExist covers the code blocks that are too slow to run, or need other machines.
+func TestDocumentedCommandsExist(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	cli := newProgram(t, clustertest.BuildBinary(t))
+	for path, page := range listPages(t) {
+		for _, block := range shellBlockPattern.FindAllStringSubmatch(page, -1) {
+			for _, invocation := range invocationPattern.FindAllStringSubmatch(strings.ReplaceAll(block[2], "\\\n", " "), -1) {
+				help := cli.run(append(strings.Fields(invocation[1]), "--help")...)
+				if help.exitCode != 0 {
+					t.Errorf("%s: %q: %s", path, invocation[0], help.stderr)
+				}
+				ownArguments, _, _ := strings.Cut(invocation[2], " -- ")
+				for _, flag := range flagPattern.FindAllStringSubmatch(ownArguments, -1) {
+					if !strings.Contains(help.stdout, " "+flag[1]+" ") {
+						t.Errorf("%s: %q has the unknown flag %s", path, invocation[0], flag[1])
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestDocumentedLinksResolve(t *testing.T) {
+	for path, page := range listPages(t) {
+		for _, link := range linkPattern.FindAllStringSubmatch(page, -1) {
+			if _, err := os.Stat(filepath.Join(clustertest.GetModuleRoot(t), filepath.Dir(path), link[1])); errors.Is(err, os.ErrNotExist) {
+				t.Errorf("%s links to %s, which does not exist", path, link[1])
+			}
+		}
+	}
+}

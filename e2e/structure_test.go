@@ -1,0 +1,139 @@
+package e2e
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+)
+
+const modulePrefix = "github.com/tidemark-db/tidemark/"
+
+// layers lists the components from top to bottom. A component is a top-level directory, or one in internal/, with all
+// packages below it. Outside its tests, it imports only from its own layer and from lower ones.
+var layers = [][]string{
+	{"cmd", "e2e", "benchmarks", "examples"},
+	{"cli"},
+	{"localcluster", "workload", "checker", "bulk", "sample", "sim", "fakecluster"},
+	{"server"},
+	{"admin", "console", "dataservice", "discovery", "httpapi", "forward"},
+	{"client", "rpcclient"},
+	{"node"},
+	{"store", "system"},
+	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
+	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
+	{"atomicfile", "budget", "hlc", "meta", "proto", "wire"},
+}
+
+// protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
+var protocolComponents = []string{"node", "store", "system", "replica", "closedts", "lease", "liveness", "directory", "placement", "mvcc"}
+
+var (
+	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}
+	inputOutputComponents = []string{"datadir", "faults", "raftlog", "security", "transport"}
+	clockFunctions        = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+)
+
+func getComponent(packagePath string) string {
+	component, _, _ := strings.Cut(strings.TrimPrefix(packagePath, "internal/"), "/")
+	return component
+}
+
+func findLayer(component string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) })
+}
+
+// parseSources returns the syntax of the root module's Go files other than tests, by path.
+func parseSources(t *testing.T) map[string]*ast.File {
+	t.Helper()
+	root, files := os.DirFS(clustertest.GetModuleRoot(t)), map[string]*ast.File{}
+	requireNoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || name == "." {
+			return err
+		}
+		if entry.IsDir() {
+			if _, err := fs.Stat(root, path.Join(name, "go.mod")); err == nil || entry.Name()[0] == '.' || entry.Name() == "node_modules" {
+				return fs.SkipDir
+			}
+		}
+		if path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return nil
+		}
+		content, err := fs.ReadFile(root, name)
+		if err == nil {
+			files[name], err = parser.ParseFile(token.NewFileSet(), name, content, parser.SkipObjectResolution)
+		}
+		return err
+	}))
+	return files
+}
+
+func listImports(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		importPath, _ := strconv.Unquote(spec.Path.Value) // The parser has validated it.
+		paths = append(paths, importPath)
+	}
+	return paths
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for name, file := range parseSources(t) {
+		layer := findLayer(getComponent(name))
+		if layer < 0 {
+			t.Errorf("%s: add %q to layers", name, getComponent(name))
+		}
+		for _, importPath := range listImports(file) {
+			if imported, isOwn := strings.CutPrefix(importPath, modulePrefix); isOwn && findLayer(getComponent(imported)) < layer {
+				t.Errorf("%s imports %s, which is not in its layer or a lower one", name, imported)
+			}
+		}
+	}
+}
+
+func TestProtocolCodeIsDeterministic(t *testing.T) {
+	checkedCount := 0
+	for name, file := range parseSources(t) {
+		if !slices.Contains(protocolComponents, getComponent(name)) {
+			continue
+		}
+		checkedCount++
+		for _, importPath := range listImports(file) {
+			isForbidden := slices.ContainsFunc(inputOutputPackages, func(prefix string) bool { return strings.HasPrefix(importPath+"/", prefix+"/") })
+			if imported, isOwn := strings.CutPrefix(importPath, modulePrefix); isForbidden || isOwn && slices.Contains(inputOutputComponents, getComponent(imported)) {
+				t.Errorf("%s imports %s", name, importPath)
+			}
+		}
+		for node := range ast.Preorder(file) {
+			if violation := findNondeterminism(node); violation != "" {
+				t.Errorf("%s has %s", name, violation)
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Error("found no protocol code")
+	}
+}
+
+func findNondeterminism(node ast.Node) string {
+	if _, isGo := node.(*ast.GoStmt); isGo {
+		return "a go statement"
+	}
+	call, isCall := node.(*ast.CallExpr)
+	if !isCall {
+		return ""
+	}
+	qualifier, function, _ := strings.Cut(types.ExprString(call.Fun), ".")
+	if qualifier == "time" && slices.Contains(clockFunctions, function) || qualifier == "rand" && !strings.HasPrefix(function, "New") {
+		return "a call of " + qualifier + "." + function
+	}
+	return ""
+}

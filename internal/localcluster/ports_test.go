@@ -1,0 +1,53 @@
+package localcluster
+
+import (
+	"net"
+	"slices"
+	"testing"
+)
+
+func newTestPool(t *testing.T) *portPool {
+	t.Helper()
+	pool := newPortPool(false)
+	t.Cleanup(func() { _ = pool.Close() })
+	return pool
+}
+
+func allocateLayout(t *testing.T, pool *portPool, nodes []nodeLayout) []nodeLayout {
+	t.Helper()
+	allocated := layout{Nodes: slices.Clone(nodes)}
+	if err := allocated.assignPorts(pool); err != nil {
+		t.Fatal(err)
+	}
+	return allocated.Nodes
+}
+
+func TestPoolsShareNoPort(t *testing.T) {
+	first, second := newTestPool(t), newTestPool(t)
+	second.firstBlock = first.firstBlock
+	firstNodes := allocateLayout(t, first, make([]nodeLayout, 450))
+	// No node listens, so only the reservations keep the second pool from the ports that it asks for.
+	isUsed := map[string]bool{}
+	for _, node := range append(allocateLayout(t, second, firstNodes[:150]), firstNodes...) {
+		for _, address := range []string{node.Port.getAddress(), node.Port.getHTTPAddress()} {
+			if isUsed[address] {
+				t.Fatalf("%s was assigned twice", address)
+			}
+			isUsed[address] = true
+		}
+	}
+}
+
+func TestReopenedLayoutKeepsItsFreePorts(t *testing.T) {
+	pool := newTestPool(t)
+	previous := allocateLayout(t, pool, make([]nodeLayout, 3))
+	listener, err := net.Listen("tcp", previous[0].Port.getHTTPAddress())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	pool.assigned = nil // The reservation stays, so that no concurrent test takes the block.
+	if reopened := allocateLayout(t, pool, previous); slices.Contains(previous, reopened[0]) || !slices.Equal(reopened[1:], previous[1:]) {
+		t.Errorf("got %v after %v, expected a new port for only the first node", reopened, previous)
+	}
+}
