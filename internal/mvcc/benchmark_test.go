@@ -62,11 +62,13 @@ func loadBenchmarkEngine(b *testing.B) engine.Engine {
 	return storage
 }
 
-// newWarmStore returns a store whose cache is 1.5 times the data, and holds it.
+// newWarmStore returns a store whose cache is twice the data, and holds it.
 func newWarmStore(b *testing.B, storage engine.Engine) *Store {
-	store := newCachedStore(b, storage, int64(*benchmarkKeyCount)*benchmarkRecordBytes*3/2)
-	for index := 0; index < *benchmarkKeyCount; index += 8 {
-		getKey(b, store, formatKey(index), 1)
+	store := newCachedStore(b, storage, int64(*benchmarkKeyCount)*benchmarkRecordBytes*2)
+	for range 2 { // the table's expansion drops the first rows
+		for index := 0; index < *benchmarkKeyCount; index += 8 {
+			getKey(b, store, formatKey(index), 1)
+		}
 	}
 	return store
 }
@@ -153,7 +155,7 @@ func BenchmarkSmallCache(b *testing.B) {
 func BenchmarkColdStart(b *testing.B) {
 	storage, uniform := loadBenchmarkEngine(b), newKeySequence(false, 2)
 	for b.Loop() {
-		store := newCachedStore(b, storage, int64(*benchmarkKeyCount)*benchmarkRecordBytes*3/2)
+		store := newCachedStore(b, storage, int64(*benchmarkKeyCount)*benchmarkRecordBytes*2)
 		get, reply := newGet(store, uniform, 1), replyWriter{}
 		for index := range *benchmarkKeyCount {
 			reply.buffer = reply.buffer[:0]

@@ -23,7 +23,10 @@ func (c *cache) evictLocked() {
 		c.isWarming.Store(false)
 	}
 	targetBytes, freedBytes, relocatedBytes := excessBytes+c.evictionStepBytes, 0, 0
-	for freedBytes < targetBytes && position < head {
+	for prefetchedEnd := position; freedBytes < targetBytes && position < head; {
+		if position == prefetchedEnd {
+			prefetchedEnd = c.prefetchRelocationsLocked(position, head)
+		}
 		r := getRecord(c.ring, position)
 		flags, sizeBytes, relocationFactor := r.flags.Load(), r.getSize(), 0
 		if flags&flagReferenced != 0 {
@@ -47,6 +50,22 @@ func (c *cache) evictLocked() {
 	}
 	c.runs.publish() // no reader with the new tail may get an index that points below it
 	c.ring.FreeBefore(position)
+}
+
+// prefetchRelocationsLocked prefetches the buckets of the next live records, and returns where those end.
+func (c *cache) prefetchRelocationsLocked(position, end ring.Address) ring.Address {
+	var hashes [prefetchCount]keyHash
+	liveCount := 0
+	for count := 0; count < prefetchCount && position < end; count++ {
+		r := getRecord(c.ring, position)
+		if r.flags.Load()&flagLive != 0 {
+			hashes[liveCount] = hashKey(r.getKey())
+			liveCount++
+		}
+		position += ring.Address(r.getSize())
+	}
+	c.table.prefetchBuckets(hashes[:liveCount])
+	return position
 }
 
 // relocateRecordLocked replaces a live record by a copy at the head, and returns false if there is no room.

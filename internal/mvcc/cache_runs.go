@@ -73,8 +73,24 @@ func (r run) hasKey(key []byte) bool {
 // runItem is the address of a run, or with a zero address the key of a search.
 // The items of a tree thus point to nothing that the Go collector has to mark.
 type runItem struct {
+	// keyWords is the start of the key, padded with zeros. It decides most comparisons without a cache miss.
+	keyWords  [3]uint64
 	address   ring.Address
 	searchKey []byte
+}
+
+func newSearchItem(key []byte) runItem {
+	item := runItem{searchKey: key}
+	var padded [8 * len(item.keyWords)]byte
+	copy(padded[:], key)
+	for index := range item.keyWords {
+		item.keyWords[index] = binary.BigEndian.Uint64(padded[8*index:])
+	}
+	return item
+}
+
+func (x *runIndex) newStoredItem(address ring.Address) runItem {
+	return runItem{keyWords: newSearchItem(getRecord(x.ring, address).getKey()).keyWords, address: address}
 }
 
 type runTree = btree.BTreeG[runItem]
@@ -96,7 +112,14 @@ func (x *runIndex) initialize(memory *ring.Ring) {
 		return getRecord(memory, item.address).getKey()
 	}
 	x.ring = memory
-	x.current = btree.NewG(runIndexDegree, func(a, b runItem) bool { return bytes.Compare(getItemKey(a), getItemKey(b)) < 0 })
+	x.current = btree.NewG(runIndexDegree, func(a, b runItem) bool {
+		for index := range a.keyWords {
+			if a.keyWords[index] != b.keyWords[index] {
+				return a.keyWords[index] < b.keyWords[index]
+			}
+		}
+		return bytes.Compare(getItemKey(a), getItemKey(b)) < 0
+	})
 	x.published.Store(x.current.Clone())
 }
 
@@ -109,12 +132,12 @@ func (x *runIndex) publish() {
 
 // addRun replaces the run with the same start, if there is one.
 func (x *runIndex) addRun(address ring.Address) {
-	x.current.ReplaceOrInsert(runItem{address: address})
+	x.current.ReplaceOrInsert(x.newStoredItem(address))
 	x.hasChanged = true
 }
 
 func (x *runIndex) removeRun(address ring.Address) {
-	x.current.Delete(runItem{address: address})
+	x.current.Delete(x.newStoredItem(address))
 	x.hasChanged = true
 }
 
@@ -125,7 +148,7 @@ func (x *runIndex) removeAllRuns() {
 
 // findRun returns the run in tree whose span contains key.
 func (x *runIndex) findRun(tree *runTree, key []byte) (found run, isFound bool) {
-	tree.DescendLessOrEqual(runItem{searchKey: key}, func(item runItem) bool {
+	tree.DescendLessOrEqual(newSearchItem(key), func(item runItem) bool {
 		found = run{item.address, getRecord(x.ring, item.address)}
 		return false
 	})
@@ -134,7 +157,7 @@ func (x *runIndex) findRun(tree *runTree, key []byte) (found run, isFound bool) 
 
 // findNextRun returns the first current run that starts at or after key.
 func (x *runIndex) findNextRun(key []byte) (found run, isFound bool) {
-	x.current.AscendGreaterOrEqual(runItem{searchKey: key}, func(item runItem) bool {
+	x.current.AscendGreaterOrEqual(newSearchItem(key), func(item runItem) bool {
 		found = run{item.address, getRecord(x.ring, item.address)}
 		return false
 	})

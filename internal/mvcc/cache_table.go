@@ -102,22 +102,26 @@ func (t *rowTable) findOldestSlot(hash keyHash) *slot {
 	return oldest
 }
 
-// prefetchRows overlaps the cache misses of up to prefetchCount lookups. Go has no prefetch instruction,
+// prefetchBuckets overlaps the cache misses of the buckets. Go has no prefetch instruction,
 // but the compiler keeps atomic loads, and the processor issues those of a short loop together.
+func (t *rowTable) prefetchBuckets(hashes []keyHash) {
+	for _, hash := range hashes {
+		t.getBucket(hash)[0].word.Load()
+	}
+}
+
+// prefetchRows prefetches the buckets, and then the newest versions, of up to prefetchCount keys.
 func (t *rowTable) prefetchRows(hashes []keyHash, tail ring.Address) {
 	if len(hashes) < 2 {
 		return
 	}
-	var buckets [prefetchCount]*bucket
-	for index, hash := range hashes {
-		buckets[index] = t.getBucket(hash)
-		buckets[index][0].word.Load()
-	}
+	t.prefetchBuckets(hashes)
 	var records [prefetchCount]*record
 	recordCount := 0
-	for index, hash := range hashes {
-		for slotIndex := range slotsPerBucket {
-			if address := buckets[index][slotIndex].getMatch(hash); address >= tail {
+	for _, hash := range hashes {
+		bucket := t.getBucket(hash)
+		for index := range bucket {
+			if address := bucket[index].getMatch(hash); address >= tail {
 				records[recordCount] = getRecord(t.ring, address)
 				recordCount++
 				break

@@ -89,7 +89,11 @@ type storeMachine struct {
 	snapshot           *snapshot
 }
 
-var keyGenerator = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 0, 3)
+// keyGenerator draws from few keys, some with a prefix that nearly fills the run index's abbreviation.
+var keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
+	prefix := bytes.Repeat([]byte{1}, rapid.SampledFrom([]int{0, 0, 0, 23}).Draw(t, "prefixLength"))
+	return append(prefix, rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 0, 3).Draw(t, "suffix")...)
+})
 
 func drawSpan(t *rapid.T) meta.Span {
 	return meta.Span{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}

@@ -7,6 +7,8 @@
 package ring
 
 import (
+	"math"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -29,6 +31,7 @@ type Ring struct {
 	// memory has room for one allocation past capacityBytes, so that none wraps around.
 	memory        []uint64
 	capacityBytes uint64
+	reciprocal    uint64 // 2^64 / capacityBytes, rounded down
 	tail          atomic.Uint64
 	// phase selects the counters that new readers use. The others drain, and then the phases swap.
 	phase atomic.Uint32
@@ -49,6 +52,7 @@ type Ring struct {
 // New returns a ring that takes about capacityBytes + maxAllocationBytes of memory.
 func New(capacityBytes, maxAllocationBytes int) (*Ring, error) {
 	r := &Ring{capacityBytes: uint64(capacityBytes / Alignment * Alignment)}
+	r.reciprocal = math.MaxUint64 / r.capacityBytes
 	start := Address(r.capacityBytes)
 	r.head, r.tailAtSwap, r.reusableEnd = start, start, start
 	r.tail.Store(uint64(start))
@@ -59,7 +63,13 @@ func New(capacityBytes, maxAllocationBytes int) (*Ring, error) {
 
 // GetPointer returns the memory at address, which must be at or above the caller's tail.
 func (r *Ring) GetPointer(address Address) unsafe.Pointer {
-	return unsafe.Pointer(&r.memory[uint64(address)%r.capacityBytes/Alignment])
+	// This is address % capacityBytes without a division. The quotient is at most one too low.
+	quotient, _ := bits.Mul64(uint64(address), r.reciprocal)
+	offset := uint64(address) - quotient*r.capacityBytes
+	if offset >= r.capacityBytes {
+		offset -= r.capacityBytes
+	}
+	return unsafe.Pointer(&r.memory[offset/Alignment])
 }
 
 // GetHead returns the address of the next allocation. Only the writer calls it.
