@@ -12,6 +12,8 @@ import (
 type memoryPlan struct {
 	// engineBytes is Pebble's memtables and block cache, which are outside the Go heap.
 	engineBytes int64
+	// cacheBytes is the read cache, also outside the Go heap.
+	cacheBytes int64
 	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
 	goHeapBytes      int64
 	pendingBytes     int64
@@ -25,10 +27,16 @@ type memoryPlan struct {
 // minBacklogBytes holds several snapshot chunks or writes of the largest size.
 const minBacklogBytes = 8 << 20
 
+// minGoHeapBytes is the Go heap of the lowest budget.
+const minGoHeapBytes = 96 << 20
+
 func planMemory(totalBytes int64) memoryPlan {
+	// The Go heap's queues have fixed minimums, so a small budget gives the cache less than its half.
+	engineBytes, cacheBytes := totalBytes/8, min(totalBytes/2, totalBytes*7/8-minGoHeapBytes)
 	return memoryPlan{
-		engineBytes:      totalBytes / 4,
-		goHeapBytes:      totalBytes - totalBytes/4,
+		engineBytes:      engineBytes,
+		cacheBytes:       cacheBytes,
+		goHeapBytes:      totalBytes - engineBytes - cacheBytes,
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
 		retainedLogBytes: totalBytes / 32,
 		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),

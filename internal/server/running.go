@@ -136,6 +136,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.SplitBytes = p.config.SplitBytes
 	config.Store.MaxRangeBytes = max(config.Store.MaxRangeBytes, 2*p.config.SplitBytes)
 	config.Store.PendingBytes = p.memory.pendingBytes
+	config.Store.CacheBytes = p.memory.cacheBytes
 	config.Store.RetainedLogBytes = p.memory.retainedLogBytes
 	config.System.RandomSeed = rand.Uint64()
 	config.System.Address = p.config.AdvertiseAddress

@@ -31,6 +31,8 @@ type Config struct {
 	RetainedLogBytes int64
 	// PendingBytes bounds the requests that are accepted and not yet answered.
 	PendingBytes int64
+	// CacheBytes is the memory of the read cache, which is outside the Go heap.
+	CacheBytes int64
 	// SnapshotChunkBytes is the size of one message of a snapshot.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits all outgoing snapshots together.
@@ -52,6 +54,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		CheckpointBytes:        128 << 20,
 		RetainedLogBytes:       64 << 20,
 		PendingBytes:           64 << 20,
+		CacheBytes:             1 << 20,
 		SnapshotChunkBytes:     1 << 20,
 		SnapshotBytesPerSecond: 32 << 20,
 	}

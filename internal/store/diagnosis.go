@@ -23,6 +23,7 @@ func (s *Store) GetStatus() Status {
 	status, wall := s.counts, s.deps.Time.ReadWall()
 	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.pendingBytes.Load()
 	status.IsVerified, status.IsClockHealthy = s.health.isVerified(), s.health.isClockHealthy
+	status.Cache = s.data.GetCacheStats()
 	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled
 
 	activeCounts := map[*peer]int{}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/mvcc"
 )
 
 // Status summarizes a store for metrics and operators.
@@ -25,6 +26,7 @@ type Status struct {
 	IsClockHealthy bool
 	IsDiskLow      bool
 	IsDiskStalled  bool
+	Cache          mvcc.CacheStats
 	// FollowerLags covers every follower replica, idle ones included.
 	FollowerLags []LagSample
 	// LaggingRanges lists some of the replicas that are furthest behind, worst first.

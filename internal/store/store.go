@@ -56,10 +56,14 @@ type Store struct {
 
 // Open recovers a store from its engine and log.
 func Open(config Config, deps Dependencies) (*Store, error) {
+	data, err := mvcc.NewCachedStore(deps.Engine, config.CacheBytes)
+	if err != nil {
+		return nil, err
+	}
 	s := &Store{
 		config: config,
 		deps:   deps,
-		data:   mvcc.NewStore(deps.Engine),
+		data:   data,
 		clock:  hlc.NewClock(deps.Time, config.MaxClockOffset),
 		random: rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
 	}
