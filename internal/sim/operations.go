@@ -1,7 +1,8 @@
 package sim
 
 import (
-	"errors"
+	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
@@ -58,30 +59,27 @@ func (p *process) orderMove(key oracle.KeyIndex, targets ...meta.NodeID) {
 
 // requestMembershipChange adds a node or decommissions one, at most once each in a run.
 func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
-	leader, m := s.findSystemLeader(), s.drawMachine()
+	m := s.drawMachine()
+	isReplaceable := s.parameters.machineCount > placement.ReplicationFactor &&
+		slices.ContainsFunc(s.machines, func(other *machine) bool { return other != m && other.region == m.region })
 	switch {
 	case s.random.drawChance(70):
 	case len(s.machines) == s.parameters.machineCount && s.random.drawChance(50):
 		s.addMachine().start()
-	case leader != nil && s.parameters.machineCount > placement.ReplicationFactor && m.disk.nodeID != 0 && !s.hasLostNode:
+	case isReplaceable && m.disk.nodeID != 0 && !s.hasLostNode:
 		s.tracef("%v: is to be decommissioned", m)
 		s.hasLostNode, m.isDecommissioning = true, true
 		s.decommission(m)
 	}
 }
 
-// decommission repeats the request until it is refused or the node has exited.
+// decommission repeats the request until the node has exited.
 func (s *simulation) decommission(m *machine) {
-	if m.isRetired || !m.isDecommissioning {
+	if m.isRetired {
 		return
 	}
 	if leader := s.findSystemLeader(); leader != nil {
-		leader.node.Member.SetMembership(m.disk.nodeID, meta.MembershipDecommissioning, func(_ system.NodeSummary, err error) {
-			if errors.Is(err, &meta.Error{Code: meta.CodeConditionFailed}) {
-				s.tracef("%v: stays: %v", m, err)
-				m.isDecommissioning = false
-			}
-		})
+		leader.node.Member.SetMembership(m.disk.nodeID, meta.MembershipDecommissioning, func(system.NodeSummary, error) {})
 	}
-	s.schedule(pollInterval*4, func() { s.decommission(m) })
+	s.schedule(time.Second, func() { s.decommission(m) })
 }

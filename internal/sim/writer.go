@@ -144,9 +144,10 @@ func (w *writer) handleRefusal(refusal *meta.Error) {
 	}
 	w.ambiguousCount--
 	isCertain := w.ambiguousCount == 0 && !w.isDecided
+	// A refusal that is recorded under the request ID is final even after an ambiguous attempt.
+	isRecorded := refusal.Code == meta.CodeConditionFailed || refusal.Code == meta.CodeTimestampRefused && refusal.Timestamp != 0
 	switch {
-	case refusal.Code == meta.CodeConditionFailed, isCertain && (refusal.Code == meta.CodeTimestampRefused || w.attemptCount == maxWriteAttempts):
-		// A failed condition is recorded under the request ID, so it is final even after an ambiguous attempt.
+	case isRecorded, isCertain && (refusal.Code == meta.CodeTimestampRefused || w.attemptCount == maxWriteAttempts):
 		w.call.CheckRefusal(refusal)
 		w.isDecided = true
 	case isCertain && refusal.Code == meta.CodeRetryDeadline:

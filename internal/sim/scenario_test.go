@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// scenarioSeedCount varies the latencies of each scenario, and so the order of its events.
+const scenarioSeedCount = 5
+
+// scenario is a cluster at rest, with the roles in the range of key 0.
+type scenario struct {
+	*simulation
+	holder, follower, otherFollower *machine
+}
+
+// runScenario scripts a sequence of faults that random seeds reach too rarely. The oracle checks every step.
+func runScenario(t *testing.T, p parameters, script func(s *scenario)) {
+	t.Helper()
+	for seed := range Seed(scenarioSeedCount) {
+		s := &scenario{simulation: newSimulation(newRandom(seed), p, nil)}
+		err := s.runScript(func() {
+			s.runFor(p.node.System.LivenessTTL)
+			s.requireProgress()
+			s.holder = s.getLeaseholder(0)
+			for _, member := range s.model.GetRange(0).Descriptor.Replicas {
+				if m := s.machinesByNode[member.NodeID]; m != s.holder {
+					s.follower, s.otherFollower = m, s.follower
+				}
+			}
+			script(s)
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// newCompactingParameters makes every follower that misses an entry need a snapshot.
+func newCompactingParameters() parameters {
+	p := newParameters(3)
+	p.node.Store.RetainedLogBytes = 0
+	return p
+}
+
+func (s *scenario) requirePut(m *machine, key oracle.KeyIndex) {
+	w := s.startPut(m, key)
+	oracle.Require(s.waitUntil(5*time.Second, func() bool { return w.acknowledgedAt != 0 }), "%v does not acknowledge a write to key %s", m, key)
+}
+
+func (s *scenario) requireFailover() {
+	s.runFor(s.parameters.node.System.LivenessTTL)
+	s.requireWritable(availabilityTimeout, s.listRanges())
+	oracle.Require(s.getLeaseholder(0) != s.holder, "%v keeps its lease", s.holder)
+}
+
+func (m *machine) getReplicaStatus(key oracle.KeyIndex) store.ReplicaStatus {
+	status, _ := m.process.node.Store.GetReplicaStatus(key.GetKey())
+	return status
+}
+
+func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
+	p := newParameters(3)
+	p.initialRangeCount = 6
+	runScenario(t, p, func(s *scenario) {
+		s.holder.crash()
+		for range 100 {
+			s.runFor(50 * time.Millisecond)
+			err := errors.Join(s.follower.process.checkFollowerReads(), s.otherFollower.process.checkFollowerReads())
+			oracle.Require(err == nil, "%v", err)
+		}
+	})
+}
+
+func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.follower.crash()
+		s.requirePut(s.holder, 0)
+		s.requireWithin(availabilityTimeout, s.checkIdleness)
+	})
+}
+
+func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		injectPause(s.simulation, s.holder.process, availabilityTimeout)
+		s.isolate(s.holder, allChannels, lastingFaultDuration)
+		s.requireFailover()
+		// Its wall clock says that its lease has not expired.
+		s.setClockOffset(s.holder, -time.Hour)
+		var outcome *meta.Error
+		s.holder.process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(refusal *meta.Error) { outcome = refusal })
+		oracle.Require(s.waitUntil(2*availabilityTimeout, func() bool { return outcome != nil }), "the read is not refused")
+	})
+}
+
+func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.isolate(s.holder, storeChannels, lastingFaultDuration)
+		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
+		s.runFor(500 * time.Millisecond)
+		// The old holder's epoch has not ended, so it may still answer strong reads.
+		var outcome *meta.Error
+		s.getLeaseholder(0).process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(refusal *meta.Error) { outcome = refusal })
+		oracle.Require(s.waitUntil(2*time.Second, func() bool { return outcome != nil }), "the read is not refused")
+	})
+}
+
+func TestLeaseholderCutFromItsFollowersLosesItsLease(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.isolate(s.holder, storeChannels, lastingFaultDuration)
+		s.requireFailover()
+	})
+}
+
+func TestLeaseholderThatGetsNoHeartbeatRepliesLosesItsLease(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		for _, other := range s.machines {
+			s.cutOneWay(other, s.holder, systemChannels, lastingFaultDuration)
+		}
+		s.requireFailover()
+	})
+}
+
+func TestStalledDiskEndsTheEpoch(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		injectDiskStall(s.simulation, s.holder.process, lastingFaultDuration)
+		s.runFor(s.parameters.node.System.LivenessTTL + 500*time.Millisecond)
+		oracle.Require(!s.holder.process.node.IsLive(), "%v is live without a synced write", s.holder)
+		s.requireFailover()
+	})
+}
+
+func TestForwardClockStepLeavesNoTrace(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.setClockOffset(s.holder, 5*time.Hour)
+		s.requireFailover()
+		s.correctClock(s.holder)
+		s.requireProgress()
+	})
+}
+
+func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		s.cutOneWay(s.holder, s.follower, raftChannel|snapshotChannel, lastingFaultDuration)
+		s.requirePut(s.holder, 0)
+		s.requirePut(s.holder, 0)
+		before := s.model.GetRange(0)
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		s.runFor(time.Second)
+		oracle.Require(s.model.GetRange(0) == before, "the lease has moved")
+	})
+}
+
+func TestOldDiskNeitherVotesNorAcknowledges(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		backup := s.follower.disk.clone()
+		backup.losePower(s.random)
+		s.requirePut(s.holder, 0)
+		s.runFor(2 * time.Second)
+		// Only Raft messages reach it, which say nothing about its disk.
+		s.isolate(s.follower, allChannels&^raftChannel, 2*time.Second)
+		s.follower.restartAfter(0)
+		s.follower.disk, s.follower.hasOldDisk = backup, true
+		s.requirePut(s.holder, 0)
+		s.requireProgress()
+	})
+}
+
+func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
+	for _, p := range []parameters{newParameters(3), newCompactingParameters()} {
+		runScenario(t, p, func(s *scenario) {
+			s.otherFollower.crash()
+			for range 100 {
+				s.noise.lossPercent = 40
+				s.startPut(s.getLeaseholder(0), 0)
+				s.startPut(s.getLeaseholder(0), 1)
+				s.runFor(600 * time.Millisecond)
+				s.noise.lossPercent = 0
+				s.requireWithin(availabilityTimeout, func() error {
+					if s.holder.getReplicaStatus(0).AppliedIndex != s.follower.getReplicaStatus(0).AppliedIndex {
+						return errors.New("the applied indexes differ")
+					}
+					return s.checkIdleness()
+				})
+			}
+		})
+	}
+}
+
+func TestFailedNodeUsesNoFurtherPromise(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.runFor(time.Second)
+		log := s.follower.disk.storeLog
+		s.waitUntil(time.Second, func() bool { return log.GetPendingSyncCount() > 0 })
+		log.FailSyncs(errInjectedSync)
+		s.waitUntil(time.Second, func() bool { return log.GetPendingSyncCount() == 0 })
+		// The updates queue up behind the failure, and are handled before the process exits.
+		s.follower.process.storeThread.hasFailedSync = true
+		injectPause(s.simulation, s.follower.process, 800*time.Millisecond)
+		s.requirePut(s.holder, 0)
+		s.requireProgress()
+	})
+}
+
+func TestSnapshotDoesNotEraseALoggedSplit(t *testing.T) {
+	const splitKey oracle.KeyIndex = 4
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+		// The followers commit early. The leader has the entry, and never learns that it is committed.
+		s.waitUntil(time.Second, func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
+		s.holder.crash()
+		s.requireFailover()
+		s.holder.start()
+		hasSplit := s.waitUntil(availabilityTimeout, func() bool { return s.holder.getReplicaStatus(0).Range.Descriptor.Generation > 1 })
+		oracle.Require(hasSplit && s.holder.getReplicaStatus(splitKey).AppliedIndex != 0, "%v has lost its copy of the right half", s.holder)
+	})
+}
+
+func TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf(t *testing.T) {
+	const splitKey oracle.KeyIndex = 4
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		// One follower commits the entries without applying them, and the other skips them.
+		s.follower.process.node.Store.SetFaults(store.Faults{ApplyDelay: time.Minute})
+		s.cutOneWay(s.holder, s.otherFollower, raftChannel, 300*time.Millisecond)
+		w := s.startPut(s.holder, splitKey)
+		s.runFor(20 * time.Millisecond)
+		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+		s.runFor(3 * time.Second)
+		oracle.Require(s.otherFollower.getReplicaStatus(0).Range.Descriptor.Generation > 1, "no snapshot has arrived")
+		oracle.Require(w.acknowledgedAt == 0, "the write is acknowledged")
+	})
+}

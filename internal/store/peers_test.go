@@ -1,0 +1,67 @@
+package store
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/closedts"
+	"github.com/tidemark-db/tidemark/internal/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftlog/memlog"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// openFollowerStore returns the store of node 1, which is never run. Range 1 is leased by node 2 and range 2 by
+// node 4, both in epoch 1. Node 3 has a replica of both.
+func openFollowerStore(t *testing.T) *Store {
+	t.Helper()
+	storage := memengine.New()
+	if err := Bootstrap(storage, 1, nil); err != nil {
+		t.Fatal(err)
+	}
+	s, err := Open(NewConfig(1), Dependencies{Time: hlc.NewSystemSource(), Engine: storage, Log: memlog.New(), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, span := range []meta.Span{{End: []byte("m")}, {Start: []byte("m")}} {
+		holder := meta.NodeID(2 + 2*i)
+		state := replica.NewState(meta.RangeInfo{Descriptor: &meta.Descriptor{
+			RangeID: meta.RangeID(i + 1), Span: span,
+			Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: holder, ID: 2}, {NodeID: 3, ID: 3}},
+		}})
+		state.Lease.Holder = lease.Holder{NodeID: holder, Epoch: 1}
+		s.addReplica(1, &replica.Machine{State: state}).publishView()
+	}
+	return s
+}
+
+func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
+	for _, test := range []struct {
+		sender   lease.Holder
+		expected hlc.Timestamp
+	}{
+		{lease.Holder{NodeID: 2, Epoch: 1}, 100},
+		{lease.Holder{NodeID: 2, Epoch: 2}, 0},
+		{lease.Holder{NodeID: 3, Epoch: 1}, 0},
+	} {
+		s := openFollowerStore(t)
+		s.receiveUpdate(s.peers.get(test.sender.NodeID), &closedts.Update{
+			Epoch: test.sender.Epoch, Sequence: 1, Closed: 100, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: replica.InitialIndex}},
+		})
+		if closed := s.replicas.get(1).getClosed(); closed != test.expected {
+			t.Errorf("a promise from %+v closes %d, expected %d", test.sender, closed, test.expected)
+		}
+	}
+}
+
+func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
+	s := openFollowerStore(t)
+	failed := s.peers.get(4)
+	failed.isLive = true
+	s.refreshPeer(failed)
+	if queue := s.pipeline.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {
+		t.Errorf("%d replicas are woken, expected only that of range 2", len(queue))
+	}
+}
