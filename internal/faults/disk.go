@@ -17,12 +17,18 @@ type Disk struct {
 
 // WrapFS returns a file system whose syncs block while the disk is stalled.
 func (d *Disk) WrapFS(inner vfs.FS) vfs.FS {
-	return errorfs.Wrap(inner, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return stallableFS{Disk: d, FS: errorfs.Wrap(inner, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if kind := operation.Kind; kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData || kind == errorfs.OpFileSyncTo {
-			d.waitUntilResumed()
+			d.WaitUntilResumed()
 		}
 		return nil
-	}))
+	}))}
+}
+
+// stallableFS offers WaitUntilResumed to the Raft log, whose asynchronous syncs bypass vfs.File.
+type stallableFS struct {
+	vfs.FS
+	*Disk
 }
 
 // SetState replaces the disk's faults.
@@ -45,7 +51,8 @@ func (d *Disk) IsFull() bool {
 	return d.isFull
 }
 
-func (d *Disk) waitUntilResumed() {
+// WaitUntilResumed blocks while the disk is stalled.
+func (d *Disk) WaitUntilResumed() {
 	d.mutex.Lock()
 	resumed := d.resumed
 	d.mutex.Unlock()

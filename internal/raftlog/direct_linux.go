@@ -7,12 +7,14 @@ import (
 
 // enableDirectIO makes writes bypass the page cache, which saves about a quarter of a sync's CPU time
 // (journal/raft-log.md). Where the file system refuses, writes stay buffered and are as durable.
-func enableDirectIO(file vfs.File) {
+func enableDirectIO(file vfs.File) bool {
 	descriptor := file.Fd()
 	if descriptor == vfs.InvalidFd {
-		return
+		return false
 	}
-	if flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0); err == nil {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, flags|unix.O_DIRECT)
+	flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0)
+	if err == nil {
+		_, err = unix.FcntlInt(descriptor, unix.F_SETFL, flags|unix.O_DIRECT)
 	}
+	return err == nil
 }

@@ -2,7 +2,18 @@
 
 package raftlog
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // enableDirectIO leaves writes buffered.
-func enableDirectIO(vfs.File) {}
+func enableDirectIO(vfs.File) bool { return false }
+
+// asyncWriter needs direct I/O, so none is ever created here.
+type asyncWriter struct{}
+
+func newAsyncWriter() *asyncWriter                            { return nil }
+func (*asyncWriter) writeSynced(uintptr, []byte, int64) error { return errors.ErrUnsupported }
+func (*asyncWriter) close() error                             { return nil }

@@ -21,6 +21,11 @@ const (
 	maxWriteBytes = 2 << 20
 )
 
+// syncGate is a file system that stalls syncs for fault injection. AIO bypasses its files, so it is asked directly.
+type syncGate interface {
+	WaitUntilResumed()
+}
+
 // segmentWriter appends to the newest segment. It writes only whole aligned pages, as direct I/O requires,
 // so it rewrites the synced bytes of the last partial page with the same content.
 type segmentWriter struct {
@@ -30,7 +35,8 @@ type segmentWriter struct {
 	counter meta.DiskCounter // of the last synced write
 	end     int64            // of the newest segment's blocks
 
-	file      vfs.File // nil until createSegment
+	file      vfs.File     // nil until createSegment
+	async     *asyncWriter // nil unless file is in direct mode
 	marker    uint64
 	fileBytes int64
 	nextSlot  int64
@@ -49,8 +55,10 @@ func (w *segmentWriter) createSegment(number uint64) error {
 	if err != nil {
 		return err
 	}
-	enableDirectIO(file)
-	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, firstBlockStart, w.tail[:0]
+	if enableDirectIO(file) {
+		w.async = newAsyncWriter()
+	}
+	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, 0, w.tail[:0]
 	if err := w.writeSynced(0, firstBlockStart, header.encode()); err != nil {
 		return err
 	}
@@ -65,8 +73,12 @@ func (w *segmentWriter) closeSegment() error {
 	if file == nil {
 		return nil
 	}
-	w.file = nil
-	return file.Close()
+	var err error
+	if w.async != nil {
+		err = w.async.close()
+	}
+	w.file, w.async = nil, nil
+	return cmp.Or(file.Close(), err)
 }
 
 // writeSlot makes the next counter durable without growing the segment.
@@ -86,7 +98,6 @@ func (w *segmentWriter) writeBlock(payload []byte) error {
 	if writeEnd > w.fileBytes && len(payload) <= maxZeroFilledBlockBytes {
 		writeEnd += min(max(w.fileBytes, minZeroFillBytes), maxZeroFillBytes)
 	}
-	w.fileBytes = max(w.fileBytes, writeEnd)
 
 	header := blockHeader{counter: w.counter, end: w.end, payloadChecksum: computeChecksum(payload)}
 	w.tail = append(w.tail, header.encode(w.marker)...)
@@ -100,6 +111,9 @@ func (w *segmentWriter) writeBlock(payload []byte) error {
 
 // writeSynced fills the pages in [start, end) with parts and then zeros, and syncs them.
 func (w *segmentWriter) writeSynced(start, end int64, parts ...[]byte) error {
+	// Extending the file would block in the kernel even with AIO.
+	isAsync := w.async != nil && end <= w.fileBytes && end-start <= maxWriteBytes
+	w.fileBytes = max(w.fileBytes, end)
 	for start < end {
 		pages := w.getStaging(int(min(end-start, maxWriteBytes)))
 		unfilled := pages
@@ -108,6 +122,12 @@ func (w *segmentWriter) writeSynced(start, end int64, parts ...[]byte) error {
 			parts[index], unfilled = part[count:], unfilled[count:]
 		}
 		clear(unfilled)
+		if isAsync {
+			if gate, isGated := w.fs.(syncGate); isGated {
+				gate.WaitUntilResumed()
+			}
+			return w.async.writeSynced(w.file.Fd(), pages, start)
+		}
 		if _, err := w.file.WriteAt(pages, start); err != nil {
 			return err
 		}
