@@ -46,6 +46,9 @@ func (t Timestamp) String() string { return strconv.FormatInt(int64(t), 10) }
 // Readings are positive, so zero can mean "never".
 type Instant int64
 
+// Never is later than every reading.
+const Never Instant = math.MaxInt64
+
 // Add returns i+d.
 func (i Instant) Add(d time.Duration) Instant { return i + Instant(d) }
 

@@ -78,6 +78,7 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 		return err
 	}
 	r.recordOutcome(entry, effect)
+	p.pacer.writeCount += len(command.Writes)
 	if command.Kind != replica.CommandWrite {
 		r.requestReconcile()
 	}

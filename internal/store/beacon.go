@@ -71,7 +71,7 @@ func (s *Store) sendBeacon(p *peer, update closedts.Update) {
 		sharesRanges:    len(p.replicas) > 0,
 		needsFullUpdate: p.stream != nil && p.stream.HasGap(),
 		wall:            s.deps.Time.ReadWall(),
-		clockLead:       max(p.clockLead, 0),
+		clockLead:       p.clockLead,
 		diskCounter:     s.health.diskCounter,
 		observedCounter: p.diskCounter,
 	}}

@@ -52,6 +52,9 @@ func (p *peer) getProvenClockOffset() time.Duration {
 	return -max(p.status.clockLead, 0)
 }
 
+// getRoundTrip adds the two one-way measurements, whose clock offsets cancel.
+func (p *peer) getRoundTrip() time.Duration { return -(p.clockLead + p.status.clockLead) }
+
 type peerSet struct {
 	self *peer
 	byID map[meta.NodeID]*peer

@@ -29,6 +29,7 @@ type pipeline struct {
 	open, syncing syncGroup
 	// syncStartedAt is zero while no sync is in progress.
 	syncStartedAt hlc.Instant
+	pacer         syncPacer
 	// durable waits for stage 3.
 	durable syncGroup
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
@@ -106,7 +107,6 @@ func (s *Store) runPipeline() {
 	}
 	s.startCheckpoint()
 	s.limitRetainedLog()
-	s.startSync()
 }
 
 // advance is stage 1.
@@ -165,12 +165,16 @@ func (s *Store) afterSync(done func()) {
 	s.pipeline.open.callbacks = append(s.pipeline.open.callbacks, done)
 }
 
-// startSync is stage 2.
-func (s *Store) startSync() {
+// startSync is stage 2. It returns when it must be called again, unless a sync completes first.
+func (s *Store) startSync() hlc.Instant {
 	p := &s.pipeline
 	if p.syncStartedAt != 0 || p.open.isEmpty() || s.err != nil {
-		return
+		return hlc.Never
 	}
+	if s.now < p.pacer.nextSyncAt {
+		return p.pacer.nextSyncAt
+	}
+	p.pacer.nextSyncAt = s.now.Add(p.pacer.pause)
 	p.open, p.syncing, p.syncStartedAt = p.syncing, p.open, s.now
 	s.deps.Log.Sync(func(counter meta.DiskCounter, err error) {
 		s.deps.Executor.Post(func() {
@@ -183,6 +187,7 @@ func (s *Store) startSync() {
 			p.syncing.moveTo(&p.durable)
 		})
 	})
+	return hlc.Never
 }
 
 // finishDurable is stage 3.

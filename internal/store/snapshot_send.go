@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -106,7 +105,7 @@ func (s *Store) sendSnapshots() hlc.Instant {
 		}
 		s.continueSnapshot(transfer)
 	}
-	return math.MaxInt64
+	return hlc.Never
 }
 
 // finishSnapshotRequest leaves the rest to the leader's heartbeats, which find out what the target has.

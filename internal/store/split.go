@@ -2,9 +2,9 @@ package store
 
 import (
 	"bytes"
-	"math"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/replica"
 )
@@ -75,7 +75,7 @@ func (r *localReplica) checkSize() {
 	if r.state.SizeBytes <= s.config.SplitBytes || s.now < leader.measureAt {
 		return
 	}
-	leader.measureAt = math.MaxInt64
+	leader.measureAt = hlc.Never
 	descriptor, estimatedBytes := r.state.Descriptor, r.state.SizeBytes
 	s.load.measurements.add(s, func() func() {
 		sizeBytes, middleKey, err := s.data.MeasureSpan(descriptor.Span)

@@ -98,12 +98,14 @@ func (s *Store) Process() (hlc.Instant, error) {
 	isCloseDue := s.now >= s.closing.nextAt
 	if isCloseDue {
 		s.detectFailures()
+		s.updateSyncPause()
 		s.runMaintenance()
 		s.rollLoadWindow()
 		s.expireSnapshots()
 	}
 	s.timers.expire(s.now, (*localReplica).requestReconcile)
 	s.runPipeline()
+	nextSyncAt := s.startSync()
 	if s.err != nil {
 		return 0, s.err
 	}
@@ -115,7 +117,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if len(s.pipeline.queue) > 0 {
 		s.post(func() {})
 	}
-	return min(s.timers.getNext(s.closing.nextAt), nextPieceAt), s.err
+	return min(s.timers.getNext(s.closing.nextAt), nextSyncAt, nextPieceAt), s.err
 }
 
 // HandleMessage handles a peer's message on one of the store's channels.
