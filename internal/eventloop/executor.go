@@ -8,6 +8,9 @@ import "github.com/tidemark-db/tidemark/internal/hlc"
 type Executor interface {
 	// Post queues task to run on the state machine's thread. It is safe for concurrent use and never blocks.
 	Post(task func())
+	// Dispatch is Post for a caller that holds no lock and has nothing else to do. If the state machine
+	// is idle, its thread may borrow the caller's goroutine.
+	Dispatch(task func())
 	// Go runs task, which may block, on another thread.
 	Go(task func())
 }

@@ -8,68 +8,123 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 )
 
-// Loop runs posted tasks in order on one goroutine. Producers bound what they post.
+// Loop runs posted tasks in order, one at a time. Producers bound what they post.
+//
+// Its thread is whichever goroutine holds passMutex: usually the one in Run, but a caller of Dispatch
+// if the loop is idle. Waking a goroutine costs more than handling a message (journal/wake-ups.md).
 type Loop struct {
 	source     hlc.Source
 	wake       chan struct{}
+	timer      *time.Timer
 	background sync.WaitGroup
 
-	mutex sync.Mutex
-	tasks []func()
+	queueMutex sync.Mutex
+	tasks      []func()
+	// isAttended means that a pass is running or requested, and will see new tasks.
+	isAttended bool
+
+	passMutex sync.Mutex
+	// process is nil before and after Run.
+	process  ProcessFunc
+	err      error
+	batch    []func()
+	deadline hlc.Instant
 }
 
 // New returns a loop that queues tasks until Run is called.
 func New(source hlc.Source) *Loop {
-	return &Loop{source: source, wake: make(chan struct{}, 1)}
+	return &Loop{source: source, wake: make(chan struct{}, 1), timer: time.NewTimer(0), isAttended: true}
 }
 
 // Post implements Executor.
 func (l *Loop) Post(task func()) {
-	l.mutex.Lock()
-	l.tasks = append(l.tasks, task)
-	isFirst := len(l.tasks) == 1
-	l.mutex.Unlock()
-	if isFirst {
-		select {
-		case l.wake <- struct{}{}:
-		default:
-		}
+	if l.enqueue(task) {
+		l.wakeRunner()
 	}
+}
+
+// Dispatch implements Executor.
+func (l *Loop) Dispatch(task func()) {
+	if !l.enqueue(task) {
+		return
+	}
+	if !l.passMutex.TryLock() {
+		l.wakeRunner()
+		return
+	}
+	defer l.passMutex.Unlock()
+	l.runPassLocked()
 }
 
 // Go implements Executor.
 func (l *Loop) Go(task func()) { l.background.Go(task) }
 
+// enqueue reports whether the caller must see to a pass.
+func (l *Loop) enqueue(task func()) bool {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	l.tasks = append(l.tasks, task)
+	wasAttended := l.isAttended
+	l.isAttended = true
+	return !wasAttended
+}
+
+func (l *Loop) wakeRunner() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
 // Run alternates between posted tasks and process until ctx ends or process fails.
 // It returns after the tasks started with Go have finished.
 func (l *Loop) Run(ctx context.Context, process ProcessFunc) error {
 	defer l.background.Wait()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	defer context.AfterFunc(ctx, func() { l.Post(func() {}) })()
-	var batch []func()
-	var deadline hlc.Instant
-	for ctx.Err() == nil {
+	defer l.timer.Stop()
+	defer context.AfterFunc(ctx, l.wakeRunner)()
+	l.passMutex.Lock()
+	defer l.passMutex.Unlock()
+	for l.process = process; ctx.Err() == nil && l.err == nil; {
+		l.runPassLocked()
+		l.passMutex.Unlock()
+		isTimerExpired := false
 		select {
 		case <-l.wake:
-		case <-timer.C:
-			deadline = 0
+		case <-l.timer.C:
+			isTimerExpired = true
 		}
-		l.mutex.Lock()
-		batch, l.tasks = l.tasks, batch[:0]
-		l.mutex.Unlock()
-		for _, task := range batch {
-			task()
-		}
-		clear(batch)
-		next, err := process()
-		if err != nil {
-			return err
-		}
-		if next != deadline {
-			deadline = next
-			timer.Reset(next.Sub(l.source.ReadMonotonic()))
+		l.passMutex.Lock()
+		if isTimerExpired {
+			l.deadline = 0
 		}
 	}
-	return nil
+	l.process = nil
+	return l.err
+}
+
+// runPassLocked runs the queued tasks and then process. It leaves any further pass to Run's goroutine.
+func (l *Loop) runPassLocked() {
+	if l.process == nil || l.err != nil {
+		return
+	}
+	l.queueMutex.Lock()
+	l.batch, l.tasks, l.isAttended = l.tasks, l.batch[:0], true
+	l.queueMutex.Unlock()
+	for _, task := range l.batch {
+		task()
+	}
+	clear(l.batch)
+
+	var next hlc.Instant
+	if next, l.err = l.process(); next != l.deadline {
+		l.deadline = next
+		l.timer.Reset(next.Sub(l.source.ReadMonotonic()))
+	}
+	l.queueMutex.Lock()
+	needsPass := len(l.tasks) > 0 || l.err != nil
+	l.isAttended = needsPass
+	l.queueMutex.Unlock()
+	if needsPass {
+		l.wakeRunner()
+	}
 }

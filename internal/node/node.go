@@ -56,6 +56,7 @@ type Node struct {
 	Store  *store.Store
 	Member *system.Member
 
+	id                            meta.NodeID
 	agent                         *system.Agent
 	storeExecutor, systemExecutor eventloop.Executor
 	inboxBytes                    int64
@@ -98,6 +99,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 	return &Node{
 		Store:          localStore,
 		Member:         member,
+		id:             config.Store.NodeID,
 		agent:          agent,
 		storeExecutor:  dependencies.StoreExecutor,
 		systemExecutor: dependencies.SystemExecutor,
@@ -120,7 +122,7 @@ func (n *Node) ProcessStore() (hlc.Instant, error) {
 // ProcessSystem is the eventloop.ProcessFunc of the system thread.
 func (n *Node) ProcessSystem() (hlc.Instant, error) { return n.Member.Process() }
 
-// Deliver queues a message for its channel's thread, and keeps payload. It is safe for concurrent use and never blocks.
+// Deliver hands a message to its channel's thread, and keeps payload. It is safe for concurrent use.
 func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 	queuedBytes, sizeBytes := &n.queuedBytes[channel], int64(len(payload))+messageOverheadBytes
 	// An empty inbox takes a message of any size.
@@ -128,7 +130,7 @@ func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 		queuedBytes.Add(-sizeBytes)
 		return
 	}
-	n.GetExecutor(channel).Post(func() {
+	handleMessage := func() {
 		queuedBytes.Add(-sizeBytes)
 		switch channel {
 		case meta.ChannelSystemRequest:
@@ -140,7 +142,13 @@ func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 		default:
 			n.Store.HandleMessage(from, channel, payload)
 		}
-	})
+	}
+	// A message from this node arrives on one of its two threads, which must not do the other's work.
+	if from == n.id {
+		n.GetExecutor(channel).Post(handleMessage)
+	} else {
+		n.GetExecutor(channel).Dispatch(handleMessage)
+	}
 }
 
 // GetExecutor returns the executor of the thread that handles a channel.

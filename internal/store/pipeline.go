@@ -177,7 +177,7 @@ func (s *Store) startSync() hlc.Instant {
 	p.pacer.nextSyncAt = s.now.Add(p.pacer.pause)
 	p.open, p.syncing, p.syncStartedAt = p.syncing, p.open, s.now
 	s.deps.Log.Sync(func(counter meta.DiskCounter, err error) {
-		s.deps.Executor.Post(func() {
+		s.deps.Executor.Dispatch(func() {
 			if err != nil {
 				// After a failed sync the kernel may have dropped the pages, and a retry would report success.
 				s.fail(fmt.Errorf("syncing the Raft log: %w", err))

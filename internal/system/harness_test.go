@@ -388,6 +388,8 @@ func (p *testProcess) runAfterSync(complete func()) {
 
 func (l *testLoop) Post(task func()) { l.process.node.cluster.schedule(0, func() { l.runTask(task) }) }
 
+func (l *testLoop) Dispatch(task func()) { l.Post(task) }
+
 func (l *testLoop) Go(task func()) {
 	p := l.process
 	c := p.node.cluster

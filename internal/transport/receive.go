@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 
-	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -20,9 +19,9 @@ const (
 
 // Receiver takes the messages of one channel.
 type Receiver struct {
-	// Deliver posts a message to Executor. It owns payload, and never blocks.
+	// Deliver hands a message to Executor, and owns payload.
 	Deliver  func(from meta.NodeID, channel meta.Channel, payload []byte)
-	Executor eventloop.Executor
+	Executor interface{ Post(task func()) }
 }
 
 // ServeConnection takes an accepted connection that starts with Preamble. The caller has terminated TLS,
