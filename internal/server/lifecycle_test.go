@@ -173,6 +173,22 @@ func TestDecommission(t *testing.T) {
 	}
 }
 
+func TestLostManifestDeletesNoTable(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	stopNodes(n)
+	enginePath := filepath.Join(n.config.DataDirectory, "store", "engine")
+	tables := requireValue(filepath.Glob(enginePath + "/*.sst"))
+	for _, path := range requireValue(filepath.Glob(enginePath + "/marker.manifest*")) {
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := n.start().waitForExit()
+	if remaining := requireValue(filepath.Glob(enginePath + "/*.sst")); err == nil || len(tables) == 0 || len(remaining) != len(tables) {
+		t.Errorf("Run returned %v and left %q, expected an error and %q", err, remaining, tables)
+	}
+}
+
 func TestRunRefusesUnusableSetup(t *testing.T) {
 	running, other := startCluster(t, 1)[0], startNodes(t, 1)[0]
 	if _, err := other.getAdmin().Init(newContext(t), &tidemarkv1.InitRequest{ExpectedNodeCount: 1}); err != nil {

@@ -1,11 +1,6 @@
 package server
 
-import (
-	"os"
-	"runtime/debug"
-
-	"github.com/tidemark-db/tidemark/internal/meta"
-)
+import "github.com/tidemark-db/tidemark/internal/meta"
 
 // memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.
 // What they leave of the Go heap holds replicas, the directory, connections and garbage.
@@ -41,12 +36,5 @@ func planMemory(totalBytes int64) memoryPlan {
 		retainedLogBytes: totalBytes / 32,
 		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),
 		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),
-	}
-}
-
-// limitGoHeap leaves the limit to GOMEMLIMIT if that is set.
-func (m memoryPlan) limitGoHeap() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(m.goHeapBytes)
 	}
 }

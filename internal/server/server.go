@@ -42,6 +42,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer p.directory.Close()
+	defer limitHeap(p.memory.goHeapBytes, config.Logger)()
 	for {
 		err := p.runIdentity(ctx)
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -81,7 +82,6 @@ func newProcess(config Config) (*process, error) {
 	}
 	config.logWarnings()
 	p.time.SetOffset(config.ClockOffset)
-	p.memory.limitGoHeap()
 	return p, nil
 }
 
@@ -115,7 +115,7 @@ func (p *process) readView() (*system.View, error) {
 	if errors.Is(err, fs.ErrNotExist) && p.directory.GetIdentity().NodeID == 0 {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("read the node records: %w", err)
+		return nil, fmt.Errorf("read the node records, which any other node's data directory can supply: %w", err)
 	}
 	return system.DecodeView(encoded)
 }

@@ -26,6 +26,7 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 	opened.engine, err = pebbleengine.Open(pebbleengine.Config{
 		FS:           p.fs,
 		Directory:    p.directory.GetEnginePath(),
+		MustExist:    p.directory.GetIdentity().NodeID != 0,
 		MemoryBytes:  p.memory.engineBytes,
 		Logger:       p.config.Logger,
 		OnFatalError: onFatalError,

@@ -31,6 +31,8 @@ const (
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	// MustExist refuses to create a database. A new one would delete the tables of one whose manifest is lost.
+	MustExist bool
 	// MemoryBytes bounds the memtables and the block cache together. Both are allocated as they fill.
 	MemoryBytes int64
 	Logger      *slog.Logger
@@ -71,6 +73,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		FS:                          e.config.FS,
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		ErrorIfNotExists:            e.config.MustExist,
 		DisableWAL:                  true,
 		CacheSize:                   e.config.MemoryBytes, // Pebble charges memtables to the cache
 		MemTableSize:                e.config.getMemTableBytes(),
