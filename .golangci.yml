@@ -7,7 +7,6 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
-    - durationcheck
     - errname
     - errorlint
     - exptostd
@@ -52,6 +51,7 @@ linters:
       test: {name: false}
       benchmark: {begin: false}
       tb: {name: false}
+      fuzz: {begin: false}
   exclusions:
     rules:
       # Releasing a resource on a path that has its result already.

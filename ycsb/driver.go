@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"sync/atomic"
 
@@ -100,12 +99,12 @@ func (d *driver) mergeFields(ctx context.Context, key []byte, values record) err
 	if err != nil {
 		return err
 	}
-	if !current.IsFound {
-		return fmt.Errorf("record %q does not exist; run the load phase first", key)
-	}
-	row, err := d.codec.Decode(current.Value, nil)
-	if err != nil {
-		return err
+	// An absent record is created: go-ycsb's Zipfian distribution includes one key beyond those that it loads.
+	row := record{}
+	if current.IsFound {
+		if row, err = d.codec.Decode(current.Value, nil); err != nil {
+			return err
+		}
 	}
 	maps.Copy(row, values)
 	return d.putRecord(ctx, key, row, client.WriteOptions{IfTimestamp: &current.Timestamp})

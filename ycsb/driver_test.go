@@ -26,6 +26,14 @@ func TestCoreWorkloads(t *testing.T) {
 	if err := s.runPhases(clustertest.NewContext(t), []string{"load", "a", "b", "c", "f", "d", "e"}); err != nil {
 		t.Fatal(err)
 	}
+	database, err := s.openDriver(clustertest.NewContext(t), properties.NewProperties())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	if rows, err := database.Scan(t.Context(), "usertable", "", 1000, nil); err != nil || len(rows) < 200 {
+		t.Errorf("the table has %d records (%v), expected at least 200", len(rows), err)
+	}
 }
 
 func TestConcurrentUpdatesKeepAllFields(t *testing.T) {
