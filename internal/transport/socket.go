@@ -9,7 +9,7 @@ import (
 )
 
 // socket is a TCP connection whose reads and writes bypass the Go scheduler's system call hooks.
-// The calls never block, and the hooks wake the runtime's monitor thread, which makes up 40% of
+// The calls never block, and the hooks wake the runtime's monitor thread, which makes up a third of
 // the cost of a message to an idle process (journal/transport.md).
 type socket struct {
 	net.Conn
