@@ -14,21 +14,23 @@ import (
 // or its scheduled start was more than the timeout ago.
 const CodeNotSent meta.Code = "not_sent"
 
-// lane is one goroutine's share of the reads or of the writes of one region.
+// lane is a share of the reads or of the writes of one region.
 type lane struct {
-	run    *run
-	region Region
-	// rate is this lane's share, and phase staggers the lanes by a fraction of the interval between requests.
-	rate  Rate
-	phase float64
+	run          *run
+	region       Region
+	startRequest startRequestFunc
+	// rate is this lane's share. load is the fraction of a pacer that it takes at its peak.
+	rate Rate
+	load float64
 	// laneCount is the number of lanes of this kind.
 	laneCount int
 	// slots holds one element for each request in flight.
 	slots chan struct{}
 
-	// random and sentCount belong to the lane's goroutine.
-	random    *rand.Rand
-	sentCount int
+	// These belong to the goroutine that sends. nextNanoseconds is the next scheduled start of an open loop.
+	nextNanoseconds float64
+	random          *rand.Rand
+	sentCount       int
 
 	// mutex guards what the completions of requests update.
 	mutex        sync.Mutex
@@ -47,21 +49,14 @@ type startRequestFunc func(requestTimes)
 
 func (l *lane) releaseSlot() { <-l.slots }
 
-// generateLoad sends requests until the end of the run or of ctx, and waits for their completion.
-func (l *lane) generateLoad(ctx context.Context, startRequest startRequestFunc) error {
-	defer func() {
-		for range cap(l.slots) {
-			l.slots <- struct{}{}
-		}
-	}()
-	if l.rate == MaxRate {
-		l.runClosedLoop(ctx, startRequest)
-		return nil
+// waitUntilIdle waits for the completion of all requests, and leaves the lane unable to send.
+func (l *lane) waitUntilIdle() {
+	for range cap(l.slots) {
+		l.slots <- struct{}{}
 	}
-	return l.runOpenLoop(ctx, startRequest)
 }
 
-func (l *lane) runClosedLoop(ctx context.Context, startRequest startRequestFunc) {
+func (l *lane) runClosedLoop(ctx context.Context) {
 	for ctx.Err() == nil {
 		l.slots <- struct{}{}
 		now := l.run.getElapsed()
@@ -70,43 +65,30 @@ func (l *lane) runClosedLoop(ctx context.Context, startRequest startRequestFunc)
 			return
 		}
 		l.sentCount++
-		startRequest(requestTimes{scheduled: now, invoked: now})
+		l.startRequest(requestTimes{scheduled: now, invoked: now})
 	}
 }
 
-// runOpenLoop schedules requests at even intervals, whatever the store does, and sends them in ticks.
-func (l *lane) runOpenLoop(ctx context.Context, startRequest startRequestFunc) error {
-	const maxSleep = 100 * time.Millisecond
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.Close()
-	tick := l.run.config.PacingInterval
-	intervalNanoseconds := float64(time.Second) / float64(l.rate)
-	for next := l.phase * intervalNanoseconds; next < float64(l.run.end) && ctx.Err() == nil; {
-		scheduled, now := time.Duration(next), l.run.getElapsed()
-		if scheduled > now {
-			if err := timer.sleepFor(min((scheduled+tick-1)/tick*tick-now, maxSleep)); err != nil {
-				return err
-			}
-			continue
+// sendDueRequests sends the requests that are scheduled up to now, at even intervals.
+// It returns the time of the next one, or the end of the run.
+func (l *lane) sendDueRequests() time.Duration {
+	now := l.run.getElapsed()
+	for {
+		scheduled := time.Duration(min(l.nextNanoseconds, float64(l.run.end)))
+		if scheduled > now || scheduled == l.run.end {
+			return scheduled
 		}
-		// Requests that become due while these are sent wait for the next pass.
-		for limit := min(now+1, l.run.end); scheduled < limit; scheduled = time.Duration(min(next, float64(limit))) {
-			l.sendOrDrop(requestTimes{scheduled: scheduled, invoked: now}, startRequest)
-			next += intervalNanoseconds / l.run.spec.Burst.getFactor(scheduled)
-		}
+		l.sendOrDrop(requestTimes{scheduled: scheduled, invoked: now})
+		l.nextNanoseconds += float64(time.Second) / float64(l.rate) / l.run.spec.Burst.getFactor(scheduled)
 	}
-	return nil
 }
 
-func (l *lane) sendOrDrop(times requestTimes, startRequest startRequestFunc) {
+func (l *lane) sendOrDrop(times requestTimes) {
 	if times.invoked-times.scheduled <= l.run.config.Timeout {
 		select {
 		case l.slots <- struct{}{}:
 			l.sentCount++
-			startRequest(times)
+			l.startRequest(times)
 			return
 		default:
 		}

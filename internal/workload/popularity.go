@@ -103,12 +103,12 @@ func newKeySampler(spec *RequestSpec, space *keySpace, shard Shard) (*keySampler
 // drawKeys fills buffer with the ascending, distinct keys of one request,
 // and reports whether the first key that it drew is known to be in an idle range.
 func (s *keySampler) drawKeys(buffer []sample.KeyIndex, random *rand.Rand, elapsed time.Duration) (keys []sample.KeyIndex, isIdle bool) {
+	keys = buffer[:0]
 	keyCount := s.spec.KeyCount.drawValue(random)
 	if s.spec.IsConsecutive || keyCount == 1 {
 		first, isIdle := s.drawKey(random, elapsed, keyCount)
 		keyCount = min(keyCount, int(s.keyEnd))
 		first = min(first, s.keyEnd-sample.KeyIndex(keyCount))
-		keys = buffer[:0]
 		for i := range sample.KeyIndex(keyCount) {
 			keys = append(keys, first+i)
 		}
@@ -117,7 +117,7 @@ func (s *keySampler) drawKeys(buffer []sample.KeyIndex, random *rand.Rand, elaps
 	// A skewed distribution repeats keys. After maxRounds the batch stays shorter than keyCount.
 	const maxRounds = 16
 	first, isIdle := s.drawKey(random, elapsed, 1)
-	keys = append(buffer[:0], first)
+	keys = append(keys, first)
 	for round := 0; round < maxRounds && len(keys) < keyCount; round++ {
 		for len(keys) < keyCount {
 			key, _ := s.drawKey(random, elapsed, 1)

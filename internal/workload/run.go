@@ -1,6 +1,6 @@
 // Package workload generates load against a cluster, measures it, and has every answer checked.
 //
-// A run has lanes, each a goroutine that sends one region's share of the reads or of the writes
+// A run has lanes, each of which sends a share of one region's reads or writes
 // through a Driver. In an open loop a lane follows a fixed schedule, and latency counts from the
 // scheduled start, so a stalled store cannot slow its own measurement down. Completions update
 // the lane's histograms and its checker.Recorder. After the load the run reads back every written
@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,7 @@ import (
 const (
 	// fenceOffset is how far the timestamp of an earlier write may be ahead of the generator's clock.
 	fenceOffset = time.Second
-	// Each open-loop lane stays below these rates, which take well under one core.
+	// These rates take about half of a core, and are the capacity of one pacer.
 	maxLaneReadRate  = 170_000
 	maxLaneWriteRate = 50_000
 	minLaneSlots     = 1 << 10
@@ -184,16 +185,24 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 		GeneratorCount: r.config.Generator.Count, KeyCount: r.space.keyCount,
 		RangeCount: len(r.space.rangeStarts), WrittenRangeCount: len(r.space.written.firstKeys),
 	}
-	readLanes := r.createLanes(history, r.config.ReadsPerSecond, maxLaneReadRate, 0)
-	writeLanes := r.createLanes(history, r.config.WritesPerSecond, maxLaneWriteRate, len(readLanes))
+	readLanes := r.createLanes(history, r.config.ReadsPerSecond, maxLaneReadRate, 0, newReadLane)
+	writeLanes := r.createLanes(history, r.config.WritesPerSecond, maxLaneWriteRate, len(readLanes), newWriteLane)
 
 	r.origin = time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, l := range readLanes {
-		group.Go(func() error { return l.generateLoad(ctx, newReadLane(l)) })
+	var openLanes []*lane
+	for _, l := range slices.Concat(readLanes, writeLanes) {
+		if l.rate != MaxRate {
+			openLanes = append(openLanes, l)
+			continue
+		}
+		group.Go(func() error {
+			l.runClosedLoop(ctx)
+			return nil
+		})
 	}
-	for _, l := range writeLanes {
-		group.Go(func() error { return l.generateLoad(ctx, newWriteLane(l)) })
+	for _, p := range assignPacers(openLanes) {
+		group.Go(func() error { return p.runSchedules(ctx, r) })
 	}
 	group.Go(func() error {
 		r.measureUsage(ctx, measured)
@@ -202,36 +211,41 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 	err := group.Wait()
 
 	for _, l := range readLanes {
+		l.waitUntilIdle()
 		measured.getRegion(l.region.Name).Reads.merge(l.measurements)
 	}
 	for _, l := range writeLanes {
+		l.waitUntilIdle()
 		measured.getRegion(l.region.Name).Writes.merge(l.measurements)
 	}
 	return measured, err
 }
 
 // createLanes divides rate among the regions. firstStream numbers the lanes' random sequences.
-func (r *run) createLanes(history *checker.HistoryWriter, rate, maxLaneRate Rate, firstStream int) []*lane {
+func (r *run) createLanes(history *checker.HistoryWriter, rate, maxLaneRate Rate, firstStream int, newSender func(*lane) startRequestFunc) []*lane {
 	regions := r.config.Target.Regions
 	var laneCount, slotCount int
-	laneRate := rate
+	laneRate, burstFactor := rate, max(r.spec.Burst.Factor, 1)
 	if rate == MaxRate {
 		laneCount = len(regions) * max(runtime.GOMAXPROCS(0)/(3*len(regions)), 1)
 		slotCount = max(r.config.Concurrency/laneCount, 1)
 	} else if rate > 0 {
-		laneCount = len(regions) * min(int(math.Ceil(float64(rate/maxLaneRate)/float64(len(regions)))), runtime.GOMAXPROCS(0))
+		laneCount = len(regions) * min(int(math.Ceil(burstFactor*float64(rate/maxLaneRate)/float64(len(regions)))), runtime.GOMAXPROCS(0))
 		laneRate = rate / Rate(laneCount)
-		peakCount := float64(laneRate) * max(r.spec.Burst.Factor, 1) * 2 * r.config.Timeout.Seconds()
+		peakCount := float64(laneRate) * burstFactor * 2 * r.config.Timeout.Seconds()
 		slotCount = int(min(max(peakCount, minLaneSlots), maxLaneSlots))
 	}
 	lanes := make([]*lane, laneCount)
 	for i := range lanes {
 		stream := uint64(r.config.Generator.Index)<<32 | uint64(1+firstStream+i)
 		lanes[i] = &lane{
-			run: r, region: regions[i%len(regions)], rate: laneRate, phase: float64(i) / float64(laneCount), laneCount: laneCount,
-			slots: make(chan struct{}, slotCount), random: rand.New(rand.NewPCG(r.config.Seed, stream)),
+			run: r, region: regions[i%len(regions)], rate: laneRate, load: burstFactor * float64(laneRate/maxLaneRate), laneCount: laneCount,
+			// The lanes take turns, so that together they send at even intervals.
+			nextNanoseconds: float64(i) * float64(time.Second) / float64(rate),
+			slots:           make(chan struct{}, slotCount), random: rand.New(rand.NewPCG(r.config.Seed, stream)),
 			recorder: history.NewRecorder(), measurements: &requestMeasurements{},
 		}
+		lanes[i].startRequest = newSender(lanes[i])
 	}
 	return lanes
 }
