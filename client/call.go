@@ -49,29 +49,19 @@ type call struct {
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
-	entry         *rangecache.Entry
-	target        *node
-	attemptExpiry hlc.Instant
-	attemptCount  int
-	roundCount    int
-	round         round
+	entry        *rangecache.Entry
+	target       *node
+	attemptCount int
+	roundCount   int
+	round        round
 	// lastError is the most informative failure so far.
 	lastError *Error
 	// isAmbiguous is true once an attempt of a write may have taken effect.
 	isAmbiguous bool
 }
 
-// origin is the context in which an attempt starts.
-type origin struct {
-	now hlc.Instant
-	// pipeline, if not nil, holds the attempt until it is flushed. Otherwise mode applies.
-	pipeline *Pipeline
-	mode     writeMode
-}
-
 // dispatch starts the next attempt, or the pause before the next round, or ends the call.
-func (c *call) dispatch(origin origin) {
-	now := origin.now
+func (c *call) dispatch(now hlc.Instant, mode writeMode) {
 	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
 		c.resolveGap(now)
 		return
@@ -92,11 +82,8 @@ func (c *call) dispatch(origin origin) {
 			return
 		}
 	}
-	c.attemptExpiry = c.getAttemptExpiry(now)
-	if origin.pipeline != nil {
-		origin.pipeline.add(c)
-	} else {
-		c.target.getConnection().send([]*call{c}, origin.mode)
+	if err := c.target.getConnection().send(c, c.getAttemptExpiry(now), mode); err != nil {
+		c.handleFailure(err, false)
 	}
 }
 
@@ -110,7 +97,7 @@ func (c *call) retry() {
 	case <-c.canceled:
 	default:
 		if now < c.deadline {
-			c.dispatch(origin{now: now})
+			c.dispatch(now, writeInBackground)
 			return
 		}
 	}

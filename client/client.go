@@ -61,7 +61,6 @@ type Client struct {
 	endLifetime context.CancelFunc
 	readCalls   sync.Pool
 	writeCalls  sync.Pool
-	pipelines   sync.Pool
 }
 
 // Dial learns the cluster's nodes from the first of config.Addresses that answers.
@@ -103,7 +102,6 @@ func newClient(config Config, source hlc.Source) *Client {
 	c.monitor.client = c
 	c.readCalls.New = newGetCall
 	c.writeCalls.New = newWriteCall
-	c.pipelines.New = func() any { return c.NewPipeline() }
 	return c
 }
 

@@ -73,43 +73,34 @@ func newConnection(target *node) *connection {
 	return conn
 }
 
-// send queues an attempt of each call. For each, exactly one of handleReply and handleFailure
-// is called, possibly before send returns.
-func (c *connection) send(calls []*call, mode writeMode) {
-	var refusal *Error
+// send queues an attempt of pending. Unless it returns an error, exactly one of pending's
+// handleReply and handleFailure is called later, possibly before send returns.
+func (c *connection) send(pending *call, expiresAt hlc.Instant, mode writeMode) *Error {
 	c.mutex.Lock()
-	if mode == writeAtOnceIfAlone && c.countInFlightLocked() > 0 {
+	if c.countInFlightLocked() > 0 {
+		// Other callers are likely to have requests for the same system call.
 		mode = writeInBackground
 	}
-	for len(calls) > 0 {
-		if refusal = c.admitLocked(!calls[0].isWrite); refusal != nil {
-			break
-		}
-		c.addCallLocked(calls[0])
-		calls = calls[1:]
+	defer c.unlockAndWrite(mode)
+	if err := c.admitLocked(!pending.isWrite); err != nil {
+		return err
 	}
-	c.startMonitoringLocked()
-	c.unlockAndWrite(mode)
-	for _, refused := range calls {
-		refused.handleFailure(refusal, false)
-	}
-}
-
-func (c *connection) addCallLocked(pending *call) {
 	callID := dataprotocol.CallID(len(c.slots))
 	if last := len(c.freeSlots) - 1; last >= 0 {
 		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
 	} else {
 		c.slots = append(c.slots, slot{})
 	}
-	c.slots[callID] = slot{call: pending, expiresAt: pending.attemptExpiry, isInUse: true, isRead: !pending.isWrite}
-	c.nextExpiry = min(c.nextExpiry, pending.attemptExpiry)
+	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: !pending.isWrite}
+	c.nextExpiry = min(c.nextExpiry, expiresAt)
 	if !pending.isWrite {
 		c.readCount.Add(1)
 	}
 	if c.isEstablished {
 		c.queueRequestLocked(callID)
 	}
+	c.startMonitoringLocked()
+	return nil
 }
 
 func (c *connection) admitLocked(isRead bool) *Error {

@@ -114,9 +114,15 @@ const (
 	writeInBackground writeMode = iota
 	// writeAtOnce saves that wake-up, for a caller that has no more to send.
 	writeAtOnce
-	// writeAtOnceIfAlone does so only if no other caller is using the connection.
-	writeAtOnceIfAlone
 )
+
+// chooseWriteMode returns the mode for a caller that starts requestCount requests and then waits.
+func chooseWriteMode(requestCount int) writeMode {
+	if requestCount == 1 {
+		return writeAtOnce
+	}
+	return writeInBackground
+}
 
 // unlockAndWrite releases the mutex, and makes sure that the queue is written. It never blocks.
 func (c *connection) unlockAndWrite(mode writeMode) {
@@ -125,7 +131,7 @@ func (c *connection) unlockAndWrite(mode writeMode) {
 		return
 	}
 	c.isWriting = true
-	if c.socket != nil && mode != writeInBackground {
+	if c.socket != nil && mode == writeAtOnce {
 		batch := c.takeQueueLocked()
 		c.mutex.Unlock()
 		// After a failure, the writing goroutine gets the same one.

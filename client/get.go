@@ -27,7 +27,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetR
 	}
 	now := c.time.ReadMonotonic()
 	get := c.readCalls.Get().(*getCall)
-	get.begin(c, key, &options, origin{now: now, mode: writeAtOnceIfAlone}, c.getDeadline(ctx, now), ctx.Done())
+	get.begin(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
 	if !waitForCall(ctx, get.finished) {
 		// The call may still be in flight, so it does not return to the pool.
 		return GetResult{}, addContextError(ctx, exportError(errCanceled))
@@ -41,14 +41,10 @@ func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetR
 // exactly once, possibly before it returns. The result's key and value are valid only until done returns.
 // done must not block, because it delays the other replies of its connection.
 func (c *Client) GetAsync(key []byte, options ReadOptions, done func(GetResult, error)) {
-	c.startGet(key, &options, done, nil)
-}
-
-func (c *Client) startGet(key []byte, options *ReadOptions, done func(GetResult, error), pipeline *Pipeline) {
 	now := c.time.ReadMonotonic()
 	get := c.readCalls.Get().(*getCall)
 	get.done = done
-	get.begin(c, key, options, origin{now: now, pipeline: pipeline}, now.Add(c.config.Timeout), nil)
+	get.begin(c, key, &options, now, now.Add(c.config.Timeout), nil)
 }
 
 // getCall is a pooled read of one key.
@@ -68,9 +64,9 @@ func newGetCall() any {
 	return get
 }
 
-func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, origin origin, deadline hlc.Instant, canceled <-chan struct{}) {
+func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) {
 	g.client = client
-	plan, err := client.planRead(options, origin.now, deadline)
+	plan, err := client.planRead(options, now, deadline)
 	if err == nil {
 		err = meta.ValidateKey(key)
 	}
@@ -79,7 +75,11 @@ func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, origin
 		return
 	}
 	g.keys[0] = append(g.keys[0][:0], key...)
-	g.start(client, &plan, origin, canceled)
+	mode := writeAtOnce
+	if g.done != nil {
+		mode = writeInBackground
+	}
+	g.start(client, &plan, now, mode, canceled)
 }
 
 func (g *getCall) receiveRows() error {

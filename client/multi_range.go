@@ -111,12 +111,10 @@ func (m *multiRead) runWave(parts []readPart) *Error {
 		return meta.NewError(meta.CodeUnavailable, "the read did not cover all its ranges before its timeout")
 	}
 	current.remainingCount.Store(int32(len(parts)))
-	pipeline := m.client.pipelines.Get().(*Pipeline)
 	for i := range parts {
 		parts[i].wave, parts[i].receiver = current, &parts[i]
-		parts[i].start(m.client, &m.plan, origin{now: now, pipeline: pipeline}, current.finished)
+		parts[i].start(m.client, &m.plan, now, chooseWriteMode(len(parts)), current.finished)
 	}
-	m.client.flushAndRecycle(pipeline)
 	if !waitForCall(m.ctx, current.finished) {
 		current.finish(errCanceled)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -32,17 +33,17 @@ type readCall struct {
 }
 
 // start runs the call for the Keys, or the Span and limits, that request holds.
-func (r *readCall) start(client *Client, plan *readPlan, origin origin, canceled <-chan struct{}) {
+func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, mode writeMode, canceled <-chan struct{}) {
 	r.call = call{
 		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
 		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
-		startedAt:          origin.now, deadline: plan.deadline, canceled: canceled,
+		startedAt:          now, deadline: plan.deadline, canceled: canceled,
 	}
 	r.request.Mode, r.request.Timestamp = plan.mode, plan.timestamp
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
 	r.spanEnd = r.request.Span.End
-	r.dispatch(origin)
+	r.dispatch(now, mode)
 }
 
 func (r *readCall) prepareAttempt() *Error {

@@ -80,13 +80,11 @@ func (c *Client) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 
 // WriteAsync starts a write without a goroutine or a context. It copies the key and value, and calls done
 // exactly once, possibly before it returns. done must not block, because it delays the other replies of its connection.
-func (c *Client) WriteAsync(write Write, done func(WriteResult)) { c.startWrite(&write, done, nil) }
-
-func (c *Client) startWrite(write *Write, done func(WriteResult), pipeline *Pipeline) {
+func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 	now := c.time.ReadMonotonic()
 	pending := c.writeCalls.Get().(*writeCall)
 	pending.done = done
-	pending.begin(c, write, origin{now: now, pipeline: pipeline}, now.Add(c.config.Timeout), nil)
+	pending.begin(c, &write, now, now.Add(c.config.Timeout), writeInBackground, nil)
 }
 
 // writeGroup collects the results of a blocking call.
@@ -104,13 +102,11 @@ func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
 	group.remainingCount.Store(int32(len(writes)))
 	now := c.time.ReadMonotonic()
 	deadline, canceled := c.getDeadline(ctx, now), ctx.Done()
-	pipeline := c.pipelines.Get().(*Pipeline)
 	for i := range writes {
 		pending := c.writeCalls.Get().(*writeCall)
 		pending.group, pending.groupIndex = group, i
-		pending.begin(c, &writes[i], origin{now: now, pipeline: pipeline}, deadline, canceled)
+		pending.begin(c, &writes[i], now, deadline, chooseWriteMode(len(writes)), canceled)
 	}
-	c.flushAndRecycle(pipeline)
 	if !waitForCall(ctx, group.finished) {
 		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
 	}
@@ -142,17 +138,17 @@ type writeCall struct {
 
 func newWriteCall() any { return &writeCall{} }
 
-func (w *writeCall) begin(client *Client, write *Write, origin origin, deadline hlc.Instant, canceled <-chan struct{}) {
+func (w *writeCall) begin(client *Client, write *Write, now, deadline hlc.Instant, mode writeMode, canceled <-chan struct{}) {
 	w.call = call{
 		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true,
-		isRepeatable: !write.SkipRequestID, startedAt: origin.now, deadline: deadline, canceled: canceled,
+		isRepeatable: !write.SkipRequestID, startedAt: now, deadline: deadline, canceled: canceled,
 	}
 	if err := w.buildRequest(write); err != nil {
 		w.fail(err)
 		return
 	}
 	w.key = w.request.Key
-	w.dispatch(origin)
+	w.dispatch(now, mode)
 }
 
 func (w *writeCall) buildRequest(write *Write) *Error {
