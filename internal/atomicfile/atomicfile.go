@@ -55,7 +55,7 @@ func replaceFrom(path, temporaryPattern string, mode fs.FileMode, write func(io.
 func LockDirectory(path string) (io.Closer, error) {
 	directory, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("lock directory: %w", err)
 	}
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		_ = directory.Close()

@@ -47,7 +47,8 @@ func newUsageError(format string, arguments ...any) error {
 
 // reportError prints err and returns its exit code.
 func reportError(command *cobra.Command, err error) int {
-	lines := strings.Split(strings.TrimSpace(err.Error()), "\n")
+	message := strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted")
+	lines := strings.Split(strings.TrimSpace(message), "\n")
 	for i, line := range lines {
 		lines[i] = escapeText(strings.ReplaceAll(line, "\t", "  "))
 	}

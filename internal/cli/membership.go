@@ -16,6 +16,7 @@ import (
 
 const (
 	handoverPollInterval = 250 * time.Millisecond
+	handoverStallTimeout = 15 * time.Second
 	// maxFailedPolls lets a handover outlast an election of the system group.
 	maxFailedPolls = 40
 )
@@ -112,8 +113,15 @@ func (h *handover) run(command *cobra.Command, node *rpcclient.Client, nodeID me
 	}
 	line := newProgressLine(command.ErrOrStderr())
 	defer line.erase()
+	remainder, changedAt := "", time.Now()
 	for failedPollCount := 0; !progress.GetIsComplete(); {
-		line.update(fmt.Sprintf("%s node %d", h.stage, nodeID), h.describeRemainder(progress))
+		details := h.describeRemainder(progress)
+		if details != remainder {
+			remainder, changedAt = details, time.Now()
+		} else if time.Since(changedAt) > handoverStallTimeout {
+			details += "; stalled: no other node takes them"
+		}
+		line.update(fmt.Sprintf("%s node %d", h.stage, nodeID), details)
 		time.Sleep(handoverPollInterval)
 		switch latest, err := h.requestProgress(ctx, node, nodeID); {
 		case err == nil:
@@ -121,7 +129,7 @@ func (h *handover) run(command *cobra.Command, node *rpcclient.Client, nodeID me
 		case errors.Is(err, client.ErrUnavailable) && failedPollCount < maxFailedPolls:
 			failedPollCount++
 		default:
-			return nil, fmt.Errorf("node %d had %s; run the command again to follow it: %w", nodeID, h.describeRemainder(progress), err)
+			return nil, fmt.Errorf("node %d had %s; run the command again to follow it: %w", nodeID, remainder, err)
 		}
 	}
 	return progress, nil

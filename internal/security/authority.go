@@ -103,7 +103,8 @@ func newLeafTemplate(commonName string, role Role) *x509.Certificate {
 // issueLeaf also writes ca.crt if it is missing, so that the directory is complete.
 func (a *Authority) issueLeaf(baseName string, template *x509.Certificate, options IssueOptions) error {
 	if expiration := a.keyPair.Leaf.NotAfter; time.Until(expiration) < options.Lifetime {
-		return fmt.Errorf("lifetime %s ends after the CA certificate, which expires at %s", options.Lifetime, expiration.Format(time.RFC3339))
+		return fmt.Errorf("a validity until %s ends after the CA certificate's, on %s; lower --days",
+			time.Now().Add(options.Lifetime).Format(time.DateOnly), expiration.Format(time.DateOnly))
 	}
 	if err := issueCertificate(a, baseName, template, options); err != nil {
 		return err
@@ -118,7 +119,7 @@ func (a *Authority) issueLeaf(baseName string, template *x509.Certificate, optio
 // issueCertificate generates a key and writes it with its certificate, which is self-signed if issuer is nil.
 func issueCertificate(issuer *Authority, baseName string, template *x509.Certificate, options IssueOptions) error {
 	if options.Lifetime <= 0 {
-		return fmt.Errorf("lifetime %s must be positive", options.Lifetime)
+		return fmt.Errorf("the validity (--days) is %s, and must be positive", options.Lifetime)
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
