@@ -28,6 +28,8 @@ type GatewayConfig struct {
 	Region Region
 	Time   hlc.Source
 	Local  LocalNode
+	// MaxPendingBytes is as in Config.
+	MaxPendingBytes int
 	// Directory is the node's own service, which is called in process.
 	Directory tidemarkv1.DirectoryServer
 	// Dial opens an authenticated connection to another node. The client adds the simulated round trip.
@@ -37,7 +39,7 @@ type GatewayConfig struct {
 // NewGateway returns the client through which a node serves gRPC and HTTP requests.
 // It does no I/O before the first call, and none while idle.
 func NewGateway(config GatewayConfig) *Client {
-	c := newClient(Config{Region: config.Region}, config.Time)
+	c := newClient(Config{Region: config.Region, MaxPendingBytes: config.MaxPendingBytes}, config.Time)
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
 	c.nodes.addGatewayNode()
 	return c

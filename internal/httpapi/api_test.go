@@ -35,7 +35,7 @@ func startAPI(t *testing.T) *testAPI {
 	t.Helper()
 	api := &testAPI{t, fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}}), http.NewServeMux()}
 	t.Cleanup(api.cluster.Close)
-	Register(api.mux, api.cluster.GetNode(3).GetGateway())
+	Register(api.mux, api.cluster.GetNode(3).GetGateway(), 512<<20)
 	return api
 }
 

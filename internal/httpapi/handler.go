@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxPendingBytes bounds the bodies and responses of requests in progress.
-	maxPendingBytes = 512 << 20
 	// requestOverheadBytes is what every request is charged: its goroutine, its buffers and a small response.
 	requestOverheadBytes = 32 << 10
 	// stallTimeout disconnects a client that holds a large body or response without transferring it.
@@ -24,7 +22,8 @@ type handler struct {
 }
 
 // Register adds /v1/get, /v1/scan, /v1/put and /v1/delete to mux. The caller authorizes the requests.
-func Register(mux *http.ServeMux, gateway *client.Client) {
+// maxPendingBytes bounds the bodies and responses of requests in progress.
+func Register(mux *http.ServeMux, gateway *client.Client, maxPendingBytes int) {
 	h := &handler{gateway: gateway, memory: budget.New(maxPendingBytes)}
 	mux.Handle("GET /v1/get", h.admit(h.serveGet))
 	mux.Handle("GET /v1/scan", h.admit(h.serveScan))

@@ -13,8 +13,10 @@ type memoryPlan struct {
 	goHeapBytes      int64
 	pendingBytes     int64
 	retainedLogBytes int64
-	// clientBytes holds the requests and replies of client connections.
+	// clientBytes holds the requests and replies of client connections, and separately those of the gateway.
 	clientBytes int
+	// httpBytes holds HTTP requests, which exist as text and decoded.
+	httpBytes int
 	// backlogBytes applies to each connection to a peer.
 	backlogBytes int
 }
@@ -35,6 +37,7 @@ func planMemory(totalBytes int64) memoryPlan {
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
 		retainedLogBytes: totalBytes / 32,
 		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),
+		httpBytes:        int(max(totalBytes/4, 6*meta.MaxRequestBytes)),
 		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),
 	}
 }

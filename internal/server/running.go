@@ -165,18 +165,19 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		ClusterID: clusterID, NodeID: r.id, Store: r.node.Store, Time: p.time, Registerer: front.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
 	r.gateway = client.NewGateway(client.GatewayConfig{
-		NodeID:    r.id,
-		Region:    p.config.Region,
-		Time:      p.time,
-		Local:     r.data,
-		Directory: r.admin,
+		NodeID:          r.id,
+		Region:          p.config.Region,
+		Time:            p.time,
+		Local:           r.data,
+		Directory:       r.admin,
+		MaxPendingBytes: p.memory.clientBytes,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
 			return r.transport.DialTunnel(ctx, nodeID)
 		},
 	})
 	r.kv = dataservice.NewKVServer(r.gateway)
 	r.httpAPI = http.NewServeMux()
-	httpapi.Register(r.httpAPI, r.gateway)
+	httpapi.Register(r.httpAPI, r.gateway, p.memory.httpBytes)
 	r.admin.RegisterHTTP(r.httpAPI)
 	r.httpAPI.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "there is no endpoint %.16s %.100s", request.Method, request.URL.Path))
