@@ -14,7 +14,7 @@ import (
 
 // LocalNode is the data service of the node in which a gateway runs.
 type LocalNode interface {
-	// ReadInline appends the reply frame of a small read that needs no wait, and returns false for any other read.
+	// ReadInline appends the reply frame of a read that needs no wait, and returns false for any other read.
 	ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool)
 	// Connect returns an in-process connection that speaks the data protocol.
 	Connect() net.Conn

@@ -177,6 +177,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 	service := r.conn.service
 	replies := responder{service: service, memory: r.conn.memory}
 	service.largeReadTokens <- struct{}{}
+	replies.growBuffer(freeBufferBytes)
 	isAnswered := true
 	if isClosed {
 		r.appendReply(&replies)
@@ -185,6 +186,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 	}
 	<-service.largeReadTokens
 	r.conn.flush(&replies)
+	replies.recycleBuffer()
 	if isAnswered {
 		r.conn.memory.Release(r.reservedBytes)
 	} else {

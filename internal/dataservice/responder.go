@@ -1,6 +1,8 @@
 package dataservice
 
 import (
+	"sync"
+
 	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -13,7 +15,8 @@ const (
 	flushBytes        = 64 << 10
 	flushRequestCount = 256
 	// freeBufferBytes is how far a buffer grows before it is charged to the budget, and the unit of the charges.
-	freeBufferBytes = 2 * flushBytes
+	freeBufferBytes      = 2 * flushBytes
+	maxPooledBufferBytes = 8 << 20
 	// maxSmallReadRows is the most rows of a read that runs between point reads.
 	maxSmallReadRows = 128
 )
@@ -55,8 +58,32 @@ func (r *responder) reserveBuffer(size int) bool {
 		r.rowError = r.service.newOverloadedError()
 	default:
 		r.reservedBytes = size
+		r.growBuffer(size + freeBufferBytes)
 	}
 	return r.rowError == nil
+}
+
+// largeBuffers holds *[]byte for large replies, whose growth by append cost more than reading their rows.
+var largeBuffers sync.Pool
+
+// growBuffer moves the replies to a buffer of at least capacity bytes.
+func (r *responder) growBuffer(capacity int) {
+	if cap(r.buffer) >= capacity {
+		return
+	}
+	grown, _ := largeBuffers.Get().(*[]byte)
+	if grown == nil || cap(*grown) < capacity {
+		grown = new(make([]byte, 0, 2*capacity))
+	}
+	r.buffer = append((*grown)[:0], r.buffer...)
+}
+
+// recycleBuffer gives up a buffer that is no longer charged.
+func (r *responder) recycleBuffer() {
+	if buffer := r.buffer; cap(buffer) >= freeBufferBytes && cap(buffer) <= maxPooledBufferBytes {
+		largeBuffers.Put(&buffer)
+	}
+	r.buffer, r.reservedBytes = nil, 0
 }
 
 // needsFlush is called after each request.
@@ -70,7 +97,7 @@ func (r *responder) reset() {
 	r.buffer = r.buffer[:0]
 	if r.reservedBytes > 0 {
 		r.memory.Release(r.reservedBytes)
-		r.buffer, r.reservedBytes = nil, 0
+		r.recycleBuffer()
 	}
 	if r.followerReadCount > 0 {
 		r.service.metrics.followerReads.Add(float64(r.followerReadCount))

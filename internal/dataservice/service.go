@@ -157,15 +157,11 @@ func (s *Service) Connect() net.Conn {
 	return clientEnd
 }
 
-// ReadInline implements client.LocalNode.
+// ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
 func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool) {
-	if isLargeRead(request) {
-		return buffer, false
-	}
 	inline := s.inlineResponders.Get().(*responder)
-	inline.buffer = buffer
 	isAnswered := inline.tryRead(0, request)
-	buffer, inline.buffer = inline.buffer, nil
+	buffer = append(buffer, inline.buffer...)
 	inline.reset()
 	s.inlineResponders.Put(inline)
 	return buffer, isAnswered
