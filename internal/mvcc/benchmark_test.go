@@ -221,4 +221,11 @@ func BenchmarkEngineWrite(b *testing.B) {
 	}
 	b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(overloadedCount)/float64(b.N), "overloaded/op")
+
+	const readCount = 20_000
+	get, reply, readStart := newGet(NewStore(storage), newKeySequence(false, 2), 1), replyWriter{}, time.Now()
+	for index := range readCount {
+		requireNoError(b, get(index, &reply))
+	}
+	b.ReportMetric(float64(time.Since(readStart))/readCount, "ns/later-read")
 }

@@ -70,7 +70,8 @@ func appendNextPrefix(buffer, prefix []byte) []byte {
 
 func (e *Engine) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          e.config.FS,
+		FS:                          bufferingFS{e.config.FS},
+		BytesPerSync:                2 << 20,
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		ErrorIfNotExists:            e.config.MustExist,
@@ -78,7 +79,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		CacheSize:                   e.config.MemoryBytes, // Pebble charges memtables to the cache
 		MemTableSize:                e.config.getMemTableBytes(),
 		MemTableStopWritesThreshold: stallMemTableCount,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                4096,
