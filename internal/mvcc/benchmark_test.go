@@ -57,7 +57,7 @@ func (w *replyWriter) WriteRow(key, value []byte, _ hlc.Timestamp) {
 
 func loadBenchmarkEngine(b *testing.B) engine.Engine {
 	storage := openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20)
-	putKeys(b, NewStore(storage), 0, *benchmarkKeyCount, benchmarkValueBytes, 1)
+	putKeys(b, NewStore(storage), *benchmarkKeyCount, benchmarkValueBytes, 1)
 	requireNoError(b, storage.Flush())
 	return storage
 }

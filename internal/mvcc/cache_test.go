@@ -191,11 +191,11 @@ func compareRandomRead(t *testing.T, random *rand.Rand, cached, uncached *Store,
 	}
 }
 
-func putKeys(t testing.TB, store *Store, start, end, valueBytes int, at hlc.Timestamp) {
+func putKeys(t testing.TB, store *Store, keyCount, valueBytes int, at hlc.Timestamp) {
 	t.Helper()
 	batch, value := store.NewBatch(), make([]byte, valueBytes)
 	source := rand.NewChaCha8([32]byte{})
-	for index := start; index < end; index++ {
+	for index := range keyCount {
 		_, _ = source.Read(value)
 		batch.Put(formatKey(index), value, at)
 		if index%1000 == 0 {
@@ -219,7 +219,7 @@ func countEngineReads(store *Store, read func()) uint64 {
 func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
 	store, key := newCachedStore(t, memengine.New(), 64<<20), formatKey(0)
 	requireRows(t, getKey(t, store, key, 1), nil)
-	putKeys(t, store, 0, 1, 0, 1)
+	putKeys(t, store, 1, 0, 1)
 	getKey(t, store, key, 1)
 	const versionCount, interval = 100_000, hlc.Timestamp(100 * time.Microsecond)
 	batch := store.NewBatch()
@@ -236,7 +236,7 @@ func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
 
 func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 	store := newCachedStore(t, memengine.New(), 1<<20)
-	putKeys(t, store, 0, 1000, 16, 1)
+	putKeys(t, store, 1000, 16, 1)
 	requireEqual(t, len(scanAll(t, store, 1)), 1000)
 	batch := store.NewBatch()
 	for index := range 990 {
@@ -257,7 +257,7 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 func TestHotKeysSurviveEviction(t *testing.T) {
 	store := newCachedStore(t, memengine.New(), 1<<20)
 	const keyCount, hotKeyCount = 30_000, 100
-	putKeys(t, store, 0, keyCount, 256, 1)
+	putKeys(t, store, keyCount, 256, 1)
 	var hotMissCount uint64
 	for index := range keyCount {
 		getKey(t, store, formatKey(index), 1)
@@ -272,8 +272,8 @@ func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
 	storage := openPebble(t)
 	store := newCachedStore(t, storage, 128<<20)
 	const keyCount = 140_000
-	putKeys(t, store, 0, keyCount, 1, 1)
-	putKeys(t, store, 0, 3, meta.MaxValueBytes, 2)
+	putKeys(t, store, keyCount, 1, 1)
+	putKeys(t, store, 3, meta.MaxValueBytes, 2)
 	for index := 0; index < keyCount; index += maxRunKeyCount {
 		requireEqual(t, len(getKey(t, store, formatKey(index), 2)), 1)
 	}
