@@ -84,7 +84,8 @@ func NewReader(input io.Reader, options InputOptions) (*Reader, error) {
 			decoder = charset.NewDecoder()
 		}
 	}
-	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(decoder)), lookaheadBytes)
+	// A transform.Reader would read the input only 4 KiB at a time.
+	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(input, lookaheadBytes), unicode.BOMOverride(decoder)), lookaheadBytes)
 	start, err := text.Peek(lookaheadBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

@@ -159,3 +159,25 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkReader(b *testing.B) {
+	const rowCount = 100_000
+	notes := strings.Repeat("x", 200)
+	for name, input := range map[string]string{
+		"csv":   "key,status,origin,notes\n" + strings.Repeat(`shipment/0000000042,in transit,"Houston, TX",`+notes+"\n", rowCount),
+		"jsonl": strings.Repeat(`{"key":"shipment/0000000042","value":"{\"status\":\"in transit\",\"notes\":\"`+notes+`\"}"}`+"\n", rowCount),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				reader, err := NewReader(strings.NewReader(input), InputOptions{})
+				for err == nil {
+					_, err = reader.ReadRow()
+				}
+				if !errors.Is(err, io.EOF) {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.N*rowCount)/b.Elapsed().Seconds(), "rows/s")
+		})
+	}
+}
