@@ -61,6 +61,19 @@ Every run ended with replicas and leases within 5% of even. The longest call was
 Repair, decommission and doubling copy almost nothing twice. A single join into a large cluster copies 1.7 to 2.4 times the node's share: with seven
 copysets it has few donors, which then have to be refilled. That is the price of the peer bound. Large doublings are limited by the 4,096 orders in flight.
 
+### On node processes
+
+`TestNodeProcessesGrowRepairAndShrink` with larger constants, the demo's round trips and clock offsets, ten keys per range, no client load, and the decommissions started together.
+One run each, on one busy 32-core machine. Each time runs until every range has one voter per region, and replicas and leases are within 15% of even.
+
+| Nodes / ranges | Doubling, from the first join | One node killed, with a 10 s dead node timeout | Decommissioning the other new nodes |
+|---|---|---|---|
+| 9 / 5,000 | 12.5 s | 12.8 s | 7.1 s |
+| 30 / 16,700 | 21.7 s | 12.6 s | 10.8 s |
+
+The very first run, with three nodes, left one range on the killed node for two minutes. It did not recur in eight runs after the store began to publish a range
+whenever a node starts to serve it. An order that kept going to the dead leaseholder would explain it, but we did not confirm that.
+
 ### What went wrong
 
 - **Peers during a move.** The first version bounded only the final peers. A moving range has its old and new replicas at once: when three nodes joined
