@@ -170,51 +170,51 @@ func (d etcdDriver) GetTimestamp(offset time.Duration) hlc.Timestamp {
 	return hlc.Timestamp(response.Header.Revision + 1)
 }
 
-func (d etcdDriver) StartRead(call *workload.ReadCall) {
-	go func() { call.Finish(d.readKeys(call)) }()
+func (d etcdDriver) StartRead(request *workload.ReadRequest, receiver workload.ReadReceiver) {
+	workload.StartBlockingRead(request, receiver, d.readKeys)
 }
 
-func (d etcdDriver) readKeys(call *workload.ReadCall) error {
+func (d etcdDriver) readKeys(request *workload.ReadRequest, answer *workload.ReadAnswer) error {
 	ctx, cancel := context.WithTimeout(context.Background(), workload.DefaultTimeout)
 	defer cancel()
 	var options []clientv3.OpOption
-	if call.Mode != meta.ReadStrong {
+	if request.Mode != meta.ReadStrong {
 		options = append(options, clientv3.WithSerializable())
 	}
-	if len(call.Keys) > 1 {
-		return d.readInTransaction(ctx, call, options)
+	if len(request.Keys) > 1 {
+		return d.readInTransaction(ctx, request, answer, options)
 	}
-	key := call.Span.Start
-	if call.IsScan {
-		options = append(options, clientv3.WithRange(string(call.Span.End)))
+	key := request.Span.Start
+	if request.IsScan {
+		options = append(options, clientv3.WithRange(string(request.Span.End)))
 	} else {
-		key = call.Keys[0]
+		key = request.Keys[0]
 	}
 	response, err := d.member.Get(ctx, string(key), options...)
 	if err != nil {
 		return err
 	}
-	call.AddPage(hlc.Timestamp(response.Header.Revision))
+	answer.AddPage(hlc.Timestamp(response.Header.Revision))
 	for _, item := range response.Kvs {
-		call.AddRow(item.Key, item.Value, hlc.Timestamp(item.ModRevision))
+		answer.AddRow(item.Key, item.Value, hlc.Timestamp(item.ModRevision))
 	}
 	return nil
 }
 
 // readInTransaction serves the read-back, which is the only read of several keys.
-func (d etcdDriver) readInTransaction(ctx context.Context, call *workload.ReadCall, options []clientv3.OpOption) error {
+func (d etcdDriver) readInTransaction(ctx context.Context, request *workload.ReadRequest, answer *workload.ReadAnswer, options []clientv3.OpOption) error {
 	var gets []clientv3.Op
-	for _, key := range call.Keys {
+	for _, key := range request.Keys {
 		gets = append(gets, clientv3.OpGet(string(key), options...))
 	}
 	response, err := d.member.Txn(ctx).Then(gets...).Commit()
 	if err != nil {
 		return err
 	}
-	call.AddPage(hlc.Timestamp(response.Header.Revision))
+	answer.AddPage(hlc.Timestamp(response.Header.Revision))
 	for _, get := range response.Responses {
 		for _, item := range get.GetResponseRange().Kvs {
-			call.AddRow(item.Key, item.Value, hlc.Timestamp(item.ModRevision))
+			answer.AddRow(item.Key, item.Value, hlc.Timestamp(item.ModRevision))
 		}
 	}
 	return nil

@@ -1,13 +1,16 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/checker"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
 // Driver sends the requests of one region's clients. Its methods are safe for concurrent use and
@@ -15,12 +18,13 @@ import (
 type Driver interface {
 	// GetTimestamp returns the store's timestamp of the present plus offset.
 	GetTimestamp(offset time.Duration) hlc.Timestamp
-	StartRead(call *ReadCall)
+	// StartRead may use request only until it returns.
+	StartRead(request *ReadRequest, receiver ReadReceiver)
 	StartWrite(call *WriteCall)
 }
 
-// ReadCall is a get of Keys or, if IsScan is true, a scan of all of Span, which holds at most RowLimit rows.
-type ReadCall struct {
+// ReadRequest is a get of Keys or, if IsScan is true, a scan of all of Span, which holds at most RowLimit rows.
+type ReadRequest struct {
 	Keys     [][]byte
 	IsScan   bool
 	Span     meta.Span
@@ -29,53 +33,87 @@ type ReadCall struct {
 	// Bound is the timestamp for meta.ReadExact, and the minimum timestamp for meta.ReadBounded.
 	Bound hlc.Timestamp
 	Route client.Route
-
-	// The driver fills in the answer with AddPage and AddRow, and then calls Finish.
-	// The rows must stay valid until Finish returns, and the call is reused afterwards.
-	Finish func(error)
-
-	region    meta.Region
-	timestamp hlc.Timestamp
-	rows      []checker.Row
-	routing   routingOutcome
+	// buffer holds the bytes of Keys and Span.
+	buffer []byte
 }
 
-// routingOutcome is a read's contribution to the follower hit fraction. Higher values dominate.
-type routingOutcome uint8
+func (r *ReadRequest) setKeys(shape sample.KeyShape, keys []sample.KeyIndex, isScan bool) {
+	r.Keys, r.buffer, r.IsScan, r.Span, r.RowLimit = r.Keys[:0], r.buffer[:0], isScan, meta.Span{}, len(keys)
+	formatKey := func(key sample.KeyIndex) []byte {
+		start := len(r.buffer)
+		r.buffer = shape.AppendKey(r.buffer, key)
+		return r.buffer[start:len(r.buffer):len(r.buffer)]
+	}
+	if isScan {
+		r.Span = meta.Span{Start: formatKey(keys[0]), End: formatKey(keys[len(keys)-1] + 1)}
+		return
+	}
+	for _, key := range keys {
+		r.Keys = append(r.Keys, formatKey(key))
+	}
+}
 
-const (
-	// routingExcluded is a read that no follower of the client's region should have served.
-	routingExcluded routingOutcome = iota
-	routingHit
-	routingMiss
-)
+// getPageLimit returns the row limit for the page of a scan that follows answer.
+func (r *ReadRequest) getPageLimit(answer *ReadAnswer) int {
+	return min(r.RowLimit-len(answer.rows), client.MaxScanLimit)
+}
+
+func (r *ReadRequest) needsNextPage(answer *ReadAnswer, cursor string) bool {
+	return cursor != "" && r.getPageLimit(answer) > 0
+}
+
+// ReadReceiver takes the result of one read.
+type ReadReceiver interface {
+	// FinishRead ignores answer if err is not nil, and does not keep it.
+	FinishRead(answer *ReadAnswer, err error)
+}
+
+// ReadAnswer accumulates the replies to a ReadRequest.
+type ReadAnswer struct {
+	timestamp hlc.Timestamp
+	rows      []checker.Row
+	servedBy  []client.ServedBy
+}
+
+var answerPool = sync.Pool{New: func() any { return &ReadAnswer{} }}
+
+func acquireAnswer() *ReadAnswer { return answerPool.Get().(*ReadAnswer) }
+
+// deliverTo passes an answer from acquireAnswer to receiver, and releases it.
+func (a *ReadAnswer) deliverTo(receiver ReadReceiver, err error) {
+	receiver.FinishRead(a, err)
+	clear(a.rows)
+	a.timestamp, a.rows, a.servedBy = 0, a.rows[:0], a.servedBy[:0]
+	answerPool.Put(a)
+}
 
 // AddPage records the timestamp of one reply, and the replicas that served it.
-func (c *ReadCall) AddPage(timestamp hlc.Timestamp, servedBy ...client.ServedBy) {
-	if c.timestamp != 0 && c.timestamp != timestamp {
+func (a *ReadAnswer) AddPage(timestamp hlc.Timestamp, servedBy ...client.ServedBy) {
+	if a.timestamp != 0 && a.timestamp != timestamp {
 		// The checker rejects this timestamp, as it must a scan whose pages disagree.
 		timestamp = -1
 	}
-	c.timestamp = timestamp
-	for _, replica := range servedBy {
-		switch {
-		case replica.Region == c.region && replica.Role == client.RoleLeaseholder:
-		case replica.Region == c.region && replica.IsFirstAttempt:
-			c.routing = max(c.routing, routingHit)
-		default:
-			c.routing = routingMiss
-		}
+	a.timestamp, a.servedBy = timestamp, append(a.servedBy, servedBy...)
+}
+
+// AddRow appends a row without copying it.
+func (a *ReadAnswer) AddRow(key, value []byte, timestamp hlc.Timestamp) {
+	a.rows = append(a.rows, checker.Row{Key: key, Value: value, Timestamp: timestamp})
+}
+
+// StartBlockingRead implements Driver.StartRead by calling read with a copy of request, on a new goroutine.
+func StartBlockingRead(request *ReadRequest, receiver ReadReceiver, read func(*ReadRequest, *ReadAnswer) error) {
+	clone := *request
+	clone.buffer, clone.Span = nil, meta.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}
+	clone.Keys = make([][]byte, len(request.Keys))
+	for i, key := range request.Keys {
+		clone.Keys[i] = bytes.Clone(key)
 	}
+	go func() {
+		answer := acquireAnswer()
+		answer.deliverTo(receiver, read(&clone, answer))
+	}()
 }
-
-// AddRow appends a row to the answer, without copying it.
-func (c *ReadCall) AddRow(key, value []byte, timestamp hlc.Timestamp) {
-	c.rows = append(c.rows, checker.Row{Key: key, Value: value, Timestamp: timestamp})
-}
-
-func (c *ReadCall) getPageLimit() int { return min(c.RowLimit-len(c.rows), client.MaxScanLimit) }
-
-func (c *ReadCall) needsNextPage(cursor string) bool { return cursor != "" && c.getPageLimit() > 0 }
 
 // WriteCall is a batch of independent writes.
 type WriteCall struct {

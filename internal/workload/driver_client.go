@@ -23,49 +23,55 @@ type clientDriver struct {
 	clusterClock
 }
 
-func (d clientDriver) StartRead(call *ReadCall) {
-	options := client.ReadOptions{Route: call.Route}
-	switch call.Mode {
+func getReadOptions(request *ReadRequest) client.ReadOptions {
+	options := client.ReadOptions{Route: request.Route}
+	switch request.Mode {
 	case meta.ReadExact:
-		options.Timestamp = call.Bound
+		options.Timestamp = request.Bound
 	case meta.ReadBounded:
-		options.MinTimestamp = call.Bound
+		options.MinTimestamp = request.Bound
 	case meta.ReadStrong:
 	}
-	if len(call.Keys) != 1 {
-		go func(options client.ReadOptions) { call.Finish(d.readPages(call, options)) }(options)
+	return options
+}
+
+func (d clientDriver) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	if len(request.Keys) != 1 {
+		StartBlockingRead(request, receiver, d.readPages)
 		return
 	}
-	d.client.GetAsync(call.Keys[0], options, func(result client.GetResult, err error) {
-		call.AddPage(result.ReadTimestamp, result.ServedBy)
+	d.client.GetAsync(request.Keys[0], getReadOptions(request), func(result client.GetResult, err error) {
+		answer := acquireAnswer()
+		answer.AddPage(result.ReadTimestamp, result.ServedBy)
 		if result.IsFound {
-			call.AddRow(result.Key, result.Value, result.Timestamp)
+			answer.AddRow(result.Key, result.Value, result.Timestamp)
 		}
-		call.Finish(err)
+		answer.deliverTo(receiver, err)
 	})
 }
 
-func (d clientDriver) readPages(call *ReadCall, options client.ReadOptions) error {
-	scan := client.ScanRequest{Start: call.Span.Start, End: call.Span.End, Limit: call.getPageLimit()}
+func (d clientDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
+	options := getReadOptions(request)
+	scan := client.ScanRequest{Start: request.Span.Start, End: request.Span.End, Limit: request.getPageLimit(answer)}
 	for {
 		var page client.ReadResult
 		var err error
-		if call.IsScan {
+		if request.IsScan {
 			page, err = d.client.ScanPage(context.Background(), scan, options)
 		} else {
-			page, err = d.client.GetMany(context.Background(), call.Keys, options)
+			page, err = d.client.GetMany(context.Background(), request.Keys, options)
 		}
 		if err != nil {
 			return err
 		}
-		call.AddPage(page.ReadTimestamp, page.ServedBy...)
+		answer.AddPage(page.ReadTimestamp, page.ServedBy...)
 		for _, item := range page.Items {
-			call.AddRow(item.Key, item.Value, item.Timestamp)
+			answer.AddRow(item.Key, item.Value, item.Timestamp)
 		}
-		if !call.needsNextPage(page.Cursor) {
+		if !request.needsNextPage(answer, page.Cursor) {
 			return nil
 		}
-		scan = client.ScanRequest{Limit: call.getPageLimit(), Cursor: page.Cursor}
+		scan = client.ScanRequest{Limit: request.getPageLimit(answer), Cursor: page.Cursor}
 	}
 }
 

@@ -28,14 +28,13 @@ type grpcDriver struct {
 	timeout  time.Duration
 }
 
-func (d *grpcDriver) StartRead(call *ReadCall) {
-	go func() {
-		if err := d.readPages(call, d.gateways[rand.N(len(d.gateways))]); err != nil {
-			call.Finish(apiconvert.FromStatus(err))
-			return
+func (d *grpcDriver) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	StartBlockingRead(request, receiver, func(request *ReadRequest, answer *ReadAnswer) error {
+		if err := d.readPages(request, answer); err != nil {
+			return apiconvert.FromStatus(err)
 		}
-		call.Finish(nil)
-	}()
+		return nil
+	})
 }
 
 type grpcPage interface {
@@ -44,43 +43,44 @@ type grpcPage interface {
 	GetServedBy() []*tidemarkv1.ServedBy
 }
 
-func (d *grpcDriver) readPages(call *ReadCall, gateway tidemarkv1.KVClient) error {
+func (d *grpcDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
+	gateway := d.gateways[rand.N(len(d.gateways))]
 	ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
 	defer cancel()
-	options := &tidemarkv1.ReadOptions{Route: grpcRoutes[call.Route]}
-	switch call.Mode {
+	options := &tidemarkv1.ReadOptions{Route: grpcRoutes[request.Route]}
+	switch request.Mode {
 	case meta.ReadExact:
-		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(call.Bound)}
+		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(request.Bound)}
 	case meta.ReadBounded:
-		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(call.Bound)}
+		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(request.Bound)}
 	case meta.ReadStrong:
 	}
-	if !call.IsScan {
-		page, err := gateway.Get(ctx, &tidemarkv1.GetRequest{Keys: call.Keys, Options: options})
-		addGRPCPage(call, page)
+	if !request.IsScan {
+		page, err := gateway.Get(ctx, &tidemarkv1.GetRequest{Keys: request.Keys, Options: options})
+		addGRPCPage(answer, page)
 		return err
 	}
-	for request := (&tidemarkv1.ScanRequest{Start: call.Span.Start, End: call.Span.End}); ; {
-		request.Limit, request.Options = uint32(call.getPageLimit()), options
-		page, err := gateway.Scan(ctx, request)
-		addGRPCPage(call, page)
-		if !call.needsNextPage(page.GetCursor()) {
+	for scan := (&tidemarkv1.ScanRequest{Start: request.Span.Start, End: request.Span.End}); ; {
+		scan.Limit, scan.Options = uint32(request.getPageLimit(answer)), options
+		page, err := gateway.Scan(ctx, scan)
+		addGRPCPage(answer, page)
+		if !request.needsNextPage(answer, page.GetCursor()) {
 			return err
 		}
-		request = &tidemarkv1.ScanRequest{Cursor: page.GetCursor()}
+		scan = &tidemarkv1.ScanRequest{Cursor: page.GetCursor()}
 	}
 }
 
-func addGRPCPage(call *ReadCall, page grpcPage) {
+func addGRPCPage(answer *ReadAnswer, page grpcPage) {
 	var servedBy []client.ServedBy
 	for _, replica := range page.GetServedBy() {
 		servedBy = append(servedBy, client.ServedBy{
 			Region: meta.Region(replica.GetRegion()), Role: client.Role(replica.GetRole()), IsFirstAttempt: replica.GetIsFirstAttempt(),
 		})
 	}
-	call.AddPage(hlc.Timestamp(page.GetReadTimestamp()), servedBy...)
+	answer.AddPage(hlc.Timestamp(page.GetReadTimestamp()), servedBy...)
 	for _, item := range page.GetItems() {
-		call.AddRow(item.GetKey(), item.GetValue(), hlc.Timestamp(item.GetTimestamp()))
+		answer.AddRow(item.GetKey(), item.GetValue(), hlc.Timestamp(item.GetTimestamp()))
 	}
 }
 

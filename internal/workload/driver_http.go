@@ -56,30 +56,30 @@ type httpWrite struct {
 	IfTimestamp *hlc.Timestamp `json:"if_timestamp,string,omitempty"`
 }
 
-func (d *httpDriver) StartRead(call *ReadCall) {
-	go func() { call.Finish(d.readPages(call)) }()
+func (d *httpDriver) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	StartBlockingRead(request, receiver, d.readPages)
 }
 
-func (d *httpDriver) readPages(call *ReadCall) error {
-	path, query := "/v1/get", url.Values{"route": {string(call.Route)}}
-	switch call.Mode {
+func (d *httpDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
+	path, query := "/v1/get", url.Values{"route": {string(request.Route)}}
+	switch request.Mode {
 	case meta.ReadExact:
-		query.Set("timestamp", call.Bound.String())
+		query.Set("timestamp", request.Bound.String())
 	case meta.ReadBounded:
-		query.Set("min_timestamp", call.Bound.String())
+		query.Set("min_timestamp", request.Bound.String())
 	case meta.ReadStrong:
 	}
-	for _, key := range call.Keys {
+	for _, key := range request.Keys {
 		query.Add("key", string(key))
 	}
-	if call.IsScan {
+	if request.IsScan {
 		path = "/v1/scan"
-		query.Set("start", string(call.Span.Start))
-		query.Set("end", string(call.Span.End))
+		query.Set("start", string(request.Span.Start))
+		query.Set("end", string(request.Span.End))
 	}
 	for {
-		if call.IsScan {
-			query.Set("limit", strconv.Itoa(call.getPageLimit()))
+		if request.IsScan {
+			query.Set("limit", strconv.Itoa(request.getPageLimit(answer)))
 		}
 		page, err := d.sendRequest(http.MethodGet, path, query, nil)
 		if err != nil {
@@ -89,14 +89,14 @@ func (d *httpDriver) readPages(call *ReadCall) error {
 		for _, replica := range page.ServedBy {
 			servedBy = append(servedBy, client.ServedBy{Region: replica.Region, Role: replica.Role, IsFirstAttempt: replica.IsFirstAttempt})
 		}
-		call.AddPage(page.ReadTimestamp, servedBy...)
+		answer.AddPage(page.ReadTimestamp, servedBy...)
 		for _, item := range page.Items {
-			call.AddRow([]byte(item.Key), []byte(item.Value), item.Timestamp)
+			answer.AddRow([]byte(item.Key), []byte(item.Value), item.Timestamp)
 		}
-		if !call.needsNextPage(page.Cursor) {
+		if !request.needsNextPage(answer, page.Cursor) {
 			return nil
 		}
-		query = url.Values{"route": {string(call.Route)}, "cursor": {page.Cursor}}
+		query = url.Values{"route": {string(request.Route)}, "cursor": {page.Cursor}}
 	}
 }
 

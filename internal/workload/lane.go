@@ -3,11 +3,12 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/checker"
+	"golang.org/x/sys/cpu"
+
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
 // CodeNotSent is the failure of a request that the generator could not send: too many were in flight,
@@ -16,26 +17,29 @@ const CodeNotSent meta.Code = "not_sent"
 
 // lane is a share of the reads or of the writes of one region.
 type lane struct {
-	run          *run
-	region       Region
-	startRequest startRequestFunc
-	// rate is this lane's share. load is the fraction of a pacer that it takes at its peak.
-	rate Rate
-	load float64
-	// laneCount is the number of lanes of this kind.
-	laneCount int
-	// slots holds one element for each request in flight.
+	run                *run
+	region             Region
+	index, regionIndex int
+	isWrite            bool
+	// rate is this lane's share, of laneCount. load is the fraction of a pacer that it takes at its peak.
+	rate        Rate
+	laneCount   int
+	load        float64
+	maxInFlight int
+	// slots holds one element for each request in flight. It is nil in an open loop.
 	slots chan struct{}
 
-	// These belong to the goroutine that sends. nextNanoseconds is the next scheduled start of an open loop.
+	// The remaining fields belong to the goroutine that sends.
+	_      cpu.CacheLinePad
+	source rand.PCG
+	random *rand.Rand
+	// nextNanoseconds is the next scheduled start of an open loop.
 	nextNanoseconds float64
-	random          *rand.Rand
-	sentCount       int
-
-	// mutex guards what the completions of requests update.
-	mutex        sync.Mutex
-	recorder     *checker.Recorder
-	measurements *requestMeasurements
+	// finishedCount is a lower bound, which is refreshed only when the lane seems to be at maxInFlight.
+	sentCount, finishedCount int
+	keys                     []sample.KeyIndex
+	request                  ReadRequest
+	_                        cpu.CacheLinePad
 }
 
 // requestTimes holds times since the start of the run.
@@ -44,15 +48,36 @@ type requestTimes struct {
 	scheduled, invoked time.Duration
 }
 
-// startRequestFunc sends a request, whose completion calls lane.releaseSlot.
-type startRequestFunc func(requestTimes)
+// startRequest sends a request, whose completion calls finishRequest.
+func (l *lane) startRequest(times requestTimes) {
+	l.sentCount++
+	if l.isWrite {
+		l.startWrite(times)
+	} else {
+		l.startRead(times)
+	}
+}
 
-func (l *lane) releaseSlot() { <-l.slots }
+// finishRequest records the outcome in local, which it unlocks.
+func (l *lane) finishRequest(local *sink, outcome requestOutcome) {
+	l.getMeasurements(local).recordRequest(l.run, outcome)
+	local.finishedCounts[l.index]++
+	l.run.sinks.unlockSink(local)
+	if l.slots != nil {
+		<-l.slots
+	}
+}
 
-// waitUntilIdle waits for the completion of all requests, and leaves the lane unable to send.
+func (l *lane) getMeasurements(local *sink) *requestMeasurements {
+	if l.isWrite {
+		return &local.regions[l.regionIndex].Writes
+	}
+	return &local.regions[l.regionIndex].Reads
+}
+
 func (l *lane) waitUntilIdle() {
-	for range cap(l.slots) {
-		l.slots <- struct{}{}
+	for l.run.sinks.countFinished(l.index) < l.sentCount {
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -61,39 +86,34 @@ func (l *lane) runClosedLoop(ctx context.Context) {
 		l.slots <- struct{}{}
 		now := l.run.getElapsed()
 		if now >= l.run.end {
-			l.releaseSlot()
 			return
 		}
-		l.sentCount++
 		l.startRequest(requestTimes{scheduled: now, invoked: now})
 	}
 }
 
-// sendDueRequests sends the requests that are scheduled up to now, at even intervals.
+// sendDueRequests sends the requests that are scheduled up to the last tick, at even intervals.
 // It returns the time of the next one, or the end of the run.
 func (l *lane) sendDueRequests() time.Duration {
 	now := l.run.getElapsed()
-	for {
+	lastTick := now.Truncate(l.run.config.PacingInterval)
+	for isCountFresh := false; ; {
 		scheduled := time.Duration(min(l.nextNanoseconds, float64(l.run.end)))
-		if scheduled > now || scheduled == l.run.end {
+		if scheduled > lastTick || scheduled == l.run.end {
 			return scheduled
 		}
-		l.sendOrDrop(requestTimes{scheduled: scheduled, invoked: now})
+		if l.sentCount-l.finishedCount >= l.maxInFlight && !isCountFresh {
+			l.finishedCount, isCountFresh = l.run.sinks.countFinished(l.index), true
+		}
+		times := requestTimes{scheduled: scheduled, invoked: now}
+		if l.sentCount-l.finishedCount < l.maxInFlight && now-scheduled <= l.run.config.Timeout {
+			l.startRequest(times)
+			isCountFresh = false
+		} else {
+			l.sentCount++
+			l.finishedCount++
+			l.finishRequest(l.run.sinks.lockSink(), requestOutcome{name: string(CodeNotSent), times: times, returned: now, code: CodeNotSent})
+		}
 		l.nextNanoseconds += float64(time.Second) / float64(l.rate) / l.run.spec.Burst.getFactor(scheduled)
 	}
-}
-
-func (l *lane) sendOrDrop(times requestTimes) {
-	if times.invoked-times.scheduled <= l.run.config.Timeout {
-		select {
-		case l.slots <- struct{}{}:
-			l.sentCount++
-			l.startRequest(times)
-			return
-		default:
-		}
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.measurements.recordRequest(l.run, requestOutcome{times: times, returned: times.invoked, code: CodeNotSent, name: string(CodeNotSent)})
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/checker"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
@@ -27,13 +26,11 @@ type readBack struct {
 	// lastSuccess is a time since the start of the run.
 	lastSuccess        atomic.Int64
 	unverifiedKeyCount atomic.Int64
-	mutex              sync.Mutex
-	recorder           *checker.Recorder
 }
 
 // runReadBack returns the number of keys that it could not read.
-func (r *run) runReadBack(recorder *checker.Recorder) int {
-	back := &readBack{run: r, recorder: recorder}
+func (r *run) runReadBack() int {
+	back := &readBack{run: r}
 	back.lastSuccess.Store(int64(r.getElapsed()))
 	batches := make(chan []sample.KeyIndex)
 	var workers sync.WaitGroup
@@ -90,20 +87,7 @@ func (b *readBack) verifyKeys(keys []sample.KeyIndex, regionIndex int) {
 }
 
 func (b *readBack) readKeys(keys []sample.KeyIndex, region Region) error {
-	read := &checkedRead{keys: keys}
-	read.prepareCall(b.run.spec.Keys, region.Name, false)
 	done := make(chan error, 1)
-	invoked := b.run.getElapsed()
-	read.Finish = func(err error) {
-		if err == nil {
-			answer := read.describeAnswer(b.run.getInterval(invoked, b.run.getElapsed()))
-			answer.IsReadBack = true
-			b.mutex.Lock()
-			b.recorder.RecordRead(&answer, func(sample.KeyIndex) {})
-			b.mutex.Unlock()
-		}
-		done <- err
-	}
-	region.Driver.StartRead(&read.ReadCall)
+	b.run.startStrongRead(region.Driver, keys, true, func(_ *ReadAnswer, err error) { done <- err })
 	return <-done
 }

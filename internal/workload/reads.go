@@ -1,11 +1,11 @@
 package workload
 
 import (
-	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/checker"
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
@@ -17,82 +17,44 @@ const (
 	minSampleFraction = 0.105
 )
 
-// checkedRead is a ReadCall with what the checker needs to know of it.
-type checkedRead struct {
-	ReadCall
-	keys      []sample.KeyIndex
-	keyBuffer []byte
-}
-
-// prepareCall sets up the call for r.keys.
-func (r *checkedRead) prepareCall(shape sample.KeyShape, region meta.Region, isScan bool) {
-	r.ReadCall = ReadCall{Keys: r.Keys[:0], rows: r.rows[:0], Finish: r.Finish, region: region, IsScan: isScan, Route: client.RouteNearest}
-	r.keyBuffer = r.keyBuffer[:0]
-	formatKey := func(key sample.KeyIndex) []byte {
-		start := len(r.keyBuffer)
-		r.keyBuffer = shape.AppendKey(r.keyBuffer, key)
-		return r.keyBuffer[start:len(r.keyBuffer):len(r.keyBuffer)]
-	}
-	if isScan {
-		r.Span = meta.Span{Start: formatKey(r.keys[0]), End: formatKey(r.keys[len(r.keys)-1] + 1)}
-		r.RowLimit = len(r.keys)
-		return
-	}
-	for _, key := range r.keys {
-		r.Keys = append(r.Keys, formatKey(key))
-	}
-}
-
-func (r *checkedRead) describeAnswer(interval checker.Interval) checker.Read {
-	return checker.Read{Interval: interval, Keys: r.keys, Mode: r.Mode, Bound: r.Bound, IsSampled: true, Timestamp: r.timestamp, Rows: r.rows}
-}
-
-// readLane sends the read mix.
-type readLane struct {
-	*lane
-	requests sync.Pool
-}
-
-type readRequest struct {
-	checkedRead
-	spec              *ReadSpec
-	times             requestTimes
+// pendingRead is all that passes from a lane to the completion of its read. It fits one cache line.
+type pendingRead struct {
+	lane  *lane
+	times requestTimes
+	bound hlc.Timestamp
+	// keys aliases singleKey if it has one element.
+	keys              []sample.KeyIndex
+	singleKey         [1]sample.KeyIndex
+	component         uint16
 	isSampled, isIdle bool
 }
 
-func newReadLane(base *lane) startRequestFunc {
-	l := &readLane{lane: base}
-	l.requests.New = func() any {
-		request := &readRequest{}
-		request.Finish = func(err error) { l.finishRead(request, err) }
-		return request
-	}
-	return l.startRead
-}
-
-func (l *readLane) startRead(times requestTimes) {
+func (l *lane) startRead(times requestTimes) {
 	component := l.run.readMix.drawComponent(l.random)
 	spec := &l.run.spec.Reads[component]
-	request := l.requests.Get().(*readRequest)
-	request.spec, request.times = spec, times
-	request.isSampled = l.random.Float64() < l.getSampleFraction(times.invoked)
-	request.keys, request.isIdle = l.run.readMix.samplers[component].drawKeys(request.keys, l.random, times.scheduled)
+	pending := &pendingRead{lane: l, times: times, component: uint16(component)}
+	pending.isSampled = l.random.Float64() < l.getSampleFraction(times.invoked)
+	l.keys, pending.isIdle = l.run.readMix.samplers[component].drawKeys(l.keys, l.random, times.scheduled)
 	if spec.AbsentFraction > 0 && spec.Operation == OperationGet {
-		for i, key := range request.keys {
+		for i, key := range l.keys {
 			if l.random.Float64() < spec.AbsentFraction {
-				request.keys[i] = key.GetGapKey()
+				l.keys[i] = key.GetGapKey()
 			}
 		}
 	}
-	request.prepareCall(l.run.spec.Keys, l.region.Name, spec.Operation == OperationScan)
+	pending.keys = append(pending.singleKey[:0], l.keys...)
+
+	request := &l.request
+	request.setKeys(l.run.spec.Keys, l.keys, spec.Operation == OperationScan)
 	request.Mode, request.Route = l.run.readModes[component], spec.Route
 	if request.Mode != meta.ReadStrong {
-		request.Bound = l.region.Driver.GetTimestamp(-spec.Staleness)
+		pending.bound = l.region.Driver.GetTimestamp(-spec.Staleness)
 	}
-	l.region.Driver.StartRead(&request.ReadCall)
+	request.Bound = pending.bound
+	l.region.Driver.StartRead(request, pending)
 }
 
-func (l *readLane) getSampleFraction(elapsed time.Duration) float64 {
+func (l *lane) getSampleFraction(elapsed time.Duration) float64 {
 	laneRate := float64(l.rate)
 	if l.rate == MaxRate {
 		laneRate = float64(l.sentCount) / max(elapsed.Seconds(), 0.1)
@@ -100,26 +62,70 @@ func (l *readLane) getSampleFraction(elapsed time.Duration) float64 {
 	return max(maxUnsampledRate/(laneRate*float64(l.laneCount*l.run.config.Generator.Count)), minSampleFraction)
 }
 
-func (l *readLane) finishRead(request *readRequest, err error) {
-	outcome := requestOutcome{
-		name: request.spec.Name, times: request.times, returned: l.run.getElapsed(),
-		code: getErrorCode(err, meta.CodeUnavailable), isIdle: request.isIdle,
-	}
-	if request.Mode != meta.ReadStrong && request.Route != client.RouteLeaseholder {
-		outcome.routing = request.routing
-		if err != nil {
-			outcome.routing = routingMiss
+// FinishRead implements ReadReceiver.
+func (p *pendingRead) FinishRead(answer *ReadAnswer, err error) {
+	r := p.lane.run
+	spec, mode := &r.spec.Reads[p.component], r.readModes[p.component]
+	outcome := requestOutcome{name: spec.Name, times: p.times, returned: r.getElapsed(), code: getErrorCode(err, meta.CodeUnavailable), isIdle: p.isIdle}
+	if mode != meta.ReadStrong && spec.Route != client.RouteLeaseholder {
+		outcome.routing = routingMiss
+		if err == nil {
+			outcome.routing = classifyRouting(answer.servedBy, p.lane.region.Name)
 		}
 	}
-	l.mutex.Lock()
-	l.measurements.recordRequest(l.run, outcome)
+	local := r.sinks.lockSink()
 	if err == nil {
-		answer := request.describeAnswer(l.run.getInterval(request.times.invoked, outcome.returned))
-		answer.IsSampled = request.isSampled
-		l.recorder.RecordRead(&answer, l.run.readBackKeys.addKey)
+		local.recorder.RecordRead(&checker.Read{
+			Interval: r.getInterval(p.times.invoked, outcome.returned), Keys: p.keys, Mode: mode, Bound: p.bound,
+			IsSampled: p.isSampled, Timestamp: answer.timestamp, Rows: answer.rows,
+		}, r.readBackKeys.addKey)
 	}
-	l.mutex.Unlock()
-	clear(request.rows)
-	l.requests.Put(request)
-	l.releaseSlot()
+	p.lane.finishRequest(local, outcome)
+}
+
+// routingOutcome is a read's contribution to the follower hit fraction.
+type routingOutcome uint8
+
+const (
+	// routingExcluded is a read that no follower of the client's region should have served.
+	routingExcluded routingOutcome = iota
+	routingHit
+	routingMiss
+)
+
+func classifyRouting(servedBy []client.ServedBy, region meta.Region) routingOutcome {
+	outcome := routingExcluded
+	for _, replica := range servedBy {
+		switch {
+		case replica.Region == region && replica.Role == client.RoleLeaseholder:
+		case replica.Region == region && replica.IsFirstAttempt:
+			outcome = routingHit
+		default:
+			return routingMiss
+		}
+	}
+	return outcome
+}
+
+// readReceiverFunc adapts a function to ReadReceiver.
+type readReceiverFunc func(*ReadAnswer, error)
+
+func (f readReceiverFunc) FinishRead(answer *ReadAnswer, err error) { f(answer, err) }
+
+// startStrongRead sends a read that is recorded in the history and not measured, and passes its answer on to done.
+func (r *run) startStrongRead(driver Driver, keys []sample.KeyIndex, isReadBack bool, done readReceiverFunc) {
+	request := &ReadRequest{Mode: meta.ReadStrong, Route: client.RouteNearest}
+	request.setKeys(r.spec.Keys, keys, false)
+	invoked := r.getElapsed()
+	driver.StartRead(request, readReceiverFunc(func(answer *ReadAnswer, err error) {
+		if err == nil {
+			local := r.sinks.lockSink()
+			local.recorder.RecordRead(&checker.Read{
+				Interval: r.getInterval(invoked, r.getElapsed()), Keys: keys, Mode: meta.ReadStrong,
+				IsReadBack: isReadBack, IsSampled: true, Timestamp: answer.timestamp, Rows: answer.rows,
+			}, r.readBackKeys.addKey)
+			r.sinks.unlockSink(local)
+		}
+		done(answer, err)
+	}))
 }

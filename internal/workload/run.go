@@ -3,7 +3,7 @@
 // A run has lanes, each of which sends a share of one region's reads or writes
 // through a Driver. In an open loop a lane follows a fixed schedule, and latency counts from the
 // scheduled start, so a stalled store cannot slow its own measurement down. Completions update
-// the lane's histograms and its checker.Recorder. After the load the run reads back every written
+// the histograms and the checker.Recorder of a sink. After the load the run reads back every written
 // key, and checks the history.
 package workload
 
@@ -16,11 +16,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/cpu"
 
 	"github.com/tidemark-db/tidemark/internal/checker"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -31,10 +31,10 @@ const (
 	// fenceOffset is how far the timestamp of an earlier write may be ahead of the generator's clock.
 	fenceOffset = time.Second
 	// These rates take about half of a core, and are the capacity of one pacer.
-	maxLaneReadRate  = 170_000
-	maxLaneWriteRate = 50_000
-	minLaneSlots     = 1 << 10
-	maxLaneSlots     = 1 << 17
+	maxPacerReadRate  = 130_000
+	maxPacerWriteRate = 50_000
+	minLaneInFlight   = 1 << 10
+	maxLaneInFlight   = 1 << 17
 )
 
 // run is the state that all lanes share.
@@ -46,12 +46,16 @@ type run struct {
 	readModes         []meta.ReadMode
 	readMix, writeMix operationMix
 	writer            sample.WriterID
-	nextSequence      atomic.Uint32
+	sinks             *sinkSet
 	readBackKeys      keyBitmap
 
 	origin time.Time
 	// end is the time since origin before which requests are scheduled.
 	end time.Duration
+
+	_            cpu.CacheLinePad
+	nextSequence atomic.Uint32
+	_            cpu.CacheLinePad
 }
 
 // Run generates the load and returns its report. A wrong answer is no error: see Report.ViolationCount.
@@ -81,7 +85,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		loadErr = config.BeforeReadBack(ctx)
 	}
 	if loadErr == nil {
-		measured.UnverifiedKeyCount = r.runReadBack(history.NewRecorder())
+		measured.UnverifiedKeyCount = r.runReadBack()
 	}
 	attachment, err := json.Marshal(measured)
 	recorded, finishErr := history.Finish(attachment)
@@ -185,13 +189,14 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 		GeneratorCount: r.config.Generator.Count, KeyCount: r.space.keyCount,
 		RangeCount: len(r.space.rangeStarts), WrittenRangeCount: len(r.space.written.firstKeys),
 	}
-	readLanes := r.createLanes(history, r.config.ReadsPerSecond, maxLaneReadRate, 0, newReadLane)
-	writeLanes := r.createLanes(history, r.config.WritesPerSecond, maxLaneWriteRate, len(readLanes), newWriteLane)
+	lanes := r.appendLanes(nil, r.config.ReadsPerSecond, false)
+	lanes = r.appendLanes(lanes, r.config.WritesPerSecond, true)
+	r.sinks = newSinkSet(history, len(r.config.Target.Regions), len(lanes))
 
 	r.origin = time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	var openLanes []*lane
-	for _, l := range slices.Concat(readLanes, writeLanes) {
+	for _, l := range lanes {
 		if l.rate != MaxRate {
 			openLanes = append(openLanes, l)
 			continue
@@ -210,42 +215,45 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 	})
 	err := group.Wait()
 
-	for _, l := range readLanes {
+	for _, l := range lanes {
 		l.waitUntilIdle()
-		measured.getRegion(l.region.Name).Reads.merge(l.measurements)
 	}
-	for _, l := range writeLanes {
-		l.waitUntilIdle()
-		measured.getRegion(l.region.Name).Writes.merge(l.measurements)
+	for _, each := range r.sinks.sinks {
+		for i, region := range r.config.Target.Regions {
+			measured.getRegion(region.Name).merge(&each.regions[i])
+		}
 	}
 	return measured, err
 }
 
-// createLanes divides rate among the regions. firstStream numbers the lanes' random sequences.
-func (r *run) createLanes(history *checker.HistoryWriter, rate, maxLaneRate Rate, firstStream int, newSender func(*lane) startRequestFunc) []*lane {
-	regions := r.config.Target.Regions
-	var laneCount, slotCount int
-	laneRate, burstFactor := rate, max(r.spec.Burst.Factor, 1)
-	if rate == MaxRate {
-		laneCount = len(regions) * max(runtime.GOMAXPROCS(0)/(3*len(regions)), 1)
-		slotCount = max(r.config.Concurrency/laneCount, 1)
-	} else if rate > 0 {
-		laneCount = len(regions) * min(int(math.Ceil(burstFactor*float64(rate/maxLaneRate)/float64(len(regions)))), runtime.GOMAXPROCS(0))
-		laneRate = rate / Rate(laneCount)
-		peakCount := float64(laneRate) * burstFactor * 2 * r.config.Timeout.Seconds()
-		slotCount = int(min(max(peakCount, minLaneSlots), maxLaneSlots))
+// appendLanes divides rate among the regions.
+func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
+	if rate == 0 {
+		return lanes
 	}
-	lanes := make([]*lane, laneCount)
-	for i := range lanes {
-		stream := uint64(r.config.Generator.Index)<<32 | uint64(1+firstStream+i)
-		lanes[i] = &lane{
-			run: r, region: regions[i%len(regions)], rate: laneRate, load: burstFactor * float64(laneRate/maxLaneRate), laneCount: laneCount,
+	regions := r.config.Target.Regions
+	laneCount := len(regions) * max(runtime.GOMAXPROCS(0)/(3*len(regions)), 1)
+	peakRate := float64(rate) * max(r.spec.Burst.Factor, 1)
+	load := peakRate / maxPacerReadRate
+	if isWrite {
+		load = peakRate / maxPacerWriteRate
+	}
+	if rate != MaxRate {
+		laneCount = len(regions) * int(min(math.Ceil(load/float64(len(regions))), float64(runtime.GOMAXPROCS(0))))
+	}
+	for i := range laneCount {
+		l := &lane{run: r, region: regions[i%len(regions)], index: len(lanes), regionIndex: i % len(regions), isWrite: isWrite, rate: rate, laneCount: laneCount}
+		l.source.Seed(r.config.Seed, uint64(r.config.Generator.Index)<<32|uint64(1+l.index))
+		l.random = rand.New(&l.source)
+		if rate == MaxRate {
+			l.slots = make(chan struct{}, max(r.config.Concurrency/laneCount, 1))
+		} else {
+			l.rate, l.load = rate/Rate(laneCount), load/float64(laneCount)
+			l.maxInFlight = int(min(max(2*r.config.Timeout.Seconds()*peakRate/float64(laneCount), minLaneInFlight), maxLaneInFlight))
 			// The lanes take turns, so that together they send at even intervals.
-			nextNanoseconds: float64(i) * float64(time.Second) / float64(rate),
-			slots:           make(chan struct{}, slotCount), random: rand.New(rand.NewPCG(r.config.Seed, stream)),
-			recorder: history.NewRecorder(), measurements: &requestMeasurements{},
+			l.nextNanoseconds = float64(i) * float64(time.Second) / float64(rate)
 		}
-		lanes[i].startRequest = newSender(lanes[i])
+		lanes = append(lanes, l)
 	}
 	return lanes
 }

@@ -65,30 +65,31 @@ func (s *memoryStore) findVersion(key []byte, at hlc.Timestamp) storedVersion {
 	return storedVersion{}
 }
 
-func (s *memoryStore) StartRead(call *ReadCall) {
+func (s *memoryStore) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	answer := acquireAnswer()
 	s.mutex.Lock()
-	timestamp, visible := call.Bound, call.Bound.Add(-s.followerLag)
-	if call.Mode == meta.ReadStrong {
+	timestamp, visible := request.Bound, request.Bound.Add(-s.followerLag)
+	if request.Mode == meta.ReadStrong {
 		timestamp = max(s.last, s.GetTimestamp(0))
 		visible = timestamp
 	}
 	s.last = max(s.last, timestamp)
-	keys := call.Keys
-	if call.IsScan {
-		first, _ := sample.Shipments.ParseKey(call.Span.Start)
-		end, _ := sample.Shipments.ParseKey(call.Span.End)
+	keys := slices.Clone(request.Keys)
+	if request.IsScan {
+		first, _ := sample.Shipments.ParseKey(request.Span.Start)
+		end, _ := sample.Shipments.ParseKey(request.Span.End)
 		for index := first; index < end; index++ {
 			keys = append(keys, sample.Shipments.AppendKey(nil, index))
 		}
 	}
 	for _, key := range keys {
 		if version := s.findVersion(key, visible); version.value != nil {
-			call.AddRow(key, version.value, version.timestamp)
+			answer.AddRow(key, version.value, version.timestamp)
 		}
 	}
 	s.mutex.Unlock()
-	call.AddPage(timestamp, client.ServedBy{Region: "east", Role: client.RoleFollower, IsFirstAttempt: true})
-	call.Finish(nil)
+	answer.AddPage(timestamp, client.ServedBy{Region: "east", Role: client.RoleFollower, IsFirstAttempt: true})
+	answer.deliverTo(receiver, nil)
 }
 
 func (s *memoryStore) StartWrite(call *WriteCall) {
@@ -187,9 +188,9 @@ type stallingStore struct {
 	stall *sync.Once
 }
 
-func (s stallingStore) StartRead(call *ReadCall) {
+func (s stallingStore) StartRead(request *ReadRequest, receiver ReadReceiver) {
 	s.stall.Do(func() { time.Sleep(400 * time.Millisecond) })
-	s.memoryStore.StartRead(call)
+	s.memoryStore.StartRead(request, receiver)
 }
 
 func (stallingStore) StartWrite(call *WriteCall) {
@@ -276,12 +277,13 @@ type instantStore struct {
 	values *sync.Pool
 }
 
-func (s instantStore) StartRead(call *ReadCall) {
-	call.AddPage(max(call.Bound, 1))
+func (s instantStore) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	answer := acquireAnswer()
+	answer.AddPage(max(request.Bound, 1))
 	value := s.values.Get().(*[]byte)
-	*value = sample.AppendValue((*value)[:0], call.Keys[0], sample.WriteID{}, sample.MinValueBytes)
-	call.AddRow(call.Keys[0], *value, 1)
-	call.Finish(nil)
+	*value = sample.AppendValue((*value)[:0], request.Keys[0], sample.WriteID{}, sample.MinValueBytes)
+	answer.AddRow(request.Keys[0], *value, 1)
+	answer.deliverTo(receiver, nil)
 	s.values.Put(value)
 }
 

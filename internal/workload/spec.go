@@ -223,7 +223,7 @@ const (
 )
 
 func (s Spec) validate() error {
-	errs := []error{s.Keys.Validate(0), checkBounds("written_range_fraction", s.WrittenRangeFraction, 0, 1)}
+	errs := []error{s.Keys.Validate(0), checkBounds("the length of reads", len(s.Reads), 1, math.MaxUint16), checkBounds("written_range_fraction", s.WrittenRangeFraction, 0, 1)}
 	if s.Burst != (Burst{}) {
 		errs = append(errs,
 			checkBounds("burst.period", s.Burst.Period, time.Millisecond, maxDuration),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/checker"
@@ -12,12 +11,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
-
-// writeLane sends the write mix.
-type writeLane struct {
-	*lane
-	requests sync.Pool
-}
 
 type writeRequest struct {
 	WriteCall
@@ -29,21 +22,13 @@ type writeRequest struct {
 	buffer        []byte
 }
 
-func newWriteLane(base *lane) startRequestFunc {
-	l := &writeLane{lane: base}
-	l.requests.New = func() any {
-		request := &writeRequest{}
-		request.Finish = func() { l.finishWrite(request) }
-		return request
-	}
-	return l.startWrite
-}
+var writeRequestPool = sync.Pool{New: func() any { return &writeRequest{} }}
 
-func (l *writeLane) startWrite(times requestTimes) {
+func (l *lane) startWrite(times requestTimes) {
 	component := l.run.writeMix.drawComponent(l.random)
 	spec := &l.run.spec.Writes[component]
-	request := l.requests.Get().(*writeRequest)
-	request.spec, request.times = spec, times
+	request := writeRequestPool.Get().(*writeRequest)
+	request.spec, request.times, request.Finish = spec, times, func() { l.finishWrite(request) }
 	request.keys, _ = l.run.writeMix.samplers[component].drawKeys(request.keys, l.random, times.scheduled)
 	writeCount := len(request.keys)
 	request.firstSequence = l.run.nextSequence.Add(uint32(writeCount)) - uint32(writeCount)
@@ -67,27 +52,19 @@ func (l *writeLane) startWrite(times requestTimes) {
 	}
 }
 
-func (l *writeLane) getWriteID(request *writeRequest, index int) sample.WriteID {
+func (l *lane) getWriteID(request *writeRequest, index int) sample.WriteID {
 	return sample.WriteID{Writer: l.run.writer, Sequence: request.firstSequence + uint32(index)}
 }
 
 // readVersions reads the request's keys, and then sends the writes with the versions as their conditions.
-func (l *writeLane) readVersions(request *writeRequest) {
-	read := &checkedRead{keys: request.keys}
-	read.prepareCall(l.run.spec.Keys, l.region.Name, false)
-	read.Finish = func(err error) {
-		returned := l.run.getElapsed()
+func (l *lane) readVersions(request *writeRequest) {
+	l.run.startStrongRead(l.region.Driver, request.keys, false, func(answer *ReadAnswer, err error) {
 		if err != nil {
-			l.completeRequest(request, requestOutcome{returned: returned, code: getErrorCode(err, meta.CodeUnavailable)})
+			l.completeWrite(l.run.sinks.lockSink(), request, requestOutcome{returned: l.run.getElapsed(), code: getErrorCode(err, meta.CodeUnavailable)})
 			return
 		}
-		answer := read.describeAnswer(l.run.getInterval(request.times.invoked, returned))
-		l.mutex.Lock()
-		l.recorder.RecordRead(&answer, l.run.readBackKeys.addKey)
-		l.mutex.Unlock()
-
-		versions := make(map[string]hlc.Timestamp, len(read.rows))
-		for _, row := range read.rows {
+		versions := make(map[string]hlc.Timestamp, len(answer.rows))
+		for _, row := range answer.rows {
 			versions[string(row.Key)] = row.Timestamp
 		}
 		for i := range request.Writes {
@@ -95,14 +72,13 @@ func (l *writeLane) readVersions(request *writeRequest) {
 		}
 		request.times.invoked = l.run.getElapsed()
 		go l.region.Driver.StartWrite(&request.WriteCall)
-	}
-	l.region.Driver.StartRead(&read.ReadCall)
+	})
 }
 
-func (l *writeLane) finishWrite(request *writeRequest) {
+func (l *lane) finishWrite(request *writeRequest) {
 	outcome := requestOutcome{returned: l.run.getElapsed()}
 	interval := l.run.getInterval(request.times.invoked, outcome.returned)
-	l.mutex.Lock()
+	local := l.run.sinks.lockSink()
 	for i, result := range request.Results {
 		write := checker.Write{
 			Interval: interval, Key: request.keys[i], ID: l.getWriteID(request, i), IsDelete: request.Writes[i].IsDelete,
@@ -111,7 +87,7 @@ func (l *writeLane) finishWrite(request *writeRequest) {
 		if condition := request.Writes[i].IfTimestamp; condition != nil {
 			write.HasCondition, write.IfTimestamp = true, *condition
 		}
-		l.recorder.RecordWrite(write)
+		local.recorder.RecordWrite(write)
 		if write.HasCondition && write.Code == meta.CodeConditionFailed {
 			outcome.hasConflict = true
 		} else {
@@ -120,22 +96,16 @@ func (l *writeLane) finishWrite(request *writeRequest) {
 	}
 	isPlainWrite := len(request.Writes) == 1 && request.spec.Operation != OperationConditionalPut
 	if isPlainWrite && outcome.code == "" && request.Results[0].Region == l.region.Name && l.run.isMeasured(request.times.scheduled) {
-		l.recordLocalWrite(outcome.returned - request.times.scheduled)
+		latency, measured := outcome.returned-request.times.scheduled, l.getMeasurements(local)
+		measured.LocalWrites.recordLatency(latency)
+		measured.LocalWriteOverhead.recordLatency(latency - l.region.NearestRoundTrip)
 	}
-	l.mutex.Unlock()
-	l.completeRequest(request, outcome)
+	l.completeWrite(local, request, outcome)
 }
 
-func (l *writeLane) recordLocalWrite(latency time.Duration) {
-	l.measurements.LocalWrites.recordLatency(latency)
-	l.measurements.LocalWriteOverhead.recordLatency(latency - l.region.NearestRoundTrip)
-}
-
-func (l *writeLane) completeRequest(request *writeRequest, outcome requestOutcome) {
+// completeWrite unlocks local, and releases request.
+func (l *lane) completeWrite(local *sink, request *writeRequest, outcome requestOutcome) {
 	outcome.name, outcome.times = request.spec.Name, request.times
-	l.mutex.Lock()
-	l.measurements.recordRequest(l.run, outcome)
-	l.mutex.Unlock()
-	l.requests.Put(request)
-	l.releaseSlot()
+	writeRequestPool.Put(request)
+	l.finishRequest(local, outcome)
 }
