@@ -134,7 +134,7 @@ func (s *state) summarize() Summary {
 	remainingCount := 0
 	for _, node := range s.nodes {
 		summary.Nodes = append(summary.Nodes, s.summarizeNode(node))
-		if node.membership <= meta.MembershipDraining && !node.isReplaced {
+		if node.membership <= meta.MembershipDraining && !node.isReplaced() {
 			remainingCount++
 		}
 	}

@@ -155,11 +155,12 @@ func (a *Agent) createHeartbeat(counter meta.DiskCounter) {
 	a.heartbeat = heartbeatCommand{
 		nodeID:     a.config.NodeID,
 		heartbeat:  a.holder.CreateHeartbeat(a.store.GetBootCounter(), counter, now, a.dependencies.Time.ReadWall()),
+		heldEpoch:  a.GetLiveness().Epoch,
 		isDraining: a.isDraining,
 		report:     nodeReport{load: a.store.GetLoad(), isClockWrong: !a.store.IsClockHealthy()},
 	}
 	a.hotRanges = slices.Clone(a.heartbeat.report.load.HotRanges)
-	if a.GetLiveness().Epoch == 0 {
+	if a.heartbeat.heldEpoch == 0 {
 		a.heartbeat.address, a.heartbeat.httpAddress = a.config.Address, a.config.HTTPAddress
 	}
 	a.sendHeartbeat(now)

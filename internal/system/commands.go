@@ -87,7 +87,8 @@ type nodeReport struct {
 type heartbeatCommand struct {
 	nodeID    meta.NodeID
 	heartbeat liveness.Heartbeat
-	// address and httpAddress are empty once the process has an epoch.
+	// heldEpoch is the last epoch acknowledged to the process. address and httpAddress are empty unless it is zero.
+	heldEpoch            meta.Epoch
 	address, httpAddress string
 	isDraining           bool
 	report               nodeReport
@@ -96,7 +97,7 @@ type heartbeatCommand struct {
 func (c heartbeatCommand) apply(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
 		if node.membership == meta.MembershipRemoved {
-			if node.isReplaced {
+			if node.isReplaced() {
 				return ErrNodeReplaced
 			}
 			return ErrDecommissioned
@@ -109,13 +110,15 @@ func (c heartbeatCommand) apply(s *state) error {
 			return nil
 		}
 		if node.liveness.Incarnation != previous.Incarnation {
-			node.isReplaced = false
 			if c.address != "" {
 				node.identity.Address, node.identity.HTTPAddress = c.address, c.httpAddress
 			}
 			if node.membership == meta.MembershipDraining {
 				node.membership = meta.MembershipActive
 			}
+		}
+		if c.heldEpoch >= node.returnEpoch {
+			node.returnEpoch = 0
 		}
 		if c.isDraining && node.membership == meta.MembershipActive {
 			node.membership = meta.MembershipDraining
@@ -132,6 +135,7 @@ func (c heartbeatCommand) appendTo(buffer []byte) []byte {
 func (c heartbeatCommand) appendFields(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, c.nodeID)
 	buffer = c.heartbeat.AppendTo(buffer)
+	buffer = wire.AppendInt(buffer, c.heldEpoch)
 	buffer = wire.AppendBytes(buffer, c.address)
 	buffer = wire.AppendBytes(buffer, c.httpAddress)
 	buffer = wire.AppendBool(buffer, c.isDraining)
@@ -146,6 +150,7 @@ func decodeHeartbeatFields(decoder *wire.Decoder) heartbeatCommand {
 	return heartbeatCommand{
 		nodeID:      decodeNodeID(decoder),
 		heartbeat:   liveness.DecodeHeartbeat(decoder),
+		heldEpoch:   wire.ReadInt[meta.Epoch](decoder),
 		address:     decoder.ReadString(),
 		httpAddress: decoder.ReadString(),
 		isDraining:  decoder.ReadBool(),
@@ -197,7 +202,7 @@ type removeNodeCommand struct{ nodeID meta.NodeID }
 // canRemove reports whether a node is leaving the cluster and holds nothing.
 func (s *state) canRemove(node *nodeState) bool {
 	isLeaving := node.membership == meta.MembershipDecommissioning ||
-		node.isReplaced && node.isDead && node.membership != meta.MembershipRemoved
+		node.isReplaced() && node.isDead && node.membership != meta.MembershipRemoved
 	return isLeaving && node.memberID == 0 && s.counts.GetNodeCounts(node.id).ReplicaCount == 0
 }
 
@@ -248,11 +253,11 @@ func (c joinCommand) apply(s *state) error {
 	}
 	for _, node := range s.nodes {
 		if node.membership != meta.MembershipRemoved && c.request.Address != "" && node.identity.Address == c.request.Address {
-			node.isReplaced = true
+			node.markReplaced()
 		}
 	}
 	return s.updateNode(joined.id, func(node *nodeState) error {
-		node.identity, node.isReplaced = c.request, false
+		node.identity, node.returnEpoch = c.request, 0
 		return nil
 	})
 }

@@ -56,8 +56,22 @@ type diskCheck struct {
 	nonce     uint64
 	startedAt hlc.Instant
 	nextProbe hlc.Instant
-	// otherVoters comes from the recovered state. witnesses may include members that were added later.
+	// otherVoters is as of votersIndex, the latest that this node or a witness has applied.
+	// The recovered voters may have left the group, and would never answer.
 	otherVoters, witnesses []meta.NodeID
+	votersIndex            uint64
+}
+
+func (c *diskCheck) learnVoters(voters []memberID, appliedIndex uint64) {
+	if appliedIndex <= c.votersIndex {
+		return
+	}
+	c.otherVoters, c.votersIndex = nil, appliedIndex
+	for _, id := range voters {
+		if id.getNodeID() != c.config.NodeID {
+			c.otherVoters = append(c.otherVoters, id.getNodeID())
+		}
+	}
 }
 
 func (c *diskCheck) handleMessage(from meta.NodeID, message *memberMessage) {
@@ -65,6 +79,7 @@ func (c *diskCheck) handleMessage(from meta.NodeID, message *memberMessage) {
 	case slices.Contains(c.witnesses, from):
 	case message.kind == messageProbeReply && message.nonce == c.nonce:
 		c.witnesses = append(c.witnesses, from)
+		c.learnVoters(message.voters, message.appliedIndex)
 	case message.kind == messageRaft && !slices.Contains(c.otherVoters, from):
 		c.sendToMember(from, &memberMessage{kind: messageProbe, nonce: c.nonce})
 	}

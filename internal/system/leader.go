@@ -40,7 +40,9 @@ type session struct {
 	endingEpoch meta.Epoch
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
 	isChangePending bool
-	hotRanges       []meta.RangeLoad
+	// hotRanges and isStoreEmpty come from the last heartbeat.
+	hotRanges    []meta.RangeLoad
+	isStoreEmpty bool
 }
 
 func newLeader(r *replica, term meta.Term) *leader {

@@ -14,7 +14,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 		l.sendReply(from, &reply{destination: node.id, outcome: outcome, incarnation: heartbeat.Incarnation, record: node.liveness}, r.viewVersion)
 		session.sentVersion = l.state.viewVersion
 	}
-	session.route, session.hotRanges = from, r.hotRanges
+	session.route, session.hotRanges, session.isStoreEmpty = from, r.hotRanges, r.heartbeat.report.load.ReplicaCount == 0
 	wall := heartbeat.Expiration.Add(-l.config.LivenessTTL)
 	if node.id != l.config.NodeID {
 		l.clocks.RecordSample(node.id, wall, now)
@@ -70,13 +70,14 @@ func (l *leader) checkNodes(now hlc.Instant) {
 		session := l.getSession(node.id)
 		expiry := max(session.renewedAt.Add(l.config.LivenessTTL), earliestExpiry)
 		switch {
-		case l.state.canRemove(node):
+		// A node may hold the right half of a split that the directory has not heard of.
+		case l.state.canRemove(node) && (!node.liveness.IsLive || session.isStoreEmpty):
 			l.changeNode(node, removeNodeCommand{node.id})
 		case node.liveness.IsLive && now >= expiry:
 			l.endEpoch(node)
 		case node.liveness.IsLive:
 			l.nextExpiry = min(l.nextExpiry, expiry)
-		case !node.isDead && (node.isReplaced || now >= earliestExpiry && now.Sub(session.renewedAt) >= l.config.DeadNodeTimeout):
+		case !node.isDead && (node.isReplaced() || now >= earliestExpiry && now.Sub(session.renewedAt) >= l.config.DeadNodeTimeout):
 			l.changeNode(node, markDeadCommand{node.id})
 		}
 	}
@@ -101,7 +102,7 @@ func (l *leader) changeNode(node *nodeState, c command) {
 			l.Logger.Info("removed a node", "node", node.id)
 		case node.membership == meta.MembershipRemoved:
 		case node.isDead && !before.isDead:
-			l.Logger.Warn("a node is dead; replacing its replicas", "node", node.id, "is_replaced", node.isReplaced)
+			l.Logger.Warn("a node is dead; replacing its replicas", "node", node.id, "is_replaced", node.isReplaced())
 		case before.liveness.IsLive && !node.liveness.IsLive:
 			l.Logger.Info("ended a node's epoch", "node", node.id, "epoch", before.liveness.Epoch,
 				"is_requested", session.endingEpoch == before.liveness.Epoch)

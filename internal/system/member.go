@@ -86,10 +86,8 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 		return nil, h.err
 	}
 	m.diskCheck = &diskCheck{host: h, nonce: h.random.Uint64(), startedAt: h.Time.ReadMonotonic()}
-	for _, id := range m.replica.voters {
-		if id != m.replica.id {
-			m.diskCheck.otherVoters = append(m.diskCheck.otherVoters, id.getNodeID())
-		}
+	if m.hasState() {
+		m.diskCheck.learnVoters(m.replica.voters, m.replica.state.appliedIndex)
 	}
 	return m, nil
 }
@@ -176,7 +174,9 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 	m.clocks.RecordSample(from, message.wall, m.Time.ReadMonotonic())
 	if message.kind == messageProbe {
 		if m.hasState() {
-			m.sendToMember(from, &memberMessage{kind: messageProbeReply, nonce: message.nonce})
+			m.sendToMember(from, &memberMessage{
+				kind: messageProbeReply, nonce: message.nonce, appliedIndex: m.replica.state.appliedIndex, voters: m.replica.voters,
+			})
 		}
 		return
 	}

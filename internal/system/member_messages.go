@@ -17,7 +17,7 @@ const (
 	messageChunk
 	// messageChunkAck has the nonce and the chunkIndex of a chunk that is durable.
 	messageChunkAck
-	// messageProbe asks a member for its counters. messageProbeReply echoes the nonce.
+	// messageProbe asks a member for its counters. messageProbeReply has the nonce, and the voters at its appliedIndex.
 	messageProbe
 	messageProbeReply
 )
@@ -30,10 +30,12 @@ type memberMessage struct {
 	counters []memberCounter
 
 	// raft has only From, To and Term, unless kind is messageRaft.
-	raft       raftpb.Message
-	nonce      uint64
-	chunkIndex int
-	chunk      []byte
+	raft         raftpb.Message
+	nonce        uint64
+	chunkIndex   int
+	chunk        []byte
+	appliedIndex uint64
+	voters       []memberID
 }
 
 func (m *memberMessage) encode() []byte {
@@ -47,7 +49,8 @@ func (m *memberMessage) encode() []byte {
 	buffer = wire.AppendInt(buffer, m.raft.Term)
 	buffer = wire.AppendInt(buffer, m.nonce)
 	buffer = wire.AppendInt(buffer, m.chunkIndex)
-	return wire.AppendBytes(buffer, m.chunk)
+	buffer = wire.AppendBytes(buffer, m.chunk)
+	return appendList(wire.AppendInt(buffer, m.appliedIndex), m.voters, appendInt)
 }
 
 func decodeMemberMessage(payload []byte) (*memberMessage, error) {
@@ -65,6 +68,8 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 		m.nonce = wire.ReadInt[uint64](decoder)
 		m.chunkIndex = wire.ReadInt[int](decoder)
 		m.chunk = decoder.ReadBytes()
+		m.appliedIndex = wire.ReadInt[uint64](decoder)
+		m.voters = decodeList(decoder, wire.ReadInt[memberID])
 	}
 	m.raft.From, m.raft.To = from, to
 	return m, decoder.Finish()

@@ -188,6 +188,62 @@ func TestEmptyDiskReplacesTheNodeAtItsAddress(t *testing.T) {
 	requireErrorIs(t, old.exitError, ErrNodeReplaced)
 }
 
+func TestOnlyARunningProcessUndoesItsReplacement(t *testing.T) {
+	for _, isRunning := range []bool{false, true} {
+		t.Run(fmt.Sprintf("running %t", isRunning), func(t *testing.T) {
+			c := startTestCluster(t, 9, 10, nil)
+			old := c.listNonMembers()[0]
+			old.kill()
+			c.joinNode(old.identity.Region, old.identity.Address).kill()
+			old.start()
+			if !isRunning {
+				// Its first heartbeat arrives after it has exited, as if it had been delayed since before the join.
+				c.waitUntil("a heartbeat is sent", time.Second, func() bool { return old.process.agent.heartbeat.nodeID != 0 })
+				old.kill()
+			}
+			c.runFor(5 * time.Second)
+			old.kill()
+			c.runFor(5 * time.Second)
+			requireEqual(t, "the epoch", old.getEpoch(), 3)
+			requireEqual(t, "IsDead", c.getSummary().Nodes[old.id-1].IsDead, !isRunning)
+		})
+	}
+}
+
+func TestLiveNodeIsRemovedOnlyOnceItsStoreIsEmpty(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	c.enableRanges()
+	leaving := c.listNonMembers()[0]
+	leaving.process.store.load.ReplicaCount = 1
+	_, err := c.setMembership(leaving, meta.MembershipDecommissioning)
+	requireNoError(t, err)
+	c.runFor(20 * time.Second)
+	progress := c.getSummary().Nodes[leaving.id-1]
+	requireEqual(t, "the replica count in the directory", progress.Counts.ReplicaCount, 0)
+	requireEqual(t, "the membership", progress.Record.Membership, meta.MembershipDecommissioning)
+	leaving.process.store.load.ReplicaCount = 0
+	c.waitUntilRemoved(leaving)
+}
+
+func TestDiskCheckPassesAlthoughTheRecoveredVotersHaveLeft(t *testing.T) {
+	c := startTestCluster(t, 5, 10, nil)
+	c.enableRanges()
+	absent := c.nodes[2]
+	absent.kill()
+	for _, node := range c.nodes[3:] {
+		_, err := c.setMembership(node, meta.MembershipDecommissioning)
+		requireNoError(t, err)
+	}
+	c.waitUntil("the group has three voters", time.Minute, func() bool { return len(c.listVoters()) == 3 })
+	c.runFor(time.Second)
+	for _, node := range []*testNode{c.nodes[0], c.nodes[3], c.nodes[4]} {
+		node.kill()
+	}
+	c.runFor(5 * time.Second)
+	absent.start()
+	c.waitUntil("the node is live", 10*time.Second, absent.process.agent.IsLive)
+}
+
 func TestOldDiskOfANonMemberIsRefused(t *testing.T) {
 	c := startTestCluster(t, 9, 10, nil)
 	node := c.listNonMembers()[0]

@@ -51,11 +51,12 @@ type nodeState struct {
 	liveness   liveness.Record
 	// isDead means that the node's replicas are replaced. A heartbeat clears it.
 	isDead bool
-	// isReplaced means that another node joined at the same address. The node is dead as soon as it is
-	// not live, and is removed once it holds nothing. Until then, a restart on its own disk clears it.
-	isReplaced bool
-	memberID   memberID // zero unless the node holds a replica of the group
-	isVoter    bool
+	// returnEpoch is nonzero if another node has joined at the same address. The node is then dead as soon
+	// as it is not live, and is removed once it holds nothing. Until then it can return on its own disk, which
+	// it proves by holding this epoch, the first to start after that join. A delayed heartbeat proves nothing.
+	returnEpoch meta.Epoch
+	memberID    memberID // zero unless the node holds a replica of the group
+	isVoter     bool
 	// version is the viewVersion of the last change that getRecord or isDead shows.
 	version ViewVersion
 	// report comes from the last heartbeat. Snapshots omit it.
@@ -179,6 +180,14 @@ func (s *state) applyMemberChange(change raftpb.ConfChange) {
 
 func (n *nodeState) hasStarted() bool { return n.liveness.Incarnation != 0 }
 
+func (n *nodeState) isReplaced() bool { return n.returnEpoch != 0 }
+
+func (n *nodeState) markReplaced() {
+	if n.returnEpoch = n.liveness.Epoch; n.liveness.IsLive {
+		n.returnEpoch++
+	}
+}
+
 // isAvailable reports whether the node can take a new role now.
 func (n *nodeState) isAvailable() bool {
 	return n.liveness.IsLive && n.membership == meta.MembershipActive && !n.report.isClockWrong
@@ -231,7 +240,7 @@ func (n *nodeState) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, n.membership)
 	buffer = n.liveness.AppendTo(buffer)
 	buffer = wire.AppendBool(buffer, n.isDead)
-	buffer = wire.AppendBool(buffer, n.isReplaced)
+	buffer = wire.AppendInt(buffer, n.returnEpoch)
 	buffer = wire.AppendInt(buffer, n.memberID)
 	buffer = wire.AppendBool(buffer, n.isVoter)
 	return wire.AppendInt(buffer, n.version)
@@ -239,14 +248,14 @@ func (n *nodeState) appendTo(buffer []byte) []byte {
 
 func decodeNodeState(decoder *wire.Decoder) *nodeState {
 	return &nodeState{
-		identity:   decodeJoinRequest(decoder),
-		membership: decodeEnum(decoder, meta.MembershipRemoved),
-		liveness:   liveness.DecodeRecord(decoder),
-		isDead:     decoder.ReadBool(),
-		isReplaced: decoder.ReadBool(),
-		memberID:   wire.ReadInt[memberID](decoder),
-		isVoter:    decoder.ReadBool(),
-		version:    wire.ReadInt[ViewVersion](decoder),
+		identity:    decodeJoinRequest(decoder),
+		membership:  decodeEnum(decoder, meta.MembershipRemoved),
+		liveness:    liveness.DecodeRecord(decoder),
+		isDead:      decoder.ReadBool(),
+		returnEpoch: wire.ReadInt[meta.Epoch](decoder),
+		memberID:    wire.ReadInt[memberID](decoder),
+		isVoter:     decoder.ReadBool(),
+		version:     wire.ReadInt[ViewVersion](decoder),
 	}
 }
 
