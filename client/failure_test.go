@@ -159,6 +159,24 @@ func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
 	})
 }
 
+func TestReadsQueueWhileTheirConnectionsOpen(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	expectEqual(t, "WarmCache", db.WarmCache(newContext(t)), nil)
+	cluster.GetNode(3).SetPaused(true)
+	results := make(chan error, 3000)
+	for i := range cap(results) {
+		if i == cap(results)-1 {
+			time.Sleep(100 * time.Millisecond)
+		}
+		db.GetAsync([]byte("a"), stale, func(_ client.GetResult, err error) { results <- err })
+	}
+	cluster.GetNode(3).SetPaused(false)
+	for range cap(results) {
+		expectEqual(t, "error", <-results, nil)
+	}
+}
+
 func TestCloseEndsCallsInFlight(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db := dialNode(t, cluster, 3)

@@ -127,7 +127,8 @@ func (c *connection) checkHealth(now hlc.Instant) bool {
 	if isBusy || state.silence >= pingSilence || now.Sub(state.pingedAt) >= clockPingInterval {
 		c.queuePingLocked(now)
 	}
-	state.isCongested = isBusy && state.silence < pingSilence && now.Sub(state.pingedAt) > maxQueueDelay+c.node.getRoundTrip()
+	state.isCongested = isBusy && state.isPingInFlight && state.silence < pingSilence &&
+		now.Sub(state.pingedAt) > maxQueueDelay+c.node.getRoundTrip()
 	excess := state.silence - c.node.getRoundTrip() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
 
 	var cause *Error
