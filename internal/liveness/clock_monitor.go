@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
+// maxOverloadDuration is how long clocks that all look slow are attributed to queued messages.
+const maxOverloadDuration = time.Minute
+
 // ClockMonitor estimates the cluster's time as the median of the nodes' wall clocks, so that a step of
 // the leader's own clock neither admits a far expiration nor refuses a correct one.
 //
@@ -18,9 +21,11 @@ type ClockMonitor struct {
 
 	samples map[meta.NodeID]clockSample
 	origins []hlc.Timestamp // scratch space of Update
-	// agreedOrigin is the local clock's origin at agreedAt, the last Update at which it was near the median.
-	agreedOrigin hlc.Timestamp
-	agreedAt     hlc.Instant
+	// confirmedOrigin is the local clock's origin at confirmedAt, the last Update at which it was near the median.
+	confirmedOrigin hlc.Timestamp
+	confirmedAt     hlc.Instant
+	// agreedAt is the last Update at which the local clock was near the estimate of the cluster's time.
+	agreedAt hlc.Instant
 	// highestOrigin bounds the origins of acceptable clocks.
 	highestOrigin hlc.Timestamp
 }
@@ -60,11 +65,14 @@ func (m *ClockMonitor) Update(wall hlc.Timestamp, now hlc.Instant) {
 	// A tie goes to the slower clock: a refusal is temporary, and a far expiration is permanent.
 	reference := m.origins[(len(m.origins)-1)/2]
 	if localOrigin.Sub(reference).Abs() <= m.maxOffset {
-		m.agreedOrigin, m.agreedAt = localOrigin, now
+		m.confirmedOrigin, m.confirmedAt = localOrigin, now
 	}
-	// Messages that were queued make their clocks look slow. The last agreed origin covers such a burst.
-	if !m.IsLocalClockWrong(now) {
-		reference = max(reference, m.agreedOrigin)
+	// A queued message makes its clock look slow. While most are queued, a prompt one would look fast.
+	if m.confirmedAt != 0 && now.Sub(m.confirmedAt) <= maxOverloadDuration {
+		reference = max(reference, m.confirmedOrigin)
+	}
+	if localOrigin.Sub(reference).Abs() <= m.maxOffset {
+		m.agreedAt = now
 	}
 	m.highestOrigin = reference.Add(m.maxOffset)
 }
@@ -74,7 +82,7 @@ func (m *ClockMonitor) IsTooFarAhead(wall hlc.Timestamp, now hlc.Instant) bool {
 	return getOrigin(wall, now) > m.highestOrigin
 }
 
-// IsLocalClockWrong reports whether no Update within the disagreement timeout found the local clock near the median.
+// IsLocalClockWrong reports whether the local clock has been far from the cluster's time for the disagreement timeout.
 func (m *ClockMonitor) IsLocalClockWrong(now hlc.Instant) bool {
 	return m.agreedAt == 0 || now.Sub(m.agreedAt) > m.disagreementTimeout
 }

@@ -93,7 +93,8 @@ func TestClockMonitorFollowsTheMajority(t *testing.T) {
 		{"local clock just stepped ahead", time.Hour, 0, 0, 0, false},
 		{"local clock ahead", time.Hour, 0, 2 * time.Second, 0, true},
 		{"local clock behind", -time.Hour, 0, 2 * time.Second, 0, true},
-		{"burst of delayed messages", 0, -5 * time.Second, 0, 0, false},
+		{"messages delayed by overload", 0, -5 * time.Second, 30 * time.Second, 0, false},
+		{"other clocks behind for longer than an overload", 0, -time.Hour, 2 * time.Minute, -time.Hour, true},
 		{"all clocks stepped back", -time.Hour, -time.Hour, 0, -time.Hour, false},
 	} {
 		monitor := NewClockMonitor(500*time.Millisecond, 3*time.Second, time.Second)
