@@ -22,6 +22,7 @@ type link struct {
 }
 
 func newLink(t *testing.T, applied meta.LogIndex) *link {
+	t.Helper()
 	return &link{t: t, stream: NewStream(1), applied: applied}
 }
 

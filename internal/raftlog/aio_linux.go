@@ -25,9 +25,9 @@ type asyncWriter struct {
 
 // aioRequest is struct iocb, for a little-endian machine.
 type aioRequest struct {
-	data                   uint64
-	key, writeFlags        uint32
-	opcode, priority       uint16
+	_                      uint64 // aio_data
+	_, writeFlags          uint32 // aio_key
+	opcode, _              uint16 // aio_reqprio
 	descriptor             uint32
 	buffer, length, offset uint64
 	_                      uint64

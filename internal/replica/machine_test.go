@@ -42,6 +42,7 @@ type testMachine struct {
 }
 
 func newTestMachine(t *testing.T) testMachine {
+	t.Helper()
 	return testMachine{Machine: &Machine{State: newTestState()}, t: t, data: &versionList{}}
 }
 
