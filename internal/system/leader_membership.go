@@ -56,6 +56,13 @@ func (l *leader) repairMembership(now hlc.Instant) {
 	}
 	// Two voters fail if either does, so a single voter waits until two learners are ready.
 	readyLearners := slices.DeleteFunc(slices.Clone(learners), func(node *nodeState) bool { return !l.isCaughtUp(node.memberID, now) })
+	// A dead voter leaves just before its replacement is promoted. With four voters of which one is dead,
+	// the quorum would need the new one.
+	isUnresponsive := func(node *nodeState) bool { return !l.isResponsive(node.memberID, now) }
+	if len(readyLearners) > 0 && len(l.voters) >= minVoterCount && slices.ContainsFunc(surplusVoters, isUnresponsive) {
+		l.removeVoter(surplusVoters, now)
+		return
+	}
 	surplusVoters = slices.DeleteFunc(surplusVoters, func(node *nodeState) bool {
 		return len(l.voters) <= minVoterCount && (len(l.voters) < minVoterCount || node.membership != meta.MembershipDecommissioning)
 	})
