@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
 	"github.com/tidemark-db/tidemark/internal/system"
@@ -137,7 +138,7 @@ func newReservedError(coordinatorAddress string) error {
 func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecord) {
 	ctx, cancel := context.WithTimeout(ctx, formationTimeout)
 	defer cancel()
-	for sleep(ctx, minJoinInterval) == nil {
+	for eventloop.Sleep(ctx, minJoinInterval) {
 		_, running := s.getState()
 		if running == nil {
 			continue

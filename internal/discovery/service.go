@@ -7,7 +7,6 @@
 package discovery
 
 import (
-	"context"
 	"crypto/tls"
 	"log/slog"
 	"slices"
@@ -105,14 +104,4 @@ func decodeCandidate(candidate *tidemarkv1.Candidate) (system.JoinRequest, error
 		Address:     candidate.GetAddress(),
 		HTTPAddress: candidate.GetHttpAddress(),
 	}, nil
-}
-
-// sleep returns ctx.Err() if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -85,9 +86,7 @@ func (c Call[Response]) RunOnAny(
 		if isFinal(err) {
 			return response, err
 		}
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		if !eventloop.Sleep(ctx, retryDelay) {
 			return nil, meta.NewError(meta.CodeUnavailable, "no answer from %s: %s", targetName, apiconvert.FromStatus(err).Message)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/datadir"
 	"github.com/tidemark-db/tidemark/internal/discovery"
+	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/node"
 	"github.com/tidemark-db/tidemark/internal/system"
@@ -63,7 +64,7 @@ func (b *addressBook) persistViews(ctx context.Context) {
 
 // announceWhileNotLive asks the seeds for addresses whenever the node cannot reach the system group.
 func (b *addressBook) announceWhileNotLive(ctx context.Context, local *node.Node, service *discovery.Service) {
-	for interval := announceInterval / 4; sleep(ctx, interval); {
+	for interval := announceInterval / 4; eventloop.Sleep(ctx, interval); {
 		if interval = livenessCheckInterval; local.IsLive() {
 			continue
 		}
@@ -76,15 +77,5 @@ func (b *addressBook) announceWhileNotLive(ctx context.Context, local *node.Node
 		for _, record := range news.MovedNodes {
 			b.transport.SuggestAddress(record)
 		}
-	}
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -50,7 +50,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 
 func (m *monitor) run(ctx context.Context) {
 	lastNotLiveTime := time.Now()
-	for interval := time.Duration(0); sleep(ctx, interval); {
+	for interval := time.Duration(0); eventloop.Sleep(ctx, interval); {
 		m.disk.checkSpace()
 		status := m.sampleStatus(ctx)
 		switch {

@@ -40,7 +40,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 // waitForHandover returns when the node has no lease and does not lead the system group, or when that cannot happen.
 func (r *runningNode) waitForHandover(ctx context.Context) {
 	lowestCount, progressTime := math.MaxInt, time.Now()
-	for r.hasSuccessor() && sleep(ctx, handoverPollInterval) {
+	for r.hasSuccessor() && eventloop.Sleep(ctx, handoverPollInterval) {
 		status, err := eventloop.Query(ctx, r.storeLoop, r.node.Store.GetStatus)
 		remainingCount := status.LeaseCount
 		if r.node.Member.CanHandOverLeadership() {
