@@ -61,7 +61,7 @@ type call struct {
 }
 
 // dispatch starts the next attempt, or the pause before the next round, or ends the call.
-func (c *call) dispatch(now hlc.Instant, mode writeMode) {
+func (c *call) dispatch(now hlc.Instant) {
 	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
 		c.resolveGap(now)
 		return
@@ -82,7 +82,7 @@ func (c *call) dispatch(now hlc.Instant, mode writeMode) {
 			return
 		}
 	}
-	if err := c.target.getConnection().send(c, c.getAttemptExpiry(now), mode); err != nil {
+	if err := c.target.getConnection().send(c, c.getAttemptExpiry(now)); err != nil {
 		c.handleFailure(err, false)
 	}
 }
@@ -97,7 +97,7 @@ func (c *call) retry() {
 	case <-c.canceled:
 	default:
 		if now < c.deadline {
-			c.dispatch(now, writeInBackground)
+			c.dispatch(now)
 			return
 		}
 	}

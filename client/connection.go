@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 // Bounds on one connection, beyond which calls fail with ErrOverloaded.
@@ -35,14 +34,14 @@ type slot struct {
 	isRead    bool
 }
 
-// connection multiplexes calls on one byte stream. Callers append requests to a queue, which they or a
-// goroutine write. Another goroutine reads replies and runs the calls' continuations.
+// connection multiplexes calls on one byte stream. Callers append requests to a queue. One goroutine writes
+// whatever has accumulated, and another reads replies and runs the calls' continuations.
 type connection struct {
 	node *node
 	// lifetime ends when the connection is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// wakeWriter passes the right to write, which isWriting grants, to the writing goroutine.
+	// wakeWriter has a token whenever queue is not empty and the writer has not seen that.
 	wakeWriter chan struct{}
 	// readCount is the number of slots that hold reads. It changes only under mutex.
 	readCount atomic.Int32
@@ -53,13 +52,8 @@ type connection struct {
 	isEstablished bool
 	isDraining    bool
 	// failure is why the connection was closed, or nil.
-	failure *Error
-	queue   []byte
-	// isWriting is true while someone has undertaken to write all of queue. That one also owns spare.
-	isWriting bool
-	spare     []byte
-	// socket is nil if the stream cannot be written without blocking.
-	socket    transport.TryWriter
+	failure   *Error
+	queue     []byte
 	slots     []slot
 	freeSlots []dataprotocol.CallID
 	// nextExpiry is at or before the expiresAt of every waiting call.
@@ -75,14 +69,11 @@ func newConnection(target *node) *connection {
 
 // send queues an attempt of pending. Unless it returns an error, exactly one of pending's
 // handleReply and handleFailure is called later, possibly before send returns.
-func (c *connection) send(pending *call, expiresAt hlc.Instant, mode writeMode) *Error {
+func (c *connection) send(pending *call, expiresAt hlc.Instant) *Error {
 	c.mutex.Lock()
-	if c.countInFlightLocked() > 0 {
-		// Other callers are likely to have requests for the same system call.
-		mode = writeInBackground
-	}
-	defer c.unlockAndWrite(mode)
-	if err := c.admitLocked(!pending.isWrite); err != nil {
+	defer c.mutex.Unlock()
+	isRead := !pending.isWrite
+	if err := c.admitLocked(isRead); err != nil {
 		return err
 	}
 	callID := dataprotocol.CallID(len(c.slots))
@@ -91,9 +82,9 @@ func (c *connection) send(pending *call, expiresAt hlc.Instant, mode writeMode) 
 	} else {
 		c.slots = append(c.slots, slot{})
 	}
-	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: !pending.isWrite}
+	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: isRead}
 	c.nextExpiry = min(c.nextExpiry, expiresAt)
-	if !pending.isWrite {
+	if isRead {
 		c.readCount.Add(1)
 	}
 	if c.isEstablished {
@@ -121,6 +112,16 @@ func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	queuedBytes := len(c.queue)
 	c.queue = c.slots[callID].call.operation.appendRequest(c.queue, callID)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
+	if queuedBytes == 0 {
+		c.signalWriter()
+	}
+}
+
+func (c *connection) signalWriter() {
+	select {
+	case c.wakeWriter <- struct{}{}:
+	default:
+	}
 }
 
 func (c *connection) countInFlightLocked() int { return len(c.slots) - len(c.freeSlots) }

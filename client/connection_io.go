@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
@@ -49,7 +47,7 @@ func (c *connection) serveStream() error {
 		return err
 	}
 	dialTimer.Stop()
-	c.establish(stream)
+	c.establish()
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
 }
@@ -89,14 +87,13 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 }
 
 // establish queues the requests that arrived while the stream was opening.
-func (c *connection) establish(stream net.Conn) {
+func (c *connection) establish() {
 	c.mutex.Lock()
-	defer c.unlockAndWrite(writeAtOnce)
+	defer c.mutex.Unlock()
 	if c.failure != nil {
 		return
 	}
 	c.isEstablished = true
-	c.socket, _ = stream.(transport.TryWriter)
 	c.health.pingedAt = c.node.client.time.ReadMonotonic()
 	c.node.markUp()
 	for i := range c.slots {
@@ -106,58 +103,9 @@ func (c *connection) establish(stream net.Conn) {
 	}
 }
 
-// writeMode says who writes the requests that a caller has queued.
-type writeMode uint8
-
-const (
-	// writeInBackground wakes the writing goroutine. The requests that arrive meanwhile share its system call.
-	writeInBackground writeMode = iota
-	// writeAtOnce saves that wake-up, for a caller that has no more to send.
-	writeAtOnce
-)
-
-// chooseWriteMode returns the mode for a caller that starts requestCount requests and then waits.
-func chooseWriteMode(requestCount int) writeMode {
-	if requestCount == 1 {
-		return writeAtOnce
-	}
-	return writeInBackground
-}
-
-// unlockAndWrite releases the mutex, and makes sure that the queue is written. It never blocks.
-func (c *connection) unlockAndWrite(mode writeMode) {
-	defer c.mutex.Unlock()
-	if c.isWriting || len(c.queue) == 0 {
-		return
-	}
-	c.isWriting = true
-	if c.socket != nil && mode == writeAtOnce {
-		batch := c.takeQueueLocked()
-		c.mutex.Unlock()
-		// After a failure, the writing goroutine gets the same one.
-		writtenBytes, _ := c.socket.TryWrite(batch)
-		c.mutex.Lock()
-		if writtenBytes < len(batch) {
-			c.queue = slices.Concat(batch[writtenBytes:], c.queue)
-		}
-		if c.isWriting = len(c.queue) > 0; !c.isWriting {
-			return
-		}
-	}
-	c.wakeWriter <- struct{}{}
-}
-
-// takeQueueLocked returns the queue, which is valid until the next call.
-func (c *connection) takeQueueLocked() []byte {
-	batch := c.queue
-	c.queue, c.spare = c.spare[:0], nil
-	if cap(batch) <= maxRetainedQueueBytes {
-		c.spare = batch
-	}
-	return batch
-}
-
+// writeRequests adds no wait: a batch is whatever was queued during the previous write and this goroutine's wake-up.
 func (c *connection) writeRequests(stream net.Conn) {
+	var batch []byte
 	for {
 		select {
 		case <-c.wakeWriter:
@@ -165,17 +113,18 @@ func (c *connection) writeRequests(stream net.Conn) {
 			return
 		}
 		c.mutex.Lock()
-		for len(c.queue) > 0 {
-			batch := c.takeQueueLocked()
-			c.mutex.Unlock()
-			if _, err := stream.Write(batch); err != nil {
-				// The reader delivers the replies that have arrived, and then sees the same failure.
-				return
-			}
-			c.mutex.Lock()
-		}
-		c.isWriting = false
+		batch, c.queue = c.queue, batch[:0]
 		c.mutex.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if _, err := stream.Write(batch); err != nil {
+			// The reader delivers the replies that have arrived, and then sees the same failure.
+			return
+		}
+		if cap(batch) > maxRetainedQueueBytes {
+			batch = nil
+		}
 	}
 }
 

@@ -187,25 +187,3 @@ func TestCloseEndsCallsInFlight(t *testing.T) {
 	db.Close()
 	expectError(t, <-results, client.ErrUnavailable)
 }
-
-// The request is larger than the socket's buffer, so the caller writes a part and leaves the rest to the connection.
-func TestLoneRequestDoesNotBlockOnAFullSocket(t *testing.T) {
-	cluster := startCluster(t, fakecluster.Config{})
-	db := dialNode(t, cluster, 3)
-	getKey(t, db, "connect", stale)
-	keys := make([][]byte, 4000)
-	for i := range keys {
-		keys[i] = append([]byte(formatKey(i)), make([]byte, 4000)...)
-	}
-	cluster.Load(string(keys[3999]), "last")
-	cluster.GetNode(3).SetPaused(true)
-	ctx, cancel := context.WithCancel(t.Context())
-	time.AfterFunc(100*time.Millisecond, cancel)
-	_, err := db.GetMany(ctx, keys, stale)
-	expectError(t, err, context.Canceled)
-	cluster.GetNode(3).SetPaused(false)
-	result, err := db.GetMany(newContext(t), keys, stale)
-	expectEqual(t, "error", err, nil)
-	expectEqual(t, "item count", len(result.Items), 1)
-	expectEqual(t, "first attempt, on the same connection", result.ServedBy[0].IsFirstAttempt, true)
-}

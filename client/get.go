@@ -75,11 +75,7 @@ func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, now, d
 		return
 	}
 	g.keys[0] = append(g.keys[0][:0], key...)
-	mode := writeAtOnce
-	if g.done != nil {
-		mode = writeInBackground
-	}
-	g.start(client, &plan, now, mode, canceled)
+	g.start(client, &plan, now, canceled)
 }
 
 func (g *getCall) receiveRows() error {

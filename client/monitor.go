@@ -89,7 +89,7 @@ func (c *connection) startMonitoringLocked() {
 // requestPing makes the node prove that it is up. On a connection that is opening, the hello does that.
 func (c *connection) requestPing() {
 	c.mutex.Lock()
-	defer c.unlockAndWrite(writeAtOnce)
+	defer c.mutex.Unlock()
 	c.queuePingLocked(c.node.client.time.ReadMonotonic())
 }
 
@@ -97,6 +97,7 @@ func (c *connection) queuePingLocked(now hlc.Instant) {
 	if c.isEstablished && c.failure == nil && !c.health.isPingInFlight {
 		c.health.isPingInFlight, c.health.pingedAt = true, now
 		c.queue = dataprotocol.AppendSignal(c.queue, dataprotocol.KindPing)
+		c.signalWriter()
 		c.startMonitoringLocked()
 	}
 }
@@ -148,7 +149,7 @@ func (c *connection) checkHealth(now hlc.Instant) bool {
 		state.isMonitored, state.silence, state.largestRequestBytes = false, 0, 0
 	}
 	wasSent := c.isEstablished
-	c.unlockAndWrite(writeAtOnce)
+	c.mutex.Unlock()
 
 	for _, pending := range abandoned {
 		pending.handleFailure(cause, wasSent)

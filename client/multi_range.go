@@ -113,7 +113,7 @@ func (m *multiRead) runWave(parts []readPart) *Error {
 	current.remainingCount.Store(int32(len(parts)))
 	for i := range parts {
 		parts[i].wave, parts[i].receiver = current, &parts[i]
-		parts[i].start(m.client, &m.plan, now, chooseWriteMode(len(parts)), current.finished)
+		parts[i].start(m.client, &m.plan, now, current.finished)
 	}
 	if !waitForCall(m.ctx, current.finished) {
 		current.finish(errCanceled)

@@ -33,7 +33,7 @@ type readCall struct {
 }
 
 // start runs the call for the Keys, or the Span and limits, that request holds.
-func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, mode writeMode, canceled <-chan struct{}) {
+func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
 	r.call = call{
 		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
 		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
@@ -43,7 +43,7 @@ func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, mode w
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
 	r.spanEnd = r.request.Span.End
-	r.dispatch(now, mode)
+	r.dispatch(now)
 }
 
 func (r *readCall) prepareAttempt() *Error {

@@ -84,7 +84,7 @@ func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 	now := c.time.ReadMonotonic()
 	pending := c.writeCalls.Get().(*writeCall)
 	pending.done = done
-	pending.begin(c, &write, now, now.Add(c.config.Timeout), writeInBackground, nil)
+	pending.begin(c, &write, now, now.Add(c.config.Timeout), nil)
 }
 
 // writeGroup collects the results of a blocking call.
@@ -105,7 +105,7 @@ func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
 	for i := range writes {
 		pending := c.writeCalls.Get().(*writeCall)
 		pending.group, pending.groupIndex = group, i
-		pending.begin(c, &writes[i], now, deadline, chooseWriteMode(len(writes)), canceled)
+		pending.begin(c, &writes[i], now, deadline, canceled)
 	}
 	if !waitForCall(ctx, group.finished) {
 		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
@@ -138,7 +138,7 @@ type writeCall struct {
 
 func newWriteCall() any { return &writeCall{} }
 
-func (w *writeCall) begin(client *Client, write *Write, now, deadline hlc.Instant, mode writeMode, canceled <-chan struct{}) {
+func (w *writeCall) begin(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}) {
 	w.call = call{
 		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true,
 		isRepeatable: !write.SkipRequestID, startedAt: now, deadline: deadline, canceled: canceled,
@@ -148,7 +148,7 @@ func (w *writeCall) begin(client *Client, write *Write, now, deadline hlc.Instan
 		return
 	}
 	w.key = w.request.Key
-	w.dispatch(now, mode)
+	w.dispatch(now)
 }
 
 func (w *writeCall) buildRequest(write *Write) *Error {

@@ -19,7 +19,7 @@ func (s *backlogSocket) Write(data []byte) (int, error) {
 	writtenBytes := 0
 	if s.backlogBytes == 0 {
 		var err error
-		if writtenBytes, err = s.TryWrite(data); err != nil || writtenBytes == len(data) {
+		if writtenBytes, err = s.tryWrite(data); err != nil || writtenBytes == len(data) {
 			return writtenBytes, err
 		}
 		go s.flushBacklog()

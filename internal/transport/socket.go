@@ -87,13 +87,8 @@ func (s *socket) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-// TryWriter is implemented by the connections that NewSocket returns.
-type TryWriter interface {
-	// TryWrite writes what the kernel takes at once.
-	TryWrite(data []byte) (int, error)
-}
-
-func (s *socket) TryWrite(data []byte) (int, error) {
+// tryWrite writes what the kernel takes at once.
+func (s *socket) tryWrite(data []byte) (int, error) {
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	return s.writer.runLocked("write", s.raw.Write, data, false)
