@@ -134,12 +134,16 @@ func (c *connection) checkHealth(now hlc.Instant) bool {
 
 	var cause *Error
 	var abandoned []*call
-	switch {
+	switch down := c.node.outage.Load(); {
 	case excess >= downSilence && !state.isMarkedDown || excess >= closeSilence:
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.silence)
 		c.node.markDown(cause, now.Add(-state.silence))
 		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.call.isRepeatable })
+	case !c.isEstablished && down != nil:
+		// Another connection has found the node silent, so these calls need not wait for the dial to time out.
+		cause = down.cause
+		abandoned = c.abandonCallsLocked(func(*slot) bool { return true })
 	case now >= c.nextExpiry:
 		cause = meta.NewError(meta.CodeUnavailable, "node %d did not answer in time", c.node.id)
 		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return now >= waiting.expiresAt })
