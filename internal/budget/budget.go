@@ -28,6 +28,14 @@ func (b *Budget) Reserve(byteCount int) bool {
 	return true
 }
 
+// Charge takes bytes that are already in use, even beyond the limit.
+func (b *Budget) Charge(byteCount int) { b.Release(-byteCount) }
+
+// HasRoom reports whether byteCount more bytes are within b's own limit.
+func (b *Budget) HasRoom(byteCount int) bool {
+	return b.usedBytes.Load()+int64(byteCount) <= b.limitBytes
+}
+
 // Release returns reserved bytes.
 func (b *Budget) Release(byteCount int) {
 	for ; b != nil; b = b.parent {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/discovery"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -30,8 +31,10 @@ type frontend struct {
 	services grpcServices
 
 	grpcServer *grpc.Server
-	health     *health.Server
-	httpServer *http.Server
+	// replyMemory bounds the large gRPC replies that clients have not taken.
+	replyMemory *budget.Budget
+	health      *health.Server
+	httpServer  *http.Server
 	// httpRequests is read-locked by each HTTP request that uses the node, so that stop can wait for them.
 	httpRequests   sync.RWMutex
 	stopDispatcher context.CancelFunc
@@ -44,7 +47,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		return nil, err
 	}
 	identity := p.directory.GetIdentity()
-	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version, p.guard)}
+	f := &frontend{guard: p.guard, replyMemory: budget.New(p.memory.clientBytes), registry: newRegistry(p.config.Version, p.guard)}
 	f.discovery = discovery.NewService(discovery.Config{
 		Self: system.JoinRequest{
 			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),

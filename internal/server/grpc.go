@@ -72,7 +72,7 @@ func (f *frontend) createGRPCServer() {
 		grpc.Creds(dispatcherCredentials{insecure.NewCredentials()}),
 		grpc.ChainUnaryInterceptor(f.interceptUnary),
 		grpc.ChainStreamInterceptor(f.interceptStream),
-		grpc.ForceServerCodecV2(apiconvert.Codec{}),
+		grpc.ForceServerCodecV2(apiconvert.Codec{Memory: f.replyMemory}),
 		grpc.MaxRecvMsgSize(forward.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.StaticStreamWindowSize(streamWindowBytes),

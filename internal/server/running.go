@@ -175,7 +175,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 			return r.transport.DialTunnel(ctx, nodeID)
 		},
 	})
-	r.kv = dataservice.NewKVServer(r.gateway)
+	r.kv = dataservice.NewKVServer(r.gateway, front.replyMemory)
 	r.httpAPI = http.NewServeMux()
 	httpapi.Register(r.httpAPI, r.gateway, p.memory.httpBytes)
 	r.admin.RegisterHTTP(r.httpAPI)
