@@ -88,8 +88,8 @@ func (s *simulation) requireAvailability(systemVoters []meta.NodeID) {
 func (s *simulation) listQuorums(voters []meta.NodeID, channels channelSet) []machineSet {
 	var working machineSet
 	for _, nodeID := range voters {
-		if m := s.machinesByNode[nodeID]; m.getRunningProcess() != nil && m.disk.nodeID == nodeID && s.now >= m.diskStalledUntil {
-			working |= 1 << m.index
+		if p := s.findProcess(nodeID); p != nil && s.now >= p.machine.diskStalledUntil {
+			working |= 1 << p.machine.index
 		}
 	}
 	var quorums []machineSet

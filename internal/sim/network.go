@@ -46,7 +46,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 	deliver := func(payload []byte, delay time.Duration) {
 		s.schedule(delay, func() {
-			if receiver := destination.process; receiver != nil && receiver.nodeID == to {
+			if receiver := s.findProcess(to); receiver != nil {
 				receiver.node.Deliver(p.nodeID, channel, payload)
 			}
 		})
@@ -110,16 +110,6 @@ func (s *simulation) isolate(m *machine, channels channelSet, duration time.Dura
 func (s *simulation) holdOneWay(source, destination *machine, channels channelSet, duration time.Duration) {
 	s.tracef("%v: channels %06b to %v are held for %v", source, channels, destination, duration)
 	source.visitLinks(destination, channels, func(l *link) { l.heldUntil = max(l.heldUntil, s.now+duration) })
-}
-
-// restoreLinks ends all cuts.
-func (s *simulation) restoreLinks() {
-	s.tracef("all links are restored")
-	for _, source := range s.machines {
-		for _, destination := range s.machines {
-			source.visitLinks(destination, allChannels, func(l *link) { l.cutUntil = 0 })
-		}
-	}
 }
 
 // isConnected reports whether all given channels work in both directions.

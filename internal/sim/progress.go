@@ -75,6 +75,9 @@ func (s *simulation) checkRecovery() error {
 	if leader == nil {
 		return errors.New("the system group has no leader")
 	}
+	if err := s.checkSystemGroup(leader); err != nil {
+		return err
+	}
 	for _, r := range s.listRanges() {
 		if err := errors.Join(s.checkReplication(r), leader.checkDirectory(r)); err != nil {
 			return fmt.Errorf("%s: %w", describeRange(r.Descriptor), err)
@@ -88,6 +91,16 @@ func (s *simulation) checkRecovery() error {
 	return nil
 }
 
+// checkSystemGroup checks that the system group tolerates a failure again, if the cluster is large enough for that.
+func (s *simulation) checkSystemGroup(leader *process) error {
+	voters := s.listSystemVoters(leader)
+	hasLostVoter := slices.ContainsFunc(voters, func(nodeID meta.NodeID) bool { return s.findProcess(nodeID) == nil })
+	if hasLostVoter || len(s.listProcesses()) >= placement.ReplicationFactor && len(voters) < placement.ReplicationFactor {
+		return fmt.Errorf("the system group has the voters %v", voters)
+	}
+	return nil
+}
+
 // checkReplication checks that a range has all its replicas, at the same index.
 func (s *simulation) checkReplication(r rangeState) error {
 	expectedCount := min(placement.ReplicationFactor, len(s.listProcesses()))
@@ -97,7 +110,7 @@ func (s *simulation) checkReplication(r rangeState) error {
 	var appliedIndex meta.LogIndex
 	for _, member := range r.Descriptor.Replicas {
 		var status store.ReplicaStatus
-		if p := s.machinesByNode[member.NodeID].process; p != nil && p.nodeID == member.NodeID {
+		if p := s.findProcess(member.NodeID); p != nil {
 			status, _ = p.node.Store.GetReplicaStatus(r.key.GetKey())
 		}
 		if status.AppliedIndex == 0 || appliedIndex != 0 && status.AppliedIndex != appliedIndex {

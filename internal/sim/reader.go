@@ -17,7 +17,7 @@ func (s *simulation) startRandomRead() {
 	read := s.drawRead(key)
 	if read.Mode != meta.ReadStrong && r.drawChance(75) {
 		if p := s.drawMachine().getRunningProcess(); p != nil {
-			p.serveRead(s.model.BeginRead(read), read)
+			_ = p.serveRead(s.model.BeginRead(read), read) // Any replica may refuse.
 		}
 	} else if p := s.drawRoute(key).process; p != nil {
 		p.startLeaseholderRead(read, func(*meta.Error) {})

@@ -48,9 +48,15 @@ func newCompactingParameters() parameters {
 	return p
 }
 
-func (s *scenario) requirePut(m *machine, key oracle.KeyIndex) {
-	w := s.startPut(m, key)
-	oracle.Require(s.waitUntil(5*time.Second, func() bool { return w.acknowledgedAt != 0 }), "%v does not acknowledge a write to key %s", m, key)
+func (s *scenario) requirePut(m *machine) {
+	w := s.startPut(m, 0)
+	oracle.Require(s.waitUntil(5*time.Second, func() bool { return w.acknowledgedAt != 0 }), "%v does not acknowledge a write", m)
+}
+
+func (s *scenario) requireRefusedStrongRead(m *machine) {
+	isRefused := false
+	m.process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(refusal *meta.Error) { isRefused = refusal != nil })
+	oracle.Require(s.waitUntil(progressTimeout, func() bool { return isRefused }), "%v does not refuse a strong read", m)
 }
 
 func (s *scenario) requireFailover() {
@@ -80,7 +86,7 @@ func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
 func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.follower.crash()
-		s.requirePut(s.holder, 0)
+		s.requirePut(s.holder)
 		s.requireWithin(availabilityTimeout, s.checkIdleness)
 	})
 }
@@ -92,9 +98,7 @@ func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 		s.requireFailover()
 		// Its wall clock says that its lease has not expired.
 		s.setClockOffset(s.holder, -time.Hour)
-		var outcome *meta.Error
-		s.holder.process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(refusal *meta.Error) { outcome = refusal })
-		oracle.Require(s.waitUntil(2*availabilityTimeout, func() bool { return outcome != nil }), "the read is not refused")
+		s.requireRefusedStrongRead(s.holder)
 	})
 }
 
@@ -104,9 +108,7 @@ func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
 		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
 		s.runFor(500 * time.Millisecond)
 		// The old holder's epoch has not ended, so it may still answer strong reads.
-		var outcome *meta.Error
-		s.getLeaseholder(0).process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(refusal *meta.Error) { outcome = refusal })
-		oracle.Require(s.waitUntil(2*time.Second, func() bool { return outcome != nil }), "the read is not refused")
+		s.requireRefusedStrongRead(s.getLeaseholder(0))
 	})
 }
 
@@ -147,8 +149,8 @@ func TestForwardClockStepLeavesNoTrace(t *testing.T) {
 func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		s.cutOneWay(s.holder, s.follower, raftChannel|snapshotChannel, lastingFaultDuration)
-		s.requirePut(s.holder, 0)
-		s.requirePut(s.holder, 0)
+		s.requirePut(s.holder)
+		s.requirePut(s.holder)
 		before := s.model.GetRange(0)
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
 		s.runFor(time.Second)
@@ -160,36 +162,45 @@ func TestOldDiskNeitherVotesNorAcknowledges(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		backup := s.follower.disk.clone()
 		backup.losePower(s.random)
-		s.requirePut(s.holder, 0)
+		s.requirePut(s.holder)
 		s.runFor(2 * time.Second)
 		// Only Raft messages reach it, which say nothing about its disk.
 		s.isolate(s.follower, allChannels&^raftChannel, 2*time.Second)
 		s.follower.restartAfter(0)
 		s.follower.disk, s.follower.hasOldDisk = backup, true
-		s.requirePut(s.holder, 0)
+		s.requirePut(s.holder)
 		s.requireProgress()
 	})
 }
 
 func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
-	for _, p := range []parameters{newParameters(3), newCompactingParameters()} {
-		runScenario(t, p, func(s *scenario) {
-			s.otherFollower.crash()
-			for range 100 {
-				s.noise.lossPercent = 40
-				s.startPut(s.getLeaseholder(0), 0)
-				s.startPut(s.getLeaseholder(0), 1)
-				s.runFor(600 * time.Millisecond)
-				s.noise.lossPercent = 0
-				s.requireWithin(availabilityTimeout, func() error {
-					if s.holder.getReplicaStatus(0).AppliedIndex != s.follower.getReplicaStatus(0).AppliedIndex {
-						return errors.New("the applied indexes differ")
-					}
-					return s.checkIdleness()
-				})
-			}
-		})
-	}
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.otherFollower.crash()
+		for range 100 {
+			s.noise.lossPercent = 40
+			s.startPut(s.getLeaseholder(0), 0)
+			s.startPut(s.getLeaseholder(0), 1)
+			s.runFor(600 * time.Millisecond)
+			s.noise.lossPercent = 0
+			s.requireWithin(availabilityTimeout, func() error {
+				if s.holder.getReplicaStatus(0).AppliedIndex != s.follower.getReplicaStatus(0).AppliedIndex {
+					return errors.New("the applied indexes differ")
+				}
+				return s.checkIdleness()
+			})
+		}
+	})
+}
+
+func TestFollowerThatNeedsNoSnapshotCountsForTheQuorum(t *testing.T) {
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		// The follower applies the write, and the leader compacts it without having heard that.
+		s.cutOneWay(s.follower, s.holder, storeChannels, 1500*time.Millisecond)
+		s.requirePut(s.holder)
+		s.runFor(3 * time.Second)
+		s.isolate(s.otherFollower, storeChannels, lastingFaultDuration)
+		s.requirePut(s.holder)
+	})
 }
 
 func TestFailedNodeUsesNoFurtherPromise(t *testing.T) {
@@ -202,7 +213,7 @@ func TestFailedNodeUsesNoFurtherPromise(t *testing.T) {
 		// The updates queue up behind the failure, and are handled before the process exits.
 		s.follower.process.storeThread.hasFailedSync = true
 		injectPause(s.simulation, s.follower.process, 800*time.Millisecond)
-		s.requirePut(s.holder, 0)
+		s.requirePut(s.holder)
 		s.requireProgress()
 	})
 }

@@ -86,7 +86,7 @@ func (s *simulation) runScript(script func()) (err error) {
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
-		case oracle.Violation:
+		case oracle.ViolationError:
 			err = fmt.Errorf("at %v: %w", s.now, failure)
 		default:
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, failure, debug.Stack())
@@ -131,6 +131,14 @@ func (s *simulation) listProcesses() []*process {
 		}
 	}
 	return processes
+}
+
+// findProcess returns the process that runs as a node, or nil.
+func (s *simulation) findProcess(nodeID meta.NodeID) *process {
+	if m := s.machinesByNode[nodeID]; m != nil && m.disk.nodeID == nodeID {
+		return m.process
+	}
+	return nil
 }
 
 func (s *simulation) drawMachine() *machine { return drawElement(s.random, s.machines...) }

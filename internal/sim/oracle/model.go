@@ -3,7 +3,7 @@
 // requests and answers of clients.
 //
 // A node writes a version only when it applies a committed entry, so the first appearance of a version
-// on any node is its commit. Every check panics with a Violation.
+// on any node is its commit. Every check panics with a ViolationError.
 package oracle
 
 import (
@@ -17,21 +17,21 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// Violation describes a broken promise.
-type Violation string
+// ViolationError describes a broken promise.
+type ViolationError string
 
 // Error implements the error interface.
-func (v Violation) Error() string { return string(v) }
+func (v ViolationError) Error() string { return string(v) }
 
-// Require panics with a Violation unless condition holds.
+// Require panics with a ViolationError unless condition holds.
 func Require(condition bool, format string, arguments ...any) {
 	if !condition {
 		Fail(format, arguments...)
 	}
 }
 
-// Fail panics with a Violation.
-func Fail(format string, arguments ...any) { panic(Violation(fmt.Sprintf(format, arguments...))) }
+// Fail panics with a ViolationError.
+func Fail(format string, arguments ...any) { panic(ViolationError(fmt.Sprintf(format, arguments...))) }
 
 // KeyIndex numbers the keys of a run, from 0. Key i is the single byte 'a'+i.
 type KeyIndex int

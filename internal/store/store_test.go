@@ -65,3 +65,27 @@ func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 		t.Errorf("%d replicas are woken, expected only that of range 2", len(queue))
 	}
 }
+
+// stoppedExecutor never runs a task, like a thread that is overloaded.
+type stoppedExecutor struct{}
+
+func (stoppedExecutor) Post(func())     {}
+func (stoppedExecutor) Dispatch(func()) {}
+func (stoppedExecutor) Go(func())       {}
+
+func TestPendingReadsAreBounded(t *testing.T) {
+	const admittedCount, readCount = 10, 25
+	s := openFollowerStore(t)
+	s.deps.Executor, s.config.PendingBytes = stoppedExecutor{}, admittedCount*requestOverheadBytes
+	refusedCount := 0
+	for range readCount {
+		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, refusal *meta.Error) {
+			if refusal.Code == meta.CodeOverloaded {
+				refusedCount++
+			}
+		})
+	}
+	if refusedCount != readCount-admittedCount {
+		t.Errorf("%d of %d reads are refused as overloaded, expected %d", refusedCount, readCount, readCount-admittedCount)
+	}
+}

@@ -1,0 +1,100 @@
+package mutation
+
+// ruleMutations removes, one at a time, the conditions on which the invariant rests.
+var ruleMutations = []Mutation{
+	// Timestamps follow the log.
+	newMutation("A write is stamped at or below what its node has closed", randomSeeds,
+		edit("hlc/clock.go", "c.highWater+1, floor+1)", "floor+1)")),
+	newMutation("A write is stamped below the start of its lease", randomSeeds,
+		edit("replica/state.go", "return max(s.Lease.Start, s.LastWrite)", "return s.LastWrite")),
+	newMutation("A write is stamped beyond the liveness expiration", randomSeeds,
+		edit("store/write.go", "s.clock.Next(floor, s.health.liveness.Expiration)", "s.clock.Next(floor, hlc.MaxTimestamp)")),
+	newMutation("A condition is not evaluated at apply", randomSeeds,
+		edit("replica/machine.go", "if write.HasCondition {", "if false {")),
+
+	// The leaseholder is the Raft leader.
+	newMutation("A node serves under a lease of its earlier epoch", randomSeeds,
+		edit("store/leadership.go", "r.state.Lease.Holder == r.store.getHolder()", "r.state.Lease.Holder.NodeID == r.store.config.NodeID")),
+	newMutation("A command applies under another lease", inPackage("replica", "TestCommandOfAnotherLeaseHasNoEffect"),
+		edit("replica/machine.go", "command.LeaseSequence != m.State.Lease.Sequence", "false")),
+	newMutation("A write applies to a key that a split has taken away", randomSeeds,
+		edit("replica/machine.go", "!m.State.Descriptor.Span.ContainsKey(write.Key)", "false")),
+	newMutation("The leaseholder's replica is removed", inPackage("replica", "TestLeaseholderCannotBeRemoved"),
+		edit("replica/machine.go", " || !isVoter(next, m.State.Lease.Holder.NodeID)", "")),
+
+	// Closing.
+	newMutation("An update names the applied index, not the appended one", randomSeeds,
+		edit("store/closing.go", "current.RangeID, r.group.GetLastIndex())", "current.RangeID, r.state.AppliedIndex)")),
+	newMutation("An append is not announced", randomSeeds,
+		edit("store/proposal.go", "\tr.markChanged()\n", "")),
+
+	// Epoch leases.
+	newMutation("A takeover starts below the ended epoch's expiration", randomSeeds,
+		edit("lease/lease.go", "return record.EndedExpiration, record", "return 0, record")),
+	newMutation("A transfer starts below what the old holder has closed", randomSeeds,
+		edit("lease/lease.go", "max(l.Start, highWater) + 1", "l.Start + 1")),
+	newMutation("An epoch ends although a later heartbeat has applied", inPackage("liveness", "TestEndEpoch"),
+		edit("liveness/record.go", " || lastCounter != r.Counter", "")),
+
+	// Updates and history.
+	newMutation("A range that is no longer served stays on its streams", randomSeeds,
+		edit("closedts/sender.go", "\tdelete(s.indexes, rangeID)\n", "")),
+	newMutation("A peer that leaves a range keeps it on its stream", randomSeeds,
+		edit("store/closing.go", "current == nil || !hasNode(current, member.NodeID)", "current == nil")),
+	newMutation("A full update does not replace the receiver's state", inPackage("closedts", "TestFullUpdateRemovesWhatItOmits"),
+		edit("closedts/stream.go", "removed = s.listOmitted(update.Indexes)", "")),
+	newMutation("A promise counts although the applied lease names another epoch", inPackage("store", "TestPromiseCountsOnlyFromTheAppliedLeaseholder"),
+		edit("store/closing.go", "p.stream == nil || p.stream.GetEpoch() != holder.Epoch", "p.stream == nil")),
+
+	// Reading, and closing on demand.
+	newMutation("A replica serves a timestamp that it has not closed", randomSeeds,
+		edit("store/read.go", "result.Timestamp > closed || read.Mode", "read.Mode")),
+	newMutation("A timestamp closed on demand does not wait for the appended writes", randomSeeds,
+		edit("store/ondemand.go", "timestamp, r.group.GetLastIndex()", "timestamp, r.state.AppliedIndex")),
+	newMutation("A timestamp closed on demand does not move the clock", randomSeeds,
+		edit("store/ondemand.go", "!s.clock.Advance(timestamp, expiration)", "timestamp >= expiration")),
+	newMutation("A strong read is stamped below the previous holder's writes", randomSeeds,
+		edit("store/ondemand.go", "s.clock.Next(r.state.GetWriteFloor(), expiration)", "s.clock.Next(0, expiration)")),
+
+	// Retries.
+	newMutation("A split drops the right half's request records", randomSeeds,
+		edit("replica/machine.go", "right.Requests.Load(records,", "right.Requests.Load(nil,")),
+	newMutation("A snapshot drops the request records", randomSeeds,
+		edit("store/snapshot.go", "r.machine.Requests.Load(sn.requests, span)", "r.machine.Requests.Load(nil, span)")),
+	newMutation("A retry is accepted after its record has expired", randomSeeds,
+		edit("store/write.go", "deadline != 0 && (", "false && (")),
+
+	// Replica identity.
+	newMutation("A replica ID is used twice", randomSeeds,
+		edit("store/orders.go", "\t\tnext.NextReplicaID++\n", "")),
+	newMutation("A destroyed replica is created again", randomSeeds,
+		edit("store/snapshot_receive.go", " && !s.wasDestroyed(descriptor.RangeID, header.to)", "")),
+	newMutation("A snapshot overlaps a replica that has yet to split, and the split resets its Raft state", randomSeeds,
+		edit("store/snapshot_receive.go", " && !s.replicas.overlapsOther(descriptor)", "")),
+
+	// Applied on a majority, and early commit.
+	newMutation("A write is acknowledged before a majority has applied it", randomSeeds,
+		edit("store/proposal.go", "leader.proposals[0].index <= majorityApplied", "majorityApplied >= 0")),
+	newMutation("A leader sends an entry before it has synced it", randomSeeds,
+		edit("store/pipeline.go", "if ready.MustSync || pending.snapshot != nil {", "if ready.MustSync && r.leader == nil || pending.snapshot != nil {")),
+	newMutation("A learner commits early", earlyCommitConditions,
+		edit("replica/followers.go", "!follower.IsLearner && descriptor", "descriptor")),
+	newMutation("An entry of an earlier term commits early", earlyCommitConditions,
+		edit("replica/followers.go", "syncedTerm == term", "syncedTerm <= term")),
+	newMutation("An entry commits early with more than three voters", earlyCommitConditions,
+		edit("replica/followers.go", "descriptor.CountVoters() == 3", "descriptor.CountVoters() >= 3")),
+	newMutation("An entry commits early while a replica change is pending", earlyCommitConditions,
+		edit("replica/followers.go", " && !g.HasPendingConfigChange()", "")),
+
+	// Early takeover.
+	newMutation("An unsettled lease writes", randomSeeds,
+		edit("store/leadership.go", "return r.isServing() && r.state.Lease.IsSettled() &&", "return r.isServing() &&")),
+	newMutation("An unsettled lease serves a strong read", inPackage("sim", "TestUnsettledLeaseServesNoStrongRead"),
+		edit("store/ondemand.go", "!r.state.Lease.IsSettled() || ", "")),
+	newMutation("A takeover forgets the unsettled predecessors of the previous lease", inPackage("lease", "TestTakeOver"),
+		edit("lease/lease.go", "formerHolders := l.Predecessors", "var formerHolders []Holder")),
+	newMutation("A predecessor reports less than it has closed", randomSeeds,
+		edit("store/takeover.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
+}
+
+var earlyCommitConditions = inPackage("replica", "TestEarlyCommitConditions")

@@ -1,0 +1,76 @@
+# The deterministic simulation
+
+**Problem.** The store, the system group and the planner were written in parallel, and the store had never run. Splits, snapshots,
+replica changes and progress had been checked only on paper. A follower that is wrong once is a wrong report.
+
+## Design
+
+**The oracle.** Three ways to learn the true history were considered; only the last was built.
+
+- Client histories with a linearizability checker see only sampled reads, and cannot decide ambiguous writes.
+- Decoding the Raft logs needs a second state machine, or shares the first one's bugs.
+- Watching the engines: a node writes a version only when it applies a committed entry, so the first appearance of a version on any
+  node is its commit. Values are unique, so a version names its call. No outcome is ambiguous, and linearizability becomes one
+  comparison: a strong read must cover whatever had committed when it began.
+
+The invariant then splits in two. *Now:* each published view agrees with the model from its threshold to its closed timestamp.
+*Ever later:* each commit is above every timestamp ever closed for its key. Each process caches, per key, the interval in which its
+engine is known to be right, so a check is a few comparisons per key. It runs after each step and before and after each commit,
+for 8% of the CPU.
+
+**Concurrent reads without threads.** A read calls back into the event loop from inside the engine's `NewIterator`, and stays there until
+its store deletes something. In 8,000 seeds, 60,355 reads overlapped a deletion and 14,753 were refused after opening storage.
+
+**Subsets of faults.** Each seed omits 0, 50 or 75% of the kinds of fault, since constant crashes would hide what needs a long quiet
+leadership. This was not compared with using all faults always.
+
+**Progress before writes.** After healing, no write is sent until the cluster is at rest. Bugs 3, 5, 10 and 12 are ranges or replicas that are stuck while idle.
+
+**Cost.** 39 ms of CPU per seed in a profile of 400 seeds, 50 ms with ten workers on a busy machine. The profile is flat: the store's
+`Process` 27%, the system group's 18%, allocation 22%.
+
+## Bugs
+
+Frequencies are failing seeds out of those run when the bug was found. Two bugs gave wrong answers (4, 9), and one lost data (13).
+
+| | Bug | Found by | Fix |
+|---|---|---|---|
+| 1 | No range ever held a pre-vote: `RawNode.Step` refuses `MsgHup` | Progress, most seeds | Call `Campaign` |
+| 2 | After a lost reply and a log compaction, the leader offered a snapshot forever to a follower that did not need it | Progress, 5 of 500 | A heartbeat reply acknowledges what both have applied |
+| 3 | A lease change never reached the directory: its leader crashed, and the new holder got it by snapshot | Progress, 1 of 500 | Publish whenever a node starts to serve |
+| 4 | After a failed sync, views froze but the stream that they follow kept rising, until the process exited | P3, 1 of 3,000 | Receive no update after a fatal error |
+| 5 | A follower that had committed early looked up to date, so its lost acknowledgement was never repeated | Progress, 1 of 3,000 | Heartbeats go on until the leader has applied too |
+| 6 | A leaseholder whose heartbeats arrived, but whose replies did not, kept leases that it could not use | Availability, 12 of 3,000 | Step down after 2 s without liveness while a peer has it |
+| 7 | A removed voter deleted itself while the others, whose commit index was not durable, still needed its vote | Progress, 1 of 8,000 | Demote to a learner first |
+| 8 | A leader elected just before its demotion kept leading as a learner (caused by fix 7) | Progress, 44 of 20,000 | `StepDownOnRemoval` |
+| 9 | A follower that skipped a split by snapshot counted as having applied the writes to the right half | P1, 2 of 20,000 | Such writes get `outcome_unknown` |
+| 10 | Replacing a voter that was only partitioned went through two voters, and one lost disk then stopped the range for good | Progress, 1 of 20,000 | Joint configurations |
+| 11 | System group: a restarted voter with an outdated configuration waited forever for disk checks from former members | Progress, 1 of 20,000 | Former members answer |
+| 12 | A removed replica that believed that it led never found out, once all members that it knew had left too | Orphan check, 1 of 12,000 | A leader that commits nothing asks the directory |
+| 13 | Snapshots of a left half erased a committed split from all logs but one. The only copy of the right half was then decommissioned, because the directory had not heard of it | Progress, 1 of 12,000 | A snapshot names its last split, and a follower that has that entry applies it first. A live node is removed only once it reports no replicas |
+| 14 | System group: a delayed heartbeat of a replaced node revived it, and repair waited for the dead node timeout | Progress, 1 of 20,000 | Such a heartbeat no longer does |
+| 15 | Raft adopted a snapshot's configuration while an older change was waiting for its sync, and then applied that on top | Panic, 2 of 30,000 | Refuse the snapshot meanwhile |
+
+**Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
+needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
+bug 10 when the voter was not really dead. A joint configuration survives both, in the same number of entries as promoting and demoting separately.
+
+**Why only the last split (13).** The next entry that a leader proposes after applying a split carries the split's commit index, and is synced
+with it. Once a later split has committed, a majority has the earlier one durably committed.
+
+## Failures that were the simulation's own
+
+- *An old disk went undetected and lost a write* (1 of 20,000). One node had been partitioned since before the copy, and the only witness was
+  down. The restored node and the lagging one were a majority. Waiting for every voter would prevent that, and would also stop a three-node
+  cluster from restarting with one node down. It stays a documented limit, and the simulation restores a copy only after every node could see it overtaken.
+- *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. A unit test keeps the rule.
+- *The system group lost its quorum under a lasting fault.* The fault came while the group was still replacing a lost voter, which makes two failures.
+  Recovery now includes the system group's.
+
+## Mutations
+
+Overlays keep the product free of switches. The random seeds catch most mutations within the first 60 seeds; the slowest took 554 (creating a
+destroyed replica again). Scripted scenarios cover what needs several coincidences, such as a paused leaseholder whose clock is also set back.
+
+Reading *why* each test failed mattered. One mutation failed on an index out of range that it had caused by accident, and another on bug 11, which
+its changed timing had reached. The command therefore prints each failure, and first runs each test without the mutation.
