@@ -118,7 +118,8 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 		s.pipeline.open.readies = append(s.pipeline.open.readies, pendingReady{replica: r, snapshot: r.persistSnapshot(transfer.encoded)})
 	} else {
 		r.rememberSender(sender)
-		if r.applyLoggedSplit(header) {
+		// Raft adopts the snapshot's configuration at once, so an older change must not be on its way to apply.
+		if r.isPersisting && r.group.HasPendingConfigChange() || r.applyLoggedSplit(header) {
 			return false, nil
 		}
 		r.step(&raftpb.Message{
