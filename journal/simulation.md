@@ -45,7 +45,7 @@ Frequencies are failing seeds out of those run when the bug was found. Two bugs 
 | 8 | A leader elected just before its demotion kept leading as a learner (caused by fix 7) | Progress, 44 of 20,000 | `StepDownOnRemoval` |
 | 9 | A follower that skipped a split by snapshot counted as having applied the writes to the right half | P1, 2 of 20,000 | Such writes get `outcome_unknown` |
 | 10 | Replacing a voter that was only partitioned went through two voters, and one lost disk then stopped the range for good | Progress, 1 of 20,000 | Joint configurations |
-| 11 | System group: a restarted voter with an outdated configuration waited forever for disk checks from former members | Progress, 1 of 20,000 | Former members answer |
+| 11 | System group: a restarted voter with an outdated configuration waited forever for disk checks from former members | Progress, 1 of 20,000 | Witnesses report the current voters |
 | 12 | A removed replica that believed that it led never found out, once all members that it knew had left too | Orphan check, 1 of 12,000 | A leader that commits nothing asks the directory |
 | 13 | Snapshots of a left half erased a committed split from all logs but one. The only copy of the right half was then decommissioned, because the directory had not heard of it | Progress, 1 of 12,000 | A snapshot names its last split, and a follower that has that entry applies it first. A live node is removed only once it reports no replicas |
 | 14 | System group: a delayed heartbeat of a replaced node revived it, and repair waited for the dead node timeout | Progress, 1 of 20,000 | Such a heartbeat no longer does |
@@ -58,11 +58,14 @@ bug 10 when the voter was not really dead. A joint configuration survives both, 
 **Why only the last split (13).** The next entry that a leader proposes after applying a split carries the split's commit index, and is synced
 with it. Once a later split has committed, a majority has the earlier one durably committed.
 
-## Failures that were the simulation's own
+## Failures that changed the simulation
 
 - *An old disk went undetected and lost a write* (1 of 20,000). One node had been partitioned since before the copy, and the only witness was
   down. The restored node and the lagging one were a majority. Waiting for every voter would prevent that, and would also stop a three-node
   cluster from restarting with one node down. It stays a documented limit, and the simulation restores a copy only after every node could see it overtaken.
+- *One fast clock left a range unwritable for 31 minutes* (1 of 40,000). It belonged to the sole voter of a system group that was still forming, which
+  restarted and accepted its own heartbeat before it had heard any other clock. A sole voter that hears nobody cannot tell, so this too is a documented limit.
+  Runs that demand recovery from one bad clock now wait for three voters.
 - *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. A unit test keeps the rule.
 - *The system group lost its quorum under a lasting fault.* The fault came while the group was still replacing a lost voter, which makes two failures.
   Recovery now includes the system group's.

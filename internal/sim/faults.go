@@ -25,6 +25,10 @@ func listFaults() []fault {
 // since one kind of fault can hide the bugs that another would expose.
 func (s *simulation) injectFaults() {
 	r, p := s.random, &s.parameters
+	if p.hasOneBadClock {
+		// The sole voter of a new system group has nobody to outvote its clock.
+		s.requireWithin(progressTimeout, s.checkSystemGroup)
+	}
 	s.runFor(r.drawDuration(0, 3*time.Second))
 	s.isInjectingFaults, s.noise = true, p.noise
 	if faults := drawSubset(r, listFaults()); len(faults) > 0 {

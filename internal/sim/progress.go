@@ -24,6 +24,8 @@ const (
 	idleWindow = time.Second
 )
 
+var errNoSystemLeader = errors.New("the system group has no leader")
+
 // rangeState is the newest known state of a range, with the first of its keys.
 type rangeState struct {
 	meta.RangeInfo
@@ -71,15 +73,11 @@ func (s *simulation) checkRecovery() error {
 			return fmt.Errorf("%v on %s is not live, or has not finished leaving", m, m.getAddress())
 		}
 	}
-	leader := s.findSystemLeader()
-	if leader == nil {
-		return errors.New("the system group has no leader")
-	}
-	if err := s.checkSystemGroup(leader); err != nil {
+	if err := s.checkSystemGroup(); err != nil {
 		return err
 	}
 	for _, r := range s.listRanges() {
-		if err := errors.Join(s.checkReplication(r), leader.checkDirectory(r)); err != nil {
+		if err := errors.Join(s.checkReplication(r), s.checkDirectory(r)); err != nil {
 			return fmt.Errorf("%s: %w", describeRange(r.Descriptor), err)
 		}
 	}
@@ -91,8 +89,12 @@ func (s *simulation) checkRecovery() error {
 	return nil
 }
 
-// checkSystemGroup checks that the system group tolerates a failure again, if the cluster is large enough for that.
-func (s *simulation) checkSystemGroup(leader *process) error {
+// checkSystemGroup checks that the system group tolerates a failure, if the cluster is large enough for that.
+func (s *simulation) checkSystemGroup() error {
+	leader := s.findSystemLeader()
+	if leader == nil {
+		return errNoSystemLeader
+	}
 	voters := s.listSystemVoters(leader)
 	hasLostVoter := slices.ContainsFunc(voters, func(nodeID meta.NodeID) bool { return s.findProcess(nodeID) == nil })
 	if hasLostVoter || len(s.listProcesses()) >= placement.ReplicationFactor && len(voters) < placement.ReplicationFactor {
@@ -121,10 +123,14 @@ func (s *simulation) checkReplication(r rangeState) error {
 	return nil
 }
 
-func (p *process) checkDirectory(r rangeState) error {
-	directory, isMember := p.node.Member.GetDirectory()
+func (s *simulation) checkDirectory(r rangeState) error {
+	leader := s.findSystemLeader()
+	if leader == nil {
+		return errNoSystemLeader
+	}
+	directory, isMember := leader.node.Member.GetDirectory()
 	if !isMember {
-		return fmt.Errorf("node %d has no directory", p.nodeID)
+		return fmt.Errorf("node %d has no directory", leader.nodeID)
 	}
 	entry, isFound := directory.FindKey(r.key.GetKey())
 	if !isFound || entry.Descriptor.Generation != r.Descriptor.Generation || entry.Leaseholder != r.Leaseholder {
