@@ -42,3 +42,15 @@ The launcher polls each node directly. Asking one node for the cluster's status 
 
 Each node gets `--max-procs` of twice its share of the cores (at least 2), and `--memory` of its share of half the machine (128 MiB to 8 GiB).
 Both are flags, not environment variables, so that `command` is complete. Neither factor was tuned.
+
+## Measured
+
+Single runs of `tidemark demo` on a 32-core virtual machine that ran other jobs, from the command to `cluster.json`, including the wait for the sample to age:
+
+| Flags | Time |
+|---|---|
+| none | 4.6 s |
+| `--ranges 25000 --keys 8000000 --value-size 64` | 17.1 s, of which about 11 s load |
+| `--nodes 450 --ranges 250000 --keys 250000` | 28.8 s; `status` then took 0.23 s, and stopping 1.0 s |
+
+An earlier run of the last row, on a slightly older commit and a busier machine, did not serve within 100 s. Its logs were not kept, so the cause is unknown.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -63,10 +65,15 @@ func escapeText(text string) string {
 }
 
 // table aligns columns. Nothing is written before flush.
-type table struct{ writer *tabwriter.Writer }
+type table struct {
+	writer *tabwriter.Writer
+	// buffer collects the tabwriter's writes, of which there are several per cell.
+	buffer *bufio.Writer
+}
 
 func newTable(output io.Writer, headings ...string) table {
-	t := table{writer: tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+	buffer := bufio.NewWriter(output)
+	t := table{writer: tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0), buffer: buffer}
 	t.addRow(headings...)
 	return t
 }
@@ -79,7 +86,7 @@ func (t table) addRow(cells ...string) {
 	fmt.Fprintln(t.writer, strings.Join(cells, "\t"))
 }
 
-func (t table) flush() error { return t.writer.Flush() }
+func (t table) flush() error { return errors.Join(t.writer.Flush(), t.buffer.Flush()) }
 
 // formatNumber formats an identifier or index, without separators.
 func formatNumber[T ~uint32 | ~uint64 | ~int](number T) string {
