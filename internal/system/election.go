@@ -14,6 +14,8 @@ import (
 const maxElectionBackoff = 8
 
 // election replaces Raft's own election timer and quorum check, whose jitter cannot be seeded.
+// A voter that loses contact with a working leader cannot depose it: the log grows every tick,
+// so that voter is behind by the time it campaigns, and loses the pre-vote.
 type election struct {
 	// deadline is when this replica campaigns, unless it leads.
 	deadline hlc.Instant
@@ -22,8 +24,6 @@ type election struct {
 	// lastLeader is the last other replica that was seen to lead.
 	lastLeader memberID
 	heardAt    map[memberID]hlc.Instant
-	// leaderHeardAt is the arrival of the last append or heartbeat of a current term.
-	leaderHeardAt hlc.Instant
 	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
 	nextTick hlc.Instant
 	// unpausedSince is the start of the time in which the leader has run without a pause.
@@ -34,16 +34,9 @@ type election struct {
 func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 	r.election.heardAt[memberID(message.From)] = now
 	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
-		r.election.lastLeader, r.election.leaderHeardAt, r.election.failureCount = memberID(message.From), now, 0
+		r.election.lastLeader, r.election.failureCount = memberID(message.From), 0
 		r.scheduleElection(now, r.config.ElectionTimeout)
 	}
-}
-
-// hasRecentLeader reports whether to ignore a pre-vote, so that one voter with a bad link cannot depose a leader.
-func (r *replica) hasRecentLeader(now hlc.Instant) bool {
-	// Voters hear the last heartbeat at different times. The margin lets the first to time out win.
-	timeout := r.config.ElectionTimeout - 2*r.config.TickInterval
-	return r.election.nextTick != 0 || r.election.leaderHeardAt != 0 && now.Sub(r.election.leaderHeardAt) < timeout
 }
 
 // scheduleElection staggers the voters by rank, so that one has won before the next campaigns.

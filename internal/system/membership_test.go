@@ -268,6 +268,7 @@ func TestOldDiskOfAVoterIsDetectedWithoutAQuorum(t *testing.T) {
 			c.runFor(2 * time.Second)
 			leader.kill()
 			node.kill()
+			c.runFor(time.Second) // No message of the leader remains in flight.
 			if isFullRestart {
 				witness.kill()
 				witness.start()
@@ -282,6 +283,29 @@ func TestOldDiskOfAVoterIsDetectedWithoutAQuorum(t *testing.T) {
 			leader.start()
 			c.waitUntilHealthy()
 		})
+	}
+}
+
+// Two old disks agree with each other and form a majority, so they must wait for the third voter.
+func TestTwoOldDisksDoNotElectALeaderBeforeASlowWitnessAnswers(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	witness, restored := c.getLeaderNode(), c.listFollowers()
+	backups := []testDisk{restored[0].copyDisk(), restored[1].copyDisk()}
+	c.runFor(2 * time.Second)
+	witness.pausedUntil = c.now.Add(time.Second)
+	c.runFor(200 * time.Millisecond)
+	var staleReplicas []*replica
+	for i, node := range restored {
+		node.kill()
+		node.disk = backups[i]
+		node.start()
+		staleReplicas = append(staleReplicas, node.getReplica())
+	}
+	term := staleReplicas[0].hardState.Term
+	c.runFor(5 * time.Second)
+	for i, node := range restored {
+		requireErrorIs(t, node.exitError, ErrStaleDisk)
+		requireEqual(t, "the old disk's term", staleReplicas[i].hardState.Term, term)
 	}
 }
 

@@ -131,7 +131,7 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if r.state == nil || r.writer.isFull() || message.Type == raftpb.MsgPreVote && r.hasRecentLeader(now) {
+		if r.state == nil || r.writer.isFull() {
 			return
 		}
 	default:
