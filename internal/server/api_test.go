@@ -132,7 +132,9 @@ func TestFaults(t *testing.T) {
 		n.expectHTTP("/v1/faults", `{}`, http.StatusOK, "")
 	}
 	faulty.expectValue("a", "third")
-	faulty.putValue("a", "fourth")
+	// The leaseholder learns with the next closed timestamp update that its followers have space again.
+	faulty.waitForHTTP("/v1/put", `{"key": "a", "value": "fourth"}`, `{"timestamp"`)
+	nodes[1].expectValue("a", "fourth")
 }
 
 func TestFaultsNeedTheFlag(t *testing.T) {
