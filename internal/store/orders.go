@@ -9,8 +9,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
-// orderTimeout is how long an order stays in force without being repeated.
-const orderTimeout = 20 * time.Second
+const (
+	// orderTimeout is how long an order stays in force without being repeated.
+	orderTimeout = 20 * time.Second
+	// warmUpDuration keeps leases from returning to a node that is still catching up and filling its caches.
+	warmUpDuration = 8 * time.Second
+)
 
 type activeOrder struct {
 	meta.Order
@@ -69,6 +73,9 @@ func (r *localReplica) executeOrder() {
 		return
 	}
 	successor := r.findFitFollower(order.Leaseholder)
+	if successor != nil && !isSurplus && r.store.now.Sub(r.store.peers.get(successor.NodeID).liveSince) < warmUpDuration {
+		return
+	}
 	if successor == nil && isSurplus {
 		successor = r.chooseSuccessor(func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) })
 	}

@@ -25,7 +25,8 @@ type peer struct {
 	heardAt hlc.Instant
 	status  beaconStatus
 	// isLive means that beacons flow both ways and the peer takes part in Raft.
-	isLive bool
+	isLive    bool
+	liveSince hlc.Instant
 	// isServing means that the peer is live and that its stream's epoch is not known to have ended.
 	isServing bool
 	// clockLead is the peer's wall clock at sending minus this node's at receipt.
@@ -151,6 +152,9 @@ func (s *Store) refreshPeer(p *peer) {
 	isServing := isLive && p.stream != nil && !s.hasEpochEnded(p.id, p.stream.GetEpoch())
 	if isLive == p.isLive && isServing == p.isServing {
 		return
+	}
+	if isLive && !p.isLive {
+		p.liveSince = s.now
 	}
 	p.isLive, p.isServing = isLive, isServing
 	for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {

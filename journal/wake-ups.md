@@ -1,0 +1,61 @@
+# Wake-ups at the customer's density
+
+**Problem.** A node with 3,333 reads and 267 writes a second used 0.5 cores, twice its target, and little of that was work. In `perf`
+on one node, `finish_task_switch` was 23%, the runtime's monitor thread 18% and the log writer 15%; the store's own code was 10%.
+On these virtual machines `perf bench sched pipe` takes 95 µs a round trip, so one wake-up costs as much as ten writes' worth of Raft.
+Writes alone cost 950 µs each over three replicas, where 40,000 writes a second cost 113 µs each.
+
+**Roofline per node and second.** 3,333 lone reads need one wake-up, one read and one write system call each: about 0.12 cores here.
+267 writes need 4 messages each, half sent and half received per node on average, and a sync on three nodes. Unbatched, that is 1,070
+sends, 1,070 wake-ups and 800 syncs. Everything else is noise beside those counts, so the options below all remove wake-ups.
+
+## Options
+
+Nine nodes, 5,000 ranges, 2,400 writes a second and no reads, for 5 s on an 8-core VM; CPU seconds of all nodes, one run each.
+
+| | `GOMAXPROCS=1` | `GOMAXPROCS=2` | Write p50 / p99 beyond the round trip, ms (2 threads) |
+|---|---|---|---|
+| Start | 19.7 | 20.6 | 3.1 / 8.2 |
+| Linux AIO for the log (6d239e0) | 12.3 | 16.1 | 2.5 / 4.6 |
+| 4 ms between syncs (4ac0f6f) | 16.2 | 12.7 | 7.6 / 11.9 |
+| Both | 9.7 | 11.4 | 7.5 / 12.3 |
+
+**One thread** was my first guess, and gained nothing by itself (34.0 against 34.9 CPU seconds with reads): the blocking sync takes the
+only processor, and the monitor thread then has to hand it over. With AIO it is 13% cheaper than two threads, but read p99 went from 2.6 to
+6.1 ms, since any flush or collection then blocks reads. Not adopted.
+
+**AIO.** `pwrite` and `fdatasync` go through the runtime's system call hooks, which wake the monitor thread; that polls every 20 µs until all
+processors are idle again. One `io_submit` with `RWF_DSYNC`, completed through an eventfd in the network poller, avoids both. Part of the gain
+is only moved: the kernel flushes in a worker thread, which process CPU time does not count. The first version stopped two of three nodes
+within seconds under load, because Go's preemption signal interrupts `io_getevents` even with a zero timeout. io_uring was not tried, because
+container runtimes commonly block it.
+
+**Pausing between syncs** costs write latency, so it is tied to what makes it cheap or worthwhile: a sixteenth of the round trip to the nearest
+peer, or 0.2 µs per write per second, at most 4 ms. The first write after a quiet moment does not wait. With three nodes and no delay, at 100,000
+reads and 8,000 writes a second:
+
+| Pause | CPU seconds | Peer messages/s | Write p50, ms | Read p99, ms |
+|---|---|---|---|---|
+| 0 | 23.3 | 11,621 | 2.2 | 3.5 |
+| 1 ms | 22.8 | 5,057 | 3.4 | 5.4 |
+| 4 ms | 17.8 | 1,582 | 9.3 | 1.9 |
+
+A fixed 4 ms would have made a few closed-loop writers on a local network four times slower, which is why the pause follows the rate.
+
+**Running the loop on the caller's goroutine** (dbbe614) removes the hop from a socket's reader to the store's thread. Under the mixed load it
+showed no gain (19.9 and 20.1 CPU seconds against 19.0 and 20.2): the hop rarely wakes a thread there. It stays for idle nodes, where the
+hop was half the cost of a message (300 against 170 µs with one thread).
+
+**Together**, dbf5185 against dbbe614 with 30 nodes, 16,700 ranges, 100,000 reads and 8,000 writes a second, on a fresh 32-core machine,
+alternating, three runs each. The hypervisor withheld 17 to 46% of the CPU time, which inflates all of these.
+
+| | Before | After |
+|---|---|---|
+| Cores per node under load | 0.33, 0.39, 0.41 | 0.30, 0.34, 0.34 |
+| Read p99, ms | 9.8, 15.1, 39.8 | 5.2, 5.2, 14.0 |
+| Cores per idle node | 0.022, 0.027, 0.033 | 0.016, 0.017, 0.019 |
+
+## Not built
+
+Sending appends to the far follower only with the next closed timestamp update would halve the messages again. It would also make writes
+wait up to 200 ms whenever the near follower is slow, for a second, until it is found dead.
