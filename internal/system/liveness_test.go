@@ -120,7 +120,7 @@ func TestLeaderFailureInterruptsNoOtherNode(t *testing.T) {
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(10) {
+			for seed := range limitSeeds(10) {
 				c := newTestCluster(t, seed, 9, 10, nil)
 				c.startAll()
 				c.waitUntilHealthy()

@@ -12,9 +12,16 @@ import (
 
 var seedCount = flag.Uint64("seeds", 30, "the number of seeds of TestRandomFaults")
 
+func limitSeeds(count uint64) uint64 {
+	if testing.Short() {
+		return max(1, count/7)
+	}
+	return count
+}
+
 // TestRandomFaults relies on the checker for safety, and demands progress after healing.
 func TestRandomFaults(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range limitSeeds(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)

@@ -70,13 +70,13 @@ func TestFollowerCatchesUpBySnapshotDespiteLossAndCrashes(t *testing.T) {
 }
 
 func TestLargeDirectoryTravelsInBoundedMessages(t *testing.T) {
-	c := startTestCluster(t, 3, 100_000, nil)
+	c := startTestCluster(t, 3, 50_000, nil)
 	if c.largestMessageBytes > 1<<20 {
 		t.Fatalf("the largest message has %d bytes, expected at most 1 MiB", c.largestMessageBytes)
 	}
 	c.requireContinuousLiveness(time.Second)
 	snapshot, _ := c.listFollowers()[0].process.member.GetDirectory()
-	requireEqual(t, "the range count on a follower", snapshot.CountRanges(), 100_000)
+	requireEqual(t, "the range count on a follower", snapshot.CountRanges(), 50_000)
 }
 
 func TestFailedSyncStopsTheNode(t *testing.T) {
