@@ -21,7 +21,7 @@ func listFaults() []fault {
 	}
 }
 
-// injectFaults runs the fault phase. Each run uses its own subset of the faults and operations,
+// injectFaults runs a fault phase. Each uses its own subset of the faults and operations,
 // since one kind of fault can hide the bugs that another would expose.
 func (s *simulation) injectFaults() {
 	r, p := s.random, &s.parameters
@@ -31,15 +31,8 @@ func (s *simulation) injectFaults() {
 	}
 	s.runFor(r.drawDuration(0, 3*time.Second))
 	s.isInjectingFaults, s.noise = true, p.noise
-	if faults := drawSubset(r, listFaults()); len(faults) > 0 {
-		s.repeatAtRandom(p.faultInterval, func() {
-			if target := s.drawFaultTarget(); target != nil && s.now > s.calmUntil {
-				duration := s.drawFaultDuration()
-				drawElement(r, faults...)(s, target, duration)
-				s.noteFault(duration)
-			}
-		})
-	}
+	s.faults, s.hasLostNode, s.calmUntil = drawSubset(r, listFaults()), false, 0
+	s.repeatAtRandom(p.faultInterval, func() { s.injectRandomFault(s.drawFaultTarget()) })
 	if operations := drawSubset(r, listOperations()); len(operations) > 0 {
 		s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
 	}
@@ -47,6 +40,23 @@ func (s *simulation) injectFaults() {
 	s.repeatAtRandom(p.readInterval, s.startRandomRead)
 	s.runFor(p.faultPhase)
 	s.isInjectingFaults, s.noise = false, networkNoise{}
+}
+
+// injectRandomFault does nothing if target is nil.
+func (s *simulation) injectRandomFault(target *process) {
+	if s.isInjectingFaults && s.now > s.calmUntil && target != nil && len(s.faults) > 0 {
+		duration := s.drawFaultDuration()
+		drawElement(s.random, s.faults...)(s, target, duration)
+		s.noteFault(duration)
+	}
+}
+
+// injectFaultAfterChange aims at the first node that has applied a lease, split or replica change.
+// The states in between last one round trip, which faults at random times seldom hit.
+func (s *simulation) injectFaultAfterChange(p *process) {
+	if s.random.drawChance(s.parameters.changeFaultPercent) {
+		p.schedule(s.random.drawSkewedDuration(2*s.parameters.regionLatency, 8), func() { s.injectRandomFault(p) })
+	}
 }
 
 func drawSubset[T any](r random, elements []T) []T {
@@ -235,7 +245,7 @@ func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
 // canLoseNode reports whether every range and the system group would keep a majority without any one node.
 func (s *simulation) canLoseNode() bool {
 	leader := s.findSystemLeader()
-	if s.hasLostNode || s.parameters.machineCount < placement.ReplicationFactor || leader == nil {
+	if s.hasLostNode || leader == nil {
 		return false
 	}
 	return len(s.listSystemVoters(leader)) >= placement.ReplicationFactor && !slices.ContainsFunc(s.listRanges(), func(r rangeState) bool {

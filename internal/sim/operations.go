@@ -15,7 +15,7 @@ type operation func(s *simulation, key oracle.KeyIndex)
 
 // listOperations repeats the operations that should be more frequent.
 func listOperations() []operation {
-	return []operation{requestSplit, requestTransfer, requestTransfer, requestMove, requestMove, requestMembershipChange}
+	return []operation{requestSplit, requestTransfer, requestTransfer, requestMove, requestMove, requestMembershipChange, requestLeasePreference}
 }
 
 // requestSplit never splits at the first key, because the checks find ranges by their keys.
@@ -57,16 +57,25 @@ func (p *process) orderMove(key oracle.KeyIndex, targets ...meta.NodeID) {
 	p.storeThread.Post(func() { p.node.Store.HandleOrder(order) })
 }
 
-// requestMembershipChange adds a node or decommissions one, at most once each in a run.
+func requestLeasePreference(s *simulation, key oracle.KeyIndex) {
+	if leader := s.findSystemLeader(); leader != nil {
+		preference := placement.LeasePreference{Prefix: drawElement(s.random, nil, key.GetKey()), Region: s.drawMachine().region}
+		s.tracef("lease preference %+v", preference)
+		leader.node.Member.SetLeasePreference(preference, func(error) {})
+	}
+}
+
+// requestMembershipChange adds a node, at most once in a run, or decommissions one.
 func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
 	m := s.drawMachine()
-	isReplaceable := s.parameters.machineCount > placement.ReplicationFactor &&
-		slices.ContainsFunc(s.machines, func(other *machine) bool { return other != m && other.region == m.region })
+	others := slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool { return other == m || other.isRetired })
+	isReplaceable := len(others) >= placement.ReplicationFactor &&
+		slices.ContainsFunc(others, func(other *machine) bool { return other.region == m.region })
 	switch {
 	case s.random.drawChance(70):
 	case len(s.machines) == s.parameters.machineCount && s.random.drawChance(50):
 		s.addMachine().start()
-	case isReplaceable && m.disk.nodeID != 0 && !s.hasLostNode:
+	case isReplaceable && m.process != nil && !s.hasLostNode:
 		s.tracef("%v: is to be decommissioned", m)
 		s.hasLostNode, m.isDecommissioning = true, true
 		s.decommission(m)

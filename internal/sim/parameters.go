@@ -17,13 +17,16 @@ type parameters struct {
 	// clockSkew bounds the offset of a correct clock.
 	clockSkew time.Duration
 
-	// The remaining fields apply while faults are injected, which lasts for faultPhase.
+	// The remaining fields apply while faults are injected, which happens roundCount times for faultPhase.
+	roundCount        int
 	faultPhase        time.Duration
 	noise             networkNoise
 	backgroundLatency time.Duration
 	maxFaultDuration  time.Duration
 	// Mean intervals between events of each kind.
 	faultInterval, operationInterval, writeInterval, readInterval time.Duration
+	// changeFaultPercent is the share of lease and descriptor changes that a fault follows at once.
+	changeFaultPercent int
 	// hasOneBadClock limits clock steps to one machine, which the others outvote.
 	hasOneBadClock bool
 }
@@ -49,10 +52,13 @@ func drawParameters(r random) parameters {
 	p.threadLatency = drawElement(r, ms/20, ms, 5*ms)
 	p.clockSkew = drawElement(r, 0, 100*ms, 200*ms)
 
-	p.faultPhase = r.drawDuration(4*time.Second, 20*time.Second)
-	if r.drawChance(3) {
+	p.roundCount, p.faultPhase = 1, r.drawDuration(4*time.Second, 18*time.Second)
+	if r.drawChance(2) {
 		p.faultPhase *= 8
+	} else if r.drawChance(3) {
+		p.roundCount = 4
 	}
+	p.changeFaultPercent = drawElement(r, 0, 10, 30)
 	if r.drawChance(60) {
 		p.noise = networkNoise{drawElement(r, 0, 1, 5, 15), drawElement(r, 0, 2, 10), drawElement(r, 0, 2, 20)}
 	}

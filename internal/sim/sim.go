@@ -1,8 +1,8 @@
 // Package sim runs a whole cluster of production nodes on one thread, against a simulated network,
 // disks and clocks, and has package oracle check every step. A run is determined by its seed.
 //
-// A run boots a cluster, injects faults under load, heals, and demands progress. Some runs then
-// impose one lasting fault and demand that the ranges stay available.
+// A run boots a cluster, injects faults under load, heals, and demands progress. Some runs repeat
+// that, and some then impose one lasting fault and demand that the ranges stay available.
 package sim
 
 import (
@@ -47,11 +47,13 @@ type simulation struct {
 	clusterClockOffset, highestClockOffset time.Duration
 
 	isInjectingFaults bool
+	// faults is the subset that the current fault phase uses.
+	faults []fault
 	// faultsEndAt is when the last fault injected so far ends.
 	faultsEndAt time.Duration
-	// calmUntil is the end of the run's one pause in the injection of faults, or zero.
+	// calmUntil is the end of the fault phase's one pause in the injection of faults, or zero.
 	calmUntil time.Duration
-	// hasLostNode is true once a disk has been lost or a node decommissioned. A range survives only one such loss at a time.
+	// hasLostNode is true once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
 	hasLostNode     bool
 	isReadSuspended bool
 	writeCount      uint64
@@ -62,9 +64,11 @@ func Run(seed Seed, trace io.Writer) Result {
 	r := newRandom(seed)
 	s := newSimulation(r, drawParameters(r), trace)
 	err := s.runScript(func() {
-		s.injectFaults()
-		s.heal()
-		s.requireProgress()
+		for range s.parameters.roundCount {
+			s.injectFaults()
+			s.heal()
+			s.requireProgress()
+		}
 		if leader := s.findSystemLeader(); leader != nil && s.random.drawChance(availabilityTestPercent) {
 			systemVoters := s.listSystemVoters(leader)
 			s.imposeLastingFault()

@@ -43,7 +43,8 @@ func (t *thread) Go(task func()) {
 
 // step is one iteration of the event loop.
 func (t *thread) step() {
-	batch := t.tasks
+	s := t.owner.machine.simulation
+	batch, changeCount := t.tasks, s.model.CountRangeChanges()
 	t.tasks = t.spareTasks[:0]
 	for _, task := range batch {
 		task()
@@ -60,6 +61,9 @@ func (t *thread) step() {
 	}
 	if t.hasFailedSync {
 		oracle.Fail("node %d keeps running after a failed sync", t.owner.nodeID)
+	}
+	if s.model.CountRangeChanges() > changeCount {
+		s.injectFaultAfterChange(t.owner)
 	}
 	if t.deadline == 0 || next < t.deadline {
 		t.setTimer(next)

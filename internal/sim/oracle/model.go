@@ -117,6 +117,9 @@ func NewModel(keyCount int, retention time.Duration, getClockLimit func() hlc.Ti
 	return m
 }
 
+// CountRangeChanges returns the number of descriptors and leases seen so far.
+func (m *Model) CountRangeChanges() int { return len(m.descriptors) + len(m.leaseholders) }
+
 // GetRange returns the newest known state of the range that holds key.
 func (m *Model) GetRange(key KeyIndex) meta.RangeInfo { return m.keys[key].newest }
 
