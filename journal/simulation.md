@@ -47,7 +47,7 @@ Frequencies are failing seeds out of those run when the bug was found. Two bugs 
 | 10 | Replacing a voter that was only partitioned went through two voters, and one lost disk then stopped the range for good | Progress, 1 of 20,000 | Joint configurations |
 | 11 | System group: a restarted voter with an outdated configuration waited forever for disk checks from former members | Progress, 1 of 20,000 | Witnesses report the current voters |
 | 12 | A removed replica that believed that it led never found out, once all members that it knew had left too | Orphan check, 1 of 12,000 | A leader that commits nothing asks the directory |
-| 13 | Snapshots of a left half erased a committed split from all logs but one. The only copy of the right half was then decommissioned, because the directory had not heard of it | Progress, 1 of 12,000 | A snapshot names its last split, and a follower that has that entry applies it first. A live node is removed only once it reports no replicas |
+| 13 | Snapshots of a left half erased a committed split from all logs but one. The only copy of the right half was then decommissioned, because the directory had not heard of it | Progress, 1 of 12,000 | A snapshot names its recent splits, and a follower that has such an entry applies it first. A live node is removed only once it reports no replicas |
 | 14 | System group: a delayed heartbeat of a replaced node revived it, and repair waited for the dead node timeout | Progress, 1 of 20,000 | Such a heartbeat no longer does |
 | 15 | Raft adopted a snapshot's configuration while an older change was waiting for its sync, and then applied that on top | Panic, 2 of 30,000 | Refuse the snapshot meanwhile |
 
@@ -55,8 +55,9 @@ Frequencies are failing seeds out of those run when the bug was found. Two bugs 
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
 bug 10 when the voter was not really dead. A joint configuration survives both, in the same number of entries as promoting and demoting separately.
 
-**Why only the last split (13).** The next entry that a leader proposes after applying a split carries the split's commit index, and is synced
-with it. Once a later split has committed, a majority has the earlier one durably committed.
+**A wrong proof (13).** The first fix named only the last split. The argument: the entry of a later split carries the earlier one's commit index
+to a majority. But that majority may include a follower that skipped the earlier split by snapshot. 70,000 further seeds passed. Then the simulation
+began to aim faults at the moment after a descriptor changes, and lost a right half again within 30,000. Snapshots now name the last 32 splits.
 
 ## Failures that changed the simulation
 

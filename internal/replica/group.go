@@ -79,9 +79,9 @@ func (g *Group) GetHardState() raftpb.HardState { return g.hardState }
 func (g *Group) GetLastIndex() meta.LogIndex { return g.lastIndex }
 
 // HasUnappliedEntry reports whether the log holds the given entry, and has not applied it.
-func (g *Group) HasUnappliedEntry(index meta.LogIndex, term meta.Term) bool {
-	logTerm, err := g.Log.getTerm(index)
-	return err == nil && logTerm == term && index > g.state.AppliedIndex
+func (g *Group) HasUnappliedEntry(id EntryID) bool {
+	term, err := g.Log.getTerm(id.Index)
+	return err == nil && term == id.Term && id.Index > g.state.AppliedIndex
 }
 
 // HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.

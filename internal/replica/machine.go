@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -136,8 +137,9 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 	right := &Machine{State: m.State}
 	right.State.Descriptor = rightDescriptor
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm
-	right.State.LastSplitIndex, right.State.LastSplitTerm = 0, 0
-	m.State.LastSplitIndex, m.State.LastSplitTerm = m.State.AppliedIndex, m.State.AppliedTerm
+	right.State.RecentSplits = nil
+	kept := m.State.RecentSplits[max(len(m.State.RecentSplits)+1-maxRecentSplits, 0):]
+	m.State.RecentSplits = slices.Concat(kept, []EntryID{{Index: m.State.AppliedIndex, Term: m.State.AppliedTerm}})
 
 	records := m.Requests.Encode(0)
 	m.Requests = Requests{}

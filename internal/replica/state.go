@@ -15,6 +15,15 @@ const (
 	InitialTerm  meta.Term     = 1
 )
 
+// maxRecentSplits bounds State.RecentSplits. A right half has a majority of its own within seconds of its split.
+const maxRecentSplits = 32
+
+// EntryID identifies a log entry, and with it all entries before it.
+type EntryID struct {
+	Index meta.LogIndex
+	Term  meta.Term
+}
+
 // State is a range's state as of AppliedIndex, apart from its data and request records.
 type State struct {
 	Descriptor   *meta.Descriptor
@@ -24,9 +33,8 @@ type State struct {
 	// LastWrite is the timestamp of the last applied write or split. Timestamps follow the log,
 	// so (LastWrite, AppliedIndex) is a promise.
 	LastWrite hlc.Timestamp
-	// LastSplitIndex and LastSplitTerm identify the entry that last shortened the span, or are zero.
-	LastSplitIndex meta.LogIndex
-	LastSplitTerm  meta.Term
+	// RecentSplits lists the last entries that shortened the span, oldest first. The slice is immutable.
+	RecentSplits []EntryID
 
 	// The remaining fields describe this replica's copy of the data. They differ between replicas,
 	// travel with snapshots, and never affect the result of a command.
@@ -62,7 +70,10 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, s.AppliedIndex)
 	buffer = wire.AppendInt(buffer, s.AppliedTerm)
 	buffer = wire.AppendInt(buffer, s.LastWrite)
-	buffer = wire.AppendInt(wire.AppendInt(buffer, s.LastSplitIndex), s.LastSplitTerm)
+	buffer = wire.AppendInt(buffer, len(s.RecentSplits))
+	for _, split := range s.RecentSplits {
+		buffer = wire.AppendInt(wire.AppendInt(buffer, split.Index), split.Term)
+	}
 	buffer = wire.AppendInt(buffer, s.CollectionThreshold)
 	return wire.AppendInt(buffer, s.SizeBytes)
 }
@@ -75,9 +86,15 @@ func DecodeState(decoder *wire.Decoder) State {
 		AppliedIndex:        wire.ReadInt[meta.LogIndex](decoder),
 		AppliedTerm:         wire.ReadInt[meta.Term](decoder),
 		LastWrite:           wire.ReadInt[hlc.Timestamp](decoder),
-		LastSplitIndex:      wire.ReadInt[meta.LogIndex](decoder),
-		LastSplitTerm:       wire.ReadInt[meta.Term](decoder),
+		RecentSplits:        decodeEntryIDs(decoder),
 		CollectionThreshold: wire.ReadInt[hlc.Timestamp](decoder),
 		SizeBytes:           wire.ReadInt[int64](decoder),
 	}
+}
+
+func decodeEntryIDs(decoder *wire.Decoder) (ids []EntryID) {
+	for range decoder.ReadCount() {
+		ids = append(ids, EntryID{Index: wire.ReadInt[meta.LogIndex](decoder), Term: wire.ReadInt[meta.Term](decoder)})
+	}
+	return ids
 }

@@ -226,6 +226,8 @@ func TestSnapshotDoesNotEraseALoggedSplit(t *testing.T) {
 		s.waitUntil(time.Second, func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
 		s.holder.crash()
 		s.requireFailover()
+		s.getLeaseholder(0).process.node.Store.Split((splitKey / 2).GetKey(), func(*meta.Error) {})
+		s.runFor(time.Second)
 		s.holder.start()
 		hasSplit := s.waitUntil(availabilityTimeout, func() bool { return s.holder.getReplicaStatus(0).Range.Descriptor.Generation > 1 })
 		oracle.Require(hasSplit && s.holder.getReplicaStatus(splitKey).AppliedIndex != 0, "%v has lost its copy of the right half", s.holder)

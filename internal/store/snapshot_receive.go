@@ -83,18 +83,19 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 		header.leaderTerm != 0 && header.state.AppliedIndex > r.state.AppliedIndex
 }
 
-// applyLoggedSplit reports whether the log holds the snapshot's last split unapplied, and if so commits it.
-// The snapshot would erase the entry, and with it one of the majority's copies of the right half. Earlier
-// splits are safe: the entry of the next one carried their commit index to a majority.
+// applyLoggedSplit reports whether the log holds one of the snapshot's splits unapplied, and if so commits it.
+// The snapshot would erase the entry, and with it one of the majority's copies of the right half.
 func (r *localReplica) applyLoggedSplit(header *snapshotHeader) bool {
-	if !r.group.HasUnappliedEntry(header.state.LastSplitIndex, header.state.LastSplitTerm) {
-		return false
+	for _, split := range slices.Backward(header.state.RecentSplits) {
+		if r.group.HasUnappliedEntry(split) {
+			r.step(&raftpb.Message{
+				Type: raftpb.MsgHeartbeat, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
+				Commit: uint64(split.Index),
+			})
+			return true
+		}
 	}
-	r.step(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
-		Commit: uint64(header.state.LastSplitIndex),
-	})
-	return true
+	return false
 }
 
 // acceptSnapshot hands a complete snapshot to Raft, or creates the replica from it.
