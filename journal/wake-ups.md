@@ -3,7 +3,7 @@
 **Problem.** A node with 3,333 reads and 267 writes a second used 0.5 cores, twice its target, and little of that was work. In `perf`
 on one node, `finish_task_switch` was 23%, the runtime's monitor thread 18% and the log writer 15%; the store's own code was 10%.
 On these virtual machines `perf bench sched pipe` takes 95 µs a round trip, so one wake-up costs as much as ten writes' worth of Raft.
-Writes alone cost 950 µs each over three replicas, where 40,000 writes a second cost 113 µs each.
+Writes alone cost 1,700 µs each over three replicas, where 40,000 writes a second cost 113 µs each.
 
 **Roofline per node and second.** 3,333 lone reads need one wake-up, one read and one write system call each: about 0.12 cores here.
 267 writes need 4 messages each, half sent and half received per node on average, and a sync on three nodes. Unbatched, that is 1,070
