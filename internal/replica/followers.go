@@ -87,8 +87,19 @@ func (f *Follower) ResendCommit() { f.sentCommit = 0 }
 // it can apply it and say so in its first reply. The later commit broadcast then tells it nothing.
 func (g *Group) PrepareAppend(message *raftpb.Message, follower *Follower) bool {
 	lastIndex := meta.LogIndex(message.Index) + meta.LogIndex(len(message.Entries))
+	if len(message.Entries) > 0 && g.canCommitEarly(lastIndex, meta.Term(message.Term), follower) {
+		message.Commit = max(message.Commit, uint64(lastIndex))
+	}
 	commit := min(meta.LogIndex(message.Commit), lastIndex)
 	isNews := len(message.Entries) > 0 || commit > follower.sentCommit
 	follower.sentCommit = max(follower.sentCommit, commit)
 	return isNews
+}
+
+func (g *Group) canCommitEarly(index meta.LogIndex, term meta.Term, follower *Follower) bool {
+	// The log is consulted because a newer leader may have replaced the entry before it was synced.
+	syncedTerm, err := g.Log.getTerm(index)
+	descriptor := g.state.Descriptor
+	return err == nil && syncedTerm == term &&
+		!follower.IsLearner && descriptor.CountVoters() == 3 && !descriptor.IsJoint() && !g.HasPendingConfigChange()
 }
