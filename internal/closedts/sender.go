@@ -55,6 +55,6 @@ func (s *Sender) BuildUpdate(epoch meta.Epoch, sequence Sequence, closed hlc.Tim
 			update.Removed = append(update.Removed, rangeID)
 		}
 	}
-	s.changed = s.changed[:0]
+	s.changed, s.previous = s.changed[:0], sequence
 	return update
 }
