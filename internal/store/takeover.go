@@ -42,8 +42,13 @@ func (r *localReplica) acquireLease() {
 		r.wakeAfter(retransmitTimeout)
 		return
 	}
+	next := current.TakeOver(s.getHolder(), r.getFloor)
+	if !next.IsSettled() {
+		r.wakeAfter(2 * tickInterval)
+		return
+	}
 	s.counts.TakeoverCount++
-	r.proposeLease(current.TakeOver(s.getHolder(), r.getFloor), nil)
+	r.proposeLease(next, nil)
 }
 
 func (r *localReplica) proposeLease(next lease.Lease, done func(*meta.Error)) {
