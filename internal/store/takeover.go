@@ -42,13 +42,8 @@ func (r *localReplica) acquireLease() {
 		r.wakeAfter(retransmitTimeout)
 		return
 	}
-	next := current.TakeOver(s.getHolder(), r.getFloor)
-	if !next.IsSettled() {
-		r.wakeAfter(2 * tickInterval)
-		return
-	}
 	s.counts.TakeoverCount++
-	r.proposeLease(next, nil)
+	r.proposeLease(current.TakeOver(s.getHolder(), r.getFloor), nil)
 }
 
 func (r *localReplica) proposeLease(next lease.Lease, done func(*meta.Error)) {

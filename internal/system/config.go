@@ -57,8 +57,8 @@ func NewConfig(nodeID meta.NodeID) Config {
 	return Config{
 		NodeID:              nodeID,
 		RandomSeed:          uint64(nodeID),
-		HeartbeatInterval:   250 * time.Millisecond,
-		LivenessTTL:         1500 * time.Millisecond,
+		HeartbeatInterval:   500 * time.Millisecond,
+		LivenessTTL:         3 * time.Second,
 		ClockRateMargin:     100 * time.Millisecond,
 		MaxClockOffset:      500 * time.Millisecond,
 		RequestTimeout:      600 * time.Millisecond,
