@@ -115,8 +115,11 @@ func (c *call) giveUp(now hlc.Instant) {
 	case cause.Code == meta.CodeNotLeaseholder && c.isRestricted():
 		cause = &Error{Code: meta.CodeNotClosed, Message: "a strong read needs the leaseholder: " + cause.Message, Timestamp: cause.Timestamp}
 	default:
-		cause = meta.NewError(meta.CodeUnavailable, "the range of key %.64q did not answer within %s: %s",
-			c.key, now.Sub(c.startedAt).Round(time.Millisecond), cause.Message)
+		reason := "is unreachable"
+		if now >= c.deadline {
+			reason = "did not answer before the timeout"
+		}
+		cause = meta.NewError(meta.CodeUnavailable, "the range of key %.64q %s: %s", c.key, reason, cause.Message)
 	}
 	c.operation.fail(cause)
 }

@@ -37,11 +37,19 @@ sends the descriptor's generation, and gets the newer one back. Without that, a 
 - **A slow node looked dead, which made it slower.** In a test with 5,000 slow reads, a node wrote nothing until 64 KiB of small replies had built up. The client took it for silent and repeated
   all its reads, until the timeout. A node now also writes after 256 requests.
 - **A bound on the count of reads does not bound their wait.** At 900,000 reads/s against nodes that served 600,000 from Pebble, the median latency was 595 ms. Reads from disk would
-  all time out in such a queue. A busy connection now keeps a ping in flight, and refuses reads while that has waited for 250 ms.
+  all time out in such a queue. A busy connection now keeps a ping in flight, and refuses reads while that has waited for 250 ms. The first version also refused reads on a connection
+  that was still opening; a test on two cores found that.
+- **Reads waited for a second connection to a paused node.** With a node of nine paused under 30,000 reads/s, the longest read took 1,569 ms: reads that overflowed the first connection
+  waited for a dial to time out. They now leave when the node is marked as down, and the longest took 611 ms (one run each). No request failed in either run, nor with SIGTERM or SIGKILL.
+
+Ten defences were removed one at a time, and a test failed for each: the fixed retry deadline, the unknown outcome, no repeat without a request ID, the highest timestamp,
+the two split checks of a strong read, probing, the generation check, closing on demand, and shedding by delay.
 
 ## Known costs
 
 A strong or bounded scan asks every range of its interval for a timestamp before its first page, because the cursor fixes the timestamp for all pages. Taking the clock plus the clock bound
 would avoid that, but strong reads would then depend on clock offsets. Asking only the ranges of the first page would miss acknowledged writes on later ones.
+Over 250,000 ranges a gateway's first strong scan timed out after 5 s, and its second took 3.4 s, mostly 16 waves of one round trip to the farthest region. Larger waves would hold up
+the store's thread. The remedy, not built, is one request per node that closes a timestamp for all its leases in a span.
 
 A client learns that a node is unreachable only by trying it. In a demo's cut-off region, a gateway's first refusals took 2.0 s (a read) and 3.9 s (a write), and later ones 0.5 to 0.6 s.

@@ -1,0 +1,52 @@
+# The client protocol and the cost of a request
+
+## Problem
+
+A point read from memory costs the store under a microsecond, and unary gRPC over 20. So the protocol decides the reads per CPU-second.
+The floor is one wake-up, one read and one write per *batch*, about 10 µs on these machines, plus a copy of each row.
+
+## gRPC stream against framed TCP
+
+Both carried the same frames, behind `net.Conn`. `BenchmarkPointRead` in `internal/dataservice`: one connection, one batch in flight, 256-byte values, no storage.
+The figures are CPU time per read of both ends together, over three alternating runs on a busy machine.
+
+| Reads per batch | gRPC stream (vtprotobuf, static windows) | Framed TCP |
+|---|---|---|
+| 1 | 66 to 99 µs | 20 to 22 µs |
+| 16 | 7.5 to 8.9 µs | 1.5 to 1.7 µs |
+| 256 | 3.0 to 3.8 µs | 0.32 to 0.36 µs |
+
+gRPC passes each batch through two more goroutines on each side, and copies it into and out of a message. The adapter allocated each message, so a tuned one would narrow the last row, but not the first.
+TCP costs a hello, a ping and a shutdown frame of our own. The gRPC stream landed in c8f31ce, beside TCP, and was removed in 28818bc.
+
+## Changes, each against the commit before it
+
+Three node processes and the generator on one 8-core virtual machine, 1,000 ranges, 200,000 keys, no writes, three alternating runs of 3 s, in requests per CPU-second of all nodes.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| Large replies reuse their buffers | 2,000 scans/s of 1,000 rows | 778 to 910 | 1,388 to 1,662 |
+| The same, and a gateway runs large reads on the caller's goroutine | 1,000 such scans/s over gRPC | 461 to 485 | 872 to 1,240 |
+| The rows of 16 reads are prefetched together | 600,000 reads/s, Zipf | 450,000 to 510,000 | 499,000 to 586,000 |
+| | the same, uniform | 367,000 to 389,000 | 401,000 to 529,000 |
+
+In the profile of point reads before prefetching, `Store.Read` was 81% of the connection's goroutine, nearly all of it cache misses, and system calls 9%.
+
+## What did not pay
+
+**An explicit pipeline** (added in 89de73a, removed in eda0dd4). The guess was that the client's writing goroutine wakes after the first request of a burst, and so sends tiny batches.
+The pipeline held a burst until `Flush`, and wrote it from the caller. At 450,000 reads/s:
+
+| Generator | Writing goroutine | Pipeline |
+|---|---|---|
+| Sends whatever is due, with ticks of 1 ms only when idle | 370,000 to 413,000 | 234,000 to 260,000 |
+| Strict ticks of 100 µs | 321,000 to 328,000 | 311,000 to 336,000 |
+| Strict ticks of 1 ms | 431,000 to 525,000 | 417,000 to 467,000 |
+
+The guess was wrong: a wake-up takes long enough for the burst to gather. Without it, the first generator flushed every few requests. With strict ticks of 100 µs the pipeline saved the generator
+9 to 15% of its CPU time, and with 1 ms nothing. What does matter is how bursty the callers are: the last two rows differ by about 40%.
+
+**Writing a lone request from its caller** (added in 89de73a, removed in af20a0f): 48 to 52 µs per read, against 48 to 58 µs. Go runs the woken goroutine next on the same thread anyway.
+
+**Not tried: skipping the read that finds the socket empty.** After each batch the Go runtime makes one such call before it waits, so a lone request costs two reads and one write.
+Both reads together were 7.5% of a node's CPU time at 3,333 reads/s, and the scheduler's sleep and wake-up 31%.
