@@ -29,6 +29,10 @@ Three node processes and the generator on one 8-core virtual machine, 1,000 rang
 | The same, and a gateway runs large reads on the caller's goroutine | 1,000 such scans/s over gRPC | 461 to 485 | 872 to 1,240 |
 | The rows of 16 reads are prefetched together | 600,000 reads/s, Zipf | 450,000 to 510,000 | 499,000 to 586,000 |
 | | the same, uniform | 367,000 to 389,000 | 401,000 to 529,000 |
+| 256 gRPC stream workers instead of one per core (100 ranges, 10,000 keys) | unary reads, 768 in flight | 23,400 to 25,100 | 28,600 to 42,600 |
+| | 30,000 unary reads/s | 14,800 to 19,200 | 14,200 to 19,400 |
+
+Without the workers, growing the stacks of new goroutines was about an eighth of a unary read. The gateway's own part, routing included, is about 1.5 µs (`BenchmarkLoneGet`).
 
 In the profile of point reads before prefetching, `Store.Read` was 81% of the connection's goroutine, nearly all of it cache misses, and system calls 9%.
 

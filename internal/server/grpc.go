@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"strings"
 	"time"
 
@@ -29,9 +28,9 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 	maxConcurrentStreams  = 1024
-	// maxStreamWorkers goroutines keep their grown stacks between calls.
-	maxStreamWorkers = 16
-	minPingInterval  = 5 * time.Second
+	// streamWorkerCount goroutines keep their grown stacks between calls. Further concurrent calls each grow a new one.
+	streamWorkerCount = 256
+	minPingInterval   = 5 * time.Second
 )
 
 var grpcPolicy = security.Policy{
@@ -77,7 +76,7 @@ func (f *frontend) createGRPCServer() {
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.NumStreamWorkers(uint32(min(runtime.GOMAXPROCS(0), maxStreamWorkers))),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	)...)
