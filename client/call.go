@@ -19,6 +19,8 @@ const (
 	callOverheadBytes = 768
 )
 
+var errReplicasOverloaded = meta.NewError(meta.CodeOverloaded, "no replica on the route has capacity for the read")
+
 // operation is what differs between reading and writing a range.
 type operation interface {
 	// prepareAttempt adapts the request to call.entry and call.target. An error ends the call.
@@ -160,8 +162,10 @@ func (c *call) handleRefusal(refusal *Error) {
 	case meta.CodeRetryDeadline:
 		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
-		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.
-		if !c.isAmbiguous {
+		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet,
+		// and a read that any replica can serve asks each of the others once.
+		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal
+		if !c.round.isShedding && !c.isAmbiguous {
 			c.operation.fail(refusal)
 			return
 		}
@@ -187,6 +191,10 @@ func (c *call) recordError(cause *Error) {
 
 // endRound ends the call if retries are futile, and otherwise pauses.
 func (c *call) endRound(now hlc.Instant) {
+	if c.round.isShedding {
+		c.operation.fail(errReplicasOverloaded)
+		return
+	}
 	c.client.directory.refreshRange(c.key, now)
 	if c.isFutile(now) {
 		c.giveUp(now)

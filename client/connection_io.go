@@ -95,7 +95,7 @@ func (c *connection) establish() {
 	}
 	c.isEstablished = true
 	c.health.pingedAt = c.node.client.time.ReadMonotonic()
-	c.node.markUp()
+	c.node.markUp(c.health.pingedAt)
 	for i := range c.slots {
 		if c.slots[i].isInUse {
 			c.queueRequestLocked(dataprotocol.CallID(i))

@@ -137,11 +137,12 @@ func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
 	// Large replies are written often, so the node is slow but never silent.
 	cluster.Load("a", string(make([]byte, 16<<10)))
 	cluster.GetNode(3).SetReadDelay(time.Millisecond)
+	inRegion := client.ReadOptions{Staleness: time.Second, Route: client.RouteNearestOnly}
 	var sentCount, overloadedCount atomic.Int32
 	waitUntil(t, "a read is refused", func() bool {
 		for range 100 {
 			sentCount.Add(1)
-			db.GetAsync([]byte("a"), stale, func(_ client.GetResult, err error) {
+			db.GetAsync([]byte("a"), inRegion, func(_ client.GetResult, err error) {
 				if errors.Is(err, client.ErrOverloaded) {
 					overloadedCount.Add(1)
 				}
@@ -175,6 +176,42 @@ func TestReadsQueueWhileTheirConnectionsOpen(t *testing.T) {
 	for range cap(results) {
 		expectEqual(t, "error", <-results, nil)
 	}
+}
+
+func TestOverloadedReadAsksEachReplicaOnce(t *testing.T) {
+	// A node with this budget has no room for a reply of 1 MiB.
+	cluster := startCluster(t, fakecluster.Config{MaxPendingBytes: 1 << 20})
+	cluster.Load("a", string(make([]byte, meta.MaxValueBytes)))
+	_, err := dialNode(t, cluster, 3).Get(newContext(t), []byte("a"), stale)
+	expectError(t, err, client.ErrOverloaded)
+	for nodeID := range client.NodeID(3) {
+		expectEqual(t, "refusals of a node", cluster.GetNode(nodeID+1).CountReads("overloaded"), 1)
+	}
+}
+
+func TestRestartedNodeGetsOnlyTheReadsThatItKeepsUpWith(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db, restarted := dialNode(t, cluster, 3), cluster.GetNode(3)
+	restarted.Kill()
+	getKey(t, db, "a", stale)
+	restarted.Start()
+	waitUntil(t, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
+	restarted.SetPaused(true)
+	nodeIDs := make(chan client.NodeID, 1000)
+	for range cap(nodeIDs) {
+		db.GetAsync([]byte("a"), stale, func(result client.GetResult, _ error) {
+			if !result.ServedBy.IsFirstAttempt {
+				result.ServedBy.NodeID = 3
+			}
+			nodeIDs <- result.ServedBy.NodeID
+		})
+	}
+	restarted.SetPaused(false)
+	counts := map[client.NodeID]int{}
+	for range cap(nodeIDs) {
+		counts[<-nodeIDs]++
+	}
+	expectEqual(t, "reads that went to node 3 first", counts[3], 128)
 }
 
 func TestCloseEndsCallsInFlight(t *testing.T) {

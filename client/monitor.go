@@ -108,9 +108,10 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame) error {
 		return err
 	}
 	c.health.isPingInFlight, c.health.isCongested = false, false
-	c.node.recordPong(clock, c.health.pingedAt, c.node.client.time.ReadMonotonic())
+	now := c.node.client.time.ReadMonotonic()
+	c.node.recordPong(clock, c.health.pingedAt, now)
 	if !c.isDraining {
-		c.node.markUp()
+		c.node.markUp(now)
 	}
 	return nil
 }

@@ -20,6 +20,10 @@ const (
 	spillReadCount        = 512
 	// probeInterval is the least time between connection attempts to a node that is down.
 	probeInterval = 100 * time.Millisecond
+	// A node that is back may have cold caches, which a ping does not reveal. For warmUpDuration it gets only as
+	// many reads as it answers with warmUpReadCount in flight, unless no other replica can take them.
+	warmUpDuration  = 10 * time.Second
+	warmUpReadCount = 128
 	// assumedRoundTrip ranks a node of another region that has not been measured.
 	assumedRoundTrip = 50 * time.Millisecond
 )
@@ -59,6 +63,7 @@ type node struct {
 	clock atomic.Pointer[clockSample]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
 	roundTrip   atomic.Int64
+	warmUpEnd   atomic.Int64
 	probedAt    atomic.Int64
 	connections [maxConnectionsPerNode]atomic.Pointer[connection]
 	// mutex serializes opening connections.
@@ -99,7 +104,21 @@ func (n *node) markDown(cause *Error, since hlc.Instant) {
 	n.outage.Store(&outage{cause: cause, since: since})
 }
 
-func (n *node) markUp() { n.outage.Store(nil) }
+func (n *node) markUp(now hlc.Instant) {
+	if n.outage.Load() != nil {
+		n.warmUpEnd.Store(int64(now.Add(warmUpDuration)))
+		n.outage.Store(nil)
+	}
+}
+
+// isWarmingUpAndBusy reports whether a read should prefer any other replica.
+func (n *node) isWarmingUpAndBusy(now hlc.Instant) bool {
+	if now >= hlc.Instant(n.warmUpEnd.Load()) {
+		return false
+	}
+	conn := n.connections[0].Load()
+	return conn != nil && conn.readCount.Load() >= warmUpReadCount
+}
 
 // probe checks in the background whether a node that is down is back, or has a new address.
 func (n *node) probe(now hlc.Instant) {

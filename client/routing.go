@@ -27,6 +27,8 @@ type round struct {
 	askedNodes   [rangecache.MaxVoters + 1]NodeID
 	askedCount   int
 	hasAlternate bool
+	// isShedding is true once a replica has refused a read as overloaded. The round is then the last.
+	isShedding bool
 }
 
 func (r *round) add(nodeID NodeID) {
@@ -46,7 +48,7 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 	if c.route == RouteLocal {
 		return c.findCandidate(c.client.homeNodeID, now)
 	}
-	if !c.prefersLeaseholder && c.round.askedCount == 0 {
+	if !c.prefersLeaseholder && c.round.askedCount == 0 || c.round.isShedding {
 		return c.findNearest(now)
 	}
 	if leaseholder := c.findCandidate(c.entry.Leaseholder, now); leaseholder != nil {
@@ -77,7 +79,11 @@ func (c *call) findNearest(now hlc.Instant) *node {
 	index := int(uint32(uint64(c.entry.RangeID)+c.client.replicaSeed) % uint32(max(len(voters), 1)))
 	for range voters {
 		if candidate := c.findCandidate(voters[index], now); candidate != nil {
-			if distance := candidate.getDistance(); nearest == nil || distance < nearestDistance {
+			distance := candidate.getDistance()
+			if candidate.isWarmingUpAndBusy(now) {
+				distance += time.Hour
+			}
+			if nearest == nil || distance < nearestDistance {
 				nearest, nearestDistance = candidate, distance
 			}
 		}

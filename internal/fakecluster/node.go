@@ -118,8 +118,18 @@ func (n *Node) GetService() *dataservice.Service { return n.process.Load().servi
 // GetGateway returns the node's own client.
 func (n *Node) GetGateway() *client.Client { return n.process.Load().gateway }
 
-// GetRegistry returns the node's metrics.
-func (n *Node) GetRegistry() *prometheus.Registry { return n.process.Load().registry }
+// CountReads returns tidemark_reads_total for one outcome, over all roles.
+func (n *Node) CountReads(outcome string) int {
+	families, _ := n.process.Load().registry.Gather()
+	count := 0
+	for _, metric := range families[0].GetMetric() {
+		// Labels are sorted by name.
+		if metric.GetLabel()[0].GetValue() == outcome {
+			count += int(metric.GetCounter().GetValue())
+		}
+	}
+	return count
+}
 
 // CountDirectoryPages returns how many pages of the directory the node has served.
 func (n *Node) CountDirectoryPages() int { return int(n.pageCount.Load()) }
