@@ -18,7 +18,7 @@ import (
 
 var (
 	shellBlockPattern     = regexp.MustCompile("(?ms)^ *```(?:sh|bash)( test)?\n(.*?)^ *```")
-	documentedPortPattern = regexp.MustCompile(`(127\.0\.0\.1|localhost):(7[45]\d\d)\b`)
+	documentedPortPattern = regexp.MustCompile(`(127\.0\.0\.1|localhost):7[45]`)
 	invocationPattern     = regexp.MustCompile(`(?m)(?:^\s*|[(|] ?|\./cmd/|\./)tidemark ([a-z][a-z-]*(?: [a-z][a-z-]*)?)([^|#)\n]*)`)
 	flagPattern           = regexp.MustCompile(`\s(--[a-z][a-z-]*)`)
 	outsideProgramPattern = regexp.MustCompile(`\b(curl|grpcurl|jq)\s`)
@@ -72,10 +72,11 @@ func runDocumentedScript(t *testing.T, script string) {
 		Directory: filepath.Join(shell.directory, "demo"), NodeCount: 9, HasFaultInjection: true,
 		Sample: localcluster.Sample{KeyCount: 10_000, RangeCount: 100, ValueBytes: 256},
 	})
+	// Only the hundreds are replaced, so that a script can compute the rest of a port, as in 741$i.
 	script = documentedPortPattern.ReplaceAllStringFunc(script, func(address string) string {
-		host, portText, _ := strings.Cut(address, ":")
-		port, _ := strconv.Atoi(portText)
-		return fmt.Sprintf("%s:%d", host, getFirstPort(t, cluster)+port-7400)
+		host, hundredsText, _ := strings.Cut(address, ":")
+		hundreds, _ := strconv.Atoi(hundredsText)
+		return fmt.Sprintf("%s:%d", host, getFirstPort(t, cluster)/100+hundreds-74)
 	})
 	command := shell.withVariables(
 		"PATH="+filepath.Dir(clustertest.BuildBinary(t))+":"+os.Getenv("PATH"), "CURL_HOME="+shell.directory, "HOME="+shell.directory,
