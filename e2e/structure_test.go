@@ -22,7 +22,7 @@ const modulePrefix = "github.com/tidemark-db/tidemark/"
 // packages below it. Outside its tests, it imports only from its own layer and from lower ones.
 var layers = [][]string{
 	{"cmd", "e2e", "benchmarks", "examples"},
-	{"cli"},
+	{"cli", "faultsuite"},
 	{"localcluster", "workload", "checker", "bulk", "sample", "sim", "fakecluster"},
 	{"server"},
 	{"admin", "console", "dataservice", "discovery", "httpapi", "forward"},

@@ -30,7 +30,7 @@ type Environment struct {
 	Executable     string
 	NodeArguments  []string
 	Table          Table
-	pacingInterval time.Duration
+	PacingInterval time.Duration
 }
 
 // RunMain parses arguments with flags, calls benchmark, prints its table and exits.
@@ -42,7 +42,7 @@ func RunMain(flags *flag.FlagSet, arguments []string, benchmark func(context.Con
 	parent := flags.String("data-dir", os.TempDir(), "`directory`, on the disk to measure, in which a scratch directory is created")
 	nodeFlags := flags.String("node-flags", "", "further `flags` of tidemark start, separated by spaces")
 	flags.StringVar(&environment.Executable, "tidemark", "", "`path` of the binary that runs the nodes (default: built from this checkout)")
-	flags.DurationVar(&environment.pacingInterval, "pacing-interval", workload.DefaultPacingInterval, "time between the generator's ticks; longer ones batch requests, and add to their latency")
+	flags.DurationVar(&environment.PacingInterval, "pacing-interval", workload.DefaultPacingInterval, "time between the generator's ticks; longer ones batch requests, and add to their latency")
 	err := flags.Parse(arguments)
 	if err == nil && flags.NArg() > 0 {
 		err = fmt.Errorf("unexpected argument %q", flags.Arg(0))
@@ -51,7 +51,7 @@ func RunMain(flags *flag.FlagSet, arguments []string, benchmark func(context.Con
 		environment.NodeArguments = strings.Fields(*nodeFlags)
 		err = environment.runBenchmark(*parent, benchmark)
 	}
-	environment.Table.Setup += fmt.Sprintf("; pacing interval %s", environment.pacingInterval)
+	environment.Table.Setup += fmt.Sprintf("; pacing interval %s", environment.PacingInterval)
 	if err = errors.Join(err, environment.Table.Print(os.Stdout)); err != nil {
 		log.Fatal(err)
 	}
@@ -98,7 +98,7 @@ func (e *Environment) BuildProgram(ctx context.Context, name, moduleDirectory, p
 
 // RunLoad runs the generator and logs one line. A violation or an incomplete read-back is an error.
 func (e *Environment) RunLoad(ctx context.Context, label string, config workload.Config) (*workload.Report, error) {
-	config.HistoryPath, config.PacingInterval = filepath.Join(e.Directory, "history"), e.pacingInterval
+	config.HistoryPath, config.PacingInterval = filepath.Join(e.Directory, "history"), e.PacingInterval
 	report, err := workload.Run(ctx, config)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
