@@ -1,21 +1,18 @@
 package faultsuite
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"io/fs"
-	"net/http"
-	"path/filepath"
 	"slices"
-	"strings"
+	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/rpcclient"
+	"github.com/tidemark-db/tidemark/internal/sample"
 	"github.com/tidemark-db/tidemark/internal/workload"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
-
-const mebibyte = 1 << 20
 
 // runRetention compares the peaks of the last two quarters of the run.
 func runRetention(s *session) {
@@ -43,59 +40,74 @@ func runRetention(s *session) {
 	expectLevel("memory", residentMebibytes)
 }
 
-func (s *session) expectNoFailedRequests(report *workload.Report) {
-	s.expectFigure(report.FailedReadCount+report.FailedWriteCount == 0, "%d failed reads and %d failed writes", report.FailedReadCount, report.FailedWriteCount)
-}
-
-func (s *session) measureDiskBytes() float64 {
-	totalBytes := 0.0
-	for _, node := range s.listMembers() {
-		for _, file := range listFiles(node.GetNode().DataDirectory) {
-			totalBytes += float64(file.sizeBytes)
+// runCollectedScan reads pages until garbage collection passes the scan's timestamp. The load only overwrites, so no key may be missing.
+func runCollectedScan(s *session) {
+	const pageCount, pageInterval = 100, 300 * time.Millisecond
+	s.runUnderLoad(s.newLoad(workload.Spec{WrittenRangeFraction: 1}), func() {
+		connection, err := dialNode(s.ctx, s.listHealthy()[0])
+		s.requireNoError(err)
+		defer connection.Close()
+		request := client.ScanRequest{Limit: s.config.Scale.KeyCount / pageCount}
+		for index := range pageCount {
+			page, err := connection.ScanPage(s.ctx, request, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
+			if errors.Is(err, client.ErrHistoryCollected) {
+				s.expectFigure(index > 0, "%d complete pages, then %v", index, err)
+				return
+			}
+			s.requireNoError(err)
+			s.requireNoError(checkPage(page, index*request.Limit, request.Limit))
+			request.Cursor = page.Cursor
+			s.sleepFor(pageInterval)
 		}
-	}
-	return totalBytes
-}
-
-type dataFile struct {
-	path      string
-	sizeBytes int64
-}
-
-// listFiles omits the files that a running node deletes meanwhile.
-func listFiles(directory string) (files []dataFile) {
-	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
-			files = append(files, dataFile{path, info.Size()})
-		}
-		return nil
+		s.expectFigure(false, "the scan ended after %s without history_collected", pageCount*pageInterval)
 	})
-	return files
 }
 
-// readMetric returns the sum of a gauge or counter over its labels.
-func (s *session) readMetric(node *process, name string) float64 {
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-	defer cancel()
-	text, err := node.CallHTTP(ctx, http.MethodGet, "/metrics", nil)
-	s.requireNoError(err)
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(strings.NewReader(string(text)))
-	s.requireNoError(err)
-	if families[name] == nil {
-		s.requireNoError(fmt.Errorf("%s has no metric %s", formatNodes(node), name))
+// checkPage expects rowCount intact sample rows, from the index firstKey.
+func checkPage(page client.ReadResult, firstKey, rowCount int) error {
+	if len(page.Items) != rowCount {
+		return fmt.Errorf("the page from key %d has %d rows, expected %d", firstKey, len(page.Items), rowCount)
 	}
-	total := 0.0
-	for _, metric := range families[name].GetMetric() {
-		total += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+	for i, item := range page.Items {
+		expectedKey := getSampleKey(firstKey + i)
+		if _, isIntact := sample.ParseValue(expectedKey, item.Value); !isIntact || item.Timestamp > page.ReadTimestamp {
+			return fmt.Errorf("a page at %d has %q = %q at %d, expected a version of %q", page.ReadTimestamp, item.Key, item.Value, item.Timestamp, expectedKey)
+		}
 	}
-	return total
+	return nil
 }
 
-func (s *session) sumMetric(name string) float64 {
-	total := 0.0
-	for _, node := range s.listRunning() {
-		total += s.readMetric(node, name)
+const smallSplitBytes = mebibyte
+
+func runSplitBySize(s *session) {
+	const duration = 30 * time.Second
+	appends := workload.RequestSpec{Popularity: workload.Popularity{Scope: workload.ScopeNew, Distribution: workload.DistributionSequential}}
+	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(workload.Spec{Writes: []workload.WriteSpec{{RequestSpec: appends}}}), func() { s.sleepFor(duration) }))
+	ranges, largestBytes := s.readRanges(), int64(0)
+	for _, listed := range ranges {
+		response, err := callNode(s.ctx, s.listHealthy()[0], (*rpcclient.Client).DiagnoseKey, &tidemarkv1.DiagnoseKeyRequest{Key: getProbeKey(listed)})
+		s.requireNoError(err)
+		for _, replica := range response.GetReplicas() {
+			largestBytes = max(largestBytes, replica.GetSizeBytes())
+		}
 	}
-	return total
+	s.expectFigure(len(ranges) > s.config.Scale.RangeCount && largestBytes <= 2*smallSplitBytes,
+		"%d ranges became %d, the largest with %.2f MiB at a split size of 1 MiB", s.config.Scale.RangeCount, len(ranges), float64(largestBytes)/mebibyte)
+	s.logger.Print(s.waitForProgress())
+}
+
+func runSplitByLoad(s *session) {
+	hot := workload.RequestSpec{Popularity: workload.Popularity{
+		Scope: workload.ScopeSpan, Distribution: workload.DistributionUniform, SpanKeyCount: s.config.Scale.KeyCount / s.config.Scale.RangeCount,
+	}}
+	spec := workload.Spec{Reads: []workload.ReadSpec{{RequestSpec: hot}}, Writes: []workload.WriteSpec{{RequestSpec: hot}}}
+	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(spec), func() {
+		elapsed := s.waitForRanges("the hot range splits", progressTimeout, func(ranges []client.Range) error {
+			if len(ranges) == s.config.Scale.RangeCount {
+				return fmt.Errorf("there are still %d ranges", len(ranges))
+			}
+			return nil
+		})
+		s.logger.Printf("the hot range split after %s; then %s", elapsed, s.waitForProgress())
+	}))
 }

@@ -33,6 +33,11 @@ func (s *session) setFaults(node *process, next faults.Faults) {
 	s.waitUntil(formatNodes(node)+" accepts faults", progressTimeout, func(ctx context.Context) error { return node.SetFaults(ctx, next) })
 }
 
+func (s *session) clearFaults(node *process) {
+	s.setFaults(node, faults.Faults{})
+	delete(s.injected, node)
+}
+
 // impairNode is injectFault for a fault under which the node need not serve.
 func (s *session) impairNode(node *process, change func(*faults.Faults)) {
 	s.impaired[node] = true
@@ -117,7 +122,7 @@ func (s *session) healFaults() recovery {
 		if s.needsRestart[node] {
 			s.requireNoError(node.Restart())
 		} else if hasFaults {
-			s.setFaults(node, faults.Faults{})
+			s.clearFaults(node)
 		}
 	}
 	clear(s.injected)

@@ -103,3 +103,7 @@ func (s *session) checkReport(report *workload.Report) {
 		s.requireNoError(fmt.Errorf("%d keys could not be read back", report.UnverifiedKeyCount))
 	}
 }
+
+func (s *session) expectNoFailedRequests(report *workload.Report) {
+	s.expectFigure(report.FailedReadCount+report.FailedWriteCount == 0, "%d failed reads and %d failed writes", report.FailedReadCount, report.FailedWriteCount)
+}

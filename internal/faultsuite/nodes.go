@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -176,4 +177,24 @@ func (s *session) startDecommission(node *process) (finish func()) {
 		})
 		s.requireNoError(errors.Join(node.Kill(), os.RemoveAll(node.GetNode().DataDirectory)))
 	}
+}
+
+// waitForRanges is waitUntil for a condition on the directory.
+func (s *session) waitForRanges(condition string, timeout time.Duration, check func([]client.Range) error) time.Duration {
+	return s.waitUntil(condition, timeout, func(ctx context.Context) error {
+		ranges, err := listRanges(ctx, s.listHealthy()[0])
+		if err != nil {
+			return err
+		}
+		return check(ranges)
+	})
+}
+
+// findOrdinaryNode returns a node outside the system group.
+func (s *session) findOrdinaryNode() *process {
+	nodes := subtractNodes(s.listHealthy(), s.readSystemGroup().members...)
+	if len(nodes) == 0 {
+		s.requireNoError(fmt.Errorf("the scenario needs more than %d nodes", maxSystemMembers))
+	}
+	return drawElement(s.random, nodes)
 }

@@ -82,6 +82,11 @@ func checkLocalReads(ctx context.Context, node *process) error {
 	if err != nil {
 		return err
 	}
+	return readLocalReplicas(ctx, node, ranges)
+}
+
+// readLocalReplicas reads, three seconds in the past, each of ranges of which the node has a voter.
+func readLocalReplicas(ctx context.Context, node *process, ranges []client.Range) error {
 	var keys [][]byte
 	for _, listed := range ranges {
 		if slices.Contains(listed.Replicas, node.GetNode().ID) {

@@ -71,7 +71,7 @@ func runSession(ctx context.Context, config Config, clusterConfig localcluster.C
 	var group sync.WaitGroup
 	group.Go(func() {
 		s.startCluster()
-		defer func() { s.expectNoError(s.cluster.Close()) }()
+		defer func() { s.expectNoError(s.cluster.Close()) }() // A scenario may replace the cluster.
 		scenario(s)
 	})
 	group.Wait()
@@ -86,8 +86,8 @@ func (s *session) startCluster() {
 	cluster, err := localcluster.Start(ctx, s.clusterConfig)
 	s.requireNoError(err)
 	s.cluster = cluster
-	sample := s.clusterConfig.Sample
-	s.logger.Printf("started %d nodes with %d ranges and %d keys, on %d cores", s.clusterConfig.NodeCount, sample.RangeCount, sample.KeyCount, runtime.NumCPU())
+	loaded := s.clusterConfig.Sample
+	s.logger.Printf("started %d nodes with %d ranges and %d keys, on %d cores", s.clusterConfig.NodeCount, loaded.RangeCount, loaded.KeyCount, runtime.NumCPU())
 }
 
 func (s *session) handleExit(node *process, exitErr error) {

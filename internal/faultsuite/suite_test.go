@@ -11,6 +11,7 @@ import (
 )
 
 func newConfig(t *testing.T, scale Scale) Config {
+	t.Helper()
 	scale.RangeCount, scale.KeyCount, scale.ReadsPerSecond, scale.WritesPerSecond = 12, 1000, 200, 50
 	return Config{
 		Executable: clustertest.BuildBinary(t), Directory: t.TempDir(), Output: t.Output(),

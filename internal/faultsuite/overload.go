@@ -1,0 +1,187 @@
+package faultsuite
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/sample"
+	"github.com/tidemark-db/tidemark/internal/workload"
+)
+
+const (
+	overloadMemoryBytes = 1 << 30
+	overloadFactor      = 5
+	overloadDuration    = 10 * time.Second
+	// maxRefusalWait bounds the 99th percentile of the time until "overloaded".
+	maxRefusalWait = time.Second
+)
+
+// floodOperation starts the request with the given sequence number, and calls done once.
+type floodOperation func(connection *client.Client, sequence int, done func(error))
+
+// flood sends unchecked requests from one client per node, beside the checked load.
+type flood struct {
+	*session
+	connections []*client.Client
+	operation   floodOperation
+	inFlight    sync.WaitGroup
+
+	resultMutex sync.Mutex
+	// counts has the successes under the empty code.
+	counts       map[meta.Code]int
+	refusalWaits []time.Duration
+}
+
+func runOverload(s *session) {
+	value := sample.AppendValue(nil, nil, sample.WriteID{}, 1024)
+	getKey := func(sequence int) []byte { return getSampleKey(sequence * 7919 % s.config.Scale.KeyCount) }
+	s.verifyOverload("scans", 256, func(connection *client.Client, sequence int, done func(error)) {
+		go func() {
+			_, err := connection.ScanPage(s.ctx, client.ScanRequest{Start: getKey(sequence)}, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
+			done(err)
+		}()
+	})
+	// These keys lie between those of the checked load, which has no scans.
+	s.verifyOverload("writes", 8192, func(connection *client.Client, sequence int, done func(error)) {
+		connection.WriteAsync(client.Write{Key: append(getKey(sequence), "/flood"...), Value: value}, func(result client.WriteResult) { done(result.Err) })
+	})
+}
+
+// verifyOverload measures the capacity with concurrency requests in flight, and then offers a multiple of it.
+func (s *session) verifyOverload(name string, concurrency int, operation floodOperation) {
+	f := &flood{session: s, operation: operation, counts: map[meta.Code]int{}}
+	for _, node := range s.listMembers() {
+		connection, err := dialNode(s.ctx, node)
+		s.requireNoError(err)
+		defer connection.Close()
+		f.connections = append(f.connections, connection)
+	}
+	capacity := f.measureCapacity(concurrency)
+	s.verifyResilience(func() {
+		offeredRate := f.sendAtRate(overloadFactor * capacity)
+		s.logger.Printf("%s per second: capacity %.0f, offered %.0f, served %.0f", name, capacity, offeredRate, float64(f.counts[""])/overloadDuration.Seconds())
+		delete(f.counts, "")
+		s.expectFigure(len(f.refusalWaits) > 0, "failures: %v", f.counts)
+		if len(f.refusalWaits) > 0 {
+			slices.Sort(f.refusalWaits)
+			median, tail := f.refusalWaits[len(f.refusalWaits)/2], f.refusalWaits[len(f.refusalWaits)*99/100]
+			s.expectFigure(tail <= maxRefusalWait, "time until overloaded: p50 %s, p99 %s", median.Round(time.Microsecond), tail.Round(time.Microsecond))
+		}
+	})
+}
+
+// verifyResilience expects that stress costs no epoch and no more than the memory budget, and that no request fails after it.
+func (s *session) verifyResilience(stress func()) {
+	const recoveryDuration = 3 * time.Second
+	verifyEpochs := s.watchEpochs(s.listMembers())
+	report := s.runUnderLoad(s.newLoad(workload.Spec{}), func() {
+		peakBytes := 0.0
+		stop := s.startRepeating(500*time.Millisecond, func(context.Context) {
+			for _, node := range s.listMembers() {
+				peakBytes = max(peakBytes, s.readMetric(node, "process_resident_memory_bytes"))
+			}
+		})
+		defer stop()
+		stress()
+		stop()
+		s.expectFigure(peakBytes <= overloadMemoryBytes, "peak memory of a node: %.0f MiB of %d MiB", peakBytes/mebibyte, overloadMemoryBytes/mebibyte)
+		s.logger.Printf("afterwards, %s", s.waitForProgress())
+	})
+	lag := time.Duration(report.Server.LagP99Milliseconds) * time.Millisecond
+	s.expectFigure(lag <= localcluster.FollowerReadStaleness, "closed timestamp lag p99: at most %s", lag)
+	verifyEpochs()
+	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(workload.Spec{}), func() { s.sleepFor(recoveryDuration) }))
+}
+
+func (f *flood) sendRequest(sequence int, done func()) {
+	start := time.Now()
+	f.inFlight.Add(1)
+	f.operation(f.connections[sequence%len(f.connections)], sequence, func(err error) {
+		defer f.inFlight.Done()
+		defer done()
+		var code meta.Code
+		if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+			code = refusal.Code
+		}
+		f.resultMutex.Lock()
+		defer f.resultMutex.Unlock()
+		if f.counts[code]++; code == meta.CodeOverloaded {
+			f.refusalWaits = append(f.refusalWaits, time.Since(start))
+		}
+	})
+}
+
+func (f *flood) measureCapacity(concurrency int) (requestsPerSecond float64) {
+	slots, start := make(chan struct{}, concurrency), time.Now()
+	for sequence := 0; time.Since(start) < overloadDuration/2; sequence++ {
+		slots <- struct{}{}
+		f.sendRequest(sequence, func() { <-slots })
+	}
+	f.inFlight.Wait()
+	requestsPerSecond = float64(f.counts[""]) / time.Since(start).Seconds()
+	f.counts, f.refusalWaits = map[meta.Code]int{}, nil
+	return requestsPerSecond
+}
+
+// sendAtRate returns the rate that it reached.
+func (f *flood) sendAtRate(requestsPerSecond float64) float64 {
+	start, sequence := time.Now(), 0
+	for time.Since(start) < overloadDuration {
+		if float64(sequence) >= requestsPerSecond*time.Since(start).Seconds() {
+			f.sleepFor(time.Millisecond)
+			continue
+		}
+		f.sendRequest(sequence, func() {})
+		sequence++
+	}
+	f.inFlight.Wait()
+	return float64(sequence) / overloadDuration.Seconds()
+}
+
+// runStuckClients opens connections that ask for many large scans and read no reply.
+func runStuckClients(s *session) {
+	const connectionCount, requestCount = 200, 50
+	s.verifyResilience(func() {
+		timestamp := client.Timestamp(time.Now().Add(-localcluster.FollowerReadStaleness).UnixNano())
+		scan := dataprotocol.ReadRequest{Read: meta.Read{
+			Mode: meta.ReadExact, Timestamp: timestamp, IsScan: true, RowLimit: meta.MaxRequestKeys, ByteLimit: meta.MaxResponseBytes,
+			Span: meta.Span{Start: getSampleKey(0), End: getSampleKey(s.config.Scale.KeyCount / s.config.Scale.RangeCount)},
+		}}
+		dataRequests := bytes.Repeat(scan.AppendTo(nil, 1), requestCount)
+		httpRequests := bytes.Repeat([]byte("GET /v1/scan?staleness=3s&limit=10000 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"), requestCount)
+		for _, node := range s.listMembers() {
+			hello := dataprotocol.Hello{Version: dataprotocol.Version, NodeID: node.GetNode().ID}.AppendTo([]byte(dataprotocol.Preamble))
+			for range connectionCount {
+				defer s.openStuckConnection(node.GetNode().HTTPAddress, nil, httpRequests).Close()
+				defer s.openStuckConnection(node.GetNode().Address, hello, dataRequests).Close()
+			}
+		}
+		s.logger.Printf("each node has %d stuck HTTP clients and %[1]d stuck Go clients", connectionCount)
+		s.sleepFor(overloadDuration)
+	})
+}
+
+// openStuckConnection sends hello, if there is one, and waits for its answer. Then it sends requests.
+func (s *session) openStuckConnection(address string, hello, requests []byte) net.Conn {
+	connection, err := net.DialTimeout("tcp", address, callTimeout)
+	s.requireNoError(err)
+	s.requireNoError(connection.SetDeadline(time.Now().Add(progressTimeout)))
+	if hello != nil {
+		_, err = connection.Write(hello)
+		s.requireNoError(err)
+		_, err = dataprotocol.NewFrameReader(connection, dataprotocol.MaxBufferBytes).ReadFrame()
+		s.requireNoError(err)
+	}
+	_, err = connection.Write(requests)
+	s.requireNoError(err)
+	return connection
+}
