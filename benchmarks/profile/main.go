@@ -10,8 +10,11 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
@@ -29,6 +32,8 @@ const (
 	requestTimeout = 15 * time.Second
 	startTimeout   = 10 * time.Minute
 )
+
+var warningPattern = regexp.MustCompile(`level=(WARN|ERROR) msg="[^"]*"`)
 
 // profile is a cluster size, a load and what to measure.
 type profile struct {
@@ -115,11 +120,29 @@ func (s *session) stopCluster() {
 		s.connection.Close()
 	}
 	if s.cluster != nil {
+		s.logNodeWarnings()
 		if err := s.cluster.Close(); err != nil {
 			log.Printf("stopping the cluster: %v", err)
 		}
 	}
 	s.connection, s.cluster = nil, nil
+}
+
+// logNodeWarnings counts the warnings and errors in the nodes' logs by message, because the logs are about to be deleted.
+func (s *session) logNodeWarnings() {
+	counts := map[string]int{}
+	for _, process := range s.cluster.ListProcesses() {
+		content, err := os.ReadFile(process.GetLogPath())
+		if err != nil {
+			log.Print(err)
+		}
+		for _, warning := range warningPattern.FindAll(content, -1) {
+			counts[string(warning)]++
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(counts)) {
+		log.Printf("nodes logged %d times: %s", counts[warning], warning)
+	}
 }
 
 func (s *session) loadSample(ctx context.Context) error {

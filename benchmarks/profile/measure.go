@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
@@ -63,7 +64,7 @@ func (s *session) measureDense(ctx context.Context) error {
 		return err
 	}
 	if idle != nil {
-		s.Table.AddUpperBound("Resident memory per idle, empty replica", "%.2f KiB", idle.ResidentBytes/float64(idle.ReplicaCount)/kibibyte, 4)
+		s.Table.AddUpperBound("Resident memory of idle nodes, per empty replica", "%.2f KiB", idle.ResidentBytes/float64(idle.ReplicaCount)/kibibyte, 4)
 	}
 	if err := s.loadSample(ctx); err != nil {
 		return err
@@ -149,6 +150,11 @@ func (s *session) measureLoad(ctx context.Context, maxReadP99Milliseconds float6
 	report, err := s.RunLoad(ctx, "load", config)
 	if err != nil {
 		return nil, err
+	}
+	if !isHeldWithoutBacklog(config, report) {
+		if err := report.PrintSeconds(os.Stderr); err != nil {
+			return nil, err
+		}
 	}
 	s.Table.AddRow("Load", fmt.Sprintf("%s, %d failed", formatRates(report), report.FailedReadCount+report.FailedWriteCount),
 		fmt.Sprintf("%s and %s, no backlog", config.ReadsPerSecond, config.WritesPerSecond), isHeldWithoutBacklog(config, report))

@@ -110,7 +110,9 @@ func (e *Environment) RunLoad(ctx context.Context, label string, config workload
 		report.ServerCPUSeconds/report.DurationSeconds, report.GeneratorCPUSeconds/report.DurationSeconds, 100*report.StealFraction)
 	if report.ViolationCount > 0 || report.UnverifiedKeyCount > 0 {
 		failure := fmt.Errorf("%s: %d violations, and %d keys could not be read back", label, report.ViolationCount, report.UnverifiedKeyCount)
-		return nil, errors.Join(failure, report.PrintSummary(os.Stderr))
+		keptPath := e.Directory + ".history"
+		log.Printf("keeping the history in %s", keptPath)
+		return nil, errors.Join(failure, os.Rename(config.HistoryPath, keptPath), report.PrintSummary(os.Stderr))
 	}
 	return report, nil
 }
