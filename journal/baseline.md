@@ -41,7 +41,12 @@ wake-ups, and CPU per request means nothing without the latency beside it.
 |---|---|---|---|---|
 | Reads, 12.5:1 mix | 14,672 at 55,862/s, p99 6.6 ms | 8,484 at 58,839/s, p99 81 ms | 1.7 | 10 |
 | Writes, closed loop | 14,823 (67.5 µs) at 101,502/s | 6,661 (150 µs) at 40,316/s | 2.2 | 4 |
-PEERROWS
+| Reads, no writes | 32,379 at 42,821/s, p99 3.6 ms | 14,916 at 93,264/s, p99 112 ms | 2.2 | 20 |
+| Unary gRPC reads | 6,989 at 12,352/s, p99 7.7 ms | 16,809 at 130,945/s, p99 75 ms | 0.4 | 2 |
+| 100-key scans | 9,073 at 7,281/s, p99 12.4 ms | 2,163 at 13,236/s, p99 639 ms | 4.2 | 10 |
 
 The first two rows had 4 to 14% CPU steal, and the mix missed the 5 ms bound in its measured run. One 2 s search step did meet it, at 113,910 reads/s
 and 24,600 reads per CPU-second; etcd's highest step within 5 ms was 15,437 reads/s, at 2,900.
+
+In the last three rows, other processes on the pinned cores broke the latency bound even at low rates, which pushed the search down to where wake-ups
+dominate. In a closed loop the same nodes served 96,000 reads, 20,500 unary reads or 16,300 scans per CPU-second. `peer` needs an otherwise idle machine.

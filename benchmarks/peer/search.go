@@ -229,6 +229,10 @@ func (c *comparison) measureRow(ctx context.Context, r row) error {
 	}
 	c.Table.AddRow(r.measure, result, fmt.Sprintf(">= %gx", r.minRatio), isFast && median >= r.minRatio*etcdMedian)
 	c.Table.AddFigure("  tidemark", description)
+	if saturated, isKnown := subject.saturated[r.workload]; isKnown && r.workload != workloadWrites {
+		_, description := summarizeTrials([]trial{saturated}, r.workload)
+		c.Table.AddFigure("  tidemark, one closed loop", description)
+	}
 	c.Table.AddFigure("  etcd", etcdDescription)
 	return nil
 }
