@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
 		}
 	}
 	group.Wait()
-	response := &tidemarkv1.GetClusterStatusResponse{ClusterId: s.config.ClusterID}
+	response := &tidemarkv1.GetClusterStatusResponse{ClusterId: s.config.ClusterID, NodeId: uint32(s.config.NodeID)}
 	for _, answer := range answers {
 		if status := answer.GetStatus(); status != nil {
 			status.LaggingReplicas = status.GetLaggingReplicas()[:min(len(status.GetLaggingReplicas()), maxLaggingReplicas)]
@@ -74,9 +75,17 @@ func (s *Service) fetchNodeStatus(record meta.NodeRecord) *tidemarkv1.GetNodeSta
 		return s.GetNodeStatus(ctx, request)
 	}).RunOnNode(ctx, record.ID)
 	if err != nil {
-		answer = &tidemarkv1.GetNodeStatusResponse{Status: &tidemarkv1.NodeStatus{Error: apiconvert.FromStatus(err).Message}}
+		answer = &tidemarkv1.GetNodeStatusResponse{Status: &tidemarkv1.NodeStatus{Error: s.describeFailure(ctx, err)}}
 	}
 	// A node that is cut off has an outdated record of itself.
 	answer.Status.Node = apiconvert.EncodeNode(record)
 	return answer
+}
+
+// describeFailure says why a call to another node, made with ctx, returned err.
+func (s *Service) describeFailure(ctx context.Context, err error) string {
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+		return fmt.Sprintf("no answer reached node %d before the timeout", s.config.NodeID)
+	}
+	return apiconvert.FromStatus(err).Message
 }

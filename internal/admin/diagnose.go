@@ -42,7 +42,7 @@ func (s *Service) DiagnoseKey(ctx context.Context, request *tidemarkv1.DiagnoseK
 				return
 			}
 			record, _ := s.config.Node.GetView().GetNode(nodeID)
-			response.Replicas[i] = &tidemarkv1.ReplicaStatus{NodeId: uint32(nodeID), Region: string(record.Region), Error: apiconvert.FromStatus(err).Message}
+			response.Replicas[i] = &tidemarkv1.ReplicaStatus{NodeId: uint32(nodeID), Region: string(record.Region), Error: s.describeFailure(ctx, err)}
 		})
 	}
 	group.Wait()

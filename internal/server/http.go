@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tidemark-db/tidemark/internal/console"
 	"github.com/tidemark-db/tidemark/internal/httpapi"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/security"
@@ -25,6 +26,7 @@ var httpPolicy = security.Policy{
 	"/healthz":      security.RoleAnonymous,
 	"/readyz":       security.RoleAnonymous,
 	"/{$}":          security.RoleReader,
+	"/console/":     security.RoleReader,
 	"/metrics":      security.RoleReader,
 	"/v1/get":       security.RoleReader,
 	"/v1/scan":      security.RoleReader,
@@ -36,6 +38,12 @@ var httpPolicy = security.Policy{
 	"/v1/admin/":    security.RoleAdmin,
 	"/v1/faults":    security.RoleAdmin,
 	"/debug/pprof/": security.RoleAdmin,
+
+	// A relayed request arrives with the node role, so these must equal the roles of the endpoints above.
+	"/v1/nodes/{id}/get":        security.RoleReader,
+	"/v1/nodes/{id}/status":     security.RoleReader,
+	"/v1/nodes/{id}/status/key": security.RoleReader,
+	"/v1/nodes/{id}/faults":     security.RoleAdmin,
 }
 
 func (f *frontend) createHTTPServer(logger *slog.Logger) {
@@ -48,7 +56,7 @@ func (f *frontend) createHTTPServer(logger *slog.Logger) {
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	mux.HandleFunc("/v1/", f.serveAPI)
-	mux.Handle("GET /{$}", http.RedirectHandler("/v1/status", http.StatusFound))
+	console.Register(mux)
 	f.httpServer = &http.Server{
 		Handler:           f.guard.WrapHandler(httpPolicy, mux),
 		ReadHeaderTimeout: httpHeaderTimeout,

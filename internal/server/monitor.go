@@ -31,6 +31,9 @@ type monitor struct {
 	setServing func(bool)
 	disk       *diskMonitor
 	lags       lagHistogram
+	traffic    *trafficMeter
+
+	hasFaultInjection bool
 
 	// lastStatus is never nil.
 	lastStatus atomic.Pointer[store.Status]
@@ -41,6 +44,7 @@ type monitor struct {
 
 func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServing func(bool)) *monitor {
 	m := &monitor{running: running, logger: logger, version: p.config.Version, startTime: time.Now(), setServing: setServing}
+	m.traffic, m.hasFaultInjection = newTrafficMeter(p.time), p.config.HasFaultInjection
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
@@ -52,6 +56,7 @@ func (m *monitor) run(ctx context.Context) {
 	lastNotLiveTime := time.Now()
 	for interval := time.Duration(0); eventloop.Sleep(ctx, interval); {
 		m.disk.checkSpace()
+		m.traffic.takeSample()
 		status := m.sampleStatus(ctx)
 		switch {
 		case m.hasStarted.Load():
@@ -95,7 +100,8 @@ func (m *monitor) checkReady() *meta.Error {
 
 func (m *monitor) describeProcess(status *tidemarkv1.NodeStatus) {
 	space := m.disk.getSpace()
-	status.Version = m.version
+	status.Version, status.HasFaultInjection = m.version, m.hasFaultInjection
+	status.Traffic = m.traffic.recent.Load()
 	status.Uptime = durationpb.New(time.Since(m.startTime))
 	status.IsReady = m.checkReady() == nil
 	status.DiskAvailableBytes, status.DiskTotalBytes = space.AvailableBytes, space.TotalBytes

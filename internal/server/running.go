@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/admin"
+	"github.com/tidemark-db/tidemark/internal/console"
 	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/forward"
@@ -162,8 +163,10 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		DescribeProcess: r.monitor.describeProcess,
 	})
 	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Store: r.node.Store, Time: p.time, Registerer: front.registry, MaxPendingBytes: p.memory.clientBytes,
+		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(r.node.Store), Time: p.time,
+		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
+	front.registry.MustRegister(r.monitor.traffic.registry)
 	r.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID:          r.id,
 		Region:          p.config.Region,
@@ -179,6 +182,9 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	r.httpAPI = http.NewServeMux()
 	httpapi.Register(r.httpAPI, r.gateway, p.memory.httpBytes)
 	r.admin.RegisterHTTP(r.httpAPI)
+	console.RegisterRelay(r.httpAPI, console.RelayConfig{
+		ClusterID: clusterID, NodeID: r.id, GetView: r.node.GetView, TLS: p.guard.NewPeerTLSConfig(),
+	})
 	r.httpAPI.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "there is no endpoint %.16s %.100s", request.Method, request.URL.Path))
 	})

@@ -179,7 +179,9 @@ type GetClusterStatusResponse struct {
 	// In ID order, without removed nodes.
 	Nodes []*NodeStatus `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Absent if no leader of the system group answered.
-	System        *SystemStatus `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
+	System *SystemStatus `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
+	// The node that collected the status. It may be unable to reach nodes that others can.
+	NodeId        uint32 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *GetClusterStatusResponse) GetSystem() *SystemStatus {
 		return x.System
 	}
 	return nil
+}
+
+func (x *GetClusterStatusResponse) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 // SystemStatus is what the leader of the system group knows.
@@ -486,8 +495,11 @@ type NodeStatus struct {
 	LaggingReplicas    []*ReplicaStatus `protobuf:"bytes,18,rep,name=lagging_replicas,json=laggingReplicas,proto3" json:"lagging_replicas,omitempty"`
 	DiskAvailableBytes uint64           `protobuf:"varint,19,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	DiskTotalBytes     uint64           `protobuf:"varint,20,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Traffic            *Traffic         `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// True if the node was started with --fault-injection.
+	HasFaultInjection bool `protobuf:"varint,22,opt,name=has_fault_injection,json=hasFaultInjection,proto3" json:"has_fault_injection,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -660,6 +672,109 @@ func (x *NodeStatus) GetDiskTotalBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHasFaultInjection() bool {
+	if x != nil {
+		return x.HasFaultInjection
+	}
+	return false
+}
+
+// Traffic describes the per-range requests that a node's replicas answered in about the last three seconds.
+type Traffic struct {
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	FollowerReadsPerSecond    float64                `protobuf:"fixed64,1,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
+	LeaseholderReadsPerSecond float64                `protobuf:"fixed64,2,opt,name=leaseholder_reads_per_second,json=leaseholderReadsPerSecond,proto3" json:"leaseholder_reads_per_second,omitempty"`
+	// Reads that a follower refused, usually because it had not closed their timestamp.
+	FollowerRefusalsPerSecond float64 `protobuf:"fixed64,3,opt,name=follower_refusals_per_second,json=followerRefusalsPerSecond,proto3" json:"follower_refusals_per_second,omitempty"`
+	// Committed writes.
+	WritesPerSecond float64 `protobuf:"fixed64,4,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	// The time in the store, without the network, queues or closing on demand. Absent if no read was sampled.
+	ReadLatencyP99 *durationpb.Duration `protobuf:"bytes,5,opt,name=read_latency_p99,json=readLatencyP99,proto3" json:"read_latency_p99,omitempty"`
+	// From the leaseholder's receipt until a majority has applied the write. Absent if there was none.
+	WriteLatencyP99 *durationpb.Duration `protobuf:"bytes,6,opt,name=write_latency_p99,json=writeLatencyP99,proto3" json:"write_latency_p99,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Traffic) GetFollowerReadsPerSecond() float64 {
+	if x != nil {
+		return x.FollowerReadsPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetLeaseholderReadsPerSecond() float64 {
+	if x != nil {
+		return x.LeaseholderReadsPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetFollowerRefusalsPerSecond() float64 {
+	if x != nil {
+		return x.FollowerRefusalsPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *Traffic) GetReadLatencyP99() *durationpb.Duration {
+	if x != nil {
+		return x.ReadLatencyP99
+	}
+	return nil
+}
+
+func (x *Traffic) GetWriteLatencyP99() *durationpb.Duration {
+	if x != nil {
+		return x.WriteLatencyP99
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -690,7 +805,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +817,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +830,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint32 {
@@ -839,7 +954,7 @@ type DiagnoseKeyRequest struct {
 
 func (x *DiagnoseKeyRequest) Reset() {
 	*x = DiagnoseKeyRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +966,7 @@ func (x *DiagnoseKeyRequest) String() string {
 func (*DiagnoseKeyRequest) ProtoMessage() {}
 
 func (x *DiagnoseKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +979,7 @@ func (x *DiagnoseKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseKeyRequest.ProtoReflect.Descriptor instead.
 func (*DiagnoseKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiagnoseKeyRequest) GetKey() []byte {
@@ -884,7 +999,7 @@ type DiagnoseKeyResponse struct {
 
 func (x *DiagnoseKeyResponse) Reset() {
 	*x = DiagnoseKeyResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1011,7 @@ func (x *DiagnoseKeyResponse) String() string {
 func (*DiagnoseKeyResponse) ProtoMessage() {}
 
 func (x *DiagnoseKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1024,7 @@ func (x *DiagnoseKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseKeyResponse.ProtoReflect.Descriptor instead.
 func (*DiagnoseKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiagnoseKeyResponse) GetRange() *Range {
@@ -935,7 +1050,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1062,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1075,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -980,7 +1095,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1107,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1120,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitResponse) GetRange() *Range {
@@ -1025,7 +1140,7 @@ type TransferLeaseRequest struct {
 
 func (x *TransferLeaseRequest) Reset() {
 	*x = TransferLeaseRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1152,7 @@ func (x *TransferLeaseRequest) String() string {
 func (*TransferLeaseRequest) ProtoMessage() {}
 
 func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1165,7 @@ func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferLeaseRequest) GetKey() []byte {
@@ -1076,7 +1191,7 @@ type TransferLeaseResponse struct {
 
 func (x *TransferLeaseResponse) Reset() {
 	*x = TransferLeaseResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1203,7 @@ func (x *TransferLeaseResponse) String() string {
 func (*TransferLeaseResponse) ProtoMessage() {}
 
 func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1216,7 @@ func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransferLeaseResponse) GetRange() *Range {
@@ -1121,7 +1236,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1248,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1261,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetNodeId() uint32 {
@@ -1165,7 +1280,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1292,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1305,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainResponse) GetProgress() *Progress {
@@ -1211,7 +1326,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1338,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1351,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DecommissionRequest) GetNodeId() uint32 {
@@ -1262,7 +1377,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1389,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1402,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DecommissionResponse) GetProgress() *Progress {
@@ -1310,7 +1425,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1437,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1450,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Progress) GetNode() *Node {
@@ -1377,7 +1492,7 @@ type SetLeasePreferenceRequest struct {
 
 func (x *SetLeasePreferenceRequest) Reset() {
 	*x = SetLeasePreferenceRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1504,7 @@ func (x *SetLeasePreferenceRequest) String() string {
 func (*SetLeasePreferenceRequest) ProtoMessage() {}
 
 func (x *SetLeasePreferenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1517,7 @@ func (x *SetLeasePreferenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeasePreferenceRequest.ProtoReflect.Descriptor instead.
 func (*SetLeasePreferenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetLeasePreferenceRequest) GetPrefix() []byte {
@@ -1427,7 +1542,7 @@ type SetLeasePreferenceResponse struct {
 
 func (x *SetLeasePreferenceResponse) Reset() {
 	*x = SetLeasePreferenceResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1554,7 @@ func (x *SetLeasePreferenceResponse) String() string {
 func (*SetLeasePreferenceResponse) ProtoMessage() {}
 
 func (x *SetLeasePreferenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1567,7 @@ func (x *SetLeasePreferenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeasePreferenceResponse.ProtoReflect.Descriptor instead.
 func (*SetLeasePreferenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 var File_tidemark_v1_admin_proto protoreflect.FileDescriptor
@@ -1470,12 +1585,13 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x11.tidemark.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vrange_count\x18\x03 \x01(\x04R\n" +
 	"rangeCount\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x9b\x01\n" +
+	"\x17GetClusterStatusRequest\"\xb4\x01\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x121\n" +
-	"\x06system\x18\x03 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\x8b\x02\n" +
+	"\x06system\x18\x03 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\x12\x17\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"\x8b\x02\n" +
 	"\fSystemStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
@@ -1489,7 +1605,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\"{\n" +
 	"\x15GetNodeStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.tidemark.v1.NodeStatusR\x06status\x121\n" +
-	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xc9\x06\n" +
+	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xa9\a\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x14\n" +
@@ -1514,7 +1630,16 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\alag_max\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\x06lagMax\x12E\n" +
 	"\x10lagging_replicas\x18\x12 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\x0flaggingReplicas\x120\n" +
 	"\x14disk_available_bytes\x18\x13 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x14 \x01(\x04R\x0ediskTotalBytes\"\xa1\x04\n" +
+	"\x10disk_total_bytes\x18\x14 \x01(\x04R\x0ediskTotalBytes\x12.\n" +
+	"\atraffic\x18\x15 \x01(\v2\x14.tidemark.v1.TrafficR\atraffic\x12.\n" +
+	"\x13has_fault_injection\x18\x16 \x01(\bR\x11hasFaultInjection\"\xfe\x02\n" +
+	"\aTraffic\x129\n" +
+	"\x19follower_reads_per_second\x18\x01 \x01(\x01R\x16followerReadsPerSecond\x12?\n" +
+	"\x1cleaseholder_reads_per_second\x18\x02 \x01(\x01R\x19leaseholderReadsPerSecond\x12?\n" +
+	"\x1cfollower_refusals_per_second\x18\x03 \x01(\x01R\x19followerRefusalsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x04 \x01(\x01R\x0fwritesPerSecond\x12C\n" +
+	"\x10read_latency_p99\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x0ereadLatencyP99\x12E\n" +
+	"\x11write_latency_p99\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0fwriteLatencyP99\"\xa1\x04\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -1593,7 +1718,7 @@ func file_tidemark_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_admin_proto_rawDescData
 }
 
-var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*InitRequest)(nil),                // 0: tidemark.v1.InitRequest
 	(*InitResponse)(nil),               // 1: tidemark.v1.InitResponse
@@ -1604,69 +1729,73 @@ var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 6: tidemark.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),      // 7: tidemark.v1.GetNodeStatusResponse
 	(*NodeStatus)(nil),                 // 8: tidemark.v1.NodeStatus
-	(*ReplicaStatus)(nil),              // 9: tidemark.v1.ReplicaStatus
-	(*DiagnoseKeyRequest)(nil),         // 10: tidemark.v1.DiagnoseKeyRequest
-	(*DiagnoseKeyResponse)(nil),        // 11: tidemark.v1.DiagnoseKeyResponse
-	(*SplitRequest)(nil),               // 12: tidemark.v1.SplitRequest
-	(*SplitResponse)(nil),              // 13: tidemark.v1.SplitResponse
-	(*TransferLeaseRequest)(nil),       // 14: tidemark.v1.TransferLeaseRequest
-	(*TransferLeaseResponse)(nil),      // 15: tidemark.v1.TransferLeaseResponse
-	(*DrainRequest)(nil),               // 16: tidemark.v1.DrainRequest
-	(*DrainResponse)(nil),              // 17: tidemark.v1.DrainResponse
-	(*DecommissionRequest)(nil),        // 18: tidemark.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),       // 19: tidemark.v1.DecommissionResponse
-	(*Progress)(nil),                   // 20: tidemark.v1.Progress
-	(*SetLeasePreferenceRequest)(nil),  // 21: tidemark.v1.SetLeasePreferenceRequest
-	(*SetLeasePreferenceResponse)(nil), // 22: tidemark.v1.SetLeasePreferenceResponse
-	(*Node)(nil),                       // 23: tidemark.v1.Node
-	(*durationpb.Duration)(nil),        // 24: google.protobuf.Duration
-	(*Range)(nil),                      // 25: tidemark.v1.Range
+	(*Traffic)(nil),                    // 9: tidemark.v1.Traffic
+	(*ReplicaStatus)(nil),              // 10: tidemark.v1.ReplicaStatus
+	(*DiagnoseKeyRequest)(nil),         // 11: tidemark.v1.DiagnoseKeyRequest
+	(*DiagnoseKeyResponse)(nil),        // 12: tidemark.v1.DiagnoseKeyResponse
+	(*SplitRequest)(nil),               // 13: tidemark.v1.SplitRequest
+	(*SplitResponse)(nil),              // 14: tidemark.v1.SplitResponse
+	(*TransferLeaseRequest)(nil),       // 15: tidemark.v1.TransferLeaseRequest
+	(*TransferLeaseResponse)(nil),      // 16: tidemark.v1.TransferLeaseResponse
+	(*DrainRequest)(nil),               // 17: tidemark.v1.DrainRequest
+	(*DrainResponse)(nil),              // 18: tidemark.v1.DrainResponse
+	(*DecommissionRequest)(nil),        // 19: tidemark.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),       // 20: tidemark.v1.DecommissionResponse
+	(*Progress)(nil),                   // 21: tidemark.v1.Progress
+	(*SetLeasePreferenceRequest)(nil),  // 22: tidemark.v1.SetLeasePreferenceRequest
+	(*SetLeasePreferenceResponse)(nil), // 23: tidemark.v1.SetLeasePreferenceResponse
+	(*Node)(nil),                       // 24: tidemark.v1.Node
+	(*durationpb.Duration)(nil),        // 25: google.protobuf.Duration
+	(*Range)(nil),                      // 26: tidemark.v1.Range
 }
 var file_tidemark_v1_admin_proto_depIdxs = []int32{
-	23, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
+	24, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
 	8,  // 1: tidemark.v1.GetClusterStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	4,  // 2: tidemark.v1.GetClusterStatusResponse.system:type_name -> tidemark.v1.SystemStatus
 	5,  // 3: tidemark.v1.SystemStatus.lease_preferences:type_name -> tidemark.v1.LeasePreference
 	8,  // 4: tidemark.v1.GetNodeStatusResponse.status:type_name -> tidemark.v1.NodeStatus
 	4,  // 5: tidemark.v1.GetNodeStatusResponse.system:type_name -> tidemark.v1.SystemStatus
-	23, // 6: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
-	24, // 7: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
-	24, // 8: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
-	24, // 9: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
-	24, // 10: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
-	9,  // 11: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
-	25, // 12: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
-	24, // 13: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
-	25, // 14: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
-	9,  // 15: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
-	25, // 16: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
-	25, // 17: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
-	20, // 18: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
-	20, // 19: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
-	23, // 20: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
-	0,  // 21: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
-	2,  // 22: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 23: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	10, // 24: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
-	12, // 25: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
-	14, // 26: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
-	16, // 27: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
-	18, // 28: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
-	21, // 29: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
-	1,  // 30: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
-	3,  // 31: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
-	7,  // 32: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
-	11, // 33: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
-	13, // 34: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
-	15, // 35: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
-	17, // 36: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
-	19, // 37: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
-	22, // 38: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
-	30, // [30:39] is the sub-list for method output_type
-	21, // [21:30] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 6: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
+	25, // 7: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
+	25, // 8: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
+	25, // 9: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
+	25, // 10: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
+	10, // 11: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
+	9,  // 12: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
+	25, // 13: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
+	25, // 14: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
+	26, // 15: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
+	25, // 16: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
+	26, // 17: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
+	10, // 18: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
+	26, // 19: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
+	26, // 20: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
+	21, // 21: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
+	21, // 22: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
+	24, // 23: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
+	0,  // 24: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
+	2,  // 25: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 26: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	11, // 27: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
+	13, // 28: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
+	15, // 29: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
+	17, // 30: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
+	19, // 31: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
+	22, // 32: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
+	1,  // 33: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
+	3,  // 34: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
+	7,  // 35: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
+	12, // 36: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
+	14, // 37: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
+	16, // 38: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
+	18, // 39: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
+	20, // 40: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
+	23, // 41: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_admin_proto_init() }
@@ -1681,7 +1810,7 @@ func file_tidemark_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_admin_proto_rawDesc), len(file_tidemark_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

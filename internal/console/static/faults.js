@@ -1,0 +1,96 @@
+// Cuts off and heals regions. The state lives on the nodes, so every console sees it, also after a reload.
+
+import {ApiError, fetchFaults, getErrorMessage, replaceFaults} from './api.js';
+import {chooseGateway} from './cluster.js';
+
+/** @import {Cluster, Region} from './cluster.js' */
+
+export class FaultControl {
+  /** @type {Map<string, number>} For each region that is cut off, a node of it that answers. */
+  cutOffRegions = new Map();
+  /** True once a node has said that the user lacks the admin role. */
+  isDenied = false;
+  isBusy = false;
+  /** Why the last change failed, or empty. */
+  errorMessage = '';
+  /** @type {Set<string>} The regions that refreshState is asking. */
+  #pendingRegions = new Set();
+  /** Counts the changes, so that an answer from before one is discarded. */
+  #changeCount = 0;
+
+  /** @param {Cluster} cluster */
+  refreshState(cluster) {
+    if (!cluster.hasFaultInjection || this.isDenied || this.isBusy) return;
+    for (const region of cluster.regions.filter(({name}) => !this.#pendingRegions.has(name))) {
+      this.#pendingRegions.add(region.name);
+      this.#refreshRegion(cluster, region).finally(() => this.#pendingRegions.delete(region.name));
+    }
+  }
+
+  /**
+   * @param {Cluster} cluster
+   * @param {Region} region
+   */
+  async #refreshRegion(cluster, region) {
+    const changeCount = this.#changeCount, nodeId = await this.#findCutOffNode(cluster, region);
+    if (changeCount !== this.#changeCount) return;
+    if (nodeId) {
+      this.cutOffRegions.set(region.name, nodeId);
+    } else {
+      this.cutOffRegions.delete(region.name);
+    }
+  }
+
+  /**
+   * Asks one node of the region, and returns its ID if it blocks all other regions. It moves on only from a node that does not answer.
+   * @param {Cluster} cluster
+   * @param {Region} region
+   */
+  async #findCutOffNode(cluster, region) {
+    const maxAttemptCount = 3;
+    const candidates = [...new Set([chooseGateway(cluster, region), ...region.nodes.map(({record}) => record.id)])];
+    for (const nodeId of candidates.slice(0, maxAttemptCount)) {
+      try {
+        const blocked = new Set((await fetchFaults(nodeId)).blocked_nodes);
+        return blocked.size > 0 && listOutsideNodes(cluster, region).every((id) => blocked.has(id)) ? nodeId : 0;
+      } catch (error) {
+        this.isDenied ||= nodeId === cluster.home.id && error instanceof ApiError && error.code === 'permission_denied';
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Returns the nodes to ask so that every side of the partition is heard. The first is zero, for the page's own node.
+   * @param {Cluster | undefined} cluster
+   */
+  listObservers(cluster) {
+    if (!cluster || this.cutOffRegions.size === 0) return [0];
+    const remoteRegions = cluster.regions.filter(({name}) => name !== cluster.home.region);
+    return [0, ...remoteRegions.map((region) => this.cutOffRegions.get(region.name) ?? chooseGateway(cluster, region))];
+  }
+
+  /**
+   * Replaces blocked_nodes on each node of the region, and keeps their other faults.
+   * @param {Cluster} cluster
+   * @param {Region} region
+   * @param {boolean} isCutOff
+   */
+  async setCutOff(cluster, region, isCutOff) {
+    this.isBusy = true;
+    const blockedNodes = isCutOff ? listOutsideNodes(cluster, region) : [];
+    const outcomes = await Promise.allSettled(region.nodes.map(async ({record}) =>
+      replaceFaults(record.id, {...await fetchFaults(record.id), blocked_nodes: blockedNodes, drop_connections: false})));
+    const failures = outcomes.filter((outcome) => outcome.status === 'rejected');
+    this.errorMessage = failures.length === 0 ? '' :
+      `Could not ${isCutOff ? 'cut off' : 'heal'} ${failures.length} of ${outcomes.length} nodes in ${region.name}. ${getErrorMessage(failures[0].reason)}`;
+    this.#changeCount++;
+    await this.#refreshRegion(cluster, region);
+    this.isBusy = false;
+  }
+}
+
+/** @type {(cluster: Cluster, region: Region) => number[]} */
+function listOutsideNodes(cluster, region) {
+  return cluster.nodes.filter(({record}) => record.region !== region.name).map(({record}) => record.id);
+}

@@ -1,0 +1,116 @@
+// Lists the ranges that need attention.
+
+import {fetchRanges, getErrorMessage} from './api.js';
+import {createCauseBadge, formatLag} from './diagnosis.js';
+import {createElement, getElement, handleClicks, updateContent} from './dom.js';
+import {formatClock, formatCount, formatKey, parseSeconds} from './format.js';
+import {createBadge, createNote, createNotice, createRangeLink, createTable} from './widgets.js';
+
+/** @import {RangeLocation, ReplicaStatus} from './api.js' */
+/** @import {Cluster} from './cluster.js' */
+/** @import {Column} from './widgets.js' */
+
+/** @typedef {{range: RangeLocation, liveCount: number}} UnhealthyRange */
+
+const maxRowCount = 10;
+const replicationFactor = 3;
+/** One click reads at most maxPageCount pages of the directory. */
+const pageRangeCount = 5000, maxPageCount = 10;
+
+/** @type {Column<ReplicaStatus>[]} */
+const laggingColumns = [
+  {title: 'Range', getCell: ({range}) => range && createRangeLink(range.range_id, range.start)},
+  {title: 'Replica', getCell: (replica) => `node ${replica.node_id}, ${replica.region}`},
+  {title: 'Lag', style: 'number', getCell: formatLag},
+  {title: 'Cause', getCell: createCauseBadge},
+];
+
+/** @param {Cluster} cluster */
+export function renderLaggingRanges({nodes}) {
+  const replicas = nodes.flatMap(({status}) => status.lagging_replicas).sort((a, b) => parseSeconds(b.lag) - parseSeconds(a.lag));
+  const silentCount = nodes.filter(({status}) => status.error).length;
+  updateContent('lagging',
+    replicas.length > 0 ? createTable(laggingColumns, replicas.slice(0, maxRowCount)) : createNote('No node reports a lagging range.'),
+    silentCount > 0 && createNote(`${silentCount} of ${nodes.length} nodes did not answer, so their replicas are not included.`));
+}
+
+/** @type {Column<UnhealthyRange>[]} */
+const unhealthyColumns = [
+  {title: 'Range', getCell: ({range}) => createRangeLink(range.range_id, range.start)},
+  {title: 'Start key', getCell: ({range}) => createElement('code', {}, formatKey(range.start))},
+  {title: 'Nodes', getCell: ({range}) => range.replicas.join(', ')},
+  {title: 'Live', style: 'number', getCell: ({liveCount}) => String(liveCount)},
+  {
+    title: 'State',
+    getCell: (found) => (isUnavailable(found) ? createBadge('bad', 'unavailable') : createBadge('warning', 'under-replicated')),
+  },
+];
+
+/** @param {UnhealthyRange} found */
+const isUnavailable = ({range, liveCount}) => 2 * liveCount <= range.replicas.length;
+
+/** Searches the range directory, on request only: the status has just the numbers of unhealthy ranges. */
+export class RangeSearch {
+  /** @type {Cluster | undefined} */
+  #cluster;
+  #hasResult = false;
+
+  constructor() {
+    getElement('search-ranges').addEventListener('click', () => this.#searchRanges(''));
+    handleClicks('data-range-cursor', (cursor) => this.#searchRanges(cursor));
+  }
+
+  /** @param {Cluster} cluster */
+  setCluster(cluster) {
+    this.#cluster = cluster;
+    const unhealthyCount = Number(cluster.system?.under_replicated_range_count) + Number(cluster.system?.unavailable_range_count);
+    getElement('search-ranges').hidden = unhealthyCount === 0;
+    if (unhealthyCount === 0) {
+      this.#hasResult = false;
+      updateContent('unhealthy', createNote('Every range has all its replicas on live nodes.'));
+    } else if (!this.#hasResult) {
+      updateContent('unhealthy', createNote(`${cluster.system ? 'Some ranges lack' : 'It is unknown whether ranges lack'} a live replica. List searches the directory for them.`));
+    }
+  }
+
+  /** @param {string} cursor */
+  async #searchRanges(cursor) {
+    if (!this.#cluster) return;
+    this.#hasResult = true;
+    updateContent('unhealthy', createNote('Searching…'));
+    try {
+      const {found, nextCursor, searchedCount} = await findUnhealthyRanges(this.#cluster, cursor);
+      updateContent('unhealthy',
+        found.length > 0 && createTable(unhealthyColumns, found),
+        createNote(`Found ${found.length} among ${formatCount(searchedCount)} ranges, at ${formatClock(Date.now())}. `,
+          nextCursor ? createElement('button', {'class': 'link', 'data-range-cursor': nextCursor}, 'Continue') : 'There are no more.'));
+    } catch (error) {
+      updateContent('unhealthy', createNotice('bad', getErrorMessage(error)));
+    }
+  }
+}
+
+/**
+ * Finds the next ranges that are unavailable or, if the cluster has none of those, under-replicated.
+ * @param {Cluster} cluster
+ * @param {string} cursor
+ */
+async function findUnhealthyRanges({nodes, system}, cursor) {
+  const liveIds = new Set(nodes.filter(({record}) => record.is_live).map(({record}) => record.id));
+  const expectedCount = Math.min(replicationFactor, nodes.length), hasUnavailable = Number(system?.unavailable_range_count) > 0;
+  /** @type {UnhealthyRange[]} */
+  const found = [];
+  let searchedCount = 0;
+  do {
+    const page = await fetchRanges(cursor, pageRangeCount);
+    for (const range of page.ranges) {
+      // A cursor is a start key in unpadded base64url.
+      if (found.length === maxRowCount) return {found, searchedCount, nextCursor: range.start.replaceAll('+', '-').replaceAll('/', '_').replaceAll('=', '')};
+      const candidate = {range, liveCount: range.replicas.filter((id) => liveIds.has(id)).length};
+      if (hasUnavailable ? isUnavailable(candidate) : candidate.liveCount < expectedCount) found.push(candidate);
+      searchedCount++;
+    }
+    cursor = page.cursor ?? '';
+  } while (cursor && searchedCount < pageRangeCount * maxPageCount);
+  return {found, searchedCount, nextCursor: cursor};
+}

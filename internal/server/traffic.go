@@ -1,0 +1,153 @@
+package server
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	prometheusmodel "github.com/prometheus/client_model/go"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/dataservice"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	readCountMetric    = "tidemark_reads_total"
+	readLatencyMetric  = "tidemark_read_duration_seconds"
+	writeLatencyMetric = "tidemark_write_duration_seconds"
+	// One in readSamplingRatio reads is timed, because two clock readings are a noticeable part of a cached read.
+	readSamplingRatio = 64
+	// trafficWindowIntervals is how many intervals between samples a report covers.
+	trafficWindowIntervals = 3
+)
+
+// trafficMeter derives recent rates and latencies from the metrics of the data service.
+type trafficMeter struct {
+	time hlc.Source
+	// registry holds only those metrics, so that gathering it is cheap.
+	registry                  *prometheus.Registry
+	readLatency, writeLatency prometheus.Histogram
+	// samples is in time order, and belongs to the caller of takeSample.
+	samples []trafficSample
+	// recent is nil until the second sample. Its message is never modified.
+	recent atomic.Pointer[tidemarkv1.Traffic]
+}
+
+// trafficSample holds totals since the node started.
+type trafficSample struct {
+	takenAt                                                       hlc.Instant
+	followerReadCount, leaseholderReadCount, followerRefusalCount float64
+	readLatency, writeLatency                                     *prometheusmodel.Histogram
+}
+
+func newTrafficMeter(source hlc.Source) *trafficMeter {
+	registry := prometheus.NewRegistry()
+	return &trafficMeter{
+		time:     source,
+		registry: registry,
+		readLatency: promauto.With(registry).NewHistogram(prometheus.HistogramOpts{
+			Name: readLatencyMetric, Help: "Time in the store of a sample of per-range reads.", Buckets: prometheus.ExponentialBucketsRange(1e-6, 1, 31),
+		}),
+		writeLatency: promauto.With(registry).NewHistogram(prometheus.HistogramOpts{
+			Name: writeLatencyMetric, Help: "Time until a majority has applied a write, on its leaseholder.", Buckets: prometheus.ExponentialBucketsRange(1e-3, 10, 41),
+		}),
+	}
+}
+
+func (m *trafficMeter) takeSample() {
+	sample := trafficSample{takenAt: m.time.ReadMonotonic()}
+	families, _ := m.registry.Gather() // Only a custom collector can fail.
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			switch family.GetName() {
+			case readCountMetric:
+				sample.addReadCount(metric)
+			case readLatencyMetric:
+				sample.readLatency = metric.GetHistogram()
+			case writeLatencyMetric:
+				sample.writeLatency = metric.GetHistogram()
+			}
+		}
+	}
+	m.samples = append(m.samples[max(len(m.samples)-trafficWindowIntervals, 0):], sample)
+	first := m.samples[0]
+	if seconds := sample.takenAt.Sub(first.takenAt).Seconds(); seconds > 0 {
+		m.recent.Store(&tidemarkv1.Traffic{
+			FollowerReadsPerSecond:    (sample.followerReadCount - first.followerReadCount) / seconds,
+			LeaseholderReadsPerSecond: (sample.leaseholderReadCount - first.leaseholderReadCount) / seconds,
+			FollowerRefusalsPerSecond: (sample.followerRefusalCount - first.followerRefusalCount) / seconds,
+			WritesPerSecond:           float64(sample.writeLatency.GetSampleCount()-first.writeLatency.GetSampleCount()) / seconds,
+			ReadLatencyP99:            findP99(first.readLatency, sample.readLatency),
+			WriteLatencyP99:           findP99(first.writeLatency, sample.writeLatency),
+		})
+	}
+}
+
+func (s *trafficSample) addReadCount(metric *prometheusmodel.Metric) {
+	labels := map[string]string{}
+	for _, pair := range metric.GetLabel() {
+		labels[pair.GetName()] = pair.GetValue()
+	}
+	count, isAnswered := metric.GetCounter().GetValue(), labels["outcome"] == "ok"
+	switch {
+	case labels["role"] == "follower" && isAnswered:
+		s.followerReadCount += count
+	case labels["role"] == "follower":
+		s.followerRefusalCount += count
+	case isAnswered:
+		s.leaseholderReadCount += count
+	}
+}
+
+// findP99 returns the upper bound of the bucket with the 99th percentile of the observations between
+// two states of a histogram, or nil if there are none. It is at most the last bucket's bound.
+func findP99(earlier, later *prometheusmodel.Histogram) *durationpb.Duration {
+	totalCount := later.GetSampleCount() - earlier.GetSampleCount()
+	if totalCount == 0 {
+		return nil
+	}
+	var boundSeconds float64
+	for i, bucket := range later.GetBucket() {
+		boundSeconds = bucket.GetUpperBound()
+		if count := bucket.GetCumulativeCount() - earlier.GetBucket()[i].GetCumulativeCount(); 100*count >= 99*totalCount {
+			break
+		}
+	}
+	return durationpb.New(time.Duration(boundSeconds * float64(time.Second)))
+}
+
+// timedStore records the latency of a store's reads and committed writes.
+type timedStore struct {
+	dataservice.Store
+	meter *trafficMeter
+}
+
+func (m *trafficMeter) wrapStore(store dataservice.Store) dataservice.Store {
+	return &timedStore{Store: store, meter: m}
+}
+
+func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	if rand.Uint32()%readSamplingRatio == 0 {
+		defer s.observeSince(s.meter.readLatency, s.meter.time.ReadMonotonic())
+	}
+	return s.Store.Read(read, rows)
+}
+
+func (s *timedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	startedAt := s.meter.time.ReadMonotonic()
+	s.Store.Write(rangeID, write, func(timestamp hlc.Timestamp, refusal *meta.Error) {
+		if refusal == nil {
+			s.observeSince(s.meter.writeLatency, startedAt)
+		}
+		done(timestamp, refusal)
+	})
+}
+
+func (s *timedStore) observeSince(histogram prometheus.Histogram, startedAt hlc.Instant) {
+	histogram.Observe(s.meter.time.ReadMonotonic().Sub(startedAt).Seconds())
+}
