@@ -125,25 +125,31 @@ func (r *localReplica) getStatus() ReplicaStatus {
 	return status
 }
 
+// explainLag checks the clock first, because a clock that is behind hides any lag. While a live peer announces
+// an unapplied index, the state of the applied lease's holder is no cause: that lease may have been replaced.
 func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
 	s, holder := r.store, r.state.Lease.Holder
 	p := s.peers.get(holder.NodeID)
-	_, announcedIndex := r.findAnnouncer()
+	announcer, announcedIndex := r.findAnnouncer()
 	if index, _ := r.history.GetAnnouncedIndex(); index > announcedIndex {
 		announcedIndex = index
 	}
+	isCatchingUp := announcer != nil && announcedIndex > r.state.AppliedIndex
 	switch {
+	case !s.health.isClockHealthy:
+		return LagClock, fmt.Sprintf("The clock of node %d differs from most peers' by more than %v, and its lag is measured with that clock.",
+			s.config.NodeID, s.config.MaxClockOffset)
 	case lag <= healthyLag:
 		return LagNone, "The replica is up to date."
-	case !s.health.isClockHealthy:
-		return LagClock, fmt.Sprintf("The clock of node %d differs from most peers' by more than %v.", s.config.NodeID, s.config.MaxClockOffset)
-	case p != s.peers.self && !s.isHearing(p):
+	case !isCatchingUp && s.hasEpochEnded(holder.NodeID, holder.Epoch):
+		return LagNoLease, fmt.Sprintf("The lease of node %d ended with its epoch %d, and no live node has announced a later entry.", holder.NodeID, holder.Epoch)
+	case !isCatchingUp && p != s.peers.self && !s.isHearing(p):
 		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.id, s.config.PeerTimeout)
 	case p.stream != nil && p.stream.HasGap():
 		return LagMissedUpdate, fmt.Sprintf("An update from node %d was lost, and the full update has not arrived yet.", p.id)
 	case announcedIndex > r.state.AppliedIndex:
 		return LagUnappliedIndex, fmt.Sprintf("The leaseholder has announced index %d, and the replica has applied %d.", announcedIndex, r.state.AppliedIndex)
-	case r.followed == nil || s.hasEpochEnded(holder.NodeID, holder.Epoch):
+	case r.followed == nil:
 		return LagNoLease, fmt.Sprintf("No node serves the range. Its last lease was held by node %d in epoch %d.", holder.NodeID, holder.Epoch)
 	case p != s.peers.self && p.getProvenClockOffset() < -s.config.MaxClockOffset:
 		return LagClock, fmt.Sprintf("The clock of the leaseholder, node %d, is at least %v behind.", p.id, -p.getProvenClockOffset().Round(time.Millisecond))
