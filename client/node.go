@@ -22,7 +22,7 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// A node that is back may have cold caches, which a ping does not reveal. For warmUpDuration it gets only as
 	// many reads as it answers with warmUpReadCount in flight, unless no other replica can take them.
-	warmUpDuration  = 10 * time.Second
+	warmUpDuration  = 5 * time.Second
 	warmUpReadCount = 128
 	// assumedRoundTrip ranks a node of another region that has not been measured.
 	assumedRoundTrip = 50 * time.Millisecond

@@ -36,6 +36,9 @@ Without the workers, growing the stacks of new goroutines was about an eighth of
 
 In the profile of point reads before prefetching, `Store.Read` was 81% of the connection's goroutine, nearly all of it cache misses, and system calls 9%.
 
+Reusing buffers introduced a fault that only an overload run showed: each large read took a buffer of 256 KiB, charged as 16 KiB, and then waited for its turn to write.
+A connection now runs four large reads at a time, and the rest wait without a buffer.
+
 ## What did not pay
 
 **An explicit pipeline** (added in 89de73a, removed in eda0dd4). The guess was that the client's writing goroutine wakes after the first request of a burst, and so sends tiny batches.

@@ -42,7 +42,8 @@ sends the descriptor's generation, and gets the newer one back. Without that, a 
 - **Reads waited for a second connection to a paused node.** With a node of nine paused under 30,000 reads/s, the longest read took 1,569 ms: reads that overflowed the first connection
   waited for a dial to time out. They now leave when the node is marked as down, and the longest took 611 ms (one run each). No request failed in either run, nor with SIGTERM or SIGKILL.
 - **A slow node failed reads that two other replicas could serve.** Overload was at first final, to keep load from spreading. On separate machines, nodes that had just restarted were slow
-  for about 4 s, and 1% of reads failed. A refused read now asks each other replica once, and a node that is back gets a bounded number of reads at a time for 10 s.
+  for about 4 s, and 1% of reads failed. A refused read now asks each other replica once, and a node that is back gets a bounded number of reads at a time for 5 s.
+  The bound costs follower hits at high rates: at 67,000 reads/s for one restarted node, much of its region's load stayed remote while it applied.
 
 Ten defences were removed one at a time, and a test failed for each: the fixed retry deadline, the unknown outcome, no repeat without a request ID, the highest timestamp,
 the two split checks of a strong read, probing, the generation check, closing on demand, and shedding by delay.

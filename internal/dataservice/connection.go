@@ -17,6 +17,7 @@ const (
 	stallTimeout = 10 * time.Second
 	// refreshInterval is how often a busy connection is authorized again, and extends its write deadline.
 	refreshInterval = time.Second
+	maxLargeBuffers = 4
 	maxHelloBytes   = 16 << 10
 )
 
@@ -27,6 +28,8 @@ type connection struct {
 	stream  net.Conn
 	// memory keeps one stuck client from taking the whole budget.
 	memory *budget.Budget
+	// largeBufferTokens bounds the large reads that hold a buffer, whose first part is not charged to memory.
+	largeBufferTokens chan struct{}
 
 	// Used only by the connection's goroutine.
 	reader       *dataprotocol.FrameReader
@@ -46,7 +49,7 @@ type connection struct {
 
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
 	memory := service.memory.NewShare(service.config.MaxPendingBytes / 3)
-	c := &connection{service: service, stream: stream, memory: memory, authorize: authorize}
+	c := &connection{service: service, stream: stream, memory: memory, authorize: authorize, largeBufferTokens: make(chan struct{}, maxLargeBuffers)}
 	c.inline = responder{service: service, memory: memory}
 	c.completions.responder = responder{service: service, memory: memory}
 	return c

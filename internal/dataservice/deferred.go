@@ -176,6 +176,7 @@ func (r *deferredRead) appendReply(replies *responder) int {
 func (r *deferredRead) runLarge(isClosed bool) {
 	service := r.conn.service
 	replies := responder{service: service, memory: r.conn.memory}
+	r.conn.largeBufferTokens <- struct{}{}
 	service.largeReadTokens <- struct{}{}
 	replies.growBuffer(freeBufferBytes)
 	isAnswered := true
@@ -187,6 +188,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 	<-service.largeReadTokens
 	r.conn.flush(&replies)
 	replies.recycleBuffer()
+	<-r.conn.largeBufferTokens
 	if isAnswered {
 		r.conn.memory.Release(r.reservedBytes)
 	} else {

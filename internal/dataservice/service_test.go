@@ -152,6 +152,31 @@ func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
 	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 }
 
+// countingStore counts its reads.
+type countingStore struct {
+	constantStore
+	readCount atomic.Int32
+}
+
+func (s *countingStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	s.readCount.Add(1)
+	return s.constantStore.Read(read, rows)
+}
+
+func TestLargeReadsOfAStuckClientWaitWithoutBuffers(t *testing.T) {
+	store := &countingStore{}
+	stuck := connectClient(t, newTestService(store, 0).Connect())
+	stuck.send(bytes.Repeat(encodeGet(200), 100))
+	waitUntil(t, "the first reads have run", func() bool { return store.readCount.Load() >= maxLargeBuffers })
+	time.Sleep(50 * time.Millisecond)
+	if count := store.readCount.Load(); count != maxLargeBuffers {
+		t.Fatalf("%d replies wait for the client, expected %d", count, maxLargeBuffers)
+	}
+	for range 100 {
+		stuck.expectFrame(dataprotocol.KindRows)
+	}
+}
+
 // slowStore answers a write when the test calls what it takes from pending.
 type slowStore struct {
 	constantStore
