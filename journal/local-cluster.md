@@ -16,6 +16,10 @@ reasoning, not built, unless a figure is given.
 Tests start at a random block, so they rarely take 7400 from a demo. A reopened cluster whose ports are taken gets new ones;
 a test moves all six nodes of a cluster at once.
 
+With many tests in one process, creating certificates failed with "in use by another process" in two of two full runs on 32 cores, and never at low parallelism.
+A child that another goroutine has forked holds a copy of every descriptor until its exec, and with it the `flock`. Locks are now released explicitly,
+and the port probe shuts its socket down for the same reason.
+
 ## No orphans
 
 A pipe that the node watches for end of file is portable, but a node paused with SIGSTOP cannot react to it. The Linux parent death

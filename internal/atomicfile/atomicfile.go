@@ -64,5 +64,12 @@ func LockDirectory(path string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("directory %s: %w", path, err)
 	}
-	return directory, nil
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks explicitly. A child process between fork and exec has a copy of the descriptor, which would keep the lock.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.directory.Fd()), syscall.LOCK_UN), l.directory.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -33,6 +34,12 @@ func TestLockDirectoryIsExclusiveUntilClosed(t *testing.T) {
 		if _, err := LockDirectory(directory); !errors.Is(err, ErrLocked) {
 			t.Errorf("a second lock returned %v, expected ErrLocked", err)
 		}
+		// The copy stands for that of a child process.
+		copied, err := syscall.Dup(int(lock.(directoryLock).directory.Fd()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = syscall.Close(copied) })
 		if err := lock.Close(); err != nil {
 			t.Fatal(err)
 		}

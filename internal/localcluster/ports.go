@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"syscall"
 )
 
 // Ports come in blocks: blockNodeCount gRPC ports, then as many HTTP ports. A cluster reserves a block by binding
@@ -34,11 +35,21 @@ func getFirstPort(block int) port { return port(firstPort + block*blockPortCount
 func (p port) isFree() bool {
 	for _, address := range []string{p.getAddress(), p.getHTTPAddress()} {
 		listener, err := net.Listen("tcp", address)
-		if err != nil || listener.Close() != nil {
+		if err != nil || closeListener(listener.(*net.TCPListener)) != nil {
 			return false
 		}
 	}
 	return true
+}
+
+// closeListener frees the port even if a child process, between fork and exec, has a copy of the descriptor.
+func closeListener(listener *net.TCPListener) error {
+	socket, err := listener.SyscallConn()
+	if err == nil {
+		// Systems other than Linux refuse to shut down a listening socket.
+		err = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
+	return errors.Join(err, listener.Close())
 }
 
 // portPool holds one cluster's reservations.
