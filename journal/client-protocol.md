@@ -27,13 +27,14 @@ Three node processes and the generator on one 8-core virtual machine, 1,000 rang
 |---|---|---|---|
 | Large replies reuse their buffers | 2,000 scans/s of 1,000 rows | 778 to 910 | 1,388 to 1,662 |
 | The same, and a gateway runs large reads on the caller's goroutine | 1,000 such scans/s over gRPC | 461 to 485 | 872 to 1,240 |
+| The rows of 16 reads are prefetched together | 600,000 reads/s, Zipf | 450,000 to 510,000 | 499,000 to 586,000 |
+| | the same, uniform | 367,000 to 389,000 | 401,000 to 529,000 |
 | 256 gRPC stream workers instead of one per core (100 ranges, 10,000 keys) | unary reads, 768 in flight | 23,400 to 25,100 | 28,600 to 42,600 |
 | | 30,000 unary reads/s | 14,800 to 19,200 | 14,200 to 19,400 |
 
 Without the workers, growing the stacks of new goroutines was about an eighth of a unary read. The gateway's own part, routing included, is about 1.5 µs (`BenchmarkLoneGet`).
 
-Point reads at 600,000 a second run at 450,000 to 510,000 per CPU-second (367,000 to 389,000 with uniform keys).
-In their profile, `Store.Read` was 81% of the connection's goroutine, nearly all of it cache misses, and system calls 9%.
+In the profile of point reads before prefetching, `Store.Read` was 81% of the connection's goroutine, nearly all of it cache misses, and system calls 9%.
 
 Reusing buffers introduced a fault that only an overload run showed: each large read took a buffer of 256 KiB, charged as 16 KiB, and then waited for its turn to write.
 A connection now runs four large reads at a time, and the rest wait without a buffer.

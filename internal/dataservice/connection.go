@@ -17,8 +17,12 @@ const (
 	stallTimeout = 10 * time.Second
 	// refreshInterval is how often a busy connection is authorized again, and extends its write deadline.
 	refreshInterval = time.Second
-	maxLargeBuffers = 4
-	maxHelloBytes   = 16 << 10
+	// prefetchFrameCount is about the number of cache misses that a core can have outstanding.
+	prefetchFrameCount = 16
+	// maxPrefetchedRequestBytes spares requests with many keys, which the store prefetches by itself, a second decoding.
+	maxPrefetchedRequestBytes = 256
+	maxHelloBytes             = 16 << 10
+	maxLargeBuffers           = 4
 )
 
 // connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
@@ -32,13 +36,14 @@ type connection struct {
 	largeBufferTokens chan struct{}
 
 	// Used only by the connection's goroutine.
-	reader       *dataprotocol.FrameReader
-	inline       responder
-	request      dataprotocol.ReadRequest
-	authorize    AuthorizeFunc
-	token        string
-	canWrite     bool
-	authorizedAt hlc.Instant
+	reader         *dataprotocol.FrameReader
+	inline         responder
+	request        dataprotocol.ReadRequest
+	prefetchedKeys [prefetchFrameCount][]byte
+	authorize      AuthorizeFunc
+	token          string
+	canWrite       bool
+	authorizedAt   hlc.Instant
 
 	// writeMutex keeps frames whole, and guards deadlineSetAt.
 	writeMutex    sync.Mutex
@@ -123,15 +128,37 @@ func (c *connection) serveRequests() {
 		if c.renewAuthorization() != nil {
 			return
 		}
-		for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
-			if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flush(&c.inline) {
-				return
+		for frameCount := c.prefetchKeys(); frameCount > 0; frameCount = c.prefetchKeys() {
+			for range frameCount {
+				frame, _ := c.reader.TakeFrame()
+				if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flush(&c.inline) {
+					return
+				}
 			}
 		}
 		if !c.flush(&c.inline) {
 			return
 		}
 	}
+}
+
+// prefetchKeys lets the store overlap the cache misses of the next frames' reads, and returns how many frames that covers.
+func (c *connection) prefetchKeys() (frameCount int) {
+	keys := c.prefetchedKeys[:0]
+	for frame := range c.reader.PeekFrames {
+		if frame.Kind == dataprotocol.KindRead && len(frame.Body) <= maxPrefetchedRequestBytes &&
+			c.request.Decode(frame.Body) == nil && len(c.request.Keys) > 0 {
+			keys = append(keys, c.request.Keys[0])
+		}
+		if frameCount++; frameCount == len(c.prefetchedKeys) {
+			break
+		}
+	}
+	if len(keys) > 1 {
+		c.service.config.Store.PrefetchKeys(keys)
+	}
+	clear(keys)
+	return frameCount
 }
 
 // serveLargeFrame receives a frame that needs a buffer of its own, or refuses it unread if memory is short.

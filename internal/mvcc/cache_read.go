@@ -52,6 +52,19 @@ func (r *cachedRead) finish() error {
 	return cmp.Or(r.cursor.close(), r.err)
 }
 
+// PrefetchKeys loads the cached rows of keys into the processor's cache, with their misses overlapped.
+func (s *Store) PrefetchKeys(keys [][]byte) {
+	if s.cache == nil {
+		return
+	}
+	pin := s.cache.ring.Pin()
+	defer pin.Release()
+	var hashes [prefetchCount]keyHash
+	for len(keys) > 0 {
+		keys = keys[len(s.cache.prefetchKeys(keys, &hashes, pin.Tail)):]
+	}
+}
+
 // prefetchKeys hashes and prefetches the first keys, and returns them.
 func (c *cache) prefetchKeys(keys [][]byte, hashes *[prefetchCount]keyHash, tail ring.Address) [][]byte {
 	keys = keys[:min(len(keys), prefetchCount)]
