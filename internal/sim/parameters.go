@@ -42,7 +42,7 @@ func newParameters(machineCount int) parameters {
 
 // drawParameters shrinks every size limit, so that what is rare in production happens all the time.
 func drawParameters(r random) parameters {
-	const ms = time.Millisecond
+	const ms, maxShortFaultPhase = time.Millisecond, 18 * time.Second
 	p := newParameters(drawElement(r, 1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7))
 	p.regionCount = drawElement(r, 1, 2, 3, 3, 3)
 	p.keyCount = drawElement(r, 2, 4, 8, 16)
@@ -52,7 +52,7 @@ func drawParameters(r random) parameters {
 	p.threadLatency = drawElement(r, ms/20, ms, 5*ms)
 	p.clockSkew = drawElement(r, 0, 100*ms, 200*ms)
 
-	p.roundCount, p.faultPhase = 1, r.drawDuration(4*time.Second, 18*time.Second)
+	p.roundCount, p.faultPhase = 1, r.drawDuration(4*time.Second, maxShortFaultPhase)
 	if r.drawChance(2) {
 		p.faultPhase *= 8
 	} else if r.drawChance(3) {
@@ -79,6 +79,10 @@ func drawParameters(r random) parameters {
 	storeConfig.PendingBytes = drawElement[int64](r, 20<<10, 1<<20)
 	storeConfig.CacheBytes = drawElement[int64](r, 4<<10, 16<<10, 64<<10)
 	storeConfig.SnapshotChunkBytes = drawElement(r, 200, 2000, 1<<20)
+	if p.faultPhase > maxShortFaultPhase {
+		// A chunk takes a round trip, and a long run's snapshot must still arrive within progressTimeout.
+		storeConfig.SnapshotChunkBytes *= 10
+	}
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)
 	systemConfig.CheckpointBytes = drawElement(r, 300, 3000, 1<<20)
 	systemConfig.RetainedEntryCount = drawElement(r, 1, 10, 1000)
