@@ -78,10 +78,15 @@ func (g *Group) GetHardState() raftpb.HardState { return g.hardState }
 // GetLastIndex returns the index of the last appended entry.
 func (g *Group) GetLastIndex() meta.LogIndex { return g.lastIndex }
 
-// HasUnappliedEntry reports whether the log holds the given entry, and has not applied it.
-func (g *Group) HasUnappliedEntry(id EntryID) bool {
-	term, err := g.Log.getTerm(id.Index)
-	return err == nil && term == id.Term && id.Index > g.state.AppliedIndex
+// CommitEntry commits a follower's log through id, which informer knows to be committed.
+// It returns false if the log does not hold that entry, or has applied it.
+func (g *Group) CommitEntry(id EntryID, informer meta.ReplicaID) bool {
+	term, isLeader := g.GetRole()
+	if logTerm, err := g.Log.getTerm(id.Index); err != nil || logTerm != id.Term || id.Index <= g.state.AppliedIndex || isLeader {
+		return false
+	}
+	g.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(informer), Term: uint64(term), Commit: uint64(id.Index)})
+	return true
 }
 
 // HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -54,6 +55,7 @@ func (r *localReplica) sendRaftMessage(message *raftpb.Message) bool {
 		e.compactable = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.handleOwnVote(message)
+		message.Commit, message.LogTerm = uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm)
 	default:
 	}
 	e.message = *message
@@ -154,6 +156,12 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 		r.rememberSender(sender)
 	case raftpb.MsgVote:
 		r.rememberSender(sender)
+	case raftpb.MsgPreVoteResp:
+		// A demoted voter with the longest log neither votes for others nor campaigns. They stop needing
+		// its vote once they learn that the demotion is committed, and no leader is there to tell them.
+		if e.message.Reject {
+			r.group.CommitEntry(replica.EntryID{Index: meta.LogIndex(e.message.Commit), Term: meta.Term(e.message.LogTerm)}, sender.ID)
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.handleAppliedReport(sender, e.applied)
 		if follower := r.findFollower(sender.ID); follower != nil && (e.message.Reject || e.message.Type == raftpb.MsgHeartbeatResp) {

@@ -87,11 +87,8 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 // The snapshot would erase the entry, and with it one of the majority's copies of the right half.
 func (r *localReplica) applyLoggedSplit(header *snapshotHeader) bool {
 	for _, split := range slices.Backward(header.state.RecentSplits) {
-		if r.group.HasUnappliedEntry(split) {
-			r.step(&raftpb.Message{
-				Type: raftpb.MsgHeartbeat, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
-				Commit: uint64(split.Index),
-			})
+		if r.group.CommitEntry(split, header.from) {
+			r.store.pipeline.enqueue(r)
 			return true
 		}
 	}
