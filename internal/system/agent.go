@@ -60,7 +60,9 @@ type Agent struct {
 	nextHeartbeat hlc.Instant
 	isSyncing     bool
 	isDraining    bool
-	lastOutcome   heartbeatOutcome
+	// isDiskAccepted is true once a heartbeat of this process has applied.
+	isDiskAccepted bool
+	lastOutcome    heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
 }
@@ -124,7 +126,14 @@ func (a *Agent) StartHeartbeat() {
 		a.nextHeartbeat = now.Add(diskCheckPollInterval)
 		return
 	}
-	a.isSyncing, a.nextHeartbeat = true, now.Add(a.config.HeartbeatInterval)
+	a.nextHeartbeat = now.Add(a.config.HeartbeatInterval)
+	if a.heartbeat.nodeID != 0 && !a.isDiskAccepted {
+		// Further syncs would raise an old disk's counter until, after a restart, it passed for current.
+		a.heartbeat.heartbeat.Expiration = a.dependencies.Time.ReadWall().Add(a.config.LivenessTTL)
+		a.sendHeartbeat(now)
+		return
+	}
+	a.isSyncing = true
 	a.store.SyncDisk(a.createHeartbeat)
 }
 
@@ -223,6 +232,7 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 func (a *Agent) handleOutcome(r *reply) {
 	switch r.outcome {
 	case outcomeApplied:
+		a.isDiskAccepted = true
 		a.holder.Acknowledge(r.record)
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
 	case outcomeStaleDisk:
