@@ -56,11 +56,11 @@ func (l *leader) repairMembership(now hlc.Instant) {
 	}
 	// Two voters fail if either does, so a single voter waits until two learners are ready.
 	readyLearners := slices.DeleteFunc(slices.Clone(learners), func(node *nodeState) bool { return !l.isCaughtUp(node.memberID, now) })
-	// A dead voter leaves just before its replacement is promoted. With four voters of which one is dead,
-	// the quorum would need the new one.
-	isUnresponsive := func(node *nodeState) bool { return !l.isResponsive(node.memberID, now) }
-	if len(readyLearners) > 0 && len(l.voters) >= minVoterCount && slices.ContainsFunc(surplusVoters, isUnresponsive) {
-		l.removeVoter(surplusVoters, now)
+	// A voter that has lost its disk leaves just before its replacement is promoted: with four voters, the quorum
+	// would need the new one. Any other may return, and without it the quorum would need both remaining voters.
+	lostVoters := slices.DeleteFunc(slices.Clone(surplusVoters), func(node *nodeState) bool { return !node.isReplaced() })
+	if len(readyLearners) > 0 && len(l.voters) >= minVoterCount && len(lostVoters) > 0 {
+		l.removeVoter(lostVoters, now)
 		return
 	}
 	surplusVoters = slices.DeleteFunc(surplusVoters, func(node *nodeState) bool {
