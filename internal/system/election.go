@@ -47,7 +47,9 @@ func (r *replica) scheduleElection(now hlc.Instant, timeout time.Duration) {
 			rank++
 		}
 	}
-	jitter := time.Duration(r.random.Int64N(int64(r.config.ElectionStagger/8) + 1))
+	// Voters that disagree about the last leader can share a rank, and then split the vote until jitter parts them.
+	maxJitter := r.config.ElectionStagger/8 + r.config.ElectionTimeout*time.Duration(min(r.election.failureCount, 1))
+	jitter := time.Duration(r.random.Int64N(int64(maxJitter) + 1))
 	r.election.deadline = now.Add(timeout + time.Duration(rank)*r.config.ElectionStagger + jitter)
 }
 
