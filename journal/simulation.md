@@ -50,6 +50,10 @@ Frequencies are failing seeds out of those run when the bug was found. Two bugs 
 | 13 | Snapshots of a left half erased a committed split from all logs but one. The only copy of the right half was then decommissioned, because the directory had not heard of it | Progress, 1 of 12,000 | A snapshot names its recent splits, and a follower that has such an entry applies it first. A live node is removed only once it reports no replicas |
 | 14 | System group: a delayed heartbeat of a replaced node revived it, and repair waited for the dead node timeout | Progress, 1 of 20,000 | Such a heartbeat no longer does |
 | 15 | Raft adopted a snapshot's configuration while an older change was waiting for its sync, and then applied that on top | Panic, 2 of 30,000 | Refuse the snapshot meanwhile |
+| 16 | A demoted voter with the longest log refused every candidate and could not campaign, and the others did not know that the demotion was committed | Progress, 2 of 100,000 | A refused pre-vote carries the applied index and term |
+| 17 | An old disk that ran cut off kept syncing for heartbeats, passed its recorded counter, and was accepted after the next restart | Old disk check, 1 of 100,000 | One sync per process until a heartbeat applies. As many restarts as missing syncs would still pass |
+| 18 | System group: as 10 | Progress, 1 of 100,000 | Remove first only a voter whose disk is known to be lost |
+| 19 | System group: two voters of the same rank split the vote for over a minute | Progress, 1 of 100,000 | Wider jitter after a failed election |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
@@ -58,6 +62,8 @@ bug 10 when the voter was not really dead. A joint configuration survives both, 
 **A wrong proof (13).** The first fix named only the last split. The argument: the entry of a later split carries the earlier one's commit index
 to a majority. But that majority may include a follower that skipped the earlier split by snapshot. 70,000 further seeds passed. Then the simulation
 began to aim faults at the moment after a descriptor changes, and lost a right half again within 30,000. Snapshots now name the last 32 splits.
+One window is known from reasoning only: a replica that is *removed* with the split unapplied also discards its copy of the right half.
+Losing data then takes a right half that stays unserved through a whole replica move, and the loss of the one disk that holds it.
 
 ## Failures that changed the simulation
 
@@ -67,6 +73,7 @@ began to aim faults at the moment after a descriptor changes, and lost a right h
 - *One fast clock left a range unwritable for 31 minutes* (1 of 40,000). It belonged to the sole voter of a system group that was still forming, which
   restarted and accepted its own heartbeat before it had heard any other clock. A sole voter that hears nobody cannot tell, so this too is a documented limit.
   Runs that demand recovery from one bad clock now wait for three voters.
+- *A replica was still behind after a minute* (3 of 100,000). Its snapshot was advancing, at 200 bytes per round trip. Long runs now use larger chunks.
 - *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. A unit test keeps the rule.
 - *The system group lost its quorum under a lasting fault.* The fault came while the group was still replacing a lost voter, which makes two failures.
   Recovery now includes the system group's.

@@ -173,6 +173,22 @@ func TestOldDiskNeitherVotesNorAcknowledges(t *testing.T) {
 	})
 }
 
+func TestOldDiskIsDetectedAfterRunningCutOff(t *testing.T) {
+	runScenario(t, newParameters(4), func(s *scenario) {
+		// The system group has three voters, so only its heartbeats can reveal this node's old disk.
+		m := s.machines[3]
+		backup := m.disk.clone()
+		backup.losePower(s.random)
+		s.runFor(3 * time.Second)
+		s.isolate(m, allChannels, 20*time.Second)
+		m.restartAfter(0)
+		m.disk, m.hasOldDisk = backup, true
+		s.runFor(19 * time.Second)
+		m.restartAfter(time.Second)
+		s.requireProgress()
+	})
+}
+
 func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.otherFollower.crash()

@@ -14,4 +14,6 @@ var regressionMutations = []Mutation{
 		edit("store/snapshot_receive.go", " || r.applyLoggedSplit(header)", "")),
 	newMutation("A snapshot of the left half acknowledges a write to the right half", inPackage("sim", "TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf"),
 		edit("store/snapshot_send.go", "r.abandonSplitOffWrites()", "")),
+	newMutation("An old disk that runs cut off counts past its recorded counter", inPackage("sim", "TestOldDiskIsDetectedAfterRunningCutOff"),
+		edit("system/agent.go", "a.heartbeat.nodeID != 0 && !a.isDiskAccepted", "false")),
 }
