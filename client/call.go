@@ -15,6 +15,9 @@ const (
 	// The pause between rounds is a quarter of the call's age, within these bounds.
 	minBackoff = 2 * time.Millisecond
 	maxBackoff = 200 * time.Millisecond
+	// cutOffTimeout bounds the calls of a gateway whose node has lost its liveness. Such a node is usually cut off,
+	// and finding each replica to be unreachable would take seconds. It covers opening a connection to another region.
+	cutOffTimeout = 750 * time.Millisecond
 	// callOverheadBytes is what a call is charged besides its keys and values.
 	callOverheadBytes = 768
 )
@@ -48,6 +51,8 @@ type call struct {
 	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
 	isRepeatable        bool
 	startedAt, deadline hlc.Instant
+	// isInPast is true for a read whose timestamp was not ahead of the cluster's clock at its start.
+	isInPast bool
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
@@ -64,6 +69,9 @@ type call struct {
 
 // dispatch starts the next attempt, or the pause before the next round, or ends the call.
 func (c *call) dispatch(now hlc.Instant) {
+	if gateway := c.client.gateway; gateway != nil && !gateway.IsLive() {
+		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
+	}
 	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
 		c.resolveGap(now)
 		return
@@ -166,6 +174,12 @@ func (c *call) handleRefusal(refusal *Error) {
 		// and a read that any replica can serve asks each of the others once.
 		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal
 		if !c.round.isShedding && !c.isAmbiguous {
+			c.operation.fail(refusal)
+			return
+		}
+	case meta.CodeTimestampRefused:
+		// A leaseholder that takes the past for the future has a slow clock, and is about to give up its lease.
+		if !c.isInPast {
 			c.operation.fail(refusal)
 			return
 		}

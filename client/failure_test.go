@@ -101,6 +101,31 @@ func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 	})
 }
 
+func TestGatewayWithoutLivenessDoesNotWaitForTheDeadline(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	gateway, ctx := cluster.GetNode(3).GetGateway(), newContext(t)
+	putKey(t, gateway, "a", "1")
+	// One silent replica of three would be retried until the deadline.
+	cluster.GetNode(1).SetPaused(true)
+	cluster.GetNode(3).LoseLiveness()
+	_, err := gateway.Get(ctx, []byte("a"), strong)
+	expectError(t, err, client.ErrUnavailable)
+	expectEqual(t, "context error after the refusal", errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil, false)
+	expectEqual(t, "node of a closed timestamp", getKey(t, gateway, "a", stale).ServedBy.NodeID, 3)
+}
+
+func TestReadOutlastsALeaseholderWithASlowClock(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	timestamp := db.ReadClock().Add(-time.Second)
+	for nodeID := range client.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetLag(time.Minute)
+	}
+	cluster.GetNode(1).SetClockOffset(-time.Hour)
+	time.AfterFunc(300*time.Millisecond, func() { cluster.MoveLease("", 2) })
+	expectEqual(t, "node", getKey(t, db, "a", client.ReadOptions{Timestamp: timestamp}).ServedBy.NodeID, 2)
+}
+
 func TestGracefulShutdownFailsNoRequest(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db, ctx := dialNode(t, cluster, 1), newContext(t)

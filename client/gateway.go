@@ -28,6 +28,8 @@ type GatewayConfig struct {
 	Region Region
 	Time   hlc.Source
 	Local  LocalNode
+	// IsLive reports whether the node's heartbeats are acknowledged. It is called for every attempt.
+	IsLive func() bool
 	// MaxPendingBytes is as in Config.
 	MaxPendingBytes int
 	// Directory is the node's own service, which is called in process.

@@ -39,6 +39,8 @@ type Node struct {
 	isPaused    atomic.Bool
 	interceptor atomic.Pointer[WriteInterceptor]
 	process     atomic.Pointer[process]
+
+	hasLostLiveness atomic.Bool
 }
 
 // process is a node from one Start to the next Kill.
@@ -70,6 +72,7 @@ func (n *Node) Start() {
 	})
 	p.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID: n.id, Region: n.region, Time: n.time, Local: p.service, Directory: directory{node: n},
+		IsLive: func() bool { return !n.hasLostLiveness.Load() },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
@@ -96,6 +99,9 @@ func (n *Node) Kill() { n.process.Load().kill() }
 
 // SetPaused makes the node stop reading and writing its connections, which stay open.
 func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
+
+// LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
+func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
 
 // SetLag sets how far the node's closed timestamp is behind the true time. It is zero at first.
 func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }

@@ -172,6 +172,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Region:          p.config.Region,
 		Time:            p.time,
 		Local:           r.data,
+		IsLive:          r.node.IsLive,
 		Directory:       r.admin,
 		MaxPendingBytes: p.memory.clientBytes,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
