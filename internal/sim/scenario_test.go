@@ -91,6 +91,22 @@ func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
 	})
 }
 
+func TestRangeDoesNotWaitOutItsBackoffWhenItsQuorumReturns(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.holder.crash()
+		s.follower.crash()
+		s.runFor(20 * time.Second)
+		s.follower.start()
+		s.requireWithin(availabilityTimeout, func() error {
+			if !s.follower.process.node.IsLive() || !s.otherFollower.process.node.IsLive() {
+				return errors.New("the system group has not recovered")
+			}
+			return nil
+		})
+		oracle.Require(s.waitUntil(1500*time.Millisecond, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
+	})
+}
+
 func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		injectPause(s.simulation, s.holder.process, availabilityTimeout)

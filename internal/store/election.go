@@ -34,11 +34,15 @@ type election struct {
 	attemptCount int32
 	// isUrged means that a candidate with a shorter log has asked for this replica's vote.
 	isUrged bool
+	// isProbing means that the last attempt was a probe, because this replica could not win.
+	isProbing bool
 	// failedHandover is a lease whose holder did not take over the leadership when offered.
 	failedHandover meta.LeaseSequence
 }
 
-func (e *election) reset() { e.unservedSince, e.retryAt, e.attemptCount, e.isUrged = 0, 0, 0, false }
+func (e *election) reset() {
+	e.unservedSince, e.retryAt, e.attemptCount, e.isUrged, e.isProbing = 0, 0, 0, false, false
+}
 
 func (e *election) noteLeader(leader meta.Replica, now hlc.Instant) {
 	e.leader = leader
@@ -89,10 +93,14 @@ func (r *localReplica) reconcileFollower() {
 // A replica that cannot win probes the others, which may know a leader, or that it was removed.
 func (r *localReplica) seekLeader() {
 	s, e := r.store, &r.election
+	rank, isCandidate := r.getRank()
+	if isCandidate && e.isProbing {
+		// The backoff of the probes must not delay the first campaign that can succeed.
+		e.unservedSince, e.retryAt, e.attemptCount, e.isProbing = 0, 0, 0, false
+	}
 	if e.unservedSince == 0 {
 		e.unservedSince = s.now
 	}
-	rank, isCandidate := r.getRank()
 	dueAt := max(e.unservedSince, e.leaderHeardAt.Add(s.config.PeerTimeout))
 	if !e.isUrged {
 		dueAt = dueAt.Add(r.getCampaignDelay(rank))
@@ -108,7 +116,7 @@ func (r *localReplica) seekLeader() {
 	if !r.takeLeaseMoveToken() {
 		return
 	}
-	if isCandidate {
+	if e.isProbing = !isCandidate; isCandidate {
 		r.campaign()
 	} else {
 		for _, member := range r.state.Descriptor.Replicas {
@@ -121,6 +129,18 @@ func (r *localReplica) seekLeader() {
 	backoff := min(time.Duration(e.attemptCount)*2*candidateStagger, maxElectionBackoff)
 	e.retryAt, e.isUrged = s.now.Add(backoff+time.Duration(s.random.Int64N(int64(backoff/2)))), false
 	s.timers.schedule(r, e.retryAt)
+}
+
+// resumeElections wakes the probing replicas once, when the node can lead again in the same epoch.
+func (s *Store) resumeElections() {
+	couldLead := s.health.couldLead
+	if s.health.couldLead = s.canLead(); s.health.couldLead && !couldLead {
+		s.replicas.visitAll(func(r *localReplica) {
+			if r.election.isProbing {
+				r.requestReconcile()
+			}
+		})
+	}
 }
 
 func (r *localReplica) campaign() {

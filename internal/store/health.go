@@ -29,6 +29,8 @@ type health struct {
 	cutOffSince hlc.Instant
 	isCutOff    bool
 
+	// couldLead is canLead as of the last interval.
+	couldLead      bool
 	isClockHealthy bool
 	isDiskStalled  bool
 	isDiskLow      bool

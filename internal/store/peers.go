@@ -140,6 +140,7 @@ func (s *Store) detectFailures() {
 	s.checkClock()
 	s.checkDiskStall()
 	s.checkCutOff()
+	s.resumeElections()
 }
 
 func (s *Store) isHearing(p *peer) bool {
