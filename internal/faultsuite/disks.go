@@ -82,6 +82,8 @@ func runCorruption(s *session) {
 		s.verifyCorruption(nodes[0], "engine", ".sst")
 		s.verifyCorruption(nodes[1], "log", ".log")
 		s.verifyCorruption(nodes[2], "system-log", ".log")
+		// This node's data came from snapshots, so it has no log to replay, and a read finds the damage.
+		s.verifyCorruption(nodes[0], "engine", ".sst")
 	})
 }
 

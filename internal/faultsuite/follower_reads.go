@@ -65,12 +65,15 @@ func runHeldWrite(s *session) {
 }
 
 func runTransfers(s *session) {
-	const duration = 20 * time.Second
+	const duration, concurrency = 20 * time.Second, 8
 	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(mixedSpec), func() {
-		transfers := s.startTransfers(time.Millisecond)
-		defer transfers.stop()
+		initialCount := s.sumMetric("tidemark_lease_transfers_total")
+		for range concurrency {
+			defer s.startTransfers(time.Millisecond).stop()
+		}
 		s.sleepFor(duration)
-		s.expectFigure(transfers.count.Load() > 0, "%d lease transfers in %s", transfers.count.Load(), duration)
+		transferCount := s.sumMetric("tidemark_lease_transfers_total") - initialCount
+		s.expectFigure(transferCount > 0, "%.0f lease transfers in %s", transferCount, duration)
 	}))
 	s.logger.Print(s.waitForProgress())
 }

@@ -72,8 +72,9 @@ func runRollingRestart(s *session) {
 	var hitCount, readCount float64
 	addCounts := func(sign float64, nodes ...*process) {
 		for _, node := range nodes {
-			hitCount += sign * s.readMetric(node, "tidemark_reads_total", "follower", "ok")
-			readCount += sign * s.readMetric(node, "tidemark_reads_total", "follower")
+			scraped := s.scrapeNode(node)
+			hitCount += sign * scraped.sumSeries("tidemark_reads_total", "follower", "ok")
+			readCount += sign * scraped.sumSeries("tidemark_reads_total", "follower")
 		}
 	}
 	report := s.runUnderLoad(s.newLoad(workload.Spec{}), func() {

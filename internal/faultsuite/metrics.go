@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 )
@@ -41,8 +42,10 @@ func listFiles(directory string) (files []dataFile) {
 	return files
 }
 
-// readMetric returns the sum of a gauge or counter over the series that have all of labelValues.
-func (s *session) readMetric(node *process, name string, labelValues ...string) float64 {
+// metricSample is one scrape of a node, by metric name.
+type metricSample map[string]*dto.MetricFamily
+
+func (s *session) scrapeNode(node *process) metricSample {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
 	text, err := node.CallHTTP(ctx, http.MethodGet, "/metrics", nil)
@@ -50,11 +53,13 @@ func (s *session) readMetric(node *process, name string, labelValues ...string) 
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	s.requireNoError(err)
-	if families[name] == nil {
-		s.requireNoError(fmt.Errorf("%s has no metric %s", formatNodes(node), name))
-	}
+	return families
+}
+
+// sumSeries adds the series of a gauge or counter that have all of labelValues.
+func (m metricSample) sumSeries(name string, labelValues ...string) float64 {
 	total := 0.0
-	for _, metric := range families[name].GetMetric() {
+	for _, metric := range m[name].GetMetric() {
 		matchCount := 0
 		for _, label := range metric.GetLabel() {
 			if slices.Contains(labelValues, label.GetValue()) {
@@ -66,6 +71,15 @@ func (s *session) readMetric(node *process, name string, labelValues ...string) 
 		}
 	}
 	return total
+}
+
+// readMetric fails for a metric that does not exist, whose zero would pass most checks.
+func (s *session) readMetric(node *process, name string) float64 {
+	scraped := s.scrapeNode(node)
+	if scraped[name] == nil {
+		s.requireNoError(fmt.Errorf("%s has no metric %s", formatNodes(node), name))
+	}
+	return scraped.sumSeries(name)
 }
 
 func (s *session) sumMetric(name string) float64 {
