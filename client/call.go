@@ -51,8 +51,8 @@ type call struct {
 	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
 	isRepeatable        bool
 	startedAt, deadline hlc.Instant
-	// isInPast is true for a read whose timestamp was not ahead of the cluster's clock at its start.
-	isInPast bool
+	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
+	hasValidTimestamp bool
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
@@ -178,8 +178,8 @@ func (c *call) handleRefusal(refusal *Error) {
 			return
 		}
 	case meta.CodeTimestampRefused:
-		// A leaseholder that takes the past for the future has a slow clock, and is about to give up its lease.
-		if !c.isInPast {
+		// A leaseholder that refuses a valid timestamp has a slow clock. It will catch up, or give up its lease.
+		if !c.hasValidTimestamp {
 			c.operation.fail(refusal)
 			return
 		}

@@ -126,6 +126,16 @@ func TestReadOutlastsALeaseholderWithASlowClock(t *testing.T) {
 	expectEqual(t, "node", getKey(t, db, "a", client.ReadOptions{Timestamp: timestamp}).ServedBy.NodeID, 2)
 }
 
+func TestStrongReadWaitsForTheSlowerOfTwoClocks(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
+	cluster.MoveLease("", 1)
+	cluster.MoveLease("m", 2)
+	// After a restart, a leaseholder's timestamps can be a whole clock bound ahead of its own clock.
+	cluster.GetNode(2).SetClockOffset(700 * time.Millisecond)
+	_, err := dialNode(t, cluster, 3).GetMany(newContext(t), toBytes("a", "z"), strong)
+	expectEqual(t, "error", err, nil)
+}
+
 func TestGracefulShutdownFailsNoRequest(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db, ctx := dialNode(t, cluster, 1), newContext(t)

@@ -38,7 +38,7 @@ func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, cancel
 		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
 		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
 		startedAt:          now, deadline: plan.deadline, canceled: canceled,
-		isInPast: plan.timestamp <= client.getClockAt(now),
+		hasValidTimestamp: plan.isFresh || plan.timestamp <= client.getClockAt(now),
 	}
 	r.request.Mode, r.request.Timestamp = plan.mode, plan.timestamp
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
