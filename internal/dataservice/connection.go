@@ -22,7 +22,6 @@ const (
 	// maxPrefetchedRequestBytes spares requests with many keys, which the store prefetches by itself, a second decoding.
 	maxPrefetchedRequestBytes = 256
 	maxHelloBytes             = 16 << 10
-	maxLargeBuffers           = 4
 )
 
 // connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
@@ -31,9 +30,8 @@ type connection struct {
 	service *Service
 	stream  net.Conn
 	// memory keeps one stuck client from taking the whole budget.
-	memory *budget.Budget
-	// largeBufferTokens bounds the large reads that hold a buffer, whose first part is not charged to memory.
-	largeBufferTokens chan struct{}
+	memory     *budget.Budget
+	largeReads largeReadQueue
 
 	// Used only by the connection's goroutine.
 	reader         *dataprotocol.FrameReader
@@ -54,7 +52,8 @@ type connection struct {
 
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
 	memory := service.memory.NewShare(service.config.MaxPendingBytes / 3)
-	c := &connection{service: service, stream: stream, memory: memory, authorize: authorize, largeBufferTokens: make(chan struct{}, maxLargeBuffers)}
+	c := &connection{service: service, stream: stream, memory: memory, authorize: authorize}
+	c.largeReads.bufferTokens = make(chan struct{}, maxLargeBuffers)
 	c.inline = responder{service: service, memory: memory}
 	c.completions.responder = responder{service: service, memory: memory}
 	return c

@@ -142,13 +142,17 @@ func (c *connection) deferRead(callID dataprotocol.CallID, encodedBytes int) {
 	if isLarge {
 		size += largeReadOverheadBytes
 	}
+	if isLarge && c.largeReads.isCongested() {
+		c.inline.appendRefusal(callID, &c.request, errLargeReadsCongested)
+		return
+	}
 	if !c.memory.Reserve(size) {
 		c.inline.appendRefusal(callID, &c.request, c.service.newOverloadedError())
 		return
 	}
 	read := &deferredRead{deferredRequest{conn: c, callID: callID, reservedBytes: size}, c.request.Clone()}
 	if isLarge && read.request.Mode != meta.ReadStrong {
-		go read.runLarge(false)
+		read.startLarge(false)
 	} else {
 		read.closeTimestamp()
 	}
@@ -161,7 +165,7 @@ func (r *deferredRead) closeTimestamp() {
 func (r *deferredRead) complete(timestamp hlc.Timestamp, refusal *meta.Error) {
 	r.timestamp, r.refusal = timestamp, refusal
 	if isLargeRead(&r.request) {
-		go r.runLarge(true)
+		r.startLarge(true)
 	} else {
 		r.conn.queueCompletion(r)
 	}
@@ -172,11 +176,17 @@ func (r *deferredRead) appendReply(replies *responder) int {
 	return r.reservedBytes
 }
 
+func (r *deferredRead) startLarge(isClosed bool) {
+	r.conn.largeReads.length.Add(1)
+	go r.runLarge(isClosed)
+}
+
 // runLarge reads into a buffer of its own, so that the connection's other requests wait only for the write.
 func (r *deferredRead) runLarge(isClosed bool) {
 	service := r.conn.service
 	replies := responder{service: service, memory: r.conn.memory}
-	r.conn.largeBufferTokens <- struct{}{}
+	r.conn.largeReads.bufferTokens <- struct{}{}
+	startedAt := service.config.Time.ReadMonotonic()
 	service.largeReadTokens <- struct{}{}
 	replies.growBuffer(freeBufferBytes)
 	isAnswered := true
@@ -188,7 +198,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 	<-service.largeReadTokens
 	r.conn.flush(&replies)
 	replies.recycleBuffer()
-	<-r.conn.largeBufferTokens
+	r.conn.largeReads.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
 	if isAnswered {
 		r.conn.memory.Release(r.reservedBytes)
 	} else {

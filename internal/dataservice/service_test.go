@@ -133,6 +133,24 @@ func TestLargeScanDoesNotDelayPointReads(t *testing.T) {
 	}
 }
 
+func TestSlowLargeReadsAreRefusedBeforeMemoryRunsOut(t *testing.T) {
+	store := &constantStore{scanGate: make(chan struct{})}
+	defer close(store.scanGate)
+	service := newTestService(store, 0)
+	c := connectClient(t, dialTCP(t, service, authorizeWriter))
+	scan := (&dataprotocol.ReadRequest{Read: meta.Read{Mode: meta.ReadExact, IsScan: true, RowLimit: 1000}}).AppendTo(nil, 7)
+	c.send(scan)
+	time.Sleep(2 * maxLargeReadDelay)
+	store.scanGate <- struct{}{}
+	c.expectFrame(dataprotocol.KindRows)
+	waitUntil(t, "the slow read is finished", func() bool { return service.memory.GetUsedBytes() == 0 })
+
+	c.send(append(bytes.Repeat(scan, minLargeReadQueue), encodeGet(1)...))
+	c.expectFrame(dataprotocol.KindRows)
+	c.send(scan)
+	c.expectError(meta.CodeOverloaded)
+}
+
 func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
 	const maxPendingBytes = 24 << 20
 	service := newTestService(&constantStore{value: make([]byte, 10<<10)}, maxPendingBytes)
