@@ -158,30 +158,36 @@ func runStuckClients(s *session) {
 		}}
 		dataRequests := bytes.Repeat(scan.AppendTo(nil, 1), requestCount)
 		httpRequests := bytes.Repeat([]byte("GET /v1/scan?staleness=3s&limit=10000 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"), requestCount)
+		// All connections open first, because the requests slow the nodes down, and stuck clients are disconnected after a while.
+		requests := map[net.Conn][]byte{}
 		for _, node := range s.listMembers() {
-			hello := dataprotocol.Hello{Version: dataprotocol.Version, NodeID: node.GetNode().ID}.AppendTo([]byte(dataprotocol.Preamble))
 			for range connectionCount {
-				defer s.openStuckConnection(node.GetNode().HTTPAddress, nil, httpRequests).Close()
-				defer s.openStuckConnection(node.GetNode().Address, hello, dataRequests).Close()
+				requests[s.openConnection(node.GetNode().HTTPAddress)] = httpRequests
+				requests[s.openDataConnection(node)] = dataRequests
 			}
+		}
+		for connection, encoded := range requests {
+			_, err := connection.Write(encoded)
+			s.requireNoError(err)
+			defer connection.Close()
 		}
 		s.logger.Printf("each node has %d stuck HTTP clients and %[1]d stuck Go clients", connectionCount)
 		s.sleepFor(overloadDuration)
 	})
 }
 
-// openStuckConnection sends hello, if there is one, and waits for its answer. Then it sends requests.
-func (s *session) openStuckConnection(address string, hello, requests []byte) net.Conn {
+func (s *session) openConnection(address string) net.Conn {
 	connection, err := net.DialTimeout("tcp", address, callTimeout)
 	s.requireNoError(err)
 	s.requireNoError(connection.SetDeadline(time.Now().Add(progressTimeout)))
-	if hello != nil {
-		_, err = connection.Write(hello)
-		s.requireNoError(err)
-		_, err = dataprotocol.NewFrameReader(connection, dataprotocol.MaxBufferBytes).ReadFrame()
-		s.requireNoError(err)
-	}
-	_, err = connection.Write(requests)
+	return connection
+}
+
+func (s *session) openDataConnection(node *process) net.Conn {
+	connection := s.openConnection(node.GetNode().Address)
+	_, err := connection.Write(dataprotocol.Hello{Version: dataprotocol.Version, NodeID: node.GetNode().ID}.AppendTo([]byte(dataprotocol.Preamble)))
+	s.requireNoError(err)
+	_, err = dataprotocol.NewFrameReader(connection, dataprotocol.MaxBufferBytes).ReadFrame()
 	s.requireNoError(err)
 	return connection
 }
