@@ -132,10 +132,13 @@ func (m *trafficMeter) wrapStore(store dataservice.Store) dataservice.Store {
 }
 
 func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
-	if rand.Uint32()%readSamplingRatio == 0 {
-		defer s.observeSince(s.meter.readLatency, s.meter.time.ReadMonotonic())
+	if rand.Uint32()%readSamplingRatio != 0 {
+		return s.Store.Read(read, rows)
 	}
-	return s.Store.Read(read, rows)
+	startedAt := s.meter.time.ReadMonotonic()
+	result, refusal := s.Store.Read(read, rows)
+	s.observeSince(s.meter.readLatency, startedAt)
+	return result, refusal
 }
 
 func (s *timedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {

@@ -30,7 +30,7 @@ export function renderHeader({cluster, updatedAtMs, errorMessage, intervalMs}, f
   }
   updateContent('notices',
     isStale && createNotice('bad', cluster ? `The data below is from ${formatClock(updatedAtMs)}. ` : 'There is no status yet. ',
-      errorMessage || 'The node has not answered yet.'),
+      errorMessage ? `The last poll failed with ${errorMessage}` : 'The node has not answered yet.'),
     cluster && !cluster.system &&
       createNotice('warning', `Node ${cluster.home.id} reaches no leader of the system group, so range counts are unknown and liveness may be outdated.`),
     faults.errorMessage !== '' && createNotice('bad', faults.errorMessage),
