@@ -1,9 +1,11 @@
 package harness
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/tidemark-db/tidemark/internal/workload"
@@ -12,7 +14,9 @@ import (
 // Table lists results against their targets.
 type Table struct {
 	// Setup describes the cluster and the load.
-	Setup            string
+	Setup string
+	// Columns replaces the default header, for rows from AddCells.
+	Columns          []string
 	lines            []string
 	checkedReadCount int
 	violationCount   int
@@ -43,6 +47,11 @@ func (t *Table) AddFigure(measure, result string) {
 	t.lines = append(t.lines, measure+"\t"+result+"\t\t")
 }
 
+// AddCells adds a row with one cell for each of Columns.
+func (t *Table) AddCells(cells ...string) {
+	t.lines = append(t.lines, strings.Join(cells, "\t")+"\t")
+}
+
 func (t *Table) countChecks(report *workload.Report) {
 	t.checkedReadCount += report.CheckedReadCount
 	t.violationCount += report.ViolationCount
@@ -55,7 +64,7 @@ func (t *Table) Print(output io.Writer) error {
 		return nil
 	}
 	writer := tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)
-	fmt.Fprintf(writer, "\n%s\n\nMeasure\tResult\tTarget\t\n", t.Setup)
+	fmt.Fprintf(writer, "\n%s\n\n%s\t\n", t.Setup, cmp.Or(strings.Join(t.Columns, "\t"), "Measure\tResult\tTarget"))
 	for _, line := range t.lines {
 		fmt.Fprintln(writer, line)
 	}
