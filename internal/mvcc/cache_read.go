@@ -96,9 +96,9 @@ func (r *cachedRead) getKey(hash keyHash, key []byte) version {
 		if isCovered && found.isValidAt(r.at) && !found.hasKey(key) {
 			return version{isTombstone: true}
 		}
-		readAhead := runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunKeyCount, stopsAtCachedRows: r.cache}
-		if !isCovered && r.cache.isWarming.Load() && r.fillRun(meta.Span{Start: key}, readAhead) {
-			return r.getKey(hash, key)
+		if !isCovered && r.remainingRunFills > 0 && r.cache.isWarming.Load() {
+			r.remainingRunFills--
+			r.store.requestReadAhead(key, r.at)
 		}
 	}
 	return r.getVisible(newest, key)

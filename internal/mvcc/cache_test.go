@@ -22,7 +22,7 @@ import (
 )
 
 func newCachedStore(t reporter, storage engine.Engine, cacheBytes int64) *Store {
-	store, err := NewCachedStore(storage, cacheBytes)
+	store, err := NewCachedStore(storage, cacheBytes, func(task func()) { task() })
 	requireNoError(t, err)
 	return store
 }
@@ -252,6 +252,23 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 	found, _ := store.cache.runs.findRun(store.cache.runs.current, nil)
 	requireEqual(t, found.getKeyCount(), 10)
 	requireEqual(t, len(scanAll(t, store, 1)), 1000)
+}
+
+func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
+	var tasks []func()
+	store, err := NewCachedStore(memengine.New(), 1<<20, func(task func()) { tasks = append(tasks, task) })
+	requireNoError(t, err)
+	putKeys(t, store, 2*maxRunKeyCount, 16, 1)
+	getKey(t, store, formatKey(0), 1)
+	getKey(t, store, formatKey(maxRunKeyCount), 1)
+	requireEqual(t, [...]int{store.GetCacheStats().RowCount, len(tasks)}, [...]int{2, 1})
+	putKeys(t, store, 2*maxRunKeyCount, 16, 2)
+	tasks[0]()
+	requireEqual(t, countEngineReads(store, func() {
+		for index := range 2 * maxRunKeyCount {
+			requireRows(t, getKey(t, store, formatKey(index), 2), getKey(t, NewStore(store.storage), formatKey(index), 2))
+		}
+	}), 0)
 }
 
 func TestHotKeysSurviveEviction(t *testing.T) {

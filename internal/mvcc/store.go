@@ -17,6 +17,7 @@ import (
 type Store struct {
 	storage      engine.Engine
 	cache        *cache // nil if there is none
+	readAhead    readAheadQueue
 	replacements replacementHistory
 }
 
@@ -25,7 +26,8 @@ func NewStore(storage engine.Engine) *Store { return &Store{storage: storage} }
 
 // NewCachedStore returns a store that keeps recently read keys in cacheBytes of memory, which becomes resident
 // as it fills. Its answers are those of storage, except that it may still serve versions that were collected.
-func NewCachedStore(storage engine.Engine, cacheBytes int64) (*Store, error) {
+// startTask runs the read-ahead that warms the cache. Its tasks must end before storage is closed.
+func NewCachedStore(storage engine.Engine, cacheBytes int64, startTask StartTaskFunc) (*Store, error) {
 	if cacheBytes < MinCacheBytes {
 		return nil, fmt.Errorf("cacheBytes %d is below the minimum %d", cacheBytes, MinCacheBytes)
 	}
@@ -33,7 +35,8 @@ func NewCachedStore(storage engine.Engine, cacheBytes int64) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a read cache of %d bytes: %w", cacheBytes, err)
 	}
-	return &Store{storage: storage, cache: cache}, nil
+	requests := make(chan readAheadRequest, maxReadAheadCount)
+	return &Store{storage: storage, cache: cache, readAhead: readAheadQueue{startTask: startTask, requests: requests}}, nil
 }
 
 // GetCacheStats returns zeros for a store without a cache.

@@ -56,7 +56,9 @@ type Store struct {
 
 // Open recovers a store from its engine and log.
 func Open(config Config, deps Dependencies) (*Store, error) {
-	data, err := mvcc.NewCachedStore(deps.Engine, config.CacheBytes)
+	// Readers start the tasks. Going through the store's thread starts none after the executor has stopped.
+	startTask := func(task func()) { deps.Executor.Post(func() { deps.Executor.Go(task) }) }
+	data, err := mvcc.NewCachedStore(deps.Engine, config.CacheBytes, startTask)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,50 @@
+package mvcc
+
+import (
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// maxReadAheadCount bounds the queued requests, and the work of one background task.
+const maxReadAheadCount = 32
+
+// StartTaskFunc arranges for task to run once, usually on another thread. It is called concurrently and must not block.
+type StartTaskFunc func(task func())
+
+// readAheadQueue warms an empty cache with the keys that follow each miss. That takes thirty times as long as
+// the miss, so one background task does it, and requests beyond its pace are dropped.
+type readAheadQueue struct {
+	startTask StartTaskFunc
+	requests  chan readAheadRequest
+	isRunning atomic.Bool
+}
+
+type readAheadRequest struct {
+	key []byte
+	at  hlc.Timestamp
+}
+
+func (s *Store) requestReadAhead(key []byte, at hlc.Timestamp) {
+	queue := &s.readAhead
+	select {
+	case queue.requests <- readAheadRequest{cloneKey(key), at}:
+	default:
+	}
+	if queue.isRunning.CompareAndSwap(false, true) {
+		queue.startTask(s.runReadAhead)
+	}
+}
+
+// runReadAhead may leave requests in the queue, for the task that the next miss starts.
+func (s *Store) runReadAhead() {
+	queue := &s.readAhead
+	defer queue.isRunning.Store(false)
+	for count := 0; count < maxReadAheadCount && len(queue.requests) > 0; count++ {
+		request := <-queue.requests
+		read := s.startCachedRead(request.at, 1)
+		read.fillRun(meta.Span{Start: request.key}, runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunKeyCount, stopsAtCachedRows: s.cache})
+		_ = read.finish() // a failed fill caches nothing, so a read that needs the data meets the error itself
+	}
+}
