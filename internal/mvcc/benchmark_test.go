@@ -229,3 +229,60 @@ func BenchmarkEngineWrite(b *testing.B) {
 	}
 	b.ReportMetric(float64(time.Since(readStart))/readCount, "ns/later-read")
 }
+
+// loadLongHistory returns a store without a cache, in which the first of 100 keys has 500,000 versions.
+func loadLongHistory(b *testing.B) *Store {
+	store := NewStore(openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20))
+	putKeys(b, store, 100, benchmarkValueBytes, 1)
+	for timestamp := range hlc.Timestamp(500_000) {
+		putKeys(b, store, 1, 16, 2+timestamp)
+	}
+	requireNoError(b, store.storage.Flush())
+	return store
+}
+
+// collectAllGarbage collects in the store's steps of 8,192 versions.
+func collectAllGarbage(b *testing.B, store *Store) {
+	const maxCount = 8192
+	batch := store.NewBatch()
+	garbage, err := store.FindGarbage(meta.Span{}, hlc.MaxTimestamp, maxCount)
+	for err == nil && batch.Collect(garbage) && batch.Commit() == nil && garbage.IsPartial {
+		garbage, err = store.FindMoreGarbage(garbage)
+	}
+	requireNoError(b, err)
+}
+
+func BenchmarkCollectLongHistory(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		store := loadLongHistory(b)
+		b.StartTimer()
+		collectAllGarbage(b, store)
+	}
+}
+
+// BenchmarkScanAfterCollection scans across the tombstones that a collection leaves in the engine.
+func BenchmarkScanAfterCollection(b *testing.B) {
+	store, reply := loadLongHistory(b), replyWriter{}
+	collectAllGarbage(b, store)
+	for b.Loop() {
+		reply.buffer = reply.buffer[:0]
+		_, err := store.Scan(meta.Span{}, hlc.MaxTimestamp, 100, 0, &reply)
+		requireNoError(b, err)
+	}
+}
+
+// BenchmarkReplaceLargeSpan installs a snapshot of 300,000 small rows over itself, and counts the other rows that stay cached.
+func BenchmarkReplaceLargeSpan(b *testing.B) {
+	store := newWarmStore(b, loadBenchmarkEngine(b))
+	batch, span := store.NewBatch(), meta.NewPrefixSpan([]byte("small/"))
+	for index := range 300_000 {
+		batch.Put(fmt.Appendf(nil, "small/%010d", index), make([]byte, 16), 1)
+	}
+	requireNoError(b, batch.Commit())
+	for b.Loop() {
+		reinstallSpan(b, store, batch, span)
+		requireNoError(b, batch.Commit())
+	}
+	b.ReportMetric(float64(store.GetCacheStats().RowCount), "cached-rows")
+}

@@ -163,7 +163,7 @@ func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 	}
 }
 
-func reinstallSpan(t *testing.T, store *Store, batch *Batch, span meta.Span) {
+func reinstallSpan(t testing.TB, store *Store, batch *Batch, span meta.Span) {
 	t.Helper()
 	exporter, err := store.NewExporter(span)
 	requireNoError(t, err)

@@ -66,14 +66,19 @@ func (c *cursor) skipNewerVersions(at hlc.Timestamp) bool {
 		if stepCount < maxStepCount {
 			c.nextVersion()
 		} else {
-			c.seekBuffer = appendTimestamp(append(c.seekBuffer[:0], c.prefix...), at)
-			c.finishMove(c.iterator.SeekGE(c.seekBuffer))
+			c.seekOlderVersion(at)
 		}
 		if !c.isValid || c.isNewKey {
 			return false
 		}
 	}
 	return true
+}
+
+// seekOlderVersion moves to the current key's newest version at or below at, or else to the next key.
+func (c *cursor) seekOlderVersion(at hlc.Timestamp) {
+	c.seekBuffer = appendTimestamp(append(c.seekBuffer[:0], c.prefix...), at)
+	c.finishMove(c.iterator.SeekGE(c.seekBuffer))
 }
 
 func (c *cursor) finishMove(isValid bool) bool {

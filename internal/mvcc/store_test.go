@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"pgregory.net/rapid"
+
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
@@ -185,6 +187,49 @@ func TestGarbageFoundBeforeASnapshotIsNotCollected(t *testing.T) {
 		requireNoError(t, batch.Commit())
 		requireRows(t, scanAll(t, store, 2), nil)
 	}
+}
+
+func TestGarbageSearchInStepsFindsWhatOneStepFinds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store := NewStore(memengine.New())
+		batch := store.NewBatch()
+		for timestamp := range hlc.Timestamp(40) {
+			if key := []byte(rapid.StringMatching(`[ab]{0,2}`).Draw(t, "key")); rapid.Bool().Draw(t, "isDelete") {
+				batch.Delete(key, 1+timestamp)
+			} else {
+				batch.Put(key, nil, 1+timestamp)
+			}
+		}
+		requireNoError(t, batch.Commit())
+		threshold := hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "threshold"))
+		expected, err := store.FindGarbage(meta.Span{}, threshold, 100)
+		requireNoError(t, err)
+		var found []write
+		garbage, err := store.FindGarbage(meta.Span{}, threshold, rapid.IntRange(1, 5).Draw(t, "maxCount"))
+		for ; ; garbage, err = store.FindMoreGarbage(garbage) {
+			requireNoError(t, err)
+			requireEqual(t, batch.Collect(garbage), true)
+			requireNoError(t, batch.Commit())
+			if found = append(found, garbage.versions...); !garbage.IsPartial {
+				break
+			}
+		}
+		requireEqual(t, fmt.Sprint(found), fmt.Sprint(expected.versions))
+	})
+}
+
+func TestGarbageSearchDoesNotContinueAcrossASnapshot(t *testing.T) {
+	store, key := NewStore(memengine.New()), []byte("a")
+	batch := store.NewBatch()
+	batch.Put(key, nil, 1)
+	batch.Delete(key, 2)
+	requireNoError(t, batch.Commit())
+	put, err := store.FindGarbage(meta.Span{}, 2, 1)
+	requireEqual(t, batch.Collect(put), true)
+	requireNoError(t, cmp.Or(err, batch.Import(meta.Span{}, encodePut('a')), batch.Commit()))
+	tombstone, err := store.FindMoreGarbage(put)
+	requireNoError(t, err)
+	requireEqual(t, batch.Collect(tombstone), false)
 }
 
 func TestLocalKeysAreSeparateFromVersions(t *testing.T) {

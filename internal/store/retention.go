@@ -137,16 +137,21 @@ func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
 }
 
 func (r *localReplica) collectGarbage(threshold hlc.Timestamp) {
+	data, span := r.store.data, r.state.Descriptor.Span
+	r.runCollectionStep(threshold, func() (*mvcc.Garbage, error) { return data.FindGarbage(span, threshold, maxCollectedVersions) })
+}
+
+func (r *localReplica) runCollectionStep(threshold hlc.Timestamp, findGarbage func() (*mvcc.Garbage, error)) {
 	s, descriptor := r.store, r.state.Descriptor
 	s.retention.collections.add(s, func() func() {
-		garbage, err := s.data.FindGarbage(descriptor.Span, threshold, maxCollectedVersions)
+		garbage, err := findGarbage()
 		return func() {
 			if s.fail(err); err != nil || r.isDestroyed {
 				return
 			}
 			isCurrent := r.state.Descriptor == descriptor && threshold <= r.getCollectableThreshold()
 			if isCurrent && r.deleteGarbage(garbage, threshold) && garbage.IsPartial {
-				r.collectGarbage(threshold)
+				r.runCollectionStep(threshold, func() (*mvcc.Garbage, error) { return s.data.FindMoreGarbage(garbage) })
 			} else {
 				r.finishMaintenance()
 			}
