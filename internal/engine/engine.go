@@ -58,6 +58,9 @@ type Iterator interface {
 	// It skips the files that do not hold the prefix.
 	SeekPrefixGE(key []byte) bool
 	Next() bool
+	// NextPrefix moves to the first key with a higher prefix, without visiting the deleted keys before it.
+	// It must not follow SeekPrefixGE, and the iterator's upper bound must have no version suffix.
+	NextPrefix() bool
 	Key() []byte
 	Value() []byte
 	// Err returns the first error that the iterator met. After one, every move returns false.

@@ -57,7 +57,7 @@ func (c *cursor) seekVersion(key []byte, at hlc.Timestamp) bool {
 func (c *cursor) nextVersion() bool { return c.finishMove(c.iterator.Next()) }
 
 // nextKey moves to the newest version of the next key.
-func (c *cursor) nextKey() { c.skipNewerVersions(0) }
+func (c *cursor) nextKey() { c.finishMove(c.iterator.NextPrefix()) }
 
 // skipNewerVersions moves to the current key's newest version at or below at.
 // If there is none, it moves to the next key and returns false.

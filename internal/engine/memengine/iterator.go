@@ -29,6 +29,19 @@ func (i *iterator) seekKey(key []byte, prefixLength int) bool {
 
 func (i *iterator) Next() bool { return i.position != nil && i.moveTo(i.position) }
 
+func (i *iterator) NextPrefix() bool {
+	if i.position == nil {
+		return false
+	}
+	key := i.position.key
+	prefixLength := engine.GetPrefixLength(key)
+	if prefixLength == len(key) {
+		return i.Next()
+	}
+	// The key that follows the highest possible suffix.
+	return i.SeekGE(append(key[:prefixLength:prefixLength], bytes.Repeat([]byte{0xff}, engine.VersionSuffixBytes+1)...))
+}
+
 // moveTo moves to the first entry at or after pivot that is not pivot itself.
 func (i *iterator) moveTo(pivot *entry) bool {
 	i.position = nil

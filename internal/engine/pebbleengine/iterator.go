@@ -18,6 +18,8 @@ func (i *iterator) SeekPrefixGE(key []byte) bool {
 
 func (i *iterator) Next() bool { return i.err == nil && i.finishMove(i.inner.Next()) }
 
+func (i *iterator) NextPrefix() bool { return i.err == nil && i.finishMove(i.inner.NextPrefix()) }
+
 // finishMove loads the value at once, so that an unreadable value ends the iteration before it is used.
 func (i *iterator) finishMove(isValid bool) bool {
 	var err error
