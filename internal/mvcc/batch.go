@@ -13,9 +13,6 @@ const (
 	// maxPointDeleteCount is the most versions that ClearSpan deletes one by one. Range tombstones slow
 	// down every later read of the memtable, so they are kept for large spans.
 	maxPointDeleteCount = 2048
-	// maxReplacedKeyCount is the most keys that one commit removes from the cache one by one.
-	// Beyond it, clearing the whole cache costs less than blocking the writer.
-	maxReplacedKeyCount = 1 << 19
 	// maxRetainedBufferBytes bounds a buffer that is kept for reuse.
 	maxRetainedBufferBytes = 4 << 20
 )
@@ -89,7 +86,7 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 		versions = append(versions, write{cloneKey(c.key), version{timestamp: c.timestamp}})
 	}
 	if b.store.cache != nil {
-		for c.seekKey(span.Start); c.isValid && !b.cacheChanges.isTooLarge; c.nextKey() {
+		for c.seekKey(span.Start); c.isValid; c.nextKey() {
 			b.addReplacedKey(c.key)
 		}
 	}
@@ -123,10 +120,8 @@ func (b *Batch) Import(span meta.Span, chunk []byte) error {
 }
 
 func (b *Batch) addReplacedKey(key []byte) {
-	if changes := &b.cacheChanges; len(changes.replacedKeys) == maxReplacedKeyCount {
-		changes.isTooLarge = true
-	} else if b.store.cache != nil {
-		changes.replacedKeys = append(changes.replacedKeys, hashKey(key))
+	if b.store.cache != nil {
+		b.cacheChanges.replacedKeys = append(b.cacheChanges.replacedKeys, hashKey(key))
 	}
 }
 
@@ -154,7 +149,7 @@ func (b *Batch) Commit() error {
 	b.store.replacements.addSpans(b.replacedSpans)
 	if b.store.cache != nil && len(b.writes)+len(b.replacedSpans)+len(b.cacheChanges.collectedKeys) > 0 {
 		if err != nil { // the engine's state is unknown
-			b.writes, b.cacheChanges.isTooLarge = nil, true
+			b.writes, b.cacheChanges.isUnknown = nil, true
 		}
 		b.store.cache.applyCommit(b.writes, b.replacedSpans, &b.cacheChanges)
 	}

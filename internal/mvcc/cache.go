@@ -86,9 +86,10 @@ func hashKey(key []byte) keyHash { return keyHash(xxhash.Sum64(key)) }
 
 // cacheChanges is what a commit changed besides adding versions with Put and Delete.
 type cacheChanges struct {
-	// replacedKeys holds the keys that ClearSpan or Import touched; isTooLarge means that it is incomplete.
+	// replacedKeys holds the keys that ClearSpan or Import touched.
 	replacedKeys []keyHash
-	isTooLarge   bool
+	// isUnknown is true after a failed commit.
+	isUnknown bool
 	// collectedKeys holds the keys that lost a tombstone. Other collected versions may stay in the cache,
 	// where they still give the answers that were right before the collection.
 	collectedKeys [][]byte
@@ -100,14 +101,17 @@ func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *
 	c.mutex.Lock()
 	defer c.unlock()
 	c.commitCount.Add(1)
-	if changes.isTooLarge {
+	if changes.isUnknown {
 		c.clearLocked()
 	}
 	for _, span := range replacedSpans {
 		c.removeRunsLocked(span)
 	}
-	for _, hash := range changes.replacedKeys {
-		c.removeRowLocked(hash)
+	for hashes := range slices.Chunk(changes.replacedKeys, prefetchCount) {
+		c.table.prefetchBuckets(hashes)
+		for _, hash := range hashes {
+			c.removeRowLocked(hash)
+		}
 	}
 	for _, key := range changes.collectedKeys {
 		c.removeRowLocked(hashKey(key))

@@ -303,7 +303,7 @@ func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
 func encodePut(key byte) []byte { return []byte{1, key, 1, 0, 0} }
 
 func TestImportDuringAFillDiscardsIt(t *testing.T) {
-	for _, paddingCount := range []int{0, maxReplacedKeyCount} {
+	for _, clearsCache := range []bool{false, true} {
 		for _, isScan := range []bool{false, true} {
 			storage := &hookedEngine{Engine: memengine.New(), afterCommit: func() {}}
 			store := newCachedStore(t, storage, 1<<20)
@@ -311,8 +311,12 @@ func TestImportDuringAFillDiscardsIt(t *testing.T) {
 			requireNoError(t, err)
 			storage.afterView = func() {
 				batch := store.NewBatch()
-				chunk := slices.Concat(bytes.Repeat(encodePut('a'), paddingCount), encodePut('b'), encodePut('c'))
-				requireNoError(t, cmp.Or(batch.Import(meta.Span{}, chunk), batch.Commit()))
+				chunk := slices.Concat(encodePut('b'), encodePut('c'))
+				requireNoError(t, batch.Import(meta.Span{}, chunk))
+				if clearsCache {
+					batch.cacheChanges = cacheChanges{isUnknown: true}
+				}
+				requireNoError(t, batch.Commit())
 			}
 			if isScan {
 				scanAll(t, store, 1) // concurrent with the commit, so either state is right
