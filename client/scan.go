@@ -92,12 +92,16 @@ func (r *ScanRequest) getSpan() (meta.Span, *Error) {
 type pageRead struct {
 	*multiRead
 	// span is what has not been read.
-	span       meta.Span
-	limit      int
-	result     ReadResult
-	byteCount  int
+	span      meta.Span
+	limit     int
+	result    ReadResult
+	byteCount int
+	// rangeCount counts the ranges that were read to their end.
 	rangeCount int
 	isComplete bool
+	// maxPartRowCount is the most rows in a part of the last wave, and isWithinRange is true if one stopped early.
+	maxPartRowCount int
+	isWithinRange   bool
 }
 
 func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *ReadOptions) (*pageRead, *Error) {
@@ -142,7 +146,9 @@ func (p *pageRead) readRanges() *Error {
 			}
 		}
 		// The row after the last one of the page shows that more remain, and where.
-		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max((maxPageBytes-p.byteCount)/len(spans), minPartBytes))
+		// A part that stops early wastes those after it, so each may take twice its share of the bytes.
+		missingBytes := maxPageBytes - p.byteCount
+		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max(min(2*missingBytes/len(spans), missingBytes), minPartBytes))
 		if err := p.runWave(parts); err != nil {
 			return err
 		}
@@ -164,28 +170,35 @@ func (p *pageRead) readRanges() *Error {
 	return nil
 }
 
+// estimateWidth returns how many ranges probably complete the page. The width grows by at most a constant factor
+// per wave, because the rows so far may be a poor sample: a page can start at the last key of a large range.
 func (p *pageRead) estimateWidth() int {
-	rowCount := len(p.result.Items)
-	if rowCount == 0 {
-		return min(4*p.rangeCount+1, maxWaveRanges)
+	if p.isWithinRange {
+		return 1
+	}
+	rowCount, maxWidth := len(p.result.Items), min(max(4*p.rangeCount-2, 1), maxWaveRanges)
+	if p.maxPartRowCount == 0 {
+		return maxWidth
 	}
 	missingRows := min(p.limit+1-rowCount, (maxPageBytes-p.byteCount)*rowCount/p.byteCount+1)
-	return min((missingRows*p.rangeCount+rowCount-1)/rowCount, maxWaveRanges)
+	return min((missingRows+p.maxPartRowCount-1)/p.maxPartRowCount, maxWidth)
 }
 
 // collectWave takes the rows of parts up to the first part that stopped early.
 func (p *pageRead) collectWave(parts []readPart) *Error {
+	p.maxPartRowCount = 0
 	for i := range parts {
-		part := &parts[i]
+		part, previousRowCount := &parts[i], len(p.result.Items)
 		p.addServedBy(&p.result, part)
-		p.rangeCount++
 		if err := p.collectItems(part); err != nil || p.isComplete {
 			return err
 		}
-		if part.resumeKey != nil {
+		p.maxPartRowCount = max(p.maxPartRowCount, len(p.result.Items)-previousRowCount)
+		if p.isWithinRange = part.resumeKey != nil; p.isWithinRange {
 			p.span.Start = part.resumeKey
 			break
 		}
+		p.rangeCount++
 		if p.span.Start = part.spanEnd; len(part.spanEnd) == 0 {
 			p.isComplete = true
 			return nil

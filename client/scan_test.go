@@ -79,6 +79,23 @@ func TestScanPagesAreBoundedInBytes(t *testing.T) {
 	expectEqual(t, "page count", pageCount, 5)
 }
 
+func TestScanFromTheEndOfARangeReadsFewOthers(t *testing.T) {
+	const rangeCount, rowsPerRange = 100, 50
+	var splitKeys []string
+	for i := range rangeCount {
+		splitKeys = append(splitKeys, formatKey((i+1)*rowsPerRange))
+	}
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: splitKeys})
+	for i := range rangeCount * rowsPerRange {
+		cluster.Load(formatKey(i), "")
+	}
+	request := client.ScanRequest{Start: []byte(formatKey(rowsPerRange - 1)), Limit: 4 * rowsPerRange}
+	page, err := cluster.GetNode(3).GetGateway().ScanPage(newContext(t), request, stale)
+	expectEqual(t, "error", err, nil)
+	expectEqual(t, "item count", len(page.Items), request.Limit)
+	expectEqual(t, "ranges read", cluster.GetNode(3).CountReads("ok"), 5)
+}
+
 func TestScanCrossesThousandsOfEmptyRanges(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{SplitKeys: formatKeys(1, 5000)})
 	cluster.Load("z", "last")
