@@ -152,7 +152,7 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 	d := &Descriptor{
 		RangeID:       wire.ReadInt[RangeID](decoder),
 		Generation:    wire.ReadInt[Generation](decoder),
-		Span:          Span{Start: bytes.Clone(decoder.ReadBytes()), End: bytes.Clone(decoder.ReadBytes())},
+		Span:          copySpan(decoder.ReadBytes(), decoder.ReadBytes()),
 		NextReplicaID: wire.ReadInt[ReplicaID](decoder),
 		Incoming:      wire.ReadInt[ReplicaID](decoder),
 		Outgoing:      wire.ReadInt[ReplicaID](decoder),
@@ -166,6 +166,12 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 		}
 	}
 	return d
+}
+
+// copySpan puts both keys in one allocation, so that checking a key against them costs one cache miss.
+func copySpan(start, end []byte) Span {
+	keys := append(append(make([]byte, 0, len(start)+len(end)), start...), end...)
+	return Span{Start: keys[:len(start):len(start)], End: keys[len(start):]}
 }
 
 // RangeInfo is a descriptor with a hint of its leaseholder. Of two values for one range, the higher

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
@@ -12,11 +13,17 @@ import (
 // replicaIndex finds replicas by range ID and by key. Lookups are safe for concurrent use.
 // The spans of its replicas never overlap, and a replica's start key never changes.
 type replicaIndex struct {
-	byID sync.Map // meta.RangeID to *localReplica
+	// byID is a two-level array, since range IDs are dense. A lookup costs one cache miss, where a
+	// concurrent map costs five. The first level is replaced when it changes.
+	byID atomic.Pointer[[]*indexPage]
 
 	mutex   sync.RWMutex
 	byStart *btree.BTreeG[indexEntry]
 }
+
+const indexPageSize = 512
+
+type indexPage [indexPageSize]atomic.Pointer[localReplica]
 
 type indexEntry struct {
 	start   []byte
@@ -24,27 +31,47 @@ type indexEntry struct {
 }
 
 func (x *replicaIndex) init() {
+	x.byID.Store(new([]*indexPage))
 	x.byStart = btree.NewG(32, func(a, b indexEntry) bool { return bytes.Compare(a.start, b.start) < 0 })
 }
 
 func (x *replicaIndex) insert(r *localReplica) {
-	x.byID.Store(r.getRangeID(), r)
+	x.getOrCreateSlot(r.getRangeID()).Store(r)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.byStart.ReplaceOrInsert(indexEntry{start: r.state.Descriptor.Span.Start, replica: r})
 }
 
 func (x *replicaIndex) remove(r *localReplica) {
-	x.byID.Delete(r.getRangeID())
+	x.getOrCreateSlot(r.getRangeID()).Store(nil)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.byStart.Delete(indexEntry{start: r.state.Descriptor.Span.Start})
 }
 
 func (x *replicaIndex) get(rangeID meta.RangeID) *localReplica {
-	value, _ := x.byID.Load(rangeID)
-	r, _ := value.(*localReplica)
-	return r
+	if page := x.findPage(rangeID); page != nil {
+		return page[rangeID%indexPageSize].Load()
+	}
+	return nil
+}
+
+func (x *replicaIndex) findPage(rangeID meta.RangeID) *indexPage {
+	if pages := *x.byID.Load(); rangeID/indexPageSize < meta.RangeID(len(pages)) {
+		return pages[rangeID/indexPageSize]
+	}
+	return nil
+}
+
+func (x *replicaIndex) getOrCreateSlot(rangeID meta.RangeID) *atomic.Pointer[localReplica] {
+	if x.findPage(rangeID) == nil {
+		old := *x.byID.Load()
+		pages := make([]*indexPage, max(len(old), int(rangeID/indexPageSize)+1))
+		copy(pages, old)
+		pages[rangeID/indexPageSize] = new(indexPage)
+		x.byID.Store(&pages)
+	}
+	return &x.findPage(rangeID)[rangeID%indexPageSize]
 }
 
 // findPreceding returns the replica with the highest start at or below key. It may end before key.
