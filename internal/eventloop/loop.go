@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 )
 
+// maxTaskDuration bounds the ordinary tasks of one pass, so that timers and urgent tasks run on time under overload.
+const maxTaskDuration = 10 * time.Millisecond
+
 // Loop runs posted tasks in order, one at a time. Producers bound what they post.
 //
 // Its thread is whichever goroutine holds passMutex: usually the one in Run, but a caller of Dispatch
@@ -18,17 +21,19 @@ type Loop struct {
 	timer      *time.Timer
 	background sync.WaitGroup
 
-	queueMutex sync.Mutex
-	tasks      []func()
+	queueMutex         sync.Mutex
+	tasks, urgentTasks []func()
 	// isAttended means that a pass is running or requested, and will see new tasks.
 	isAttended bool
 
 	passMutex sync.Mutex
 	// process is nil before and after Run.
-	process  ProcessFunc
-	err      error
-	batch    []func()
-	deadline hlc.Instant
+	process ProcessFunc
+	err     error
+	// batch holds the tasks taken from the queue, of which doneCount have run.
+	batch     []func()
+	doneCount int
+	deadline  hlc.Instant
 }
 
 // New returns a loop that queues tasks until Run is called.
@@ -38,35 +43,45 @@ func New(source hlc.Source) *Loop {
 
 // Post implements Executor.
 func (l *Loop) Post(task func()) {
-	if l.enqueue(task) {
+	if l.enqueue(&l.tasks, task) {
 		l.wakeRunner()
 	}
 }
 
 // Dispatch implements Executor.
 func (l *Loop) Dispatch(task func()) {
-	if !l.enqueue(task) {
-		return
+	if l.enqueue(&l.tasks, task) {
+		l.runPassIfIdle()
 	}
-	if !l.passMutex.TryLock() {
-		l.wakeRunner()
-		return
+}
+
+// Expedite implements Executor.
+func (l *Loop) Expedite(task func()) {
+	if l.enqueue(&l.urgentTasks, task) {
+		l.runPassIfIdle()
 	}
-	defer l.passMutex.Unlock()
-	l.runPassLocked()
 }
 
 // Go implements Executor.
 func (l *Loop) Go(task func()) { l.background.Go(task) }
 
 // enqueue reports whether the caller must see to a pass.
-func (l *Loop) enqueue(task func()) bool {
+func (l *Loop) enqueue(queue *[]func(), task func()) bool {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
-	l.tasks = append(l.tasks, task)
+	*queue = append(*queue, task)
 	wasAttended := l.isAttended
 	l.isAttended = true
 	return !wasAttended
+}
+
+func (l *Loop) runPassIfIdle() {
+	if !l.passMutex.TryLock() {
+		l.wakeRunner()
+		return
+	}
+	defer l.passMutex.Unlock()
+	l.runPassLocked()
 }
 
 func (l *Loop) wakeRunner() {
@@ -107,24 +122,37 @@ func (l *Loop) runPassLocked() {
 	if l.process == nil || l.err != nil {
 		return
 	}
-	l.queueMutex.Lock()
-	l.batch, l.tasks, l.isAttended = l.tasks, l.batch[:0], true
-	l.queueMutex.Unlock()
-	for _, task := range l.batch {
-		task()
-	}
-	clear(l.batch)
-
+	l.runTasksLocked()
 	var next hlc.Instant
 	if next, l.err = l.process(); next != l.deadline {
 		l.deadline = next
 		l.timer.Reset(next.Sub(l.source.ReadMonotonic()))
 	}
 	l.queueMutex.Lock()
-	needsPass := len(l.tasks) > 0 || l.err != nil
+	needsPass := len(l.tasks) > 0 || len(l.urgentTasks) > 0 || l.doneCount < len(l.batch) || l.err != nil
 	l.isAttended = needsPass
 	l.queueMutex.Unlock()
 	if needsPass {
 		l.wakeRunner()
+	}
+}
+
+func (l *Loop) runTasksLocked() {
+	l.queueMutex.Lock()
+	urgentTasks := l.urgentTasks
+	l.urgentTasks, l.isAttended = nil, true
+	if l.doneCount == len(l.batch) {
+		l.batch, l.tasks, l.doneCount = l.tasks, l.batch[:0], 0
+	}
+	l.queueMutex.Unlock()
+	for _, task := range urgentTasks {
+		task()
+	}
+	limit := l.source.ReadMonotonic().Add(maxTaskDuration)
+	for isInTime := true; isInTime && l.doneCount < len(l.batch); isInTime = l.source.ReadMonotonic() < limit {
+		task := l.batch[l.doneCount]
+		l.batch[l.doneCount] = nil
+		l.doneCount++
+		task()
 	}
 }

@@ -52,3 +52,33 @@ func TestRunWaitsForBackgroundTasks(t *testing.T) {
 		t.Fatalf("Run returned %v with the background task finished: %t", err, isFinished)
 	}
 }
+
+// steppingSource advances by maxTaskDuration at every reading, so that each pass has time for one ordinary task.
+type steppingSource struct {
+	hlc.Source
+	now hlc.Instant
+}
+
+func (s *steppingSource) ReadMonotonic() hlc.Instant {
+	s.now = s.now.Add(maxTaskDuration)
+	return s.now
+}
+
+func TestBacklogDelaysNeitherUrgentTasksNorProcess(t *testing.T) {
+	loop, errDone := New(&steppingSource{}), errors.New("done")
+	var order []string
+	loop.Post(func() {
+		order = append(order, "first")
+		loop.Expedite(func() { order = append(order, "urgent") })
+	})
+	loop.Post(func() { order = append(order, "second") })
+	err := loop.Run(t.Context(), func() (hlc.Instant, error) {
+		if order = append(order, "process"); slices.Contains(order, "second") {
+			return 0, errDone
+		}
+		return hlc.Never, nil
+	})
+	if expected := []string{"first", "process", "urgent", "second", "process"}; !errors.Is(err, errDone) || !slices.Equal(order, expected) {
+		t.Fatalf("Run returned %v after %v, expected %v", err, order, expected)
+	}
+}

@@ -144,10 +144,13 @@ func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 		}
 	}
 	// A message from this node arrives on one of its two threads, which must not do the other's work.
-	if from == n.id {
-		n.GetExecutor(channel).Post(handleMessage)
-	} else {
-		n.GetExecutor(channel).Dispatch(handleMessage)
+	switch executor := n.GetExecutor(channel); {
+	case from == n.id:
+		executor.Post(handleMessage)
+	case channel == meta.ChannelClosedTimestamp || channel == meta.ChannelSystemReply:
+		executor.Expedite(handleMessage)
+	default:
+		executor.Dispatch(handleMessage)
 	}
 }
 

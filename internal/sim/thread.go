@@ -31,6 +31,9 @@ func (t *thread) Post(task func()) {
 // Dispatch implements eventloop.Executor.
 func (t *thread) Dispatch(task func()) { t.Post(task) }
 
+// Expedite implements eventloop.Executor.
+func (t *thread) Expedite(task func()) { t.Post(task) }
+
 // Go implements eventloop.Executor. The task runs in one piece, possibly much later.
 func (t *thread) Go(task func()) {
 	s := t.owner.machine.simulation

@@ -157,7 +157,7 @@ func (r *localReplica) persist(ready *raft.Ready) {
 
 // SyncDisk calls done, on the store's thread, after a synced write that begins after this call.
 func (s *Store) SyncDisk(done func(meta.DiskCounter)) {
-	s.post(func() { s.afterSync(func() { done(s.health.diskCounter) }) })
+	s.deps.Executor.Expedite(func() { s.afterSync(func() { done(s.health.diskCounter) }) })
 }
 
 // afterSync calls done once everything appended so far is durable and applied.
@@ -177,7 +177,7 @@ func (s *Store) startSync() hlc.Instant {
 	p.pacer.nextSyncAt = s.now.Add(p.pacer.pause)
 	p.open, p.syncing, p.syncStartedAt = p.syncing, p.open, s.now
 	s.deps.Log.Sync(func(counter meta.DiskCounter, err error) {
-		s.deps.Executor.Dispatch(func() {
+		s.deps.Executor.Expedite(func() {
 			if err != nil {
 				// After a failed sync the kernel may have dropped the pages, and a retry would report success.
 				s.fail(fmt.Errorf("syncing the Raft log: %w", err))

@@ -15,6 +15,10 @@ import (
 // system group but not the new holder.
 const predecessorTimeout = 2500 * time.Millisecond
 
+// livePredecessorTimeout applies instead while the predecessor is live, and so most likely just busy.
+// Ending its epoch would add a takeover of all its other leases to the load.
+const livePredecessorTimeout = 10 * time.Second
+
 // settlement collects the floors of one lease's predecessors.
 type settlement struct {
 	leaseSequence        meta.LeaseSequence
@@ -81,10 +85,12 @@ func (r *localReplica) settleLease() {
 	if s.now >= settlement.requestAt {
 		settlement.requestAt = s.now.Add(retransmitTimeout)
 		for _, predecessor := range next.Predecessors {
+			timeout := predecessorTimeout
 			if s.peers.isLive(predecessor.NodeID) {
+				timeout = livePredecessorTimeout
 				r.sendToNode(predecessor.NodeID, &envelope{kind: envelopeFloorRequest})
 			}
-			if s.now.Sub(settlement.startedAt) > predecessorTimeout && s.hasLiveQuorum(r.state.Descriptor) {
+			if s.now.Sub(settlement.startedAt) > timeout && s.hasLiveQuorum(r.state.Descriptor) {
 				s.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)
 			}
 		}

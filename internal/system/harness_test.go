@@ -390,6 +390,8 @@ func (l *testLoop) Post(task func()) { l.process.node.cluster.schedule(0, func()
 
 func (l *testLoop) Dispatch(task func()) { l.Post(task) }
 
+func (l *testLoop) Expedite(task func()) { l.Post(task) }
+
 func (l *testLoop) Go(task func()) {
 	p := l.process
 	c := p.node.cluster
