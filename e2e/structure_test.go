@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"store", "system"},
 	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
 	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
-	{"atomicfile", "budget", "hlc", "meta", "proto", "wire"},
+	{"atomicfile", "budget", "hlc", "meta", "proto", "retry", "wire"},
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 // attemptTimeout bounds one attempt to write a batch, both on the client and in commit timestamps.
@@ -82,9 +83,9 @@ func (b *batch) write(ctx context.Context, writer BatchWriter, options ImportOpt
 	if options.SkipExisting {
 		writeOptions.IfTimestamp = new(client.Timestamp)
 	}
-	b.err = retryTransient(ctx, func() error {
+	b.err = retry.RepeatAttempt(ctx, isTransient, func() error {
 		if writeOptions.MinTimestamp != 0 {
-			if err := sleepFor(ctx, writeOptions.MinTimestamp.Sub(writer.ReadClock())); err != nil {
+			if err := retry.SleepFor(ctx, writeOptions.MinTimestamp.Sub(writer.ReadClock())); err != nil {
 				return err
 			}
 		}

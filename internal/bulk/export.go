@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 const (
@@ -71,7 +72,7 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 		return ExportResult{}, fmt.Errorf("choosing the export's timestamp: %w", err)
 	}
 	var hold *client.Hold
-	if err := retryTransient(ctx, func() (err error) { hold, err = database.HoldHistory(ctx, timestamp); return err }); err != nil {
+	if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) { hold, err = database.HoldHistory(ctx, timestamp); return err }); err != nil {
 		return ExportResult{}, fmt.Errorf("holding timestamp %s: %w", timestamp, err)
 	}
 	defer func() {
@@ -84,7 +85,7 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("listing ranges: %w", err)
 	}
-	if err := sleepFor(ctx, min(followerLag, timestamp.Add(followerLag).Sub(database.ReadClock()))); err != nil {
+	if err := retry.SleepFor(ctx, min(followerLag, timestamp.Add(followerLag).Sub(database.ReadClock()))); err != nil {
 		return ExportResult{}, err
 	}
 	options.Timestamp = timestamp
@@ -112,7 +113,7 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 
 func chooseTimestamp(ctx context.Context, database *client.Client, options ExportOptions) (client.Timestamp, error) {
 	// A strong scan asks every leaseholder for a timestamp, which can take longer than one request may.
-	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, retry.Timeout)
 	defer cancel()
 	if options.Timestamp != 0 {
 		// The read refuses a timestamp that is in the future, or has been collected.
@@ -120,7 +121,7 @@ func chooseTimestamp(ctx context.Context, database *client.Client, options Expor
 		return options.Timestamp, err
 	}
 	var page client.ReadResult
-	err := retryTransient(ctx, func() (err error) {
+	err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
 		page, err = database.ScanPage(ctx, client.ScanRequest{Prefix: options.Prefix, Limit: 1}, client.ReadOptions{})
 		return err
 	})
@@ -132,7 +133,7 @@ func listPartitionSpans(ctx context.Context, database *client.Client, span meta.
 	starts := [][]byte{span.Start}
 	for isComplete := false; !isComplete; {
 		var ranges []client.Range
-		if err := retryTransient(ctx, func() (err error) {
+		if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
 			ranges, err = database.ListRanges(ctx, starts[len(starts)-1], directoryPageSize)
 			return err
 		}); err != nil {
@@ -160,7 +161,7 @@ func scanPartition(ctx context.Context, database *client.Client, source partitio
 	request := client.ScanRequest{Start: source.span.Start, End: source.span.End, Limit: client.MaxScanLimit}
 	for {
 		var result client.ReadResult
-		if err := retryTransient(ctx, func() (err error) {
+		if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
 			result, err = database.ScanPage(ctx, request, client.ReadOptions{Timestamp: timestamp})
 			return err
 		}); err != nil {

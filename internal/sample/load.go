@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 const (
@@ -16,8 +16,6 @@ const (
 	maxBatchBytes = 128 << 10
 	// DefaultLoadConcurrency keeps 32 MiB in flight, which fills a 150 ms round trip at 200 MB/s.
 	DefaultLoadConcurrency = 256
-	maxBatchAttempts       = 8
-	firstRetryDelay        = 100 * time.Millisecond
 )
 
 // Row is one key with its value.
@@ -63,7 +61,7 @@ func (l Load) Run(ctx context.Context, putRows PutRowsFunc) error {
 			end := (worker + 1) * l.KeyCount / workerCount
 			for offset := worker * l.KeyCount / workerCount; offset < end; offset += batchRows {
 				rows := l.buildRows(l.FirstKey+KeyIndex(offset), min(batchRows, end-offset))
-				if err := putWithRetries(ctx, putRows, rows); err != nil {
+				if err := retry.RepeatAttempt(ctx, func(error) bool { return true }, func() error { return putRows(ctx, rows) }); err != nil {
 					return fmt.Errorf("loading %d rows from key %q: %w", len(rows), rows[0].Key, err)
 				}
 				if rowCount := storedCount.Add(int64(len(rows))); l.ReportProgress != nil {
@@ -87,18 +85,4 @@ func (l Load) buildRows(firstKey KeyIndex, rowCount int) []Row {
 		rows[i] = Row{Key: buffer[keyStart:valueStart:valueStart], Value: buffer[valueStart:len(buffer):len(buffer)]}
 	}
 	return rows
-}
-
-func putWithRetries(ctx context.Context, putRows PutRowsFunc, rows []Row) error {
-	for attempt := 1; ; attempt++ {
-		err := putRows(ctx, rows)
-		if err == nil || attempt == maxBatchAttempts {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-time.After(firstRetryDelay << (attempt - 1)):
-		}
-	}
 }

@@ -21,7 +21,7 @@ const (
 func (s *Store) GetStatus() Status {
 	s.readClock()
 	status, wall := s.counts, s.deps.Time.ReadWall()
-	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.pendingBytes.Load()
+	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.admission.pendingBytes.Load()
 	status.IsVerified, status.IsClockHealthy = s.health.isVerified(), s.health.isClockHealthy
 	status.Cache = s.data.GetCacheStats()
 	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled

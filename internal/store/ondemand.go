@@ -24,12 +24,12 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	for _, key := range read.Keys {
 		sizeBytes += int64(len(key))
 	}
-	if refusal := s.admit(sizeBytes); refusal != nil {
-		done(0, refusal)
+	if !s.admission.admit(sizeBytes) {
+		done(0, s.newOverloadedError())
 		return
 	}
 	request := &closeRequest{read: read, done: func(timestamp hlc.Timestamp, refusal *meta.Error) {
-		s.pendingBytes.Add(-sizeBytes)
+		s.admission.release(sizeBytes)
 		done(timestamp, refusal)
 	}}
 	s.postToReplica(read.RangeID, getFirstKey(read), request.fail, func(r *localReplica) {

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -27,11 +26,11 @@ var ErrStaleDisk = errors.New("the data directory is an old copy")
 // unless they say that they are safe for concurrent use.
 type Store struct {
 	// Fields that any goroutine may use.
-	config       Config
-	deps         Dependencies
-	data         *mvcc.Store
-	replicas     replicaIndex
-	pendingBytes atomic.Int64
+	config    Config
+	deps      Dependencies
+	data      *mvcc.Store
+	replicas  replicaIndex
+	admission admission
 
 	// err is the first fatal error. After it, nothing leaves the node.
 	err error
@@ -70,6 +69,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 		random: rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
 	}
 	s.readClock()
+	s.admission.limitBytes.Store(config.PendingBytes)
 	s.replicas.init()
 	s.peers.init(config.NodeID)
 	s.pipeline.batch.Batch, s.pipeline.batch.data = s.data.NewBatch(), s.data
@@ -101,6 +101,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.detectFailures()
 		s.updateSyncPause()
+		s.admission.updateLimit(s.config.CloseInterval, s.config.PendingBytes)
 		s.runMaintenance()
 		s.rollLoadWindow()
 		s.expireSnapshots()

@@ -71,12 +71,14 @@ type stoppedExecutor struct{}
 
 func (stoppedExecutor) Post(func())     {}
 func (stoppedExecutor) Dispatch(func()) {}
+func (stoppedExecutor) Expedite(func()) {}
 func (stoppedExecutor) Go(func())       {}
 
 func TestPendingReadsAreBounded(t *testing.T) {
 	const admittedCount, readCount = 10, 25
 	s := openFollowerStore(t)
-	s.deps.Executor, s.config.PendingBytes = stoppedExecutor{}, admittedCount*requestOverheadBytes
+	s.deps.Executor = stoppedExecutor{}
+	s.admission.updateLimit(s.config.CloseInterval, admittedCount*requestOverheadBytes)
 	refusedCount := 0
 	for range readCount {
 		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, refusal *meta.Error) {

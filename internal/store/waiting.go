@@ -11,9 +11,6 @@ import (
 // waitTimeout is how long a request waits for its range before the caller is told to try again.
 const waitTimeout = time.Second
 
-// requestOverheadBytes is the memory of a pending request apart from its keys and values.
-const requestOverheadBytes = 512
-
 // waitingRequests holds the requests that need the leaseholder and have had no effect yet.
 // They wait through short interruptions, such as an election after a split or a transfer.
 type waitingRequests struct {
@@ -77,7 +74,7 @@ func (r *localReplica) serveWaiting() {
 	if !r.isPersisting && now >= r.heldUntil {
 		waiting.writes = r.proposeWrites(waiting.writes)
 	}
-	for len(waiting.writes) > 0 && now >= waiting.writes[0].deadline {
+	for len(waiting.writes) > 0 && now.Sub(waiting.writes[0].admittedAt) >= waitTimeout {
 		waiting.writes[0].finish(r.store, 0, r.newUnavailableError())
 		waiting.writes = waiting.writes[1:]
 	}
@@ -100,15 +97,6 @@ func (r *localReplica) failWaiting(refusal *meta.Error) {
 	for _, o := range waiting.operations {
 		o.fail(refusal)
 	}
-}
-
-// admit reserves memory for a request until it is answered. It is safe for concurrent use.
-func (s *Store) admit(sizeBytes int64) *meta.Error {
-	if s.pendingBytes.Add(sizeBytes) <= s.config.PendingBytes {
-		return nil
-	}
-	s.pendingBytes.Add(-sizeBytes)
-	return meta.NewError(meta.CodeOverloaded, "node %d has %d bytes of requests in progress", s.config.NodeID, s.config.PendingBytes)
 }
 
 // postToReplica runs task on the store's thread with the replica of rangeID, or else of key.

@@ -17,9 +17,9 @@ const (
 
 // pendingWrite is an admitted write that has not been answered.
 type pendingWrite struct {
-	write    *meta.Write
-	done     func(hlc.Timestamp, *meta.Error)
-	deadline hlc.Instant
+	write      *meta.Write
+	done       func(hlc.Timestamp, *meta.Error)
+	admittedAt hlc.Instant
 	// result is set when the write's entry applies.
 	result replica.Result
 }
@@ -29,7 +29,7 @@ func getAdmissionSize(write *meta.Write) int64 {
 }
 
 func (w *pendingWrite) finish(s *Store, timestamp hlc.Timestamp, refusal *meta.Error) {
-	s.pendingBytes.Add(-getAdmissionSize(w.write))
+	s.admission.release(getAdmissionSize(w.write))
 	w.done(timestamp, refusal)
 }
 
@@ -37,13 +37,14 @@ func (w *pendingWrite) finish(s *Store, timestamp hlc.Timestamp, refusal *meta.E
 // It is safe for concurrent use. done must not block, and write must not change until done is called.
 // If rangeID is zero, the range is that of the key.
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if refusal := s.admit(getAdmissionSize(write)); refusal != nil {
-		done(0, refusal)
+	if !s.admission.admit(getAdmissionSize(write)) {
+		done(0, s.newOverloadedError())
 		return
 	}
+	admittedAt := s.deps.Time.ReadMonotonic()
 	s.deps.Executor.Post(func() {
 		s.readClock()
-		pending := pendingWrite{write: write, done: done, deadline: s.now.Add(waitTimeout)}
+		pending := pendingWrite{write: write, done: done, admittedAt: admittedAt}
 		r := s.findReplica(rangeID, write.Key)
 		if r == nil {
 			pending.finish(s, 0, s.newNoReplicaError(rangeID))
@@ -142,6 +143,7 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 // answerWrite translates the result of an applied write.
 func (r *localReplica) answerWrite(pending *pendingWrite) {
 	s, result := r.store, pending.result
+	s.admission.noteAcknowledgement(getAdmissionSize(pending.write), s.now.Sub(pending.admittedAt))
 	var refusal *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:

@@ -123,5 +123,5 @@ var stallMutations = []Mutation{
 	newMutation("A forward clock jump poisons stored state", inPackage("sim", "TestForwardClockStepLeavesNoTrace"),
 		edit("liveness/clock_monitor.go", "getOrigin(wall, now) > m.highestOrigin", "false")),
 	newMutation("Reads that fall back to a leaseholder queue without bound", inPackage("store", "TestPendingReadsAreBounded"),
-		edit("store/waiting.go", "s.pendingBytes.Add(sizeBytes) <= s.config.PendingBytes", "s.pendingBytes.Add(sizeBytes) > 0")),
+		edit("store/admission.go", "a.pendingBytes.Add(sizeBytes) <= a.limitBytes.Load()", "a.pendingBytes.Add(sizeBytes) > 0")),
 }
