@@ -1,0 +1,115 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+const (
+	followerStaleness = 3 * time.Second
+	// maxLatency is what a request may take once its range is available: rounds between regions, and a lease transfer.
+	maxLatency = 2 * time.Second
+	// leaseDuration is how long a leaseholder relies on a heartbeat.
+	leaseDuration = 3 * time.Second
+)
+
+func isFollowerRead(read *history.Read) bool {
+	return read.Mode == history.ModeStaleness && read.Staleness == followerStaleness && read.Route == history.RouteNearest
+}
+
+func isDuring(call history.Call, phase history.Phase) bool {
+	return call.Start >= phase.Start && call.End <= phase.End
+}
+
+// checkFollowerHits counts every miss as a violation if more than 1% of the reads are misses.
+func checkFollowerHits(m *model, result *Result) {
+	for i := range m.Reads {
+		read := &m.Reads[i]
+		isHealthy := slices.ContainsFunc(m.Phases, func(phase history.Phase) bool { return phase.IsHealthy && isDuring(read.Call, phase) })
+		if !isHealthy || !isFollowerRead(read) {
+			continue
+		}
+		isHit := read.Code == history.CodeOK && !slices.ContainsFunc(read.ServedBy, func(server history.Server) bool {
+			return server.Region != m.Nodes[read.Gateway].Region
+		})
+		if !isHit || hasRole(read, roleFollower) {
+			result.observe(isHit, read)
+		}
+	}
+	if result.ViolationCount*100 <= result.ObservationCount {
+		result.ViolationCount, result.Examples = 0, nil
+	}
+}
+
+// findFailover returns the phase that promises availability to call, if there is one.
+func (m *model) findFailover(call history.Call) (history.Phase, bool) {
+	for _, phase := range m.Phases {
+		if phase.ResumeTime > 0 && phase.Start <= call.Start && call.Start < phase.End && !slices.Contains(phase.AffectedNodes, call.Gateway) {
+			return phase, true
+		}
+	}
+	return history.Phase{}, false
+}
+
+func checkReadAvailability(m *model, result *Result) {
+	for i := range m.Reads {
+		read := &m.Reads[i]
+		if phase, isPromised := m.findFailover(read.Call); isPromised && isFollowerRead(read) {
+			result.observe(read.Code == history.CodeOK, phase, read)
+		}
+	}
+}
+
+// observeResumption allows call to wait or fail until the phase's ResumeTime, and requires a prompt answer afterwards.
+func (m *model) observeResumption(result *Result, call history.Call, request any) {
+	phase, isPromised := m.findFailover(call)
+	if !isPromised {
+		return
+	}
+	resumedAt := phase.Start.Add(phase.ResumeTime)
+	isAnswered := call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || call.Code == history.CodeTimestampRefused
+	result.observe((isAnswered || call.Start < resumedAt) && call.End <= max(call.Start, resumedAt).Add(maxLatency), phase, request)
+}
+
+func checkResumption(m *model, result *Result) {
+	for i := range m.Reads {
+		if read := &m.Reads[i]; read.Mode == history.ModeStrong && read.Route == history.RouteNearest {
+			m.observeResumption(result, read.Call, read)
+		}
+	}
+	for i := range m.Writes {
+		m.observeResumption(result, m.Writes[i].Calls[0], &m.Writes[i])
+	}
+}
+
+func checkCutOffRegion(m *model, result *Result) {
+	for _, phase := range m.Phases {
+		isInside := func(call history.Call) bool {
+			return phase.IsCutOff && isDuring(call, phase) && slices.Contains(phase.AffectedNodes, call.Gateway)
+		}
+		for i := range m.Reads {
+			switch read := &m.Reads[i]; {
+			case !isInside(read.Call) || read.Route != history.RouteNearest:
+			case read.Mode == history.ModeMaxStaleness && read.End.Add(-read.Staleness) < phase.Start.Add(-followerStaleness):
+				result.observe(read.Code == history.CodeOK, phase, read)
+			case read.Mode == history.ModeStrong && read.Start > phase.Start.Add(leaseDuration):
+				result.observe(read.Code != history.CodeOK, phase, read)
+			}
+		}
+		for i := range m.Writes {
+			if write := &m.Writes[i]; isInside(write.Calls[0]) {
+				result.observe(write.Calls[0].Code != history.CodeOK, phase, write)
+			}
+		}
+	}
+}
+
+func checkRecovery(m *model, result *Result) {
+	for _, phase := range m.Phases {
+		if !phase.IsHealthy {
+			result.observe(phase.RecoveryError == "", phase)
+		}
+	}
+}

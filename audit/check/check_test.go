@@ -1,0 +1,234 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+// The fixture's times are milliseconds after its start.
+func toInstant(milliseconds int) history.Instant {
+	return history.Instant(time.Hour).Add(time.Duration(milliseconds) * time.Millisecond)
+}
+
+func toTimestamp(milliseconds int) history.Timestamp {
+	return history.Timestamp(toInstant(milliseconds))
+}
+
+func createCall(start, timestamp int) history.Call {
+	return history.Call{Start: toInstant(start), End: toInstant(start + 100), HTTPStatus: http.StatusOK, Timestamp: toTimestamp(timestamp)}
+}
+
+func createFailure(start int, code history.Code) history.Call {
+	return history.Call{Start: toInstant(start), End: toInstant(start + 100), Code: code, HTTPStatus: httpStatuses[code], Message: "failed"}
+}
+
+func createItem(key, value string, timestamp int) history.Item {
+	return history.Item{Key: key, Value: value, Timestamp: toTimestamp(timestamp)}
+}
+
+var (
+	initialA, initialB, initialC = createItem("a", "a0", 0), createItem("b", "b0", 0), createItem("c", "c0", 0)
+	firstA, secondA              = createItem("a", "a1", 1050), createItem("a", "a2", 6050)
+
+	follower    = history.Server{RangeID: 1, NodeID: 1, Region: "east", Role: roleFollower}
+	leaseholder = history.Server{RangeID: 1, NodeID: 2, Region: "west", Role: roleLeaseholder}
+)
+
+// Indexes in the fixture's Writes.
+const (
+	repeatedPut = iota
+	conditionalPut
+	failedCondition
+	refusedPut
+	boundedPut
+	ambiguousDelete
+	failoverPut
+	cutOffPut
+)
+
+// Indexes in the fixture's Reads.
+const (
+	staleRead = iota
+	strongRead
+	multiRangeRead
+	laterPage
+	export
+	absentRead
+	secondAbsentRead
+	failoverRead
+	cutOffRead
+)
+
+// createHistory returns a valid history with observations for every promise. Keys a and b share a range.
+func createHistory() *history.History {
+	conflict := createFailure(7000, history.CodeConditionFailed)
+	conflict.Timestamp = secondA.Timestamp
+	createRead := func(call history.Call, mode history.Mode, server history.Server, key string, items ...history.Item) history.Read {
+		return history.Read{Call: call, Mode: mode, Route: history.RouteNearest, Keys: []string{key}, Items: items, ServedBy: []history.Server{server}}
+	}
+	h := &history.History{
+		Retention:  time.Minute,
+		Nodes:      []history.Node{{Region: "east", IDs: []history.NodeID{1}}, {Region: "west", IDs: []history.NodeID{2}}},
+		Initial:    []history.Item{initialA, initialB, initialC},
+		Boundaries: map[string]history.Instant{"c": 0},
+		Writes: []history.Write{
+			repeatedPut: {
+				Key: "a", Value: "a1", Calls: []history.Call{createCall(1000, 1050), createCall(2000, 1050)},
+				LocalReadCodes: []history.Code{history.CodeOK, history.CodeOK, history.CodeNotClosed},
+			},
+			conditionalPut:  {Key: "a", Value: "a2", IfTimestamp: new(firstA.Timestamp), Calls: []history.Call{createCall(6000, 6050)}},
+			failedCondition: {Key: "a", Value: "a3", IfTimestamp: new(firstA.Timestamp), Calls: []history.Call{conflict}},
+			refusedPut:      {Key: "a", Value: "a4", Calls: []history.Call{createFailure(500, history.CodeUnavailable)}},
+			boundedPut:      {Key: "b", Value: "b1", MaxTimestamp: toTimestamp(9100), Calls: []history.Call{createCall(9000, 9050)}},
+			ambiguousDelete: {Key: "c", Calls: []history.Call{createFailure(10000, history.CodeOutcomeUnknown)}},
+			failoverPut:     {Key: "b", Value: "b2", Calls: []history.Call{createCall(25000, 25050)}},
+			cutOffPut:       {Key: "b", Value: "b3", Calls: []history.Call{createFailure(31000, history.CodeUnavailable)}},
+		},
+		Reads: []history.Read{
+			staleRead:        createRead(createCall(5000, 2000), history.ModeStaleness, follower, "a", firstA),
+			strongRead:       createRead(createCall(8000, 8050), history.ModeStrong, leaseholder, "a", secondA),
+			multiRangeRead:   createRead(createCall(8000, 7000), history.ModeTimestamp, follower, "a", secondA, initialC),
+			laterPage:        createRead(createCall(8000, 7000), history.ModeCursor, follower, "b", initialB),
+			export:           createRead(createCall(8000, 8000), history.ModeExport, follower, "a", history.Item{Key: "a", Value: "a2"}),
+			absentRead:       createRead(createCall(11000, 11000), history.ModeStrong, leaseholder, "c"),
+			secondAbsentRead: createRead(createCall(12000, 12000), history.ModeStrong, leaseholder, "c"),
+			failoverRead:     createRead(createCall(21000, 18000), history.ModeStaleness, follower, "a", secondA),
+			cutOffRead:       createRead(createCall(31000, 29000), history.ModeMaxStaleness, follower, "a", secondA),
+		},
+		Phases: []history.Phase{
+			{Expectation: history.Expectation{IsHealthy: true}, Start: toInstant(0), End: toInstant(15000)},
+			{Expectation: history.Expectation{ResumeTime: time.Second}, AffectedNodes: []history.NodeIndex{1}, Start: toInstant(20000), End: toInstant(29000)},
+			{Expectation: history.Expectation{IsCutOff: true}, AffectedNodes: []history.NodeIndex{0}, Start: toInstant(30000), End: toInstant(39000)},
+		},
+	}
+	h.Reads[staleRead].Staleness, h.Reads[failoverRead].Staleness = followerStaleness, followerStaleness
+	h.Reads[cutOffRead].Staleness = time.Minute
+	h.Reads[multiRangeRead].Keys, h.Reads[multiRangeRead].ServedBy = []string{"a", "c"}, []history.Server{follower, follower}
+	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = toTimestamp(7000), toTimestamp(7000), 1
+	h.Reads[export].ServedBy = nil
+	return h
+}
+
+func TestValidHistoryPassesEveryCheck(t *testing.T) {
+	for _, result := range VerifyPromises(createHistory()) {
+		if result.ObservationCount == 0 || result.ViolationCount > 0 {
+			t.Errorf("%+v; expected observations and no violation", result)
+		}
+	}
+}
+
+type record = history.History
+
+// defects lists edits of the valid history, each with the prefix of a promise that it must violate.
+var defects = []struct {
+	promise, name string
+	edit          func(*record)
+}{
+	{"P1 a read", "lost write", func(h *record) { h.Reads[staleRead].Items[0] = initialA }},
+	{"P1 an acknowledged", "one replica", func(h *record) { h.Writes[repeatedPut].LocalReadCodes[1] = history.CodeNotClosed }},
+	{"P2 a follower", "version above the timestamp", func(h *record) { h.Reads[staleRead].Items[0] = secondA }},
+	{"P2 a follower", "missing row", func(h *record) { h.Reads[staleRead].Items = nil }},
+	{"P2 a follower", "value that nobody wrote", func(h *record) { h.Reads[staleRead].Items[0].Value = "x" }},
+	{"P2 a leaseholder", "deleted key returns", func(h *record) { h.Reads[secondAbsentRead].Items = []history.Item{initialC} }},
+	{"P2 a leaseholder", "refused delete takes effect", func(h *record) {
+		h.Writes[ambiguousDelete].Calls[0] = createFailure(10000, history.CodeUnavailable)
+	}},
+	{"P2 a leaseholder", "delete seen before it was sent", func(h *record) { h.Writes[ambiguousDelete].Calls[0].Start = toInstant(11500) }},
+	{"P3", "commit at a read of another key", func(h *record) { h.Writes[boundedPut].Calls[0].Timestamp = toTimestamp(8050) }},
+	{"P3", "read before a split", func(h *record) {
+		h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = toInstant(8500), toTimestamp(8050)
+	}},
+	{"P3", "read of another key above a held write", func(h *record) {
+		h.Writes[boundedPut].Calls[0], h.Writes[boundedPut].HeldUntil = createCall(7500, 7550), toInstant(8500)
+	}},
+	{"P4", "remote read", func(h *record) { h.Reads[staleRead].ServedBy[0] = leaseholder }},
+	{"P5 one timestamp across ranges", "one range is older", func(h *record) { h.Reads[multiRangeRead].Items[0] = firstA }},
+	{"P5 one timestamp across ranges", "wrong order", func(h *record) { slices.Reverse(h.Reads[multiRangeRead].Items) }},
+	{"P5 one timestamp across the pages", "new timestamp", func(h *record) { h.Reads[laterPage].Timestamp++ }},
+	{"P5 one timestamp across the pages", "skipped row", func(h *record) { h.Reads[laterPage].Items = nil }},
+	{"P5 strong reads", "old snapshot", func(h *record) {
+		h.Reads[strongRead].Timestamp, h.Reads[strongRead].Items[0] = toTimestamp(5000), firstA
+	}},
+	{"P5 strong reads", "older than an earlier read", func(h *record) {
+		h.Reads[secondAbsentRead].Timestamp, h.Reads[secondAbsentRead].Items = toTimestamp(9000), []history.Item{initialC}
+	}},
+	{"P5 writes", "below the previous write", func(h *record) { h.Writes[failoverPut].Calls[0].Timestamp = toTimestamp(9000) }},
+	{"P5 writes", "shared timestamp", func(h *record) { h.Writes[failoverPut].Calls[0] = createCall(9000, 9050) }},
+	{"P5 a repeated", "second timestamp", func(h *record) { h.Writes[repeatedPut].Calls[1].Timestamp++ }},
+	{"P5 a repeated", "second effect", func(h *record) { h.Reads[staleRead].Items[0].Timestamp++ }},
+	{"a refused write", "visible", func(h *record) { h.Reads[staleRead].Items[0] = createItem("a", "a4", 1500) }},
+	{"if_timestamp", "commits on an old version", func(h *record) { h.Writes[conditionalPut].IfTimestamp = new(initialA.Timestamp) }},
+	{"if_timestamp", "fails on the current version", func(h *record) { h.Writes[failedCondition].IfTimestamp = new(secondA.Timestamp) }},
+	{"if_timestamp", "old current_timestamp", func(h *record) { h.Writes[failedCondition].Calls[0].Timestamp = initialA.Timestamp }},
+	{"min_timestamp and", "above the maximum", func(h *record) { h.Writes[boundedPut].MaxTimestamp = toTimestamp(9049) }},
+	{"min_timestamp and", "below the minimum", func(h *record) { h.Writes[boundedPut].MinTimestamp = toTimestamp(9051) }},
+	{"the read mode", "staleness", func(h *record) { h.Reads[staleRead].Timestamp = toTimestamp(4000) }},
+	{"the read mode", "max_staleness", func(h *record) { h.Reads[cutOffRead].Staleness = time.Second }},
+	{"the read mode", "timestamp", func(h *record) { h.Reads[multiRangeRead].Timestamp++ }},
+	{"the read mode", "min_timestamp", func(h *record) {
+		h.Reads[multiRangeRead].Mode, h.Reads[multiRangeRead].Bound = history.ModeMinTimestamp, toTimestamp(7001)
+	}},
+	{"routes", "local", func(h *record) { h.Reads[strongRead].Route = history.RouteLocal }},
+	{"routes", "nearest_only", func(h *record) { h.Reads[strongRead].Route = history.RouteNearestOnly }},
+	{"routes", "leaseholder", func(h *record) { h.Reads[staleRead].Route = history.RouteLeaseholder }},
+	{"routes", "wrong region", func(h *record) { h.Reads[strongRead].ServedBy[0].Region = "east" }},
+	{"error codes", "wrong status", func(h *record) { h.Writes[refusedPut].Calls[0].HTTPStatus = http.StatusInternalServerError }},
+	{"error codes", "ambiguous read", func(h *record) { h.Reads[strongRead].Call = createFailure(8000, history.CodeOutcomeUnknown) }},
+	{"versions stay", "collected early", func(h *record) { h.Reads[laterPage].Call = createFailure(8000, history.CodeHistoryCollected) }},
+	{"an export", "missing row", func(h *record) { h.Reads[export].Items = nil }},
+	{"an export", "old snapshot", func(h *record) { h.Reads[export].Timestamp, h.Reads[export].Items[0].Value = toTimestamp(5000), "a1" }},
+	{"3 s reads continue", "failure", func(h *record) { h.Reads[failoverRead].Call = createFailure(21000, history.CodeUnavailable) }},
+	{"writes and strong reads resume", "failure", func(h *record) { h.Writes[failoverPut].Calls[0] = createFailure(25000, history.CodeUnavailable) }},
+	{"writes and strong reads resume", "late answer", func(h *record) { h.Writes[failoverPut].Calls[0].End = toInstant(28000) }},
+	{"a cut-off region", "acknowledged write", func(h *record) { h.Writes[cutOffPut].Calls[0] = createCall(31000, 31050) }},
+	{"a cut-off region", "failed bounded read", func(h *record) { h.Reads[cutOffRead].Call = createFailure(31000, history.CodeUnavailable) }},
+	{"every replica serves", "no recovery", func(h *record) { h.Phases[1].RecoveryError = "not ready" }},
+}
+
+func TestEveryCheckRejectsItsDefects(t *testing.T) {
+	testedPromises := map[string]bool{}
+	for _, defect := range defects {
+		h := createHistory()
+		defect.edit(h)
+		for _, result := range VerifyPromises(h) {
+			if strings.HasPrefix(result.Promise, defect.promise) {
+				testedPromises[result.Promise] = true
+				if result.ViolationCount == 0 || len(result.Examples) == 0 {
+					t.Errorf("%q accepts the defect %q", result.Promise, defect.name)
+				}
+			}
+		}
+	}
+	for _, promise := range promises {
+		if !testedPromises[promise.name] {
+			t.Errorf("%q has no defect in this test", promise.name)
+		}
+	}
+}
+
+func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
+	for name, edit := range map[string]func(*record){
+		"a commit below a read of another range": func(h *record) {
+			h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = 0, toTimestamp(8040)
+			h.Reads[export].Keys, h.Reads[export].Items = nil, nil
+		},
+		"an ambiguous put takes effect": func(h *record) {
+			h.Writes[refusedPut].Calls[0] = createFailure(500, history.CodeOutcomeUnknown)
+			h.Reads[staleRead].Timestamp, h.Reads[staleRead].Staleness = toTimestamp(600), 4400*time.Millisecond
+			h.Reads[staleRead].Items[0] = createItem("a", "a4", 550)
+		},
+	} {
+		h := createHistory()
+		edit(h)
+		for _, result := range VerifyPromises(h) {
+			if result.ViolationCount > 0 {
+				t.Errorf("%s: %+v; expected no violation", name, result)
+			}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package check
+
+import (
+	"net/http"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+var httpStatuses = map[history.Code]int{
+	history.CodeConditionFailed:  http.StatusPreconditionFailed,
+	history.CodeTimestampRefused: http.StatusConflict,
+	history.CodeNotClosed:        http.StatusConflict,
+	history.CodeNoLocalReplica:   http.StatusMisdirectedRequest,
+	history.CodeHistoryCollected: http.StatusGone,
+	history.CodeUnavailable:      http.StatusServiceUnavailable,
+	history.CodeOverloaded:       http.StatusTooManyRequests,
+	history.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
+}
+
+// observeError requires that a failed call has a documented HTTP status, and a code that its request can cause.
+func observeError(result *Result, call history.Call, isPossible map[history.Code]bool, request any) {
+	switch call.Code {
+	case history.CodeOK, history.CodeNotSent, history.CodeNoResponse:
+	default:
+		isTransient := call.Code == history.CodeUnavailable || call.Code == history.CodeOverloaded
+		result.observe((isTransient || isPossible[call.Code]) && call.HTTPStatus == httpStatuses[call.Code] && call.Message != "", request)
+	}
+}
+
+// checkErrorCodes assumes that the recorder sends only valid requests.
+func checkErrorCodes(m *model, result *Result) {
+	for i := range m.Reads {
+		read := &m.Reads[i]
+		observeError(result, read.Call, map[history.Code]bool{
+			history.CodeNotClosed:        true,
+			history.CodeHistoryCollected: read.Mode != history.ModeStrong,
+			history.CodeTimestampRefused: read.Mode != history.ModeStrong,
+			history.CodeNoLocalReplica:   read.Route == history.RouteLocal || read.Route == history.RouteNearestOnly,
+		}, read)
+	}
+	for i := range m.Writes {
+		write := &m.Writes[i]
+		for _, call := range write.Calls {
+			observeError(result, call, map[history.Code]bool{
+				history.CodeOutcomeUnknown:   true,
+				history.CodeConditionFailed:  write.IfTimestamp != nil,
+				history.CodeTimestampRefused: write.MinTimestamp != 0 || write.MaxTimestamp != 0,
+			}, write)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+const (
+	// maxClockOffset is the default clock bound, which includes the demo's offsets.
+	maxClockOffset = 500 * time.Millisecond
+
+	roleFollower    = "follower"
+	roleLeaseholder = "leaseholder"
+)
+
+// observeSnapshot requires that read returned exactly the versions at its timestamp, in order.
+func (m *model) observeSnapshot(result *Result, read *history.Read) {
+	var expected []history.Item
+	for _, key := range read.Keys {
+		v := m.findVersion(key, read.Timestamp)
+		item := history.Item{Key: key, Value: v.Value, Timestamp: v.Timestamp}
+		if read.Mode == history.ModeExport {
+			item.Timestamp = 0
+			if actual := findItem(read, key); actual.Value != "" && m.findUnresolved(key, actual.Value, read.End) >= 0 {
+				item = actual // No other read revealed this ambiguous put's timestamp.
+			}
+		}
+		if item.Value != "" {
+			expected = append(expected, item)
+		}
+	}
+	result.observe(slices.Equal(read.Items, expected), read, "expected", expected)
+}
+
+func hasRole(read *history.Read, role string) bool {
+	return slices.ContainsFunc(read.ServedBy, func(server history.Server) bool { return server.Role == role })
+}
+
+func checkFollowerReads(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if hasRole(read, roleFollower) {
+			m.observeSnapshot(result, read)
+		}
+	}
+}
+
+func checkLeaseholderReads(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if read.Mode != history.ModeExport && !hasRole(read, roleFollower) {
+			m.observeSnapshot(result, read)
+		}
+	}
+}
+
+func checkMultiRangeReads(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if len(read.ServedBy) > 1 {
+			m.observeSnapshot(result, read)
+		}
+	}
+}
+
+func checkPages(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if read.Limit == 0 {
+			continue
+		}
+		if len(read.Items) > read.Limit || read.Mode == history.ModeCursor && read.Timestamp != read.Bound {
+			result.observe(false, read)
+		} else {
+			m.observeSnapshot(result, read)
+		}
+	}
+}
+
+func checkAcknowledgedWrites(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		for _, key := range read.Keys {
+			if v := m.findVersion(key, read.Timestamp); v.Write != nil && v.AcknowledgedAt < read.Start && read.Mode != history.ModeExport {
+				result.observe(findItem(read, key).Value == v.Value, read, "expected", v)
+			}
+		}
+	}
+}
+
+// observeRecency requires that read's timestamp includes every version that a client knew of before it started.
+// Together with observeSnapshot and checkWriteOrder, that makes timestamp order a linearization of each key.
+func (m *model) observeRecency(result *Result, read *history.Read) {
+	for _, key := range read.Keys {
+		v := m.findNewestKnown(key, read.Start)
+		result.observe(v.Timestamp <= read.Timestamp, read, "missed", v)
+	}
+}
+
+func checkStrongReads(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if read.Mode == history.ModeStrong {
+			m.observeRecency(result, read)
+		}
+	}
+}
+
+func checkExports(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if read.Mode == history.ModeExport {
+			m.observeSnapshot(result, read)
+			m.observeRecency(result, read)
+		}
+	}
+}
+
+// hasClockStep reports whether the clock of call's gateway may have been stepped during call.
+func (m *model) hasClockStep(call history.Call) bool {
+	return slices.ContainsFunc(m.Phases, func(phase history.Phase) bool {
+		return phase.HasClockStep && slices.Contains(phase.AffectedNodes, call.Gateway) &&
+			call.End >= phase.DisturbedFrom && call.Start <= phase.RecoveredAt
+	})
+}
+
+func checkReadModes(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset))
+		newest := history.Timestamp(read.End.Add(-read.Staleness + maxClockOffset))
+		switch {
+		case read.Mode == history.ModeTimestamp:
+			result.observe(read.Timestamp == read.Bound, read)
+		case read.Mode == history.ModeMinTimestamp:
+			result.observe(read.Timestamp >= read.Bound, read)
+		case m.hasClockStep(read.Call): // Staleness is measured on the gateway's clock.
+		case read.Mode == history.ModeStaleness:
+			result.observe(oldest <= read.Timestamp && read.Timestamp <= newest, read)
+		case read.Mode == history.ModeMaxStaleness:
+			result.observe(oldest <= read.Timestamp, read)
+		}
+	}
+}
+
+func (m *model) isOnRoute(read *history.Read, server history.Server) bool {
+	index := slices.IndexFunc(m.Nodes, func(node history.Node) bool { return slices.Contains(node.IDs, server.NodeID) })
+	if index < 0 || m.Nodes[index].Region != server.Region {
+		return false
+	}
+	needsLeaseholder := read.Route == history.RouteLeaseholder || read.Mode == history.ModeStrong
+	if server.Role != roleLeaseholder && (needsLeaseholder || server.Role != roleFollower) {
+		return false
+	}
+	switch read.Route {
+	case history.RouteLocal:
+		return history.NodeIndex(index) == read.Gateway
+	case history.RouteNearestOnly:
+		return server.Region == m.Nodes[read.Gateway].Region
+	}
+	return true
+}
+
+func checkRoutes(m *model, result *Result) {
+	for _, read := range m.successfulReads {
+		if read.Mode != history.ModeExport {
+			isOffRoute := slices.ContainsFunc(read.ServedBy, func(server history.Server) bool { return !m.isOnRoute(read, server) })
+			result.observe(len(read.ServedBy) > 0 && !isOffRoute, read)
+		}
+	}
+}
+
+func checkRetention(m *model, result *Result) {
+	for i := range m.Reads {
+		read := &m.Reads[i]
+		isRetained := read.Bound > history.Timestamp(read.End.Add(-m.Retention+maxClockOffset))
+		if (read.Mode == history.ModeTimestamp || read.Mode == history.ModeCursor) && isRetained {
+			result.observe(read.Code != history.CodeHistoryCollected, read)
+		}
+	}
+}

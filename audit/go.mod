@@ -1,0 +1,3 @@
+module github.com/tidemark-db/tidemark/audit
+
+go 1.26.0

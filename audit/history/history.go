@@ -1,0 +1,167 @@
+// Package history defines the record of an audit: what clients sent and received, and which faults were active.
+package history
+
+import "time"
+
+// Timestamp is a Tidemark timestamp, in Unix nanoseconds.
+type Timestamp int64
+
+// Instant is a reading of the recorder's monotonic clock, shifted to Unix nanoseconds.
+type Instant int64
+
+// Add returns the instant that is duration later.
+func (i Instant) Add(duration time.Duration) Instant { return i + Instant(duration) }
+
+// NodeID is a node's ID in the cluster. It changes when the node's disk is replaced.
+type NodeID int
+
+// NodeIndex is a node's position in cluster.json. It never changes.
+type NodeIndex int
+
+// Code is an error code of the API, or one of the recorder's own.
+type Code string
+
+// The codes that the recorder and the checks distinguish.
+const (
+	CodeOK               Code = ""
+	CodeConditionFailed  Code = "condition_failed"
+	CodeTimestampRefused Code = "timestamp_refused"
+	CodeNotClosed        Code = "not_closed"
+	CodeNoLocalReplica   Code = "no_local_replica"
+	CodeHistoryCollected Code = "history_collected"
+	CodeUnavailable      Code = "unavailable"
+	CodeOverloaded       Code = "overloaded"
+	CodeOutcomeUnknown   Code = "outcome_unknown"
+
+	CodeNotSent    Code = "recorder: not sent"
+	CodeNoResponse Code = "recorder: no response"
+	CodeMalformed  Code = "recorder: malformed response"
+)
+
+// Mode says how a read's timestamp is chosen. The first four are also the names of query parameters.
+type Mode string
+
+// The read modes.
+const (
+	ModeStaleness    Mode = "staleness"
+	ModeMaxStaleness Mode = "max_staleness"
+	ModeTimestamp    Mode = "timestamp"
+	ModeMinTimestamp Mode = "min_timestamp"
+	ModeStrong       Mode = "strong"
+	ModeCursor       Mode = "cursor" // A later page of a scan.
+	ModeExport       Mode = "export" // A run of `tidemark export`. Its items have no timestamps.
+)
+
+// Route is the read option of that name.
+type Route string
+
+// The routes.
+const (
+	RouteNearest     Route = "nearest"
+	RouteNearestOnly Route = "nearest_only"
+	RouteLeaseholder Route = "leaseholder"
+	RouteLocal       Route = "local"
+)
+
+// Call is one request and its result.
+type Call struct {
+	Gateway    NodeIndex
+	Start, End Instant
+	Code       Code   `json:",omitempty"`
+	HTTPStatus int    `json:",omitempty"`
+	Message    string `json:",omitempty"`
+	// Timestamp is the read or commit timestamp, or an error's closed_timestamp or current_timestamp.
+	Timestamp Timestamp
+}
+
+// IsAmbiguous reports whether a write with this result may or may not take effect.
+func (c Call) IsAmbiguous() bool {
+	return c.Code == CodeOutcomeUnknown || c.Code == CodeNoResponse || c.Code == CodeMalformed
+}
+
+// Item is a row of a reply.
+type Item struct {
+	Key       string    `json:"key"`
+	Value     string    `json:"value"`
+	Timestamp Timestamp `json:"timestamp,string"`
+}
+
+// Server is an entry of served_by.
+type Server struct {
+	RangeID int64  `json:"range_id"`
+	NodeID  NodeID `json:"node_id"`
+	Region  string `json:"region"`
+	Role    string `json:"role"`
+}
+
+// Read is a get, one page of a scan, or an export.
+type Read struct {
+	Call
+	Mode      Mode
+	Route     Route
+	Staleness time.Duration `json:",omitempty"`
+	Bound     Timestamp     `json:",omitempty"` // The timestamp or min_timestamp; with ModeCursor, the first page's timestamp.
+	Limit     int           `json:",omitempty"` // Nonzero only in a scan.
+	Keys      []string      // The keys that the reply covers, present or absent, in the order that it must have.
+	Items     []Item
+	ServedBy  []Server
+}
+
+// Write is a put or delete. Its calls are sequential, and share one request_id if there are several.
+type Write struct {
+	Key          string
+	Value        string     // Unique among the key's writes. Empty in a delete.
+	IfTimestamp  *Timestamp `json:",omitempty"`
+	MinTimestamp Timestamp  `json:",omitempty"`
+	MaxTimestamp Timestamp  `json:",omitempty"`
+	// HeldUntil is nonzero if hold_writes prevented a commit before that instant.
+	HeldUntil Instant `json:",omitempty"`
+	Calls     []Call
+	// LocalReadCodes has each node's answer to a route=local read at the commit timestamp, sent after the
+	// acknowledgement. It is empty if the write was not probed.
+	LocalReadCodes []Code `json:",omitempty"`
+}
+
+// IsDelete reports whether the write is a delete.
+func (w *Write) IsDelete() bool { return w.Value == "" }
+
+// Expectation is the availability that the documentation promises during a phase.
+type Expectation struct {
+	IsHealthy bool
+	// ResumeTime, if nonzero, says that 3 s reads continue through the unaffected nodes, and that their writes and
+	// strong reads resume this long after the phase's start.
+	ResumeTime time.Duration
+	// IsCutOff says that the affected nodes are a region without a connection to the others.
+	IsCutOff bool
+	// HasClockStep says that the affected nodes' clocks are wrong.
+	HasClockStep bool
+}
+
+// Phase is a period with one fault, or with none.
+type Phase struct {
+	Expectation
+	Name          string
+	AffectedNodes []NodeIndex
+	Start, End    Instant // The fault is in effect throughout.
+	// DisturbedFrom and RecoveredAt enclose the injection, the fault and the recovery.
+	DisturbedFrom, RecoveredAt Instant
+	RecoveryError              string // Why the cluster had not recovered at the deadline.
+}
+
+// Node is a position in cluster.json.
+type Node struct {
+	Region string
+	IDs    []NodeID // Every ID that it had.
+}
+
+// History is the record of one run.
+type History struct {
+	Retention time.Duration
+	Nodes     []Node
+	Initial   []Item // Every key's first version, in key order. No other keys are written.
+	// Boundaries maps each key that may start a range to an instant before which it did not. Ranges never merge.
+	Boundaries map[string]Instant
+	Reads      []Read
+	Writes     []Write
+	Phases     []Phase
+}

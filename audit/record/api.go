@@ -1,0 +1,161 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+// responseTimeout is above the API's default timeout, so that a running node always answers first.
+const responseTimeout = 7 * time.Second
+
+type rangeInfo struct {
+	Start    string           `json:"start"`
+	Replicas []history.NodeID `json:"replicas"`
+}
+
+type nodeInfo struct {
+	ID             history.NodeID `json:"id"`
+	IsSystemMember bool           `json:"is_system_member"`
+}
+
+// response has the fields that the recorder uses, of all endpoints.
+type response struct {
+	ReadTimestamp history.Timestamp `json:"read_timestamp,string"`
+	Timestamp     history.Timestamp `json:"timestamp,string"`
+	Items         []history.Item    `json:"items"`
+	ServedBy      []history.Server  `json:"served_by"`
+	Cursor        string            `json:"cursor"`
+	Ranges        []rangeInfo       `json:"ranges"`
+	Status        struct {
+		Node nodeInfo `json:"node"`
+	} `json:"status"`
+	System *struct { // Only from the system group's leader.
+		UnderReplicatedCount int `json:"under_replicated_range_count,string"`
+	} `json:"system"`
+	Error struct {
+		Code             history.Code      `json:"code"`
+		Message          string            `json:"message"`
+		ClosedTimestamp  history.Timestamp `json:"closed_timestamp,string"`
+		CurrentTimestamp history.Timestamp `json:"current_timestamp,string"`
+	} `json:"error"`
+}
+
+// jsonObject is the body of a request.
+type jsonObject map[string]any
+
+func formatTimestamp(timestamp history.Timestamp) string {
+	return strconv.FormatInt(int64(timestamp), 10)
+}
+
+func (r *recorder) getNow() history.Instant {
+	return history.Instant(r.startTime.UnixNano()).Add(time.Since(r.startTime))
+}
+
+func (r *recorder) exchangeHTTP(gateway history.NodeIndex, path string, body jsonObject) (status int, content []byte, err error) {
+	method, address := http.MethodGet, "http://"+r.cluster.Nodes[gateway].HTTPAddress+path
+	if body != nil {
+		method = http.MethodPost
+		if content, err = json.Marshal(body); err != nil {
+			return 0, nil, err
+		}
+	}
+	request, err := http.NewRequest(method, address, bytes.NewReader(content))
+	if err != nil {
+		return 0, nil, err
+	}
+	reply, err := r.httpClient.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer reply.Body.Close()
+	content, err = io.ReadAll(reply.Body)
+	return reply.StatusCode, content, err
+}
+
+// sendRequest sends a GET, or a POST if body is not nil.
+func (r *recorder) sendRequest(gateway history.NodeIndex, path string, body jsonObject) (call history.Call, reply response) {
+	call = history.Call{Gateway: gateway, Start: r.getNow()}
+	status, content, err := r.exchangeHTTP(gateway, path, body)
+	call.End, call.HTTPStatus = r.getNow(), status
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	switch {
+	case isNetworkError && networkError.Op == "dial":
+		call.Code, call.Message = history.CodeNotSent, err.Error()
+	case err != nil:
+		call.Code, call.Message = history.CodeNoResponse, err.Error()
+	case json.Unmarshal(content, &reply) != nil || (status == http.StatusOK) != (reply.Error.Code == history.CodeOK):
+		call.Code, call.Message = history.CodeMalformed, string(content)
+	default:
+		call.Code, call.Message = reply.Error.Code, reply.Error.Message
+		call.Timestamp = cmp.Or(reply.ReadTimestamp, reply.Timestamp, reply.Error.ClosedTimestamp, reply.Error.CurrentTimestamp)
+	}
+	return call, reply
+}
+
+func convertToError(call history.Call, subject string) error {
+	if call.Code == history.CodeOK {
+		return nil
+	}
+	return fmt.Errorf("%s on the node at index %d: %s: %s", subject, call.Gateway, call.Code, call.Message)
+}
+
+// sendControl sends a request that is not part of the history.
+func (r *recorder) sendControl(gateway history.NodeIndex, path string, body jsonObject) (response, error) {
+	call, reply := r.sendRequest(gateway, path, body)
+	return reply, convertToError(call, path)
+}
+
+func encodeReadOptions(read *history.Read) url.Values {
+	query := url.Values{"route": {string(read.Route)}}
+	switch read.Mode {
+	case history.ModeStaleness, history.ModeMaxStaleness:
+		query.Set(string(read.Mode), read.Staleness.String())
+	case history.ModeTimestamp, history.ModeMinTimestamp:
+		query.Set(string(read.Mode), formatTimestamp(read.Bound))
+	}
+	return query
+}
+
+// getKeys sends read as a get, records it, and returns it with its result.
+func (r *recorder) getKeys(gateway history.NodeIndex, read history.Read) history.Read {
+	query := encodeReadOptions(&read)
+	query["key"] = read.Keys
+	call, reply := r.sendRequest(gateway, "/v1/get?"+query.Encode(), nil)
+	read.Call, read.Items, read.ServedBy = call, reply.Items, reply.ServedBy
+	r.addRead(read)
+	return read
+}
+
+// sendWrite makes one call for write, and appends it to write.Calls. An empty requestID is left out.
+func (r *recorder) sendWrite(gateway history.NodeIndex, write *history.Write, requestID string) history.Call {
+	path, body := "/v1/delete", jsonObject{"key": write.Key}
+	if !write.IsDelete() {
+		path, body["value"] = "/v1/put", write.Value
+	}
+	if requestID != "" {
+		body["request_id"] = requestID
+	}
+	if write.IfTimestamp != nil {
+		body["if_timestamp"] = formatTimestamp(*write.IfTimestamp)
+	}
+	if write.MinTimestamp != 0 {
+		body["min_timestamp"] = formatTimestamp(write.MinTimestamp)
+	}
+	if write.MaxTimestamp != 0 {
+		body["max_timestamp"] = formatTimestamp(write.MaxTimestamp)
+	}
+	call, _ := r.sendRequest(gateway, path, body)
+	write.Calls = append(write.Calls, call)
+	return call
+}

@@ -1,0 +1,250 @@
+package record
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+const (
+	maxOperationCount = 6000
+	// repeatWindow leaves a margin to the minute for which a request_id is remembered.
+	repeatWindow = 40 * time.Second
+	// heldKeyIndex is written only under hold_writes. The next key is the most popular, and is never split from it.
+	heldKeyIndex = 0
+)
+
+func chooseElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func chooseDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)))
+}
+
+func (r *recorder) chooseNode(random *rand.Rand) history.NodeIndex {
+	return history.NodeIndex(random.IntN(len(r.cluster.Nodes)))
+}
+
+// chooseKeyIndex draws popularity ranks with Zipf exponent 1, and scatters them over the ranges. It never returns heldKeyIndex.
+func chooseKeyIndex(random *rand.Rand) int {
+	const stride = 149
+	rank := int(math.Pow(keyCount, random.Float64())) - 1
+	return 1 + rank*stride%(keyCount-1)
+}
+
+// runLoad starts operations in an open loop, so that a failed node does not slow the others' load.
+func (r *recorder) runLoad(ctx context.Context, random *rand.Rand) {
+	const interval = 5 * time.Millisecond
+	var group sync.WaitGroup
+	defer group.Wait()
+	semaphore := make(chan struct{}, maxOperationCount)
+	for startedCount, start := 0, time.Now(); ctx.Err() == nil; time.Sleep(interval) {
+		for ; float64(startedCount) < time.Since(start).Seconds()*float64(r.config.OperationsPerSecond); startedCount++ {
+			operationRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+			select {
+			case semaphore <- struct{}{}:
+				group.Go(func() {
+					r.runOperation(ctx, operationRandom)
+					<-semaphore
+				})
+			default:
+			}
+		}
+	}
+}
+
+func (r *recorder) runOperation(ctx context.Context, random *rand.Rand) {
+	keyIndex := chooseKeyIndex(random)
+	switch percentile := random.IntN(100); {
+	case percentile < 50:
+		r.getKeys(r.chooseNode(random), r.chooseRead(random, r.keys[keyIndex]))
+	case percentile < 62:
+		keys := []string{r.keys[keyIndex]}
+		for range 1 + random.IntN(5) {
+			if key := r.keys[chooseKeyIndex(random)]; !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+		r.getKeys(r.chooseNode(random), r.chooseRead(random, keys...))
+	case percentile < 68:
+		start := max(0, keyIndex-random.IntN(20))
+		r.scanKeys(ctx, random, start, min(start+1+random.IntN(50), keyCount-1))
+	case percentile < 73:
+		r.writeAfterRead(ctx, random, keyIndex)
+	default:
+		r.runWrite(ctx, random, r.chooseWrite(random, r.keys[keyIndex]))
+	}
+}
+
+func (r *recorder) chooseTimestamp(random *rand.Rand, low, high time.Duration) history.Timestamp {
+	return history.Timestamp(r.getNow().Add(chooseDuration(random, low, high)))
+}
+
+func (r *recorder) chooseRead(random *rand.Rand, keys ...string) history.Read {
+	read := history.Read{Keys: keys, Route: history.RouteNearest}
+	if random.IntN(5) < 2 {
+		read.Route = chooseElement(random, history.RouteNearestOnly, history.RouteLeaseholder, history.RouteLocal)
+	}
+	switch random.IntN(10) {
+	case 0, 1, 2:
+		read.Mode, read.Staleness = history.ModeStaleness, 3*time.Second
+	case 3, 4:
+		read.Mode = history.ModeStrong
+	case 5, 6: // The newest closed timestamp, where a wrong promise shows first.
+		read.Mode, read.Staleness = history.ModeMaxStaleness, chooseElement(random, time.Second, 15*time.Second, 15*time.Second)
+	case 7:
+		read.Mode, read.Bound = history.ModeTimestamp, r.chooseTimestamp(random, -time.Second, 300*time.Millisecond)
+	case 8:
+		read.Mode, read.Bound = history.ModeTimestamp, r.chooseTimestamp(random, -3*retention, 0)
+	default:
+		read.Mode, read.Bound = history.ModeMinTimestamp, r.chooseTimestamp(random, -2*time.Second, 0)
+	}
+	return read
+}
+
+// scanKeys reads the keys at the indexes [start, end) in small pages. Each page goes through a random node.
+func (r *recorder) scanKeys(ctx context.Context, random *rand.Rand, start, end int) {
+	if start == end {
+		return
+	}
+	read := r.chooseRead(random)
+	read.Limit = 3 + random.IntN(20)
+	query := encodeReadOptions(&read)
+	query.Set("start", r.keys[start])
+	query.Set("end", r.keys[end])
+	query.Set("limit", strconv.Itoa(read.Limit))
+	for remainingKeys := r.keys[start:end]; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, time.Second)) {
+		call, reply := r.sendRequest(r.chooseNode(random), "/v1/scan?"+query.Encode(), nil)
+		coveredCount := len(remainingKeys)
+		if reply.Cursor != "" {
+			coveredCount = 0
+			if len(reply.Items) > 0 {
+				coveredCount = slices.Index(remainingKeys, reply.Items[len(reply.Items)-1].Key) + 1
+			}
+		}
+		read.Call, read.Items, read.ServedBy = call, reply.Items, reply.ServedBy
+		read.Keys, remainingKeys = remainingKeys[:coveredCount], remainingKeys[coveredCount:]
+		r.addRead(read)
+		if reply.Cursor == "" {
+			return
+		}
+		if read.Mode != history.ModeCursor {
+			read.Mode, read.Bound = history.ModeCursor, call.Timestamp
+		}
+		query.Set("cursor", reply.Cursor)
+	}
+}
+
+func (r *recorder) createPut(key string) history.Write {
+	return history.Write{Key: key, Value: fmt.Sprintf("value-%d", r.writeCount.Add(1))}
+}
+
+// writeAfterRead reads one key ahead of the leaseholder's clock and then writes the next, which P3 must move above the read.
+func (r *recorder) writeAfterRead(ctx context.Context, random *rand.Rand, keyIndex int) {
+	r.getKeys(r.chooseNode(random), history.Read{
+		Keys: r.keys[keyIndex-1 : keyIndex], Route: history.RouteLeaseholder,
+		Mode: history.ModeTimestamp, Bound: r.chooseTimestamp(random, 0, 400*time.Millisecond),
+	})
+	r.runWrite(ctx, random, r.createPut(r.keys[keyIndex]))
+}
+
+func (r *recorder) chooseWrite(random *rand.Rand, key string) history.Write {
+	write := r.createPut(key)
+	if random.IntN(6) == 0 {
+		write.Value = ""
+	}
+	switch random.IntN(8) {
+	case 0, 1:
+		current := r.getKeys(r.chooseNode(random), history.Read{Keys: []string{key}, Route: history.RouteNearest, Mode: history.ModeStrong})
+		write.IfTimestamp = new(history.Timestamp)
+		if len(current.Items) > 0 {
+			*write.IfTimestamp = current.Items[0].Timestamp
+		}
+	case 2:
+		write.MinTimestamp = r.chooseTimestamp(random, -100*time.Millisecond, 700*time.Millisecond)
+	case 3:
+		write.MaxTimestamp = r.chooseTimestamp(random, -100*time.Millisecond, 500*time.Millisecond)
+	}
+	return write
+}
+
+// runWrite sends write, reads it back, and may repeat it under its request_id.
+func (r *recorder) runWrite(ctx context.Context, random *rand.Rand, write history.Write) {
+	defer func() { r.addWrite(write) }()
+	requestID := ""
+	if write.IsDelete() || random.IntN(2) == 0 {
+		requestID = strconv.FormatUint(random.Uint64(), 36)
+	}
+	call := r.sendWrite(r.chooseNode(random), &write, requestID)
+	if call.Code == history.CodeOK {
+		r.readBack(random, &write, call.Timestamp)
+	}
+	if requestID == "" || call.Code == history.CodeNotSent {
+		return
+	}
+	isSettled := func(call history.Call) bool {
+		return call.Code == history.CodeOK || call.Code == history.CodeConditionFailed
+	}
+	deadline := call.Start.Add(repeatWindow)
+	if call.IsAmbiguous() {
+		for !isSettled(call) && call.Code != history.CodeTimestampRefused && r.getNow() < deadline {
+			sleepFor(ctx, chooseDuration(random, 0, time.Second))
+			call = r.sendWrite(r.chooseNode(random), &write, requestID)
+		}
+	}
+	if (isSettled(call) || call.Code == history.CodeTimestampRefused) && random.IntN(3) == 0 {
+		sleepFor(ctx, chooseDuration(random, 0, repeatWindow/2))
+		if r.getNow() < deadline {
+			r.sendWrite(r.chooseNode(random), &write, requestID)
+		}
+	}
+}
+
+// readBack follows some acknowledgements with a read at or above committedAt, or with one on every node's own replica.
+func (r *recorder) readBack(random *rand.Rand, write *history.Write, committedAt history.Timestamp) {
+	read := history.Read{Keys: []string{write.Key}, Route: history.RouteNearest, Bound: committedAt}
+	switch choice := random.IntN(8); {
+	case choice < 3:
+		read.Mode = chooseElement(random, history.ModeMinTimestamp, history.ModeTimestamp, history.ModeStrong)
+		r.getKeys(r.chooseNode(random), read)
+	case choice == 3 && r.isProbing.Load():
+		read.Mode, read.Route = history.ModeTimestamp, history.RouteLocal
+		codes := make([]history.Code, len(r.cluster.Nodes))
+		var group sync.WaitGroup
+		for _, index := range r.listAllNodes() {
+			group.Go(func() { codes[index] = r.getKeys(index, read).Code })
+		}
+		group.Wait()
+		if r.isProbing.Load() {
+			write.LocalReadCodes = codes
+		}
+	}
+}
+
+// runAdministration transfers leases and splits ranges. Faults make many of its requests fail, which is no violation.
+func (r *recorder) runAdministration(ctx context.Context, random *rand.Rand) {
+	for ; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, 400*time.Millisecond)) {
+		gateway := r.chooseNode(random)
+		r.administrationMutex.Lock()
+		if random.IntN(5) == 0 {
+			key := r.keys[heldKeyIndex+2+random.IntN(keyCount-2)]
+			r.addBoundary(key, r.getNow())
+			r.sendRequest(gateway, "/v1/admin/split", jsonObject{"key": key})
+		} else {
+			key := r.keys[chooseKeyIndex(random)]
+			if _, reply := r.sendRequest(gateway, "/v1/ranges?key="+key, nil); len(reply.Ranges) > 0 {
+				target := chooseElement(random, reply.Ranges[0].Replicas...)
+				r.sendRequest(gateway, "/v1/admin/transfer-lease", jsonObject{"key": key, "node_id": target})
+			}
+		}
+		r.administrationMutex.Unlock()
+	}
+}

@@ -1,0 +1,155 @@
+// Package record runs `tidemark demo` under load and faults, and records what its clients see.
+// It uses only the documented commands, files and HTTP API.
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+const (
+	keyCount          = 480
+	initialRangeCount = 12
+	retention         = 20 * time.Second
+)
+
+// Config describes a run.
+type Config struct {
+	Binary              string
+	OutputDirectory     string        // Receives the demo's data and logs.
+	Duration            time.Duration // No fault starts after it.
+	Seed                uint64
+	NodeCount           int
+	OperationsPerSecond int
+	FaultFilter         string // Only faults whose names contain it are injected.
+	Progress            io.Writer
+}
+
+type recorder struct {
+	config     Config
+	cluster    *cluster
+	httpClient *http.Client
+	startTime  time.Time
+	keys       []string // Sorted.
+
+	writeCount atomic.Int64
+	// isProbing is set while no fault can take an applied write away from a replica.
+	isProbing atomic.Bool
+	// administrationMutex is held during each split and lease transfer.
+	administrationMutex sync.Mutex
+
+	mutex   sync.Mutex // Guards history.
+	history history.History
+}
+
+// RunCluster starts a cluster, runs the load and the faults, and stops the cluster.
+// It returns a history whenever the load has started, also together with an error.
+func RunCluster(ctx context.Context, config Config) (_ *history.History, err error) {
+	schedule := selectFaults(config.FaultFilter)
+	if len(schedule) == 0 {
+		return nil, fmt.Errorf("no fault's name contains %q", config.FaultFilter)
+	}
+	c, err := startCluster(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, c.stopAll()) }()
+	r := &recorder{
+		config: config, cluster: c, startTime: time.Now(),
+		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxOperationCount}},
+		history:    history.History{Retention: retention, Boundaries: map[string]history.Instant{}},
+	}
+	if err := r.recordInitialState(ctx); err != nil {
+		return nil, err
+	}
+
+	loadContext, stopLoad := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for i, run := range []func(context.Context, *rand.Rand){r.runLoad, r.runAdministration, r.runExports} {
+		group.Go(func() { run(loadContext, rand.New(rand.NewPCG(config.Seed, uint64(i+1)))) })
+	}
+	err = r.runFaults(ctx, rand.New(rand.NewPCG(config.Seed, 0)), schedule)
+	stopLoad()
+	group.Wait()
+	if err == nil {
+		err = r.verifyIdleCluster(ctx)
+	}
+	return &r.history, err
+}
+
+func (r *recorder) recordInitialState(ctx context.Context) error {
+	reply, err := r.sendControl(0, "/v1/scan?prefix=shipment/", nil)
+	if err != nil {
+		return err
+	}
+	if len(reply.Items) != keyCount {
+		return fmt.Errorf("the demo has %d keys; expected %d", len(reply.Items), keyCount)
+	}
+	r.history.Initial = reply.Items
+	for _, item := range reply.Items {
+		r.keys = append(r.keys, item.Key)
+	}
+	for _, n := range r.cluster.Nodes {
+		r.history.Nodes = append(r.history.Nodes, history.Node{Region: n.Region})
+	}
+	return waitUntil(ctx, r.verifyRecovered)
+}
+
+func (r *recorder) addRead(read history.Read) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Reads = append(r.history.Reads, read)
+}
+
+func (r *recorder) addWrite(write history.Write) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Writes = append(r.history.Writes, write)
+}
+
+// addBoundary records that key did not start a range before notBefore, unless it is a known boundary.
+func (r *recorder) addBoundary(key string, notBefore history.Instant) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, isKnown := r.history.Boundaries[key]; !isKnown {
+		r.history.Boundaries[key] = notBefore
+	}
+}
+
+func (r *recorder) addNodeID(index history.NodeIndex, id history.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if n := &r.history.Nodes[index]; !slices.Contains(n.IDs, id) {
+		n.IDs = append(n.IDs, id)
+	}
+}
+
+func (r *recorder) addPhase(phase history.Phase) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.Phases = append(r.history.Phases, phase)
+}
+
+// listNodes returns the indexes of the nodes that match.
+func (r *recorder) listNodes(isMatch func(history.NodeIndex) bool) (indexes []history.NodeIndex) {
+	for index := range history.NodeIndex(len(r.cluster.Nodes)) {
+		if isMatch(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func (r *recorder) listAllNodes() []history.NodeIndex {
+	return r.listNodes(func(history.NodeIndex) bool { return true })
+}

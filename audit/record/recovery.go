@@ -1,0 +1,112 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+const (
+	replicaCount = 3
+	// followerStaleness is the age at which every replica must serve reads.
+	followerStaleness = 3 * time.Second
+)
+
+// listRangeKeys returns the first key of each range, and records the boundaries that the audit did not request.
+func (r *recorder) listRangeKeys() (keys []string, err error) {
+	reply, err := r.sendControl(0, "/v1/ranges", nil)
+	for _, info := range reply.Ranges {
+		r.addBoundary(info.Start, 0)
+		keys = append(keys, max(info.Start, r.keys[0]))
+	}
+	return keys, err
+}
+
+func (r *recorder) verifyNodesReady() error {
+	hasSystemLeader := false
+	for _, index := range r.listAllNodes() {
+		if status, content, err := r.exchangeHTTP(index, "/readyz", nil); status != http.StatusOK {
+			return errors.Join(fmt.Errorf("/readyz on the node at index %d returned %d %q", index, status, content), err)
+		}
+		reply, err := r.sendControl(index, "/v1/status/node", nil)
+		if err != nil {
+			return err
+		}
+		r.addNodeID(index, reply.Status.Node.ID)
+		if reply.System != nil && reply.System.UnderReplicatedCount > 0 {
+			return fmt.Errorf("%d ranges are under-replicated", reply.System.UnderReplicatedCount)
+		}
+		hasSystemLeader = hasSystemLeader || reply.System != nil
+	}
+	if !hasSystemLeader {
+		return errors.New("the system group has no leader")
+	}
+	return nil
+}
+
+// verifyRecovered succeeds if all nodes are ready, and every range serves a strong read and, on all replicas, a 3 s read.
+func (r *recorder) verifyRecovered() error {
+	if err := r.verifyNodesReady(); err != nil {
+		return err
+	}
+	keys, err := r.listRangeKeys()
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		read := history.Read{Keys: []string{key}, Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
+		servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.getKeys(index, read).Code == history.CodeOK })
+		if len(servingNodes) < replicaCount {
+			return fmt.Errorf("only the nodes at the indexes %v serve a 3 s read of %s", servingNodes, key)
+		}
+	}
+	read := r.getKeys(0, history.Read{Keys: r.keys, Route: history.RouteNearest, Mode: history.ModeStrong})
+	return convertToError(read.Call, "a strong read of all keys")
+}
+
+// recordRecovery waits for verify to succeed, and completes phase with the result.
+func (r *recorder) recordRecovery(ctx context.Context, phase history.Phase, verify func() error) error {
+	err := waitUntil(ctx, verify)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	phase.RecoveredAt = r.getNow()
+	if err != nil {
+		phase.RecoveryError = err.Error()
+	}
+	r.addPhase(phase)
+	fmt.Fprintf(r.config.Progress, "%s  %-36s nodes at %v, recovery %s\n", time.Unix(0, int64(phase.Start)).UTC().Format("15:04:05.000"),
+		phase.Name, phase.AffectedNodes, time.Duration(phase.RecoveredAt-phase.End).Round(100*time.Millisecond))
+	return err
+}
+
+// verifyIdleCluster requires that replicas keep serving without writes, and that every range then takes a write.
+func (r *recorder) verifyIdleCluster(ctx context.Context) error {
+	phase := history.Phase{Name: "no load", Start: r.getNow()}
+	sleepFor(ctx, followerStaleness+time.Second)
+	phase.End = r.getNow()
+	if err := r.recordRecovery(ctx, phase, r.verifyRecovered); err != nil {
+		return err
+	}
+	phase = history.Phase{Name: "a write to every range", Start: r.getNow(), End: r.getNow()}
+	return r.recordRecovery(ctx, phase, func() error {
+		keys, err := r.listRangeKeys()
+		errs := make(chan error, len(keys))
+		for _, key := range keys {
+			go func() {
+				write := r.createPut(key)
+				call := r.sendWrite(0, &write, "")
+				r.addWrite(write)
+				errs <- convertToError(call, "a put of "+key)
+			}()
+		}
+		for range keys {
+			err = errors.Join(err, <-errs)
+		}
+		return errors.Join(err, r.verifyRecovered())
+	})
+}
