@@ -176,6 +176,7 @@ var defects = []struct {
 	{"routes", "local", func(h *record) { h.Reads[strongRead].Route = history.RouteLocal }},
 	{"routes", "nearest_only", func(h *record) { h.Reads[strongRead].Route = history.RouteNearestOnly }},
 	{"routes", "leaseholder", func(h *record) { h.Reads[staleRead].Route = history.RouteLeaseholder }},
+	{"routes", "strong", func(h *record) { h.Reads[strongRead].ServedBy[0] = follower }},
 	{"routes", "wrong region", func(h *record) { h.Reads[strongRead].ServedBy[0].Region = "east" }},
 	{"error codes", "wrong status", func(h *record) { h.Writes[refusedPut].Calls[0].HTTPStatus = http.StatusInternalServerError }},
 	{"error codes", "ambiguous read", func(h *record) { h.Reads[strongRead].Call = createFailure(8000, history.CodeOutcomeUnknown) }},

@@ -142,7 +142,9 @@ func (m *model) isOnRoute(read *history.Read, server history.Server) bool {
 	if index < 0 || m.Nodes[index].Region != server.Region {
 		return false
 	}
-	needsLeaseholder := read.Route == history.RouteLeaseholder || read.Mode == history.ModeStrong
+	// A strong read of several ranges takes two rounds, and a node can lose its lease between them.
+	isSingleRound := read.Limit == 0 && len(read.ServedBy) == 1
+	needsLeaseholder := read.Route == history.RouteLeaseholder || read.Mode == history.ModeStrong && isSingleRound
 	if server.Role != roleLeaseholder && (needsLeaseholder || server.Role != roleFollower) {
 		return false
 	}

@@ -84,8 +84,15 @@ func (r *recorder) runOperation(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// chooseTimestamp draws an offset from now in [low, high). A future timestamp advances a leaseholder's clock, which
+// could hide a missing floor, so every other period has none.
 func (r *recorder) chooseTimestamp(random *rand.Rand, low, high time.Duration) history.Timestamp {
-	return history.Timestamp(r.getNow().Add(chooseDuration(random, low, high)))
+	const period = 23 * time.Second
+	offset := chooseDuration(random, low, high)
+	if time.Since(r.startTime)/period%2 == 1 {
+		offset = min(offset, 0)
+	}
+	return history.Timestamp(r.getNow().Add(offset))
 }
 
 func (r *recorder) chooseRead(random *rand.Rand, keys ...string) history.Read {
