@@ -14,12 +14,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/workload"
 )
 
+// loadConcurrency is enough without injected delay. The default overloads the compactions of a node with little memory.
+const loadConcurrency = 16
+
 func (s *session) getClient() *client.Client { return s.connections[s.interfaces[0]].GetClient() }
 
 // loadKeys returns when reads at the benchmark's staleness see the keys.
 func (s *session) loadKeys(ctx context.Context, keys sample.KeyShape, keyCount, valueBytes int) error {
 	start := time.Now()
-	load := sample.Load{Shape: keys, KeyCount: keyCount, ValueBytes: valueBytes}
+	load := sample.Load{Shape: keys, KeyCount: keyCount, ValueBytes: valueBytes, Concurrency: loadConcurrency}
 	if err := load.Run(ctx, sample.NewPutRows(s.getClient())); err != nil {
 		return err
 	}
