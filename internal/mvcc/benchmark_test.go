@@ -286,3 +286,12 @@ func BenchmarkReplaceLargeSpan(b *testing.B) {
 	}
 	b.ReportMetric(float64(store.GetCacheStats().RowCount), "cached-rows")
 }
+
+// BenchmarkQueue appends a key, scans for the first one and deletes it, after 50,000 such steps.
+func BenchmarkQueue(b *testing.B) {
+	store := newCachedStore(b, openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20), 64<<20)
+	queue := newKeyQueue(b, store, 50_000)
+	for b.Loop() {
+		queue.advance(b)
+	}
+}

@@ -13,10 +13,10 @@ import (
 const (
 	// maxFillVersionCount bounds the versions loaded for one key. Later writes add to them without limit.
 	maxFillVersionCount = 16
-	// A run fill stops after this many keys, bytes or deleted keys.
+	// A run fill stops after this many keys, bytes or deleted keys. That also bounds what a new key costs the next scan.
 	maxRunKeyCount     = 256
 	maxRunFillBytes    = 256 << 10
-	maxRunDeletedCount = 1 << 16
+	maxRunDeletedCount = 512
 	// cachedRowSampleInterval is how often, in keys, the read-ahead of a point read checks that it is useful.
 	cachedRowSampleInterval = 16
 	// maxRunFillCount bounds the run fills in progress, and with it their cost to each write.

@@ -30,6 +30,7 @@ type cachedRead struct {
 
 	remainingRunFills int
 	missCount         int
+	hasFilledRun      bool
 	// cursor is opened by the first miss, after the cache's commitCount had the value viewCount.
 	cursor    *cursor
 	viewCount uint64
@@ -187,8 +188,12 @@ func (r *cachedRead) fillRow(key []byte) (visible version, isLoaded bool) {
 func (r *cachedRead) scanSpan(span meta.Span, output *scanOutput) {
 	for r.err == nil && span.EndsAfter(span.Start) {
 		found, isCovered := r.findRun(span.Start)
-		if !isCovered && r.isScanAdmitted() && r.fillRun(span, runLimits{keyCount: r.getRunKeyLimit(output), deletedCount: maxRunDeletedCount}) {
-			continue
+		for !isCovered && r.isScanAdmitted() && r.fillRun(span, runLimits{keyCount: r.getRunKeyLimit(output), deletedCount: maxRunDeletedCount}) {
+			r.hasFilledRun = true
+			// A run of deleted keys costs no more than skipping them in the engine, and takes almost no memory.
+			if found, isCovered = r.findRun(span.Start); isCovered && found.getKeyCount() == 0 {
+				r.remainingRunFills++
+			}
 		}
 		if !isCovered || !found.isValidAt(r.at) || r.missCount >= maxScanMissCount {
 			r.cache.engineReadCount.Add(1)
@@ -204,8 +209,7 @@ func (r *cachedRead) scanSpan(span meta.Span, output *scanOutput) {
 
 // isScanAdmitted reports whether the scan may load runs. One that has loaded a run may continue.
 func (r *cachedRead) isScanAdmitted() bool {
-	return r.cache.isWarming.Load() || r.remainingRunFills < maxRunFillsPerRead ||
-		r.cache.uncoveredScanCount.Add(1)%scanAdmissionInterval == 0
+	return r.cache.isWarming.Load() || r.hasFilledRun || r.cache.uncoveredScanCount.Add(1)%scanAdmissionInterval == 0
 }
 
 func (r *cachedRead) getRunKeyLimit(output *scanOutput) int {

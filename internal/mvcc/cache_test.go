@@ -250,7 +250,7 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 	}), 0)
 	requireEqual(t, len(scanAll(t, store, 2)), 10)
 	found, _ := store.cache.runs.findRun(store.cache.runs.current, nil)
-	requireEqual(t, found.getKeyCount(), 10)
+	requireEqual(t, found.getKeyCount(), 0)
 	requireEqual(t, len(scanAll(t, store, 1)), 1000)
 }
 
@@ -269,6 +269,43 @@ func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 			requireRows(t, getKey(t, store, formatKey(index), 2), getKey(t, NewStore(store.storage), formatKey(index), 2))
 		}
 	}), 0)
+}
+
+// keyQueue is a queue of one element, whose consumer scans from the start of the keyspace.
+type keyQueue struct {
+	store     *Store
+	batch     *Batch
+	nextIndex int
+}
+
+func newKeyQueue(t reporter, store *Store, deletedCount int) *keyQueue {
+	queue := &keyQueue{store: store, batch: store.NewBatch(), nextIndex: deletedCount}
+	for index := range deletedCount {
+		queue.batch.Put(formatKey(index), nil, 1)
+		queue.batch.Delete(formatKey(index), 2)
+	}
+	requireNoError(t, queue.batch.Commit())
+	return queue
+}
+
+func (q *keyQueue) advance(t reporter) {
+	key, now := formatKey(q.nextIndex), hlc.Timestamp(2*q.nextIndex)
+	q.batch.Put(key, nil, now)
+	requireNoError(t, q.batch.Commit())
+	requireRows(t, scanAll(t, q.store, now), rowList{{string(key), "", now}})
+	q.batch.Delete(key, now+1)
+	q.nextIndex++
+}
+
+func TestAppendAfterADeletedSpanReloadsOnlyItsEnd(t *testing.T) {
+	storage := &countingEngine{Engine: memengine.New()}
+	queue := newKeyQueue(t, newCachedStore(t, storage, 1<<20), 20_000)
+	queue.advance(t)
+	storage.moveCount = 0
+	queue.advance(t)
+	if storage.moveCount > 1000 {
+		t.Fatalf("the iterators moved %d times", storage.moveCount)
+	}
 }
 
 func TestHotKeysSurviveEviction(t *testing.T) {

@@ -116,6 +116,11 @@ func (i countingIterator) Next() bool {
 	return i.Iterator.Next()
 }
 
+func (i countingIterator) NextPrefix() bool {
+	i.counts.moveCount++
+	return i.Iterator.NextPrefix()
+}
+
 func (i countingIterator) SeekGE(key []byte) bool {
 	i.counts.moveCount++
 	return i.Iterator.SeekGE(key)
