@@ -34,6 +34,8 @@ type Batch struct {
 type write struct {
 	key []byte
 	version
+	// isNewest is true if the key is known to have no version at or above this one.
+	isNewest bool
 }
 
 // NewBatch returns an empty batch, which can be reused after each Commit.
@@ -41,23 +43,29 @@ func (s *Store) NewBatch() *Batch { return &Batch{store: s, inner: s.storage.New
 
 // Put adds a version of key. Repeating it has no further effect.
 func (b *Batch) Put(key, value []byte, at hlc.Timestamp) {
-	b.addWrite(key, version{timestamp: at, value: value})
+	b.addWrite(write{key: key, version: version{timestamp: at, value: value}})
+}
+
+// PutNewest is Put for a caller that knows key to have no version at or above at, in the engine or in this batch.
+// That lets a cache with free memory hold the key without reading the engine.
+func (b *Batch) PutNewest(key, value []byte, at hlc.Timestamp) {
+	b.addWrite(write{key: key, version: version{timestamp: at, value: value}, isNewest: true})
 }
 
 // Delete adds a tombstone of key. Repeating it has no further effect.
 func (b *Batch) Delete(key []byte, at hlc.Timestamp) {
-	b.addWrite(key, version{timestamp: at, isTombstone: true})
+	b.addWrite(write{key: key, version: version{timestamp: at, isTombstone: true}})
 }
 
-func (b *Batch) addWrite(key []byte, v version) {
-	if v.timestamp <= 0 {
-		panic(fmt.Sprintf("mvcc: write to key %q at timestamp %d, which is not positive", key, v.timestamp))
+func (b *Batch) addWrite(w write) {
+	if w.timestamp <= 0 {
+		panic(fmt.Sprintf("mvcc: write to key %q at timestamp %d, which is not positive", w.key, w.timestamp))
 	}
-	b.setVersion(key, v)
+	b.setVersion(w.key, w.version)
 	start := len(b.writeBuffer)
-	b.writeBuffer = append(append(b.writeBuffer, key...), v.value...)
-	key, v.value = b.writeBuffer[start:][:len(key)], b.writeBuffer[start+len(key):]
-	b.writes = append(b.writes, write{key, v})
+	b.writeBuffer = append(append(b.writeBuffer, w.key...), w.value...)
+	w.key, w.value = b.writeBuffer[start:][:len(w.key)], b.writeBuffer[start+len(w.key):]
+	b.writes = append(b.writes, w)
 }
 
 func (b *Batch) setVersion(key []byte, v version) {
@@ -83,7 +91,7 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 	}
 	var versions []write
 	for c.seekKey(span.Start); c.isValid && len(versions) <= maxPointDeleteCount; c.nextVersion() {
-		versions = append(versions, write{cloneKey(c.key), version{timestamp: c.timestamp}})
+		versions = append(versions, write{key: cloneKey(c.key), version: version{timestamp: c.timestamp}})
 	}
 	if b.store.cache != nil {
 		for c.seekKey(span.Start); c.isValid; c.nextKey() {

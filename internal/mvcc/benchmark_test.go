@@ -173,7 +173,7 @@ func BenchmarkCacheWrite(b *testing.B) {
 	applyWrites := func(writes []write) {
 		for offset := range writes {
 			now, index = now.Add(writeInterval), index+1
-			writes[offset] = write{zipf.getKey(index), version{timestamp: now, value: value}}
+			writes[offset] = write{key: zipf.getKey(index), version: version{timestamp: now, value: value}}
 		}
 		store.cache.applyCommit(writes, nil, &cacheChanges{})
 	}

@@ -34,7 +34,7 @@ type cache struct {
 	// evictionBytes is the ring occupancy at which eviction starts. The rest is reserved for relocation,
 	// and for allocations while pinned readers delay the reuse of freed memory.
 	evictionBytes, evictionStepBytes, maxRecordBytes int
-	// isWarming is true until the ring first fills, and makes misses load their neighbours too.
+	// isWarming is true until the ring first fills, and makes misses load their neighbours, and writes add rows.
 	isWarming atomic.Bool
 	_         [128]byte // keeps the writer's fields out of the readers' cache lines
 
@@ -125,14 +125,15 @@ func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *
 		}
 		c.table.prefetchRows(hashes[:len(group)], c.ring.GetTail())
 		for index := range group {
-			c.applyWriteLocked(hashes[index], &group[index])
+			// An Import in the same batch may have added a newer version.
+			c.applyWriteLocked(hashes[index], &group[index], group[index].isNewest && len(replacedSpans) == 0)
 		}
 	}
 }
 
-// applyWriteLocked extends the key's row, if it has one. A key without a row gets none, because the engine
-// may hold newer versions, and because data that nobody reads should not evict data that is read.
-func (c *cache) applyWriteLocked(hash keyHash, w *write) {
+// applyWriteLocked extends the key's row, if it has one. A key without a row gets one only if the engine holds no
+// newer version, and only until the ring first fills: data that nobody reads should not evict data that is read.
+func (c *cache) applyWriteLocked(hash keyHash, w *write, isNewest bool) {
 	c.noteChangeLocked(hash)
 	slot, address := c.table.findRow(hash, w.key, c.ring.GetTail())
 	if slot != nil {
@@ -152,6 +153,9 @@ func (c *cache) applyWriteLocked(hash keyHash, w *write) {
 	if !w.isTombstone {
 		c.noteNewKeyLocked(w.key)
 	}
+	if isNewest && c.isWarming.Load() {
+		c.addRowLocked(hash, w.key, []version{w.version})
+	}
 }
 
 func (c *cache) noteChangeLocked(hash keyHash) {
@@ -160,15 +164,19 @@ func (c *cache) noteChangeLocked(hash keyHash) {
 
 // fillRowLocked adds a row from versions, newest first, that were read after commitCount had the value viewCount.
 func (c *cache) fillRowLocked(hash keyHash, key []byte, versions []version, viewCount uint64) {
-	if c.table.isCrowded(c.rowCount) {
-		c.clearLocked()
-		c.table.expand()
-	}
 	if max(c.lastChanges[hash%changeStripeCount], c.lastClear) > viewCount {
 		return
 	}
-	if slot, _ := c.table.findRow(hash, key, c.ring.GetTail()); slot != nil {
-		return
+	if slot, _ := c.table.findRow(hash, key, c.ring.GetTail()); slot == nil {
+		c.addRowLocked(hash, key, versions)
+	}
+}
+
+// addRowLocked adds the row of a key that has none, from its newest versions, newest first.
+func (c *cache) addRowLocked(hash keyHash, key []byte, versions []version) {
+	if c.table.isCrowded(c.rowCount) {
+		c.clearLocked()
+		c.table.expand()
 	}
 	var address ring.Address // zero after a failure, which starts a shorter row
 	for _, v := range slices.Backward(versions) {

@@ -308,6 +308,23 @@ func TestAppendAfterADeletedSpanReloadsOnlyItsEnd(t *testing.T) {
 	}
 }
 
+func TestWrittenKeysAreCachedUntilTheCacheFills(t *testing.T) {
+	store := newCachedStore(t, memengine.New(), 1<<20)
+	batch := store.NewBatch()
+	isCachedAfterWrite := func(index int) bool {
+		batch.PutNewest(formatKey(index), []byte("value"), 1)
+		requireNoError(t, batch.Commit())
+		return countEngineReads(store, func() {
+			requireRows(t, getKey(t, store, formatKey(index), 1), rowList{{string(formatKey(index)), "value", 1}})
+		}) == 0
+	}
+	requireEqual(t, isCachedAfterWrite(0), true)
+	for index := range 1000 {
+		batch.PutNewest(formatKey(1+index), make([]byte, 1024), 1)
+	}
+	requireEqual(t, isCachedAfterWrite(1001), false)
+}
+
 func TestHotKeysSurviveEviction(t *testing.T) {
 	store := newCachedStore(t, memengine.New(), 1<<20)
 	const keyCount, hotKeyCount = 30_000, 100

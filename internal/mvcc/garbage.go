@@ -90,7 +90,7 @@ func (g *Garbage) addVersion(key []byte, v version, startTimestamp hlc.Timestamp
 	}
 	g.Bytes += GetVersionSize(key, v.value)
 	v.value = nil
-	g.versions = append(g.versions, write{key, v})
+	g.versions = append(g.versions, write{key: key, version: v})
 	return true
 }
 

@@ -103,13 +103,13 @@ func (m *storeMachine) drawReadTimestamp(t *rapid.T) hlc.Timestamp {
 	return max(m.threshold, m.now+1-hlc.Timestamp(rapid.Int64Range(0, int64(m.now)+1).Draw(t, "age")))
 }
 
-func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp) {
+func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp, put func(key, value []byte, at hlc.Timestamp)) {
 	v := version{timestamp: at, isTombstone: rapid.IntRange(0, 3).Draw(t, "kind") == 3}
 	if v.isTombstone {
 		m.batch.Delete(key, at)
 	} else {
 		v.value = bytes.Repeat(fmt.Append(nil, at), rapid.IntRange(0, 40).Draw(t, "repeatCount"))
-		m.batch.Put(key, v.value, at)
+		put(key, v.value, at)
 	}
 	m.pending[versionID{string(key), at}] = v
 }
@@ -117,7 +117,7 @@ func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp) {
 func (m *storeMachine) WriteKeys(t *rapid.T) {
 	for _, key := range rapid.SliceOfN(keyGenerator, 1, 10).Draw(t, "keys") {
 		m.now++
-		m.addWrite(t, key, m.now)
+		m.addWrite(t, key, m.now, m.batch.PutNewest)
 	}
 	if rapid.Bool().Draw(t, "commits") {
 		m.Commit(t)
@@ -128,12 +128,12 @@ func (m *storeMachine) OverwriteKey(t *rapid.T) {
 	key := keyGenerator.Draw(t, "key")
 	for range rapid.IntRange(1, 4*maxStepCount).Draw(t, "versionCount") {
 		m.now++
-		m.addWrite(t, key, m.now)
+		m.addWrite(t, key, m.now, m.batch.PutNewest)
 	}
 }
 
 func (m *storeMachine) ReplayOlderWrite(t *rapid.T) {
-	m.addWrite(t, keyGenerator.Draw(t, "key"), max(1, m.now-hlc.Timestamp(rapid.IntRange(0, 50).Draw(t, "age"))))
+	m.addWrite(t, keyGenerator.Draw(t, "key"), max(1, m.now-hlc.Timestamp(rapid.IntRange(0, 50).Draw(t, "age"))), m.batch.Put)
 }
 
 func (m *storeMachine) Commit(t *rapid.T) {

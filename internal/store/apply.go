@@ -15,13 +15,17 @@ import (
 type applyBatch struct {
 	*mvcc.Batch
 	data *mvcc.Store
+	// mayBeReplay is true if the engine may hold the entry being applied, and later ones, from before a restart.
+	mayBeReplay bool
 }
 
 func (b *applyBatch) WriteVersion(write *replica.StampedWrite) int64 {
 	if write.IsDelete {
 		b.Delete(write.Key, write.Timestamp)
-	} else {
+	} else if b.mayBeReplay {
 		b.Put(write.Key, write.Value, write.Timestamp)
+	} else {
+		b.PutNewest(write.Key, write.Value, write.Timestamp)
 	}
 	return mvcc.GetVersionSize(write.Key, write.Value)
 }
@@ -72,6 +76,7 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 	if err := replica.DecodeEntry(entry, command); err != nil {
 		return err
 	}
+	p.batch.mayBeReplay = meta.LogIndex(entry.Index) <= r.lastRecoveredIndex
 	previous := r.state.GetInfo()
 	previousEpoch := r.state.Lease.Holder.Epoch
 	if err := r.machine.Apply(meta.Term(entry.Term), command, &p.batch, effect); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -38,6 +39,7 @@ func (s *Store) recover() error {
 	}
 	s.commitBatch()
 	s.replicas.visitAll(func(r *localReplica) {
+		r.lastRecoveredIndex = r.group.Log.GetLastIndex()
 		r.publishView()
 		r.resumeMaintenance()
 	})
@@ -50,7 +52,9 @@ func (s *Store) loadReplica(_, value []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	return s.addReplica(id, &replica.Machine{State: state}).group.Append(hardState, nil)
+	r := s.addReplica(id, &replica.Machine{State: state})
+	r.lastRecoveredIndex = math.MaxUint64 // until the log has been replayed
+	return r.group.Append(hardState, nil)
 }
 
 func (s *Store) loadRequests(key, value []byte) error {

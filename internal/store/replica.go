@@ -34,6 +34,8 @@ type localReplica struct {
 	// followed is the peer whose stream history follows, or nil.
 	followed *peer
 
+	// lastRecoveredIndex bounds the entries whose writes the engine may have held when the store opened.
+	lastRecoveredIndex meta.LogIndex
 	// compactableIndex is what the leader knows all replicas to have applied.
 	compactableIndex meta.LogIndex
 	// firstUncollected is about the oldest write that garbage collection has not examined, or zero.
