@@ -34,14 +34,15 @@ type connection struct {
 	largeReads largeReadQueue
 
 	// Used only by the connection's goroutine.
-	reader         *dataprotocol.FrameReader
-	inline         responder
-	request        dataprotocol.ReadRequest
-	prefetchedKeys [prefetchFrameCount][]byte
-	authorize      AuthorizeFunc
-	token          string
-	canWrite       bool
-	authorizedAt   hlc.Instant
+	reader             *dataprotocol.FrameReader
+	inline             responder
+	request            dataprotocol.ReadRequest
+	prefetchedKeys     [prefetchFrameCount][]byte
+	prefetchedRangeIDs [prefetchFrameCount]meta.RangeID
+	authorize          AuthorizeFunc
+	token              string
+	canWrite           bool
+	authorizedAt       hlc.Instant
 
 	// writeMutex keeps frames whole, and guards deadlineSetAt.
 	writeMutex    sync.Mutex
@@ -143,18 +144,18 @@ func (c *connection) serveRequests() {
 
 // prefetchKeys lets the store overlap the cache misses of the next frames' reads, and returns how many frames that covers.
 func (c *connection) prefetchKeys() (frameCount int) {
-	keys := c.prefetchedKeys[:0]
+	rangeIDs, keys := c.prefetchedRangeIDs[:0], c.prefetchedKeys[:0]
 	for frame := range c.reader.PeekFrames {
 		if frame.Kind == dataprotocol.KindRead && len(frame.Body) <= maxPrefetchedRequestBytes &&
 			c.request.Decode(frame.Body) == nil && len(c.request.Keys) > 0 {
-			keys = append(keys, c.request.Keys[0])
+			rangeIDs, keys = append(rangeIDs, c.request.RangeID), append(keys, c.request.Keys[0])
 		}
 		if frameCount++; frameCount == len(c.prefetchedKeys) {
 			break
 		}
 	}
 	if len(keys) > 1 {
-		c.service.config.Store.PrefetchKeys(keys)
+		c.service.config.Store.PrefetchReads(rangeIDs, keys)
 	}
 	clear(keys)
 	return frameCount

@@ -43,7 +43,7 @@ func (s *constantStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Times
 	done(3, nil)
 }
 
-func (s *constantStore) PrefetchKeys([][]byte) {}
+func (s *constantStore) PrefetchReads([]meta.RangeID, [][]byte) {}
 
 func (s *constantStore) FindRange([]byte) (meta.RangeInfo, bool) { return meta.RangeInfo{}, false }
 

@@ -29,7 +29,7 @@ const (
 // Store is the part of store.Store that serves users. Its methods may be called from any goroutine.
 type Store interface {
 	Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error)
-	PrefetchKeys(keys [][]byte)
+	PrefetchReads(rangeIDs []meta.RangeID, keys [][]byte)
 	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
 	Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error))
 	FindRange(key []byte) (meta.RangeInfo, bool)

@@ -45,7 +45,7 @@ func (c *Cluster) findVersionLocked(key string, at hlc.Timestamp) version {
 // store is one node's dataservice.Store.
 type store struct{ *Node }
 
-func (s store) PrefetchKeys([][]byte) {}
+func (s store) PrefetchReads([]meta.RangeID, [][]byte) {}
 
 func (s store) FindRange(key []byte) (meta.RangeInfo, bool) {
 	s.cluster.mutex.Lock()

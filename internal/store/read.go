@@ -103,9 +103,6 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 	return result, nil
 }
 
-// PrefetchKeys is a hint that keys are about to be read. It is safe for concurrent use.
-func (s *Store) PrefetchKeys(keys [][]byte) { s.data.PrefetchKeys(keys) }
-
 // checkView refuses a read whose data the replica does not hold.
 func (s *Store) checkView(v *view, read *meta.Read, at hlc.Timestamp) *meta.Error {
 	if v == nil {
