@@ -51,6 +51,7 @@ const (
 var (
 	shipments = localcluster.Sample{KeyCount: 1_000_000, RangeCount: 1000, ValueBytes: workload.DefaultValueBytes}
 	uniform   = workload.Popularity{Distribution: workload.DistributionUniform}
+	absentGet = workload.ReadSpec{RequestSpec: newGet(1, uniform).RequestSpec, AbsentFraction: 1}
 )
 
 func listSuites() []suite {
@@ -84,7 +85,7 @@ func newPut(keyCount int, popularity workload.Popularity) workload.WriteSpec {
 }
 
 func listSizeCases() []inputCase {
-	cases := []inputCase{{name: "get, cold cache", readsPerSecond: pointReadsPerSecond, read: newGet(1, uniform), isCold: true, isMeasuredOnce: true}}
+	cases := []inputCase{{name: "get, just loaded", readsPerSecond: pointReadsPerSecond, read: newGet(1, uniform), isCold: true, isMeasuredOnce: true}}
 	for _, keyCount := range []int{1, 10, 100, 1000} {
 		rate := min(pointReadsPerSecond, rowsPerSecond/4/float64(keyCount))
 		cases = append(cases, inputCase{name: fmt.Sprintf("get %d", keyCount), readsPerSecond: rate, read: newGet(keyCount, uniform)})
@@ -93,9 +94,9 @@ func listSizeCases() []inputCase {
 		rate := min(pointReadsPerSecond/2, rowsPerSecond/float64(rowCount))
 		cases = append(cases, inputCase{name: fmt.Sprintf("scan %d", rowCount), readsPerSecond: rate, read: newScan(rowCount, uniform)})
 	}
-	return append(cases, inputCase{
-		name: "absent key", readsPerSecond: pointReadsPerSecond, read: workload.ReadSpec{RequestSpec: newGet(1, uniform).RequestSpec, AbsentFraction: 1},
-	})
+	return append(cases,
+		inputCase{name: "absent key", readsPerSecond: pointReadsPerSecond, read: absentGet},
+		inputCase{name: "get, just restarted", run: (*session).restartNodes, readsPerSecond: pointReadsPerSecond, read: newGet(1, uniform), isCold: true, isMeasuredOnce: true})
 }
 
 func listModeCases() (cases []inputCase) {
@@ -166,7 +167,7 @@ func listLargeDataCases() []inputCase {
 	const rate = pointReadsPerSecond / 2
 	return []inputCase{
 		{name: "10x memory, uniform get", readsPerSecond: rate, read: newGet(1, uniform)},
-		{name: "10x memory, absent key", readsPerSecond: rate, read: workload.ReadSpec{RequestSpec: newGet(1, uniform).RequestSpec, AbsentFraction: 1}},
+		{name: "10x memory, absent key", readsPerSecond: rate, read: absentGet},
 		{name: "10x memory, scan 100", readsPerSecond: 1000, read: newScan(100, uniform)},
 		{name: "10x memory, mix", readsPerSecond: rate, writesPerSecond: rate / 12.5},
 	}

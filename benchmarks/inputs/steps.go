@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os/exec"
@@ -16,6 +17,9 @@ import (
 
 // loadConcurrency is enough without injected delay. The default overloads the compactions of a node with little memory.
 const loadConcurrency = 16
+
+// reconnectDelay lets the clients find restarted nodes.
+const reconnectDelay = 3 * time.Second
 
 func (s *session) getClient() *client.Client { return s.connections[s.interfaces[0]].GetClient() }
 
@@ -68,6 +72,18 @@ func (s *session) loadDeletedKeys(ctx context.Context, keys sample.KeyShape) err
 	return s.writeAll(ctx, deletedKeyCount, func(index sample.KeyIndex) client.Write {
 		return client.Write{Key: keys.AppendKey(nil, index), IsDelete: true}
 	})
+}
+
+// restartNodes empties all caches.
+func (s *session) restartNodes(ctx context.Context) error {
+	for _, process := range s.cluster.ListProcesses() {
+		if err := errors.Join(process.Kill(), process.Restart()); err != nil {
+			return err
+		}
+	}
+	err := s.cluster.WaitUntilServing(ctx)
+	time.Sleep(reconnectDelay)
+	return err
 }
 
 // addNodes doubles the cluster, which moves half of the replicas by snapshot.
