@@ -74,6 +74,8 @@ Losing data then takes a right half that stays unserved through a whole replica 
   restarted and accepted its own heartbeat before it had heard any other clock. A sole voter that hears nobody cannot tell, so this too is a documented limit.
   Runs that demand recovery from one bad clock now wait for three voters.
 - *A replica was still behind after a minute* (3 of 100,000). Its snapshot was advancing, at 200 bytes per round trip. Long runs now use larger chunks.
+- *A lost disk stopped a range, or the system group* (2 of 100,000). Each had just grown from two voters to three, and only the lost node knew.
+  Two voters tolerate no loss, so disks are now lost only in a cluster that has had three for a second.
 - *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. A unit test keeps the rule.
 - *The system group lost its quorum under a lasting fault.* The fault came while the group was still replacing a lost voter, which makes two failures.
   Recovery now includes the system group's.

@@ -25,13 +25,17 @@ func listFaults() []fault {
 // since one kind of fault can hide the bugs that another would expose.
 func (s *simulation) injectFaults() {
 	r, p := s.random, &s.parameters
-	if p.hasOneBadClock {
-		// The sole voter of a new system group has nobody to outvote its clock.
+	// Some phases begin while the system group is forming. It can then neither outvote a clock nor survive
+	// a lost disk: that takes three voters, of which a majority durably knows.
+	s.canLoseNode = false
+	if p.hasOneBadClock || r.drawChance(70) {
 		s.requireWithin(progressTimeout, s.checkSystemGroup)
+		s.runFor(time.Second)
+		s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
 	}
-	s.runFor(r.drawDuration(0, 3*time.Second))
+	s.runFor(r.drawDuration(0, time.Second))
 	s.isInjectingFaults, s.noise = true, p.noise
-	s.faults, s.hasLostNode, s.calmUntil = drawSubset(r, listFaults()), false, 0
+	s.faults, s.calmUntil = drawSubset(r, listFaults()), 0
 	s.repeatAtRandom(p.faultInterval, func() { s.injectRandomFault(s.drawFaultTarget()) })
 	if operations := drawSubset(r, listOperations()); len(operations) > 0 {
 		s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
@@ -242,21 +246,10 @@ func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
 	}
 }
 
-// canLoseNode reports whether every range and the system group would keep a majority without any one node.
-func (s *simulation) canLoseNode() bool {
-	leader := s.findSystemLeader()
-	if s.hasLostNode || leader == nil {
-		return false
-	}
-	return len(s.listSystemVoters(leader)) >= placement.ReplicationFactor && !slices.ContainsFunc(s.listRanges(), func(r rangeState) bool {
-		return r.Descriptor.CountVoters() < placement.ReplicationFactor
-	})
-}
-
 func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
-	if s.canLoseNode() && p.machine.process == p {
+	if s.canLoseNode {
 		s.tracef("%v: loses its disk", p.machine)
-		s.hasLostNode = true
+		s.canLoseNode = false
 		s.counts[CounterEmptyDisk]++
 		p.machine.restartAfter(duration)
 		p.machine.disk = newDisk()
@@ -266,7 +259,7 @@ func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
 // injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has
 // seen it overtaken, so no fault is injected until every node has had the time to see that.
 func injectOldDisk(s *simulation, p *process, duration time.Duration) {
-	if s.calmUntil != 0 || !s.canLoseNode() || p.machine.process != p {
+	if s.calmUntil != 0 || !s.canLoseNode {
 		return
 	}
 	m := p.machine
@@ -278,10 +271,10 @@ func injectOldDisk(s *simulation, p *process, duration time.Duration) {
 			return
 		}
 		s.schedule(s.random.drawDuration(0, 2*time.Second), func() {
-			if s.isInjectingFaults && s.canLoseNode() && m.process != nil {
+			if s.isInjectingFaults && s.canLoseNode && m.process != nil {
 				s.tracef("%v: gets an old disk", m)
 				m.restartAfter(duration)
-				s.hasLostNode, m.hasOldDisk, m.disk = true, true, backup
+				s.canLoseNode, m.hasOldDisk, m.disk = false, true, backup
 			}
 		})
 	})

@@ -75,9 +75,9 @@ func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
 	case s.random.drawChance(70):
 	case len(s.machines) == s.parameters.machineCount && s.random.drawChance(50):
 		s.addMachine().start()
-	case isReplaceable && m.process != nil && !s.hasLostNode:
+	case isReplaceable && m.process != nil && s.canLoseNode:
 		s.tracef("%v: is to be decommissioned", m)
-		s.hasLostNode, m.isDecommissioning = true, true
+		s.canLoseNode, m.isDecommissioning = false, true
 		s.decommission(m)
 	}
 }

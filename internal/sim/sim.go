@@ -53,8 +53,8 @@ type simulation struct {
 	faultsEndAt time.Duration
 	// calmUntil is the end of the fault phase's one pause in the injection of faults, or zero.
 	calmUntil time.Duration
-	// hasLostNode is true once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
-	hasLostNode     bool
+	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
+	canLoseNode     bool
 	isReadSuspended bool
 	writeCount      uint64
 }
