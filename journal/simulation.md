@@ -31,7 +31,7 @@ leadership. This was not compared with using all faults always.
 
 ## Bugs
 
-Frequencies are failing seeds out of those run when the bug was found. Two bugs gave wrong answers (4, 9), and one lost data (13).
+Frequencies are failing seeds out of those run when the bug was found. One bug gave wrong answers (4), one acknowledged too early (9), and one lost data (13).
 
 | | Bug | Found by | Fix |
 |---|---|---|---|
