@@ -16,6 +16,9 @@ import (
 
 const (
 	healthyDuration = 2 * time.Second
+	// With slowClockOffset, a failed node's wall clock is between its last write and its liveness expiration
+	// while its successors take their first writes. Only the monotonic clock then prevents a stale strong read.
+	slowClockOffset = "-4s"
 	// The times after which docs/guarantees.md says that writes resume.
 	nodeResumeTime   = 3500 * time.Millisecond
 	regionResumeTime = 6 * time.Second
@@ -45,6 +48,7 @@ func listFaults() []fault {
 	nodeFailure := history.Expectation{ResumeTime: nodeResumeTime}
 	regionFailure := history.Expectation{ResumeTime: regionResumeTime}
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
+	clockStep := history.Expectation{HasClockStep: true}
 	return []fault{
 		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false},
 		{"pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure, false},
@@ -54,7 +58,9 @@ func listFaults() []fault {
 		{"kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure, false},
 		{"kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime + short, regionFailure, false},
 		{"cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime + short, cutOff, false},
-		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: history.Expectation{HasClockStep: true}},
+		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: clockStep},
+		{name: "isolate a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).isolateWithSlowClock, duration: long, expectation: clockStep},
+		{name: "pause a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseWithSlowClock, duration: long, expectation: clockStep},
 		{name: "kill all nodes", chooseNodes: (*in).listAllNodes, inject: (*in).killNodes},
 		{name: "pause a system majority", chooseNodes: (*in).chooseSystemMajority, inject: (*in).pauseNodes, duration: long},
 		{name: "block random links", chooseNodes: (*in).listAllNodes, inject: (*in).blockRandomLinks},
@@ -63,7 +69,7 @@ func listFaults() []fault {
 		{name: "hold a write", chooseNodes: (*in).listAllNodes, inject: (*in).holdWrite, keepsProbes: true},
 		{name: "restart on an empty disk", chooseNodes: (*in).chooseOneNode, inject: (*in).eraseDisk},
 		{name: "restart on an old disk", chooseNodes: (*in).chooseOneNode, inject: (*in).restoreOldDisk},
-		{name: "overlap random failures", chooseNodes: (*in).listAllNodes, inject: (*in).overlapFailures, expectation: history.Expectation{HasClockStep: true}},
+		{name: "overlap random failures", chooseNodes: (*in).listAllNodes, inject: (*in).overlapFailures, expectation: clockStep},
 	}
 }
 
@@ -194,9 +200,21 @@ func (in *injection) stepClocks() error {
 	return in.setFaults(jsonObject{"clock_offset": chooseElement(in.random, "-1h", "-5s", "-700ms", "700ms", "5s", "1h")})
 }
 
+func (in *injection) listUnaffectedNodeIDs() []history.NodeID {
+	return in.listNodeIDs(func(index history.NodeIndex) bool { return !slices.Contains(in.nodes, index) })
+}
+
 func (in *injection) isolateNodes() error {
-	others := in.listNodeIDs(func(index history.NodeIndex) bool { return !slices.Contains(in.nodes, index) })
-	return in.setFaults(jsonObject{"blocked_nodes": others})
+	return in.setFaults(jsonObject{"blocked_nodes": in.listUnaffectedNodeIDs()})
+}
+
+func (in *injection) isolateWithSlowClock() error {
+	return in.setFaults(jsonObject{"blocked_nodes": in.listUnaffectedNodeIDs(), "clock_offset": slowClockOffset})
+}
+
+// pauseWithSlowClock also isolates the node, so that it answers its queued requests before it hears of new leases.
+func (in *injection) pauseWithSlowClock() error {
+	return errors.Join(in.isolateWithSlowClock(), in.pauseNodes())
 }
 
 // blockRandomLinks changes each node's one-way blocks several times, and drops connections.
