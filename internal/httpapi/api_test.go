@@ -161,6 +161,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"/v1/put", `{"key": "a", "value": ""} {}`, "after its JSON object"},
 		{"/v1/put", "{\"key\": \"a\", \"value\": \"\xff\"}", "UTF-8"},
 		{"/v1/put", `{"key": "a", "value": "\ud83d"}`, "UTF-8"},
+		{"/v1/put", `{"key": "a", "value": "b", "if_timestamp": "5", "if_timestamp": null}`, "repeats"},
 		{"/v1/put", `{"key": "a", "value": "", "if_timestamp": ""}`, "if_timestamp"},
 		{"/v1/put?encoding=utf8", `{"key": "a", "value": "", "encoding": "base64"}`, "in the query"},
 		{"/v1/put?if_timestamp=0", `{"key": "a", "value": ""}`, "not known"},

@@ -1,11 +1,8 @@
 package httpapi
 
 import (
-	"bytes"
 	"encoding/base64"
-	"strconv"
 	"strings"
-	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -75,30 +72,3 @@ var needsEscape = func() (table [256]bool) {
 	}
 	return table
 }()
-
-// hasLoneSurrogate reports whether JSON text has a \u escape of half a UTF-16 pair without the other half.
-func hasLoneSurrogate(text []byte) bool {
-	const escapeBytes = len(`\u0000`)
-	parseEscape := func(text []byte) rune {
-		if len(text) < escapeBytes || text[0] != '\\' || text[1] != 'u' {
-			return 0
-		}
-		unit, _ := strconv.ParseUint(string(text[2:escapeBytes]), 16, 16)
-		return rune(unit)
-	}
-	for {
-		index := bytes.IndexByte(text, '\\')
-		if index < 0 {
-			return false
-		}
-		text = text[index:]
-		skippedBytes := min(2, len(text))
-		if unit := parseEscape(text); utf16.IsSurrogate(unit) {
-			if utf16.DecodeRune(unit, parseEscape(text[escapeBytes:])) == utf8.RuneError {
-				return true
-			}
-			skippedBytes = 2 * escapeBytes
-		}
-		text = text[skippedBytes:]
-	}
-}

@@ -7,7 +7,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -68,9 +69,14 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 	if err != nil {
 		return newArgumentError("request body: %v", err)
 	}
-	// The JSON decoder would silently replace either with U+FFFD.
-	if !utf8.Valid(body.Bytes()) || hasLoneSurrogate(body.Bytes()) {
-		return newArgumentError("request body is not valid UTF-8; send binary data with encoding=base64")
+	// The decoder below would silently replace invalid text with U+FFFD, and keep the last of repeated fields.
+	if text := jsontext.Value(body.Bytes()); !text.IsValid() {
+		if text.IsValid(jsontext.AllowDuplicateNames(true)) {
+			return newArgumentError("request body repeats a field")
+		}
+		if text.IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) {
+			return newArgumentError("request body is not valid UTF-8; send binary data with encoding=base64")
+		}
 	}
 	decoder := json.NewDecoder(&body)
 	decoder.DisallowUnknownFields()

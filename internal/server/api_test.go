@@ -133,7 +133,15 @@ func TestFaults(t *testing.T) {
 	}
 	faulty.expectValue("a", "third")
 	// The leaseholder learns with the next closed timestamp update that its followers have space again.
-	faulty.waitForHTTP("/v1/put", `{"key": "a", "value": "fourth"}`, `{"timestamp"`)
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(25 * time.Millisecond) {
+		status, reply := faulty.callHTTP("/v1/put", `{"key": "a", "value": "fourth", "timeout": "30s"}`)
+		if status == http.StatusOK {
+			break
+		}
+		if !strings.Contains(reply, "low on disk") || time.Now().After(deadline) {
+			t.Fatalf("put after space returned: %s", reply)
+		}
+	}
 	nodes[1].expectValue("a", "fourth")
 }
 
