@@ -52,6 +52,7 @@ type Client struct {
 	nodes     nodeTable
 	directory directory
 	monitor   monitor
+	scans     scanLimiter
 	memory    *budget.Budget
 	// clockOffset is the cluster's wall clock minus the local monotonic clock.
 	clockOffset atomic.Int64

@@ -68,7 +68,7 @@ func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, err
 func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
 	page, err := c.beginPage(ctx, &request, &options)
 	if err == nil {
-		err = page.readRanges()
+		err = page.readWithinLimit()
 	}
 	if err != nil {
 		return ReadResult{}, addContextError(ctx, exportError(err))
@@ -130,6 +130,16 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
 	}
 	return &pageRead{multiRead: multi, span: span, limit: cmp.Or(request.Limit, DefaultScanLimit)}, nil
+}
+
+func (p *pageRead) readWithinLimit() *Error {
+	c, rowCount := p.client, min(p.limit, DefaultScanLimit)
+	err := c.scans.beginScan(c.time.ReadMonotonic(), rowCount)
+	if err == nil {
+		err = p.readRanges()
+		c.scans.endScan(c.time.ReadMonotonic(), rowCount, err)
+	}
+	return err
 }
 
 // readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
