@@ -1,4 +1,4 @@
-// Package budget bounds the memory that requests in progress hold.
+// Package budget bounds the memory and the processors that requests in progress hold.
 package budget
 
 import "sync/atomic"

@@ -187,7 +187,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 	replies := responder{service: service, memory: r.conn.memory}
 	r.conn.largeReads.bufferTokens <- struct{}{}
 	startedAt := service.config.Time.ReadMonotonic()
-	service.largeReadTokens <- struct{}{}
+	service.largeReadGate.Enter()
 	replies.growBuffer(freeBufferBytes)
 	isAnswered := true
 	if isClosed {
@@ -195,7 +195,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 	} else {
 		isAnswered = replies.tryRead(r.callID, &r.request)
 	}
-	<-service.largeReadTokens
+	service.largeReadGate.Leave()
 	r.conn.flush(&replies)
 	replies.recycleBuffer()
 	r.conn.largeReads.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))

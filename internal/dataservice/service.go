@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"runtime"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,8 +56,8 @@ type Service struct {
 	config  Config
 	memory  *budget.Budget
 	metrics *readMetrics
-	// largeReadTokens leaves processor time for point reads while large reads queue.
-	largeReadTokens  chan struct{}
+	// largeReadGate leaves processor time for point reads while large reads queue.
+	largeReadGate    budget.Gate
 	inlineResponders sync.Pool
 
 	mutex       sync.Mutex
@@ -72,12 +71,12 @@ type Service struct {
 func New(config Config) *Service {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
 	s := &Service{
-		config:          config,
-		memory:          budget.New(config.MaxPendingBytes),
-		metrics:         newReadMetrics(config.Registerer),
-		largeReadTokens: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2),
-		connections:     map[*connection]struct{}{},
-		drained:         make(chan struct{}),
+		config:        config,
+		memory:        budget.New(config.MaxPendingBytes),
+		metrics:       newReadMetrics(config.Registerer),
+		largeReadGate: budget.NewGate(),
+		connections:   map[*connection]struct{}{},
+		drained:       make(chan struct{}),
 	}
 	s.inlineResponders.New = func() any { return &responder{service: s, memory: s.memory} }
 	return s
@@ -122,9 +121,7 @@ func (s *Service) Shutdown(ctx context.Context) {
 // Close returns once no read uses the store, whose engine may then be closed. The caller has closed all connections.
 func (s *Service) Close() {
 	s.Shutdown(context.Background())
-	for range cap(s.largeReadTokens) {
-		s.largeReadTokens <- struct{}{}
-	}
+	s.largeReadGate.Close()
 }
 
 func (s *Service) addConnection(conn *connection) *meta.Error {
@@ -160,6 +157,10 @@ func (s *Service) Connect() net.Conn {
 
 // ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
 func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool) {
+	if isLargeRead(request) {
+		s.largeReadGate.Enter()
+		defer s.largeReadGate.Leave()
+	}
 	inline := s.inlineResponders.Get().(*responder)
 	isAnswered := inline.tryRead(0, request)
 	buffer = append(buffer, inline.buffer...)

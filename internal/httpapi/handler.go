@@ -19,12 +19,14 @@ const (
 type handler struct {
 	gateway *client.Client
 	memory  *budget.Budget
+	// encodingGate leaves processor time for the rest of the node while large responses wait to be encoded.
+	encodingGate budget.Gate
 }
 
 // Register adds /v1/get, /v1/scan, /v1/put and /v1/delete to mux. The caller authorizes the requests.
 // maxPendingBytes bounds the bodies and responses of requests in progress.
 func Register(mux *http.ServeMux, gateway *client.Client, maxPendingBytes int) {
-	h := &handler{gateway: gateway, memory: budget.New(maxPendingBytes)}
+	h := &handler{gateway: gateway, memory: budget.New(maxPendingBytes), encodingGate: budget.NewGate()}
 	mux.Handle("GET /v1/get", h.admit(h.serveGet))
 	mux.Handle("GET /v1/scan", h.admit(h.serveScan))
 	mux.Handle("POST /v1/put", h.admit(h.servePut))

@@ -44,14 +44,19 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResu
 	for _, item := range result.Items {
 		size += fieldsBytes/2 + (len(item.Key)+len(item.Value))*4/3
 	}
-	if size > requestOverheadBytes/2 {
+	isLarge := size > requestOverheadBytes/2
+	if isLarge {
 		if err := h.reserveMemory(2 * size); err != nil {
 			return err
 		}
 		defer h.memory.Release(2 * size)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(size)*time.Microsecond))
+		h.encodingGate.Enter()
 	}
 	body, err := appendReadResult(make([]byte, 0, size), result, encoding)
+	if isLarge {
+		h.encodingGate.Leave()
+	}
 	if err != nil {
 		return err
 	}
