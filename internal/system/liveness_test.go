@@ -250,8 +250,8 @@ func TestIdleTrafficIsTwoMessagesPerHeartbeatPlusAConstant(t *testing.T) {
 	c.messageCounts, leader.backgroundTaskCount = [meta.ChannelCount]int{}, 0
 	firstIndex := c.getState().appliedIndex
 	c.runFor(seconds * time.Second)
-	if rate := sumCounts(c.messageCounts) / seconds; rate > 4*nodeCount+300 {
-		t.Errorf("the idle cluster sends %d messages per second, expected at most %d", rate, 4*nodeCount+300)
+	if rate := sumCounts(c.messageCounts) / seconds; rate > 4*nodeCount+170 {
+		t.Errorf("the idle cluster sends %d messages per second, expected at most %d", rate, 4*nodeCount+170)
 	}
 	if rate := (c.getState().appliedIndex - firstIndex) / seconds; rate > 10 {
 		t.Errorf("the idle cluster appends %d entries per second, expected at most 10", rate)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -34,6 +35,8 @@ type replica struct {
 	// leader is set from when this replica has applied an entry of its own term as Raft leader.
 	leader    *leader
 	snapshots snapshots
+	// appendSentAt has the time of the last append to each follower.
+	appendSentAt map[memberID]hlc.Instant
 	// logChangedAt is later than the sending of every node heartbeat in the log or the state.
 	logChangedAt hlc.Instant
 }
@@ -51,7 +54,7 @@ func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
 func newReplica(h *host, recovered *recovery) *replica {
 	r := &replica{host: h, id: recovered.memberID, storage: raft.NewMemoryStorage(), hardState: recovered.hardState}
 	r.logChangedAt = h.Time.ReadMonotonic()
-	r.election.heardAt = make(map[memberID]hlc.Instant)
+	r.election.heardAt, r.appendSentAt = make(map[memberID]hlc.Instant), make(map[memberID]hlc.Instant)
 	r.snapshots = snapshots{logBytes: recovered.logBytes, snapshotBytes: recovered.snapshotBytes}
 	if recovered.state != nil {
 		r.installState(recovered.state)
@@ -170,7 +173,9 @@ func (r *replica) handleReady() {
 			case raftpb.MsgSnap:
 				r.startTransfer(message)
 			default:
-				r.deliverMessages(ready.Messages[i : i+1])
+				if !r.skipEmptyAppend(message) {
+					r.deliverMessages(ready.Messages[i : i+1])
+				}
 			}
 		}
 		// A leader is announced only once it accepts requests.
@@ -180,6 +185,24 @@ func (r *replica) handleReady() {
 		}
 		r.publishedLeader.Store(uint32(leaderID.getNodeID()))
 	}
+}
+
+// skipEmptyAppend drops most of the appends without entries that Raft sends to a follower that keeps up. The next tick's
+// heartbeat carries their commit index, and the next entry reveals a lost one. They were two thirds of an entry's messages.
+func (r *replica) skipEmptyAppend(message *raftpb.Message) bool {
+	if message.Type != raftpb.MsgApp {
+		return false
+	}
+	now, to := r.Time.ReadMonotonic(), memberID(message.To)
+	isReplicating := false
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isReplicating = isReplicating || id == message.To && progress.State == tracker.StateReplicate
+	})
+	if len(message.Entries) == 0 && isReplicating && now.Sub(r.appendSentAt[to]) < r.config.HeartbeatInterval {
+		return true
+	}
+	r.appendSentAt[to] = now
+	return false
 }
 
 func (r *replica) saveReady(ready *raft.Ready, responses []raftpb.Message) {
