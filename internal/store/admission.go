@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -13,6 +14,8 @@ const (
 	// maxStandingLatency is the write latency that counts as a queue if even the fastest write of an interval has it.
 	// It is well above the longest round trip between regions.
 	maxStandingLatency = 400 * time.Millisecond
+	// limitHoldTime bridges the intervals in which an overloaded node reads no requests, and so refuses none.
+	limitHoldTime = 2 * time.Second
 	// minPendingLimitBytes keeps enough requests in progress for throughput to recover.
 	minPendingLimitBytes = 2 << 20
 )
@@ -26,6 +29,9 @@ type admission struct {
 	// The writes acknowledged in this interval. Only the store's thread uses these.
 	acknowledgedBytes int64
 	lowestLatency     time.Duration
+	// servedBytes is a moving average of what the node acknowledges in maxStandingLatency.
+	servedBytes             int64
+	updatedAt, limitedUntil hlc.Instant
 }
 
 // admit reserves memory for a request until release. It is safe for concurrent use.
@@ -47,16 +53,21 @@ func (a *admission) noteAcknowledgement(sizeBytes int64, latency time.Duration) 
 	a.acknowledgedBytes += sizeBytes
 }
 
-// updateLimit runs once per interval. From the first standing queue until nothing is refused any more,
-// it admits only what the node has shown that it can acknowledge within maxStandingLatency.
-func (a *admission) updateLimit(interval time.Duration, maxBytes int64) {
-	isLimited := a.hasRefused.Swap(false) && a.limitBytes.Load() < maxBytes
+// updateLimit runs once per interval, which an overloaded node stretches. From the first standing queue until
+// limitHoldTime after the last refusal, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
+func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
+	elapsedMilliseconds := max(now.Sub(a.updatedAt).Milliseconds(), 1)
+	a.servedBytes += (a.acknowledgedBytes*maxStandingLatency.Milliseconds()/elapsedMilliseconds - a.servedBytes) / 2
+	isRefusing := a.hasRefused.Swap(false) && now < a.limitedUntil
+	if isRefusing || a.acknowledgedBytes > 0 && a.lowestLatency > maxStandingLatency {
+		a.limitedUntil = now.Add(limitHoldTime)
+	}
 	limitBytes := maxBytes
-	if isLimited || a.acknowledgedBytes > 0 && a.lowestLatency > maxStandingLatency {
-		limitBytes = min(max(a.acknowledgedBytes*int64(maxStandingLatency/time.Millisecond)/interval.Milliseconds(), minPendingLimitBytes), maxBytes)
+	if now < a.limitedUntil {
+		limitBytes = min(max(a.servedBytes, minPendingLimitBytes), maxBytes)
 	}
 	a.limitBytes.Store(limitBytes)
-	a.acknowledgedBytes = 0
+	a.acknowledgedBytes, a.updatedAt = 0, now
 }
 
 func (s *Store) newOverloadedError() *meta.Error {

@@ -3,26 +3,33 @@ package store
 import (
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
 )
 
 func TestAdmissionFollowsThroughputOnlyWhileAQueueStands(t *testing.T) {
 	const interval, maxBytes, acknowledgedBytes = 200 * time.Millisecond, 64 << 20, 4 << 20
 	var a admission
-	expectLimit := func(expected int64, latencies ...time.Duration) {
+	var now hlc.Instant
+	expectLimit := func(expected int64, elapsed time.Duration, latencies ...time.Duration) {
 		t.Helper()
 		for _, latency := range latencies {
-			a.noteAcknowledgement(acknowledgedBytes/int64(len(latencies)), latency)
+			a.noteAcknowledgement(acknowledgedBytes*int64(elapsed/interval)/int64(len(latencies)), latency)
 		}
-		if a.updateLimit(interval, maxBytes); a.limitBytes.Load() != expected {
+		now = now.Add(elapsed)
+		if a.updateLimit(now, maxBytes); a.limitBytes.Load() != expected {
 			t.Fatalf("after latencies %v the limit is %d, expected %d", latencies, a.limitBytes.Load(), expected)
 		}
 	}
-	expectLimit(maxBytes)
-	expectLimit(maxBytes, 10*time.Second, 70*time.Millisecond)
-	expectLimit(2*acknowledgedBytes, time.Second, 500*time.Millisecond)
+	a.servedBytes = 2 * acknowledgedBytes
+	expectLimit(maxBytes, interval, 10*time.Second, 70*time.Millisecond)
+	expectLimit(2*acknowledgedBytes, interval, time.Second, 500*time.Millisecond)
+	// Neither a long interval nor one without a refusal raises the limit.
+	expectLimit(2*acknowledgedBytes, 5*interval, 70*time.Millisecond)
 	if !a.admit(2*acknowledgedBytes) || a.admit(1) {
 		t.Fatal("the limit is not enforced exactly")
 	}
-	expectLimit(2*acknowledgedBytes, 70*time.Millisecond)
-	expectLimit(maxBytes, 70*time.Millisecond)
+	expectLimit(2*acknowledgedBytes, interval, 70*time.Millisecond)
+	expectLimit(2*acknowledgedBytes, limitHoldTime-interval, 70*time.Millisecond)
+	expectLimit(maxBytes, interval, 70*time.Millisecond)
 }

@@ -101,7 +101,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.detectFailures()
 		s.updateSyncPause()
-		s.admission.updateLimit(s.config.CloseInterval, s.config.PendingBytes)
+		s.admission.updateLimit(s.now, s.config.PendingBytes)
 		s.runMaintenance()
 		s.rollLoadWindow()
 		s.expireSnapshots()

@@ -78,7 +78,7 @@ func TestPendingReadsAreBounded(t *testing.T) {
 	const admittedCount, readCount = 10, 25
 	s := openFollowerStore(t)
 	s.deps.Executor = stoppedExecutor{}
-	s.admission.updateLimit(s.config.CloseInterval, admittedCount*requestOverheadBytes)
+	s.admission.updateLimit(s.now, admittedCount*requestOverheadBytes)
 	refusedCount := 0
 	for range readCount {
 		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, refusal *meta.Error) {
