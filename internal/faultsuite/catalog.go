@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/faults"
+	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 // fault is one kind of fault. healFaults undoes it.
@@ -59,6 +60,7 @@ var (
 		if victim == leader {
 			victim = drawElement(s.random, subtractNodes(s.listMembers(), leader))
 		}
+		s.linkedPair = [2]meta.NodeID{victim.GetNode().ID, leader.GetNode().ID}
 		s.blockTraffic([]*process{victim}, subtractNodes(s.listMembers(), victim, leader))
 	}}
 	faultBlockSystemQuorum = fault{name: "partition the system group's quorum", needsSystemGroup: true, inject: func(s *session, _ *process) {

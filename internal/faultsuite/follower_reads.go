@@ -100,7 +100,7 @@ func runDelayedApply(s *session) {
 	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(mixedSpec), func() {
 		faultApplyDelay.inject(s, victim)
 		s.verifyTolerance()
-		err := checkLocalReads(s.ctx, victim)
+		err := s.checkLocalReads(s.ctx, victim)
 		s.expectFigure(errors.Is(err, client.ErrNotClosed), "a local read on the delayed follower returns: %v", err)
 		s.healFaults()
 	}))

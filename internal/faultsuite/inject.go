@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/faults"
+	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 // injectFault adds to the faults of a node, unless it is killed or paused.
@@ -128,6 +129,7 @@ func (s *session) healFaults() recovery {
 	clear(s.injected)
 	clear(s.impaired)
 	clear(s.needsRestart)
+	s.linkedPair = [2]meta.NodeID{}
 	result := s.waitForProgress()
 	s.logger.Printf("healed: %s", result)
 	return result

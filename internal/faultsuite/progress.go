@@ -49,7 +49,7 @@ func (s *session) waitForProgress() recovery {
 		group.Go(func() error {
 			err := node.WaitUntilReady(ctx)
 			if err == nil {
-				err = pollCheck(ctx, func(ctx context.Context) error { return checkLocalReads(ctx, node) })
+				err = pollCheck(ctx, func(ctx context.Context) error { return s.checkLocalReads(ctx, node) })
 			}
 			if err != nil {
 				return fmt.Errorf("%s did not serve all its replicas within %s: %w", formatNodes(node), progressTimeout, err)
@@ -77,12 +77,15 @@ func (s *session) waitForProgress() recovery {
 // getProbeKey returns a key of the range that no workload writes.
 func getProbeKey(listed client.Range) []byte { return append(slices.Clone(listed.Start), 0) }
 
-func checkLocalReads(ctx context.Context, node *process) error {
+func (s *session) checkLocalReads(ctx context.Context, node *process) error {
 	ranges, err := listRanges(ctx, node)
 	if err != nil {
 		return err
 	}
-	return readLocalReplicas(ctx, node, ranges)
+	return readLocalReplicas(ctx, node, slices.DeleteFunc(ranges, func(listed client.Range) bool {
+		first, second := s.linkedPair[0], s.linkedPair[1]
+		return slices.Contains(listed.Replicas, first) && slices.Contains(listed.Replicas, second) && node.GetNode().ID != second
+	}))
 }
 
 // readLocalReplicas reads, three seconds in the past, each of ranges of which the node has a voter.
