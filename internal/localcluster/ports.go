@@ -2,9 +2,11 @@ package localcluster
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"syscall"
@@ -12,12 +14,12 @@ import (
 
 // Ports come in blocks: blockNodeCount gRPC ports, then as many HTTP ports. A cluster reserves a block by binding
 // the UDP port with the block's first number, so the ports of a node that is down stay free for its restart, and the
-// reservation ends with the process. All blocks are below the ports that the kernel gives to outgoing connections.
+// reservation ends with the process.
 const (
 	firstPort      = 7400
 	blockNodeCount = 100
 	blockPortCount = 2 * blockNodeCount
-	blockCount     = 125
+	maxBlockCount  = 125
 	// firstRandomBlock leaves the lowest blocks to demos.
 	firstRandomBlock = 15
 )
@@ -52,17 +54,28 @@ func closeListener(listener *net.TCPListener) error {
 	return errors.Join(err, listener.Close())
 }
 
+// countBlocks returns the number of blocks below the ports that the kernel gives to outgoing connections,
+// one of which could take the port of a node that is down. If those leave too few, it accepts that risk.
+func countBlocks(ephemeralPortRange string) int {
+	var lowest int
+	if _, err := fmt.Sscan(ephemeralPortRange, &lowest); err != nil || lowest < int(getFirstPort(2*firstRandomBlock)) {
+		return maxBlockCount
+	}
+	return min(port(lowest).getBlock(), maxBlockCount)
+}
+
 // portPool holds one cluster's reservations.
 type portPool struct {
-	firstBlock   int
-	reservations map[int]io.Closer
-	assigned     []port
+	firstBlock, blockCount int
+	reservations           map[int]io.Closer
+	assigned               []port
 }
 
 func newPortPool(prefersDefaultPorts bool) *portPool {
-	pool := &portPool{reservations: map[int]io.Closer{}}
+	ephemeralPortRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems start above all blocks.
+	pool := &portPool{blockCount: countBlocks(string(ephemeralPortRange)), reservations: map[int]io.Closer{}}
 	if !prefersDefaultPorts {
-		pool.firstBlock = firstRandomBlock + rand.N(blockCount/2)
+		pool.firstBlock = firstRandomBlock + rand.N((pool.blockCount-firstRandomBlock)/2)
 	}
 	return pool
 }
@@ -78,7 +91,7 @@ func (p *portPool) claimPort(candidate port) bool {
 
 // allocatePort assigns the lowest available port.
 func (p *portPool) allocatePort() (port, error) {
-	for block := p.firstBlock; block < blockCount; block++ {
+	for block := p.firstBlock; block < p.blockCount; block++ {
 		for offset := port(0); offset < blockNodeCount && p.reserveBlock(block); offset++ {
 			if candidate := getFirstPort(block) + offset; p.claimPort(candidate) {
 				return candidate, nil

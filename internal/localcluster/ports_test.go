@@ -51,3 +51,11 @@ func TestReopenedLayoutKeepsItsFreePorts(t *testing.T) {
 		t.Errorf("got %v after %v, expected a new port for only the first node", reopened, previous)
 	}
 }
+
+func TestBlocksStayBelowTheEphemeralPorts(t *testing.T) {
+	for portRange, expected := range map[string]int{"32768\t60999\n": maxBlockCount, "16384\t32767\n": 44, "1024\t65535\n": maxBlockCount, "": maxBlockCount} {
+		if count := countBlocks(portRange); count != expected {
+			t.Errorf("the ephemeral ports %q leave %d blocks, expected %d", portRange, count, expected)
+		}
+	}
+}
