@@ -61,6 +61,18 @@ func (r *recorder) runLoad(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// getWriteProbability divides the keys into busy, rarely written and idle ranges. A busy range always has a write
+// outstanding when its leaseholder fails, which blocks its reads and so hides what the others would get wrong.
+func getWriteProbability(keyIndex int) float64 {
+	switch {
+	case keyIndex < keyCount/3:
+		return 1
+	case keyIndex < keyCount*5/6:
+		return 0.15
+	}
+	return 0
+}
+
 func (r *recorder) runOperation(ctx context.Context, random *rand.Rand) {
 	keyIndex := chooseKeyIndex(random)
 	switch percentile := random.IntN(100); {
@@ -77,6 +89,8 @@ func (r *recorder) runOperation(ctx context.Context, random *rand.Rand) {
 	case percentile < 68:
 		start := max(0, keyIndex-random.IntN(20))
 		r.scanKeys(ctx, random, start, min(start+1+random.IntN(50), keyCount-1))
+	case random.Float64() >= getWriteProbability(keyIndex):
+		r.getKeys(r.chooseNode(random), history.Read{Keys: r.keys[keyIndex : keyIndex+1], Route: history.RouteNearest, Mode: history.ModeStrong})
 	case percentile < 73:
 		r.writeAfterRead(ctx, random, keyIndex)
 	default:
