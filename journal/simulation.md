@@ -54,6 +54,7 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 17 | An old disk that ran cut off kept syncing for heartbeats, passed its recorded counter, and was accepted after the next restart | Old disk check, 1 of 100,000 | One sync per process until a heartbeat applies. As many restarts as missing syncs would still pass |
 | 18 | System group: as 10 | Progress, 1 of 100,000 | Remove first only a voter whose disk is known to be lost |
 | 19 | System group: two voters of the same rank split the vote for over a minute | Progress, 1 of 100,000 | Wider jitter after a failed election |
+| 20 | System group: as 7. A restarted voter fell back to a configuration whose other voters had left or been lost | Progress, 1 of 45,000 | **Narrowed, not closed:** the commit index of a change is synced at once. Closing it takes demotion before removal, as for ranges |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is

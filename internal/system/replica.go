@@ -271,6 +271,10 @@ func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus)
 			return
 		}
 		r.state.appliedIndex, r.state.appliedTerm = entry.Index, entry.Term
+		if entry.Type == raftpb.EntryConfChange {
+			// A restart must not fall back to a configuration whose voters have left.
+			r.writer.appendDurably(encodeRaftRecord(snapshotUnused, r.hardState, nil))
+		}
 		if r.leader == nil && status.RaftState == raft.StateLeader && entry.Term == status.Term {
 			r.leader = newLeader(r, meta.Term(entry.Term))
 		}
