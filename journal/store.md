@@ -44,3 +44,7 @@ The first run of the dense profile, on a machine that was half taken by other wo
 | The concurrent map from range ID to replica took five cache misses, 8% of the CPU | A two-level array |
 
 In the same overloaded run afterwards (at two thirds of the rate, so not like for like), no epoch ended, and unknown outcomes fell from 573,555 to 10,636; the rest were refused.
+
+**Huge pages for the Go heap** (d5298fb, since removed) looked like the answer to 32 µs per applied write that is nearly all cache misses.
+With 250,000 ranges, 750,000 reads and 60,000 writes a second on a fresh 32-core machine, reads per CPU-second went from 53,233, 57,404 and 59,359 to
+59,546, 60,031 and 60,154. That 5% did not pay for finding the runtime's heap in `/proc/self/maps`, or for the memory that an idle node would keep.

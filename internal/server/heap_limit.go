@@ -10,10 +10,6 @@ import (
 	"sync/atomic"
 )
 
-// minHugeHeapBytes is the live heap from which huge pages are worth their unused space: with tens of thousands
-// of replicas, nearly every access to one misses the TLB (journal/store.md).
-const minHugeHeapBytes = 128 << 20
-
 // heapLimiter maintains the Go runtime's soft memory limit. Replicas and the directory cannot be evicted, and a
 // limit below their size would make the collector run without pause, until the node misses its heartbeats.
 // So the limit is the budget only while that leaves room for garbage.
@@ -41,9 +37,6 @@ func (l *heapLimiter) adjustLimit() {
 	liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 	// The runtime's own structures and fragmentation count towards the limit too.
 	debug.SetMemoryLimit(max(l.budgetBytes, liveBytes+liveBytes*3/4))
-	if liveBytes > minHugeHeapBytes {
-		moveHeapToHugePages()
-	}
 	if liveBytes > l.budgetBytes {
 		l.warnOnce.Do(func() {
 			l.logger.Warn("the node uses more than --memory; raise it", "live_heap_bytes", liveBytes, "heap_budget_bytes", l.budgetBytes)
