@@ -1,0 +1,96 @@
+# An independent check of the promises
+
+**Problem.** The simulation and `bench` were written together with the product, so one misunderstanding could be in all three.
+[audit](../audit) was written from the design and the documentation, by someone who wrote none of the product and read neither of those checkers.
+The product's source was read afterwards, to plant defects and to explain findings.
+
+## The promises, and how each is checked
+
+Every put has a unique value and every reply has timestamps. So the record gives each key's exact list of versions, and no search for a
+linearization is needed. A put with an unknown outcome becomes a version when a read shows it. Such a delete may explain one disappearance.
+
+| Promise | Check on the record |
+|---|---|
+| P1: later reads see an acknowledged write | Each read at or above it returns it, or a later version; also after all nodes are killed, and after a disk is erased or replaced by an old copy |
+| P1: applied on a majority | After an acknowledgement, fewer than two nodes left that could serve `route=local` at the commit timestamp is a violation. Probed while healthy, and with `apply_delay` in two regions |
+| P2 | Each reply equals the versions at its timestamp: values, timestamps, absent keys and order |
+| P3 | A commit is above each read of *any key of its range* that ended before the write started, or before its `hold_writes` ended. Some reads are up to 400 ms in the future |
+| P4 | In healthy phases, with splits and transfers, 99% of 3 s reads stay in their region |
+| P5: one timestamp | P2's check on reads of several ranges, and on pages that go through different nodes |
+| P5: linearizable | A strong read or a write is ordered after each version that any client knew of before it started |
+| P5: `request_id` | Repeats through other nodes, up to 40 s later, return the first result, and the value has one timestamp |
+| A refused write never takes effect | No read returns its value |
+| `if_timestamp` | A commit replaced exactly that version. A refusal names another version that can have been current |
+| `min_timestamp`, `max_timestamp`, read modes | The timestamp is within the bounds, with 500 ms for clocks in the staleness modes |
+| Routes, `served_by` | The node, region and role fit the route |
+| Errors | The request can cause the code, and the HTTP status is the documented one |
+| Retention | No `history_collected` within the retention period less 500 ms |
+| Export | Its row count and checksum match, and it is a complete strong read |
+| A node or region fails | Through the other nodes, no 3 s read fails. Writes and strong reads that start after 3.5 s (6 s for a region) succeed, and none ends more than 2 s after that time or its own start |
+| A cut-off region | Bounded reads succeed, no write does, and no strong read after 3 s |
+| Progress | Within a minute of healing, all nodes are ready and three replicas of each range serve 3 s reads; finally also without load, and every range takes a write |
+
+Checked by hand with curl and the command line, and found as documented except for the findings below: the limits on keys, values, key counts, replies and pages;
+malformed and conflicting parameters; damaged cursors; exit codes; truncated and edited exports; an export that ran for 75 s with a retention of 6 s while every
+key was overwritten; drain and decommission; roles and token revocation; a locked, foreign or corrupt data directory; the loss of the system group's majority, and of a range's.
+
+Not checked: power loss, gRPC's `KV` service, sessions and batches of the Go client, memory limits, and repair after `--dead-node-timeout`.
+
+## Does the audit detect defects?
+
+Its tests edit a valid record in 48 ways, at least one per check. Six defects were also planted in the product:
+
+| Defect | Violations |
+|---|---|
+| A replica serves 200 ms above its closed timestamp | P1 40, P2 85, P3 97 |
+| Closing on demand does not advance the clock | P2 2, P3 2; then the nodes stopped on their own assertion |
+| Closing on demand does not wait for appended writes | P2 1; then the nodes stopped |
+| A write is acknowledged once the leaseholder has applied it | Majority 33 of 244 |
+| Request IDs are ignored | `request_id` 448, and others |
+| A strong read does not check its lease | None in three runs; then 17 |
+
+The last one changed the audit twice. It needs an isolated node whose clock is about 4 s slow: at 10 s, the clock bound refuses the read anyway.
+And the first load wrote to every range so often that a failed leaseholder always had a write outstanding, which blocked its reads. At 150 operations a
+second the defect showed; with rarely written and idle ranges it shows at the default rate. More load was a weaker test.
+
+## Runs
+
+On an 8-core virtual machine, two runs at a time, at 1,000 operations a second. Only seeds 7 and 8 had the final load; seeds 1 to 4 lacked the two faults with a slow clock.
+
+| Seed | Commit | Nodes | Faults | Successful reads | Commits | Wrong answers | Findings |
+|---|---|---|---|---|---|---|---|
+| 1 | f26b358 | 6 | 20 | 161,080 | 45,417 | 0 | 1 (6 reads), 2 (60) |
+| 2 | f26b358 | 6 | 21 | 159,277 | 46,021 | 0 | 1 (36), 2 (72) |
+| 3 | 677f84e | 9 | 29 | 244,906 | 73,608 | 0 | 2 (106) |
+| 4 | 677f84e | 6 | 24, overlapping failures only | 249,546 | 73,096 | 0 | 2 (273), 3 (1) |
+| 5 | 7c4504c | 6 | 27 | 202,244 | 58,281 | 0 | 4 (9) |
+| 6 | 7c4504c | 6 | 25, clock faults only | 214,697 | 62,883 | 0 | none |
+| 7 | 6dfb728 | 6 | 26 | 212,324 | 28,323 | 0 | none |
+| 8 | 6dfb728 | 6 | 26 | 213,527 | 28,550 | 0 | none |
+
+In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered this long after the fault:
+
+| Fault | Seconds |
+|---|---|
+| A node is killed, paused or isolated, or the system group's leader is killed | 3.0 to 3.6 |
+| A disk stalls | 3.5 to 4.9 |
+| A region is killed or cut off | 3.1 to 5.7 |
+
+## Findings
+
+| | Finding | Wrong | State at 6dfb728 |
+|---|---|---|---|
+| 1 | Strong reads of several ranges failed with `timestamp_refused`, 32 of them without a clock fault. Another client's future timestamp had advanced one leaseholder's clock beyond another's bound | Product | Fixed by 588e984; not seen since |
+| 2 | Strong reads of several ranges named a follower, with correct data: the lease moved between their two rounds | The audit | It now requires the leaseholder only of a one-round strong read and of `route=leaseholder`. The documentation describes the case |
+| 3 | With a retention of 20 s, history was collected after 18.84 s. Retention counts back from the closed timestamp, which led true time: two clocks were 700 ms fast, and clients used future timestamps | Product | Open. The check is unchanged |
+| 4 | After a disk stall on the system group's leader, writes resumed at 4.5 s and some strong reads took until 6.1 s; documented is about 3.5 s. The handover took 1.2 s, and the epoch ended at 4.3 s | Documentation, or product | Open. The check is unchanged |
+| 5 | A repeated JSON field was accepted, so `"if_timestamp": "5", "if_timestamp": null` wrote unconditionally | Product | Fixed by 6dfb728 |
+| 6 | A `request_id` reused with another value or operation is acknowledged and has no effect | Documentation | Stated since 6dfb728 |
+| 7 | A put to a range without a majority is refused after 1.05 s, not 500 ms, and with `timeout=1s` it returns `outcome_unknown` | Documentation | Open |
+| 8 | With two wrong clocks, a node that was an hour fast judged its clock correct for 200 ms. No promise was broken | Product | Open |
+
+## Review of a changed test
+
+97b5638 made `server.TestFaults` repeat its last put, because a leaseholder learns of its followers' free space only with their next update.
+The reason is valid, but the loop accepted any error for 45 s, where before every error had failed the test. Since 6dfb728 it repeats only
+after "low on disk", and it also reads the value back. That is as strict as the original.
