@@ -127,13 +127,14 @@ func (r *localReplica) finishMaintenance() {
 }
 
 // getCollectableThreshold counts retention back from the closed timestamp, so no local clock can shorten it.
+// That timestamp can lead true time by a clock's error, plus the clock bound that a request may add.
 // It collects nothing while the node may have missed a history hold.
 func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
 	s := r.store
 	if s.now >= s.health.liveness.ValidUntil {
 		return 0
 	}
-	return min(r.getClosed().Add(-s.config.Retention), s.deps.Cluster.GetHistoryHold())
+	return min(r.getClosed().Add(-s.config.Retention-2*s.config.MaxClockOffset), s.deps.Cluster.GetHistoryHold())
 }
 
 func (r *localReplica) collectGarbage(threshold hlc.Timestamp) {
