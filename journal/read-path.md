@@ -66,6 +66,8 @@ and uniform scans 46–48 µs against 42–47 µs for Pebble alone.
 - `ClearSpan` walks the span's keys on the writer's thread to remove their rows. A list of cleared spans would make that constant,
   but every read of an older row would have to search the list.
 
+Read-ahead has since moved to the background, and writes now fill a cache that has room; see [wide inputs](wide-inputs.md).
+
 ## Agreement with the engine
 
 A fill reads the engine without a lock. It is discarded if a commit touched its key's hash stripe since its view was opened,

@@ -1,0 +1,76 @@
+# Inputs that nobody had tuned to
+
+**Problem.** All speed work had used warm point reads of 256-byte values. `go run ./benchmarks/inputs` was written to run other shapes,
+each alone, so that the server's CPU time can be divided by its requests and rows. Its first run found two collapses that were on no list
+of suspects in that form. Reading the code with the same inputs in mind found four more.
+
+Figures are from 8-core virtual machines, old and new alternating, three runs each. Cluster runs have three nodes and 1 M keys in 1,000 ranges.
+
+## A cold cache
+
+At 50,000 uniform reads a second, a cold cluster served 829 in the first run. Read-ahead had been chosen by its total time, a third of
+that of single misses. But each miss loaded 256 rows on the connection's goroutine, so a connection served a few thousand reads a second until
+the cache was warm, and its client's retries did the rest.
+
+| First 3 s after the load | Reads/s | Failed | p99, ms | CPU per read, µs |
+|---|---|---|---|---|
+| Read-ahead inside the miss | 3,324, 42,483, 7,556 | 92,554, 21,780, 75,699 | timeout | 1,412, 107, 555 |
+| In one background task (923d376) | 49,976 to 49,994 | 0 | 8.4, 20, 28 | 70, 86, 85 |
+| The same, in a second series | 49,990 to 49,997 | 0 | 6.7, 17, 7.5 | 82, 87, 90 |
+| **And puts add rows until the cache first fills** (7c4504c) | 49,994 to 49,995 | 0 | 1.3, 1.2, 6.7 | 34, 36, 43 |
+
+The load itself took 3.5 to 3.7 s without the last change, and 3.9 to 4.1 s with it.
+
+A row must start at its key's newest version, and a replayed write need not be that. The store therefore calls `PutNewest` only for entries above
+a replica's last index at recovery. A bound on the timestamps in the engine would have kept this inside `mvcc`, but must be stored with every commit.
+The hash table still drops its first 131,072 rows when it expands. Rehashing them would touch the whole new table at once, on the store's thread.
+
+## Long scans
+
+A scan of 100,000 rows cost eight times as much per row as one of 10,000. I suspected the cache, but it was the client. It estimated the rows per
+range from the first range of a page, of which it may have seen only the last few keys. It then asked up to 256 ranges, each for a 256th of
+the page's bytes, and discarded everything after the first one that hit that limit. Shorter scans were saved by their end key.
+Now the width grows by at most four times per wave, follows the fullest range of the last wave, and gives each range twice its share of bytes (c4d628d).
+
+| Ten scans of 100,000 rows a second | Scans/s | p50, ms | CPU per row, µs |
+|---|---|---|---|
+| Before | 3.7, 3.3, 3.7 | 3,893, 4,055, 3,725 | 4.6, 6.4, 6.3 |
+| After | 10, 10, 10 | 62, 60, 54 | 0.77, 0.76, 0.68 |
+
+The price is one more round trip for a page that spans more than three ranges. These are the runs of the first two rows above; the cache was warm by then.
+
+## Histories, queues and snapshots
+
+`go test ./internal/mvcc -run '^$' -bench 'LongHistory|AfterCollection|Queue|ReplaceLargeSpan'`. The first three commits were timed together; each benchmark exercises one.
+
+| Input | Cause | Before | After |
+|---|---|---|---|
+| Collecting 500,000 versions of a key (35dc319) | Each step of 8,192 began at the range's start, and passed all earlier steps' tombstones | 2.5–3.2 s | 0.32–0.35 s |
+| A 100-row scan from Pebble after that (04bf893) | `Next` from the key's last version passed each tombstone. `NextPrefix` seeks | 7.9–9.1 ms | 0.06–0.08 ms |
+| A snapshot of 300,000 small rows (6c912cd) | Above 524,288 replaced keys, old and new both counted, the cache was emptied | 281–298 ms, 0 of 1 M other rows kept | 221–290 ms, all kept |
+| A queue behind 50,000 deleted keys: append, scan, delete (b3da9c0) | One run covered the deleted keys and the tail, so each append removed it. A run now covers at most 512 deleted keys | 11.3–13.4 ms | 0.11–0.12 ms |
+
+`ClearSpan` still walks its keys on the store's thread. Removing the limit showed that this is not what makes a snapshot slow.
+
+## Many replicas
+
+With 83,000 replicas, a read follows five pointers before it reaches the cache: index, replica, view, descriptor, span keys.
+`go test ./internal/store -run '^$' -bench ReadManyReplicas`, µs per read of a random replica, in batches of 16:
+
+| Index | Alone | With the chain prefetched for the batch (c03ec24) |
+|---|---|---|
+| `sync.Map` | 2.26, 2.08, 2.48 | |
+| Open addressing (not committed) | 1.42, 1.65, 1.88 | 0.45, 0.54, 0.58 |
+| **Two-level array** (4ec6f8c) | ARRAY0 | ARRAY1 |
+
+Overlapping the misses gained more than removing them. It helps only a connection that has several requests waiting.
+
+## Not fixed
+
+- **Import into one range**: 62,000 rows/s with the demo's round trips and 118,000 without, in one run each, ending with about 50 ranges.
+  The likely cause is that each split refuses the writes in flight, and the right half must hold an election. Letting a fresh range grow to 64 MiB would make
+  that rarer, but snapshots that large do not fit the smallest memory budget. The false "epoch is not extended" did not recur in these runs.
+- **Absent keys beyond memory** cost as much as present ones, because Pebble ignores the bloom filters of its last level by default.
+  With them on, a microbenchmark showed no gain for absent keys (one run), and filters that exceed the block cache would slow every read. Left off.
+- **Misses on the connection's goroutine.** From the operating system's page cache a miss took about 45 µs, as much as handing it to another thread. A slow disk was not tested.
+- **Strong reads** still wake the store's thread. Avoiding it means checking the lease and the clock from other threads, a change to the protocol.
