@@ -99,7 +99,7 @@ func (r *cachedRead) getKey(hash keyHash, key []byte) version {
 		}
 		if !isCovered && r.remainingRunFills > 0 && r.cache.isWarming.Load() {
 			r.remainingRunFills--
-			r.store.requestReadAhead(key, r.at)
+			r.store.requestReadAhead(key, r.at, false)
 		}
 	}
 	return r.getVisible(newest, key)
@@ -188,6 +188,11 @@ func (r *cachedRead) fillRow(key []byte) (visible version, isLoaded bool) {
 func (r *cachedRead) scanSpan(span meta.Span, output *scanOutput) {
 	for r.err == nil && span.EndsAfter(span.Start) {
 		found, isCovered := r.findRun(span.Start)
+		// A short scan would load a tiny run, or wait for rows that it does not need.
+		if !isCovered && output.remainingRows < maxRunKeyCount && r.cache.isWarming.Load() {
+			r.store.requestReadAhead(span.Start, r.at, true)
+			r.remainingRunFills = 0
+		}
 		for !isCovered && r.isScanAdmitted() && r.fillRun(span, runLimits{keyCount: r.getRunKeyLimit(output), deletedCount: maxRunDeletedCount}) {
 			r.hasFilledRun = true
 			// A run of deleted keys costs no more than skipping them in the engine, and takes almost no memory.
@@ -213,7 +218,7 @@ func (r *cachedRead) isScanAdmitted() bool {
 }
 
 func (r *cachedRead) getRunKeyLimit(output *scanOutput) int {
-	if r.cache.isWarming.Load() || output.remainingRows >= maxRunKeyCount {
+	if output.remainingRows >= maxRunKeyCount {
 		return maxRunKeyCount
 	}
 	return max(output.remainingRows+1, minRunKeyCount)

@@ -24,12 +24,14 @@ type readAheadQueue struct {
 type readAheadRequest struct {
 	key []byte
 	at  hlc.Timestamp
+	// isForScan asks for the list of keys even if their rows are cached.
+	isForScan bool
 }
 
-func (s *Store) requestReadAhead(key []byte, at hlc.Timestamp) {
+func (s *Store) requestReadAhead(key []byte, at hlc.Timestamp, isForScan bool) {
 	queue := &s.readAhead
 	select {
-	case queue.requests <- readAheadRequest{cloneKey(key), at}:
+	case queue.requests <- readAheadRequest{cloneKey(key), at, isForScan}:
 	default:
 	}
 	if queue.isRunning.CompareAndSwap(false, true) {
@@ -44,7 +46,11 @@ func (s *Store) runReadAhead() {
 	for count := 0; count < maxReadAheadCount && len(queue.requests) > 0; count++ {
 		request := <-queue.requests
 		read := s.startCachedRead(request.at, 1)
-		read.fillRun(meta.Span{Start: request.key}, runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunKeyCount, stopsAtCachedRows: s.cache})
+		limits := runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunDeletedCount}
+		if !request.isForScan {
+			limits.stopsAtCachedRows = s.cache
+		}
+		read.fillRun(meta.Span{Start: request.key}, limits)
 		_ = read.finish() // a failed fill caches nothing, so a read that needs the data meets the error itself
 	}
 }
