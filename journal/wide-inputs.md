@@ -61,9 +61,9 @@ With 83,000 replicas, a read follows five pointers before it reaches the cache: 
 |---|---|---|
 | `sync.Map` | 2.26, 2.08, 2.48 | |
 | Open addressing (not committed) | 1.42, 1.65, 1.88 | 0.45, 0.54, 0.58 |
-| **Two-level array** (4ec6f8c) | ARRAY0 | ARRAY1 |
+| **Two-level array** (4ec6f8c) | 2.53, 2.23, 2.14 | 0.75, 0.68, 0.90 |
 
-Overlapping the misses gained more than removing them. It helps only a connection that has several requests waiting.
+The last row is from a later series, so compare it only within itself. Overlapping the misses gained more than removing them. It helps only a connection that has several requests waiting.
 
 ## Not fixed
 
