@@ -13,7 +13,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rangecache"
 	"github.com/tidemark-db/tidemark/internal/rpcclient"
 	"github.com/tidemark-db/tidemark/internal/sample"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -92,27 +94,43 @@ func dialNode(ctx context.Context, node *process) (*client.Client, error) {
 	return client.Dial(ctx, client.Config{Addresses: []string{node.GetNode().Address}})
 }
 
-// listRanges returns the directory, as the system member nearest to the node knows it.
-func listRanges(ctx context.Context, node *process) ([]client.Range, error) {
-	connection, err := dialNode(ctx, node)
+// connectToSystemMember returns a connection to a healthy member. A Go client would take the nearest
+// member, and an injected partition leaves that one reachable with an outdated directory.
+func (s *session) connectToSystemMember(ctx context.Context) (*rpcclient.Client, error) {
+	for _, node := range s.listHealthy() {
+		response, err := callNode(ctx, node, (*rpcclient.Client).GetNodeStatus, &tidemarkv1.GetNodeStatusRequest{})
+		if err == nil && response.GetStatus().GetNode().GetIsSystemMember() {
+			return node.NewRPCClient()
+		}
+	}
+	return nil, errors.New("no healthy node is in the system group")
+}
+
+func (s *session) listRanges(ctx context.Context) ([]client.Range, error) {
+	member, err := s.connectToSystemMember(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer connection.Close()
+	defer member.Close()
 	var ranges []client.Range
 	for startKey := []byte{}; len(ranges) == 0 || len(startKey) > 0; startKey = ranges[len(ranges)-1].End {
-		page, err := connection.ListRanges(ctx, startKey, meta.MaxRequestKeys)
-		if err != nil || len(page) == 0 {
-			return nil, errors.Join(fmt.Errorf("%s listed no ranges from key %q", formatNodes(node), startKey), err)
+		page, err := member.Directory.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: meta.MaxRequestKeys})
+		if err != nil || len(page.GetRanges()) == 0 {
+			return nil, errors.Join(fmt.Errorf("the directory lists no ranges from key %q", startKey), err)
 		}
-		ranges = append(ranges, page...)
+		for _, encoded := range page.GetRanges() {
+			entry := rangecache.NewEntry(apiconvert.DecodeRange(encoded))
+			ranges = append(ranges, client.Range{
+				RangeID: entry.RangeID, Start: entry.Span.Start, End: entry.Span.End, Leaseholder: entry.Leaseholder, Replicas: entry.GetVoters(),
+			})
+		}
 	}
 	return ranges, nil
 }
 
 func (s *session) readRanges() (ranges []client.Range) {
 	s.waitUntil("the directory is readable", progressTimeout, func(ctx context.Context) (err error) {
-		ranges, err = listRanges(ctx, s.listHealthy()[0])
+		ranges, err = s.listRanges(ctx)
 		return err
 	})
 	return ranges
@@ -182,7 +200,7 @@ func (s *session) startDecommission(node *process) (finish func()) {
 // waitForRanges is waitUntil for a condition on the directory.
 func (s *session) waitForRanges(condition string, timeout time.Duration, check func([]client.Range) error) time.Duration {
 	return s.waitUntil(condition, timeout, func(ctx context.Context) error {
-		ranges, err := listRanges(ctx, s.listHealthy()[0])
+		ranges, err := s.listRanges(ctx)
 		if err != nil {
 			return err
 		}

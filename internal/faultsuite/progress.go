@@ -78,7 +78,7 @@ func (s *session) waitForProgress() recovery {
 func getProbeKey(listed client.Range) []byte { return append(slices.Clone(listed.Start), 0) }
 
 func (s *session) checkLocalReads(ctx context.Context, node *process) error {
-	ranges, err := listRanges(ctx, node)
+	ranges, err := s.listRanges(ctx)
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (s *session) waitForReplication() time.Duration {
 	return s.waitUntil("full replication", repairTimeout, func(ctx context.Context) error {
 		nodes := filterNodes(s.cluster.ListProcesses(), (*process).IsRunning)
 		nodeIDs, gateway := listIDs(nodes), s.listHealthy()[0]
-		ranges, err := listRanges(ctx, gateway)
+		ranges, err := s.listRanges(ctx)
 		if err != nil {
 			return err
 		}

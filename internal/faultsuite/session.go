@@ -39,7 +39,7 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// These fields belong to the scenario's goroutine.
+	// Only the scenario's goroutine changes these fields. Others read them only while it waits for them.
 	random *rand.Rand
 	// injected holds the faults of each process's current run.
 	injected map[*process]faults.Faults
