@@ -20,11 +20,12 @@ type applyBatch struct {
 }
 
 func (b *applyBatch) WriteVersion(write *replica.StampedWrite) int64 {
-	if write.IsDelete {
+	switch {
+	case write.IsDelete:
 		b.Delete(write.Key, write.Timestamp)
-	} else if b.mayBeReplay {
+	case b.mayBeReplay:
 		b.Put(write.Key, write.Value, write.Timestamp)
-	} else {
+	default:
 		b.PutNewest(write.Key, write.Value, write.Timestamp)
 	}
 	return mvcc.GetVersionSize(write.Key, write.Value)

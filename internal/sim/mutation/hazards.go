@@ -82,7 +82,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("A paused leaseholder wakes up and answers a strong read", inPackage("sim", "TestReplacedLeaseholderServesNoStrongRead"),
 		edit("store/ondemand.go", " || s.deps.Time.ReadMonotonic() >= s.health.liveness.ValidUntil", "")),
 	newMutation("An empty value is taken for an absent one", randomSeeds,
-		edit("store/apply.go", "if write.IsDelete {", "if len(write.Value) == 0 {")),
+		edit("store/apply.go", "case write.IsDelete:", "case len(write.Value) == 0:")),
 }
 
 // stallMutations plants the known ways in which stores of this kind stop serving.
