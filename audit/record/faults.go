@@ -21,6 +21,7 @@ const (
 	slowClockOffset = "-4s"
 	// The times after which docs/guarantees.md says that writes resume.
 	nodeResumeTime   = 3500 * time.Millisecond
+	stallResumeTime  = 5 * time.Second
 	regionResumeTime = 6 * time.Second
 )
 
@@ -52,7 +53,7 @@ func listFaults() []fault {
 	return []fault{
 		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false},
 		{"pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure, false},
-		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure, false},
+		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long + short, history.Expectation{ResumeTime: stallResumeTime}, false},
 		{"isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure, false},
 		{"terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure, false},
 		{"kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure, false},
