@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
-	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/system"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -138,7 +138,7 @@ func newReservedError(coordinatorAddress string) error {
 func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecord) {
 	ctx, cancel := context.WithTimeout(ctx, formationTimeout)
 	defer cancel()
-	for eventloop.Sleep(ctx, minJoinInterval) {
+	for retry.SleepFor(ctx, minJoinInterval) == nil {
 		_, running := s.getState()
 		if running == nil {
 			continue

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/system"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -35,7 +35,7 @@ func (s *Service) Probe(context.Context, *tidemarkv1.ProbeRequest) (*tidemarkv1.
 func (s *Service) findNodes(ctx context.Context, expectedCount int) ([]system.JoinRequest, error) {
 	if expectedCount == 0 {
 		// Nodes that started before this one have each asked to join again by then.
-		if !eventloop.Sleep(ctx, time.Until(s.startTime.Add(maxJoinInterval+searchInterval))) {
+		if retry.SleepFor(ctx, time.Until(s.startTime.Add(maxJoinInterval+searchInterval))) != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -46,7 +46,7 @@ func (s *Service) findNodes(ctx context.Context, expectedCount int) ([]system.Jo
 			return nodes, err
 		}
 		foundCount = max(foundCount, len(nodes))
-		if !eventloop.Sleep(ctx, searchInterval+time.Duration(foundCount)*time.Millisecond) {
+		if retry.SleepFor(ctx, searchInterval+time.Duration(foundCount)*time.Millisecond) != nil {
 			return nil, meta.NewError(meta.CodeUnavailable, "found %d of %d expected nodes before the timeout; failures: %v",
 				foundCount, expectedCount, unreachable[:min(len(unreachable), 5)])
 		}

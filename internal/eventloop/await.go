@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"context"
-	"time"
 )
 
 // Await turns a call that reports through a callback into a blocking one. start receives the callback,
@@ -29,14 +28,4 @@ func Query[T any](ctx context.Context, executor Executor, getValue func() T) (T,
 	return Await(ctx, func(done func(T, error)) {
 		executor.Post(func() { done(getValue(), nil) })
 	})
-}
-
-// Sleep returns false if ctx ends before duration has passed.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
-	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 const (
@@ -86,7 +86,7 @@ func (c Call[Response]) RunOnAny(
 		if isFinal(err) {
 			return response, err
 		}
-		if !eventloop.Sleep(ctx, retryDelay) {
+		if retry.SleepFor(ctx, retryDelay) != nil {
 			return nil, meta.NewError(meta.CodeUnavailable, "no answer from %s: %s", targetName, apiconvert.FromStatus(err).Message)
 		}
 	}

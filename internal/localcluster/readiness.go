@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/rpcclient"
 	"github.com/tidemark-db/tidemark/internal/sample"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -97,10 +98,8 @@ func (c *Cluster) poll(ctx context.Context, check func() (bool, error)) error {
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(interval):
+		if err := retry.SleepFor(ctx, interval); err != nil {
+			return err
 		}
 	}
 }
@@ -238,10 +237,5 @@ func (c *Cluster) loadSample(ctx context.Context) error {
 		return err
 	}
 	c.config.ReportProgress(Progress{Stage: "Waiting until the shipments are three seconds old"})
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(FollowerReadStaleness + maxCommitLead + 2*c.config.ClockOffset):
-		return nil
-	}
+	return retry.SleepFor(ctx, FollowerReadStaleness+maxCommitLead+2*c.config.ClockOffset)
 }

@@ -1,4 +1,4 @@
-// Package retry repeats the idempotent requests of bulk operations.
+// Package retry holds cancelable waits: a sleep, and the retries of an idempotent request.
 package retry
 
 import (
@@ -27,7 +27,7 @@ func RepeatAttempt(ctx context.Context, isTransient func(error) bool, attempt fu
 	}
 }
 
-// SleepFor returns after duration, or with the cause of ctx's end.
+// SleepFor returns nil after duration, or context.Cause(ctx) if ctx ends first.
 func SleepFor(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):

@@ -7,9 +7,9 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/datadir"
 	"github.com/tidemark-db/tidemark/internal/discovery"
-	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/node"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/system"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
@@ -64,7 +64,7 @@ func (b *addressBook) persistViews(ctx context.Context) {
 
 // announceWhileNotLive asks the seeds for addresses whenever the node cannot reach the system group.
 func (b *addressBook) announceWhileNotLive(ctx context.Context, local *node.Node, service *discovery.Service) {
-	for interval := announceInterval / 4; eventloop.Sleep(ctx, interval); {
+	for interval := announceInterval / 4; retry.SleepFor(ctx, interval) == nil; {
 		if interval = livenessCheckInterval; local.IsLive() {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/store"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -54,7 +55,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 
 func (m *monitor) run(ctx context.Context) {
 	lastNotLiveTime := time.Now()
-	for interval := time.Duration(0); eventloop.Sleep(ctx, interval); {
+	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()
 		m.traffic.takeSample()
 		status := m.sampleStatus(ctx)

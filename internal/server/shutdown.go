@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 const (
@@ -40,7 +41,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 // waitForHandover returns when the node has no lease and does not lead the system group, or when that cannot happen.
 func (r *runningNode) waitForHandover(ctx context.Context) {
 	lowestCount, progressTime := math.MaxInt, time.Now()
-	for r.hasSuccessor() && eventloop.Sleep(ctx, handoverPollInterval) {
+	for r.hasSuccessor() && retry.SleepFor(ctx, handoverPollInterval) == nil {
 		status, err := eventloop.Query(ctx, r.storeLoop, r.node.Store.GetStatus)
 		remainingCount := status.LeaseCount
 		if r.node.Member.CanHandOverLeadership() {

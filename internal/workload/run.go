@@ -24,6 +24,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/checker"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
@@ -70,8 +71,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer file.Close()
-	if err := sleepUntil(ctx, config.StartTime); err != nil {
-		return nil, err
+	if retry.SleepFor(ctx, time.Until(config.StartTime)) != nil {
+		return nil, ctx.Err()
 	}
 
 	assumptions := checker.Assumptions{Shape: r.spec.Keys, Writer: r.writer, Fence: config.Target.Regions[0].Driver.GetTimestamp(fenceOffset)}
@@ -161,15 +162,6 @@ func createHistoryFile(path string) (*os.File, error) {
 	}
 	// The open file outlives its name, so not even SIGKILL leaves it behind.
 	return file, os.Remove(file.Name())
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(time.Until(deadline)):
-		return nil
-	}
 }
 
 func (r *run) getElapsed() time.Duration { return time.Since(r.origin) }

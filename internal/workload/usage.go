@@ -13,6 +13,8 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 const (
@@ -108,7 +110,7 @@ func (u *nodeUsage) addSample(sample nodeSample) {
 func (r *run) measureUsage(ctx context.Context, measured *measurements) {
 	start, end := r.origin.Add(r.config.WarmUp), r.origin.Add(r.end)
 	measured.Start = start
-	if sleepUntil(ctx, start) != nil {
+	if retry.SleepFor(ctx, time.Until(start)) != nil {
 		return
 	}
 	if r.config.OnMeasurementStart != nil {
@@ -124,7 +126,7 @@ func (r *run) measureUsage(ctx context.Context, measured *measurements) {
 		scrapers.Go(func() { nodes[i] = source.monitorNode(ctx, url, end) })
 	}
 	startCPU, startTicks := getProcessCPU(), readMachineTicks()
-	_ = sleepUntil(ctx, end)
+	_ = retry.SleepFor(ctx, time.Until(end))
 	measured.Duration = min(time.Since(start), r.config.Duration)
 	measured.GeneratorCPUSeconds = (getProcessCPU() - startCPU).Seconds()
 	endTicks := readMachineTicks()
@@ -151,7 +153,7 @@ func (s *MetricsSource) monitorNode(ctx context.Context, url string, end time.Ti
 		if isLast = end.Sub(next) < scrapeTimeout; isLast {
 			next = end
 		}
-		isLast = sleepUntil(ctx, next) != nil || isLast
+		isLast = retry.SleepFor(ctx, time.Until(next)) != nil || isLast
 	}
 }
 
