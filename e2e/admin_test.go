@@ -77,7 +77,7 @@ func TestDrainAndDecommission(t *testing.T) {
 	cli.waitForOutput("draining", "status")
 	requireContains(t, cli.requireSuccess("drain", leavingID, "--cancel", "--json"), `"membership": "active"`)
 
-	if outcome := cli.run("decommission", leavingID); outcome.exitCode == 0 {
+	if outcome := cli.runCommand("decommission", leavingID); outcome.exitCode == 0 {
 		t.Fatalf("a decommission that leaves two nodes succeeded: %+v", outcome)
 	}
 	added, err := cluster.AddNode(clustertest.NewContext(t), leaving.Region)
@@ -103,7 +103,7 @@ func TestStartAndInit(t *testing.T) {
 	address := getSpareAddress(t, other, 10)
 	cli := newCLI(t, localcluster.Node{Address: address}).withVariables("TIDEMARK_MEMORY=256MiB")
 	startArguments := []string{"start", "--listen", address, "--http", getSpareAddress(t, other, 110), "--log-format", "json"}
-	node := cli.start(startArguments...)
+	node := cli.startCommand(startArguments...)
 	node.waitForOutput(`"msg":"waiting for init`)
 	cli.requireFailure(exitUnavailable, "init", "get", "k")
 
@@ -120,13 +120,13 @@ func TestStartAndInit(t *testing.T) {
 	spareArguments := []string{"start", "--listen", getSpareAddress(t, other, 11), "--http", getSpareAddress(t, other, 111)}
 	cli.requireFailure(exitFailure, "in use", spareArguments...)
 	cli.requireFailure(exitFailure, "address already in use", append(startArguments, "--data-dir", "second")...)
-	if exitCode := node.stop(syscall.SIGTERM); exitCode != 0 {
+	if exitCode := node.stopProcess(syscall.SIGTERM); exitCode != 0 {
 		t.Errorf("SIGTERM gave exit code %d", exitCode)
 	}
 	cli.requireFailure(exitFailure, "cluster", append(startArguments, "--join", other.GetManifest().Nodes[0].Address)...)
 	cli.requireFailure(exitFailure, "region", append(startArguments, "--region", "elsewhere")...)
 
-	node = cli.start(startArguments...)
+	node = cli.startCommand(startArguments...)
 	cli.waitForOutput("k\tkept", "get", "k")
 	if log := readFile(t, node.outputPath); strings.Contains(log, `"level":"WARN"`) || strings.Contains(log, `"level":"ERROR"`) {
 		t.Errorf("a healthy restart logged:\n%s", log)

@@ -48,7 +48,7 @@ func checkSeveralGenerators(t *testing.T, cli program) {
 	t.Helper()
 	var generators []*backgroundProcess
 	for i, region := range []string{"us-east", "eu-west"} {
-		generators = append(generators, cli.start("bench", "--generator", fmt.Sprint(i, "/2"), "--region", region, "--history", region,
+		generators = append(generators, cli.startCommand("bench", "--generator", fmt.Sprint(i, "/2"), "--region", region, "--history", region,
 			"--expect-loaded", "--staleness", "0", "--reads-per-second", "100", "--writes-per-second", "50"))
 	}
 	for _, generator := range generators {
@@ -76,7 +76,7 @@ func checkBenchInterfaces(t *testing.T, cli program) {
 
 func checkForeignWriteIsAViolation(t *testing.T, cli program) {
 	t.Helper()
-	generator := cli.start("bench", "--keys", "1", "--staleness", "0", "--reads-per-second", "100", "--writes-per-second", "0", "--duration", "3s")
+	generator := cli.startCommand("bench", "--keys", "1", "--staleness", "0", "--reads-per-second", "100", "--writes-per-second", "0", "--duration", "3s")
 	for i := 0; ; i++ {
 		select {
 		case <-generator.exited:

@@ -64,7 +64,7 @@ func TestGrpcurl(t *testing.T) {
 	requireContains(t, grpcurl.requireSuccess("-plaintext", address, "grpc.health.v1.Health/Check"), `"SERVING"`)
 	grpcurl.requireSuccess("-plaintext", "-d", `{"key": "aw==", "value": "`+encoded+`"}`, address, "tidemark.v1.KV/Put")
 	requireContains(t, grpcurl.requireSuccess("-plaintext", "-d", `{"keys": ["aw=="]}`, address, "tidemark.v1.KV/Get"), encoded, "leaseholder")
-	requireContains(t, grpcurl.run("-plaintext", "-d", `{"value": "aw=="}`, address, "tidemark.v1.KV/Put").stderr, "InvalidArgument", "invalid_argument")
+	requireContains(t, grpcurl.runCommand("-plaintext", "-d", `{"value": "aw=="}`, address, "tidemark.v1.KV/Put").stderr, "InvalidArgument", "invalid_argument")
 }
 
 func TestNodeJSExample(t *testing.T) {

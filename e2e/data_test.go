@@ -51,7 +51,7 @@ func checkVersions(t *testing.T, _ *localcluster.Cluster, cli program) {
 			t.Errorf("at %s: got %q, expected %q", timestamp, output, expected)
 		}
 	}
-	if outcome := cli.run("get", "order/1"); outcome.exitCode != 0 || outcome.stdout != "" || !strings.HasPrefix(outcome.stderr, "0 of 1 key") {
+	if outcome := cli.runCommand("get", "order/1"); outcome.exitCode != 0 || outcome.stdout != "" || !strings.HasPrefix(outcome.stderr, "0 of 1 key") {
 		t.Errorf("get of a deleted key: %+v", outcome)
 	}
 	cli.requireFailure(exitFailure, "does not exist", "get", "order/1", "--raw")

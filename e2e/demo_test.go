@@ -32,7 +32,7 @@ type runningDemo struct {
 func startDemo(launcher program, arguments ...string) runningDemo {
 	launcher.t.Helper()
 	// A demo that is killed leaves its temporary directory behind.
-	process := launcher.withVariables("TMPDIR=" + launcher.t.TempDir()).start(arguments...)
+	process := launcher.withVariables("TMPDIR=" + launcher.t.TempDir()).startCommand(arguments...)
 	demo := runningDemo{backgroundProcess: process, output: process.waitForOutput("Press Ctrl-C")}
 	path := manifestPathPattern.FindStringSubmatch(demo.output)[1]
 	demo.Manifest, demo.directory = decodeJSON[localcluster.Manifest](process.t, readFile(process.t, path)), filepath.Dir(path)
@@ -59,7 +59,7 @@ func (d runningDemo) waitUntilNodesEnd() {
 
 func (d runningDemo) requireCleanStop(signal os.Signal) {
 	d.t.Helper()
-	if exitCode := d.stop(signal); exitCode != 0 {
+	if exitCode := d.stopProcess(signal); exitCode != 0 {
 		d.t.Fatalf("%v gave exit code %d", signal, exitCode)
 	}
 	d.waitUntilNodesEnd()
@@ -108,7 +108,7 @@ func TestDemoOutlivesANodeAndReopens(t *testing.T) {
 	requireNoError(t, syscall.Kill(victim.PID, syscall.SIGKILL))
 	demo.waitForOutput("Node 3 in eu-west has ended")
 	newCLI(t, demo.Nodes[0]).requireSuccess("put", sampleKey, "kept", "--timeout", "1m")
-	restarted := newProgram(t, victim.Command[0]).start(victim.Command[1:]...)
+	restarted := newProgram(t, victim.Command[0]).startCommand(victim.Command[1:]...)
 	newCLI(t, victim).waitForOutput("\tkept", "get", sampleKey, "--max-staleness", "1m", "--route", "local")
 	demo.requireCleanStop(syscall.SIGTERM)
 	restarted.waitForExit()
@@ -127,7 +127,7 @@ func TestKilledDemoLeavesNoNode(t *testing.T) {
 	t.Parallel()
 	demo := startDemo(newProgram(t, clustertest.BuildBinary(t)), "demo", "--nodes", "2", "--ranges", "1", "--keys", "0")
 	requireNoError(t, syscall.Kill(demo.Nodes[0].PID, syscall.SIGSTOP))
-	demo.stop(syscall.SIGKILL)
+	demo.stopProcess(syscall.SIGKILL)
 	demo.waitUntilNodesEnd()
 }
 
@@ -143,7 +143,7 @@ func TestGoRunDemo(t *testing.T) {
 	demo := startDemo(goCommand.withVariables("TIDEMARK_DATA_DIR="+t.TempDir()), append([]string{"run", "./cmd/tidemark"}, smallDemoArguments...)...)
 	requireContains(t, demo.output, "go run ./cmd/tidemark get")
 	// The go command does not pass SIGTERM on.
-	demo.stop(syscall.SIGTERM)
+	demo.stopProcess(syscall.SIGTERM)
 	demo.waitUntilNodesEnd()
 	requireContains(t, demo.Nodes[0].Command[0], demo.directory)
 	requireContains(t, newProgram(t, demo.Nodes[0].Command[0]).requireSuccess("version"), "tidemark")

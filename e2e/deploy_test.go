@@ -75,5 +75,5 @@ func TestSystemdSettings(t *testing.T) {
 	launcher.withVariables(
 		"TIDEMARK_LISTEN=127.0.0.1:0", "TIDEMARK_HTTP=127.0.0.1:0", "TIDEMARK_ADVERTISE=",
 		"TIDEMARK_JOIN="+manifest.Nodes[0].Address, "TIDEMARK_CERTS_DIR="+manifest.CertsDirectory,
-	).start("start").waitForOutput(`"msg":"serving"`)
+	).startCommand("start").waitForOutput(`"msg":"serving"`)
 }

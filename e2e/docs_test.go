@@ -104,7 +104,7 @@ func TestDocumentedCommandsExist(t *testing.T) {
 	for path, page := range listPages(t) {
 		for _, block := range shellBlockPattern.FindAllStringSubmatch(page, -1) {
 			for _, invocation := range invocationPattern.FindAllStringSubmatch(strings.ReplaceAll(block[2], "\\\n", " "), -1) {
-				help := cli.run(append(strings.Fields(invocation[1]), "--help")...)
+				help := cli.runCommand(append(strings.Fields(invocation[1]), "--help")...)
 				if help.exitCode != 0 {
 					t.Errorf("%s: %q: %s", path, invocation[0], help.stderr)
 				}

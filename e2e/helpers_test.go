@@ -121,7 +121,7 @@ func (p program) newCommand(arguments ...string) *exec.Cmd {
 	return command
 }
 
-func (p program) run(arguments ...string) result {
+func (p program) runCommand(arguments ...string) result {
 	p.t.Helper()
 	var stdout, stderr bytes.Buffer
 	command := p.newCommand(arguments...)
@@ -135,7 +135,7 @@ func (p program) run(arguments ...string) result {
 // requireSuccess returns the standard output.
 func (p program) requireSuccess(arguments ...string) string {
 	p.t.Helper()
-	outcome := p.run(arguments...)
+	outcome := p.runCommand(arguments...)
 	if outcome.exitCode != 0 {
 		p.t.Fatalf("%s %.200q: exit code %d\n%s%s", filepath.Base(p.path), arguments, outcome.exitCode, outcome.stdout, outcome.stderr)
 	}
@@ -144,7 +144,7 @@ func (p program) requireSuccess(arguments ...string) string {
 
 func (p program) requireFailure(expectedCode int, expectedText string, arguments ...string) {
 	p.t.Helper()
-	if outcome := p.run(arguments...); outcome.exitCode != expectedCode || !strings.Contains(outcome.stderr, expectedText) {
+	if outcome := p.runCommand(arguments...); outcome.exitCode != expectedCode || !strings.Contains(outcome.stderr, expectedText) {
 		p.t.Fatalf("%s %.200q: exit code %d, expected %d with %q\n%s%s",
 			filepath.Base(p.path), arguments, outcome.exitCode, expectedCode, expectedText, outcome.stdout, outcome.stderr)
 	}
@@ -154,7 +154,7 @@ func (p program) requireFailure(expectedCode int, expectedText string, arguments
 func (p program) waitForOutput(expectedText string, arguments ...string) {
 	p.t.Helper()
 	clustertest.WaitUntil(p.t, func() error {
-		if outcome := p.run(arguments...); !strings.Contains(outcome.stdout+outcome.stderr, expectedText) {
+		if outcome := p.runCommand(arguments...); !strings.Contains(outcome.stdout+outcome.stderr, expectedText) {
 			return fmt.Errorf("%q printed no %q:\n%s%s", arguments, expectedText, outcome.stdout, outcome.stderr)
 		}
 		return nil
@@ -169,7 +169,7 @@ type backgroundProcess struct {
 	exited     chan struct{}
 }
 
-func (p program) start(arguments ...string) *backgroundProcess {
+func (p program) startCommand(arguments ...string) *backgroundProcess {
 	p.t.Helper()
 	output, err := os.Create(filepath.Join(p.t.TempDir(), "output.log"))
 	requireNoError(p.t, err)
@@ -214,7 +214,7 @@ func (b *backgroundProcess) waitForExit() (exitCode int) {
 	return b.command.ProcessState.ExitCode()
 }
 
-func (b *backgroundProcess) stop(signal os.Signal) (exitCode int) {
+func (b *backgroundProcess) stopProcess(signal os.Signal) (exitCode int) {
 	b.t.Helper()
 	requireNoError(b.t, b.command.Process.Signal(signal))
 	return b.waitForExit()

@@ -31,7 +31,7 @@ type driver struct {
 
 func buildKey(table, key string) []byte { return []byte(table + "/" + key) }
 
-func (d *driver) noteError(err error) error {
+func (d *driver) recordError(err error) error {
 	if err != nil {
 		d.firstErr.CompareAndSwap(nil, &err)
 	}
@@ -49,14 +49,14 @@ func (*driver) CleanupThread(context.Context)                            {}
 func (d *driver) Read(ctx context.Context, table, key string, fields []string) (record, error) {
 	result, err := d.cluster.Get(ctx, buildKey(table, key), d.readOptions)
 	if err != nil {
-		return nil, d.noteError(err)
+		return nil, d.recordError(err)
 	}
 	if !result.IsFound {
 		d.absentCount.Add(1)
 		return nil, nil
 	}
 	row, err := d.codec.Decode(result.Value, fields)
-	return row, d.noteError(err)
+	return row, d.recordError(err)
 }
 
 func (d *driver) Scan(ctx context.Context, table, startKey string, count int, fields []string) ([]record, error) {
@@ -65,11 +65,11 @@ func (d *driver) Scan(ctx context.Context, table, startKey string, count int, fi
 	rows := make([]record, 0, request.Limit)
 	for item, err := range d.cluster.Scan(ctx, request, d.readOptions) {
 		if err != nil {
-			return nil, d.noteError(err)
+			return nil, d.recordError(err)
 		}
 		row, err := d.codec.Decode(item.Value, fields)
 		if err != nil {
-			return nil, d.noteError(err)
+			return nil, d.recordError(err)
 		}
 		if rows = append(rows, row); len(rows) == count {
 			break
@@ -79,7 +79,7 @@ func (d *driver) Scan(ctx context.Context, table, startKey string, count int, fi
 }
 
 func (d *driver) Insert(ctx context.Context, table, key string, values record) error {
-	return d.noteError(d.putRecord(ctx, buildKey(table, key), values, client.WriteOptions{}))
+	return d.recordError(d.putRecord(ctx, buildKey(table, key), values, client.WriteOptions{}))
 }
 
 // Update changes the given fields and keeps the others, even against concurrent updates.
@@ -91,7 +91,7 @@ func (d *driver) Update(ctx context.Context, table, key string, values record) e
 	for attempt := 0; attempt < maxUpdateAttempts && errors.Is(err, client.ErrConditionFailed); attempt++ {
 		err = d.mergeFields(ctx, buildKey(table, key), values)
 	}
-	return d.noteError(err)
+	return d.recordError(err)
 }
 
 func (d *driver) mergeFields(ctx context.Context, key []byte, values record) error {
@@ -120,5 +120,5 @@ func (d *driver) putRecord(ctx context.Context, key []byte, row record, options 
 
 func (d *driver) Delete(ctx context.Context, table, key string) error {
 	_, err := d.cluster.Delete(ctx, buildKey(table, key), client.WriteOptions{})
-	return d.noteError(err)
+	return d.recordError(err)
 }

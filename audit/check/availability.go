@@ -35,7 +35,7 @@ func checkFollowerHits(m *model, result *Result) {
 			return server.Region != m.Nodes[read.Gateway].Region
 		})
 		if !isHit || hasRole(read, roleFollower) {
-			result.observe(isHit, read)
+			result.addObservation(isHit, read)
 		}
 	}
 	if result.ViolationCount*100 <= result.ObservationCount {
@@ -57,7 +57,7 @@ func checkReadAvailability(m *model, result *Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
 		if phase, isPromised := m.findFailover(read.Call); isPromised && isFollowerRead(read) {
-			result.observe(read.Code == history.CodeOK, phase, read)
+			result.addObservation(read.Code == history.CodeOK, phase, read)
 		}
 	}
 }
@@ -70,7 +70,7 @@ func (m *model) observeResumption(result *Result, call history.Call, request any
 	}
 	resumedAt := phase.Start.Add(phase.ResumeTime)
 	isAnswered := call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || call.Code == history.CodeTimestampRefused
-	result.observe((isAnswered || call.Start < resumedAt) && call.End <= max(call.Start, resumedAt).Add(maxLatency), phase, request)
+	result.addObservation((isAnswered || call.Start < resumedAt) && call.End <= max(call.Start, resumedAt).Add(maxLatency), phase, request)
 }
 
 func checkResumption(m *model, result *Result) {
@@ -93,14 +93,14 @@ func checkCutOffRegion(m *model, result *Result) {
 			switch read := &m.Reads[i]; {
 			case !isInside(read.Call) || read.Route != history.RouteNearest:
 			case read.Mode == history.ModeMaxStaleness && read.End.Add(-read.Staleness) < phase.Start.Add(-followerStaleness):
-				result.observe(read.Code == history.CodeOK, phase, read)
+				result.addObservation(read.Code == history.CodeOK, phase, read)
 			case read.Mode == history.ModeStrong && read.Start > phase.Start.Add(leaseDuration):
-				result.observe(read.Code != history.CodeOK, phase, read)
+				result.addObservation(read.Code != history.CodeOK, phase, read)
 			}
 		}
 		for i := range m.Writes {
 			if write := &m.Writes[i]; isInside(write.Calls[0]) {
-				result.observe(write.Calls[0].Code != history.CodeOK, phase, write)
+				result.addObservation(write.Calls[0].Code != history.CodeOK, phase, write)
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func checkCutOffRegion(m *model, result *Result) {
 func checkRecovery(m *model, result *Result) {
 	for _, phase := range m.Phases {
 		if !phase.IsHealthy {
-			result.observe(phase.RecoveryError == "", phase)
+			result.addObservation(phase.RecoveryError == "", phase)
 		}
 	}
 }

@@ -18,8 +18,8 @@ type Result struct {
 	Examples         []string // The first maxExampleCount violations.
 }
 
-// observe counts one observation. If it violates the promise, evidence describes it.
-func (r *Result) observe(isValid bool, evidence ...any) {
+// addObservation counts one observation. If it violates the promise, evidence describes it.
+func (r *Result) addObservation(isValid bool, evidence ...any) {
 	r.ObservationCount++
 	if isValid {
 		return

@@ -11,24 +11,24 @@ import (
 )
 
 // The fixture's times are milliseconds after its start.
-func toInstant(milliseconds int) history.Instant {
+func newInstant(milliseconds int) history.Instant {
 	return history.Instant(time.Hour).Add(time.Duration(milliseconds) * time.Millisecond)
 }
 
-func toTimestamp(milliseconds int) history.Timestamp {
-	return history.Timestamp(toInstant(milliseconds))
+func newTimestamp(milliseconds int) history.Timestamp {
+	return history.Timestamp(newInstant(milliseconds))
 }
 
 func createCall(start, timestamp int) history.Call {
-	return history.Call{Start: toInstant(start), End: toInstant(start + 100), HTTPStatus: http.StatusOK, Timestamp: toTimestamp(timestamp)}
+	return history.Call{Start: newInstant(start), End: newInstant(start + 100), HTTPStatus: http.StatusOK, Timestamp: newTimestamp(timestamp)}
 }
 
 func createFailure(start int, code history.Code) history.Call {
-	return history.Call{Start: toInstant(start), End: toInstant(start + 100), Code: code, HTTPStatus: httpStatuses[code], Message: "failed"}
+	return history.Call{Start: newInstant(start), End: newInstant(start + 100), Code: code, HTTPStatus: httpStatuses[code], Message: "failed"}
 }
 
 func createItem(key, value string, timestamp int) history.Item {
-	return history.Item{Key: key, Value: value, Timestamp: toTimestamp(timestamp)}
+	return history.Item{Key: key, Value: value, Timestamp: newTimestamp(timestamp)}
 }
 
 var (
@@ -84,7 +84,7 @@ func createHistory() *history.History {
 			conditionalPut:  {Key: "a", Value: "a2", IfTimestamp: new(firstA.Timestamp), Calls: []history.Call{createCall(6000, 6050)}},
 			failedCondition: {Key: "a", Value: "a3", IfTimestamp: new(firstA.Timestamp), Calls: []history.Call{conflict}},
 			refusedPut:      {Key: "a", Value: "a4", Calls: []history.Call{createFailure(500, history.CodeUnavailable)}},
-			boundedPut:      {Key: "b", Value: "b1", MaxTimestamp: toTimestamp(9100), Calls: []history.Call{createCall(9000, 9050)}},
+			boundedPut:      {Key: "b", Value: "b1", MaxTimestamp: newTimestamp(9100), Calls: []history.Call{createCall(9000, 9050)}},
 			ambiguousDelete: {Key: "c", Calls: []history.Call{createFailure(10000, history.CodeOutcomeUnknown)}},
 			failoverPut:     {Key: "b", Value: "b2", Calls: []history.Call{createCall(25000, 25050)}},
 			cutOffPut:       {Key: "b", Value: "b3", Calls: []history.Call{createFailure(31000, history.CodeUnavailable)}},
@@ -101,15 +101,15 @@ func createHistory() *history.History {
 			cutOffRead:       createRead(createCall(31000, 29000), history.ModeMaxStaleness, follower, "a", secondA),
 		},
 		Phases: []history.Phase{
-			{Expectation: history.Expectation{IsHealthy: true}, Start: toInstant(0), End: toInstant(15000)},
-			{Expectation: history.Expectation{ResumeTime: time.Second}, AffectedNodes: []history.NodeIndex{1}, Start: toInstant(20000), End: toInstant(29000)},
-			{Expectation: history.Expectation{IsCutOff: true}, AffectedNodes: []history.NodeIndex{0}, Start: toInstant(30000), End: toInstant(39000)},
+			{Expectation: history.Expectation{IsHealthy: true}, Start: newInstant(0), End: newInstant(15000)},
+			{Expectation: history.Expectation{ResumeTime: time.Second}, AffectedNodes: []history.NodeIndex{1}, Start: newInstant(20000), End: newInstant(29000)},
+			{Expectation: history.Expectation{IsCutOff: true}, AffectedNodes: []history.NodeIndex{0}, Start: newInstant(30000), End: newInstant(39000)},
 		},
 	}
 	h.Reads[staleRead].Staleness, h.Reads[failoverRead].Staleness = followerStaleness, followerStaleness
 	h.Reads[cutOffRead].Staleness = time.Minute
 	h.Reads[multiRangeRead].Keys, h.Reads[multiRangeRead].ServedBy = []string{"a", "c"}, []history.Server{follower, follower}
-	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = toTimestamp(7000), toTimestamp(7000), 1
+	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = newTimestamp(7000), newTimestamp(7000), 1
 	h.Reads[export].ServedBy = nil
 	return h
 }
@@ -138,13 +138,13 @@ var defects = []struct {
 	{"P2 a leaseholder", "refused delete takes effect", func(h *record) {
 		h.Writes[ambiguousDelete].Calls[0] = createFailure(10000, history.CodeUnavailable)
 	}},
-	{"P2 a leaseholder", "delete seen before it was sent", func(h *record) { h.Writes[ambiguousDelete].Calls[0].Start = toInstant(11500) }},
-	{"P3", "commit at a read of another key", func(h *record) { h.Writes[boundedPut].Calls[0].Timestamp = toTimestamp(8050) }},
+	{"P2 a leaseholder", "delete seen before it was sent", func(h *record) { h.Writes[ambiguousDelete].Calls[0].Start = newInstant(11500) }},
+	{"P3", "commit at a read of another key", func(h *record) { h.Writes[boundedPut].Calls[0].Timestamp = newTimestamp(8050) }},
 	{"P3", "read before a split", func(h *record) {
-		h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = toInstant(8500), toTimestamp(8050)
+		h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = newInstant(8500), newTimestamp(8050)
 	}},
 	{"P3", "read of another key above a held write", func(h *record) {
-		h.Writes[boundedPut].Calls[0], h.Writes[boundedPut].HeldUntil = createCall(7500, 7550), toInstant(8500)
+		h.Writes[boundedPut].Calls[0], h.Writes[boundedPut].HeldUntil = createCall(7500, 7550), newInstant(8500)
 	}},
 	{"P4", "remote read", func(h *record) { h.Reads[staleRead].ServedBy[0] = leaseholder }},
 	{"P5 one timestamp across ranges", "one range is older", func(h *record) { h.Reads[multiRangeRead].Items[0] = firstA }},
@@ -152,12 +152,12 @@ var defects = []struct {
 	{"P5 one timestamp across the pages", "new timestamp", func(h *record) { h.Reads[laterPage].Timestamp++ }},
 	{"P5 one timestamp across the pages", "skipped row", func(h *record) { h.Reads[laterPage].Items = nil }},
 	{"P5 strong reads", "old snapshot", func(h *record) {
-		h.Reads[strongRead].Timestamp, h.Reads[strongRead].Items[0] = toTimestamp(5000), firstA
+		h.Reads[strongRead].Timestamp, h.Reads[strongRead].Items[0] = newTimestamp(5000), firstA
 	}},
 	{"P5 strong reads", "older than an earlier read", func(h *record) {
-		h.Reads[secondAbsentRead].Timestamp, h.Reads[secondAbsentRead].Items = toTimestamp(9000), []history.Item{initialC}
+		h.Reads[secondAbsentRead].Timestamp, h.Reads[secondAbsentRead].Items = newTimestamp(9000), []history.Item{initialC}
 	}},
-	{"P5 writes", "below the previous write", func(h *record) { h.Writes[failoverPut].Calls[0].Timestamp = toTimestamp(9000) }},
+	{"P5 writes", "below the previous write", func(h *record) { h.Writes[failoverPut].Calls[0].Timestamp = newTimestamp(9000) }},
 	{"P5 writes", "shared timestamp", func(h *record) { h.Writes[failoverPut].Calls[0] = createCall(9000, 9050) }},
 	{"P5 a repeated", "second timestamp", func(h *record) { h.Writes[repeatedPut].Calls[1].Timestamp++ }},
 	{"P5 a repeated", "second effect", func(h *record) { h.Reads[staleRead].Items[0].Timestamp++ }},
@@ -165,13 +165,13 @@ var defects = []struct {
 	{"if_timestamp", "commits on an old version", func(h *record) { h.Writes[conditionalPut].IfTimestamp = new(initialA.Timestamp) }},
 	{"if_timestamp", "fails on the current version", func(h *record) { h.Writes[failedCondition].IfTimestamp = new(secondA.Timestamp) }},
 	{"if_timestamp", "old current_timestamp", func(h *record) { h.Writes[failedCondition].Calls[0].Timestamp = initialA.Timestamp }},
-	{"min_timestamp and", "above the maximum", func(h *record) { h.Writes[boundedPut].MaxTimestamp = toTimestamp(9049) }},
-	{"min_timestamp and", "below the minimum", func(h *record) { h.Writes[boundedPut].MinTimestamp = toTimestamp(9051) }},
-	{"the read mode", "staleness", func(h *record) { h.Reads[staleRead].Timestamp = toTimestamp(4000) }},
+	{"min_timestamp and", "above the maximum", func(h *record) { h.Writes[boundedPut].MaxTimestamp = newTimestamp(9049) }},
+	{"min_timestamp and", "below the minimum", func(h *record) { h.Writes[boundedPut].MinTimestamp = newTimestamp(9051) }},
+	{"the read mode", "staleness", func(h *record) { h.Reads[staleRead].Timestamp = newTimestamp(4000) }},
 	{"the read mode", "max_staleness", func(h *record) { h.Reads[cutOffRead].Staleness = time.Second }},
 	{"the read mode", "timestamp", func(h *record) { h.Reads[multiRangeRead].Timestamp++ }},
 	{"the read mode", "min_timestamp", func(h *record) {
-		h.Reads[multiRangeRead].Mode, h.Reads[multiRangeRead].Bound = history.ModeMinTimestamp, toTimestamp(7001)
+		h.Reads[multiRangeRead].Mode, h.Reads[multiRangeRead].Bound = history.ModeMinTimestamp, newTimestamp(7001)
 	}},
 	{"routes", "local", func(h *record) { h.Reads[strongRead].Route = history.RouteLocal }},
 	{"routes", "nearest_only", func(h *record) { h.Reads[strongRead].Route = history.RouteNearestOnly }},
@@ -182,10 +182,10 @@ var defects = []struct {
 	{"error codes", "ambiguous read", func(h *record) { h.Reads[strongRead].Call = createFailure(8000, history.CodeOutcomeUnknown) }},
 	{"versions stay", "collected early", func(h *record) { h.Reads[laterPage].Call = createFailure(8000, history.CodeHistoryCollected) }},
 	{"an export", "missing row", func(h *record) { h.Reads[export].Items = nil }},
-	{"an export", "old snapshot", func(h *record) { h.Reads[export].Timestamp, h.Reads[export].Items[0].Value = toTimestamp(5000), "a1" }},
+	{"an export", "old snapshot", func(h *record) { h.Reads[export].Timestamp, h.Reads[export].Items[0].Value = newTimestamp(5000), "a1" }},
 	{"3 s reads continue", "failure", func(h *record) { h.Reads[failoverRead].Call = createFailure(21000, history.CodeUnavailable) }},
 	{"writes and strong reads resume", "failure", func(h *record) { h.Writes[failoverPut].Calls[0] = createFailure(25000, history.CodeUnavailable) }},
-	{"writes and strong reads resume", "late answer", func(h *record) { h.Writes[failoverPut].Calls[0].End = toInstant(28000) }},
+	{"writes and strong reads resume", "late answer", func(h *record) { h.Writes[failoverPut].Calls[0].End = newInstant(28000) }},
 	{"a cut-off region", "acknowledged write", func(h *record) { h.Writes[cutOffPut].Calls[0] = createCall(31000, 31050) }},
 	{"a cut-off region", "failed bounded read", func(h *record) { h.Reads[cutOffRead].Call = createFailure(31000, history.CodeUnavailable) }},
 	{"every replica serves", "no recovery", func(h *record) { h.Phases[1].RecoveryError = "not ready" }},
@@ -215,12 +215,12 @@ func TestEveryCheckRejectsItsDefects(t *testing.T) {
 func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 	for name, edit := range map[string]func(*record){
 		"a commit below a read of another range": func(h *record) {
-			h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = 0, toTimestamp(8040)
+			h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = 0, newTimestamp(8040)
 			h.Reads[export].Keys, h.Reads[export].Items = nil, nil
 		},
 		"an ambiguous put takes effect": func(h *record) {
 			h.Writes[refusedPut].Calls[0] = createFailure(500, history.CodeOutcomeUnknown)
-			h.Reads[staleRead].Timestamp, h.Reads[staleRead].Staleness = toTimestamp(600), 4400*time.Millisecond
+			h.Reads[staleRead].Timestamp, h.Reads[staleRead].Staleness = newTimestamp(600), 4400*time.Millisecond
 			h.Reads[staleRead].Items[0] = createItem("a", "a4", 550)
 		},
 	} {

@@ -23,7 +23,7 @@ func observeError(result *Result, call history.Call, isPossible map[history.Code
 	case history.CodeOK, history.CodeNotSent, history.CodeNoResponse:
 	default:
 		isTransient := call.Code == history.CodeUnavailable || call.Code == history.CodeOverloaded
-		result.observe((isTransient || isPossible[call.Code]) && call.HTTPStatus == httpStatuses[call.Code] && call.Message != "", request)
+		result.addObservation((isTransient || isPossible[call.Code]) && call.HTTPStatus == httpStatuses[call.Code] && call.Message != "", request)
 	}
 }
 

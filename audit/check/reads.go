@@ -31,7 +31,7 @@ func (m *model) observeSnapshot(result *Result, read *history.Read) {
 			expected = append(expected, item)
 		}
 	}
-	result.observe(slices.Equal(read.Items, expected), read, "expected", expected)
+	result.addObservation(slices.Equal(read.Items, expected), read, "expected", expected)
 }
 
 func hasRole(read *history.Read, role string) bool {
@@ -68,7 +68,7 @@ func checkPages(m *model, result *Result) {
 			continue
 		}
 		if len(read.Items) > read.Limit || read.Mode == history.ModeCursor && read.Timestamp != read.Bound {
-			result.observe(false, read)
+			result.addObservation(false, read)
 		} else {
 			m.observeSnapshot(result, read)
 		}
@@ -79,7 +79,7 @@ func checkAcknowledgedWrites(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		for _, key := range read.Keys {
 			if v := m.findVersion(key, read.Timestamp); v.Write != nil && v.AcknowledgedAt < read.Start && read.Mode != history.ModeExport {
-				result.observe(findItem(read, key).Value == v.Value, read, "expected", v)
+				result.addObservation(findItem(read, key).Value == v.Value, read, "expected", v)
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func checkAcknowledgedWrites(m *model, result *Result) {
 func (m *model) observeRecency(result *Result, read *history.Read) {
 	for _, key := range read.Keys {
 		v := m.findNewestKnown(key, read.Start)
-		result.observe(v.Timestamp <= read.Timestamp, read, "missed", v)
+		result.addObservation(v.Timestamp <= read.Timestamp, read, "missed", v)
 	}
 }
 
@@ -125,14 +125,14 @@ func checkReadModes(m *model, result *Result) {
 		newest := history.Timestamp(read.End.Add(-read.Staleness + maxClockOffset))
 		switch {
 		case read.Mode == history.ModeTimestamp:
-			result.observe(read.Timestamp == read.Bound, read)
+			result.addObservation(read.Timestamp == read.Bound, read)
 		case read.Mode == history.ModeMinTimestamp:
-			result.observe(read.Timestamp >= read.Bound, read)
+			result.addObservation(read.Timestamp >= read.Bound, read)
 		case m.hasClockStep(read.Call): // Staleness is measured on the gateway's clock.
 		case read.Mode == history.ModeStaleness:
-			result.observe(oldest <= read.Timestamp && read.Timestamp <= newest, read)
+			result.addObservation(oldest <= read.Timestamp && read.Timestamp <= newest, read)
 		case read.Mode == history.ModeMaxStaleness:
-			result.observe(oldest <= read.Timestamp, read)
+			result.addObservation(oldest <= read.Timestamp, read)
 		}
 	}
 }
@@ -161,7 +161,7 @@ func checkRoutes(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode != history.ModeExport {
 			isOffRoute := slices.ContainsFunc(read.ServedBy, func(server history.Server) bool { return !m.isOnRoute(read, server) })
-			result.observe(len(read.ServedBy) > 0 && !isOffRoute, read)
+			result.addObservation(len(read.ServedBy) > 0 && !isOffRoute, read)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func checkRetention(m *model, result *Result) {
 		read := &m.Reads[i]
 		isRetained := read.Bound > history.Timestamp(read.End.Add(-m.Retention+maxClockOffset))
 		if (read.Mode == history.ModeTimestamp || read.Mode == history.ModeCursor) && isRetained {
-			result.observe(read.Code != history.CodeHistoryCollected, read)
+			result.addObservation(read.Code != history.CodeHistoryCollected, read)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func checkMajority(m *model, result *Result) {
 				possibleCount++
 			}
 		}
-		result.observe(possibleCount >= majorityCount, write)
+		result.addObservation(possibleCount >= majorityCount, write)
 	}
 }
 
@@ -57,7 +57,7 @@ func checkWritesAboveReads(m *model, result *Result) {
 			m.raiseHighestReads(highestReads, reads[0])
 		}
 		if read := highestReads[v.Write.Key]; read != nil {
-			result.observe(v.Timestamp > read.Timestamp, v, "after", read)
+			result.addObservation(v.Timestamp > read.Timestamp, v, "after", read)
 		}
 	}
 }
@@ -78,7 +78,7 @@ func checkWriteOrder(m *model, result *Result) {
 		start := v.Write.Calls[0].Start
 		previous := m.findNewestKnown(v.Write.Key, start)
 		isTimestampUnique := m.findVersion(v.Write.Key, v.Timestamp) == v
-		result.observe(previous.Timestamp < v.Timestamp && isTimestampUnique, v, "after", previous)
+		result.addObservation(previous.Timestamp < v.Timestamp && isTimestampUnique, v, "after", previous)
 	}
 }
 
@@ -99,7 +99,7 @@ func checkRepeats(m *model, result *Result) {
 			case first == nil:
 				first = &call
 			default:
-				result.observe(call.Code == first.Code && call.Timestamp == first.Timestamp, write)
+				result.addObservation(call.Code == first.Code && call.Timestamp == first.Timestamp, write)
 			}
 		}
 	}
@@ -107,7 +107,7 @@ func checkRepeats(m *model, result *Result) {
 		for _, item := range read.Items {
 			v := m.puts[keyValue{item.Key, item.Value}]
 			if v != nil && v.Write != nil && len(v.Write.Calls) > 1 && read.Mode != history.ModeExport {
-				result.observe(item.Timestamp == v.Timestamp, v, "seen again as", item)
+				result.addObservation(item.Timestamp == v.Timestamp, v, "seen again as", item)
 			}
 		}
 	}
@@ -125,7 +125,7 @@ func checkRefusedWrites(m *model, result *Result) {
 		write := &m.Writes[i]
 		if state, _ := getOutcome(write); state == outcomeRefused && !write.IsDelete() {
 			read := readers[keyValue{write.Key, write.Value}]
-			result.observe(read == nil, write, "seen by", read)
+			result.addObservation(read == nil, write, "seen by", read)
 		}
 	}
 }
@@ -157,14 +157,14 @@ func checkConditions(m *model, result *Result) {
 	for _, v := range m.listCommits() {
 		if v.Write.IfTimestamp != nil {
 			previous := m.findVersion(v.Write.Key, v.Timestamp-1)
-			result.observe(previous.getConditionTimestamp() == *v.Write.IfTimestamp, v, "replaced", previous)
+			result.addObservation(previous.getConditionTimestamp() == *v.Write.IfTimestamp, v, "replaced", previous)
 		}
 	}
 	for i := range m.Writes {
 		write := &m.Writes[i]
 		for _, call := range write.Calls {
 			if call.Code == history.CodeConditionFailed {
-				result.observe(write.IfTimestamp != nil && *write.IfTimestamp != call.Timestamp && m.couldBeCurrent(write, call), write)
+				result.addObservation(write.IfTimestamp != nil && *write.IfTimestamp != call.Timestamp && m.couldBeCurrent(write, call), write)
 			}
 		}
 	}
@@ -173,7 +173,7 @@ func checkConditions(m *model, result *Result) {
 func checkWriteBounds(m *model, result *Result) {
 	for _, v := range m.listCommits() {
 		if write := v.Write; write.MinTimestamp != 0 || write.MaxTimestamp != 0 {
-			result.observe(v.Timestamp >= write.MinTimestamp && (write.MaxTimestamp == 0 || v.Timestamp <= write.MaxTimestamp), v)
+			result.addObservation(v.Timestamp >= write.MinTimestamp && (write.MaxTimestamp == 0 || v.Timestamp <= write.MaxTimestamp), v)
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (s *session) measureCommands(ctx context.Context) error {
 	for _, command := range commands {
 		var milliseconds [runCount]float64
 		for i := range milliseconds {
-			elapsed, err := s.timeCommand(ctx, s.cluster.GetManifest().Nodes[i%nodeCount], command.arguments)
+			elapsed, err := s.measureCommand(ctx, s.cluster.GetManifest().Nodes[i%nodeCount], command.arguments)
 			if err != nil {
 				return err
 			}
@@ -125,7 +125,7 @@ func (s *session) measureCommands(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) timeCommand(ctx context.Context, node localcluster.Node, arguments []string) (time.Duration, error) {
+func (s *session) measureCommand(ctx context.Context, node localcluster.Node, arguments []string) (time.Duration, error) {
 	start := time.Now()
 	if err := exec.CommandContext(ctx, s.Executable, append(slices.Clone(arguments), "--host", node.Address)...).Run(); err != nil {
 		return 0, fmt.Errorf("tidemark %v: %w", arguments, err)

@@ -65,12 +65,12 @@ func (b *batch) mergeDuplicate(row Row, hash keyHash, options ImportOptions) boo
 	return true
 }
 
-// write writes the rows after those of the predecessors, and closes done.
+// writeRows writes the rows after those of the predecessors, and closes done.
 //
 // The writes carry no request IDs, which the replicas would keep in memory for a minute. Instead, each
 // attempt has a MaxTimestamp, and after an attempt with an unknown outcome the next one commits above it.
 // So a delayed attempt can never overwrite a later row with the same key.
-func (b *batch) write(ctx context.Context, writer BatchWriter, options ImportOptions) {
+func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions) {
 	defer close(b.done)
 	for _, predecessor := range b.predecessors {
 		if <-predecessor.done; predecessor.err != nil {

@@ -104,7 +104,7 @@ func (m *importer) addRow(ctx context.Context, row Row) error {
 
 // sendBatch starts to write the filling batch, and waits until at most maxCount batches are in flight.
 func (m *importer) sendBatch(ctx context.Context, maxCount int) error {
-	go m.filling.write(ctx, m.writer, m.options)
+	go m.filling.writeRows(ctx, m.writer, m.options)
 	m.inFlight, m.filling = append(m.inFlight, m.filling), newBatch()
 	for len(m.inFlight) > maxCount {
 		oldest := m.inFlight[0]

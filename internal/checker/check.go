@@ -66,11 +66,11 @@ func Check(ctx context.Context, histories []*History, options Options) (Result, 
 	var result Result
 	if options.ShardIndex == 0 {
 		for _, history := range histories {
-			result.merge(history.trailer.Result)
+			result.mergeResult(history.trailer.Result)
 		}
 	}
 	for i := range workers {
-		result.merge(workers[i].result)
+		result.mergeResult(workers[i].result)
 	}
 	return result, nil
 }

@@ -60,32 +60,32 @@ type event struct {
 	Interval
 }
 
-// has reports whether any of the flags is set.
-func (e *event) has(flags eventFlags) bool { return e.flags&flags != 0 }
+// hasAnyFlag reports whether any of the flags is set.
+func (e *event) hasAnyFlag(flags eventFlags) bool { return e.flags&flags != 0 }
 
 func (e *event) hasVersion() bool {
-	return e.has(flagConditional) || e.has(flagPresent) && !e.has(flagWrite)
+	return e.hasAnyFlag(flagConditional) || e.hasAnyFlag(flagPresent) && !e.hasAnyFlag(flagWrite)
 }
 
 // String describes the event as evidence of a violation.
 func (e *event) String() string {
 	var text strings.Builder
 	switch {
-	case e.has(flagWrite) && e.has(flagPresent):
+	case e.hasAnyFlag(flagWrite) && e.hasAnyFlag(flagPresent):
 		fmt.Fprintf(&text, "put %v at %v", e.id, e.timestamp)
-	case e.has(flagWrite):
+	case e.hasAnyFlag(flagWrite):
 		fmt.Fprintf(&text, "delete at %v", e.timestamp)
-	case e.has(flagConditional):
+	case e.hasAnyFlag(flagConditional):
 		return fmt.Sprintf("write at %v with if_timestamp %v", e.timestamp+1, e.version)
-	case e.has(flagPresent):
+	case e.hasAnyFlag(flagPresent):
 		fmt.Fprintf(&text, "read at %v of value %v with version %v", e.timestamp, e.id, e.version)
 	default:
 		fmt.Fprintf(&text, "read at %v of no value", e.timestamp)
 	}
-	if e.has(flagOutcomeUnknown) {
+	if e.hasAnyFlag(flagOutcomeUnknown) {
 		text.WriteString(" with outcome_unknown")
 	}
-	if e.has(flagWrite | flagStrong) {
+	if e.hasAnyFlag(flagWrite | flagStrong) {
 		fmt.Fprintf(&text, " invoked %d µs", e.Invoked)
 	}
 	fmt.Fprintf(&text, " returned %d µs", e.Returned)
@@ -114,16 +114,16 @@ func (c *eventCodec) appendEvent(buffer []byte, e event, writer sample.WriterID)
 	buffer = wire.AppendInt(buffer, e.key/partitionCount)
 	buffer = appendDelta(buffer, &c.returned, e.Returned)
 	buffer = appendDelta(buffer, &c.timestamp, e.timestamp)
-	if e.has(flagWrite | flagStrong) {
+	if e.hasAnyFlag(flagWrite | flagStrong) {
 		buffer = wire.AppendInt(buffer, e.Returned-e.Invoked)
 	}
 	if e.hasVersion() {
 		buffer = appendDelta(buffer, &c.version, e.version)
 	}
-	if !e.has(flagLoaded | flagOwnWriter) {
+	if !e.hasAnyFlag(flagLoaded | flagOwnWriter) {
 		buffer = wire.AppendInt(buffer, e.id.Writer)
 	}
-	if !e.has(flagLoaded) {
+	if !e.hasAnyFlag(flagLoaded) {
 		buffer = wire.AppendInt(buffer, e.id.Sequence)
 	}
 	return buffer
@@ -135,18 +135,18 @@ func (c *eventCodec) decodeEvent(decoder *wire.Decoder, partition partitionID, w
 	e.key = wire.ReadInt[sample.KeyIndex](decoder)*partitionCount + sample.KeyIndex(partition)
 	e.Returned = readDelta(decoder, &c.returned)
 	e.timestamp = readDelta(decoder, &c.timestamp)
-	if e.has(flagWrite | flagStrong) {
+	if e.hasAnyFlag(flagWrite | flagStrong) {
 		e.Invoked = e.Returned - wire.ReadInt[Time](decoder)
 	}
 	if e.hasVersion() {
 		e.version = readDelta(decoder, &c.version)
 	}
-	if e.has(flagOwnWriter) {
+	if e.hasAnyFlag(flagOwnWriter) {
 		e.id.Writer = writer
-	} else if !e.has(flagLoaded) {
+	} else if !e.hasAnyFlag(flagLoaded) {
 		e.id.Writer = wire.ReadInt[sample.WriterID](decoder)
 	}
-	if !e.has(flagLoaded) {
+	if !e.hasAnyFlag(flagLoaded) {
 		e.id.Sequence = wire.ReadInt[uint32](decoder)
 	}
 	return e

@@ -84,7 +84,7 @@ func (w *HistoryWriter) Finish(attachment json.RawMessage) (Result, error) {
 	last := trailer{Assumptions: w.assumptions, Attachment: attachment}
 	for _, recorder := range w.recorders {
 		recorder.flushBlocks()
-		last.Result.merge(recorder.result)
+		last.Result.mergeResult(recorder.result)
 	}
 	payload, err := json.Marshal(last)
 	w.blocks <- append(startBlock(trailerPartition), payload...)

@@ -17,7 +17,7 @@ type version struct {
 
 // getTimestamp returns the timestamp that reads and conditions name the version by.
 func (v *version) getTimestamp() hlc.Timestamp {
-	if !v.write.has(flagPresent) {
+	if !v.write.hasAnyFlag(flagPresent) {
 		return 0
 	}
 	return v.write.timestamp
@@ -25,7 +25,7 @@ func (v *version) getTimestamp() hlc.Timestamp {
 
 func (v *version) matchesRead(read *event) bool {
 	return read.version == v.getTimestamp() &&
-		(read.version == 0 || read.has(flagConditional) || v.write.has(flagConditional) && !v.write.has(flagWrite) || read.id == v.write.id)
+		(read.version == 0 || read.hasAnyFlag(flagConditional) || v.write.hasAnyFlag(flagConditional) && !v.write.hasAnyFlag(flagWrite) || read.id == v.write.id)
 }
 
 // keyChecker checks one key at a time. Its slices are reused between keys.
@@ -67,25 +67,25 @@ func (c *keyChecker) classifyEvents(events []event, result *Result) {
 	*c = keyChecker{run: c.run, reads: c.reads[:0], committed: c.committed[:0], timeline: c.timeline[:0]}
 	for i := range events {
 		e := &events[i]
-		if e.has(flagWrite) {
+		if e.hasAnyFlag(flagWrite) {
 			result.CheckedWriteCount++
-		} else if e.has(flagFirstKey) {
+		} else if e.hasAnyFlag(flagFirstKey) {
 			result.CheckedReadCount++
 		}
-		if e.has(flagConditionFailed) {
+		if e.hasAnyFlag(flagConditionFailed) {
 			c.failedConditions = append(c.failedConditions, e)
 		}
 		switch {
-		case !e.has(flagWrite):
+		case !e.hasAnyFlag(flagWrite):
 			c.reads = append(c.reads, *e)
-		case !e.has(flagFailed | flagOutcomeUnknown):
+		case !e.hasAnyFlag(flagFailed | flagOutcomeUnknown):
 			c.committed = append(c.committed, *e)
-		case e.has(flagPresent):
+		case e.hasAnyFlag(flagPresent):
 			if c.unacknowledged == nil {
 				c.unacknowledged = map[sample.WriteID]*event{}
 			}
 			c.unacknowledged[e.id] = e
-		case e.has(flagOutcomeUnknown):
+		case e.hasAnyFlag(flagOutcomeUnknown):
 			c.unknownDeletes = append(c.unknownDeletes, e.Invoked)
 		}
 	}
@@ -103,7 +103,7 @@ func (c *keyChecker) resolveUnknownPuts() *Violation {
 		if !isFound {
 			continue
 		}
-		if write.has(flagFailed) {
+		if write.hasAnyFlag(flagFailed) {
 			return newViolation(FailedWriteVisible, "%v saw the failed %v", read, write)
 		}
 		resolved := *write
@@ -112,7 +112,7 @@ func (c *keyChecker) resolveUnknownPuts() *Violation {
 		delete(c.unacknowledged, read.id)
 	}
 	for _, write := range c.unacknowledged {
-		c.hasUnseenWrites = c.hasUnseenWrites || write.has(flagOutcomeUnknown)
+		c.hasUnseenWrites = c.hasUnseenWrites || write.hasAnyFlag(flagOutcomeUnknown)
 	}
 	slices.SortFunc(c.committed, compareTimestamps)
 	return nil
@@ -121,7 +121,7 @@ func (c *keyChecker) resolveUnknownPuts() *Violation {
 func (c *keyChecker) addConditionReads() {
 	readCount := len(c.reads)
 	for _, write := range c.committed {
-		if write.has(flagConditional) {
+		if write.hasAnyFlag(flagConditional) {
 			read := event{key: write.key, flags: flagConditional, timestamp: write.timestamp - 1, version: write.version, Interval: write.Interval}
 			if write.version != 0 {
 				read.flags |= flagPresent
@@ -185,7 +185,7 @@ func (c *keyChecker) inferInitialVersion(result *Result) ([]event, *Violation) {
 	witness := &c.reads[witnessIndex]
 	initial.write.flags = witness.flags & (flagPresent | flagConditional)
 	initial.write.id, initial.write.timestamp = witness.id, witness.version
-	if !witness.has(flagPresent) && witness.timestamp >= c.run.Fence && int(witness.key) < c.run.LoadedKeyCount {
+	if !witness.hasAnyFlag(flagPresent) && witness.timestamp >= c.run.Fence && int(witness.key) < c.run.LoadedKeyCount {
 		if len(c.unknownDeletes) == 0 {
 			return nil, newViolation(WrongInitialValue, "%v, but the key was loaded and never deleted", witness)
 		}
@@ -198,7 +198,7 @@ func (c *keyChecker) inferInitialVersion(result *Result) ([]event, *Violation) {
 			if violation := c.checkRead(read); violation != nil {
 				return nil, violation
 			}
-		} else if read.has(flagFirstKey) {
+		} else if read.hasAnyFlag(flagFirstKey) {
 			result.CheckedReadCount--
 		}
 	}
@@ -208,11 +208,11 @@ func (c *keyChecker) inferInitialVersion(result *Result) ([]event, *Violation) {
 // checkRead compares a read with the last version of the timeline.
 func (c *keyChecker) checkRead(read *event) *Violation {
 	current := &c.timeline[len(c.timeline)-1]
-	if current.write.Invoked > read.Returned && !read.has(flagConditional) {
+	if current.write.Invoked > read.Returned && !read.hasAnyFlag(flagConditional) {
 		return newViolation(WriteBelowRead, "%v began after %v", &current.write, read)
 	}
 	if !current.matchesRead(read) {
-		if read.has(flagPresent) || len(c.inferredDeletes) == len(c.unknownDeletes) {
+		if read.hasAnyFlag(flagPresent) || len(c.inferredDeletes) == len(c.unknownDeletes) {
 			return c.explainMismatch(read, current)
 		}
 		c.inferredDeletes = append(c.inferredDeletes, read)
@@ -221,7 +221,7 @@ func (c *keyChecker) checkRead(read *event) *Violation {
 		}})
 		current = &c.timeline[len(c.timeline)-1]
 	}
-	if read.has(flagStrong) {
+	if read.hasAnyFlag(flagStrong) {
 		if current.firstReturned == nil || read.Returned < current.firstReturned.Returned {
 			current.firstReturned = read
 		}
@@ -234,10 +234,10 @@ func (c *keyChecker) checkRead(read *event) *Violation {
 
 // explainMismatch classifies a read that did not see the expected version.
 func (c *keyChecker) explainMismatch(read *event, expected *version) *Violation {
-	if read.has(flagConditional) {
+	if read.hasAnyFlag(flagConditional) {
 		return newViolation(WrongCondition, "the %v committed after %v", read, &expected.write)
 	}
-	sourceIndex := slices.IndexFunc(c.committed, func(write event) bool { return write.has(flagPresent) && write.id == read.id })
+	sourceIndex := slices.IndexFunc(c.committed, func(write event) bool { return write.hasAnyFlag(flagPresent) && write.id == read.id })
 	switch {
 	case sourceIndex >= 0 && c.committed[sourceIndex].timestamp > read.timestamp:
 		return newViolation(TooNewValue, "%v saw %v", read, &c.committed[sourceIndex])
@@ -245,9 +245,9 @@ func (c *keyChecker) explainMismatch(read *event, expected *version) *Violation 
 		return newViolation(DuplicateWrite, "%v saw %v", read, &c.committed[sourceIndex])
 	case sourceIndex < 0 && (read.version >= c.run.Fence || slices.Contains(c.run.writers, read.id.Writer)):
 		return newViolation(UnknownValue, "%v matches no write of the history", read)
-	case !expected.write.has(flagWrite):
+	case !expected.write.hasAnyFlag(flagWrite):
 		return newViolation(WrongInitialValue, "%v, but another read saw value %v with version %v", read, expected.write.id, expected.getTimestamp())
-	case read.has(flagReadBack):
+	case read.hasAnyFlag(flagReadBack):
 		return newViolation(LostWrite, "the final %v lacks %v", read, &expected.write)
 	}
 	return newViolation(MissedWrite, "%v lacks %v", read, &expected.write)

@@ -21,7 +21,7 @@ func checkRealTimeOrder(timeline []version) *Violation {
 			}
 			if firstLater.Returned < step.lastInvoked.Invoked {
 				kind := NotLinearizable
-				if step.lastInvoked.has(flagReadBack) {
+				if step.lastInvoked.hasAnyFlag(flagReadBack) {
 					kind = LostWrite
 				}
 				return newViolation(kind, "%v is ordered before %v, which had already returned", step.lastInvoked, firstLater)
@@ -78,11 +78,11 @@ var registerModel = porcupine.Model{
 	Init: func() any { return registerState{} },
 	Step: func(state, input, _ any) (bool, any) {
 		current, operation := state.(registerState), input.(*event)
-		next := registerState{isKnown: true, isPresent: operation.has(flagPresent)}
+		next := registerState{isKnown: true, isPresent: operation.hasAnyFlag(flagPresent)}
 		if next.isPresent {
 			next.id = operation.id
 		}
-		return operation.has(flagWrite) || !current.isKnown || current == next, next
+		return operation.hasAnyFlag(flagWrite) || !current.isKnown || current == next, next
 	},
 }
 
@@ -91,9 +91,9 @@ var registerModel = porcupine.Model{
 func checkWithPorcupine(events []event, budget *time.Duration, result *Result) *Violation {
 	strongCount, writeCount := 0, 0
 	for i := range events {
-		if events[i].has(flagWrite) {
+		if events[i].hasAnyFlag(flagWrite) {
 			writeCount++
-		} else if events[i].has(flagStrong) && !events[i].has(flagReadBack) {
+		} else if events[i].hasAnyFlag(flagStrong) && !events[i].hasAnyFlag(flagReadBack) {
 			strongCount++
 		}
 	}
@@ -102,9 +102,9 @@ func checkWithPorcupine(events []event, budget *time.Duration, result *Result) *
 	}
 	var operations []porcupine.Operation
 	for i := range events {
-		if e := &events[i]; e.has(flagWrite|flagStrong) && !e.has(flagFailed) {
+		if e := &events[i]; e.hasAnyFlag(flagWrite|flagStrong) && !e.hasAnyFlag(flagFailed) {
 			operation := porcupine.Operation{Input: e, Call: int64(e.Invoked), Return: int64(e.Returned)}
-			if e.has(flagOutcomeUnknown) {
+			if e.hasAnyFlag(flagOutcomeUnknown) {
 				operation.Return = int64(endOfTime)
 			}
 			operations = append(operations, operation)

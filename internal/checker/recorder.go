@@ -99,7 +99,7 @@ func (r *Recorder) RecordRead(read *Read, reportUnverifiable func(sample.KeyInde
 	}
 	for _, e := range r.observations {
 		r.appendEvent(e)
-		if !e.key.IsGapKey() && (!e.has(flagPresent) || e.id.Writer == opaqueWriter) {
+		if !e.key.IsGapKey() && (!e.hasAnyFlag(flagPresent) || e.id.Writer == opaqueWriter) {
 			reportUnverifiable(e.key)
 		}
 	}

@@ -79,10 +79,10 @@ type Result struct {
 }
 
 func (r *Result) addViolation(violation Violation) {
-	r.merge(Result{ViolationCount: 1, CountsByKind: map[ViolationKind]int{violation.Kind: 1}, Examples: []Violation{violation}})
+	r.mergeResult(Result{ViolationCount: 1, CountsByKind: map[ViolationKind]int{violation.Kind: 1}, Examples: []Violation{violation}})
 }
 
-func (r *Result) merge(other Result) {
+func (r *Result) mergeResult(other Result) {
 	r.ViolationCount += other.ViolationCount
 	r.CheckedReadCount += other.CheckedReadCount
 	r.CheckedWriteCount += other.CheckedWriteCount

@@ -30,7 +30,7 @@ type benchClusterFlags struct {
 	options                   workload.ConnectOptions
 }
 
-func (f *benchClusterFlags) register(command *cobra.Command) {
+func (f *benchClusterFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.clusterPath, "cluster", "", "cluster.json `file` that lists the nodes (required)")
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `file` in YAML or JSON (default: Zipf point reads, and puts to a tenth of the ranges)")
@@ -39,7 +39,7 @@ func (f *benchClusterFlags) register(command *cobra.Command) {
 	flags.IntVar(&f.valueBytes, "value-size", 0, "`bytes` per value (default: as in the cluster file, or 256)")
 	flags.Var(&f.generator, "generator", "this generator's index, from 0, and the number of generators")
 	flags.DurationVar(&f.options.Timeout, "timeout", workload.DefaultTimeout, "timeout of each request")
-	f.credentialFlags.register(command)
+	f.credentialFlags.registerFlags(command)
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 }
 
@@ -57,7 +57,7 @@ func (f *benchClusterFlags) readFiles() (manifest localcluster.Manifest, spec wo
 	return manifest, spec, err
 }
 
-func (f *benchClusterFlags) connect(ctx context.Context, manifest localcluster.Manifest) (connection *workload.Connection, err error) {
+func (f *benchClusterFlags) connectToCluster(ctx context.Context, manifest localcluster.Manifest) (connection *workload.Connection, err error) {
 	if f.options.TLS, err = f.loadTLSConfig(); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ type benchOutputFlags struct {
 	isJSON, hasTimeSeries bool
 }
 
-func (f *benchOutputFlags) register(command *cobra.Command) {
+func (f *benchOutputFlags) registerFlags(command *cobra.Command) {
 	addJSONFlag(command, &f.isJSON)
 	command.Flags().BoolVar(&f.hasTimeSeries, "time-series", false, "also print rates, failures, longest waits and follower hits for each second")
 }
@@ -135,8 +135,8 @@ It exits with 1 on a wrong answer. Ctrl-C ends the load early and still reports.
 	flags.StringVar(&f.startTime, "start-at", "", "begin the warm-up at this `time`, in RFC 3339 or Unix nanoseconds")
 	flags.DurationVar(&f.config.PacingInterval, "pacing-interval", workload.DefaultPacingInterval, "time between the ticks at which due requests are sent")
 	flags.StringVar(&f.cpuProfilePath, "cpu-profile", "", "write the generator's CPU profile to this `file`")
-	f.cluster.register(command)
-	f.output.register(command)
+	f.cluster.registerFlags(command)
+	f.output.registerFlags(command)
 	command.AddCommand(newBenchLoadCommand(), newBenchSplitKeysCommand(), newBenchCheckCommand())
 	return command
 }
@@ -150,7 +150,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 	if err := f.applySpec(command, spec); err != nil {
 		return err
 	}
-	connection, err := f.cluster.connect(ctx, manifest)
+	connection, err := f.cluster.connectToCluster(ctx, manifest)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,6 @@ func newBenchCheckCommand() *cobra.Command {
 	}
 	command.Flags().Var(&shard, "shard", "check only this part of the keys")
 	command.Flags().DurationVar(&options.ClockUncertainty, "clock-uncertainty", 50*time.Millisecond, "bound on the difference between the generators' clocks")
-	output.register(command)
+	output.registerFlags(command)
 	return command
 }

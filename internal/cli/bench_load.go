@@ -30,7 +30,7 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 			if cluster.keyCount < 1 {
 				return newUsageError("--keys is %d, expected at least 1", cluster.keyCount)
 			}
-			connection, err := cluster.connect(command.Context(), manifest)
+			connection, err := cluster.connectToCluster(command.Context(), manifest)
 			if err != nil {
 				return err
 			}
@@ -48,7 +48,7 @@ With --generator INDEX/COUNT, this process loads one of COUNT equal parts.`,
 			return nil
 		},
 	}
-	cluster.register(command)
+	cluster.registerFlags(command)
 	command.Flags().Lookup("keys").Usage = "`number` of keys, over all generators"
 	command.Flags().IntVar(&load.Concurrency, "concurrency", sample.DefaultLoadConcurrency, "`number` of batches in flight")
 	return command

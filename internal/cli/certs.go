@@ -39,19 +39,19 @@ type issueFlags struct {
 	authorityDirectory string
 }
 
-func (f *issueFlags) register(command *cobra.Command, defaultDayCount uint16) {
+func (f *issueFlags) registerFlags(command *cobra.Command, defaultDayCount uint16) {
 	command.Flags().StringVar(&f.options.Directory, "certs-dir", defaultCertsDirectory, "`directory` to write to")
 	command.Flags().Uint16Var(&f.dayCount, "days", defaultDayCount, "`number` of days for which the certificate is valid")
 	command.Flags().BoolVar(&f.options.ShouldOverwrite, "overwrite", false, "replace an existing certificate and key")
 }
 
 func (f *issueFlags) registerLeaf(command *cobra.Command) {
-	f.register(command, leafDayCount)
+	f.registerFlags(command, leafDayCount)
 	command.Flags().StringVar(&f.authorityDirectory, "ca-dir", "", "`directory` with ca.crt and ca.key (default: --certs-dir)")
 }
 
-// issue runs write, and reports the files with the given base name.
-func (f *issueFlags) issue(command *cobra.Command, baseName string, write func(security.IssueOptions) error) error {
+// issueFiles runs write, and reports the files with the given base name.
+func (f *issueFlags) issueFiles(command *cobra.Command, baseName string, write func(security.IssueOptions) error) error {
 	f.options.Lifetime = time.Duration(f.dayCount) * day
 	if err := write(f.options); errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%w; pass --overwrite to replace it", err)
@@ -78,9 +78,9 @@ func newCreateAuthorityCommand() *cobra.Command {
 		Args:    requireArguments(),
 	}
 	var flags issueFlags
-	flags.register(command, authorityDayCount)
+	flags.registerFlags(command, authorityDayCount)
 	command.RunE = func(*cobra.Command, []string) error {
-		return flags.issue(command, "ca", func(options security.IssueOptions) error {
+		return flags.issueFiles(command, "ca", func(options security.IssueOptions) error {
 			_, err := security.CreateAuthority(options)
 			return err
 		})
@@ -102,7 +102,7 @@ func newCreateNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.issue(command, "node", func(options security.IssueOptions) error { return authority.IssueNode(hosts, options) })
+		return flags.issueFiles(command, "node", func(options security.IssueOptions) error { return authority.IssueNode(hosts, options) })
 	}
 	return command
 }
@@ -132,7 +132,7 @@ func newCreateClientCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.issue(command, "client."+arguments[0], func(options security.IssueOptions) error {
+		return flags.issueFiles(command, "client."+arguments[0], func(options security.IssueOptions) error {
 			return authority.IssueClient(arguments[0], getRole(), options)
 		})
 	}

@@ -30,7 +30,7 @@ type credentialFlags struct {
 	token          string
 }
 
-func (f *credentialFlags) register(command *cobra.Command) {
+func (f *credentialFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.certsDirectory, "certs-dir", "", "`directory` with ca.crt and client certificates; enables TLS")
 	flags.StringVar(&f.clientName, "client", "", "`name` of the client certificate in --certs-dir (default: the only one)")
@@ -67,10 +67,10 @@ type hostFlags struct {
 	timeout time.Duration
 }
 
-func (f *hostFlags) register(command *cobra.Command, defaultTimeout time.Duration) {
+func (f *hostFlags) registerFlags(command *cobra.Command, defaultTimeout time.Duration) {
 	command.Flags().StringVar(&f.host, "host", defaultAddress, "gRPC `address` of any node")
 	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of each request")
-	f.credentialFlags.register(command)
+	f.credentialFlags.registerFlags(command)
 }
 
 // getAddress returns --host, with the default port if it has none.
@@ -88,8 +88,8 @@ func (f *hostFlags) getAddress() (string, error) {
 	return address, nil
 }
 
-// connect returns a client of the node at --host, which the caller closes.
-func (f *hostFlags) connect() (*rpcclient.Client, error) {
+// connectToNode returns a client of the node at --host, which the caller closes.
+func (f *hostFlags) connectToNode() (*rpcclient.Client, error) {
 	address, err := f.getAddress()
 	if err != nil {
 		return nil, err
@@ -104,9 +104,9 @@ func (f *hostFlags) connect() (*rpcclient.Client, error) {
 // runWithNode makes run the command's action, with a client of the node at --host.
 func runWithNode(command *cobra.Command, defaultTimeout time.Duration, run func(node *rpcclient.Client, arguments []string) error) {
 	var flags hostFlags
-	flags.register(command, defaultTimeout)
+	flags.registerFlags(command, defaultTimeout)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		node, err := flags.connect()
+		node, err := flags.connectToNode()
 		if err != nil {
 			return err
 		}
@@ -121,13 +121,13 @@ type connectionFlags struct {
 	region string
 }
 
-func (f *connectionFlags) register(command *cobra.Command) {
-	f.hostFlags.register(command, adminTimeout)
+func (f *connectionFlags) registerFlags(command *cobra.Command) {
+	f.hostFlags.registerFlags(command, adminTimeout)
 	command.Flags().StringVar(&f.region, "region", "", "the client's `region` (default: that of --host)")
 }
 
-// dial returns a Go client, which the caller closes.
-func (f *connectionFlags) dial(ctx context.Context) (*client.Client, error) {
+// dialCluster returns a Go client, which the caller closes.
+func (f *connectionFlags) dialCluster(ctx context.Context) (*client.Client, error) {
 	address, err := f.getAddress()
 	if err != nil {
 		return nil, err

@@ -72,7 +72,7 @@ Flags after -- are passed to each 'tidemark start'.`,
 		if err := d.completeConfig(nodeArguments); err != nil {
 			return usageError{err}
 		}
-		return d.run()
+		return d.runDemo()
 	}
 	return command
 }
@@ -102,7 +102,7 @@ func (d *demo) completeConfig(nodeArguments []string) error {
 	return errors.Join(d.config.Validate(), d.nodeConfig.Validate())
 }
 
-func (d *demo) run() (err error) {
+func (d *demo) runDemo() (err error) {
 	ctx, stop := newDemoContext(d.command.Context())
 	defer stop()
 	if 2*d.config.ClockOffset > d.nodeConfig.MaxClockOffset {
@@ -120,7 +120,7 @@ func (d *demo) run() (err error) {
 	}
 	startedAt := time.Now()
 	cluster, err := localcluster.Start(ctx, d.config)
-	d.progress.erase()
+	d.progress.eraseLine()
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil // An interrupt is the normal way to end a demo, at any stage.
@@ -153,7 +153,7 @@ func (d *demo) reportProgress(progress localcluster.Progress) {
 	if progress.TotalCount > 0 {
 		details = formatCount(min(progress.DoneCount, progress.TotalCount)) + " of " + formatCount(progress.TotalCount)
 	}
-	d.progress.update(progress.Stage, details)
+	d.progress.showProgress(progress.Stage, details)
 }
 
 func (d *demo) reportExit(process *localcluster.Process, exitErr error) {

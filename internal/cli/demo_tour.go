@@ -67,7 +67,7 @@ func (t *tour) printSummary(startDuration time.Duration) {
 	for _, node := range firstNodes {
 		rows.addRow("  "+string(node.Region), formatCount(nodeCounts[node.Region]), formatNumber(node.ID), node.Address, node.HTTPAddress)
 	}
-	_ = rows.flush() // The demo runs on without a reader of its output.
+	_ = rows.flushRows() // The demo runs on without a reader of its output.
 }
 
 // compareReads times the same read at the nearest follower and at the leaseholder.
@@ -80,11 +80,11 @@ func (t *tour) compareReads(ctx context.Context) error {
 		return err
 	}
 	defer reader.Close()
-	near, nearLatency, err := timeRead(ctx, reader, t.key, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
+	near, nearLatency, err := measureRead(ctx, reader, t.key, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
 	if err != nil {
 		return err
 	}
-	far, farLatency, err := timeRead(ctx, reader, t.key, client.ReadOptions{Timestamp: near.ReadTimestamp, Route: client.RouteLeaseholder})
+	far, farLatency, err := measureRead(ctx, reader, t.key, client.ReadOptions{Timestamp: near.ReadTimestamp, Route: client.RouteLeaseholder})
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (t *tour) compareReads(ctx context.Context) error {
 	}
 	addRow(near, nearLatency)
 	addRow(far, farLatency)
-	return rows.flush()
+	return rows.flushRows()
 }
 
 func shortenText(text string) string {
@@ -139,8 +139,8 @@ func (t *tour) chooseGateway(ctx context.Context) error {
 	return nil
 }
 
-// timeRead returns the last result and the median latency of several reads.
-func timeRead(ctx context.Context, reader *client.Client, key string, options client.ReadOptions) (result client.GetResult, latency time.Duration, err error) {
+// measureRead returns the last result and the median latency of several reads.
+func measureRead(ctx context.Context, reader *client.Client, key string, options client.ReadOptions) (result client.GetResult, latency time.Duration, err error) {
 	latencies := make([]time.Duration, timedReadCount)
 	for i := range latencies {
 		startedAt := time.Now()

@@ -46,7 +46,7 @@ func newReplicaView(status *tidemarkv1.ReplicaStatus) replicaView {
 }
 
 func diagnoseKey(command *cobra.Command, node *rpcclient.Client, keyText string, output outputFlags) error {
-	key, err := output.encoding.decode("--key", keyText)
+	key, err := output.encoding.decodeArgument("--key", keyText)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func printDiagnosis(output io.Writer, view diagnosisView) error {
 			findings = append(findings, fmt.Sprintf("node %d: %s", replica.NodeID, replica.Explanation))
 		}
 	}
-	if err := rows.flush(); err != nil {
+	if err := rows.flushRows(); err != nil {
 		return err
 	}
 	if len(findings) == 0 {

@@ -49,8 +49,8 @@ the retention period. FILE appears only once it is complete, and ends with a row
 		Args:    requireArguments("FILE"),
 		RunE:    func(_ *cobra.Command, arguments []string) error { return r.exportPath(arguments[0]) },
 	}
-	r.connection.register(r.command)
-	r.output.register(r.command)
+	r.connection.registerFlags(r.command)
+	r.output.registerFlags(r.command)
 	flags := r.command.Flags()
 	flags.Lookup("encoding").Usage = "encoding of --prefix: text, base64"
 	flags.StringVar(&r.prefixText, "prefix", "", "export only the keys with this `prefix`")
@@ -62,11 +62,11 @@ the retention period. FILE appears only once it is complete, and ends with a row
 }
 
 func (r *exportRun) exportPath(path string) error {
-	prefix, err := r.output.encoding.decode("--prefix", r.prefixText)
+	prefix, err := r.output.encoding.decodeArgument("--prefix", r.prefixText)
 	if err := errors.Join(err, r.checkArguments(path)); err != nil {
 		return err
 	}
-	cluster, err := r.connection.dial(r.command.Context())
+	cluster, err := r.connection.dialCluster(r.command.Context())
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (r *exportRun) exportPath(path string) error {
 	}
 	if path != "-" || !isTerminal(r.command.OutOrStdout()) {
 		options.ReportProgress = func(writtenCount, totalCount int) {
-			progress.update("Exporting", formatProgressBar(int64(writtenCount), int64(totalCount)))
+			progress.showProgress("Exporting", formatProgressBar(int64(writtenCount), int64(totalCount)))
 		}
 	}
 	var result bulk.ExportResult
@@ -93,7 +93,7 @@ func (r *exportRun) exportPath(path string) error {
 	} else {
 		err = atomicfile.ReplaceStream(path, 0o600, writeExport)
 	}
-	progress.erase()
+	progress.eraseLine()
 	if err != nil {
 		return fmt.Errorf("the export to %s is incomplete: %w", path, err)
 	}

@@ -93,12 +93,12 @@ const (
 	encodingBase64 byteEncoding = "base64"
 )
 
-func (e *byteEncoding) register(command *cobra.Command) {
+func (e *byteEncoding) registerFlags(command *cobra.Command) {
 	addChoiceFlag(command, e, "encoding", "encoding of keys and values", encodingText, encodingBase64)
 }
 
-// decode converts the argument with the given name.
-func (e byteEncoding) decode(name, text string) ([]byte, error) {
+// decodeArgument converts the argument with the given name.
+func (e byteEncoding) decodeArgument(name, text string) ([]byte, error) {
 	if e == encodingText {
 		return []byte(text), nil
 	}

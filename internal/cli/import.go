@@ -56,8 +56,8 @@ Of several rows with one key, the last remains. An import can be repeated safely
 		Args: requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error { return r.importPath(arguments[0]) },
 	}
-	r.connection.register(r.command)
-	r.output.register(r.command)
+	r.connection.registerFlags(r.command)
+	r.output.registerFlags(r.command)
 	flags, input := r.command.Flags(), &r.inputOptions
 	addChoiceFlag(r.command, &input.Format, "format", "syntax of the input", bulk.FormatAuto, bulk.FormatCSV, bulk.FormatJSONLines)
 	flags.StringVar(&input.Charset, "charset", "", "character `set` of an input without a byte order mark, such as windows-1252 (default UTF-8)")
@@ -93,7 +93,7 @@ func (r *importRun) importPath(path string) error {
 	} else {
 		err = r.checkAndWriteInput()
 	}
-	r.progress.erase()
+	r.progress.eraseLine()
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (r *importRun) importPath(path string) error {
 }
 
 func (r *importRun) checkAndWriteInput() error {
-	cluster, err := r.connection.dial(r.command.Context())
+	cluster, err := r.connection.dialCluster(r.command.Context())
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (r *importRun) checkInput() error {
 			return err
 		}
 		if r.isDryRun && !r.output.isJSON && r.view.RowCount < previewRowCount {
-			r.progress.erase()
+			r.progress.eraseLine()
 			if err := printLine(r.command.OutOrStdout(), "%s = %.500s", r.output.encoding.formatText(row.Key), r.output.encoding.formatText(row.Value)); err != nil {
 				return err
 			}
@@ -206,7 +206,7 @@ func (p *progressReader) Read(buffer []byte) (int, error) {
 		if p.run.inputBytes > 0 {
 			details = formatProgressBar(p.byteCount, p.run.inputBytes) + " " + details
 		}
-		p.run.progress.update(p.stage, details)
+		p.run.progress.showProgress(p.stage, details)
 	}
 	return byteCount, err
 }

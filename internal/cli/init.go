@@ -49,7 +49,7 @@ Use --encoding base64 for keys that this would alter.`,
 	splitKeysPath := command.Flags().String("split-keys", "", "`file` with the keys at which the initial ranges start; - is standard input")
 	nodeCount := command.Flags().Uint32("nodes", 0, "wait until this `number` of nodes has started (default: use those found now)")
 	var output outputFlags
-	output.register(command)
+	output.registerFlags(command)
 	runWithNode(command, initTimeout, func(node *rpcclient.Client, _ []string) error {
 		request := &tidemarkv1.InitRequest{ExpectedNodeCount: *nodeCount}
 		if *splitKeysPath != "" {
@@ -73,9 +73,9 @@ Use --encoding base64 for keys that this would alter.`,
 // requestInit allows for a node that a script has only just started.
 func requestInit(command *cobra.Command, node *rpcclient.Client, request *tidemarkv1.InitRequest) (*tidemarkv1.InitResponse, error) {
 	line := newProgressLine(command.ErrOrStderr())
-	defer line.erase()
+	defer line.eraseLine()
 	for deadline := time.Now().Add(nodeStartTimeout); ; time.Sleep(nodeStartPollInterval) {
-		line.update("Initializing", "")
+		line.showProgress("Initializing", "")
 		response, err := node.Init(command.Context(), request)
 		if failure, isConnectError := errors.AsType[*rpcclient.ConnectError](err); !isConnectError || !failure.IsRefused() || time.Now().After(deadline) {
 			return response, err
@@ -131,7 +131,7 @@ func parseSplitKeys(content []byte, encoding byteEncoding) ([][]byte, error) {
 		if line = strings.TrimSpace(line); len(line) >= 2 && line[0] == '"' && line[len(line)-1] == '"' {
 			line = strings.ReplaceAll(line[1:len(line)-1], `""`, `"`)
 		}
-		key, err := encoding.decode("key", line)
+		key, err := encoding.decodeArgument("key", line)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("line %d: %w", index+1, err)

@@ -33,7 +33,7 @@ func newPreferenceSetCommand() *cobra.Command {
 		Args:    requireArguments("PREFIX", "REGION"),
 	}
 	var encoding byteEncoding
-	encoding.register(command)
+	encoding.registerFlags(command)
 	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
 		if arguments[1] == "" {
 			return newUsageError("REGION is empty; 'tidemark lease-preference remove' removes a preference")
@@ -54,7 +54,7 @@ func newPreferenceRemoveCommand() *cobra.Command {
 		Args:    requireArguments("PREFIX"),
 	}
 	var encoding byteEncoding
-	encoding.register(command)
+	encoding.registerFlags(command)
 	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
 		if err := setLeasePreference(command, node, encoding, arguments[0], ""); err != nil {
 			return err
@@ -65,7 +65,7 @@ func newPreferenceRemoveCommand() *cobra.Command {
 }
 
 func setLeasePreference(command *cobra.Command, node *rpcclient.Client, encoding byteEncoding, prefixText, region string) error {
-	prefix, err := encoding.decode("prefix", prefixText)
+	prefix, err := encoding.decodeArgument("prefix", prefixText)
 	if err == nil {
 		_, err = node.SetLeasePreference(command.Context(), &tidemarkv1.SetLeasePreferenceRequest{Prefix: prefix, Region: region})
 	}
@@ -80,7 +80,7 @@ func newPreferenceListCommand() *cobra.Command {
 		Args:    requireArguments(),
 	}
 	var output outputFlags
-	output.register(command)
+	output.registerFlags(command)
 	runWithNode(command, adminTimeout, func(node *rpcclient.Client, _ []string) error {
 		status, err := node.GetClusterStatus(command.Context(), &tidemarkv1.GetClusterStatusRequest{})
 		if err != nil {
@@ -110,5 +110,5 @@ func printLeasePreferences(output io.Writer, preferences []*tidemarkv1.LeasePref
 	for _, view := range views {
 		rows.addRow(cmp.Or(view.Prefix, "(all keys)"), view.Region)
 	}
-	return rows.flush()
+	return rows.flushRows()
 }

@@ -83,7 +83,7 @@ func newHandoverCommand(command *cobra.Command, h *handover) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		progress, err := h.run(command, node, nodeID)
+		progress, err := h.runHandover(command, node, nodeID)
 		if err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func resolveNodeID(ctx context.Context, node *rpcclient.Client, arguments []stri
 	return meta.NodeID(response.GetTopology().GetNodeId()), err
 }
 
-func (h *handover) run(command *cobra.Command, node *rpcclient.Client, nodeID meta.NodeID) (*tidemarkv1.Progress, error) {
+func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, nodeID meta.NodeID) (*tidemarkv1.Progress, error) {
 	ctx := command.Context()
 	if h.isCancelled {
 		response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(nodeID), IsCancelled: true})
@@ -112,7 +112,7 @@ func (h *handover) run(command *cobra.Command, node *rpcclient.Client, nodeID me
 		return progress, err
 	}
 	line := newProgressLine(command.ErrOrStderr())
-	defer line.erase()
+	defer line.eraseLine()
 	remainder, changedAt := "", time.Now()
 	for failedPollCount := 0; !progress.GetIsComplete(); {
 		details := h.describeRemainder(progress)
@@ -121,7 +121,7 @@ func (h *handover) run(command *cobra.Command, node *rpcclient.Client, nodeID me
 		} else if time.Since(changedAt) > handoverStallTimeout {
 			details += "; stalled: no other node takes them"
 		}
-		line.update(fmt.Sprintf("%s node %d", h.stage, nodeID), details)
+		line.showProgress(fmt.Sprintf("%s node %d", h.stage, nodeID), details)
 		time.Sleep(handoverPollInterval)
 		switch latest, err := h.requestProgress(ctx, node, nodeID); {
 		case err == nil:

@@ -86,7 +86,7 @@ func (t table) addRow(cells ...string) {
 	fmt.Fprintln(t.writer, strings.Join(cells, "\t"))
 }
 
-func (t table) flush() error { return errors.Join(t.writer.Flush(), t.buffer.Flush()) }
+func (t table) flushRows() error { return errors.Join(t.writer.Flush(), t.buffer.Flush()) }
 
 // formatNumber formats an identifier or index, without separators.
 func formatNumber[T ~uint32 | ~uint64 | ~int](number T) string {
@@ -132,9 +132,9 @@ type outputFlags struct {
 	encoding byteEncoding
 }
 
-func (f *outputFlags) register(command *cobra.Command) {
+func (f *outputFlags) registerFlags(command *cobra.Command) {
 	addJSONFlag(command, &f.isJSON)
-	f.encoding.register(command)
+	f.encoding.registerFlags(command)
 }
 
 // formatKey returns key in the form of the selected output.

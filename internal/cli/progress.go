@@ -36,8 +36,8 @@ func isTerminal(output io.Writer) bool {
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
-// update shows a new stage at once, and new details of the same stage at a limited rate.
-func (p *progressLine) update(stage, details string) {
+// showProgress shows a new stage at once, and new details of the same stage at a limited rate.
+func (p *progressLine) showProgress(stage, details string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	interval, format := logProgressInterval, "%s... %s\n"
@@ -50,8 +50,8 @@ func (p *progressLine) update(stage, details string) {
 	}
 }
 
-// erase makes room for other output. The next update draws the line again.
-func (p *progressLine) erase() {
+// eraseLine makes room for other output. The next update draws the line again.
+func (p *progressLine) eraseLine() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isTerminal && p.stage != "" {

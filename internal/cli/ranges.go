@@ -33,18 +33,18 @@ func newRangesCommand() *cobra.Command {
 	}
 	var connection connectionFlags
 	var output outputFlags
-	connection.hostFlags.register(command, adminTimeout)
-	output.register(command)
+	connection.hostFlags.registerFlags(command, adminTimeout)
+	output.registerFlags(command)
 	keyText := command.Flags().String("key", "", "list only the range that holds this `key`")
 	startText := command.Flags().String("start", "", "start with the range that holds this `key`")
 	limit := command.Flags().Uint("limit", 1000, "most `ranges` to list; 0 means all")
 	command.MarkFlagsMutuallyExclusive("key", "start")
 	command.RunE = func(*cobra.Command, []string) error {
-		startKey, err := output.encoding.decode("key", cmp.Or(*keyText, *startText))
+		startKey, err := output.encoding.decodeArgument("key", cmp.Or(*keyText, *startText))
 		if err != nil {
 			return err
 		}
-		cluster, err := connection.dial(command.Context())
+		cluster, err := connection.dialCluster(command.Context())
 		if err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func printRangeTable(output io.Writer, ranges ...rangeView) error {
 		rows.addRow(formatNumber(view.RangeID), cmp.Or(view.Start, "(first key)"), cmp.Or(view.End, "(no end)"),
 			leaseholder, strings.Trim(fmt.Sprint(view.Replicas), "[]"))
 	}
-	return rows.flush()
+	return rows.flushRows()
 }
 
 func printRange(output io.Writer, encoded *tidemarkv1.Range, flags outputFlags) error {
@@ -132,9 +132,9 @@ func newSplitCommand() *cobra.Command {
 		Args:    requireArguments("KEY"),
 	}
 	var output outputFlags
-	output.register(command)
+	output.registerFlags(command)
 	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
-		key, err := output.encoding.decode("key", arguments[0])
+		key, err := output.encoding.decodeArgument("key", arguments[0])
 		if err != nil {
 			return err
 		}
@@ -157,9 +157,9 @@ Rebalancing may move it again; 'tidemark lease-preference' keeps leases in a reg
 		Args:    requireArguments("KEY", "NODE_ID"),
 	}
 	var output outputFlags
-	output.register(command)
+	output.registerFlags(command)
 	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
-		key, keyErr := output.encoding.decode("key", arguments[0])
+		key, keyErr := output.encoding.decodeArgument("key", arguments[0])
 		nodeID, nodeIDErr := parseNodeID(arguments[1])
 		if err := errors.Join(keyErr, nodeIDErr); err != nil {
 			return err

@@ -29,7 +29,7 @@ type readFlags struct {
 	route                   client.Route
 }
 
-func (f *readFlags) register(command *cobra.Command) {
+func (f *readFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.DurationVar(&f.staleness, "staleness", 0, "read exactly this long ago; from 3s on, a nearby follower answers")
 	flags.Var(&f.timestamp, "timestamp", "read at exactly this time, in Unix nanoseconds or RFC 3339")
@@ -38,7 +38,7 @@ func (f *readFlags) register(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("staleness", "timestamp", "max-staleness", "min-timestamp")
 	addChoiceFlag(command, &f.route, "route", "which replica answers, as seen from --host",
 		client.RouteNearest, client.RouteNearestOnly, client.RouteLeaseholder, client.RouteLocal)
-	f.outputFlags.register(command)
+	f.outputFlags.registerFlags(command)
 }
 
 func (f *readFlags) buildOptions(command *cobra.Command) *tidemarkv1.ReadOptions {
@@ -67,7 +67,7 @@ func newGetCommand() *cobra.Command {
 		Args: requireArguments("KEY..."),
 	}
 	var flags readFlags
-	flags.register(command)
+	flags.registerFlags(command)
 	isRaw := command.Flags().Bool("raw", false, "print only the value of one key, unaltered except on a terminal")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
@@ -76,7 +76,7 @@ func newGetCommand() *cobra.Command {
 		}
 		request := &tidemarkv1.GetRequest{Options: flags.buildOptions(command)}
 		for _, argument := range arguments {
-			key, err := flags.encoding.decode("key", argument)
+			key, err := flags.encoding.decodeArgument("key", argument)
 			if err != nil {
 				return err
 			}
@@ -93,7 +93,7 @@ func newGetCommand() *cobra.Command {
 		if err := printer.addPage(response); err != nil {
 			return err
 		}
-		return printer.finish(fmt.Sprintf("%d of %s", len(response.GetItems()), formatQuantity(len(arguments), "key")), "")
+		return printer.printSummary(fmt.Sprintf("%d of %s", len(response.GetItems()), formatQuantity(len(arguments), "key")), "")
 	})
 	return command
 }
@@ -130,7 +130,7 @@ func newScanCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.end, "end", "", "`key` after the interval (default: the end of the keyspace)")
 	command.Flags().UintVar(&flags.rowLimit, "limit", 1000, "most `rows` to print; 0 means all")
 	command.Flags().StringVar(&flags.cursor, "cursor", "", "continue the scan that printed this `cursor`, at its timestamp")
-	flags.register(command)
+	flags.registerFlags(command)
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
 		if len(arguments) > 0 {
 			if flags.prefix != "" {
@@ -144,9 +144,9 @@ func newScanCommand() *cobra.Command {
 }
 
 func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) error {
-	prefix, prefixErr := flags.encoding.decode("prefix", flags.prefix)
-	start, startErr := flags.encoding.decode("--start", flags.start)
-	end, endErr := flags.encoding.decode("--end", flags.end)
+	prefix, prefixErr := flags.encoding.decodeArgument("prefix", flags.prefix)
+	start, startErr := flags.encoding.decodeArgument("--start", flags.start)
+	end, endErr := flags.encoding.decodeArgument("--end", flags.end)
 	if err := errors.Join(prefixErr, startErr, endErr); err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) e
 		}
 		rowCount += uint(len(response.GetItems()))
 		if response.GetCursor() == "" || flags.rowLimit > 0 && rowCount >= flags.rowLimit {
-			return printer.finish(formatQuantity(uint64(rowCount), "row"), response.GetCursor())
+			return printer.printSummary(formatQuantity(uint64(rowCount), "row"), response.GetCursor())
 		}
 		request = &tidemarkv1.ScanRequest{Cursor: response.GetCursor(), Options: &tidemarkv1.ReadOptions{Route: request.GetOptions().GetRoute()}}
 	}
@@ -214,7 +214,7 @@ func (p *readPrinter) addPage(page readPage) error {
 	return rows.Flush()
 }
 
-func (p *readPrinter) finish(quantity, cursor string) error {
+func (p *readPrinter) printSummary(quantity, cursor string) error {
 	if p.isJSON {
 		p.view.Cursor = cursor
 		return printJSON(p.command.OutOrStdout(), p.view)

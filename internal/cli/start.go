@@ -27,7 +27,7 @@ It listens on loopback by default. Any other address needs --certs-dir or --inse
 	config := server.NewConfig()
 	registerNodeFlags(command, &config)
 	var logging loggingFlags
-	logging.register(command)
+	logging.registerFlags(command)
 	threadCount := command.Flags().Uint16("max-procs", 0, "most `threads` that run Go code at once (default: one per core)")
 	command.RunE = func(*cobra.Command, []string) error {
 		if err := config.Validate(); err != nil {
@@ -74,7 +74,7 @@ type loggingFlags struct {
 	format string
 }
 
-func (f *loggingFlags) register(command *cobra.Command) {
+func (f *loggingFlags) registerFlags(command *cobra.Command) {
 	command.Flags().TextVar(&f.level, "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn, error")
 	addChoiceFlag(command, &f.format, "log-format", "format of the log on standard error", "text", "json")
 }

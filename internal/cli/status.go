@@ -92,7 +92,7 @@ no_lease, missed_update, unapplied_index or clock.`,
 		Args:    requireArguments(),
 	}
 	var output outputFlags
-	output.register(command)
+	output.registerFlags(command)
 	keyText := command.Flags().String("key", "", "diagnose the range that holds this `key`")
 	isComplete := command.Flags().Bool("all", false, "list every node, warning and reported replica")
 	runWithNode(command, adminTimeout, func(node *rpcclient.Client, _ []string) error {
@@ -187,7 +187,7 @@ func (p statusPrinter) printCluster(view clusterView) error {
 		rows.addRow(region.Region, fmt.Sprintf("%d of %d", region.ServingCount, region.NodeCount),
 			formatCount(region.ReplicaCount), formatCount(region.LeaseCount), region.LagMax.String())
 	}
-	if err := rows.flush(); err != nil {
+	if err := rows.flushRows(); err != nil {
 		return err
 	}
 	if err := p.printNodes(view.Nodes); err != nil {
@@ -231,7 +231,7 @@ func (p statusPrinter) printNodes(nodes []nodeStatusView) error {
 			}
 			rows.addRow(append([]string{formatNumber(node.ID), node.Region, node.Address, node.State}, measurements...)...)
 		}
-		if err := rows.flush(); err != nil {
+		if err := rows.flushRows(); err != nil {
 			return err
 		}
 	}

@@ -21,13 +21,13 @@ type writeFlags struct {
 	requestID                               string
 }
 
-func (f *writeFlags) register(command *cobra.Command) {
+func (f *writeFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Var(&f.ifTimestamp, "if-timestamp", "write only if this is the key's current version; 0 means only if it is absent")
 	flags.Var(&f.minTimestamp, "min-timestamp", "commit at or after this time, in Unix nanoseconds or RFC 3339")
 	flags.Var(&f.maxTimestamp, "max-timestamp", "fail rather than commit after this time")
 	flags.StringVar(&f.requestID, "request-id", "", "for one minute, a repeat with the same `ID` and key returns the first result")
-	f.outputFlags.register(command)
+	f.outputFlags.registerFlags(command)
 }
 
 func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
@@ -61,10 +61,10 @@ func newPutCommand() *cobra.Command {
 		Args: requireArguments("KEY", "[VALUE]"),
 	}
 	var flags writeFlags
-	flags.register(command)
+	flags.registerFlags(command)
 	valuePath := command.Flags().String("value-file", "", "`file` whose bytes are the value; - is standard input")
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
-		key, keyErr := flags.encoding.decode("key", arguments[0])
+		key, keyErr := flags.encoding.decodeArgument("key", arguments[0])
 		value, valueErr := readValue(command, arguments[1:], *valuePath, flags.encoding)
 		options, optionsErr := flags.buildOptions()
 		if err := errors.Join(keyErr, valueErr, optionsErr); err != nil {
@@ -84,7 +84,7 @@ func readValue(command *cobra.Command, arguments []string, path string, encoding
 		return nil, newUsageError("put needs either the argument VALUE or --value-file")
 	}
 	if path == "" {
-		return encoding.decode("value", arguments[0])
+		return encoding.decodeArgument("value", arguments[0])
 	}
 	value, err := readInput(command, path, meta.MaxValueBytes)
 	if err != nil {
@@ -102,9 +102,9 @@ func newDeleteCommand() *cobra.Command {
 		Args:    requireArguments("KEY"),
 	}
 	var flags writeFlags
-	flags.register(command)
+	flags.registerFlags(command)
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
-		key, keyErr := flags.encoding.decode("key", arguments[0])
+		key, keyErr := flags.encoding.decodeArgument("key", arguments[0])
 		options, optionsErr := flags.buildOptions()
 		if err := errors.Join(keyErr, optionsErr); err != nil {
 			return err

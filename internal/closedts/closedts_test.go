@@ -26,13 +26,13 @@ func newLink(t *testing.T, applied meta.LogIndex) *link {
 	return &link{t: t, stream: NewStream(1), applied: applied}
 }
 
-func (l *link) build(closed hlc.Timestamp) *Update {
+func (l *link) buildUpdate(closed hlc.Timestamp) *Update {
 	l.sequence++
 	update := l.sender.BuildUpdate(1, l.sequence, closed)
 	return &update
 }
 
-func (l *link) follow(rangeID meta.RangeID) {
+func (l *link) followRange(rangeID meta.RangeID) {
 	if index, isAnnounced := l.stream.GetIndex(testRange); rangeID == testRange && isAnnounced {
 		l.history.Follow(l.stream, index, l.applied)
 	} else if rangeID == testRange {
@@ -40,7 +40,7 @@ func (l *link) follow(rangeID meta.RangeID) {
 	}
 }
 
-func (l *link) deliver(update *Update) { l.stream.Receive(update, l.follow) }
+func (l *link) deliverUpdate(update *Update) { l.stream.Receive(update, l.followRange) }
 
 func (l *link) expectClosed(expected hlc.Timestamp) {
 	l.t.Helper()
@@ -52,21 +52,21 @@ func (l *link) expectClosed(expected hlc.Timestamp) {
 func TestIdleRangeClosesWithoutBeingNamed(t *testing.T) {
 	l := newLink(t, 5)
 	l.sender.Announce(testRange, 5)
-	l.deliver(l.build(100))
-	update := l.build(200)
+	l.deliverUpdate(l.buildUpdate(100))
+	update := l.buildUpdate(200)
 	if len(update.Indexes)+len(update.Removed) != 0 {
 		t.Fatalf("the update of an idle range has entries: %+v", update)
 	}
-	l.deliver(update)
+	l.deliverUpdate(update)
 	l.expectClosed(200)
 }
 
 func TestUpdateThatOvertakesItsEntryWaitsForIt(t *testing.T) {
 	l := newLink(t, 5)
 	l.sender.Announce(testRange, 5)
-	l.deliver(l.build(100))
+	l.deliverUpdate(l.buildUpdate(100))
 	l.sender.Announce(testRange, 6)
-	l.deliver(l.build(200))
+	l.deliverUpdate(l.buildUpdate(200))
 	l.expectClosed(100)
 	l.applied = 6
 	l.expectClosed(200)
@@ -75,17 +75,17 @@ func TestUpdateThatOvertakesItsEntryWaitsForIt(t *testing.T) {
 func TestLostUpdateStopsTheStreamUntilAFullOne(t *testing.T) {
 	l := newLink(t, 5)
 	l.sender.Announce(testRange, 5)
-	l.deliver(l.build(100))
+	l.deliverUpdate(l.buildUpdate(100))
 	l.sender.Announce(testRange, 6)
-	l.build(200)
-	l.deliver(l.build(300))
+	l.buildUpdate(200)
+	l.deliverUpdate(l.buildUpdate(300))
 	if !l.stream.HasGap() {
 		t.Fatal("the stream reports no gap")
 	}
 	l.expectClosed(100)
 
 	l.sender.RequestFull()
-	l.deliver(l.build(400))
+	l.deliverUpdate(l.buildUpdate(400))
 	l.expectClosed(100)
 	l.applied = 6
 	l.expectClosed(400)
@@ -94,25 +94,25 @@ func TestLostUpdateStopsTheStreamUntilAFullOne(t *testing.T) {
 func TestFullUpdateRemovesWhatItOmits(t *testing.T) {
 	l := newLink(t, 5)
 	l.sender.Announce(testRange, 5)
-	l.deliver(l.build(100))
+	l.deliverUpdate(l.buildUpdate(100))
 	l.sender.Withdraw(testRange)
-	l.build(200)
+	l.buildUpdate(200)
 	l.sender.RequestFull()
-	l.deliver(l.build(300))
+	l.deliverUpdate(l.buildUpdate(300))
 	l.expectClosed(100)
 }
 
 func TestRemovalTakesEffectBeforeTheTimestamp(t *testing.T) {
 	l := newLink(t, 5)
 	l.sender.Announce(testRange, 5)
-	l.deliver(l.build(100))
+	l.deliverUpdate(l.buildUpdate(100))
 	readerWatermark := l.history.Advance(l.applied)
 	l.sender.Withdraw(testRange)
-	l.stream.Receive(l.build(200), func(rangeID meta.RangeID) {
+	l.stream.Receive(l.buildUpdate(200), func(rangeID meta.RangeID) {
 		if closed := readerWatermark.Get(); closed != 100 {
 			t.Errorf("a reader sees %d before the removal has taken effect", closed)
 		}
-		l.follow(rangeID)
+		l.followRange(rangeID)
 	})
 	l.expectClosed(100)
 }
@@ -120,11 +120,11 @@ func TestRemovalTakesEffectBeforeTheTimestamp(t *testing.T) {
 func TestDelayedFullUpdateIsIgnored(t *testing.T) {
 	l := newLink(t, 5)
 	l.sender.Announce(testRange, 5)
-	delayed := l.build(100)
+	delayed := l.buildUpdate(100)
 	l.sender.Announce(testRange, 9)
 	l.sender.RequestFull()
-	l.deliver(l.build(200))
-	l.deliver(delayed)
+	l.deliverUpdate(l.buildUpdate(200))
+	l.deliverUpdate(delayed)
 	if index, _ := l.stream.GetIndex(testRange); index != 9 || l.stream.GetClosed() != 200 {
 		t.Fatalf("the stream holds index %d at %d, expected 9 at 200", index, l.stream.GetClosed())
 	}
@@ -136,7 +136,7 @@ func TestFollowerThatIsAlwaysBehindStillAdvances(t *testing.T) {
 		var closed hlc.Timestamp
 		for index := meta.LogIndex(1); index <= 1000; index++ {
 			l.sender.Announce(testRange, index)
-			l.deliver(l.build(hlc.Timestamp(index) * 100))
+			l.deliverUpdate(l.buildUpdate(hlc.Timestamp(index) * 100))
 			l.applied = max(index, lag) - lag
 			next := l.history.Advance(l.applied).Get()
 			if next < closed || next > hlc.Timestamp(l.applied)*100 || len(l.history.pending) > maxPendingPromises {

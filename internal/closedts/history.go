@@ -47,12 +47,12 @@ func (w Watermark) Get() hlc.Timestamp {
 // A nil stream means that the range is not announced.
 func (h *History) Follow(stream *Stream, index, applied meta.LogIndex) {
 	if h.stream != nil && (h.stream != stream || h.index != index) {
-		h.keep(promise{closed: h.stream.GetClosed(), index: h.index}, applied)
+		h.addPromise(promise{closed: h.stream.GetClosed(), index: h.index}, applied)
 	}
 	h.stream, h.index = stream, index
 }
 
-func (h *History) keep(p promise, applied meta.LogIndex) {
+func (h *History) addPromise(p promise, applied meta.LogIndex) {
 	switch {
 	case p.index <= applied:
 		h.Raise(p.closed)

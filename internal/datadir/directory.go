@@ -51,13 +51,13 @@ func Open(path string, region meta.Region) (*Directory, error) {
 		return nil, fmt.Errorf("data %w", err)
 	}
 	directory := &Directory{path: path, lock: lock}
-	if err := directory.load(region); err != nil {
+	if err := directory.loadIdentity(region); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
 	return directory, nil
 }
 
-func (d *Directory) load(region meta.Region) error {
+func (d *Directory) loadIdentity(region meta.Region) error {
 	var err error
 	d.identity, err = readIdentity(filepath.Join(d.path, identityName))
 	switch {

@@ -29,7 +29,7 @@ const (
 func (s *Service) JoinCluster(ctx context.Context, initialize func(system.InitRequest) (system.JoinResult, error)) (system.JoinResult, error) {
 	lastLogTime := time.Now()
 	for interval := minJoinInterval; ; interval = min(2*interval, maxJoinInterval) {
-		result, err := s.askContacts(ctx)
+		result, err := s.requestJoinFromContacts(ctx)
 		if isFinalJoinResult(err) {
 			s.setClusterID(result.ClusterID)
 			return result, err
@@ -85,8 +85,8 @@ func (s *Service) listContacts() []string {
 	}
 }
 
-// askContacts asks one contact at a time, so that the node registers with at most one cluster.
-func (s *Service) askContacts(ctx context.Context) (system.JoinResult, error) {
+// requestJoinFromContacts asks one contact at a time, so that the node registers with at most one cluster.
+func (s *Service) requestJoinFromContacts(ctx context.Context) (system.JoinResult, error) {
 	request := &tidemarkv1.JoinRequest{Candidate: encodeCandidate(s.config.Self), ClusterId: s.config.ClusterID}
 	var failures []error
 	for _, address := range s.listContacts() {

@@ -23,8 +23,8 @@ type Loop struct {
 
 	queueMutex         sync.Mutex
 	tasks, urgentTasks []func()
-	// isAttended means that a pass is running or requested, and will see new tasks.
-	isAttended bool
+	// isPassPending means that a pass is running or requested, and will see new tasks.
+	isPassPending bool
 
 	passMutex sync.Mutex
 	// process is nil before and after Run.
@@ -38,26 +38,26 @@ type Loop struct {
 
 // New returns a loop that queues tasks until Run is called.
 func New(source hlc.Source) *Loop {
-	return &Loop{source: source, wake: make(chan struct{}, 1), timer: time.NewTimer(0), isAttended: true}
+	return &Loop{source: source, wake: make(chan struct{}, 1), timer: time.NewTimer(0), isPassPending: true}
 }
 
 // Post implements Executor.
 func (l *Loop) Post(task func()) {
-	if l.enqueue(&l.tasks, task) {
+	if l.enqueueTask(&l.tasks, task) {
 		l.wakeRunner()
 	}
 }
 
 // Dispatch implements Executor.
 func (l *Loop) Dispatch(task func()) {
-	if l.enqueue(&l.tasks, task) {
+	if l.enqueueTask(&l.tasks, task) {
 		l.runPassIfIdle()
 	}
 }
 
 // Expedite implements Executor.
 func (l *Loop) Expedite(task func()) {
-	if l.enqueue(&l.urgentTasks, task) {
+	if l.enqueueTask(&l.urgentTasks, task) {
 		l.runPassIfIdle()
 	}
 }
@@ -65,14 +65,14 @@ func (l *Loop) Expedite(task func()) {
 // Go implements Executor.
 func (l *Loop) Go(task func()) { l.background.Go(task) }
 
-// enqueue reports whether the caller must see to a pass.
-func (l *Loop) enqueue(queue *[]func(), task func()) bool {
+// enqueueTask reports whether the caller must see to a pass.
+func (l *Loop) enqueueTask(queue *[]func(), task func()) bool {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
 	*queue = append(*queue, task)
-	wasAttended := l.isAttended
-	l.isAttended = true
-	return !wasAttended
+	wasPassPending := l.isPassPending
+	l.isPassPending = true
+	return !wasPassPending
 }
 
 func (l *Loop) runPassIfIdle() {
@@ -130,7 +130,7 @@ func (l *Loop) runPassLocked() {
 	}
 	l.queueMutex.Lock()
 	needsPass := len(l.tasks) > 0 || len(l.urgentTasks) > 0 || l.doneCount < len(l.batch) || l.err != nil
-	l.isAttended = needsPass
+	l.isPassPending = needsPass
 	l.queueMutex.Unlock()
 	if needsPass {
 		l.wakeRunner()
@@ -140,7 +140,7 @@ func (l *Loop) runPassLocked() {
 func (l *Loop) runTasksLocked() {
 	l.queueMutex.Lock()
 	urgentTasks := l.urgentTasks
-	l.urgentTasks, l.isAttended = nil, true
+	l.urgentTasks, l.isPassPending = nil, true
 	if l.doneCount == len(l.batch) {
 		l.batch, l.tasks, l.doneCount = l.tasks, l.batch[:0], 0
 	}

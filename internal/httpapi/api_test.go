@@ -39,7 +39,7 @@ func startAPI(t *testing.T) *testAPI {
 	return api
 }
 
-func (a *testAPI) record(target, body string) *httptest.ResponseRecorder {
+func (a *testAPI) recordResponse(target, body string) *httptest.ResponseRecorder {
 	method := http.MethodGet
 	if strings.HasPrefix(target, "/v1/put") || strings.HasPrefix(target, "/v1/delete") {
 		method = http.MethodPost
@@ -49,9 +49,9 @@ func (a *testAPI) record(target, body string) *httptest.ResponseRecorder {
 	return recorder
 }
 
-func (a *testAPI) call(target, body string, expectedStatus int) testReply {
+func (a *testAPI) callEndpoint(target, body string, expectedStatus int) testReply {
 	a.t.Helper()
-	recorder := a.record(target, body)
+	recorder := a.recordResponse(target, body)
 	reply := testReply{status: recorder.Code}
 	if err := json.Unmarshal(recorder.Body.Bytes(), &reply); err != nil || reply.status != expectedStatus {
 		a.t.Fatalf("%.100s %.100s returned %d %.300s (%v), expected status %d", target, body, recorder.Code, recorder.Body, err, expectedStatus)
@@ -61,13 +61,13 @@ func (a *testAPI) call(target, body string, expectedStatus int) testReply {
 
 func TestGetHasTheDocumentedForm(t *testing.T) {
 	api := startAPI(t)
-	timestamp := api.call("/v1/put", `{"key": "a", "value": "say \"é\"\n"}`, http.StatusOK).Timestamp
+	timestamp := api.callEndpoint("/v1/put", `{"key": "a", "value": "say \"é\"\n"}`, http.StatusOK).Timestamp
 	expected := fmt.Sprintf(`{"read_timestamp":"%[1]s","items":[{"key":"a","value":"say \"é\"\u000a","timestamp":"%[1]s"}],`+
 		`"served_by":[{"range_id":1,"node_id":3,"region":"eu-west","role":"follower","is_first_attempt":true}]}`+"\n", timestamp)
-	if actual := api.record("/v1/get?key=b&key=a&timestamp="+timestamp, "").Body.String(); actual != expected {
+	if actual := api.recordResponse("/v1/get?key=b&key=a&timestamp="+timestamp, "").Body.String(); actual != expected {
 		t.Fatalf("body is %s, expected %s", actual, expected)
 	}
-	if reply := api.call("/v1/get?key=a&timestamp=2020-01-01T00:00:00+01:00", "", http.StatusOK); reply.ReadTimestamp != "1577833200000000000" || reply.Items == nil {
+	if reply := api.callEndpoint("/v1/get?key=a&timestamp=2020-01-01T00:00:00+01:00", "", http.StatusOK); reply.ReadTimestamp != "1577833200000000000" || reply.Items == nil {
 		t.Fatalf("a read at an RFC 3339 time returned %+v", reply)
 	}
 }
@@ -75,30 +75,30 @@ func TestGetHasTheDocumentedForm(t *testing.T) {
 func TestConditionsAndRequestIDs(t *testing.T) {
 	api := startAPI(t)
 	const create = `{"key": "a", "value": "", "if_timestamp": "0", "request_id": "r"}`
-	version := api.call("/v1/put", create, http.StatusOK).Timestamp
-	if repeated := api.call("/v1/put?timeout=10s", create, http.StatusOK).Timestamp; repeated != version {
+	version := api.callEndpoint("/v1/put", create, http.StatusOK).Timestamp
+	if repeated := api.callEndpoint("/v1/put?timeout=10s", create, http.StatusOK).Timestamp; repeated != version {
 		t.Errorf("the repeat committed at %s, expected %s", repeated, version)
 	}
-	if reply := api.call("/v1/delete", `{"key": "a", "if_timestamp": "0"}`, http.StatusPreconditionFailed); reply.Error.CurrentTimestamp != version {
+	if reply := api.callEndpoint("/v1/delete", `{"key": "a", "if_timestamp": "0"}`, http.StatusPreconditionFailed); reply.Error.CurrentTimestamp != version {
 		t.Errorf("error is %+v, expected current_timestamp %s", reply.Error, version)
 	}
-	api.call("/v1/delete", `{"key": "a", "max_timestamp": "0"}`, http.StatusConflict)
-	api.call("/v1/delete", `{"key": "a", "if_timestamp": "`+version+`"}`, http.StatusOK)
-	if items := api.call("/v1/get?key=a", "", http.StatusOK).Items; len(items) != 0 {
+	api.callEndpoint("/v1/delete", `{"key": "a", "max_timestamp": "0"}`, http.StatusConflict)
+	api.callEndpoint("/v1/delete", `{"key": "a", "if_timestamp": "`+version+`"}`, http.StatusOK)
+	if items := api.callEndpoint("/v1/get?key=a", "", http.StatusOK).Items; len(items) != 0 {
 		t.Errorf("a deleted key returned %+v", items)
 	}
 }
 
 func TestBinaryDataNeedsBase64(t *testing.T) {
 	api := startAPI(t)
-	api.call("/v1/put?encoding=base64", `{"key": "+/8=", "value": "AP8="}`, http.StatusOK)
-	api.call("/v1/put", `{"key": "YQ==", "value": "/w==", "encoding": "base64"}`, http.StatusOK)
+	api.callEndpoint("/v1/put?encoding=base64", `{"key": "+/8=", "value": "AP8="}`, http.StatusOK)
+	api.callEndpoint("/v1/put", `{"key": "YQ==", "value": "/w==", "encoding": "base64"}`, http.StatusOK)
 	for _, key := range []string{"%2B%2F8%3D", "+/8=", "-_8"} {
-		if items := api.call("/v1/get?encoding=base64&key="+key, "", http.StatusOK).Items; items[0].Key != "+/8=" || items[0].Value != "AP8=" {
+		if items := api.callEndpoint("/v1/get?encoding=base64&key="+key, "", http.StatusOK).Items; items[0].Key != "+/8=" || items[0].Value != "AP8=" {
 			t.Errorf("key %s returned %+v", key, items)
 		}
 	}
-	if message := api.call("/v1/get?key=a", "", http.StatusBadRequest).Error.Message; !strings.Contains(message, "encoding=base64") {
+	if message := api.callEndpoint("/v1/get?key=a", "", http.StatusBadRequest).Error.Message; !strings.Contains(message, "encoding=base64") {
 		t.Errorf("message %q does not name the remedy", message)
 	}
 }
@@ -107,8 +107,8 @@ func TestScanCursorPinsTheTimestamp(t *testing.T) {
 	api := startAPI(t)
 	api.cluster.Load("a", "1")
 	api.cluster.Load("z", "2")
-	first := api.call("/v1/scan?start=a&limit=1&staleness=3s", "", http.StatusOK)
-	second := api.call("/v1/scan?start=a&limit=1&staleness=3s&cursor="+first.Cursor, "", http.StatusOK)
+	first := api.callEndpoint("/v1/scan?start=a&limit=1&staleness=3s", "", http.StatusOK)
+	second := api.callEndpoint("/v1/scan?start=a&limit=1&staleness=3s&cursor="+first.Cursor, "", http.StatusOK)
 	if second.ReadTimestamp != first.ReadTimestamp || second.Items[0].Key != "z" || second.Cursor != "" {
 		t.Fatalf("pages are %+v and %+v", first, second)
 	}
@@ -117,14 +117,14 @@ func TestScanCursorPinsTheTimestamp(t *testing.T) {
 func TestNotClosedNamesTheClosedTimestamp(t *testing.T) {
 	api := startAPI(t)
 	api.cluster.GetNode(3).SetLag(time.Minute)
-	refusal := api.call("/v1/get?key=a&staleness=0s&route=local", "", http.StatusConflict).Error
-	api.call("/v1/get?key=a&route=local&timestamp="+refusal.ClosedTimestamp, "", http.StatusOK)
+	refusal := api.callEndpoint("/v1/get?key=a&staleness=0s&route=local", "", http.StatusConflict).Error
+	api.callEndpoint("/v1/get?key=a&route=local&timestamp="+refusal.ClosedTimestamp, "", http.StatusOK)
 }
 
 func TestLargestRequestsAreAccepted(t *testing.T) {
 	api := startAPI(t)
-	api.call("/v1/get?staleness=1s"+strings.Repeat("&key=a", meta.MaxRequestKeys), "", http.StatusOK)
-	api.call("/v1/put", `{"key": "a", "value": "`+strings.Repeat(`\u0001`, meta.MaxValueBytes)+`"}`, http.StatusOK)
+	api.callEndpoint("/v1/get?staleness=1s"+strings.Repeat("&key=a", meta.MaxRequestKeys), "", http.StatusOK)
+	api.callEndpoint("/v1/put", `{"key": "a", "value": "`+strings.Repeat(`\u0001`, meta.MaxValueBytes)+`"}`, http.StatusOK)
 }
 
 func TestBadRequestsNameTheirCause(t *testing.T) {
@@ -169,7 +169,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"/v1/put", strings.Repeat(" ", maxBodyBytes+1), "exceeds"},
 		{"/v1/delete", `{"key": "a", "value": "v"}`, "delete has a value"},
 	} {
-		if refusal := api.call(test.target, test.body, http.StatusBadRequest).Error; refusal.Code != meta.CodeInvalidArgument ||
+		if refusal := api.callEndpoint(test.target, test.body, http.StatusBadRequest).Error; refusal.Code != meta.CodeInvalidArgument ||
 			!strings.Contains(refusal.Message, test.expected) {
 			t.Errorf("%.60s %.60s returned %+v, expected a mention of %s", test.target, test.body, refusal, test.expected)
 		}

@@ -27,14 +27,14 @@ type handler struct {
 // maxPendingBytes bounds the bodies and responses of requests in progress.
 func Register(mux *http.ServeMux, gateway *client.Client, maxPendingBytes int) {
 	h := &handler{gateway: gateway, memory: budget.New(maxPendingBytes), encodingGate: budget.NewGate()}
-	mux.Handle("GET /v1/get", h.admit(h.serveGet))
-	mux.Handle("GET /v1/scan", h.admit(h.serveScan))
-	mux.Handle("POST /v1/put", h.admit(h.servePut))
-	mux.Handle("POST /v1/delete", h.admit(h.serveDelete))
+	mux.Handle("GET /v1/get", h.admitRequests(h.serveGet))
+	mux.Handle("GET /v1/scan", h.admitRequests(h.serveScan))
+	mux.Handle("POST /v1/put", h.admitRequests(h.servePut))
+	mux.Handle("POST /v1/delete", h.admitRequests(h.serveDelete))
 }
 
-// admit charges a request to the budget while serve runs, and sends the error that serve returns.
-func (h *handler) admit(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+// admitRequests charges a request to the budget while serve runs, and sends the error that serve returns.
+func (h *handler) admitRequests(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		bodyBytes := int(min(r.ContentLength, maxBodyBytes))
 		if bodyBytes < 0 {

@@ -47,11 +47,11 @@ func parseQuery(r *http.Request, known []string) *query {
 		switch {
 		case pair == "":
 		case nameErr != nil || valueErr != nil:
-			q.fail(newArgumentError("parameter %.64q has a malformed percent escape", pair))
+			q.recordError(newArgumentError("parameter %.64q has a malformed percent escape", pair))
 		case !slices.Contains(known, name):
-			q.fail(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
+			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
 		case name != "key" && q.values.Has(name):
-			q.fail(newArgumentError("parameter %s is repeated", name))
+			q.recordError(newArgumentError("parameter %s is repeated", name))
 		default:
 			q.values.Add(name, value)
 		}
@@ -63,13 +63,13 @@ func parseQuery(r *http.Request, known []string) *query {
 func (q *query) parseCommonParameters() {
 	var err error
 	q.encoding, err = ParseEncoding(q.values.Get("encoding"))
-	q.fail(err)
+	q.recordError(err)
 	if q.timeout = q.getDuration("timeout"); q.values.Has("timeout") && (q.timeout <= 0 || q.timeout > maxTimeout) {
-		q.fail(newArgumentError("timeout is %s, expected above 0 and at most %s", q.timeout, maxTimeout))
+		q.recordError(newArgumentError("timeout is %s, expected above 0 and at most %s", q.timeout, maxTimeout))
 	}
 }
 
-func (q *query) fail(err error) {
+func (q *query) recordError(err error) {
 	if q.err == nil {
 		q.err = err
 	}
@@ -85,7 +85,7 @@ func (q *query) newContext(r *http.Request) (context.Context, context.CancelFunc
 
 func (q *query) decodeData(name, text string) []byte {
 	data, err := q.encoding.Decode(name, text)
-	q.fail(err)
+	q.recordError(err)
 	return data
 }
 
@@ -95,7 +95,7 @@ func (q *query) getDuration(name string) time.Duration {
 	}
 	duration, err := time.ParseDuration(q.values.Get(name))
 	if err != nil || duration < 0 {
-		q.fail(newArgumentError("%s is %.64q, expected a duration such as 3s or 500ms", name, q.values.Get(name)))
+		q.recordError(newArgumentError("%s is %.64q, expected a duration such as 3s or 500ms", name, q.values.Get(name)))
 	}
 	return duration
 }
@@ -104,7 +104,7 @@ func (q *query) parseTimestamp(name, text string) client.Timestamp {
 	// The "+" of a time zone arrives as a space unless it is escaped.
 	timestamp, err := hlc.ParseTimestamp(strings.Replace(text, " ", "+", 1))
 	if err != nil {
-		q.fail(newArgumentError("%s is %.64q, expected Unix nanoseconds or an RFC 3339 time from 1970 to 2262", name, text))
+		q.recordError(newArgumentError("%s is %.64q, expected Unix nanoseconds or an RFC 3339 time from 1970 to 2262", name, text))
 	}
 	return timestamp
 }
@@ -118,7 +118,7 @@ func (q *query) getReadOptions() client.ReadOptions {
 			continue
 		}
 		if selected != "" {
-			q.fail(newArgumentError("parameters %s and %s exclude each other", selected, name))
+			q.recordError(newArgumentError("parameters %s and %s exclude each other", selected, name))
 		}
 		selected = name
 	}
@@ -131,7 +131,7 @@ func (q *query) getReadOptions() client.ReadOptions {
 		options.MinTimestamp = cmp.Or(q.parseTimestamp(selected, q.values.Get(selected)), 1)
 	case "timestamp":
 		if options.Timestamp = q.parseTimestamp(selected, q.values.Get(selected)); options.Timestamp == 0 {
-			q.fail(newArgumentError("timestamp is 0, expected a positive value"))
+			q.recordError(newArgumentError("timestamp is 0, expected a positive value"))
 		}
 	}
 	return options
@@ -140,7 +140,7 @@ func (q *query) getReadOptions() client.ReadOptions {
 func (q *query) getKeys() [][]byte {
 	texts := q.values["key"]
 	if len(texts) == 0 {
-		q.fail(newArgumentError("parameter key is missing"))
+		q.recordError(newArgumentError("parameter key is missing"))
 	}
 	keys := make([][]byte, len(texts))
 	for i, text := range texts {
@@ -151,7 +151,7 @@ func (q *query) getKeys() [][]byte {
 
 func (q *query) getScanRequest() client.ScanRequest {
 	if q.values.Has("prefix") && (q.values.Has("start") || q.values.Has("end")) {
-		q.fail(newArgumentError("parameter prefix excludes start and end"))
+		q.recordError(newArgumentError("parameter prefix excludes start and end"))
 	}
 	request := client.ScanRequest{
 		Prefix: q.decodeData("prefix", q.values.Get("prefix")),
@@ -162,7 +162,7 @@ func (q *query) getScanRequest() client.ScanRequest {
 	if q.values.Has("limit") {
 		var err error
 		if request.Limit, err = strconv.Atoi(q.values.Get("limit")); err != nil || request.Limit <= 0 {
-			q.fail(newArgumentError("limit is %.64q, expected 1 to %d", q.values.Get("limit"), client.MaxScanLimit))
+			q.recordError(newArgumentError("limit is %.64q, expected 1 to %d", q.values.Get("limit"), client.MaxScanLimit))
 		}
 	}
 	return request

@@ -69,12 +69,12 @@ func (q *query) getWrite(body *writeBody, isDelete bool) client.Write {
 	write := client.Write{IsDelete: isDelete, WriteOptions: client.WriteOptions{RequestID: body.RequestID}}
 	switch {
 	case body.Key == nil:
-		q.fail(newArgumentError(`field "key" is missing`))
+		q.recordError(newArgumentError(`field "key" is missing`))
 		return write
 	case body.Value != nil:
 		write.Value = q.decodeData("value", *body.Value)
 	case !isDelete:
-		q.fail(newArgumentError(`field "value" is missing`))
+		q.recordError(newArgumentError(`field "value" is missing`))
 	}
 	write.Key = q.decodeData("key", *body.Key)
 	if body.IfTimestamp != nil {
@@ -96,7 +96,7 @@ func (q *query) mergeField(name, value string) {
 		return
 	}
 	if q.values.Has(name) && q.values.Get(name) != value {
-		q.fail(newArgumentError("%s is %.64q in the query and %.64q in the body", name, q.values.Get(name), value))
+		q.recordError(newArgumentError("%s is %.64q in the query and %.64q in the body", name, q.values.Get(name), value))
 	}
 	q.values.Set(name, value)
 }

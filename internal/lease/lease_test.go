@@ -13,7 +13,7 @@ var first, second, third = Holder{NodeID: 1, Epoch: 4}, Holder{NodeID: 2, Epoch:
 
 type floors map[Holder]hlc.Timestamp
 
-func (f floors) get(former Holder) (hlc.Timestamp, bool) {
+func (f floors) getFloor(former Holder) (hlc.Timestamp, bool) {
 	floor, isKnown := f[former]
 	return floor, isKnown
 }
@@ -55,7 +55,7 @@ func TestTakeOver(t *testing.T) {
 		},
 	}
 	for name, test := range tests {
-		if next := test.current.TakeOver(test.successor, test.floors.get); !reflect.DeepEqual(next, test.expected) {
+		if next := test.current.TakeOver(test.successor, test.floors.getFloor); !reflect.DeepEqual(next, test.expected) {
 			t.Errorf("%s: got %+v, expected %+v", name, next, test.expected)
 		}
 	}

@@ -61,7 +61,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	if err = cluster.startProcesses(); err == nil {
-		err = cluster.bringIntoService(ctx)
+		err = cluster.completeStartup(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, cluster.Close())

@@ -28,11 +28,11 @@ const (
 	statusTimeout = 5 * time.Second
 )
 
-// bringIntoService takes started processes to the state that Start promises.
-func (c *Cluster) bringIntoService(ctx context.Context) error {
+// completeStartup takes started processes to the state that Start promises.
+func (c *Cluster) completeStartup(ctx context.Context) error {
 	if !c.isReopened {
 		c.config.ReportProgress(Progress{Stage: "Initializing"})
-		if err := c.initialize(ctx); err != nil {
+		if err := c.initializeCluster(ctx); err != nil {
 			return err
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Cluster) bringIntoService(ctx context.Context) error {
 	return c.writeManifestLocked()
 }
 
-func (c *Cluster) initialize(ctx context.Context) error {
+func (c *Cluster) initializeCluster(ctx context.Context) error {
 	processes := c.ListProcesses()
 	request := &tidemarkv1.InitRequest{
 		SplitKeys:         sample.Shipments.ListSplitKeys(c.layout.Sample.KeyCount, c.layout.Sample.RangeCount),
@@ -63,9 +63,9 @@ func (c *Cluster) initialize(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		cancel(c.poll(ctx, func() (bool, error) { return false, findFirstExit(processes) }))
+		cancel(c.waitUntil(ctx, func() (bool, error) { return false, findFirstExit(processes) }))
 	}()
-	return c.poll(ctx, func() (bool, error) {
+	return c.waitUntil(ctx, func() (bool, error) {
 		node, err := processes[0].NewRPCClient()
 		if err != nil {
 			return true, err
@@ -91,8 +91,8 @@ func findFirstExit(processes []*Process) error {
 	return nil
 }
 
-// poll calls check until it returns true or an error, or until ctx ends.
-func (c *Cluster) poll(ctx context.Context, check func() (bool, error)) error {
+// waitUntil calls check until it returns true or an error, or until ctx ends.
+func (c *Cluster) waitUntil(ctx context.Context, check func() (bool, error)) error {
 	interval := basePollInterval + time.Duration(len(c.ListProcesses()))*pollIntervalPerNode
 	for {
 		if isDone, err := check(); isDone || err != nil {
@@ -113,19 +113,19 @@ func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 }
 
 func (c *Cluster) waitUntilServing(ctx context.Context, reportProgress func(Progress)) error {
-	var obstacle error
-	err := c.poll(ctx, func() (bool, error) {
+	var lastErr error
+	err := c.waitUntil(ctx, func() (bool, error) {
 		if err := c.checkFatalExits(); err != nil {
 			return true, err
 		}
 		progress, err := c.checkServing(ctx)
 		if reportProgress(progress); ctx.Err() == nil {
-			obstacle = err
+			lastErr = err
 		}
 		return err == nil, nil
 	})
 	if err != nil && errors.Is(err, context.DeadlineExceeded) {
-		return errors.Join(fmt.Errorf("wait until every range serves: %w", err), obstacle)
+		return errors.Join(fmt.Errorf("wait until every range serves: %w", err), lastErr)
 	}
 	return err
 }
@@ -184,13 +184,13 @@ func (c *Cluster) checkServing(ctx context.Context) (Progress, error) {
 
 // WaitUntilReady waits until the node has joined its cluster and serves requests.
 func (p *Process) WaitUntilReady(ctx context.Context) error {
-	var obstacle error
-	err := p.cluster.poll(ctx, func() (bool, error) {
-		_, obstacle = p.checkReady(ctx)
-		return obstacle == nil, p.checkExit()
+	var lastErr error
+	err := p.cluster.waitUntil(ctx, func() (bool, error) {
+		_, lastErr = p.checkReady(ctx)
+		return lastErr == nil, p.checkExit()
 	})
 	if err != nil {
-		return errors.Join(err, obstacle)
+		return errors.Join(err, lastErr)
 	}
 	return p.cluster.writeManifest()
 }

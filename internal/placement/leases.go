@@ -114,11 +114,11 @@ func (p *planner) appendHops(hops []*leaseHop, previous *leaseHop, sign directio
 			if isVisited[peer] || !peer.canGrow() {
 				continue
 			}
-			giver, receiver := previous.node, peer
+			source, receiver := previous.node, peer
 			if sign == directionTake {
-				giver, receiver = receiver, giver
+				source, receiver = receiver, source
 			}
-			if group := p.findLeaseGroup(set, giver, receiver); group != nil {
+			if group := p.findLeaseGroup(set, source, receiver); group != nil {
 				isVisited[peer] = true
 				hops = append(hops, &leaseHop{node: peer, group: group, receiver: receiver, previous: previous})
 			}
@@ -128,9 +128,9 @@ func (p *planner) appendHops(hops []*leaseHop, previous *leaseHop, sign directio
 }
 
 // findLeaseGroup returns a group of set with a lease that giver can transfer to receiver, or nil.
-func (p *planner) findLeaseGroup(set *copysetState, giver, receiver *nodeState) *groupState {
+func (p *planner) findLeaseGroup(set *copysetState, source, receiver *nodeState) *groupState {
 	for _, group := range set.groups {
-		if group.leaseholder == giver && p.canGiveLease(group) && p.canHoldLease(group, receiver) {
+		if group.leaseholder == source && p.canGiveLease(group) && p.canHoldLease(group, receiver) {
 			return group
 		}
 	}

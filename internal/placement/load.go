@@ -111,11 +111,11 @@ func getMeanColdLoad(report meta.NodeLoad) float64 {
 
 // findColdLease returns the least hot range whose lease giver can transfer to receiver, or zero.
 // A lease that no report lists may still be busy, so seed varies the choice among those.
-func (p *planner) findColdLease(giver, receiver *nodeState, seed meta.RangeID) meta.RangeID {
+func (p *planner) findColdLease(source, receiver *nodeState, seed meta.RangeID) meta.RangeID {
 	var coldest meta.RangeID
-	for i := range giver.copysets {
-		set := giver.copysets[(int(seed)+i)%len(giver.copysets)]
-		if group := p.findLeaseGroup(set, giver, receiver); group != nil {
+	for i := range source.copysets {
+		set := source.copysets[(int(seed)+i)%len(source.copysets)]
+		if group := p.findLeaseGroup(set, source, receiver); group != nil {
 			if rangeID := p.chooseRange(group); coldest == 0 || p.hotRanges[rangeID] < p.hotRanges[coldest] {
 				coldest = rangeID
 			}

@@ -93,7 +93,7 @@ func (w *asyncWriter) writeSynced(descriptor uintptr, pages []byte, offset int64
 	return nil
 }
 
-func (w *asyncWriter) close() error {
+func (w *asyncWriter) closeContext() error {
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0) // It fails only for an invalid context.
 	return w.completions.Close()
 }

@@ -16,4 +16,4 @@ type asyncWriter struct{}
 
 func newAsyncWriter() *asyncWriter                            { return nil }
 func (*asyncWriter) writeSynced(uintptr, []byte, int64) error { return errors.ErrUnsupported }
-func (*asyncWriter) close() error                             { return nil }
+func (*asyncWriter) closeContext() error                      { return nil }

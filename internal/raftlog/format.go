@@ -66,7 +66,7 @@ type segmentHeader struct {
 	previousEnd int64
 }
 
-func (h segmentHeader) encode() []byte {
+func (h segmentHeader) encodeHeader() []byte {
 	data := byteOrder.AppendUint32([]byte(segmentMagic), formatVersion)
 	for _, field := range []uint64{h.number, h.marker, uint64(h.counter), uint64(h.previousEnd)} {
 		data = byteOrder.AppendUint64(data, field)
@@ -98,7 +98,7 @@ type blockHeader struct {
 	payloadChecksum uint32
 }
 
-func (h blockHeader) encode(marker uint64) []byte {
+func (h blockHeader) encodeHeader(marker uint64) []byte {
 	data := byteOrder.AppendUint64(make([]byte, 0, blockHeaderBytes), marker)
 	data = byteOrder.AppendUint64(data, uint64(h.counter))
 	data = byteOrder.AppendUint64(data, uint64(h.end))

@@ -220,7 +220,7 @@ func TestDamageToSyncedDataIsReported(t *testing.T) {
 }
 
 func TestOtherFormatVersionIsRefused(t *testing.T) {
-	data := segmentHeader{}.encode()[:segmentHeaderBytes-checksumBytes]
+	data := segmentHeader{}.encodeHeader()[:segmentHeaderBytes-checksumBytes]
 	data[len(segmentMagic)]++
 	_, err := decodeSegmentHeader((*[segmentHeaderBytes]byte)(appendChecksum(data)))
 	if err == nil || !strings.Contains(err.Error(), "format version is 2") {

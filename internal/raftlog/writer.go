@@ -59,7 +59,7 @@ func (w *segmentWriter) createSegment(number uint64) error {
 		w.async = newAsyncWriter()
 	}
 	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, 0, w.tail[:0]
-	if err := w.writeSynced(0, firstBlockStart, header.encode()); err != nil {
+	if err := w.writeSynced(0, firstBlockStart, header.encodeHeader()); err != nil {
 		return err
 	}
 	if err := w.fs.Rename(temporaryPath, w.fs.PathJoin(w.directory, formatSegmentName(number))); err != nil {
@@ -75,7 +75,7 @@ func (w *segmentWriter) closeSegment() error {
 	}
 	var err error
 	if w.async != nil {
-		err = w.async.close()
+		err = w.async.closeContext()
 	}
 	w.file, w.async = nil, nil
 	return cmp.Or(file.Close(), err)
@@ -86,7 +86,7 @@ func (w *segmentWriter) writeSlot() error {
 	w.counter++
 	w.nextSlot = (w.nextSlot + 1) % slotCount
 	offset := firstSlotOffset + w.nextSlot*pageBytes
-	return w.writeSynced(offset, offset+pageBytes, blockHeader{counter: w.counter, end: w.end}.encode(w.marker))
+	return w.writeSynced(offset, offset+pageBytes, blockHeader{counter: w.counter, end: w.end}.encodeHeader(w.marker))
 }
 
 // writeBlock makes payload and the next counter durable.
@@ -100,7 +100,7 @@ func (w *segmentWriter) writeBlock(payload []byte) error {
 	}
 
 	header := blockHeader{counter: w.counter, end: w.end, payloadChecksum: computeChecksum(payload)}
-	w.tail = append(w.tail, header.encode(w.marker)...)
+	w.tail = append(w.tail, header.encodeHeader(w.marker)...)
 	err := w.writeSynced(start, writeEnd, w.tail, payload)
 
 	tailLength := int(w.end % pageBytes)

@@ -54,9 +54,9 @@ func (e *Entry) GetVoters() []meta.NodeID {
 	return e.voters[:]
 }
 
-// merge returns the newer parts of e and update, which describe the same keys, and whether they differ from e.
+// mergeUpdate returns the newer parts of e and update, which describe the same keys, and whether they differ from e.
 // The generation of the range that holds a key only grows, also across splits.
-func (e *Entry) merge(update *Entry) (merged Entry, isChanged bool) {
+func (e *Entry) mergeUpdate(update *Entry) (merged Entry, isChanged bool) {
 	merged = *e
 	if e.RangeID == 0 || update.Generation > e.Generation {
 		merged, isChanged = *update, true
@@ -108,17 +108,17 @@ func (c *Cache) Update(ranges ...meta.RangeInfo) {
 			c.mutex.Lock()
 			batch = newBatch(c.root.Load())
 		}
-		batch.apply(&update)
+		batch.applyUpdate(&update)
 	}
 	if batch != nil {
-		c.root.Store(batch.commit())
+		c.root.Store(batch.publishLeaves())
 		c.mutex.Unlock()
 	}
 }
 
 func (c *Cache) isKnown(update *Entry) bool {
 	entry := c.Find(update.Span.Start)
-	_, isChanged := entry.merge(update)
+	_, isChanged := entry.mergeUpdate(update)
 	return !isChanged && entry.Span.ContainsSpan(update.Span)
 }
 
@@ -131,8 +131,8 @@ type batch struct {
 
 func newBatch(tree *root) *batch { return &batch{tree: tree, modified: map[int][]Entry{}} }
 
-// apply merges update into every entry that it overlaps.
-func (b *batch) apply(update *Entry) {
+// applyUpdate merges update into every entry that it overlaps.
+func (b *batch) applyUpdate(update *Entry) {
 	for key := update.Span.Start; ; {
 		key = b.applyToEntry(key, update)
 		if len(key) == 0 || !update.Span.EndsAfter(key) {
@@ -155,7 +155,7 @@ func (b *batch) applyToEntry(key []byte, update *Entry) []byte {
 		index--
 	}
 	old := entries[index]
-	merged, isChanged := old.merge(update)
+	merged, isChanged := old.mergeUpdate(update)
 	if !isChanged {
 		return old.Span.End
 	}
@@ -180,8 +180,8 @@ func (b *batch) applyToEntry(key []byte, update *Entry) []byte {
 	return old.Span.End
 }
 
-// commit publishes the modified leaves, and returns a new root if one of them had to split.
-func (b *batch) commit() *root {
+// publishLeaves publishes the modified leaves, and returns a new root if one of them had to split.
+func (b *batch) publishLeaves() *root {
 	for index, entries := range b.modified {
 		if len(entries) <= maxLeafEntries {
 			b.tree.leaves[index].Store(newLeaf(entries))

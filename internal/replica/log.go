@@ -38,7 +38,7 @@ func (l *Log) GetEntriesAfter(index meta.LogIndex) []raftpb.Entry {
 
 // Reset empties the log, to continue after the given entry.
 func (l *Log) Reset(index meta.LogIndex, term meta.Term) {
-	l.account(l.entries, -1)
+	l.adjustTotalBytes(l.entries, -1)
 	l.compactedIndex, l.compactedTerm, l.entries = index, term, nil
 }
 
@@ -56,10 +56,10 @@ func (l *Log) Append(entries []raftpb.Entry) error {
 		firstIndex = l.compactedIndex + 1
 	}
 	if keptCount := int(firstIndex - l.compactedIndex - 1); keptCount < len(l.entries) {
-		l.account(l.entries[keptCount:], -1)
+		l.adjustTotalBytes(l.entries[keptCount:], -1)
 		l.entries = slices.Clip(l.entries[:keptCount])
 	}
-	l.account(entries, +1)
+	l.adjustTotalBytes(entries, +1)
 	l.entries = append(l.entries, entries...)
 	return nil
 }
@@ -70,14 +70,14 @@ func (l *Log) Compact(index meta.LogIndex) {
 		return
 	}
 	count := int(index - l.compactedIndex)
-	l.account(l.entries[:count], -1)
+	l.adjustTotalBytes(l.entries[:count], -1)
 	l.compactedIndex, l.compactedTerm = index, meta.Term(l.entries[count-1].Term)
 	if l.entries = l.entries[count:]; len(l.entries) == 0 {
 		l.entries = nil
 	}
 }
 
-func (l *Log) account(entries []raftpb.Entry, sign int64) {
+func (l *Log) adjustTotalBytes(entries []raftpb.Entry, sign int64) {
 	for i := range entries {
 		*l.totalBytes += sign * int64(entryOverheadBytes+len(entries[i].Data))
 	}

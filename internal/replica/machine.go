@@ -57,7 +57,7 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 			result, err = m.applyWrite(&command.Writes[i], data)
 			effect.Results = append(effect.Results, result)
 		}
-		m.Requests.expire(m.State.LastWrite)
+		m.Requests.expireRecords(m.State.LastWrite)
 	case CommandLease:
 		effect.IsRejected = !isVoter(m.State.Descriptor, command.Lease.Holder.NodeID)
 		if !effect.IsRejected {
@@ -96,11 +96,11 @@ func (m *Machine) applyWrite(write *StampedWrite, data Data) (Result, error) {
 	if write.RequestID == (meta.RequestID{}) {
 		return m.evaluateWrite(write, data)
 	}
-	if result, isRepeat := m.Requests.find(write.RequestID, write.Timestamp); isRepeat {
+	if result, isRepeat := m.Requests.findResult(write.RequestID, write.Timestamp); isRepeat {
 		return result, nil
 	}
 	result, err := m.evaluateWrite(write, data)
-	m.Requests.add(&requestRecord{id: write.RequestID, key: write.Key, result: result})
+	m.Requests.addRecord(&requestRecord{id: write.RequestID, key: write.Key, result: result})
 	return result, err
 }
 

@@ -46,8 +46,8 @@ func newTestMachine(t *testing.T) testMachine {
 	return testMachine{Machine: &Machine{State: newTestState()}, t: t, data: &versionList{}}
 }
 
-// apply passes the command through its encoding, as the log does.
-func (m testMachine) apply(command Command) Effect {
+// applyCommand passes the command through its encoding, as the log does.
+func (m testMachine) applyCommand(command Command) Effect {
 	m.t.Helper()
 	var decoded Command
 	var effect Effect
@@ -62,7 +62,7 @@ func (m testMachine) apply(command Command) Effect {
 
 func (m testMachine) expectWrite(write meta.Write, at hlc.Timestamp, expected Result) {
 	m.t.Helper()
-	effect := m.apply(Command{Kind: CommandWrite, LeaseSequence: 1, Writes: []StampedWrite{{Write: write, Timestamp: at}}})
+	effect := m.applyCommand(Command{Kind: CommandWrite, LeaseSequence: 1, Writes: []StampedWrite{{Write: write, Timestamp: at}}})
 	if effect.Results[0] != expected {
 		m.t.Fatalf("write at %d: got %+v, expected %+v", at, effect.Results[0], expected)
 	}
@@ -106,7 +106,7 @@ func TestSplitDividesKeysAndRequestRecords(t *testing.T) {
 	left.expectWrite(lowWrite, 10, Result{Timestamp: 10})
 	left.expectWrite(highWrite, 20, Result{Timestamp: 20})
 	right := left
-	right.Machine = left.apply(Command{Kind: CommandSplit, LeaseSequence: 1, Split: Split{Key: []byte("m"), RightID: 9, Timestamp: 30}}).Right
+	right.Machine = left.applyCommand(Command{Kind: CommandSplit, LeaseSequence: 1, Split: Split{Key: []byte("m"), RightID: 9, Timestamp: 30}}).Right
 
 	if state := right.State; state.LastWrite != 30 || state.AppliedIndex != InitialIndex || state.Descriptor.RangeID != 9 {
 		t.Fatalf("the right half starts as %+v", state)
@@ -121,7 +121,7 @@ func TestSplitDividesKeysAndRequestRecords(t *testing.T) {
 
 func TestCommandOfAnotherLeaseHasNoEffect(t *testing.T) {
 	m := newTestMachine(t)
-	m.apply(Command{Kind: CommandLease, LeaseSequence: 1, Lease: lease.Lease{Holder: lease.Holder{NodeID: 2, Epoch: 1}, Start: 5, Sequence: 2}})
+	m.applyCommand(Command{Kind: CommandLease, LeaseSequence: 1, Lease: lease.Lease{Holder: lease.Holder{NodeID: 2, Epoch: 1}, Start: 5, Sequence: 2}})
 	m.expectWrite(meta.Write{Key: []byte("k")}, 10, Result{Outcome: OutcomeLeaseChanged})
 	if len(*m.data) != 0 || m.State.LastWrite != 0 || m.State.AppliedIndex != InitialIndex+2 {
 		t.Fatalf("the write left data %v and state %+v", *m.data, m.State)
@@ -132,7 +132,7 @@ func TestLeaseholderCannotBeRemoved(t *testing.T) {
 	m := newTestMachine(t)
 	next := m.State.Descriptor.CloneNextGeneration()
 	next.Replicas = next.Replicas[1:]
-	if effect := m.apply(Command{Kind: CommandChangeReplicas, LeaseSequence: 1, Descriptor: next}); !effect.IsRejected || m.State.Descriptor.Generation != 1 {
+	if effect := m.applyCommand(Command{Kind: CommandChangeReplicas, LeaseSequence: 1, Descriptor: next}); !effect.IsRejected || m.State.Descriptor.Generation != 1 {
 		t.Fatalf("the descriptor became %+v", m.State.Descriptor)
 	}
 }

@@ -68,8 +68,8 @@ func isExpired(result Result, at hlc.Timestamp) bool {
 	return result.Timestamp.Add(meta.RetryWindow) < at
 }
 
-// find returns the result that a write with the given ID and timestamp repeats.
-func (r *Requests) find(id meta.RequestID, at hlc.Timestamp) (Result, bool) {
+// findResult returns the result that a write with the given ID and timestamp repeats.
+func (r *Requests) findResult(id meta.RequestID, at hlc.Timestamp) (Result, bool) {
 	offset, isFound := r.offsets[id]
 	if !isFound {
 		return Result{}, false
@@ -78,7 +78,7 @@ func (r *Requests) find(id meta.RequestID, at hlc.Timestamp) (Result, bool) {
 	return result, !isExpired(result, at)
 }
 
-func (r *Requests) add(record *requestRecord) {
+func (r *Requests) addRecord(record *requestRecord) {
 	if r.offsets == nil {
 		r.offsets = map[meta.RequestID]int{}
 	}
@@ -86,8 +86,8 @@ func (r *Requests) add(record *requestRecord) {
 	r.encoded = record.appendTo(r.encoded)
 }
 
-// expire releases the records that no write above lastWrite can repeat.
-func (r *Requests) expire(lastWrite hlc.Timestamp) {
+// expireRecords releases the records that no write above lastWrite can repeat.
+func (r *Requests) expireRecords(lastWrite hlc.Timestamp) {
 	for len(r.encoded) > 0 {
 		decoder := wire.NewDecoder(r.encoded)
 		record := decodeRequestRecord(decoder)
@@ -119,7 +119,7 @@ func (r *Requests) Load(encoded []byte, span meta.Span) error {
 	decoder := wire.NewDecoder(encoded)
 	for decoder.HasMore() {
 		if record := decodeRequestRecord(decoder); decoder.Err() == nil && span.ContainsKey(record.key) {
-			r.add(&record)
+			r.addRecord(&record)
 		}
 	}
 	return decoder.Err()

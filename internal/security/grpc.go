@@ -53,6 +53,6 @@ func (g *Guard) authorizeCall(ctx context.Context, policy Policy, method string)
 			state = &info.State
 		}
 	}
-	_, refusal := g.authorize(state, token, required)
+	_, refusal := g.authorizeCaller(state, token, required)
 	return refusal
 }

@@ -127,19 +127,19 @@ func (g *Guard) GetExpiration() time.Time {
 // AuthorizePeer returns nil if an accepted connection may use the peer protocol. It is for connections
 // that bypass gRPC. state is from a completed handshake, or nil if the connection has no TLS.
 func (g *Guard) AuthorizePeer(state *tls.ConnectionState) *meta.Error {
-	_, refusal := g.authorize(state, "", RoleNode)
+	_, refusal := g.authorizeCaller(state, "", RoleNode)
 	return refusal
 }
 
 // AuthorizeClient reports whether the caller on a connection of the data protocol may write, and refuses
 // one that may not even read. state is as for AuthorizePeer.
 func (g *Guard) AuthorizeClient(state *tls.ConnectionState, token string) (canWrite bool, refusal *meta.Error) {
-	role, refusal := g.authorize(state, token, RoleReader)
+	role, refusal := g.authorizeCaller(state, token, RoleReader)
 	return role >= RoleWriter, refusal
 }
 
-// authorize returns the caller's role if it is at least required. A token overrides a certificate.
-func (g *Guard) authorize(state *tls.ConnectionState, token string, required Role) (Role, *meta.Error) {
+// authorizeCaller returns the caller's role if it is at least required. A token overrides a certificate.
+func (g *Guard) authorizeCaller(state *tls.ConnectionState, token string, required Role) (Role, *meta.Error) {
 	role := RoleAnonymous
 	switch {
 	case g.credentials == nil:

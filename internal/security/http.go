@@ -43,7 +43,7 @@ func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
 		if _, password, isBasic := request.BasicAuth(); isBasic {
 			token = password
 		}
-		if _, refusal := g.authorize(request.TLS, token, required); refusal != nil {
+		if _, refusal := g.authorizeCaller(request.TLS, token, required); refusal != nil {
 			writeRefusal(writer, refusal)
 			return
 		}

@@ -101,7 +101,7 @@ func TestMetricsAndHealth(t *testing.T) {
 	} {
 		n.expectHTTP("/metrics", "", http.StatusOK, expected)
 	}
-	stream, err := healthv1.NewHealthClient(n.dial()).Watch(newContext(t), &healthv1.HealthCheckRequest{})
+	stream, err := healthv1.NewHealthClient(n.dialNode()).Watch(newContext(t), &healthv1.HealthCheckRequest{})
 	for response := (*healthv1.HealthCheckResponse)(nil); response.GetStatus() != healthv1.HealthCheckResponse_SERVING; response, err = stream.Recv() {
 		if err != nil {
 			t.Fatal(err)

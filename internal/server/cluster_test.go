@@ -44,8 +44,8 @@ func newTestNode(t *testing.T, options ...func(*Config)) *testNode {
 	return &testNode{t: t, config: config}
 }
 
-// start returns once the node listens or has failed.
-func (n *testNode) start() *testNode {
+// startNode returns once the node listens or has failed.
+func (n *testNode) startNode() *testNode {
 	ctx, cancel := context.WithCancel(context.Background())
 	started, result := make(chan struct{}), make(chan error, 1)
 	markStarted := sync.OnceFunc(func() { close(started) })
@@ -88,7 +88,7 @@ func startNodes(t *testing.T, count int, options ...func(*Config)) (nodes []*tes
 		if i > 0 {
 			n.config.JoinAddresses = []string{nodes[0].config.ListenAddress}
 		}
-		nodes = append(nodes, n.start())
+		nodes = append(nodes, n.startNode())
 	}
 	t.Cleanup(func() {
 		for _, n := range nodes {
@@ -118,7 +118,7 @@ func newContext(t *testing.T) context.Context {
 	return ctx
 }
 
-func (n *testNode) dial() *grpc.ClientConn {
+func (n *testNode) dialNode() *grpc.ClientConn {
 	connection, err := grpc.NewClient(n.config.ListenAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		n.t.Fatal(err)
@@ -127,7 +127,7 @@ func (n *testNode) dial() *grpc.ClientConn {
 	return connection
 }
 
-func (n *testNode) getAdmin() tidemarkv1.AdminClient { return tidemarkv1.NewAdminClient(n.dial()) }
+func (n *testNode) getAdmin() tidemarkv1.AdminClient { return tidemarkv1.NewAdminClient(n.dialNode()) }
 
 // callHTTP sends a POST if body is not empty. The status is zero if there was no reply.
 func (n *testNode) callHTTP(path, body string) (status int, reply string) {

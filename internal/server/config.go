@@ -114,9 +114,9 @@ func (c *Config) checkValues() (problems []error) {
 		c.Retention, minRetention, followerReadStaleness)
 	require(c.CloseInterval >= minCloseInterval, "--close-interval %s is below %s", c.CloseInterval, minCloseInterval)
 	require(c.MaxClockOffset > 0, "--max-clock-offset %s must be positive", c.MaxClockOffset)
-	require(c.getWorstLag() <= followerReadStaleness,
+	require(c.getMaxLag() <= followerReadStaleness,
 		"--close-interval %s and --max-clock-offset %s allow a closed timestamp lag of %s, so followers could not serve %s-old reads",
-		c.CloseInterval, c.MaxClockOffset, c.getWorstLag(), followerReadStaleness)
+		c.CloseInterval, c.MaxClockOffset, c.getMaxLag(), followerReadStaleness)
 	require(c.DeadNodeTimeout >= minDeadNodeTimeout, "--dead-node-timeout %s is below %s", c.DeadNodeTimeout, minDeadNodeTimeout)
 	require(c.SplitBytes >= minSplitBytes, "--split-size %d is below %d bytes", c.SplitBytes, minSplitBytes)
 	require(c.MemoryBytes >= minMemoryBytes, "--memory %d is below %d bytes (128MiB)", c.MemoryBytes, minMemoryBytes)
@@ -124,14 +124,14 @@ func (c *Config) checkValues() (problems []error) {
 	return problems
 }
 
-// getWorstLag returns how far a healthy follower's closed timestamp can be behind a reader's clock.
-func (c *Config) getWorstLag() time.Duration {
+// getMaxLag returns how far a healthy follower's closed timestamp can be behind a reader's clock.
+func (c *Config) getMaxLag() time.Duration {
 	return c.CloseInterval + c.MaxClockOffset + replicationAllowance
 }
 
 // logWarnings reports settings that are usable, but leave three-second reads little margin.
 func (c *Config) logWarnings() {
-	if lag := c.getWorstLag(); lag+c.CloseInterval > followerReadStaleness*2/3 {
+	if lag := c.getMaxLag(); lag+c.CloseInterval > followerReadStaleness*2/3 {
 		c.Logger.Warn("one late update can make followers refuse three-second-old reads; lower --close-interval or --max-clock-offset",
 			"close_interval", c.CloseInterval, "max_clock_offset", c.MaxClockOffset, "worst_lag", lag)
 	}

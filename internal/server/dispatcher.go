@@ -56,8 +56,8 @@ type dispatcher struct {
 	handlers   sync.WaitGroup
 }
 
-// serve returns when ctx has ended and all connections other than gRPC's are closed.
-func (d *dispatcher) serve(ctx context.Context) {
+// serveConnections returns when ctx has ended and all connections other than gRPC's are closed.
+func (d *dispatcher) serveConnections(ctx context.Context) {
 	defer d.handlers.Wait()
 	context.AfterFunc(ctx, func() { _ = d.TCPListener.Close() })
 	for {

@@ -70,7 +70,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	}
 	var ctx context.Context
 	ctx, f.stopDispatcher = context.WithCancel(context.Background())
-	f.servers.Go(func() { sharedPort.serve(ctx) })
+	f.servers.Go(func() { sharedPort.serveConnections(ctx) })
 	f.servers.Go(func() { _ = f.grpcServer.Serve(sharedPort) })
 	f.servers.Go(func() { f.serveHTTP(httpListener) })
 	return f, nil
@@ -86,7 +86,7 @@ func (p *process) bindListeners() (listener, httpListener net.Listener, err erro
 		_ = listener.Close()
 		return nil, nil, fmt.Errorf("--http %s: %w", config.HTTPAddress, err)
 	}
-	config.ListenAddress, config.HTTPAddress = withBoundPort(config.ListenAddress, listener), withBoundPort(config.HTTPAddress, httpListener)
+	config.ListenAddress, config.HTTPAddress = getBoundAddress(config.ListenAddress, listener), getBoundAddress(config.HTTPAddress, httpListener)
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
 	if config.OnListening != nil {
 		config.OnListening(config.ListenAddress, config.HTTPAddress)
@@ -95,7 +95,7 @@ func (p *process) bindListeners() (listener, httpListener net.Listener, err erro
 	return listener, httpListener, nil
 }
 
-func withBoundPort(address string, listener net.Listener) string {
+func getBoundAddress(address string, listener net.Listener) string {
 	host, _, _ := net.SplitHostPort(address)
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	return net.JoinHostPort(host, port)
@@ -141,8 +141,8 @@ func (f *frontend) finishRequests(ctx context.Context) {
 	group.Wait()
 }
 
-// stop closes all connections, and returns when no request uses the node any more. It may be called again.
-func (f *frontend) stop() {
+// stopServers closes all connections, and returns when no request uses the node any more. It may be called again.
+func (f *frontend) stopServers() {
 	f.stopDispatcher()
 	_ = f.httpServer.Close()
 	f.grpcServer.Stop()

@@ -75,10 +75,10 @@ func TestSingleNodeRestartsAndGrows(t *testing.T) {
 	first := startCluster(t, 1)[0]
 	first.putValue("a", "loaded")
 	stopNodes(first)
-	waitUntilReady(first.start())
+	waitUntilReady(first.startNode())
 	first.expectValue("a", "loaded")
 	for _, region := range testRegions[1:] {
-		added := newTestNode(t, func(c *Config) { c.Region, c.JoinAddresses = region, []string{first.config.ListenAddress} }).start()
+		added := newTestNode(t, func(c *Config) { c.Region, c.JoinAddresses = region, []string{first.config.ListenAddress} }).startNode()
 		waitUntilReady(added)
 		added.expectValue("a", "loaded")
 		defer added.waitForLocalValue("a", "loaded")
@@ -94,7 +94,7 @@ func TestAllNodesRestartAtNewAddresses(t *testing.T) {
 		if i > 0 {
 			n.config.JoinAddresses = []string{nodes[0].config.ListenAddress}
 		}
-		n.start()
+		n.startNode()
 	}
 	waitUntilReady(nodes...)
 	for _, n := range nodes {
@@ -130,7 +130,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	}
 	for _, n := range nodes {
 		stopNodes(n)
-		waitUntilReady(n.start())
+		waitUntilReady(n.startNode())
 	}
 }
 
@@ -141,13 +141,13 @@ func TestEmptyAndOldDisksJoinUnderNewIDs(t *testing.T) {
 	if err := os.CopyFS(oldCopy, os.DirFS(restarted.config.DataDirectory)); err != nil {
 		t.Fatal(err)
 	}
-	waitUntilReady(restarted.start())
+	waitUntilReady(restarted.startNode())
 	restarted.putValue("a", "after the copy")
 
 	for i, dataDirectory := range []string{oldCopy, t.TempDir()} {
 		stopNodes(restarted)
 		restarted.config.DataDirectory = dataDirectory
-		waitUntilReady(restarted.start())
+		waitUntilReady(restarted.startNode())
 		if nodeID := restarted.getID(); nodeID != uint32(4+i) {
 			t.Fatalf("node ID is %d, expected %d", nodeID, 4+i)
 		}
@@ -183,7 +183,7 @@ func TestLostManifestDeletesNoTable(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	err := n.start().waitForExit()
+	err := n.startNode().waitForExit()
 	if remaining := requireValue(filepath.Glob(enginePath + "/*.sst")); err == nil || len(tables) == 0 || len(remaining) != len(tables) {
 		t.Errorf("Run returned %v and left %q, expected an error and %q", err, remaining, tables)
 	}

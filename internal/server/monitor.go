@@ -53,7 +53,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 	return m
 }
 
-func (m *monitor) run(ctx context.Context) {
+func (m *monitor) runChecks(ctx context.Context) {
 	lastNotLiveTime := time.Now()
 	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()

@@ -50,7 +50,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, disks.close()) }()
+	defer func() { err = errors.Join(err, disks.closeFiles()) }()
 	r, err := p.openNode(front, disks, view)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { stopNode(r.systemLoop.Run(nodeCtx, r.node.ProcessSystem)) })
 	tasks.Go(func() { r.addresses.persistViews(nodeCtx) })
 	tasks.Go(func() { r.addresses.announceWhileNotLive(nodeCtx, r.node, front.discovery) })
-	tasks.Go(func() { r.monitor.run(nodeCtx) })
+	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
 	front.setRunning(r)
 
 	select {
@@ -75,7 +75,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	r.transport.Close()
 	r.forwarder.Close()
 	r.gateway.Close()
-	front.stop()
+	front.stopServers()
 	r.data.Close()
 	// The loops wait for their background tasks, which an injected stall would hold forever.
 	p.disk.SetState(false, false)

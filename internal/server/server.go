@@ -95,7 +95,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer front.stop()
+	defer front.stopServers()
 	if p.directory.GetIdentity().NodeID == 0 {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {

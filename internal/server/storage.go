@@ -43,7 +43,7 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 	return &opened, nil
 }
 
-func (s *storage) close() error {
+func (s *storage) closeFiles() error {
 	return errors.Join(s.storeLog.Close(), s.systemLog.Close(), s.engine.Close())
 }
 
@@ -79,7 +79,7 @@ func (p *process) createStorage(result system.JoinResult) error {
 		return err
 	}
 	err = errors.Join(store.Bootstrap(created.engine, result.NodeID, result.Ranges), createSegment(created.storeLog), createSegment(created.systemLog))
-	return errors.Join(err, created.close())
+	return errors.Join(err, created.closeFiles())
 }
 
 // createSegment gives a log a file, so that a later start can tell a lost log from an unused one.

@@ -51,7 +51,7 @@ func (q *delayQueue) sendDueMessages() {
 			return
 		}
 		q.mutex.Unlock()
-		first.link.send(first.payload)
+		first.link.sendPayload(first.payload)
 		q.mutex.Lock()
 		q.queuedBytes -= len(first.payload) + messageOverheadBytes
 		q.messages[0] = delayedMessage{}

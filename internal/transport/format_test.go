@@ -37,13 +37,13 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(hello{"cluster", 1, 2, tunnelChannel, endpoint{"127.0.0.1:7400", "east"}}.encode())
+	f.Add(hello{"cluster", 1, 2, tunnelChannel, endpoint{"127.0.0.1:7400", "east"}}.encodeHello())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		expected, err := decodeHello(input)
 		if err != nil {
 			return
 		}
-		if actual, err := decodeHello(expected.encode()); err != nil || actual != expected {
+		if actual, err := decodeHello(expected.encodeHello()); err != nil || actual != expected {
 			t.Errorf("decoded %+v (error %v), expected %+v", actual, err, expected)
 		}
 	})

@@ -36,7 +36,7 @@ type hello struct {
 	endpoint  endpoint
 }
 
-func (h hello) encode() []byte {
+func (h hello) encodeHello() []byte {
 	buffer := wire.AppendInt(nil, formatVersion)
 	buffer = wire.AppendBytes(buffer, h.clusterID)
 	buffer = wire.AppendInt(buffer, h.from)
@@ -80,7 +80,7 @@ func (h hello) checkRecipient(clusterID string, nodeID meta.NodeID) error {
 // sendHello runs the dialling side of the handshake.
 func sendHello(conn io.ReadWriter, h hello) error {
 	request := bytes.NewBufferString(Preamble)
-	_ = writeFrame(request, h.encode())
+	_ = writeFrame(request, h.encodeHello())
 	if _, err := request.WriteTo(conn); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ type link struct {
 	isUsed bool
 }
 
-func (l *link) send(payload []byte) {
+func (l *link) sendPayload(payload []byte) {
 	if l.peer.isOutgoingBlocked.Load() {
 		return
 	}
@@ -67,7 +67,7 @@ func (l *link) writeLocked(payload []byte) bool {
 	return false
 }
 
-func (l *link) reset() {
+func (l *link) resetConnection() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.resetLocked()
@@ -75,7 +75,7 @@ func (l *link) reset() {
 
 func (l *link) resetLocked() {
 	if l.socket != nil {
-		l.socket.abort()
+		l.socket.abortConnection()
 		l.conn, l.socket = nil, nil
 	}
 }
@@ -84,7 +84,7 @@ func (l *link) resetLocked() {
 func (l *link) runConnection(delay time.Duration) {
 	time.Sleep(delay)
 	dialled := l.peer.endpoint.Load()
-	conn, socket, err := l.dial(dialled.address)
+	conn, socket, err := l.dialPeer(dialled.address)
 	var certificateErr *tls.CertificateVerificationError
 	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
 		l.peer.handleRefusal(dialled, l.transport.config.Logger, err)
@@ -107,7 +107,7 @@ func (l *link) runConnection(delay time.Duration) {
 	}
 }
 
-func (l *link) dial(address string) (net.Conn, *backlogSocket, error) {
+func (l *link) dialPeer(address string) (net.Conn, *backlogSocket, error) {
 	tcpConn, err := connectTCP(l.transport.ctx, address)
 	if err != nil {
 		return nil, nil, err

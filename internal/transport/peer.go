@@ -53,7 +53,7 @@ func (p *peer) replaceIncoming(channel meta.Channel, conn net.Conn) {
 
 func (p *peer) closeConnections() {
 	for channel := range meta.ChannelCount {
-		p.links[channel].reset()
+		p.links[channel].resetConnection()
 		p.replaceIncoming(channel, nil)
 	}
 	p.closeTunnels()

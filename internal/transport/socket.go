@@ -94,8 +94,8 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 	return s.writer.runLocked("write", s.raw.Write, data, false)
 }
 
-// abort closes the connection and discards the bytes that the kernel still holds.
-func (s *socket) abort() {
+// abortConnection closes the connection and discards the bytes that the kernel still holds.
+func (s *socket) abortConnection() {
 	_ = s.Conn.(*net.TCPConn).SetLinger(0)
 	_ = s.Close()
 }

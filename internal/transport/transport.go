@@ -98,7 +98,7 @@ func (t *Transport) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if queue := t.delayQueues[recipient.endpoint.Load().region]; queue != nil {
 		queue.addMessage(&recipient.links[channel], payload)
 	} else {
-		recipient.links[channel].send(payload)
+		recipient.links[channel].sendPayload(payload)
 	}
 }
 

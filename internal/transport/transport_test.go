@@ -66,11 +66,11 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 			}()
 		}
 	}()
-	t.Cleanup(node.stop)
+	t.Cleanup(node.stopTransport)
 	return node
 }
 
-func (n *testNode) stop() {
+func (n *testNode) stopTransport() {
 	_ = n.listener.Close()
 	n.Close()
 }
@@ -136,7 +136,7 @@ func TestReconnectsAfterRestart(t *testing.T) {
 	sender, recipient := startNode(t, 1), startNode(t, 2)
 	sender.addPeer(recipient)
 	sendUntilReceived(t, sender, recipient)
-	recipient.stop()
+	recipient.stopTransport()
 	sender.Send(2, meta.ChannelRaft, []byte("lost"))
 	sendUntilReceived(t, sender, startNode(t, 2, func(c *Config) { c.Address = recipient.config.Address }))
 }

@@ -77,7 +77,7 @@ func (c Config) applyDefaults() Config {
 func (c Config) Validate() error {
 	c = c.applyDefaults()
 	errs := []error{
-		c.Spec.validate(),
+		c.Spec.validateFields(),
 		checkBounds("the key count", c.KeyCount, 0, c.Spec.Keys.GetCapacity()),
 		checkBounds("the duration", c.Duration, time.Millisecond, maxDuration),
 		checkBounds("the warm-up", c.WarmUp, 0, maxDuration),

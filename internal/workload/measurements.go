@@ -28,7 +28,7 @@ func (h *histogram) recordLatency(latency time.Duration) {
 	_ = h.getCounts().RecordValue(min(max(latency, 0), maxRecordedLatency).Microseconds())
 }
 
-func (h *histogram) merge(other *histogram) {
+func (h *histogram) mergeHistogram(other *histogram) {
 	if other != nil && other.counts != nil {
 		h.getCounts().Merge(other.counts)
 	}
@@ -48,7 +48,7 @@ type hitCounts struct {
 	HitCount, EligibleCount int
 }
 
-func (c *hitCounts) merge(other hitCounts) {
+func (c *hitCounts) addCounts(other hitCounts) {
 	c.HitCount += other.HitCount
 	c.EligibleCount += other.EligibleCount
 }
@@ -73,14 +73,14 @@ func (c *requestCounts) addFailures(code meta.Code, count int) {
 	c.FailureCounts[code] += count
 }
 
-func (c *requestCounts) merge(other requestCounts) {
+func (c *requestCounts) addCounts(other requestCounts) {
 	c.ScheduledCount += other.ScheduledCount
 	c.SucceededCount += other.SucceededCount
 	c.ConflictCount += other.ConflictCount
 	c.IdleCount += other.IdleCount
 	c.LongestWait = max(c.LongestWait, other.LongestWait)
-	c.WrittenHits.merge(other.WrittenHits)
-	c.IdleHits.merge(other.IdleHits)
+	c.WrittenHits.addCounts(other.WrittenHits)
+	c.IdleHits.addCounts(other.IdleHits)
 	for code, count := range other.FailureCounts {
 		c.addFailures(code, count)
 	}
@@ -158,25 +158,25 @@ func (m *requestMeasurements) recordRequest(r *run, outcome requestOutcome) {
 	}
 }
 
-func (m *requestMeasurements) merge(other *requestMeasurements) {
+func (m *requestMeasurements) mergeMeasurements(other *requestMeasurements) {
 	for second, counts := range other.Seconds {
-		m.getSecond(second).merge(counts)
+		m.getSecond(second).addCounts(counts)
 	}
 	for name, latencies := range other.Latencies {
-		m.getLatencies(name).merge(latencies)
+		m.getLatencies(name).mergeHistogram(latencies)
 	}
-	m.LocalWrites.merge(&other.LocalWrites)
-	m.LocalWriteOverhead.merge(&other.LocalWriteOverhead)
+	m.LocalWrites.mergeHistogram(&other.LocalWrites)
+	m.LocalWriteOverhead.mergeHistogram(&other.LocalWriteOverhead)
 }
 
 type regionMeasurements struct {
 	Reads, Writes requestMeasurements
 }
 
-func (m *regionMeasurements) merge(other *regionMeasurements) {
+func (m *regionMeasurements) mergeMeasurements(other *regionMeasurements) {
 	if other != nil {
-		m.Reads.merge(&other.Reads)
-		m.Writes.merge(&other.Writes)
+		m.Reads.mergeMeasurements(&other.Reads)
+		m.Writes.mergeMeasurements(&other.Writes)
 	}
 }
 
@@ -202,7 +202,7 @@ func (m *measurements) getRegion(region meta.Region) *regionMeasurements {
 	return m.Regions[region]
 }
 
-func (m *measurements) merge(other *measurements) {
+func (m *measurements) mergeMeasurements(other *measurements) {
 	m.KeyCount, m.RangeCount, m.WrittenRangeCount = other.KeyCount, other.RangeCount, other.WrittenRangeCount
 	m.Start, m.Duration = other.Start, max(m.Duration, other.Duration)
 	m.Server = cmp.Or(m.Server, other.Server)
@@ -210,6 +210,6 @@ func (m *measurements) merge(other *measurements) {
 	m.StealFraction = max(m.StealFraction, other.StealFraction)
 	m.UnverifiedKeyCount += other.UnverifiedKeyCount
 	for region, measured := range other.Regions {
-		m.getRegion(region).merge(measured)
+		m.getRegion(region).mergeMeasurements(measured)
 	}
 }

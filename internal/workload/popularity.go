@@ -49,7 +49,7 @@ type Popularity struct {
 	MoveEvery time.Duration `yaml:"move_every"`
 }
 
-func (p Popularity) validate(path string) error {
+func (p Popularity) validateFields(path string) error {
 	return errors.Join(
 		checkChoice(path+"distribution", p.Distribution, DistributionZipf, DistributionUniform, DistributionSequential),
 		checkBounds(path+"exponent", p.Exponent, 0, 10),

@@ -106,7 +106,7 @@ func (h *histogram) summarizeLatency() Latency {
 func (m *requestMeasurements) summarizeLatency() Latency {
 	var all histogram
 	for _, latencies := range m.Latencies {
-		all.merge(latencies)
+		all.mergeHistogram(latencies)
 	}
 	return all.summarizeLatency()
 }
@@ -114,7 +114,7 @@ func (m *requestMeasurements) summarizeLatency() Latency {
 func (m *requestMeasurements) sumSeconds() requestCounts {
 	var total requestCounts
 	for _, counts := range m.Seconds {
-		total.merge(counts)
+		total.addCounts(counts)
 	}
 	return total
 }
@@ -140,7 +140,7 @@ func divideOrZero(dividend, divisor float64) float64 {
 
 func summarizeTraffic(reads, writes requestCounts, period time.Duration) Traffic {
 	hits := reads.WrittenHits
-	hits.merge(reads.IdleHits)
+	hits.addCounts(reads.IdleHits)
 	return Traffic{
 		ReadsPerSecond:               divideOrZero(float64(reads.SucceededCount), period.Seconds()),
 		WritesPerSecond:              divideOrZero(float64(writes.SucceededCount), period.Seconds()),
@@ -172,7 +172,7 @@ func (m *measurements) buildReport(result checker.Result) *Report {
 	var all regionMeasurements
 	regions := map[meta.Region]RegionReport{}
 	for region, measured := range m.Regions {
-		all.merge(measured)
+		all.mergeMeasurements(measured)
 		regions[region] = measured.buildReport(m.Duration)
 	}
 	operations := map[string]Latency{}

@@ -116,7 +116,7 @@ func CheckHistories(ctx context.Context, files []*os.File, options checker.Optio
 			return nil, fmt.Errorf("history %s is one of %d, but %d were given", file.Name(), measured.GeneratorCount, len(files))
 		}
 		histories = append(histories, history)
-		combined.merge(&measured)
+		combined.mergeMeasurements(&measured)
 	}
 	result, err := checker.Check(ctx, histories, options)
 	if err != nil {
@@ -212,7 +212,7 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 	}
 	for _, each := range r.sinks.sinks {
 		for i, region := range r.config.Target.Regions {
-			measured.getRegion(region.Name).merge(&each.regions[i])
+			measured.getRegion(region.Name).mergeMeasurements(&each.regions[i])
 		}
 	}
 	return measured, err

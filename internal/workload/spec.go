@@ -171,7 +171,7 @@ func ReadSpecFile(path string) (Spec, error) {
 	decoder := yaml.NewDecoder(file)
 	decoder.KnownFields(true)
 	if err = decoder.Decode(&spec); err == nil || errors.Is(err, io.EOF) {
-		err = Config{Spec: spec}.applyDefaults().Spec.validate()
+		err = Config{Spec: spec}.applyDefaults().Spec.validateFields()
 	}
 	if err != nil {
 		return Spec{}, fmt.Errorf("workload file %s: %w", path, err)
@@ -222,7 +222,7 @@ const (
 	maxDuration = 30 * 24 * time.Hour
 )
 
-func (s Spec) validate() error {
+func (s Spec) validateFields() error {
 	errs := []error{s.Keys.Validate(0), checkBounds("the length of reads", len(s.Reads), 1, math.MaxUint16), checkBounds("written_range_fraction", s.WrittenRangeFraction, 0, 1)}
 	if s.Burst != (Burst{}) {
 		errs = append(errs,
@@ -233,7 +233,7 @@ func (s Spec) validate() error {
 	for i, read := range s.Reads {
 		path := fmt.Sprintf("reads[%d].", i)
 		errs = append(errs,
-			read.validate(path, OperationGet, OperationScan),
+			read.validateFields(path, OperationGet, OperationScan),
 			checkChoice(path+"mode", read.Mode, ModeExact, ModeBounded, ModeStrong),
 			checkBounds(path+"staleness", read.Staleness, 0, maxDuration),
 			checkChoice(path+"route", read.Route, client.RouteNearest, client.RouteNearestOnly, client.RouteLeaseholder, client.RouteLocal),
@@ -242,14 +242,14 @@ func (s Spec) validate() error {
 	for i, write := range s.Writes {
 		path := fmt.Sprintf("writes[%d].", i)
 		errs = append(errs,
-			write.validate(path, OperationPut, OperationDelete, OperationConditionalPut),
-			write.ValueBytes.validate(path+"value_bytes", sample.MinValueBytes, meta.MaxValueBytes),
+			write.validateFields(path, OperationPut, OperationDelete, OperationConditionalPut),
+			write.ValueBytes.validateBounds(path+"value_bytes", sample.MinValueBytes, meta.MaxValueBytes),
 			checkBounds(path+"key_count times value_bytes", write.KeyCount.Max*write.ValueBytes.Max, 0, meta.MaxRequestBytes))
 	}
 	return errors.Join(errs...)
 }
 
-func (s *RequestSpec) validate(path string, operations ...Operation) error {
+func (s *RequestSpec) validateFields(path string, operations ...Operation) error {
 	maxKeyCount := meta.MaxRequestKeys
 	if s.Operation == OperationScan {
 		maxKeyCount = maxScanKeys
@@ -257,11 +257,11 @@ func (s *RequestSpec) validate(path string, operations ...Operation) error {
 	return errors.Join(
 		checkChoice(path+"operation", s.Operation, operations...),
 		checkBounds(path+"weight", s.Weight, 0, 1e9),
-		s.KeyCount.validate(path+"key_count", 1, maxKeyCount),
-		s.Popularity.validate(path+"popularity."))
+		s.KeyCount.validateBounds(path+"key_count", 1, maxKeyCount),
+		s.Popularity.validateFields(path+"popularity."))
 }
 
-func (r IntRange) validate(name string, lowest, highest int) error {
+func (r IntRange) validateBounds(name string, lowest, highest int) error {
 	return cmp.Or(checkBounds(name, r.Min, lowest, highest), checkBounds("the maximum of "+name, r.Max, r.Min, highest))
 }
 
