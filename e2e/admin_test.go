@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestRangeCommands(t *testing.T) {
@@ -52,12 +53,12 @@ func TestStatusExplainsLag(t *testing.T) {
 	cli := newCLI(t, cluster.FindProcess(location.Leaseholder).GetNode())
 	cli.waitForOutput("No replica is behind.", "status", "--key", "k")
 
-	requireNoError(t, follower.SetFaults(t.Context(), faults.Faults{ApplyDelay: faults.Duration(time.Minute)}))
+	testkit.RequireNoError(t, follower.SetFaults(t.Context(), faults.Faults{ApplyDelay: faults.Duration(time.Minute)}))
 	cli.requireSuccess("put", "k", "v")
 	cli.waitForOutput("unapplied_index", "status", "--key", "k")
 	cli.waitForOutput(fmt.Sprintf("range %d on node %d is", location.RangeID, follower.GetNode().ID), "status")
 
-	requireNoError(t, follower.Kill())
+	testkit.RequireNoError(t, follower.Kill())
 	cli.waitForOutput("no answer", "status", "--key", "k")
 	cli.waitForOutput(`"state": "dead"`, "status", "--json")
 	cli.waitForOutput("1 under-replicated, 0 unavailable", "status")
@@ -81,7 +82,7 @@ func TestDrainAndDecommission(t *testing.T) {
 		t.Fatalf("a decommission that leaves two nodes succeeded: %+v", outcome)
 	}
 	added, err := cluster.AddNode(clustertest.NewContext(t), leaving.Region)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireContains(t, cli.requireSuccess("decommission", leavingID), "is removed")
 	for _, location := range listRanges(cli) {
 		if slices.Contains(location.Replicas, leaving.ID) || !slices.Contains(location.Replicas, added.GetNode().ID) {
@@ -108,7 +109,7 @@ func TestStartAndInit(t *testing.T) {
 	cli.requireFailure(exitUnavailable, "init", "get", "k")
 
 	// The file is unsorted, and has a byte order mark, CRLF line ends, quotes and a duplicate.
-	requireNoError(t, os.WriteFile(filepath.Join(cli.directory, "splits.csv"), []byte("\ufeffm\r\n\"c,d\"\r\n\r\nm"), 0o600))
+	testkit.RequireNoError(t, os.WriteFile(filepath.Join(cli.directory, "splits.csv"), []byte("\ufeffm\r\n\"c,d\"\r\n\r\nm"), 0o600))
 	cli.requireFailure(exitUsage, "absent.csv", "init", "--split-keys", "absent.csv")
 	requireContains(t, cli.requireSuccess("init", "--split-keys", "splits.csv"), "3 ranges on 1 node")
 	cli.requireSuccess("put", "k", "kept", "--timeout", "1m")

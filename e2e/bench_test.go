@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 type benchJSON struct {
@@ -27,9 +28,9 @@ func TestBench(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, Sample: localcluster.Sample{KeyCount: 777, RangeCount: 10}, SkipsLoad: true})
 	// Like a file that a user writes, this one does not say what is loaded.
 	content, err := json.Marshal(localcluster.Manifest{Nodes: cluster.GetManifest().Nodes})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "cluster.json")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	testkit.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	cli := newCLI(t, cluster.GetManifest().Nodes[0]).withVariables("TIDEMARK_CLUSTER="+path, "TIDEMARK_TIMEOUT=30s", "TIDEMARK_DURATION=2s", "TIDEMARK_WARM_UP=0s")
 	for _, part := range []string{"0/2", "1/2"} {
 		cli.requireSuccess("bench", "load", "--keys", "777", "--generator", part)

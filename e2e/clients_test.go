@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // newCurl returns curl, configured to append the HTTP status to the body.
@@ -17,7 +18,7 @@ func newCurl(t *testing.T, configLines ...string) program {
 	t.Helper()
 	curl := newProgram(t, clustertest.FindProgram(t, "curl"))
 	config := strings.Join(append(configLines, "silent", "show-error", `write-out = " status %{http_code}"`), "\n")
-	requireNoError(t, os.WriteFile(filepath.Join(curl.directory, ".curlrc"), []byte(config), 0o600))
+	testkit.RequireNoError(t, os.WriteFile(filepath.Join(curl.directory, ".curlrc"), []byte(config), 0o600))
 	return curl.withVariables("CURL_HOME=" + curl.directory)
 }
 

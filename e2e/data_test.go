@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/faults"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const sampleKey = "shipment/0000000042"
@@ -70,7 +71,7 @@ func checkFollowerRead(t *testing.T, cluster *localcluster.Cluster, cli program)
 		t.Errorf("the leaseholder answered %+v, and the follower %+v", far, near)
 	}
 	body, err := follower.CallHTTP(t.Context(), "GET", "/v1/get?route=local&key="+sampleKey+"&timestamp="+near.ReadTimestamp, nil)
-	if requireNoError(t, err); !reflect.DeepEqual(decodeJSON[readJSON](t, string(body)), near) {
+	if testkit.RequireNoError(t, err); !reflect.DeepEqual(decodeJSON[readJSON](t, string(body)), near) {
 		t.Errorf("HTTP answered %s, and the command %+v", body, near)
 	}
 }
@@ -134,7 +135,7 @@ func TestHeldWriteHasAnUnknownOutcome(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, HasFaultInjection: true})
 	for _, process := range cluster.ListProcesses() {
 		hold := &faults.WriteHold{Key: "held", Duration: faults.Duration(10 * time.Second)}
-		requireNoError(t, process.SetFaults(t.Context(), faults.Faults{HoldWrites: hold}))
+		testkit.RequireNoError(t, process.SetFaults(t.Context(), faults.Faults{HoldWrites: hold}))
 	}
 	cli := newCLI(t, cluster.GetManifest().Nodes[0])
 	cli.requireFailure(exitOutcomeUnknown, "outcome_unknown", "put", "held", "once", "--timeout", "3s")

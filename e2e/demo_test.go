@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 var (
@@ -105,7 +106,7 @@ func TestDemoOutlivesANodeAndReopens(t *testing.T) {
 	launcher.requireFailure(exitFailure, "in use", "demo", "--data-dir", "my demo")
 
 	victim := demo.Nodes[2]
-	requireNoError(t, syscall.Kill(victim.PID, syscall.SIGKILL))
+	testkit.RequireNoError(t, syscall.Kill(victim.PID, syscall.SIGKILL))
 	demo.waitForOutput("Node 3 in eu-west has ended")
 	newCLI(t, demo.Nodes[0]).requireSuccess("put", sampleKey, "kept", "--timeout", "1m")
 	restarted := newProgram(t, victim.Command[0]).startCommand(victim.Command[1:]...)
@@ -126,7 +127,7 @@ func TestKilledDemoLeavesNoNode(t *testing.T) {
 	skipUnlessLinux(t)
 	t.Parallel()
 	demo := startDemo(newProgram(t, clustertest.BuildBinary(t)), "demo", "--nodes", "2", "--ranges", "1", "--keys", "0")
-	requireNoError(t, syscall.Kill(demo.Nodes[0].PID, syscall.SIGSTOP))
+	testkit.RequireNoError(t, syscall.Kill(demo.Nodes[0].PID, syscall.SIGSTOP))
 	demo.stopProcess(syscall.SIGKILL)
 	demo.waitUntilNodesEnd()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestPrometheusFiles(t *testing.T) {
@@ -28,12 +29,12 @@ func TestPrometheusFiles(t *testing.T) {
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			query, err := json.Marshal(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			rules = append(rules, `{"record": "query", "expr": `+string(query)+"}")
 		}
 	}
 	path := filepath.Join(t.TempDir(), "queries.yml")
-	requireNoError(t, os.WriteFile(path, []byte(`{"groups": [{"name": "dashboard", "rules": [`+strings.Join(rules, ",")+"]}]}"), 0o600))
+	testkit.RequireNoError(t, os.WriteFile(path, []byte(`{"groups": [{"name": "dashboard", "rules": [`+strings.Join(rules, ",")+"]}]}"), 0o600))
 	if output := promtool.requireSuccess("check", "rules", "--lint", "none", path); len(rules) == 0 {
 		t.Errorf("the dashboard has no query: %s", output)
 	}
@@ -44,7 +45,7 @@ func TestMonitoringUsesExistingMetrics(t *testing.T) {
 	var exposition string
 	for _, process := range clustertest.Start(t, localcluster.Config{NodeCount: 3, HasTLS: true}).ListProcesses() {
 		body, err := process.CallHTTP(t.Context(), "GET", "/metrics", nil)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		exposition += string(body)
 	}
 	requireContains(t, exposition, `tidemark_closed_timestamp_lag_seconds_bucket{le="3"}`, `tidemark_reads_total{outcome="ok",role="follower"}`)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 var (
@@ -30,7 +31,7 @@ func listPages(t *testing.T) map[string]string {
 	t.Helper()
 	root := clustertest.GetModuleRoot(t)
 	entries, err := os.ReadDir(filepath.Join(root, "docs"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	pages := map[string]string{"README.md": readFile(t, root, "README.md")}
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == ".md" {
@@ -67,7 +68,7 @@ func runDocumentedScript(t *testing.T, script string) {
 		clustertest.FindProgram(t, match[1])
 	}
 	shell := newProgram(t, clustertest.FindProgram(t, "bash"))
-	requireNoError(t, os.WriteFile(filepath.Join(shell.directory, ".curlrc"), []byte("fail-with-body\nsilent\nshow-error\n"), 0o600))
+	testkit.RequireNoError(t, os.WriteFile(filepath.Join(shell.directory, ".curlrc"), []byte("fail-with-body\nsilent\nshow-error\n"), 0o600))
 	cluster := clustertest.Start(t, localcluster.Config{
 		Directory: filepath.Join(shell.directory, "demo"), NodeCount: 9, HasFaultInjection: true,
 		Sample: localcluster.Sample{KeyCount: 10_000, RangeCount: 100, ValueBytes: 256},
@@ -84,10 +85,10 @@ func runDocumentedScript(t *testing.T, script string) {
 	).newCommand("-e", "-x", "-o", "pipefail", "-c", strings.ReplaceAll(script, "go run ./cmd/tidemark", "tidemark"))
 	// Output goes to a file, because a pipe would stay open in the script's background jobs.
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer output.Close()
 	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{Setpgid: true}
-	requireNoError(t, command.Start())
+	testkit.RequireNoError(t, command.Start())
 	killJobs := func() { _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) } // The group may be empty.
 	defer killJobs()
 	defer time.AfterFunc(clustertest.Timeout, killJobs).Stop()

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // The exit codes in docs/cli.md.
@@ -31,13 +32,6 @@ const (
 	exitDenied          = 6
 	exitDecommissioned  = 7
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireContains(t *testing.T, text string, expectedParts ...string) {
 	t.Helper()
@@ -59,7 +53,7 @@ func decodeJSON[T any](t *testing.T, text string) (value T) {
 func readFile(t *testing.T, pathElements ...string) string {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(pathElements...))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return string(content)
 }
 
@@ -172,11 +166,11 @@ type backgroundProcess struct {
 func (p program) startCommand(arguments ...string) *backgroundProcess {
 	p.t.Helper()
 	output, err := os.Create(filepath.Join(p.t.TempDir(), "output.log"))
-	requireNoError(p.t, err)
+	testkit.RequireNoError(p.t, err)
 	defer output.Close()
 	process := &backgroundProcess{t: p.t, command: p.newCommand(arguments...), outputPath: output.Name(), exited: make(chan struct{})}
 	process.command.Stdout, process.command.Stderr = output, output
-	requireNoError(p.t, process.command.Start())
+	testkit.RequireNoError(p.t, process.command.Start())
 	go func() {
 		_ = process.command.Wait() // waitForExit returns the exit code.
 		close(process.exited)
@@ -216,7 +210,7 @@ func (b *backgroundProcess) waitForExit() (exitCode int) {
 
 func (b *backgroundProcess) stopProcess(signal os.Signal) (exitCode int) {
 	b.t.Helper()
-	requireNoError(b.t, b.command.Process.Signal(signal))
+	testkit.RequireNoError(b.t, b.command.Process.Signal(signal))
 	return b.waitForExit()
 }
 
@@ -225,9 +219,9 @@ func (b *backgroundProcess) stopProcess(signal os.Signal) (exitCode int) {
 func getFirstPort(t *testing.T, cluster *localcluster.Cluster) int {
 	t.Helper()
 	_, portText, err := net.SplitHostPort(cluster.GetManifest().Nodes[0].Address)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	port, err := strconv.Atoi(portText)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return port
 }
 

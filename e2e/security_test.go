@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
 	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -50,7 +51,7 @@ func (c secureCluster) newCLI(t *testing.T) program {
 func (c secureCluster) loadTLS(t *testing.T, clientName string) *tls.Config {
 	t.Helper()
 	config, err := security.LoadClientTLS(c.certsDirectory, clientName)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return config
 }
 
@@ -140,7 +141,7 @@ func (c secureCluster) checkHTTP(t *testing.T) {
 func (c secureCluster) checkPeerProtocol(t *testing.T) {
 	config := c.loadTLS(t, "admin")
 	connection, err := grpc.NewClient(c.node.Address, grpc.WithTransportCredentials(credentials.NewTLS(config)))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer connection.Close()
 	for _, method := range tidemarkv1.Cluster_ServiceDesc.Methods {
 		err := connection.Invoke(t.Context(), "/tidemark.v1.Cluster/"+method.MethodName, &emptypb.Empty{}, &emptypb.Empty{})
@@ -150,11 +151,11 @@ func (c secureCluster) checkPeerProtocol(t *testing.T) {
 	}
 	// After the preamble, a node waits for the rest of a peer's handshake, and disconnects anyone else.
 	conn, err := tls.Dial("tcp", c.node.Address, config)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer conn.Close()
-	requireNoError(t, conn.SetDeadline(time.Now().Add(4*time.Second)))
+	testkit.RequireNoError(t, conn.SetDeadline(time.Now().Add(4*time.Second)))
 	_, err = io.WriteString(conn, transport.Preamble)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("an administrator's peer connection got %q, %v; expected it to be closed", reply, err)
 	}
@@ -174,8 +175,8 @@ func (c secureCluster) checkCertificateReload(t *testing.T) {
 		})
 	}
 	// The other nodes accept the new certificate from a restarted peer.
-	requireNoError(t, c.ListProcesses()[2].Restart())
-	requireNoError(t, c.WaitUntilServing(clustertest.NewContext(t)))
+	testkit.RequireNoError(t, c.ListProcesses()[2].Restart())
+	testkit.RequireNoError(t, c.WaitUntilServing(clustertest.NewContext(t)))
 }
 
 func (c secureCluster) checkGoClient(t *testing.T) {
@@ -183,7 +184,7 @@ func (c secureCluster) checkGoClient(t *testing.T) {
 	clients := map[string]*client.Client{}
 	for _, role := range []string{"reader", "writer"} {
 		connected, err := client.Dial(ctx, client.Config{Addresses: []string{c.node.Address}, TLS: c.loadTLS(t, ""), Token: c.tokens[role]})
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		defer connected.Close()
 		clients[role] = connected
 	}
@@ -191,7 +192,7 @@ func (c secureCluster) checkGoClient(t *testing.T) {
 		t.Errorf("a reader's put returned %v", err)
 	}
 	_, err := clients["writer"].Put(ctx, []byte("k"), nil, client.WriteOptions{})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 
 	// Revocation reaches connections that are already open.
 	c.newCLI(t).requireSuccess("certs", "revoke-token", "writer")
@@ -202,5 +203,5 @@ func (c secureCluster) checkGoClient(t *testing.T) {
 		return nil
 	})
 	_, err = clients["reader"].Get(ctx, []byte("k"), client.ReadOptions{})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 }

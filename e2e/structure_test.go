@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const modulePrefix = "github.com/tidemark-db/tidemark/"
@@ -31,7 +32,7 @@ var layers = [][]string{
 	{"store", "system"},
 	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
 	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
-	{"atomicfile", "budget", "hlc", "meta", "proto", "retry", "wire"},
+	{"atomicfile", "budget", "hlc", "meta", "proto", "retry", "testkit", "wire"},
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
@@ -56,7 +57,7 @@ func findLayer(component string) int {
 func parseSources(t *testing.T) map[string]*ast.File {
 	t.Helper()
 	root, files := os.DirFS(clustertest.GetModuleRoot(t)), map[string]*ast.File{}
-	requireNoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+	testkit.RequireNoError(t, fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // browser drives one page of headless Chromium with the DevTools protocol, on the pipes of --remote-debugging-pipe.
@@ -29,13 +30,6 @@ type browser struct {
 // parameters are the arguments of a DevTools command.
 type parameters map[string]any
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startBrowser(t *testing.T, extraArguments ...string) *browser {
 	t.Helper()
 	path := clustertest.FindProgram(t, "chromium")
@@ -51,14 +45,14 @@ func startBrowser(t *testing.T, extraArguments ...string) *browser {
 		arguments = append(arguments, "--no-sandbox") // Chromium does not start as root otherwise.
 	}
 	commandReader, commandWriter, err := os.Pipe()
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	replyReader, replyWriter, err := os.Pipe()
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	process := exec.Command(path, arguments...)
 	process.ExtraFiles = []*os.File{commandReader, replyWriter}
 	// With a writer for the output, Wait also waits for the child processes, which write to the profile.
 	process.Stderr, process.WaitDelay = io.Discard, 10*time.Second
-	requireNoError(t, process.Start())
+	testkit.RequireNoError(t, process.Start())
 	_, _ = commandReader.Close(), replyWriter.Close()
 	t.Cleanup(func() {
 		// Chromium exits when its pipes close.
@@ -85,27 +79,27 @@ func sendCommand[Result any](b *browser, method string, arguments parameters) (r
 		Method    string     `json:"method"`
 		Params    parameters `json:"params,omitempty"`
 	}{b.lastID, b.sessionID, method, arguments})
-	requireNoError(b.t, err)
+	testkit.RequireNoError(b.t, err)
 	_, err = b.commands.Write(append(encoded, 0))
-	requireNoError(b.t, err)
-	requireNoError(b.t, b.replies.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
+	testkit.RequireNoError(b.t, err)
+	testkit.RequireNoError(b.t, b.replies.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
 	for {
 		encoded, err := b.reader.ReadBytes(0)
-		requireNoError(b.t, err)
+		testkit.RequireNoError(b.t, err)
 		var message struct {
 			ID            int
 			Method        string
 			Params        struct{ Entry struct{ Source string } }
 			Result, Error json.RawMessage
 		}
-		requireNoError(b.t, json.Unmarshal(encoded[:len(encoded)-1], &message))
+		testkit.RequireNoError(b.t, json.Unmarshal(encoded[:len(encoded)-1], &message))
 		switch {
 		case message.Method == "Runtime.exceptionThrown" || message.Params.Entry.Source == "security":
 			b.t.Errorf("the page reported %s", encoded)
 		case message.ID == b.lastID && message.Error != nil:
 			b.t.Fatalf("%s: %s", method, message.Error)
 		case message.ID == b.lastID:
-			requireNoError(b.t, json.Unmarshal(message.Result, &result))
+			testkit.RequireNoError(b.t, json.Unmarshal(message.Result, &result))
 			return result
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const sampleKey = "shipment/0000000042"
@@ -39,7 +40,7 @@ func startCluster(t *testing.T, config localcluster.Config) testCluster {
 func (c testCluster) postJSON(path string, body parameters) {
 	c.t.Helper()
 	encoded, err := json.Marshal(body)
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	clustertest.WaitUntil(c.t, func() error {
 		_, err := c.FindProcess(1).CallHTTP(c.t.Context(), http.MethodPost, path, encoded)
 		return err
@@ -48,7 +49,7 @@ func (c testCluster) postJSON(path string, body parameters) {
 
 func (c testCluster) setFaults(nodeID meta.NodeID, injected faults.Faults) {
 	c.t.Helper()
-	requireNoError(c.t, c.FindProcess(nodeID).SetFaults(c.t.Context(), injected))
+	testkit.RequireNoError(c.t, c.FindProcess(nodeID).SetFaults(c.t.Context(), injected))
 }
 
 func TestReadsAndFailures(t *testing.T) {
@@ -57,7 +58,7 @@ func TestReadsAndFailures(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{})
 	page.openPage(cluster.FindProcess(1).GetURL("/"))
 	page.waitForText("#summary", "3 of 3 in 3 regions Under-replicated 0 of 12 ranges")
-	requireNoError(t, page.checkText("#regions button", "^3 1 2$")) // No button injects faults.
+	testkit.RequireNoError(t, page.checkText("#regions button", "^3 1 2$")) // No button injects faults.
 
 	const key, value = `<b>k&=é</b>`, `<img src=x onerror="document.title=1">`
 	cluster.postJSON("/v1/put", parameters{"key": key, "value": value})
@@ -81,7 +82,7 @@ func TestReadsAndFailures(t *testing.T) {
 	page.setField("time", "yesterday")
 	page.inspectKey(`invalid_argument: timestamp is "yesterday"`)
 
-	requireNoError(t, cluster.FindProcess(3).Kill())
+	testkit.RequireNoError(t, cluster.FindProcess(3).Kill())
 	page.waitForText("#summary", "2 of 3 .* Under-replicated 12 .* Unavailable 0")
 	page.waitForText("#nodes tbody tr:first-child", "^3 eu-west .* dead")
 	page.clickElement("#search-ranges")
@@ -91,9 +92,9 @@ func TestReadsAndFailures(t *testing.T) {
 	page.clickElement("#unhealthy [data-diagnose]")
 	page.waitForText("#diagnosis", "from shipment/0000000100 to shipment/0000000110.* node 3 eu-west .* no answer")
 
-	requireNoError(t, cluster.FindProcess(1).Kill())
+	testkit.RequireNoError(t, cluster.FindProcess(1).Kill())
 	page.waitForText(".is-stale #notices", "The data below is from .* no valid answer")
-	requireNoError(t, cluster.FindProcess(1).Restart())
+	testkit.RequireNoError(t, cluster.FindProcess(1).Restart())
 	page.waitForText("#freshness", "^Updated")
 }
 
@@ -181,7 +182,7 @@ func TestTokensAndRoles(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{HasFaultInjection: true, HasTLS: true})
 	directory := cluster.GetManifest().CertsDirectory
 	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "node.crt"), filepath.Join(directory, "node.key"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	keyHash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
 	openAs := func(role security.Role) *browser {
 		page := startBrowser(t, "--ignore-certificate-errors-spki-list="+base64.StdEncoding.EncodeToString(keyHash[:]))

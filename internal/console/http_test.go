@@ -14,18 +14,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/security"
 	"github.com/tidemark-db/tidemark/internal/system"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // checkReply sends a request, and compares the reply's status and body with the expected ones.
 func checkReply(t *testing.T, client *http.Client, method, url string, expectedStatus int, expectedText string) error {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader("{}"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	response, err := client.Do(request)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if response.StatusCode != expectedStatus || !strings.Contains(string(body), expectedText) {
 		return fmt.Errorf("%s %s: status %d and %.300q, expected %d and %q", method, url, response.StatusCode, body, expectedStatus, expectedText)
 	}
@@ -36,7 +37,7 @@ func checkReply(t *testing.T, client *http.Client, method, url string, expectedS
 func (c testCluster) callWithToken(token, method, path string, expectedStatus int, expectedText string) error {
 	c.t.Helper()
 	config, err := security.LoadClientTLS(c.GetManifest().CertsDirectory, localcluster.AdminClientName)
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	config.Certificates, config.GetClientCertificate = nil, nil
 	url := c.FindProcess(1).GetURL(path)
 	if token != "" {
@@ -49,7 +50,7 @@ func (c testCluster) callWithToken(token, method, path string, expectedStatus in
 func (c testCluster) createToken(role security.Role) string {
 	c.t.Helper()
 	token, err := security.CreateToken(c.GetManifest().CertsDirectory, role.String(), role)
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	clustertest.WaitUntil(c.t, func() error { return c.callWithToken(token, http.MethodGet, "/", http.StatusOK, "<title>Tidemark") })
 	return token
 }
@@ -103,5 +104,5 @@ func TestRelayDetectsWrongAddress(t *testing.T) {
 	console.RegisterRelay(api, console.RelayConfig{ClusterID: "c", NodeID: 1, GetView: func() *system.View { return view }})
 	server.Start()
 	defer server.Close()
-	requireNoError(t, checkReply(t, server.Client(), "GET", server.URL+"/v1/nodes/2/status", 503, "address of node 2 leads to node 1"))
+	testkit.RequireNoError(t, checkReply(t, server.Client(), "GET", server.URL+"/v1/nodes/2/status", 503, "address of node 2 leads to node 1"))
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/console"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -58,10 +59,10 @@ func TestLargeCluster(t *testing.T) {
 
 	page.openPage(server.URL)
 	page.waitForText("#summary", "450 of 450 .* of 250,000 ranges .* 2.45 s .* 100% .* 1.5M and 120K writes")
-	requireNoError(t, page.checkText("#lagging tbody tr:first-child", "^range 45000 node 450, eu-west 2.45 s unapplied index"))
-	requireNoError(t, page.checkText("#nodes", "Warnings 3 eu-west .* 420 more nodes are not listed"))
+	testkit.RequireNoError(t, page.checkText("#lagging tbody tr:first-child", "^range 45000 node 450, eu-west 2.45 s unapplied index"))
+	testkit.RequireNoError(t, page.checkText("#nodes", "Warnings 3 eu-west .* 420 more nodes are not listed"))
 	page.clickElement(`[data-node="449"]`)
-	requireNoError(t, page.checkText("#nodes tbody", "^449 us-west node-449.test:7400 serving 1,667 556 [^/]*$"))
+	testkit.RequireNoError(t, page.checkText("#nodes tbody", "^449 us-west node-449.test:7400 serving 1,667 556 [^/]*$"))
 	page.setField("node-filter", "")
 
 	t.Log(page.evaluateScript(`new Promise((resolve) => {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestLoopRunsTasksInOrderThenTimersUntilAnError(t *testing.T) {
@@ -53,19 +54,9 @@ func TestRunWaitsForBackgroundTasks(t *testing.T) {
 	}
 }
 
-// steppingSource advances by maxTaskDuration at every reading, so that each pass has time for one ordinary task.
-type steppingSource struct {
-	hlc.Source
-	now hlc.Instant
-}
-
-func (s *steppingSource) ReadMonotonic() hlc.Instant {
-	s.now = s.now.Add(maxTaskDuration)
-	return s.now
-}
-
 func TestBacklogDelaysNeitherUrgentTasksNorProcess(t *testing.T) {
-	loop, errDone := New(&steppingSource{}), errors.New("done")
+	// Each pass has time for one ordinary task.
+	loop, errDone := New(&testkit.SteppingSource{Step: maxTaskDuration}), errors.New("done")
 	var order []string
 	loop.Post(func() {
 		order = append(order, "first")

@@ -11,20 +11,14 @@ import (
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireShipment(t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
 	ctx := clustertest.NewContext(t)
 	reader, err := cluster.Dial(ctx, localcluster.RegionEUWest)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer reader.Close()
 	if result, err := reader.Get(ctx, []byte("shipment/0000000009"), client.ReadOptions{Staleness: localcluster.FollowerReadStaleness}); !result.IsFound {
 		t.Fatalf("the last shipment is not visible: %v", err)
@@ -40,26 +34,26 @@ func TestProcessControl(t *testing.T) {
 	ctx, process := clustertest.NewContext(t), cluster.FindProcess(2)
 	original := process.GetNode()
 
-	requireNoError(t, process.Pause())
-	requireNoError(t, cluster.WaitUntilServing(ctx))
-	requireNoError(t, process.Resume())
-	requireNoError(t, process.WaitUntilReady(ctx))
+	testkit.RequireNoError(t, process.Pause())
+	testkit.RequireNoError(t, cluster.WaitUntilServing(ctx))
+	testkit.RequireNoError(t, process.Resume())
+	testkit.RequireNoError(t, process.WaitUntilReady(ctx))
 
-	requireNoError(t, process.Stop(ctx))
+	testkit.RequireNoError(t, process.Stop(ctx))
 	if process.IsRunning() {
 		t.Error("the process runs after Stop")
 	}
-	requireNoError(t, os.RemoveAll(original.DataDirectory))
-	requireNoError(t, process.Restart())
-	requireNoError(t, cluster.WaitUntilServing(ctx))
+	testkit.RequireNoError(t, os.RemoveAll(original.DataDirectory))
+	testkit.RequireNoError(t, process.Restart())
+	testkit.RequireNoError(t, cluster.WaitUntilServing(ctx))
 	manifest, err := localcluster.ReadManifest(cluster.GetManifestPath())
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if node := manifest.Nodes[1]; node.ID != 4 || node.PID == original.PID || node.Address != original.Address {
 		t.Errorf("after a restart on an empty disk, %+v became %+v", original, node)
 	}
 
-	requireNoError(t, process.Pause())
-	requireNoError(t, cluster.Close())
+	testkit.RequireNoError(t, process.Pause())
+	testkit.RequireNoError(t, cluster.Close())
 	for _, node := range manifest.Nodes {
 		if err := syscall.Kill(node.PID, 0); !errors.Is(err, syscall.ESRCH) {
 			t.Errorf("process %d exists after Close: %v", node.PID, err)
@@ -76,12 +70,12 @@ func TestReopenWhenAllPortsAreTaken(t *testing.T) {
 	cluster := clustertest.Start(t, config)
 	requireShipment(t, cluster)
 	for _, process := range cluster.ListProcesses() {
-		requireNoError(t, process.Kill())
+		testkit.RequireNoError(t, process.Kill())
 		listener, err := net.Listen("tcp", process.GetNode().Address)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 	}
-	requireNoError(t, cluster.Close())
+	testkit.RequireNoError(t, cluster.Close())
 	reopened := clustertest.Start(t, config)
 	if !reopened.IsReopened() {
 		t.Error("IsReopened is false")

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/raftlog"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/system"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // singleNode is a cluster of one node on an in-memory file system. It is its own network.
@@ -29,29 +30,22 @@ func (n *singleNode) Send(_ meta.NodeID, channel meta.Channel, payload []byte) {
 	n.Deliver(1, channel, payload)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openSingleNode(t *testing.T, config Config) *singleNode {
 	t.Helper()
 	fs, source, logger := vfs.NewMem(), hlc.NewSystemSource(), slog.New(slog.DiscardHandler)
 	openLog := func(directory string) *raftlog.Log {
 		log, err := raftlog.Open(fs, directory)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		return log
 	}
 	initLog := openLog("/system")
 	request := system.InitRequest{Nodes: []system.JoinRequest{{StoreID: system.StoreID{1}, Region: "a"}}, FirstMember: 1}
 	joined, err := eventloop.Await(t.Context(), func(done func(system.JoinResult, error)) { system.Initialize(initLog, request, done) })
-	requireNoError(t, err)
-	requireNoError(t, initLog.Close())
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, initLog.Close())
 	storage, err := pebbleengine.Open(pebbleengine.Config{FS: fs, Directory: "/engine", MemoryBytes: 32 << 20, Logger: logger})
-	requireNoError(t, err)
-	requireNoError(t, store.Bootstrap(storage, 1, joined.Ranges))
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, store.Bootstrap(storage, 1, joined.Ranges))
 
 	n := &singleNode{storeLoop: eventloop.New(source), systemLoop: eventloop.New(source)}
 	storeLog, systemLog := openLog("/store"), openLog("/system")
@@ -59,22 +53,13 @@ func openSingleNode(t *testing.T, config Config) *singleNode {
 		Time: source, Engine: storage, StoreLog: storeLog, SystemLog: systemLog, Network: n,
 		StoreExecutor: n.storeLoop, SystemExecutor: n.systemLoop, Logger: logger, View: joined.View,
 	})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() {
 		for _, closeResource := range []func() error{n.Store.Close, storeLog.Close, systemLog.Close, storage.Close} {
-			requireNoError(t, closeResource())
+			testkit.RequireNoError(t, closeResource())
 		}
 	})
 	return n
-}
-
-func waitUntil(t *testing.T, description string, isMet func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("not within a minute: %s", description)
-		}
-	}
 }
 
 func TestNodeServesPublishesAndDrains(t *testing.T) {
@@ -90,19 +75,19 @@ func TestNodeServesPublishesAndDrains(t *testing.T) {
 			}
 		})
 	}
-	waitUntil(t, "the node is live", n.IsLive)
+	testkit.WaitUntil(t, time.Minute, "the node is live", n.IsLive)
 	// A split needs a lease and a range ID from the system group, and ends in its directory.
-	waitUntil(t, "the range splits", func() bool {
+	testkit.WaitUntil(t, time.Minute, "the range splits", func() bool {
 		result := make(chan *meta.Error, 1)
 		n.Store.Split([]byte("m"), func(refusal *meta.Error) { result <- refusal })
 		return <-result == nil
 	})
-	waitUntil(t, "the directory has both halves", func() bool {
+	testkit.WaitUntil(t, time.Minute, "the directory has both halves", func() bool {
 		snapshot, _ := n.Member.GetDirectory()
 		return snapshot.CountRanges() == 2
 	})
 	n.StartDraining()
-	waitUntil(t, "the record is draining", func() bool { return n.GetView().Nodes[0].Membership == meta.MembershipDraining })
+	testkit.WaitUntil(t, time.Minute, "the record is draining", func() bool { return n.GetView().Nodes[0].Membership == meta.MembershipDraining })
 }
 
 func TestInboxIsBoundedPerChannel(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // getUsage returns the process's CPU time and the bytes that it has written to disks.
 func getUsage(b *testing.B) (time.Duration, int64) {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testkit.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
 }
 
@@ -33,14 +34,14 @@ func BenchmarkSync(b *testing.B) {
 	for _, recordCount := range []int{0, 1, 40, 400} {
 		b.Run(fmt.Sprint(recordCount, "records"), func(b *testing.B) {
 			log, err := Open(vfs.Default, b.TempDir())
-			requireNoError(b, err)
+			testkit.RequireNoError(b, err)
 			runSyncs(b, log, recordCount)
 		})
 	}
 }
 
 func runSyncs(b *testing.B, log *Log, recordCount int) {
-	requireNoError(b, log.Replay(0, nil))
+	testkit.RequireNoError(b, log.Replay(0, nil))
 	records, result := make([]byte, recordCount*benchmarkRecordBytes), make(chan error, 1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(records)
 	var latencies []time.Duration
@@ -55,7 +56,7 @@ func runSyncs(b *testing.B, log *Log, recordCount int) {
 			log.Append(record)
 		}
 		log.Sync(func(_ meta.DiskCounter, err error) { result <- err })
-		requireNoError(b, <-result)
+		testkit.RequireNoError(b, <-result)
 		latencies = append(latencies, time.Since(start))
 		if segment > 0 {
 			removals.Go(func() {
@@ -66,7 +67,7 @@ func runSyncs(b *testing.B, log *Log, recordCount int) {
 		}
 	}
 	removals.Wait()
-	requireNoError(b, log.Close())
+	testkit.RequireNoError(b, log.Close())
 	endCPU, endBytes := getUsage(b)
 	slices.Sort(latencies)
 	b.ReportMetric(float64((endCPU-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")

@@ -16,23 +16,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const testDirectory = "/log"
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // replayLog opens and replays a log, which is closed when the test ends.
 func replayLog(t testing.TB, fs vfs.FS, directory string, firstSegment uint64) (*Log, []string, error) {
 	t.Helper()
 	log, err := Open(fs, directory)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, log.Close()) })
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { testkit.RequireNoError(t, log.Close()) })
 	var records []string
 	err = log.Replay(firstSegment, func(record []byte) error {
 		records = append(records, string(record))
@@ -44,7 +38,7 @@ func replayLog(t testing.TB, fs vfs.FS, directory string, firstSegment uint64) (
 func openLog(t testing.TB, fs vfs.FS) *Log {
 	t.Helper()
 	log, _, err := replayLog(t, fs, testDirectory, 0)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return log
 }
 
@@ -60,31 +54,31 @@ func syncRecords(log *Log, records ...string) error {
 func readFile(t testing.TB, fs vfs.FS, path string) []byte {
 	t.Helper()
 	file, err := fs.Open(path)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	data, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	testkit.RequireNoError(t, errors.Join(err, file.Close()))
 	return data
 }
 
 func writeFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 	t.Helper()
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	_, err = file.WriteAt(data, 0)
-	requireNoError(t, errors.Join(err, file.Close()))
+	testkit.RequireNoError(t, errors.Join(err, file.Close()))
 }
 
 func TestRecordsOfAllSizesSurviveOnDisk(t *testing.T) {
 	directory := t.TempDir()
 	log, _, err := replayLog(t, vfs.Default, directory, 0)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	var expected []string
 	for index, size := range []int{0, 1, 4000, pageBytes - blockHeaderBytes - 2, 70_000, 3*maxWriteBytes + 5, 9} {
 		expected = append(expected, strings.Repeat(string(rune('a'+index)), size))
-		requireNoError(t, syncRecords(log, expected[index]))
+		testkit.RequireNoError(t, syncRecords(log, expected[index]))
 	}
 	reopened, actual, err := replayLog(t, vfs.Default, directory, 0)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if !slices.Equal(actual, expected) || reopened.GetCounter() != meta.DiskCounter(len(expected)) {
 		t.Fatalf("replayed %d records with counter %d, expected %d equal ones", len(actual), reopened.GetCounter(), len(expected))
 	}
@@ -102,14 +96,14 @@ func TestIdleLogDoesNotGrowAndKeepsItsCounter(t *testing.T) {
 		t.Fatal("RemoveBefore accepted a segment that was not synced")
 	}
 	for range 1000 {
-		requireNoError(t, syncRecords(log))
+		testkit.RequireNoError(t, syncRecords(log))
 	}
-	requireNoError(t, log.RemoveBefore(segment))
+	testkit.RequireNoError(t, log.RemoveBefore(segment))
 	if size := len(readFile(t, fs, log.getSegmentPath(segment))); size != firstBlockStart {
 		t.Errorf("segment has %d bytes, expected %d", size, firstBlockStart)
 	}
 	reopened, records, err := replayLog(t, fs, testDirectory, segment)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if len(records) != 0 || reopened.GetCounter() != 1000 || reopened.GetOldestSegment() != segment {
 		t.Errorf("records %q, counter %d, oldest segment %d", records, reopened.GetCounter(), reopened.GetOldestSegment())
 	}
@@ -126,7 +120,7 @@ func TestSyncsDuringASyncShareOneWriteAndCompleteInOrder(t *testing.T) {
 		}
 		return nil
 	})))
-	requireNoError(t, syncRecords(log))
+	testkit.RequireNoError(t, syncRecords(log))
 	isBlocking.Store(true)
 	var order []int
 	var completed sync.WaitGroup
@@ -162,7 +156,7 @@ func TestFirstFailureIsFinal(t *testing.T) {
 			t.Fatalf("operation %d failed, and the next Sync returned %v", failedIndex, err)
 		}
 		_, records, err := replayLog(t, fs, testDirectory, 0)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if len(records) < len(synced) || slices.Contains(records, "late") {
 			t.Fatalf("operation %d failed; replayed %q after syncing %q", failedIndex, records, synced)
 		}
@@ -197,15 +191,15 @@ func TestDamageToSyncedDataIsReported(t *testing.T) {
 				if segment > 0 {
 					log.Rotate()
 				}
-				requireNoError(t, syncRecords(log, fmt.Sprint("first ", segment)))
-				requireNoError(t, syncRecords(log, fmt.Sprint("second ", segment)))
+				testkit.RequireNoError(t, syncRecords(log, fmt.Sprint("first ", segment)))
+				testkit.RequireNoError(t, syncRecords(log, fmt.Sprint("second ", segment)))
 			}
 			if test.hasEmptySync {
-				requireNoError(t, syncRecords(log))
+				testkit.RequireNoError(t, syncRecords(log))
 			}
 			path := log.getSegmentPath(test.segment)
 			if test.damage == nil {
-				requireNoError(t, fs.Remove(path))
+				testkit.RequireNoError(t, fs.Remove(path))
 			} else {
 				writeFile(t, fs, path, test.damage(readFile(t, fs, path)))
 			}
@@ -268,7 +262,7 @@ func runUntilCrash(t *testing.T, random *rand.Rand, fs *vfs.MemFS, model *crashM
 		}
 		return nil
 	})), testDirectory, model.firstSegment)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for remainingOperations = 1 + random.IntN(50); crashed == nil; {
 		segment, segmentStart := uint64(0), 0
 		for range random.IntN(4) {
@@ -279,13 +273,13 @@ func runUntilCrash(t *testing.T, random *rand.Rand, fs *vfs.MemFS, model *crashM
 			model.records = append(model.records, record)
 			log.Append([]byte(record))
 		}
-		requireNoError(t, syncRecords(log))
+		testkit.RequireNoError(t, syncRecords(log))
 		if crashed != nil {
 			break
 		}
 		if segment > 0 && random.IntN(2) == 0 {
 			model.records, model.firstSegment = model.records[segmentStart:], segment
-			requireNoError(t, log.RemoveBefore(segment))
+			testkit.RequireNoError(t, log.RemoveBefore(segment))
 		}
 		model.syncedCount, model.counter = len(model.records), log.GetCounter()
 	}
@@ -298,7 +292,7 @@ func FuzzReplay(f *testing.F) {
 	original := vfs.NewMem()
 	log := openLog(f, original)
 	for _, record := range expected {
-		requireNoError(f, syncRecords(log, record))
+		testkit.RequireNoError(f, syncRecords(log, record))
 	}
 	path := log.getSegmentPath(0)
 	segment := readFile(f, original, path)
@@ -308,7 +302,7 @@ func FuzzReplay(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint16, overwrite uint32) {
 		fs, damaged := vfs.NewMem(), slices.Clone(segment)
 		byteOrder.PutUint32(damaged[int(offset)%(firstBlockStart+200):], overwrite)
-		requireNoError(t, fs.MkdirAll(testDirectory, 0o700))
+		testkit.RequireNoError(t, fs.MkdirAll(testDirectory, 0o700))
 		writeFile(t, fs, path, damaged)
 		_, records, err := replayLog(t, fs, testDirectory, 0)
 		if !slices.Equal(records, expected[:len(records)]) || err == nil && len(records) == 0 {

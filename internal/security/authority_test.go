@@ -8,14 +8,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/tidemark-db/tidemark/internal/testkit"
+)
 
 func requireErrorWith(t *testing.T, err error, expectedText string) {
 	t.Helper()
@@ -34,11 +29,11 @@ func newTestAuthority(t *testing.T) testAuthority {
 	t.Helper()
 	options := IssueOptions{Directory: filepath.Join(t.TempDir(), "certs"), Lifetime: 48 * time.Hour}
 	authority, err := CreateAuthority(options)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	options.Lifetime = time.Hour
-	requireNoError(t, authority.IssueNode([]string{"127.0.0.1", "localhost"}, options))
+	testkit.RequireNoError(t, authority.IssueNode([]string{"127.0.0.1", "localhost"}, options))
 	for role := RoleReader; role <= RoleAdmin; role++ {
-		requireNoError(t, authority.IssueClient(role.String(), role, options))
+		testkit.RequireNoError(t, authority.IssueClient(role.String(), role, options))
 	}
 	return testAuthority{Authority: authority, options: options}
 }
@@ -48,22 +43,22 @@ func (a testAuthority) getPath(name string) string { return filepath.Join(a.opti
 func (a testAuthority) readFile(t *testing.T, name string) string {
 	t.Helper()
 	content, err := os.ReadFile(a.getPath(name))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return string(content)
 }
 
 func (a testAuthority) writeFile(t *testing.T, name, content string) {
 	t.Helper()
-	requireNoError(t, os.WriteFile(a.getPath(name), []byte(content), secretFileMode))
+	testkit.RequireNoError(t, os.WriteFile(a.getPath(name), []byte(content), secretFileMode))
 }
 
 func TestSecretsHavePrivateModes(t *testing.T) {
 	authority := newTestAuthority(t)
 	token, err := CreateToken(authority.options.Directory, "dashboard", RoleReader)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for _, name := range []string{".", "ca.key", "node.key", "client.admin.key", "tokens"} {
 		info, err := os.Stat(authority.getPath(name))
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v", name, info.Mode())
 		}
@@ -86,7 +81,7 @@ func TestIssueOverwritesOnlyOnRequest(t *testing.T) {
 		t.Fatal("a refused command changed a key")
 	}
 	authority.options.ShouldOverwrite = true
-	requireNoError(t, authority.IssueNode([]string{"a"}, authority.options))
+	testkit.RequireNoError(t, authority.IssueNode([]string{"a"}, authority.options))
 	if authority.readFile(t, "node.key") == nodeKey {
 		t.Error("ShouldOverwrite kept the old key")
 	}
@@ -94,9 +89,9 @@ func TestIssueOverwritesOnlyOnRequest(t *testing.T) {
 
 func TestIssueIntoAnotherDirectoryOmitsTheAuthorityKey(t *testing.T) {
 	options := IssueOptions{Directory: t.TempDir(), Lifetime: time.Hour}
-	requireNoError(t, newTestAuthority(t).IssueNode([]string{"eu-1.example.com"}, options))
+	testkit.RequireNoError(t, newTestAuthority(t).IssueNode([]string{"eu-1.example.com"}, options))
 	_, err := NewGuard(Config{CertsDirectory: options.Directory})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if _, err := os.Stat(filepath.Join(options.Directory, "ca.key")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("stat of ca.key returned %v, expected fs.ErrNotExist", err)
 	}
@@ -120,7 +115,7 @@ func TestTokenFileErrors(t *testing.T) {
 	authority := newTestAuthority(t)
 	directory := authority.options.Directory
 	token, err := CreateToken(directory, "dashboard", RoleReader)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	_, err = CreateToken(directory, "dashboard", RoleAdmin)
 	requireErrorWith(t, err, "already exists")
 	_, err = CreateToken(directory, "peer", RoleNode)

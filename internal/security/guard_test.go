@@ -19,6 +19,8 @@ import (
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 var okHandler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
@@ -26,14 +28,14 @@ var okHandler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 func (a testAuthority) newGuard(t *testing.T) *Guard {
 	t.Helper()
 	guard, err := NewGuard(Config{CertsDirectory: a.options.Directory})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return guard
 }
 
 func (a testAuthority) loadClient(t *testing.T, name string) *tls.Config {
 	t.Helper()
 	config, err := LoadClientTLS(a.options.Directory, name)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	config.ServerName = "localhost"
 	return config
 }
@@ -48,7 +50,7 @@ func expireCredentials(guard *Guard) {
 func listenOnLoopback(t *testing.T) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -58,10 +60,10 @@ func performHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (*tl
 	t.Helper()
 	listener := listenOnLoopback(t)
 	clientConn, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer clientConn.Close()
 	serverConn, err := listener.Accept()
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer serverConn.Close()
 	server, serverErr := tls.Server(serverConn, serverConfig), make(chan error, 1)
 	go func() { serverErr <- server.Handshake() }()
@@ -79,16 +81,16 @@ func TestNewGuardRefusesUnsafeSettings(t *testing.T) {
 		_, err := NewGuard(Config{ListenAddresses: []string{"127.0.0.1:1", address}})
 		requireErrorWith(t, err, "--insecure")
 		_, err = NewGuard(Config{ListenAddresses: []string{address}, IsInsecure: true})
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 	}
 	authority := newTestAuthority(t)
 	config := Config{CertsDirectory: authority.options.Directory}
-	requireNoError(t, os.Chmod(authority.getPath("node.key"), 0o644))
+	testkit.RequireNoError(t, os.Chmod(authority.getPath("node.key"), 0o644))
 	_, err := NewGuard(config)
 	requireErrorWith(t, err, "chmod 600")
 
-	requireNoError(t, os.Rename(authority.getPath("client.admin.key"), authority.getPath("node.key")))
-	requireNoError(t, os.Rename(authority.getPath("client.admin.crt"), authority.getPath("node.crt")))
+	testkit.RequireNoError(t, os.Rename(authority.getPath("client.admin.key"), authority.getPath("node.key")))
+	testkit.RequireNoError(t, os.Rename(authority.getPath("client.admin.crt"), authority.getPath("node.crt")))
 	_, err = NewGuard(config)
 	requireErrorWith(t, err, "expected node")
 }
@@ -101,11 +103,11 @@ func TestOnlyNodesOfTheClusterArePeers(t *testing.T) {
 		t.Fatalf("a node was refused: %v", err)
 	}
 	// Neither the name "node" nor the unit "node" on a client certificate grants the role.
-	requireNoError(t, authority.IssueClient("node", RoleAdmin, authority.options))
-	requireNoError(t, authority.issueLeaf("client.unit", newLeafTemplate("unit", RoleNode), authority.options))
+	testkit.RequireNoError(t, authority.IssueClient("node", RoleAdmin, authority.options))
+	testkit.RequireNoError(t, authority.issueLeaf("client.unit", newLeafTemplate("unit", RoleNode), authority.options))
 	for _, name := range []string{"", "reader", "admin", "node", "unit"} {
 		state, err := performHandshake(t, guard.NewServerTLSConfig(), authority.loadClient(t, name))
-		if requireNoError(t, err); guard.AuthorizePeer(state) == nil {
+		if testkit.RequireNoError(t, err); guard.AuthorizePeer(state) == nil {
 			t.Errorf("client %q was accepted as a peer", name)
 		}
 	}
@@ -114,7 +116,7 @@ func TestOnlyNodesOfTheClusterArePeers(t *testing.T) {
 	}
 
 	clientPair, err := loadKeyPair(authority.getPath("client.admin.crt"), authority.getPath("client.admin.key"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	_, err = performHandshake(t, &tls.Config{Certificates: []tls.Certificate{clientPair}}, guard.NewPeerTLSConfig())
 	requireErrorWith(t, err, "expected node")
 
@@ -137,7 +139,7 @@ func TestReloadReplacesTheAuthority(t *testing.T) {
 	expireCredentials(guard)
 	for _, clientConfig := range []*tls.Config{next.loadClient(t, "reader"), peerConfig} {
 		_, err := performHandshake(t, serverConfig, clientConfig)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 	}
 	previousClient.RootCAs = next.loadClient(t, "").RootCAs
 	_, err := performHandshake(t, serverConfig, previousClient)
@@ -147,15 +149,15 @@ func TestReloadReplacesTheAuthority(t *testing.T) {
 func TestBrokenCertificateDoesNotDelayRevocation(t *testing.T) {
 	authority := newTestAuthority(t)
 	token, err := CreateToken(authority.options.Directory, "importer", RoleWriter)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	var log bytes.Buffer
 	guard, err := NewGuard(Config{CertsDirectory: authority.options.Directory, Logger: slog.New(slog.NewTextHandler(&log, nil))})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if canWrite, refusal := guard.AuthorizeClient(nil, token); !canWrite || refusal != nil {
 		t.Fatalf("the token was refused: %v", refusal)
 	}
 	authority.writeFile(t, "node.crt", "half a file")
-	requireNoError(t, RevokeToken(authority.options.Directory, "importer"))
+	testkit.RequireNoError(t, RevokeToken(authority.options.Directory, "importer"))
 	for range 2 {
 		expireCredentials(guard)
 		if _, refusal := guard.AuthorizeClient(nil, token); refusal == nil || strings.Contains(refusal.Message, token) {
@@ -163,7 +165,7 @@ func TestBrokenCertificateDoesNotDelayRevocation(t *testing.T) {
 		}
 	}
 	_, err = performHandshake(t, guard.NewServerTLSConfig(), authority.loadClient(t, "reader"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if strings.Count(log.String(), "keeping the previous certificates") != 1 {
 		t.Errorf("expected one warning, got %q", log.String())
 	}
@@ -172,7 +174,7 @@ func TestBrokenCertificateDoesNotDelayRevocation(t *testing.T) {
 func TestHTTPPolicy(t *testing.T) {
 	authority := newTestAuthority(t)
 	token, err := CreateToken(authority.options.Directory, "importer", RoleWriter)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	guard := authority.newGuard(t)
 	handler := guard.WrapHandler(Policy{"/open/": RoleAnonymous, "/get": RoleReader, "/put": RoleWriter, "/admin/": RoleAdmin}, okHandler)
 	for _, test := range []struct {
@@ -194,7 +196,7 @@ func TestHTTPPolicy(t *testing.T) {
 	} {
 		request := httptest.NewRequest(http.MethodGet, test.path, nil)
 		request.TLS, err = performHandshake(t, guard.NewServerTLSConfig(), authority.loadClient(t, test.clientName))
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if request.Header.Set("Authorization", test.authorization); test.authorization == "basic" {
 			request.SetBasicAuth("anyone", token)
 		}
@@ -207,7 +209,7 @@ func TestHTTPPolicy(t *testing.T) {
 
 func TestOriginCheck(t *testing.T) {
 	guard, err := NewGuard(Config{AdvertiseAddress: "laptop.test:7400"})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	handler := guard.WrapHandler(nil, okHandler)
 	for _, test := range []struct {
 		url, origin, site, destination string
@@ -238,7 +240,7 @@ func TestOriginCheck(t *testing.T) {
 func TestGRPCPolicy(t *testing.T) {
 	authority := newTestAuthority(t)
 	token, err := CreateToken(authority.options.Directory, "operator", RoleAdmin)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	guard := authority.newGuard(t)
 	servicePolicy := Policy{"/grpc.health.v1.Health/": RoleAdmin, healthv1.Health_Check_FullMethodName: RoleReader}
 	for _, test := range []struct {
@@ -257,7 +259,7 @@ func TestGRPCPolicy(t *testing.T) {
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(credentials.NewTLS(authority.loadClient(t, test.clientName))))
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
 
 		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+test.token)

@@ -7,22 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
-// steppedSource advances its monotonic clock by one second at each reading.
-type steppedSource struct {
-	hlc.Source
-	now hlc.Instant
-}
-
-func (s *steppedSource) ReadMonotonic() hlc.Instant {
-	s.now = s.now.Add(time.Second)
-	return s.now
-}
-
 func TestTrafficCoversRecentIntervals(t *testing.T) {
-	meter := newTrafficMeter(&steppedSource{})
+	meter := newTrafficMeter(&testkit.SteppingSource{Step: time.Second})
 	reads := promauto.With(meter.registry).NewCounterVec(prometheus.CounterOpts{Name: readCountMetric}, []string{"role", "outcome"})
 	reads.WithLabelValues("follower", "ok").Add(1000)
 	meter.writeLatency.Observe(5)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const testTimeout = 20 * time.Second
@@ -91,18 +92,9 @@ func (n *testNode) expectMessage(t *testing.T, expected []byte) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 func sendUntilReceived(t *testing.T, sender, recipient *testNode) {
 	t.Helper()
-	waitUntil(t, "a message arrives", func() bool {
+	testkit.WaitUntil(t, testTimeout, "a message arrives", func() bool {
 		sender.Send(recipient.config.NodeID, meta.ChannelRaft, []byte("probe"))
 		return len(recipient.received) > 0
 	})
@@ -121,7 +113,7 @@ func TestMessagesArriveInOrder(t *testing.T) {
 	for _, payload := range payloads {
 		recipient.expectMessage(t, payload)
 	}
-	waitUntil(t, "all bytes are counted", func() bool {
+	testkit.WaitUntil(t, testTimeout, "all bytes are counted", func() bool {
 		return testutil.ToFloat64(sender.metrics.bytes[meta.ChannelRaft]) == float64(totalBytes)
 	})
 
@@ -180,8 +172,8 @@ func TestSlowPeerOverflowsAlone(t *testing.T) {
 	sender.addPeer(slow)
 	sender.addPeer(healthy)
 	sender.Send(2, meta.ChannelRaft, nil)
-	waitUntil(t, "the link is connected", func() bool { return executor.taskCount.Load() == 1 })
-	waitUntil(t, "the backlog overflows", func() bool {
+	testkit.WaitUntil(t, testTimeout, "the link is connected", func() bool { return executor.taskCount.Load() == 1 })
+	testkit.WaitUntil(t, testTimeout, "the backlog overflows", func() bool {
 		for range 16 {
 			sender.Send(2, meta.ChannelRaft, make([]byte, messageBytes))
 		}
@@ -202,7 +194,7 @@ func TestIdleConnectionCloses(t *testing.T) {
 	sender.Send(2, meta.ChannelRaft, []byte("first"))
 	recipient.expectMessage(t, []byte("first"))
 	idle := &sender.findPeer(2).links[meta.ChannelRaft]
-	waitUntil(t, "the link is closed", func() bool {
+	testkit.WaitUntil(t, testTimeout, "the link is closed", func() bool {
 		idle.mutex.Lock()
 		defer idle.mutex.Unlock()
 		return idle.conn == nil
@@ -230,7 +222,7 @@ func TestDropConnectionsReconnects(t *testing.T) {
 	sendUntilReceived(t, sender, recipient)
 	acceptCount := recipient.acceptCount.Load()
 	recipient.DropConnections()
-	waitUntil(t, "the sender reconnects", func() bool {
+	testkit.WaitUntil(t, testTimeout, "the sender reconnects", func() bool {
 		sender.Send(2, meta.ChannelRaft, nil)
 		return recipient.acceptCount.Load() > acceptCount
 	})
