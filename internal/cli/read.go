@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -170,77 +168,4 @@ func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) e
 		}
 		request = &tidemarkv1.ScanRequest{Cursor: response.GetCursor(), Options: &tidemarkv1.ReadOptions{Route: request.GetOptions().GetRoute()}}
 	}
-}
-
-// readPage is the response to a get, or to one page of a scan.
-type readPage interface {
-	GetReadTimestamp() int64
-	GetItems() []*tidemarkv1.Item
-	GetServedBy() []*tidemarkv1.ServedBy
-}
-
-// readPrinter streams the pages of a read as text, or collects them into one JSON object.
-type readPrinter struct {
-	outputFlags
-	command   *cobra.Command
-	startedAt time.Time
-	view      readView
-}
-
-func newReadPrinter(command *cobra.Command, flags outputFlags) *readPrinter {
-	return &readPrinter{outputFlags: flags, command: command, startedAt: time.Now(), view: readView{Items: []itemView{}}}
-}
-
-func (p *readPrinter) addPage(page readPage) error {
-	p.view.ReadTimestamp = page.GetReadTimestamp()
-	for _, replica := range page.GetServedBy() {
-		// A range that spans two pages is the last of one and the first of the next.
-		if view := newServedByView(replica); len(p.view.ServedBy) == 0 || p.view.ServedBy[len(p.view.ServedBy)-1] != view {
-			p.view.ServedBy = append(p.view.ServedBy, view)
-		}
-	}
-	rows := bufio.NewWriter(p.command.OutOrStdout())
-	for _, item := range page.GetItems() {
-		if !p.isJSON {
-			fmt.Fprintf(rows, "%s\t%s\n", p.encoding.formatText(item.GetKey()), p.encoding.formatText(item.GetValue()))
-			continue
-		}
-		view, err := newItemView(item, p.encoding)
-		if err != nil {
-			return err
-		}
-		p.view.Items = append(p.view.Items, view)
-	}
-	return rows.Flush()
-}
-
-func (p *readPrinter) printSummary(quantity, cursor string) error {
-	if p.isJSON {
-		p.view.Cursor = cursor
-		return printJSON(p.command.OutOrStdout(), p.view)
-	}
-	err := printLine(p.command.ErrOrStderr(), "%s at %s from %s in %s", quantity,
-		formatTimestamp(p.view.ReadTimestamp), describeReplicas(p.view.ServedBy), formatDuration(time.Since(p.startedAt)))
-	if err == nil && cursor != "" {
-		err = printLine(p.command.ErrOrStderr(), "More rows may follow: tidemark scan --cursor %s", cursor)
-	}
-	return err
-}
-
-// describeReplicas names the nodes that answered, or counts them if they are many.
-func describeReplicas(replicas []servedByView) string {
-	const maxNamedNodes = 3
-	var descriptions []string
-	followerCount := 0
-	for _, replica := range replicas {
-		descriptions = append(descriptions, fmt.Sprintf("node %d (%s in %s)", replica.NodeID, replica.Role, replica.Region))
-		if replica.Role == string(client.RoleFollower) {
-			followerCount++
-		}
-	}
-	slices.Sort(descriptions)
-	if descriptions = slices.Compact(descriptions); len(descriptions) > 0 && len(descriptions) <= maxNamedNodes {
-		return strings.Join(descriptions, ", ")
-	}
-	return formatQuantity(followerCount, "follower") + " and " + formatQuantity(len(replicas)-followerCount, "leaseholder")
 }

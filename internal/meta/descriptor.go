@@ -1,45 +1,10 @@
 package meta
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
-
-// Span is the key interval [Start, End). An empty End means the end of the keyspace.
-type Span struct {
-	Start, End []byte
-}
-
-// NewPrefixSpan returns the span of the keys that have prefix. It does not alias prefix.
-func NewPrefixSpan(prefix []byte) Span {
-	end := bytes.Clone(prefix)
-	for len(end) > 0 && end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	if len(end) > 0 {
-		end[len(end)-1]++
-	}
-	return Span{Start: bytes.Clone(prefix), End: end}
-}
-
-// ContainsKey reports whether key is in the span.
-func (s Span) ContainsKey(key []byte) bool {
-	return bytes.Compare(key, s.Start) >= 0 && s.EndsAfter(key)
-}
-
-// EndsAfter reports whether key is below the span's end.
-func (s Span) EndsAfter(key []byte) bool { return len(s.End) == 0 || bytes.Compare(key, s.End) < 0 }
-
-// ContainsSpan reports whether every key of other is in the span.
-func (s Span) ContainsSpan(other Span) bool {
-	return s.ContainsKey(other.Start) &&
-		(len(s.End) == 0 || len(other.End) != 0 && bytes.Compare(other.End, s.End) <= 0)
-}
-
-// Overlaps reports whether the spans share a key.
-func (s Span) Overlaps(other Span) bool { return s.EndsAfter(other.Start) && other.EndsAfter(s.Start) }
 
 // Replica is one member of a range.
 type Replica struct {
@@ -166,12 +131,6 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 		}
 	}
 	return d
-}
-
-// copySpan puts both keys in one allocation, so that checking a key against them costs one cache miss.
-func copySpan(start, end []byte) Span {
-	keys := append(append(make([]byte, 0, len(start)+len(end)), start...), end...)
-	return Span{Start: keys[:len(start):len(start)], End: keys[len(start):]}
 }
 
 // RangeInfo is a descriptor with a hint of its leaseholder. Of two values for one range, the higher

@@ -89,11 +89,6 @@ func (g *Group) CommitEntry(id EntryID, informer meta.ReplicaID) bool {
 	return true
 }
 
-// HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.
-func (g *Group) HasPendingConfigChange() bool {
-	return min(g.configIndex, g.lastIndex) > g.state.AppliedIndex
-}
-
 // GetRole returns the current term, and whether this replica leads it.
 func (g *Group) GetRole() (term meta.Term, isLeader bool) {
 	if g.node == nil {
@@ -181,41 +176,6 @@ func DecodeEntry(entry *raftpb.Entry, command *Command) error {
 	return command.Decode(change.Context)
 }
 
-// ApplyDescriptor tells Raft that the applied descriptor has replaced previous, by a replica change.
-func (g *Group) ApplyDescriptor(previous *meta.Descriptor) {
-	if g.node != nil {
-		g.node.ApplyConfChange(describeChange(previous, g.state.Descriptor))
-	}
-}
-
-// describeChange returns the difference between the replicas of two descriptors.
-func describeChange(previous, next *meta.Descriptor) raftpb.ConfChangeV2 {
-	var change raftpb.ConfChangeV2
-	addChange := func(changeType raftpb.ConfChangeType, id meta.ReplicaID) {
-		change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: changeType, NodeID: uint64(id)})
-	}
-	if previous.IsJoint() {
-		return change // An empty change leaves the joint configuration.
-	}
-	for _, member := range next.Replicas {
-		if old, existed := previous.FindReplica(member.ID); !existed || member.IsLearner && !old.IsLearner {
-			addChange(raftpb.ConfChangeAddLearnerNode, member.ID)
-		} else if old.IsLearner && !member.IsLearner {
-			addChange(raftpb.ConfChangeAddNode, member.ID)
-		}
-	}
-	for _, member := range previous.Replicas {
-		if next.HasRemoved(member.ID) {
-			addChange(raftpb.ConfChangeRemoveNode, member.ID)
-		}
-	}
-	if next.IsJoint() {
-		change.Transition = raftpb.ConfChangeTransitionJointExplicit
-		addChange(raftpb.ConfChangeAddLearnerNode, next.Outgoing)
-	}
-	return change
-}
-
 // Campaign starts an election with a pre-vote, which cannot disturb a leader that others follow.
 func (g *Group) Campaign() { _ = g.getNode().Campaign() }
 
@@ -248,49 +208,4 @@ func (g *Group) AcknowledgeApplied(follower meta.ReplicaID, applied meta.LogInde
 // FinishSnapshot lets the leader probe a follower again, after a snapshot has succeeded or failed.
 func (g *Group) FinishSnapshot(follower meta.ReplicaID) {
 	g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)
-}
-
-// DescribeSnapshot returns the Raft metadata of a snapshot of state.
-func DescribeSnapshot(state *State) raftpb.SnapshotMetadata {
-	metadata := raftpb.SnapshotMetadata{Index: uint64(state.AppliedIndex), Term: uint64(state.AppliedTerm)}
-	config, descriptor := &metadata.ConfState, state.Descriptor
-	for _, member := range descriptor.Replicas {
-		switch id := uint64(member.ID); {
-		case member.IsLearner:
-			config.Learners = append(config.Learners, id)
-		case member.ID == descriptor.Outgoing:
-			config.LearnersNext = append(config.LearnersNext, id)
-		default:
-			config.Voters = append(config.Voters, id)
-		}
-		if descriptor.IsJoint() && !member.IsLearner && member.ID != descriptor.Incoming {
-			config.VotersOutgoing = append(config.VotersOutgoing, uint64(member.ID))
-		}
-	}
-	return metadata
-}
-
-// groupStorage is a Group as raft.Storage.
-type groupStorage Group
-
-func (s *groupStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
-	return s.hardState, DescribeSnapshot(s.state).ConfState, nil
-}
-
-func (s *groupStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
-	return s.Log.getSlice(meta.LogIndex(low), meta.LogIndex(high), maxBytes)
-}
-
-func (s *groupStorage) Term(index uint64) (uint64, error) {
-	term, err := s.Log.getTerm(meta.LogIndex(index))
-	return uint64(term), err
-}
-
-func (s *groupStorage) LastIndex() (uint64, error) { return uint64(s.Log.GetLastIndex()), nil }
-
-func (s *groupStorage) FirstIndex() (uint64, error) { return uint64(s.Log.compactedIndex) + 1, nil }
-
-// Snapshot returns no data. The store answers the resulting message by streaming the current state.
-func (s *groupStorage) Snapshot() (raftpb.Snapshot, error) {
-	return raftpb.Snapshot{Metadata: DescribeSnapshot(s.state)}, nil
 }

@@ -5,7 +5,7 @@ var regressionMutations = []Mutation{
 	newMutation("A leader offers a snapshot forever to a follower that does not need it", inPackage("sim", "TestFollowerThatNeedsNoSnapshotCountsForTheQuorum"),
 		edit("store/messaging.go", "r.group.AcknowledgeApplied(sender.ID, e.applied)", "")),
 	newMutation("The lost acknowledgement of an early commit is never repeated", inPackage("sim", "TestReplicasConvergeAfterLossWithoutAnotherWrite"),
-		edit("store/leadership.go", "min(follower.Applied, r.state.AppliedIndex) >=", "follower.Applied >=")),
+		edit("store/replication.go", "min(follower.Applied, r.state.AppliedIndex) >=", "follower.Applied >=")),
 	newMutation("A node uses new promises between a fatal error and its exit", inPackage("sim", "TestFailedNodeUsesNoFurtherPromise"),
 		edit("store/closing.go", "s.err != nil || update.Epoch == 0", "update.Epoch == 0")),
 	newMutation("A node that gets no heartbeat replies keeps leases that it cannot use", inPackage("sim", "TestLeaseholderThatGetsNoHeartbeatRepliesLosesItsLease"),
