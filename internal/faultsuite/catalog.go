@@ -45,7 +45,7 @@ var (
 		s.blockTraffic([]*process{victim}, []*process{other})
 	}}
 	faultBlockOneWay = fault{name: "partition one way", isTolerated: true, inject: func(s *session, victim *process) {
-		others, isOutgoing := listIDs(subtractNodes(s.listMembers(), victim)), s.random.IntN(2) == 0
+		others, isOutgoing := listIDs(s.listOtherNodes(victim)), s.random.IntN(2) == 0
 		s.impairNode(victim, func(next *faults.Faults) {
 			if isOutgoing {
 				next.BlockedOutgoing = others
@@ -61,7 +61,7 @@ var (
 			victim = drawElement(s.random, subtractNodes(s.listMembers(), leader))
 		}
 		s.linkedPair = [2]meta.NodeID{victim.GetNode().ID, leader.GetNode().ID}
-		s.blockTraffic([]*process{victim}, subtractNodes(s.listMembers(), victim, leader))
+		s.blockTraffic([]*process{victim}, s.listOtherNodes(victim, leader))
 	}}
 	faultBlockSystemQuorum = fault{name: "partition the system group's quorum", needsSystemGroup: true, inject: func(s *session, _ *process) {
 		members := s.readSystemGroup().members

@@ -54,10 +54,13 @@ func (s *session) blockTraffic(nodes, others []*process) {
 
 // isolateNodes leaves nodes connected only to each other and to clients.
 func (s *session) isolateNodes(nodes ...*process) {
-	s.blockTraffic(nodes, subtractNodes(filterNodes(s.cluster.ListProcesses(), s.mayRun), nodes...))
+	s.blockTraffic(nodes, s.listOtherNodes(nodes...))
 }
 
-func (s *session) mayRun(node *process) bool { return node.IsRunning() || !s.isRetired(node) }
+// listOtherNodes includes the nodes that are being decommissioned, which still vote.
+func (s *session) listOtherNodes(excluded ...*process) []*process {
+	return filterNodes(subtractNodes(s.cluster.ListProcesses(), excluded...), func(node *process) bool { return node.IsRunning() || !s.isRetired(node) })
+}
 
 func (s *session) killNodes(nodes ...*process) {
 	s.logger.Printf("kill %s", formatNodes(nodes...))
