@@ -1,0 +1,119 @@
+# Fault tests on real processes
+
+The simulation runs the protocol, but not the client, the Go scheduler, Pebble or sockets. `go run ./benchmarks/faults` covers those.
+All figures are from 8-core AMD EPYC virtual machines with 32 GB, with all nodes and the generator on one machine, often beside a second run.
+Unless stated: 9 nodes, 100 ranges, round trips of 66, 64 and 146 ms, clock offsets within 100 ms, 2,000 reads/s and 300 writes/s of every kind.
+
+No run found a wrong answer. Everything below is about availability.
+
+## Design
+
+- **Progress is checked per replica, reads first.** Each healthy node must serve a 3 s read of every replica with route `local`, and only then
+  is each range written. In the other order, the write would wake a follower that had stalled.
+- **The probe write is a put with a false condition.** Conditions are evaluated at apply, so `condition_failed` proves a commit. A real put
+  would show up in the workload's scans, and a delete would pass on a full disk.
+- **Faults are drawn without replacement,** so a five-minute run has each of the 18 kinds about three times. A third of the steps add a second fault.
+- **One history per five minutes.** It is checked and replaced, which keeps a run at about 260 MB. The cost: a round trusts the state that it starts from.
+- **The bounds (30 s, and 3 minutes where replicas move) tell stuck from slow,** and hold on two cores. The measured times are printed.
+
+## Results
+
+| Random faults | Faults | Transfers, splits | Reads and writes checked | Slowest return of all reads, of all writes |
+|---|---|---|---|---|
+| 12 minutes, seed 2 | 153 | 1,245, 174 | 1.40 M, 297,000 | 5.6 s, 6.1 s |
+| 12 minutes, seed 4 | 156 | 1,224, 167 | 1.42 M, 300,000 | 8.1 s, 8.6 s |
+| 10 minutes, three nodes | 131 | 939, 138 | 1.18 M, 247,000 | 7.5 s, 7.9 s |
+| 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
+
+Five other runs failed a progress check; see [Where the suite was wrong](#where-the-suite-was-wrong).
+
+| Scenario | Result |
+|---|---|
+| Idle messages per second, 1,000 against 100,000 ranges | 411/434, 411/416, 412/433 and 415/443 |
+| A write held for 10 s | Every replica of the other 99 ranges served every read. The held range refused 93 of 93 |
+| Leaseholder killed, paused, restarted with an old clock, or stalled | 3.5 s later the other replicas served, and all ranges had committed a write by 3.9 s |
+| Leaseholder that reaches only the system leader | Its followers served at 3.5 s. Writes resumed after 8.4 s, so some timed out |
+| 782 transfers in 20 s; 50 dropped connections in 10 s; a follower with delayed apply | No failed request. Follower hits: 99.2%, 99.6%, 95.9% |
+| All nodes killed, under load and idle | All replicas served 1.6 and 1.3 s after the restart, before any write to the idle ranges |
+| System leader killed, paused, stalled | No other epoch ended, and no read failed. Longest write: 3.3, 3.4, 4.6 s |
+| System quorum killed, or partitioned, for 10 s | Everything served 1.5 and 1.2 s after its return |
+| Cut-off region | Bounded reads and scans within 13 ms; refusals within 765 ms |
+| 9 to 18 nodes and back, 1,000 ranges | Within 5% of even after 8.9 s; removed after 5.3 s, within 3%. No failed request |
+| Rolling restart, 1,000 ranges, 10,000 reads/s | No failed request. Running followers served 100.000% of their reads |
+| The same with 30 nodes, 16,700 ranges, 2.7 M keys | No failed request, 99.984%. At 25,000 reads/s and 2,000 writes/s: a quarter of the `slice` load, for 8 cores |
+| A node destroyed, `--dead-node-timeout 10s` | Three replicas, one per region, after 10.9 s, serving without a write |
+| Empty or old disk; system leader or not; 9 or 3 nodes | New ID, all ranges writable within 3.8 s, fully replicated 2.4 s later at most |
+| The same with a second replica down, and writes that the third lacks | Nothing lost. Writable 3.7 to 9.0 s after the second replica's restart |
+| One node, or one region, joined by two more regions | A replica in each region after 1.5 and 1.6 s. No failed request |
+| Lease preference | In effect after 1.7 s, and 7.9 s after the region's outage ended |
+| Appends at a split size of 1 MiB; a hot range | 10 ranges became 43, the largest 0.64 MiB; split after 4.7 s |
+| A paged scan with a 5 s retention | Nine complete pages, then `history_collected` |
+| One inverted byte in a table, the log or the system log | The node stopped within 2 s and named the file. Nothing wrong was served |
+
+The rolling restart counts the reads that reach a follower between its being ready and being told to stop. Clients saw 93.6% and 96.5%, which includes the replica that was down.
+
+**Retention.** Three nodes took 2,000 overwrites and deletes a second for 30 minutes, with a 1-minute retention and `--memory 256MiB`. No request failed.
+The figures are MiB for all three. The log is a sawtooth with a period of four minutes.
+
+| Minutes | 0 to 7.5 | to 15 | to 22.5 | to 30 |
+|---|---|---|---|---|
+| Peak disk | 516 | 515 | 542 | 494 |
+| Peak resident | 884 | 914 | 921 | 929 |
+
+So each node is a fifth above its `--memory` at that setting, and the last 15 minutes added 2%.
+
+**Overload.** Three nodes with one thread and 1 GiB each; three runs. No epoch ended, and no request failed afterwards.
+
+| Per second | Capacity | Offered | Served | Time to `overloaded`, p99 | Peak memory | Closed timestamp lag, p99 |
+|---|---|---|---|---|---|---|
+| Scans of 1,000 rows | 6,200 to 6,600 | 31,000 to 33,000 | 6,100 to 6,400 | 30 to 85 ms | 93 MiB | 1 s |
+| Writes of 1 KiB | 30,000 to 31,000 | 149,000 to 155,000 | 19,000 to 21,000 | 268 to 285 ms | 951 MiB | 2 to 3 s |
+| 400 stuck clients per node | | | | | 463 MiB | 350 ms |
+
+Most refusals of scans come from the Go client's own limit. The write row is close to its bounds of 1 GiB and 3 s.
+
+## What the suite found
+
+| Found by | Problem | Change | Effect |
+|---|---|---|---|
+| `cut-off-region` | A gateway had to find each remote replica silent by itself | Calls end after 750 ms while its node has no liveness | 2.29 s to 0.77 s |
+| `restart-all` | A strong read of several ranges failed with `timestamp_refused`: just after a restart, one leaseholder's timestamp is beyond another's clock bound. So did reads at a leaseholder whose clock had stepped back | The client retries a timestamp that it knows to be valid | 71 failed reads to none |
+| `lost-disks` | A replica without a quorum waited out a backoff of up to 6 s after the quorum had returned | It campaigns at once | 6.2 to 8.0 s became 3.2 to 3.8 s in three of four cases with nine nodes |
+| `idle-messages` | 487 against 580. The range count was not the cause. Nodes that start together heartbeat in the same ticks, and each entry of the system group cost 24 messages | Followers get no appends without entries, so an entry costs 8 | 160 fewer messages a second; the difference is 1 to 7% |
+| `overload` | Scans: see below | | |
+| `overload` | The write limit assumed intervals of 200 ms, and was lifted after one without a refusal. The queue refilled every second | It uses the elapsed time, and holds for 2 s | 4,000 to 17,000 unknown outcomes to none |
+| `stuck-clients` | HTTP scans starved the store's thread: see below | `budget.Gate` | Lag 10 s to 0.35 s; 5,000 failed requests to none |
+| Restarts | A killed node's port was taken by an outgoing connection, where the kernel's ephemeral ports start at 16384 | Local clusters stay below them | |
+
+**Scans under overload** took three steps. The first guess was that the node queued too much, since a memory budget admits seconds of work.
+
+| Step | Served of capacity | Time to `overloaded`, p50 and p99 |
+|---|---|---|
+| At first | 62% | 169 ms, 1.9 s |
+| The node refuses large reads by their expected wait | 32 to 43% | 1.0 s, 3.5 to 4.6 s |
+| The client lowers its number of concurrent scans after a refusal | 67% | 10 ms, 3.3 s |
+| That number also has a fixed maximum | 92 to 99% | 0.2 to 0.6 ms, 25 to 85 ms |
+
+Refusing earlier made it worse by itself. A scan fails if any of its ten ranges does, so the nodes read the other nine in vain, and the client held 5 GB of such rows and garbage.
+It is still needed as the client's signal. The fixed maximum covers the third of a second before the first refusal comes back.
+The rows are single runs on different machines and commits, and capacity varied from 2,600 to 6,600 among them.
+
+**Starvation.** With 200 HTTP clients scanning on one thread, `/metrics` did not answer within 5 s. A semaphore around large reads and their encoding was not enough:
+the node still went 3 s without a heartbeat. Our explanation: each release puts the next waiter on the processor's local run queue, which therefore never empties,
+and Go then takes from the global queue, where goroutines woken by the network wait, once in 61 time slices. A `runtime.Gosched` after each wait ended the stalls.
+
+## Where the suite was wrong
+
+- Three random runs failed when a leaseholder reached only the system leader. If that leader is also one of the range's followers, the two are a majority, and rightly keep the lease.
+  The third replica has then lost one link, and serves nothing newer until it returns. The suite now exempts that replica for those ranges only, and still demands that they commit writes.
+- One run failed in the same way during a decommission, because the partition left out the node that was leaving. It now includes that node.
+- One run failed because the probe read the directory from a partitioned system member, which clients can still reach. It now asks a healthy member.
+- These three causes are inferred from the schedules, the regions and the logs. The clusters were not inspected while they failed.
+- `stuck-clients` first opened its connections over 100 s, so few were stuck at once, and it passed. Opening all of them first exposed the starvation.
+
+## Not fixed
+
+- A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. The leaseholder cannot tell that case from a follower that nobody reaches.
+- After a leaseholder is cut off from its followers only, writes wait 8.4 s: detection and election, 2.5 s for its report, and a full TTL.
+- With one replica gone for good and a second restarting, a range or two can wait 5 s more, because both survivors give the former holder a head start.
+- The generator runs on the nodes' machine, `disk_full` fails no file write, and a kill keeps the page cache. Power loss needs separate machines.
