@@ -20,7 +20,7 @@ const (
 // GetStatus costs O(peers + replicas with unfinished work). A follower at rest has the lag of the stream that it follows.
 func (s *Store) GetStatus() Status {
 	s.readClock()
-	status, wall := s.counts, s.deps.Time.ReadWall()
+	status := s.counts
 	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.admission.pendingBytes.Load()
 	status.IsVerified, status.IsClockHealthy = s.health.isVerified(), s.health.isClockHealthy
 	status.Cache = s.data.GetCacheStats()
@@ -33,7 +33,7 @@ func (s *Store) GetStatus() Status {
 		if !r.isServing() && (r.followed == nil || !r.followed.isServing) {
 			status.UnservedCount++
 		}
-		lag := max(wall.Sub(r.getClosed()), 0)
+		lag := s.measureLag(r.getClosed())
 		if lag > healthyLag {
 			lagging = append(lagging, r)
 		}
@@ -54,7 +54,7 @@ func (s *Store) GetStatus() Status {
 			status.LivePeerCount += getDelta(false, p.isLive)
 		}
 		if restingCount := p.followerCount - activeCounts[p]; restingCount > 0 {
-			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: max(wall.Sub(p.stream.GetClosed()), 0), ReplicaCount: restingCount})
+			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: s.measureLag(p.stream.GetClosed()), ReplicaCount: restingCount})
 		}
 	}
 	slices.SortFunc(lagging, func(a, b *localReplica) int { return cmp.Compare(a.getClosed(), b.getClosed()) })
@@ -62,6 +62,14 @@ func (s *Store) GetStatus() Status {
 		status.LaggingRanges = append(status.LaggingRanges, r.getStatus())
 	}
 	return status
+}
+
+// measureLag counts from the store's start for a replica that has closed nothing yet.
+func (s *Store) measureLag(closed hlc.Timestamp) time.Duration {
+	if closed == 0 {
+		return s.now.Sub(s.health.openedAt)
+	}
+	return max(s.deps.Time.ReadWall().Sub(closed), 0)
 }
 
 // listActiveReplicas returns the readable replicas that have a timer or are in the pipeline's queue.
@@ -120,7 +128,7 @@ func (r *localReplica) getStatus() ReplicaStatus {
 	}
 	status.Term, status.IsLeader = r.group.GetRole()
 	status.AnnouncedIndex, _ = r.history.GetAnnouncedIndex()
-	status.Lag = max(r.store.deps.Time.ReadWall().Sub(status.ClosedTimestamp), 0)
+	status.Lag = r.store.measureLag(status.ClosedTimestamp)
 	status.Cause, status.Explanation = r.explainLag(status.Lag)
 	return status
 }
