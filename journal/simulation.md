@@ -31,7 +31,7 @@ leadership. This was not compared with using all faults always.
 
 ## Bugs
 
-Frequencies are failing seeds out of those run when the bug was found. One bug gave wrong answers (4), one acknowledged too early (9), and one lost data (13).
+Frequencies are failing seeds out of those run when the bug was found. One bug gave wrong answers (4), one acknowledged too early (9), and two lost data or a copy of it (13, 21).
 
 | | Bug | Found by | Fix |
 |---|---|---|---|
@@ -52,9 +52,11 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 15 | Raft adopted a snapshot's configuration while an older change was waiting for its sync, and then applied that on top | Panic, 2 of 30,000 | Refuse the snapshot meanwhile |
 | 16 | A demoted voter with the longest log refused every candidate and could not campaign, and the others did not know that the demotion was committed | Progress, 2 of 100,000 | A refused pre-vote carries the applied index and term |
 | 17 | An old disk that ran cut off kept syncing for heartbeats, passed its recorded counter, and was accepted after the next restart | Old disk check, 1 of 100,000 | One sync per process until a heartbeat applies. As many restarts as missing syncs would still pass |
-| 18 | System group: as 10 | Progress, 1 of 100,000 | Remove first only a voter whose disk is known to be lost |
+| 18 | System group: as 10 | Progress, 1 of 100,000 | Remove first only a voter whose disk is known to be lost; superseded by 20 |
 | 19 | System group: two voters of the same rank split the vote for over a minute | Progress, 1 of 100,000 | Wider jitter after a failed election |
-| 20 | System group: as 7. A restarted voter fell back to a configuration whose other voters had left or been lost | Progress, 1 of 45,000 | **Narrowed, not closed:** the commit index of a change is synced at once. Closing it takes demotion before removal, as for ranges |
+| 20 | System group: as 7. A restarted voter fell back to a configuration whose other voters had left or been lost | Progress, 1 of 45,000; 2 of 150,000 after a first fix | Joint configurations, demotion before removal, and fix 16 |
+| 21 | As 13, by removal: a replica that left the range with a committed split unapplied deleted its copy of the right half | Reasoning, then a scenario | A removal notice names the recent splits. With unapplied entries, other evidence of removal only makes the replica ask for a notice |
+| 22 | As 16, mirrored: a *promoted* replica had the longest log and did not know that it votes, and the leader's disk was lost. Ranges, and the system group after fix 20 | Reasoning, then a scenario | A pre-vote request carries the applied index and term too |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
@@ -63,23 +65,39 @@ bug 10 when the voter was not really dead. A joint configuration survives both, 
 **A wrong proof (13).** The first fix named only the last split. The argument: the entry of a later split carries the earlier one's commit index
 to a majority. But that majority may include a follower that skipped the earlier split by snapshot. 70,000 further seeds passed. Then the simulation
 began to aim faults at the moment after a descriptor changes, and lost a right half again within 30,000. Snapshots now name the last 32 splits.
-One window is known from reasoning only: a replica that is *removed* with the split unapplied also discards its copy of the right half.
-Losing data then takes a right half that stays unserved through a whole replica move, and the loss of the one disk that holds it.
+Removal had the same hole (21), which no random seed has reached: the scenario lost the copy on its first run.
+
+**Narrowing is not fixing (20).** The first fix synced the commit index of a change at once. Both later failures needed no unsynced record:
+the removed voter learned of the commit and deleted itself, the leader's disk was lost, and the other two had never been told.
+The system group now changes all its voters in one joint configuration, which also takes a new group from one voter to three without passing through two.
+The leader counts a change as finished only once a later entry has committed, since that entry carries the commit index to a majority.
+The extra sync is gone. A test loses each disk after each step of a swap, with each node in turn as the only one that the leader still reaches.
+
+**Random loss did not find 22.** 300 seeds with 40% loss around the promotion passed without the fix, so that test was replaced by a scripted one.
 
 ## Failures that changed the simulation
 
+Each was reviewed afterwards by someone who had not made the change. The limits that remain are in docs/guarantees.md.
+
 - *An old disk went undetected and lost a write* (1 of 20,000). One node had been partitioned since before the copy, and the only witness was
   down. The restored node and the lagging one were a majority. Waiting for every voter would prevent that, and would also stop a three-node
-  cluster from restarting with one node down. It stays a documented limit, and the simulation restores a copy only after every node could see it overtaken.
+  cluster from restarting with one node down. The simulation restores a copy only after every node could see it overtaken.
+  **Review:** the test was right and the loss is real; this is a chosen limit. The replacement is weaker than it must be, since it also skips copies that only some nodes saw overtaken.
 - *One fast clock left a range unwritable for 31 minutes* (1 of 40,000). It belonged to the sole voter of a system group that was still forming, which
-  restarted and accepted its own heartbeat before it had heard any other clock. A sole voter that hears nobody cannot tell, so this too is a documented limit.
+  restarted and accepted its own heartbeat before it had heard any other clock. A sole voter that hears nobody cannot tell.
   Runs that demand recovery from one bad clock now wait for three voters.
-- *A replica was still behind after a minute* (3 of 100,000). Its snapshot was advancing, at 200 bytes per round trip. Long runs now use larger chunks.
+  **Review:** a real limit of availability, which only docs/testing.md stated. Other runs still step that clock, under all safety checks.
+- *A replica was still behind after a minute* (3 of 100,000). Its snapshot was advancing, at 200 bytes per round trip. Long runs now use ten times larger chunks.
+  **Review:** the test was wrong: its own parameters made the timeout unreachable. No check or timeout changed, and long runs still send many chunks.
 - *A lost disk stopped a range, or the system group* (2 of 100,000). Each had just grown from two voters to three, and only the lost node knew.
-  Two voters tolerate no loss, so disks are now lost only in a cluster that has had three for a second.
-- *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. A unit test keeps the rule.
+  Disks were then lost only in a cluster that had had three voters for a second.
+  **Review:** right for a range in a two-node cluster, wrong for the system group, which never needed two voters. It also took lost disks, old disks and
+  decommissions out of 30% of the phases without a single bad clock. With fix 20 the wait is gone, and those phases spare only the first member's disk.
+- *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. The check was dropped for a unit test.
+  **Review:** the check was wrong, and its replacement weaker. It is back, on the newest descriptor and lease of all views.
 - *The system group lost its quorum under a lasting fault.* The fault came while the group was still replacing a lost voter, which makes two failures.
-  Recovery now includes the system group's.
+  Recovery now includes the system group's. **Review:** the test was wrong, and the replacement demands more. It now also demands that no change is unfinished.
+- *A decommission was refused*, and for a while the simulated operator accepted that. **Review:** already undone; it asks only for what must succeed, and insists.
 
 ## Mutations
 

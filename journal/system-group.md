@@ -59,7 +59,7 @@ The package's random faults (2,000 seeds) found nothing. The whole-cluster simul
 3. A decommissioned node was removed while it held the right half of a split that the directory had not heard of. A live node must also report an empty store.
 
 A test that wipes one of three real nodes twice in a row found a fourth, in 4 of 15 runs. Promoting the replacement first left four voters, one of them dead, so the quorum
-needed the new node, which was then wiped too. An unresponsive voter is now removed just before its replacement is promoted.
+needed the new node, which was then wiped too. Removing the unresponsive voter first fixed that, and had failures of its own; voters now change in [joint configurations](simulation.md#bugs).
 
 We removed twelve defences one at a time; the tests missed three. Two were gaps in the old-disk tests (in one, a dead leader's messages in flight gave the counter away), now closed.
 The third was a filter that ignored pre-votes while a leader was heard. It was redundant: the log grows every tick, so a voter that has timed out is behind and loses the pre-vote. We deleted it.

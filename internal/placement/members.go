@@ -14,7 +14,7 @@ const maxSystemMembers = 5
 // ChooseSystemMembers returns the sorted nodes that should vote in the system group: five, or
 // three in a cluster of three or four, or one, spread evenly over the regions. It keeps as many
 // of the current voters as it can. current is empty for a new cluster, whose nodes must be
-// marked as live. The caller makes one change at a time, additions first.
+// marked as live.
 func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	var candidates []Node
 	for _, node := range nodes {

@@ -70,10 +70,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, s.AppliedIndex)
 	buffer = wire.AppendInt(buffer, s.AppliedTerm)
 	buffer = wire.AppendInt(buffer, s.LastWrite)
-	buffer = wire.AppendInt(buffer, len(s.RecentSplits))
-	for _, split := range s.RecentSplits {
-		buffer = wire.AppendInt(wire.AppendInt(buffer, split.Index), split.Term)
-	}
+	buffer = AppendEntryIDs(buffer, s.RecentSplits)
 	buffer = wire.AppendInt(buffer, s.CollectionThreshold)
 	return wire.AppendInt(buffer, s.SizeBytes)
 }
@@ -86,13 +83,23 @@ func DecodeState(decoder *wire.Decoder) State {
 		AppliedIndex:        wire.ReadInt[meta.LogIndex](decoder),
 		AppliedTerm:         wire.ReadInt[meta.Term](decoder),
 		LastWrite:           wire.ReadInt[hlc.Timestamp](decoder),
-		RecentSplits:        decodeEntryIDs(decoder),
+		RecentSplits:        DecodeEntryIDs(decoder),
 		CollectionThreshold: wire.ReadInt[hlc.Timestamp](decoder),
 		SizeBytes:           wire.ReadInt[int64](decoder),
 	}
 }
 
-func decodeEntryIDs(decoder *wire.Decoder) (ids []EntryID) {
+// AppendEntryIDs appends the encoding of ids to buffer.
+func AppendEntryIDs(buffer []byte, ids []EntryID) []byte {
+	buffer = wire.AppendInt(buffer, len(ids))
+	for _, id := range ids {
+		buffer = wire.AppendInt(wire.AppendInt(buffer, id.Index), id.Term)
+	}
+	return buffer
+}
+
+// DecodeEntryIDs consumes what AppendEntryIDs has appended.
+func DecodeEntryIDs(decoder *wire.Decoder) (ids []EntryID) {
 	for range decoder.ReadCount() {
 		ids = append(ids, EntryID{Index: wire.ReadInt[meta.LogIndex](decoder), Term: wire.ReadInt[meta.Term](decoder)})
 	}

@@ -25,14 +25,14 @@ func listFaults() []fault {
 // since one kind of fault can hide the bugs that another would expose.
 func (s *simulation) injectFaults() {
 	r, p := s.random, &s.parameters
-	// Some phases begin while the system group is forming. It can then neither outvote a clock nor survive
-	// a lost disk: that takes three voters, of which a majority durably knows.
-	s.canLoseNode = false
+	// Some phases begin while the system group is forming. It can then neither outvote a clock
+	// nor survive the loss of its first member's disk.
+	s.soleVoter = s.machines[0]
 	if p.hasOneBadClock || r.drawChance(70) {
 		s.requireWithin(progressTimeout, s.checkSystemGroup)
-		s.runFor(time.Second)
-		s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
+		s.soleVoter = nil
 	}
+	s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
 	s.runFor(r.drawDuration(0, time.Second))
 	s.isInjectingFaults, s.noise = true, p.noise
 	s.faults, s.calmUntil = drawSubset(r, listFaults()), 0
@@ -247,7 +247,7 @@ func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
 }
 
 func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
-	if s.canLoseNode {
+	if s.canLoseNode && p.machine != s.soleVoter {
 		s.tracef("%v: loses its disk", p.machine)
 		s.canLoseNode = false
 		s.counts[CounterEmptyDisk]++
@@ -259,7 +259,7 @@ func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
 // injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has
 // seen it overtaken, so no fault is injected until every node has had the time to see that.
 func injectOldDisk(s *simulation, p *process, duration time.Duration) {
-	if s.calmUntil != 0 || !s.canLoseNode {
+	if s.calmUntil != 0 || !s.canLoseNode || p.machine == s.soleVoter {
 		return
 	}
 	m := p.machine

@@ -97,8 +97,8 @@ func (s *simulation) checkSystemGroup() error {
 	}
 	voters := s.listSystemVoters(leader)
 	hasLostVoter := slices.ContainsFunc(voters, func(nodeID meta.NodeID) bool { return s.findProcess(nodeID) == nil })
-	if hasLostVoter || len(s.listProcesses()) >= placement.ReplicationFactor && len(voters) < placement.ReplicationFactor {
-		return fmt.Errorf("the system group has the voters %v", voters)
+	if hasLostVoter || leader.node.Member.IsGroupForming() || len(s.listProcesses()) >= placement.ReplicationFactor && len(voters) < placement.ReplicationFactor {
+		return fmt.Errorf("the system group has not settled, and has the voters %v", voters)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -278,5 +279,69 @@ func TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf(t *testing.T) {
 		s.runFor(3 * time.Second)
 		oracle.Require(s.otherFollower.getReplicaStatus(0).Range.Descriptor.Generation > 1, "no snapshot has arrived")
 		oracle.Require(w.acknowledgedAt == 0, "the write is acknowledged")
+	})
+}
+
+func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
+	const splitKey oracle.KeyIndex = 4
+	for _, isRestarted := range []bool{false, true} {
+		runScenario(t, newParameters(4), func(s *scenario) {
+			spare := s.findNonMember(0)
+			s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+			// The followers commit early. The leader has the entry, and never learns that it is committed.
+			s.waitUntil(time.Second, func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
+			s.isolate(s.holder, storeChannels, 30*time.Second)
+			if isRestarted {
+				s.holder.restartAfter(0)
+			}
+			s.requireFailover()
+			s.requireWithin(availabilityTimeout, func() error {
+				if _, isMember := s.model.GetRange(0).Descriptor.FindNode(s.holder.disk.nodeID); !isMember {
+					return nil
+				}
+				s.getLeaseholder(0).process.orderMove(0, s.follower.disk.nodeID, s.otherFollower.disk.nodeID, spare.disk.nodeID)
+				return errors.New("the left half has not moved")
+			})
+			// No snapshot can give it the right half again.
+			s.isolate(s.holder, snapshotChannel, lastingFaultDuration)
+			hasLeft := s.waitUntil(progressTimeout, func() bool { return s.holder.getReplicaStatus(0).AppliedIndex == 0 })
+			oracle.Require(hasLeft, "%v keeps its removed replica", s.holder)
+			oracle.Require(s.holder.getReplicaStatus(splitKey).AppliedIndex != 0, "%v has lost its copy of the right half", s.holder)
+		})
+	}
+}
+
+// findNonMember returns a machine that holds no replica of key's range.
+func (s *scenario) findNonMember(key oracle.KeyIndex) *machine {
+	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool {
+		_, isMember := s.model.GetRange(key).Descriptor.FindNode(m.disk.nodeID)
+		return !isMember
+	})]
+}
+
+func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
+	p := newParameters(4)
+	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
+	runScenario(t, p, func(s *scenario) {
+		spare, followers := s.findNonMember(0), []*machine{s.follower, s.otherFollower}
+		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+		s.waitUntil(availabilityTimeout, func() bool { return len(s.holder.getReplicaStatus(0).Range.Descriptor.Replicas) == 4 })
+		// All replicas get the promotion. Only the new one gets the next entry, and only the others get the commit index.
+		for _, m := range followers {
+			s.holdOneWay(m, s.holder, raftChannel, 1200*time.Millisecond)
+		}
+		s.runFor(time.Second)
+		for _, m := range followers {
+			s.cutOneWay(m, s.holder, raftChannel, lastingFaultDuration)
+			s.cutOneWay(s.holder, m, raftChannel, 100*time.Millisecond)
+		}
+		s.startPut(s.holder, 0)
+		s.runFor(100 * time.Millisecond)
+		s.cutOneWay(s.holder, spare, raftChannel, lastingFaultDuration)
+		isJoint := func(m *machine) bool { return m.getReplicaStatus(0).Range.Descriptor.IsJoint() }
+		isInformed := s.waitUntil(availabilityTimeout, func() bool { return isJoint(s.follower) && isJoint(s.otherFollower) })
+		oracle.Require(isInformed && !isJoint(spare), "expected only the old followers to apply the promotion")
+		s.holder.crash()
+		s.requireFailover()
 	})
 }

@@ -54,7 +54,9 @@ type simulation struct {
 	// calmUntil is the end of the fault phase's one pause in the injection of faults, or zero.
 	calmUntil time.Duration
 	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
-	canLoseNode     bool
+	canLoseNode bool
+	// soleVoter is the system group's first member, if the fault phase did not wait for the group to form.
+	soleVoter       *machine
 	isReadSuspended bool
 	writeCount      uint64
 }

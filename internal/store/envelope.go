@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
+	"github.com/tidemark-db/tidemark/internal/replica"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -53,8 +54,9 @@ type envelope struct {
 	epoch         meta.Epoch         // envelopeFloor
 	floor         hlc.Timestamp      // envelopeFloor
 
-	order    meta.Order // envelopeOrder
-	splitKey []byte     // envelopeSplitRequest
+	order        meta.Order        // envelopeOrder
+	splitKey     []byte            // envelopeSplitRequest
+	recentSplits []replica.EntryID // envelopeRemoved
 }
 
 func (e *envelope) appendTo(buffer []byte) []byte {
@@ -72,6 +74,8 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 		}
 	case envelopeSplitRequest:
 		buffer = wire.AppendBytes(buffer, e.splitKey)
+	case envelopeRemoved:
+		buffer = replica.AppendEntryIDs(buffer, e.recentSplits)
 	default:
 	}
 	return buffer
@@ -100,6 +104,8 @@ func (e *envelope) decode(decoder *wire.Decoder) {
 		}
 	case envelopeSplitRequest:
 		e.splitKey = bytes.Clone(decoder.ReadBytes())
+	case envelopeRemoved:
+		e.recentSplits = replica.DecodeEntryIDs(decoder)
 	default:
 		if e.kind >= envelopeKindCount {
 			decoder.Fail()

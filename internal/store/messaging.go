@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/replica"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -55,7 +56,9 @@ func (r *localReplica) sendRaftMessage(message *raftpb.Message) bool {
 		e.compactable = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.handleOwnVote(message)
-		message.Commit, message.LogTerm = uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm)
+		fallthrough
+	case raftpb.MsgPreVote:
+		raftutil.AttachApplied(message, uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm))
 	default:
 	}
 	e.message = *message
@@ -105,10 +108,10 @@ func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
 		}
 	case e.to > r.group.GetID():
 		// The range has added this node again, so it must have removed the old replica first.
-		r.markRemoved()
+		r.handleInferredRemoval(sender)
 	case e.to < r.group.GetID() || r.isRemoved || !r.isInstalled():
 	case r.state.Descriptor.HasRemoved(e.from) && !isReply:
-		r.send(sender, &envelope{kind: envelopeRemoved})
+		r.sendRemovalNotice(sender)
 	default:
 		r.handleEnvelope(sender, e)
 	}
@@ -126,7 +129,7 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 	case envelopeNotFound:
 		r.handleMissingReplica(sender)
 	case envelopeRemoved:
-		r.markRemoved()
+		r.handleRemovalNotice(sender, e.recentSplits)
 	case envelopeFloorRequest:
 		r.reportFloor()
 	case envelopeFloor:
@@ -154,13 +157,12 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 			return
 		}
 		r.rememberSender(sender)
+		r.commitLoggedChange(sender, &e.message)
 	case raftpb.MsgVote:
 		r.rememberSender(sender)
 	case raftpb.MsgPreVoteResp:
-		// A demoted voter with the longest log neither votes for others nor campaigns. They stop needing
-		// its vote once they learn that the demotion is committed, and no leader is there to tell them.
 		if e.message.Reject {
-			r.group.CommitEntry(replica.EntryID{Index: meta.LogIndex(e.message.Commit), Term: meta.Term(e.message.LogTerm)}, sender.ID)
+			r.commitLoggedChange(sender, &e.message)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.handleAppliedReport(sender, e.applied)
@@ -173,16 +175,17 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 	r.step(&e.message)
 }
 
+// commitLoggedChange commits the log through the entry that the sender of a pre-vote or its reply has applied,
+// if a replica change is pending. raftutil.AttachApplied says why.
+func (r *localReplica) commitLoggedChange(sender meta.Replica, message *raftpb.Message) {
+	if index, term := raftutil.GetApplied(message); r.group.HasPendingConfigChange() {
+		r.group.CommitEntry(replica.EntryID{Index: meta.LogIndex(index), Term: meta.Term(term)}, sender.ID)
+	}
+}
+
 // step delivers a Raft message, and notices at once if it ends or starts a leadership.
 func (r *localReplica) step(message *raftpb.Message) {
 	r.group.Step(message)
 	r.observeRole()
 	r.store.pipeline.enqueue(r)
-}
-
-// HandleDirectoryEntry destroys the local replica of the range if the directory shows that it was removed.
-func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
-	if r := s.replicas.get(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
-		r.markRemoved()
-	}
 }

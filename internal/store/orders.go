@@ -158,7 +158,7 @@ func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
 	r.propose(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
 		for _, member := range previous.Replicas {
 			if refusal == nil && next.HasRemoved(member.ID) && r.store.peers.isLive(member.NodeID) {
-				r.send(member, &envelope{kind: envelopeRemoved})
+				r.sendRemovalNotice(member)
 			}
 		}
 	}})

@@ -103,29 +103,3 @@ func (r *localReplica) reconcile() {
 		r.reconcileFollower()
 	}
 }
-
-// markRemoved acts on the knowledge that the range no longer includes this replica.
-func (r *localReplica) markRemoved() {
-	r.isRemoved = true
-	r.store.pipeline.enqueue(r)
-}
-
-// destroy deletes the replica and its data, and leaves a tombstone so that its ID is never used again.
-func (r *localReplica) destroy() {
-	s, descriptor := r.store, r.state.Descriptor
-	r.endLeadership()
-	r.failWaiting(s.newNoReplicaError(descriptor.RangeID))
-	r.isRemoved, r.isDestroyed = true, true
-	r.announce()
-	r.follow(nil)
-	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
-	s.replicas.remove(r)
-	s.peers.unlink(descriptor)
-
-	// Readers check the view after reading, so it must go before the data does.
-	r.view.Store(nil)
-	s.commitBatch()
-	s.fail(s.pipeline.batch.ClearSpan(descriptor.Span))
-	r.deleteSavedState()
-	s.commitBatch()
-}

@@ -83,18 +83,6 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 		header.leaderTerm != 0 && header.state.AppliedIndex > r.state.AppliedIndex
 }
 
-// applyLoggedSplit reports whether the log holds one of the snapshot's splits unapplied, and if so commits it.
-// The snapshot would erase the entry, and with it one of the majority's copies of the right half.
-func (r *localReplica) applyLoggedSplit(header *snapshotHeader) bool {
-	for _, split := range slices.Backward(header.state.RecentSplits) {
-		if r.group.CommitEntry(split, header.from) {
-			r.store.pipeline.enqueue(r)
-			return true
-		}
-	}
-	return false
-}
-
 // acceptSnapshot hands a complete snapshot to Raft, or creates the replica from it.
 func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	decoded, err := decodeSnapshot(transfer.encoded)
@@ -117,7 +105,7 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	} else {
 		r.rememberSender(sender)
 		// Raft adopts the snapshot's configuration at once, so an older change must not be on its way to apply.
-		if r.isPersisting && r.group.HasPendingConfigChange() || r.applyLoggedSplit(header) {
+		if r.isPersisting && r.group.HasPendingConfigChange() || r.applyLoggedSplit(header.state.RecentSplits, header.from) {
 			return false, nil
 		}
 		r.step(&raftpb.Message{

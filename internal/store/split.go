@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -67,6 +68,18 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	right.isSplitOff = true
 	right.requestReconcile()
 	r.publishToDirectory(r.state.GetInfo(), right.state.GetInfo())
+}
+
+// applyLoggedSplit reports whether the log holds one of the splits, which informer has applied, unapplied, and if so commits it.
+// A snapshot or a removal would erase the entry, and with it one of the majority's copies of the right half.
+func (r *localReplica) applyLoggedSplit(splits []replica.EntryID, informer meta.ReplicaID) bool {
+	for _, split := range slices.Backward(splits) {
+		if r.group.CommitEntry(split, informer) {
+			r.store.pipeline.enqueue(r)
+			return true
+		}
+	}
+	return false
 }
 
 // checkSize splits a range that has grown past the limit. Its size is only an estimate, so it is measured first.

@@ -149,7 +149,7 @@ func (s *state) summarizeNode(node *nodeState) NodeSummary {
 	return NodeSummary{
 		Record:        node.getRecord(),
 		IsDead:        node.isDead,
-		IsSystemVoter: node.isVoter,
+		IsSystemVoter: node.isVoter(),
 		Counts:        s.counts.GetNodeCounts(node.id),
 		Load:          node.report.load,
 	}

@@ -56,22 +56,21 @@ type diskCheck struct {
 	nonce     uint64
 	startedAt hlc.Instant
 	nextProbe hlc.Instant
-	// otherVoters is as of votersIndex, the latest that this node or a witness has applied.
+	witnesses []meta.NodeID
+	// voters is as of votersIndex, the latest that this node or a witness has applied.
 	// The recovered voters may have left the group, and would never answer.
-	otherVoters, witnesses []meta.NodeID
-	votersIndex            uint64
+	voters      voterConfig
+	votersIndex uint64
 }
 
-func (c *diskCheck) learnVoters(voters []memberID, appliedIndex uint64) {
-	if appliedIndex <= c.votersIndex {
-		return
+func (c *diskCheck) learnVoters(voters voterConfig, appliedIndex uint64) {
+	if appliedIndex > c.votersIndex {
+		c.voters, c.votersIndex = voters, appliedIndex
 	}
-	c.otherVoters, c.votersIndex = nil, appliedIndex
-	for _, id := range voters {
-		if id.getNodeID() != c.config.NodeID {
-			c.otherVoters = append(c.otherVoters, id.getNodeID())
-		}
-	}
+}
+
+func (c *diskCheck) hasAnswered(id memberID) bool {
+	return id.getNodeID() == c.config.NodeID || slices.Contains(c.witnesses, id.getNodeID())
 }
 
 func (c *diskCheck) handleMessage(from meta.NodeID, message *memberMessage) {
@@ -80,7 +79,7 @@ func (c *diskCheck) handleMessage(from meta.NodeID, message *memberMessage) {
 	case message.kind == messageProbeReply && message.nonce == c.nonce:
 		c.witnesses = append(c.witnesses, from)
 		c.learnVoters(message.voters, message.appliedIndex)
-	case message.kind == messageRaft && !slices.Contains(c.otherVoters, from):
+	case message.kind == messageRaft && c.voters.getRole(memberID(message.raft.From)) == roleNonVoter:
 		c.sendToMember(from, &memberMessage{kind: messageProbe, nonce: c.nonce})
 	}
 }
@@ -88,17 +87,14 @@ func (c *diskCheck) handleMessage(from meta.NodeID, message *memberMessage) {
 // advance probes the voters that have not answered, and reports whether the check has passed:
 // all have answered, or after DiskCheckTimeout enough to form a majority with this node.
 func (c *diskCheck) advance(now hlc.Instant) bool {
-	silentVoters := slices.DeleteFunc(slices.Clone(c.otherVoters), func(nodeID meta.NodeID) bool {
-		return slices.Contains(c.witnesses, nodeID)
-	})
-	hasMajority := 2*(len(c.witnesses)+1) > len(c.otherVoters)+1
-	if len(silentVoters) == 0 || hasMajority && now.Sub(c.startedAt) >= c.config.DiskCheckTimeout {
+	silentVoters := slices.DeleteFunc(c.voters.listAll(), c.hasAnswered)
+	if len(silentVoters) == 0 || c.voters.hasQuorum(c.hasAnswered) && now.Sub(c.startedAt) >= c.config.DiskCheckTimeout {
 		return true
 	}
 	if now >= c.nextProbe {
 		c.nextProbe = now.Add(c.config.TickInterval)
-		for _, nodeID := range silentVoters {
-			c.sendToMember(nodeID, &memberMessage{kind: messageProbe, nonce: c.nonce})
+		for _, id := range silentVoters {
+			c.sendToMember(id.getNodeID(), &memberMessage{kind: messageProbe, nonce: c.nonce})
 		}
 	}
 	return false

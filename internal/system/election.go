@@ -1,6 +1,7 @@
 package system
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
 
 // maxElectionBackoff bounds the multiple of ElectionTimeout that a candidate waits for votes.
@@ -42,7 +44,7 @@ func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 // scheduleElection staggers the voters by rank, so that one has won before the next campaigns.
 func (r *replica) scheduleElection(now hlc.Instant, timeout time.Duration) {
 	rank := 0
-	for _, id := range r.voters {
+	for _, id := range r.voters.listAll() {
 		if id < r.id && id != r.election.lastLeader {
 			rank++
 		}
@@ -68,7 +70,7 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 		return e.deadline
 	}
 	// A replica with a stalled disk would be a useless leader.
-	if slices.Contains(r.voters, r.id) && r.writer.getSyncDuration(now) < r.config.TickInterval {
+	if r.voters.getRole(r.id) != roleNonVoter && r.writer.getSyncDuration(now) < r.config.TickInterval {
 		if role == raft.StateCandidate {
 			e.failureCount++ // The voters' disks may be slower than the timeout.
 		}
@@ -91,7 +93,7 @@ func (r *replica) tickLeader(now hlc.Instant) {
 		r.stepDown("no majority of voters answers")
 	case r.leader != nil:
 		r.leader.tick(now)
-	case len(r.voters) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout:
+	case len(r.voters.current) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout:
 		r.stepDown("the disk stalled before the term's first entry applied")
 	}
 }
@@ -101,14 +103,25 @@ func (r *replica) isResponsive(id memberID, now hlc.Instant) bool {
 	return id == r.id || isKnown && now.Sub(heardAt) <= r.config.StallTimeout
 }
 
-func (r *replica) hasQuorum(voters []memberID, now hlc.Instant) bool {
-	responsiveCount := 0
-	for _, id := range voters {
-		if r.isResponsive(id, now) {
-			responsiveCount++
-		}
+func (r *replica) hasQuorum(voters voterConfig, now hlc.Instant) bool {
+	return voters.hasQuorum(func(id memberID) bool { return r.isResponsive(id, now) })
+}
+
+// commitLoggedChange commits the log through the entry that the sender of a pre-vote or its reply has applied,
+// if that includes a membership change. raftutil.AttachApplied says why.
+func (r *replica) commitLoggedChange(message *raftpb.Message) {
+	r.handleReady()
+	index, term := raftutil.GetApplied(message)
+	logTerm, err := r.storage.Term(index)
+	if err != nil || logTerm != term || index <= r.hardState.Commit || r.raft.BasicStatus().RaftState == raft.StateLeader {
+		return
 	}
-	return 2*responsiveCount > len(voters)
+	entries, err := r.storage.Entries(r.hardState.Commit+1, index+1, math.MaxUint64)
+	if r.fail(err); slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }) {
+		// Raft takes a commit index only from a leader.
+		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: message.From, Term: r.hardState.Term, Commit: index})
+		r.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
+	}
 }
 
 // stepDown ends this leader's term. RawNode has no such call, but any message of a higher term has that effect.

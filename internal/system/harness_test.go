@@ -241,12 +241,12 @@ func (c *testCluster) listNodes(isListed func(*nodeState) bool) (nodes []*testNo
 }
 
 func (c *testCluster) listVoters() []*testNode {
-	return c.listNodes(func(node *nodeState) bool { return node.isVoter })
+	return c.listNodes(func(node *nodeState) bool { return node.isVoter() })
 }
 
 func (c *testCluster) listFollowers() []*testNode {
 	leaderID := c.getLeaderNode().id
-	return c.listNodes(func(node *nodeState) bool { return node.isVoter && node.id != leaderID })
+	return c.listNodes(func(node *nodeState) bool { return node.isVoter() && node.id != leaderID })
 }
 
 func (c *testCluster) listNonMembers() []*testNode {

@@ -92,7 +92,7 @@ func newInitialState(request InitRequest) (*state, error) {
 	if first == nil {
 		return nil, fmt.Errorf("FirstMember is %d, expected 1 to %d", request.FirstMember, len(s.nodes))
 	}
-	s.applyMemberChange(raftpb.ConfChange{Type: raftpb.ConfChangeAddNode, NodeID: uint64(newMemberID(first.id, s.viewVersion))})
+	s.setMembers(&raftpb.ConfState{Voters: []uint64{uint64(newMemberID(first.id, s.viewVersion))}})
 	var err error
 	if s.initialRanges, err = placement.PlaceRanges(s.getView().Nodes, request.SplitKeys); err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ type leader struct {
 
 	// settledVersion is the view version at which the group's membership last needed no change.
 	settledVersion ViewVersion
-	// isSurplus is true if the leader's own replica is the next to be removed.
+	// isSurplus is true if the leader's own replica is the next to be demoted.
 	isSurplus    bool
 	nextTransfer hlc.Instant
 }

@@ -23,74 +23,84 @@ const (
 func (s *state) listTargetMembers() []meta.NodeID {
 	var current []meta.NodeID
 	for _, node := range s.nodes {
-		if node.isVoter || node.memberID != 0 && node.liveness.IsLive {
+		if node.isVoter() || node.memberID != 0 && node.liveness.IsLive {
 			current = append(current, node.id)
 		}
 	}
 	return placement.ChooseSystemMembers(s.listPlacementNodes(), current)
 }
 
-// repairMembership proposes the next step toward the target membership: first learners, then promotions,
-// then removals. Raft drops the proposal if the previous one has not applied.
+// repairMembership proposes the next step toward the target membership. Raft drops the proposal if the previous one has not applied.
+//
+// Only learners are added and removed. Raft changes its quorum at apply, so others may still need the vote of
+// a demoted replica; the entry that removes it tells a majority, durably, of the demotion.
 func (l *leader) repairMembership(now hlc.Instant) {
 	if l.settledVersion == l.state.viewVersion {
 		return
 	}
 	l.isSurplus = false
+	if l.voters.isJoint() {
+		// An outgoing voter that has won an election hands over first, which saves another election.
+		if l.isSurplus = l.voters.getRole(l.id) == roleOutgoing && l.findSuccessor(false, now) != 0; !l.isSurplus {
+			l.proposeMemberChange(raftpb.ConfChangeV2{})
+		}
+		return
+	}
 	target := l.state.listTargetMembers()
-	var learners, surplusVoters []*nodeState
+	var learners, surplusVoters []memberID
 	for _, node := range l.state.nodes {
 		switch isTarget := slices.Contains(target, node.id); {
-		case node.isVoter && !isTarget:
-			surplusVoters = append(surplusVoters, node)
-		case node.isVoter:
+		case node.isVoter() && !isTarget:
+			surplusVoters = append(surplusVoters, node.memberID)
+		case node.isVoter():
 		case node.memberID != 0 && !isTarget:
-			l.proposeMemberChange(raftpb.ConfChangeRemoveNode, node.memberID)
+			l.proposeMemberChange(raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(node.memberID)})
 			return
 		case node.memberID != 0:
-			learners = append(learners, node)
+			learners = append(learners, node.memberID)
 		case isTarget:
-			l.proposeMemberChange(raftpb.ConfChangeAddLearnerNode, newMemberID(node.id, l.state.viewVersion))
+			l.proposeMemberChange(raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(newMemberID(node.id, l.state.viewVersion))})
 			return
 		}
 	}
-	// Two voters fail if either does, so a single voter waits until two learners are ready.
-	readyLearners := slices.DeleteFunc(slices.Clone(learners), func(node *nodeState) bool { return !l.isCaughtUp(node.memberID, now) })
-	// A voter that has lost its disk leaves just before its replacement is promoted: with four voters, the quorum
-	// would need the new one. Any other may return, and without it the quorum would need both remaining voters.
-	lostVoters := slices.DeleteFunc(slices.Clone(surplusVoters), func(node *nodeState) bool { return !node.isReplaced() })
-	if len(readyLearners) > 0 && len(l.voters) >= minVoterCount && len(lostVoters) > 0 {
-		l.removeVoter(lostVoters, now)
-		return
-	}
-	surplusVoters = slices.DeleteFunc(surplusVoters, func(node *nodeState) bool {
-		return len(l.voters) <= minVoterCount && (len(l.voters) < minVoterCount || node.membership != meta.MembershipDecommissioning)
-	})
-	switch {
-	case len(readyLearners) > 0 && len(l.voters)+len(readyLearners) >= minVoterCount:
-		l.proposeMemberChange(raftpb.ConfChangeAddNode, readyLearners[0].memberID)
-	case len(learners) > 0:
-	case len(surplusVoters) > 0:
-		l.removeVoter(surplusVoters, now)
-	default:
+	if len(learners) > 0 || len(surplusVoters) > 0 {
+		l.changeVoters(learners, surplusVoters, len(target), now)
+	} else if l.state.appliedIndex > l.lastIndexAtChange {
 		l.settledVersion = l.state.viewVersion
 	}
 }
 
-// removeVoter removes one of candidates, an unresponsive one first, if a responsive majority remains.
-func (l *leader) removeVoter(candidates []*nodeState, now hlc.Instant) {
-	index := slices.IndexFunc(candidates, func(node *nodeState) bool { return !l.isResponsive(node.memberID, now) })
-	surplus := candidates[max(index, 0)].memberID
-	remaining := slices.DeleteFunc(slices.Clone(l.voters), func(id memberID) bool { return id == surplus })
-	if l.isSurplus = surplus == l.id; !l.isSurplus && l.hasQuorum(remaining, now) {
-		l.proposeMemberChange(raftpb.ConfChangeRemoveNode, surplus)
+// changeVoters promotes the learners that are ready and demotes surplus voters, in one joint configuration.
+// Separate steps would pass through an even number of voters, whose quorum may need a node that the others do not.
+func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount int, now hlc.Instant) {
+	learners = slices.DeleteFunc(learners, func(id memberID) bool { return !l.isCaughtUp(id, now) })
+	next := slices.Concat(l.voters.current, learners)
+	if len(next) < minVoterCount {
+		return
+	}
+	change := raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit}
+	for _, id := range learners {
+		change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(id)})
+	}
+	// Unresponsive voters go first. The leader's own replica is left to its successor.
+	keptCount := max(minVoterCount, min(targetCount, len(next)-1+len(next)%2))
+	for _, isResponsive := range []bool{false, true} {
+		for _, id := range surplusVoters {
+			if len(next) > keptCount && id != l.id && l.isResponsive(id, now) == isResponsive {
+				next = slices.DeleteFunc(next, func(other memberID) bool { return other == id })
+				change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(id)})
+			}
+		}
+	}
+	if len(change.Changes) == 0 {
+		l.isSurplus = len(next) > keptCount && slices.Contains(surplusVoters, l.id)
+	} else if l.hasQuorum(voterConfig{current: next}, now) {
+		l.proposeMemberChange(change)
 	}
 }
 
 // proposeMemberChange ignores a refusal during a leadership transfer: the next tick tries again.
-func (l *leader) proposeMemberChange(changeType raftpb.ConfChangeType, id memberID) {
-	_ = l.raft.ProposeConfChange(raftpb.ConfChange{Type: changeType, NodeID: uint64(id)})
-}
+func (l *leader) proposeMemberChange(change raftpb.ConfChangeI) { _ = l.raft.ProposeConfChange(change) }
 
 func (l *leader) getProgress(id memberID) (found tracker.Progress) {
 	l.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -137,7 +147,7 @@ func (l *leader) findSuccessor(isStalled bool, now hlc.Instant) (successor membe
 	if isStalled {
 		bestMatch = l.getProgress(l.id).Match
 	}
-	for _, id := range l.voters {
+	for _, id := range l.voters.current {
 		isEligible := id != l.id && l.isCaughtUp(id, now) && (isStalled || l.state.getNode(id.getNodeID()).isAvailable())
 		if match := l.getProgress(id).Match; isEligible && match > bestMatch {
 			successor, bestMatch = id, match

@@ -35,7 +35,7 @@ type memberMessage struct {
 	chunkIndex   int
 	chunk        []byte
 	appliedIndex uint64
-	voters       []memberID
+	voters       voterConfig
 }
 
 func (m *memberMessage) encode() []byte {
@@ -50,7 +50,7 @@ func (m *memberMessage) encode() []byte {
 	buffer = wire.AppendInt(buffer, m.nonce)
 	buffer = wire.AppendInt(buffer, m.chunkIndex)
 	buffer = wire.AppendBytes(buffer, m.chunk)
-	return appendList(wire.AppendInt(buffer, m.appliedIndex), m.voters, appendInt)
+	return m.voters.appendTo(wire.AppendInt(buffer, m.appliedIndex))
 }
 
 func decodeMemberMessage(payload []byte) (*memberMessage, error) {
@@ -69,7 +69,7 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 		m.chunkIndex = wire.ReadInt[int](decoder)
 		m.chunk = decoder.ReadBytes()
 		m.appliedIndex = wire.ReadInt[uint64](decoder)
-		m.voters = decodeList(decoder, wire.ReadInt[memberID])
+		m.voters = decodeVoterConfig(decoder)
 	}
 	m.raft.From, m.raft.To = from, to
 	return m, decoder.Finish()

@@ -29,9 +29,11 @@ type replica struct {
 	raft      *raft.RawNode
 	storage   *raft.MemoryStorage
 	hardState raftpb.HardState
-	state     *state     // nil until the first snapshot
-	voters    []memberID // of state
-	election  election
+	state     *state      // nil until the first snapshot
+	voters    voterConfig // of state
+	// lastIndexAtChange is where the log ended when voters last changed. Whoever holds a later entry knows of that change.
+	lastIndexAtChange uint64
+	election          election
 	// leader is set from when this replica has applied an entry of its own term as Raft leader.
 	leader    *leader
 	snapshots snapshots
@@ -139,6 +141,9 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 		}
 	default:
 	}
+	if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
+		r.commitLoggedChange(&message)
+	}
 	r.recordContact(&message, now)
 	r.step(message)
 }
@@ -237,6 +242,9 @@ func (r *replica) deliverMessages(messages []raftpb.Message) {
 			r.step(message)
 			continue
 		}
+		if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
+			raftutil.AttachApplied(&message, r.state.appliedIndex, r.state.appliedTerm)
+		}
 		if message.Type == raftpb.MsgVoteResp && !message.Reject {
 			r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
 		}
@@ -248,15 +256,8 @@ func (r *replica) installState(s *state) {
 	r.state = s
 	metadata := s.getSnapshotMetadata()
 	r.fail(r.storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
-	r.setVoters(&metadata.ConfState)
+	r.voters = newVoterConfig(&metadata.ConfState)
 	r.publishDirectory()
-}
-
-func (r *replica) setVoters(confState *raftpb.ConfState) {
-	r.voters = nil
-	for _, id := range confState.Voters {
-		r.voters = append(r.voters, memberID(id))
-	}
 }
 
 func (r *replica) publishDirectory() {
@@ -271,10 +272,6 @@ func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus)
 			return
 		}
 		r.state.appliedIndex, r.state.appliedTerm = entry.Index, entry.Term
-		if entry.Type == raftpb.EntryConfChange {
-			// A restart must not fall back to a configuration whose voters have left.
-			r.writer.appendDurably(encodeRaftRecord(snapshotUnused, r.hardState, nil))
-		}
 		if r.leader == nil && status.RaftState == raft.StateLeader && entry.Term == status.Term {
 			r.leader = newLeader(r, meta.Term(entry.Term))
 		}
@@ -289,14 +286,8 @@ func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus)
 }
 
 func (r *replica) applyEntry(entry *raftpb.Entry) error {
-	if entry.Type == raftpb.EntryConfChange {
-		var change raftpb.ConfChange
-		if err := change.Unmarshal(entry.Data); err != nil {
-			return err
-		}
-		r.state.applyMemberChange(change)
-		r.setVoters(r.raft.ApplyConfChange(change))
-		return nil
+	if entry.Type != raftpb.EntryNormal {
+		return r.applyMemberChange(entry)
 	}
 	for decoder := wire.NewDecoder(entry.Data); decoder.HasMore(); {
 		command := decodeCommand(decoder)
@@ -307,6 +298,23 @@ func (r *replica) applyEntry(entry *raftpb.Entry) error {
 			r.leader.proposals.finishNext(refusal)
 		}
 	}
+	return nil
+}
+
+func (r *replica) applyMemberChange(entry *raftpb.Entry) error {
+	var change interface {
+		raftpb.ConfChangeI
+		Unmarshal(data []byte) error
+	} = &raftpb.ConfChangeV2{}
+	if entry.Type == raftpb.EntryConfChange {
+		change = &raftpb.ConfChange{}
+	}
+	if err := change.Unmarshal(entry.Data); err != nil {
+		return err
+	}
+	config := r.raft.ApplyConfChange(change)
+	r.state.setMembers(config)
+	r.voters, r.lastIndexAtChange = newVoterConfig(config), r.getLastIndex()
 	return nil
 }
 

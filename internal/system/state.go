@@ -56,7 +56,7 @@ type nodeState struct {
 	// it proves by holding this epoch, the first to start after that join. A delayed heartbeat proves nothing.
 	returnEpoch meta.Epoch
 	memberID    memberID // zero unless the node holds a replica of the group
-	isVoter     bool
+	role        memberRole
 	// version is the viewVersion of the last change that getRecord or isDead shows.
 	version ViewVersion
 	// report comes from the last heartbeat. Snapshots omit it.
@@ -157,26 +157,41 @@ func (s *state) listPlacementNodes() []placement.Node {
 
 func (s *state) getSnapshotMetadata() raftpb.SnapshotMetadata {
 	metadata := raftpb.SnapshotMetadata{Index: s.appliedIndex, Term: s.appliedTerm}
+	config := &metadata.ConfState
+	isJoint := slices.ContainsFunc(s.nodes, func(node *nodeState) bool { return node.role == roleIncoming || node.role == roleOutgoing })
 	for _, node := range s.nodes {
-		if node.isVoter {
-			metadata.ConfState.Voters = append(metadata.ConfState.Voters, uint64(node.memberID))
-		} else if node.memberID != 0 {
-			metadata.ConfState.Learners = append(metadata.ConfState.Learners, uint64(node.memberID))
+		id := uint64(node.memberID)
+		switch {
+		case node.role == roleOutgoing:
+			config.LearnersNext = append(config.LearnersNext, id)
+		case node.isVoter():
+			config.Voters = append(config.Voters, id)
+		case id != 0:
+			config.Learners = append(config.Learners, id)
+		}
+		if isJoint && node.isVoter() && node.role != roleIncoming {
+			config.VotersOutgoing = append(config.VotersOutgoing, id)
 		}
 	}
 	return metadata
 }
 
-// applyMemberChange mirrors a Raft configuration change in the node records.
-func (s *state) applyMemberChange(change raftpb.ConfChange) {
-	id := memberID(change.NodeID)
-	node := s.getNode(id.getNodeID())
-	node.memberID, node.isVoter = id, change.Type == raftpb.ConfChangeAddNode
-	if change.Type == raftpb.ConfChangeRemoveNode {
-		node.memberID = 0
+// setMembers mirrors a Raft configuration in the node records.
+func (s *state) setMembers(config *raftpb.ConfState) {
+	voters := newVoterConfig(config)
+	ids := make(map[meta.NodeID]memberID)
+	for _, id := range slices.Concat(config.Voters, config.VotersOutgoing, config.Learners) {
+		ids[memberID(id).getNodeID()] = memberID(id)
 	}
-	s.markChanged(node)
+	for _, node := range s.nodes {
+		if id := ids[node.id]; id != node.memberID || voters.getRole(id) != node.role {
+			node.memberID, node.role = id, voters.getRole(id)
+			s.markChanged(node)
+		}
+	}
 }
+
+func (n *nodeState) isVoter() bool { return n.role != roleNonVoter }
 
 func (n *nodeState) hasStarted() bool { return n.liveness.Incarnation != 0 }
 
@@ -242,7 +257,7 @@ func (n *nodeState) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBool(buffer, n.isDead)
 	buffer = wire.AppendInt(buffer, n.returnEpoch)
 	buffer = wire.AppendInt(buffer, n.memberID)
-	buffer = wire.AppendBool(buffer, n.isVoter)
+	buffer = wire.AppendInt(buffer, n.role)
 	return wire.AppendInt(buffer, n.version)
 }
 
@@ -254,7 +269,7 @@ func decodeNodeState(decoder *wire.Decoder) *nodeState {
 		isDead:      decoder.ReadBool(),
 		returnEpoch: wire.ReadInt[meta.Epoch](decoder),
 		memberID:    wire.ReadInt[memberID](decoder),
-		isVoter:     decoder.ReadBool(),
+		role:        decodeEnum(decoder, roleOutgoing),
 		version:     wire.ReadInt[ViewVersion](decoder),
 	}
 }

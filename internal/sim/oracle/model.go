@@ -189,5 +189,8 @@ func (m *Model) observeRange(info meta.RangeInfo, first, end KeyIndex) {
 		if info.LeaseSequence >= newest.LeaseSequence {
 			newest.Leaseholder, newest.LeaseSequence = info.Leaseholder, info.LeaseSequence
 		}
+		// One view may pair a snapshot's descriptor with an older lease, but the newest of each belong together.
+		holder, isMember := newest.Descriptor.FindNode(newest.Leaseholder)
+		Require(isMember && !holder.IsLearner, "node %d holds the lease of range %d, and is not a voter", newest.Leaseholder, newest.Descriptor.RangeID)
 	}
 }

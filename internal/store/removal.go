@@ -1,0 +1,67 @@
+package store
+
+import (
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
+// HandleDirectoryEntry destroys the local replica of the range if the directory shows that it was removed.
+func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
+	if r := s.replicas.get(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
+		r.handleInferredRemoval(info.Descriptor.Replicas...)
+	}
+}
+
+// handleInferredRemoval acts on evidence of this replica's removal that does not name the range's splits.
+// An unapplied entry may be one of them, so the replica then asks members for a removal notice.
+func (r *localReplica) handleInferredRemoval(members ...meta.Replica) {
+	if r.isRemoved || r.group.GetLastIndex() <= r.state.AppliedIndex {
+		r.markRemoved()
+		return
+	}
+	for _, member := range members {
+		if member.NodeID != r.store.config.NodeID {
+			r.send(member, &envelope{kind: envelopeProbe})
+		}
+	}
+}
+
+func (r *localReplica) sendRemovalNotice(to meta.Replica) {
+	r.send(to, &envelope{kind: envelopeRemoved, recentSplits: r.state.RecentSplits})
+}
+
+// handleRemovalNotice keeps a replica that has a split to apply. It gets another notice when it next seeks a leader.
+func (r *localReplica) handleRemovalNotice(sender meta.Replica, recentSplits []replica.EntryID) {
+	if r.leader != nil {
+		r.stepDown()
+	}
+	if !r.applyLoggedSplit(recentSplits, sender.ID) {
+		r.markRemoved()
+	}
+}
+
+// markRemoved acts on the knowledge that the range no longer includes this replica.
+func (r *localReplica) markRemoved() {
+	r.isRemoved = true
+	r.store.pipeline.enqueue(r)
+}
+
+// destroy deletes the replica and its data, and leaves a tombstone so that its ID is never used again.
+func (r *localReplica) destroy() {
+	s, descriptor := r.store, r.state.Descriptor
+	r.endLeadership()
+	r.failWaiting(s.newNoReplicaError(descriptor.RangeID))
+	r.isRemoved, r.isDestroyed = true, true
+	r.announce()
+	r.follow(nil)
+	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
+	s.replicas.remove(r)
+	s.peers.unlink(descriptor)
+
+	// Readers check the view after reading, so it must go before the data does.
+	r.view.Store(nil)
+	s.commitBatch()
+	s.fail(s.pipeline.batch.ClearSpan(descriptor.Span))
+	r.deleteSavedState()
+	s.commitBatch()
+}
