@@ -27,45 +27,52 @@ type httpRequest struct {
 // RegisterHTTP adds /v1/ranges, /v1/status and /v1/admin to mux. The caller authorizes the requests.
 // Replies other than ranges are the gRPC responses in the JSON mapping of Protocol Buffers.
 func (s *Service) RegisterHTTP(mux *http.ServeMux) {
-	for pattern, serve := range map[string]func(context.Context, httpRequest) (any, error){
-		"GET /v1/ranges":                  s.serveRanges,
-		"GET /v1/status":                  func(ctx context.Context, _ httpRequest) (any, error) { return s.GetClusterStatus(ctx, nil) },
-		"GET /v1/status/node":             func(ctx context.Context, _ httpRequest) (any, error) { return s.GetNodeStatus(ctx, nil) },
-		"GET /v1/status/key":              s.serveDiagnosis,
-		"POST /v1/admin/split":            s.serveSplit,
-		"POST /v1/admin/transfer-lease":   s.serveTransferLease,
-		"POST /v1/admin/drain":            s.serveDrain,
-		"POST /v1/admin/decommission":     s.serveDecommission,
-		"POST /v1/admin/lease-preference": s.serveLeasePreference,
-	} {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			var reply any
-			encoding, err := httpapi.ParseEncoding(request.URL.Query().Get("encoding"))
-			if err == nil {
-				reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
-			}
-			if message, isMessage := reply.(proto.Message); isMessage && err == nil {
-				var encoded json.RawMessage
-				encoded, err = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
-				reply = encoded
-			}
-			if err != nil {
-				httpapi.WriteError(writer, err)
-			} else {
-				httpapi.WriteJSON(writer, reply)
-			}
-		})
+	mux.HandleFunc("GET /v1/ranges", newJSONHandler(s.serveRanges))
+	mux.HandleFunc("GET /v1/status", newProtoHandler(s.serveClusterStatus))
+	mux.HandleFunc("GET /v1/status/node", newProtoHandler(s.serveNodeStatus))
+	mux.HandleFunc("GET /v1/status/key", newProtoHandler(s.serveDiagnosis))
+	mux.HandleFunc("POST /v1/admin/split", newJSONHandler(s.serveSplit))
+	mux.HandleFunc("POST /v1/admin/transfer-lease", newJSONHandler(s.serveTransferLease))
+	mux.HandleFunc("POST /v1/admin/drain", newProtoHandler(s.serveDrain))
+	mux.HandleFunc("POST /v1/admin/decommission", newProtoHandler(s.serveDecommission))
+	mux.HandleFunc("POST /v1/admin/lease-preference", newProtoHandler(s.serveLeasePreference))
+}
+
+// newJSONHandler writes the reply or the error of serve.
+func newJSONHandler[Reply rangeJSON | rangesJSON | json.RawMessage](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var reply Reply
+		encoding, err := httpapi.ParseEncoding(request.URL.Query().Get("encoding"))
+		if err == nil {
+			reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
+		}
+		if err != nil {
+			httpapi.WriteError(writer, err)
+		} else {
+			httpapi.WriteJSON(writer, reply)
+		}
 	}
+}
+
+// newProtoHandler is newJSONHandler for a reply that is a gRPC response.
+func newProtoHandler[Reply proto.Message](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
+	return newJSONHandler(func(ctx context.Context, request httpRequest) (json.RawMessage, error) {
+		reply, err := serve(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(reply)
+	})
 }
 
 // rangeJSON is a range in the request's encoding. An empty End is the end of the keyspace.
 type rangeJSON struct {
-	RangeID     uint64   `json:"range_id"`
-	Start       string   `json:"start"`
-	End         string   `json:"end"`
-	Leaseholder uint32   `json:"leaseholder"`
-	Replicas    []uint32 `json:"replicas"`
-	Learners    []uint32 `json:"learners,omitempty"`
+	RangeID     meta.RangeID  `json:"range_id"`
+	Start       string        `json:"start"`
+	End         string        `json:"end"`
+	Leaseholder meta.NodeID   `json:"leaseholder"`
+	Replicas    []meta.NodeID `json:"replicas"`
+	Learners    []meta.NodeID `json:"learners,omitempty"`
 	// Encoding is "base64" if the bounds are in base64 although the request did not ask for it, because they are not UTF-8.
 	Encoding httpapi.Encoding `json:"encoding,omitempty"`
 }
@@ -77,7 +84,9 @@ type rangesJSON struct {
 
 func (r httpRequest) encodeRange(encoded *tidemarkv1.Range) rangeJSON {
 	start, end := encoded.GetStart(), encoded.GetEnd()
-	result := rangeJSON{RangeID: encoded.GetRangeId(), Start: string(start), End: string(end), Leaseholder: encoded.GetLeaseholder()}
+	result := rangeJSON{
+		RangeID: meta.RangeID(encoded.GetRangeId()), Start: string(start), End: string(end), Leaseholder: meta.NodeID(encoded.GetLeaseholder()),
+	}
 	if r.encoding != httpapi.EncodingBase64 && (!utf8.Valid(start) || !utf8.Valid(end)) {
 		result.Encoding = httpapi.EncodingBase64
 	}
@@ -86,34 +95,34 @@ func (r httpRequest) encodeRange(encoded *tidemarkv1.Range) rangeJSON {
 	}
 	for _, replica := range encoded.GetReplicas() {
 		if replica.GetIsLearner() {
-			result.Learners = append(result.Learners, replica.GetNodeId())
+			result.Learners = append(result.Learners, meta.NodeID(replica.GetNodeId()))
 		} else {
-			result.Replicas = append(result.Replicas, replica.GetNodeId())
+			result.Replicas = append(result.Replicas, meta.NodeID(replica.GetNodeId()))
 		}
 	}
 	return result
 }
 
-func (s *Service) serveRanges(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveRanges(ctx context.Context, request httpRequest) (rangesJSON, error) {
 	query := request.URL.Query()
 	if query.Has("key") {
 		key, err := request.encoding.Decode("key", query.Get("key"))
 		if err != nil {
-			return nil, err
+			return rangesJSON{}, err
 		}
 		found, err := s.lookUpRange(ctx, key)
 		if err != nil {
-			return nil, err
+			return rangesJSON{}, err
 		}
 		return rangesJSON{Ranges: []rangeJSON{request.encodeRange(apiconvert.EncodeRange(found))}}, nil
 	}
 	startKey, err := base64.RawURLEncoding.DecodeString(query.Get("cursor"))
 	if err != nil {
-		return nil, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q is not from a reply of /v1/ranges", query.Get("cursor"))
+		return rangesJSON{}, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q is not from a reply of /v1/ranges", query.Get("cursor"))
 	}
 	limit, err := strconv.ParseUint(query.Get("limit"), 10, 32)
 	if query.Has("limit") && (err != nil || limit == 0) {
-		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %.64q, expected a positive number", query.Get("limit"))
+		return rangesJSON{}, meta.NewError(meta.CodeInvalidArgument, "limit is %.64q, expected a positive number", query.Get("limit"))
 	}
 	page, err := s.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
 	reply := rangesJSON{Ranges: []rangeJSON{}}
@@ -124,7 +133,15 @@ func (s *Service) serveRanges(ctx context.Context, request httpRequest) (any, er
 	return reply, err
 }
 
-func (s *Service) serveDiagnosis(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveClusterStatus(ctx context.Context, _ httpRequest) (*tidemarkv1.GetClusterStatusResponse, error) {
+	return s.GetClusterStatus(ctx, nil)
+}
+
+func (s *Service) serveNodeStatus(ctx context.Context, _ httpRequest) (*tidemarkv1.GetNodeStatusResponse, error) {
+	return s.GetNodeStatus(ctx, nil)
+}
+
+func (s *Service) serveDiagnosis(ctx context.Context, request httpRequest) (*tidemarkv1.DiagnoseKeyResponse, error) {
 	key, err := request.encoding.Decode("key", request.URL.Query().Get("key"))
 	if err != nil {
 		return nil, err
@@ -143,32 +160,32 @@ func (r httpRequest) decodeKeyBody(body any, name string, field **string) ([]byt
 	return r.encoding.Decode(name, **field)
 }
 
-func (s *Service) serveSplit(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveSplit(ctx context.Context, request httpRequest) (rangeJSON, error) {
 	var body struct {
 		Key *string `json:"key"`
 	}
 	key, err := request.decodeKeyBody(&body, "key", &body.Key)
 	if err != nil {
-		return nil, err
+		return rangeJSON{}, err
 	}
 	response, err := s.Split(ctx, &tidemarkv1.SplitRequest{Key: key})
 	return request.encodeRange(response.GetRange()), err
 }
 
-func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (rangeJSON, error) {
 	var body struct {
 		Key    *string `json:"key"`
 		NodeID uint32  `json:"node_id"`
 	}
 	key, err := request.decodeKeyBody(&body, "key", &body.Key)
 	if err != nil {
-		return nil, err
+		return rangeJSON{}, err
 	}
 	response, err := s.TransferLease(ctx, &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: body.NodeID})
 	return request.encodeRange(response.GetRange()), err
 }
 
-func (s *Service) serveLeasePreference(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveLeasePreference(ctx context.Context, request httpRequest) (*tidemarkv1.SetLeasePreferenceResponse, error) {
 	var body struct {
 		Prefix *string `json:"prefix"`
 		Region string  `json:"region"`
@@ -180,7 +197,7 @@ func (s *Service) serveLeasePreference(ctx context.Context, request httpRequest)
 	return s.SetLeasePreference(ctx, &tidemarkv1.SetLeasePreferenceRequest{Prefix: prefix, Region: body.Region})
 }
 
-func (s *Service) serveDrain(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveDrain(ctx context.Context, request httpRequest) (*tidemarkv1.DrainResponse, error) {
 	var body struct {
 		NodeID uint32 `json:"node_id"`
 	}
@@ -190,7 +207,7 @@ func (s *Service) serveDrain(ctx context.Context, request httpRequest) (any, err
 	return s.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: body.NodeID})
 }
 
-func (s *Service) serveDecommission(ctx context.Context, request httpRequest) (any, error) {
+func (s *Service) serveDecommission(ctx context.Context, request httpRequest) (*tidemarkv1.DecommissionResponse, error) {
 	var body struct {
 		NodeID      uint32 `json:"node_id"`
 		IsCancelled bool   `json:"is_cancelled"`

@@ -15,7 +15,7 @@ import (
 func (s *Service) Drain(ctx context.Context, request *tidemarkv1.DrainRequest) (*tidemarkv1.DrainResponse, error) {
 	request = &tidemarkv1.DrainRequest{NodeId: cmp.Or(request.GetNodeId(), uint32(s.config.NodeID))}
 	return newCall(s, tidemarkv1.Admin_Drain_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DrainResponse, error) {
-		progress, err := s.setMembership(ctx, request.GetNodeId(), meta.MembershipDraining)
+		progress, err := s.setMembership(ctx, meta.NodeID(request.GetNodeId()), meta.MembershipDraining)
 		return &tidemarkv1.DrainResponse{Progress: progress}, err
 	}).RunOnLeader(ctx)
 }
@@ -27,14 +27,14 @@ func (s *Service) Decommission(ctx context.Context, request *tidemarkv1.Decommis
 		membership = meta.MembershipActive
 	}
 	return newCall(s, tidemarkv1.Admin_Decommission_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DecommissionResponse, error) {
-		progress, err := s.setMembership(ctx, request.GetNodeId(), membership)
+		progress, err := s.setMembership(ctx, meta.NodeID(request.GetNodeId()), membership)
 		return &tidemarkv1.DecommissionResponse{Progress: progress}, err
 	}).RunOnLeader(ctx)
 }
 
-func (s *Service) setMembership(ctx context.Context, nodeID uint32, membership meta.Membership) (*tidemarkv1.Progress, error) {
+func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership) (*tidemarkv1.Progress, error) {
 	summary, err := eventloop.Await(ctx, func(done func(system.NodeSummary, error)) {
-		s.config.Node.Member.SetMembership(meta.NodeID(nodeID), membership, done)
+		s.config.Node.Member.SetMembership(nodeID, membership, done)
 	})
 	if err != nil {
 		return nil, err
