@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/sample"
 	"github.com/tidemark-db/tidemark/internal/workload"
@@ -42,7 +43,7 @@ type inputCase struct {
 
 const (
 	pointReadsPerSecond = 50_000
-	mixWritesPerSecond  = pointReadsPerSecond / 12.5
+	mixWritesPerSecond  = pointReadsPerSecond / harness.ReadsPerWrite
 	rowsPerSecond       = 1_000_000
 	versionCount        = 100_000
 	deletedKeyCount     = 200_000
@@ -157,7 +158,7 @@ func listValueCases() (cases []inputCase) {
 		cases = append(cases, inputCase{
 			name: fmt.Sprintf("mix, values of %d bytes", valueBytes), keys: keys, keyCount: keyCount,
 			run:            func(s *session, ctx context.Context) error { return s.loadKeys(ctx, keys, keyCount, valueBytes) },
-			readsPerSecond: rate, writesPerSecond: rate / 12.5, read: newGet(1, all), write: write,
+			readsPerSecond: rate, writesPerSecond: rate / harness.ReadsPerWrite, read: newGet(1, all), write: write,
 		})
 	}
 	return cases
@@ -169,7 +170,7 @@ func listLargeDataCases() []inputCase {
 		{name: "10x memory, uniform get", readsPerSecond: rate, read: newGet(1, uniform)},
 		{name: "10x memory, absent key", readsPerSecond: rate, read: absentGet},
 		{name: "10x memory, scan 100", readsPerSecond: 1000, read: newScan(100, uniform)},
-		{name: "10x memory, mix", readsPerSecond: rate, writesPerSecond: rate / 12.5},
+		{name: "10x memory, mix", readsPerSecond: rate, writesPerSecond: rate / harness.ReadsPerWrite},
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	readsPerWrite          = 12.5
 	maxReadP99Milliseconds = 5
 	// searchHeadroom puts the top of the search above the closed-loop rate, which an open loop can exceed.
 	searchHeadroom = 1.25
@@ -68,7 +67,7 @@ func (c *comparison) runTrial(ctx context.Context, s *store, name workloadName, 
 	}
 	switch name {
 	case workloadMix:
-		config.WritesPerSecond = rate / readsPerWrite
+		config.WritesPerSecond = rate / harness.ReadsPerWrite
 		if duration > c.searchDuration {
 			// Measured reads then see the versions that this run wrote.
 			config.WarmUp = workload.DefaultStaleness
@@ -123,7 +122,7 @@ func (c *comparison) searchRate(ctx context.Context, s *store, name workloadName
 		if err != nil {
 			return nil, err
 		}
-		ceiling = 1 / (1/reads.ReadsPerSecond + 1/(readsPerWrite*writes.WritesPerSecond))
+		ceiling = 1 / (1/reads.ReadsPerSecond + 1/(harness.ReadsPerWrite*writes.WritesPerSecond))
 	} else {
 		saturated, err := c.saturateStore(ctx, s, name)
 		if err != nil {

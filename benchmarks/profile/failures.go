@@ -76,10 +76,10 @@ func (s *session) measureSystemLeaderFailure(ctx context.Context) error {
 }
 
 func (s *session) measureRegionFailure(ctx context.Context) error {
-	victims := slices.DeleteFunc(s.cluster.ListProcesses(), func(process *localcluster.Process) bool {
+	targets := slices.DeleteFunc(s.cluster.ListProcesses(), func(process *localcluster.Process) bool {
 		return process.GetNode().Region != localcluster.RegionUSEast
 	})
-	_, survivors, err := s.killUnderLoad(ctx, "us-east killed", victims...)
+	_, survivors, err := s.killUnderLoad(ctx, "us-east killed", targets...)
 	if err != nil {
 		return err
 	}
@@ -92,13 +92,13 @@ func (s *session) measureRegionFailure(ctx context.Context) error {
 }
 
 // killUnderLoad kills processes of one region when the measured period begins, and restarts them after it.
-func (s *session) killUnderLoad(ctx context.Context, label string, victims ...*localcluster.Process) (*workload.Report, survivorTraffic, error) {
+func (s *session) killUnderLoad(ctx context.Context, label string, targets ...*localcluster.Process) (*workload.Report, survivorTraffic, error) {
 	config := s.configureLoad(s.readsPerSecond)
 	config.Duration = failureDuration
-	killErrors := make(chan error, len(victims))
+	killErrors := make(chan error, len(targets))
 	config.OnMeasurementStart = func() {
-		for _, victim := range victims {
-			go func() { killErrors <- victim.Kill() }()
+		for _, target := range targets {
+			go func() { killErrors <- target.Kill() }()
 		}
 	}
 	config.BeforeReadBack = func(context.Context) error {
@@ -106,8 +106,8 @@ func (s *session) killUnderLoad(ctx context.Context, label string, victims ...*l
 			return ctx.Err()
 		}
 		var errs []error
-		for _, victim := range victims {
-			errs = append(errs, <-killErrors, victim.Restart())
+		for _, target := range targets {
+			errs = append(errs, <-killErrors, target.Restart())
 		}
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
@@ -119,7 +119,7 @@ func (s *session) killUnderLoad(ctx context.Context, label string, victims ...*l
 	}
 	var survivors survivorTraffic
 	for name, region := range report.Regions {
-		if name != victims[0].GetNode().Region {
+		if name != targets[0].GetNode().Region {
 			survivors.failedReadCount += region.FailedReadCount
 			survivors.failedWriteCount += region.FailedWriteCount
 			survivors.longestReadMilliseconds = max(survivors.longestReadMilliseconds, region.LongestReadWaitMilliseconds)

@@ -25,9 +25,8 @@ import (
 )
 
 const (
-	readsPerWrite = 12.5
-	warmUp        = 5 * time.Second
-	clockOffset   = 100 * time.Millisecond
+	warmUp      = 5 * time.Second
+	clockOffset = 100 * time.Millisecond
 	// requestTimeout is above every failover target, so that a request's wait measures the failover.
 	requestTimeout = 15 * time.Second
 	startTimeout   = 10 * time.Minute
@@ -161,6 +160,6 @@ func (s *session) configureLoad(readsPerSecond float64) workload.Config {
 	s.runCount++
 	return workload.Config{
 		Target: s.connection.Target, KeyCount: s.keyCount, ValueBytes: s.valueBytes, IsLoaded: true, Seed: s.runCount, Timeout: requestTimeout,
-		ReadsPerSecond: workload.Rate(readsPerSecond), WritesPerSecond: workload.Rate(readsPerSecond / readsPerWrite), WarmUp: warmUp, Duration: s.duration,
+		ReadsPerSecond: workload.Rate(readsPerSecond), WritesPerSecond: workload.Rate(readsPerSecond / harness.ReadsPerWrite), WarmUp: warmUp, Duration: s.duration,
 	}
 }

@@ -14,8 +14,8 @@ import (
 // announceTimeout bounds how long an unreachable seed delays a restart.
 const announceTimeout = time.Second
 
-// News is what the seeds know beyond a node's own records.
-type News struct {
+// AnnounceResult holds the node records that the seeds have beyond a node's own.
+type AnnounceResult struct {
 	// View is the newest one known.
 	View *system.View
 	// MovedNodes have only ID, Region and Address set. The system group may not have recorded the addresses yet.
@@ -24,15 +24,15 @@ type News struct {
 
 // AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
 // have changed. It fails if a seed belongs to another cluster and none to the node's own.
-func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (News, error) {
+func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
 	clusterID, _ := s.getState()
 	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, ViewVersion: uint64(view.Version)}
 	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
 		request.MovedNode = apiconvert.EncodeNode(meta.NodeRecord{ID: nodeID, Region: record.Region, Address: s.config.Self.Address})
 	}
-	news := News{View: view}
+	result := AnnounceResult{View: view}
 	local, _ := s.Announce(ctx, request)
-	news.addResponse(local)
+	result.addResponse(local)
 
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
@@ -42,24 +42,24 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 	for address, response := range responses {
 		if response.GetClusterId() == clusterID {
 			isConfirmed = true
-			news.addResponse(response)
+			result.addResponse(response)
 		} else if response.GetClusterId() != "" {
 			mismatch = fmt.Errorf("the data directory belongs to cluster %s, but the --join address %s belongs to another cluster, %s",
 				clusterID, address, response.GetClusterId())
 		}
 	}
 	if isConfirmed {
-		return news, nil
+		return result, nil
 	}
-	return news, mismatch
+	return result, mismatch
 }
 
-func (n *News) addResponse(response *tidemarkv1.AnnounceResponse) {
-	if view, err := system.DecodeView(response.GetView()); err == nil && view.Version > n.View.Version {
-		n.View = view
+func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
+	if view, err := system.DecodeView(response.GetView()); err == nil && view.Version > r.View.Version {
+		r.View = view
 	}
 	for _, moved := range response.GetMovedNodes() {
-		n.MovedNodes = append(n.MovedNodes, meta.NodeRecord{
+		r.MovedNodes = append(r.MovedNodes, meta.NodeRecord{
 			ID: meta.NodeID(moved.GetId()), Region: meta.Region(moved.GetRegion()), Address: moved.GetAddress(),
 		})
 	}

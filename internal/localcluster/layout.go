@@ -31,7 +31,7 @@ type nodeLayout struct {
 // loadLayout reads the layout in config.Directory, or derives a new one from config.
 func loadLayout(config *Config) (layout, error) {
 	path := filepath.Join(config.Directory, layoutName)
-	content, err := os.ReadFile(path)
+	stored, err := readJSONFile[layout](path)
 	if errors.Is(err, fs.ErrNotExist) {
 		nodes := make([]nodeLayout, config.NodeCount)
 		for i := range nodes {
@@ -41,10 +41,6 @@ func loadLayout(config *Config) (layout, error) {
 	}
 	if err != nil {
 		return layout{}, err
-	}
-	var stored layout
-	if err := json.Unmarshal(content, &stored); err != nil {
-		return layout{}, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if len(stored.Nodes) == 0 {
 		return layout{}, fmt.Errorf("%s lists no nodes", path)
@@ -69,6 +65,17 @@ func (l *layout) assignPorts(pool *portPool) error {
 		}
 	}
 	return nil
+}
+
+func readJSONFile[T layout | Manifest](path string) (value T, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(content, &value); err != nil {
+		return value, fmt.Errorf("parse %s: %w", path, err)
+	}
+	return value, nil
 }
 
 func writeJSONFile[T layout | Manifest](path string, value T) error {

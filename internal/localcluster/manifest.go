@@ -3,9 +3,7 @@
 package localcluster
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -43,13 +41,9 @@ type Sample struct {
 
 // ReadManifest reads and validates a cluster.json.
 func ReadManifest(path string) (Manifest, error) {
-	content, err := os.ReadFile(path)
+	manifest, err := readJSONFile[Manifest](path)
 	if err != nil {
 		return Manifest{}, err
-	}
-	var manifest Manifest
-	if err := json.Unmarshal(content, &manifest); err != nil {
-		return Manifest{}, fmt.Errorf("parse %s: %w", path, err)
 	}
 	if len(manifest.Nodes) == 0 {
 		return Manifest{}, fmt.Errorf("%s lists no nodes", path)

@@ -91,9 +91,9 @@ func (g *Group) PrepareAppend(message *raftpb.Message, follower *Follower) bool 
 		message.Commit = max(message.Commit, uint64(lastIndex))
 	}
 	commit := min(meta.LogIndex(message.Commit), lastIndex)
-	isNews := len(message.Entries) > 0 || commit > follower.sentCommit
+	hasNewContent := len(message.Entries) > 0 || commit > follower.sentCommit
 	follower.sentCommit = max(follower.sentCommit, commit)
-	return isNews
+	return hasNewContent
 }
 
 func (g *Group) canCommitEarly(index meta.LogIndex, term meta.Term, follower *Follower) bool {

@@ -69,12 +69,12 @@ func (b *addressBook) announceWhileNotLive(ctx context.Context, local *node.Node
 			continue
 		}
 		interval = announceInterval
-		// A seed of another cluster is an error only at start, and has no news.
-		news, _ := service.AnnounceSelf(ctx, b.nodeID, local.GetView())
-		for _, record := range news.View.Nodes {
+		// A seed of another cluster is an error only at start, and reports no addresses.
+		announced, _ := service.AnnounceSelf(ctx, b.nodeID, local.GetView())
+		for _, record := range announced.View.Nodes {
 			b.transport.UpdateNode(record)
 		}
-		for _, record := range news.MovedNodes {
+		for _, record := range announced.MovedNodes {
 			b.transport.SuggestAddress(record)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/system"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
@@ -89,7 +90,7 @@ func NewConfig() Config {
 		Retention:       defaults.Retention,
 		CloseInterval:   defaults.CloseInterval,
 		MaxClockOffset:  defaults.MaxClockOffset,
-		DeadNodeTimeout: 5 * time.Minute,
+		DeadNodeTimeout: system.NewConfig(0).DeadNodeTimeout,
 		SplitBytes:      defaults.SplitBytes,
 		MemoryBytes:     2 << 30,
 		ShutdownTimeout: 30 * time.Second,

@@ -35,7 +35,7 @@ type frontend struct {
 	replyMemory *budget.Budget
 	health      *health.Server
 	httpServer  *http.Server
-	// httpRequests is read-locked by each HTTP request that uses the node, so that stop can wait for them.
+	// httpRequests is read-locked by each HTTP request that uses the node, so that stopServers can wait for them.
 	httpRequests   sync.RWMutex
 	stopDispatcher context.CancelFunc
 	servers        sync.WaitGroup

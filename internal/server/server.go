@@ -99,9 +99,9 @@ func (p *process) runIdentity(ctx context.Context) error {
 	if p.directory.GetIdentity().NodeID == 0 {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {
-		var news discovery.News
-		news, err = front.discovery.AnnounceSelf(ctx, p.directory.GetIdentity().NodeID, view)
-		view = news.View
+		var announced discovery.AnnounceResult
+		announced, err = front.discovery.AnnounceSelf(ctx, p.directory.GetIdentity().NodeID, view)
+		view = announced.View
 	}
 	if err != nil {
 		return err

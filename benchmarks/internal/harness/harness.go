@@ -22,6 +22,9 @@ import (
 
 const modulePath = "github.com/tidemark-db/tidemark"
 
+// ReadsPerWrite is the mix of the default workload.
+const ReadsPerWrite = 12.5
+
 // Environment is where a benchmark runs.
 type Environment struct {
 	// Directory is deleted when the benchmark ends.
