@@ -147,11 +147,19 @@ func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 	switch executor := n.GetExecutor(channel); {
 	case from == n.id:
 		executor.Post(handleMessage)
-	case channel == meta.ChannelClosedTimestamp || channel == meta.ChannelSystemReply:
+	case isUrgent(channel, payload):
 		executor.Expedite(handleMessage)
 	default:
 		executor.Dispatch(handleMessage)
 	}
+}
+
+// isUrgent reports whether failure detection depends on a message.
+func isUrgent(channel meta.Channel, payload []byte) bool {
+	if channel == meta.ChannelSystemRequest {
+		return system.IsHeartbeat(payload)
+	}
+	return channel != meta.ChannelRaft && channel != meta.ChannelSnapshot
 }
 
 // GetExecutor returns the executor of the thread that handles a channel.

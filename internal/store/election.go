@@ -109,6 +109,11 @@ func (r *localReplica) seekLeader() {
 		s.timers.schedule(r, min(dueAt, s.now.Add(s.config.PeerTimeout)))
 		return
 	}
+	if !s.canLead() {
+		// A node that has lost the system group must not flood it, or its peers, with a request per range.
+		r.wakeAfter(s.config.CloseInterval * 2)
+		return
+	}
 	if !isCandidate && e.attemptCount == 0 && s.now.Sub(e.unservedSince) < s.config.PeerTimeout {
 		r.wakeAfter(s.config.CloseInterval)
 		return

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/directory"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -19,6 +21,8 @@ type publisher struct {
 	// inFlight.id and deadline are zero if no batch is in flight.
 	inFlight directoryBatch
 	deadline hlc.Instant
+	// timeout doubles with each attempt, because the leader proposes every copy of a batch that reaches it.
+	timeout time.Duration
 	// The node's pool of range IDs is [nextRangeID, endRangeID).
 	nextRangeID, endRangeID meta.RangeID
 }
@@ -90,7 +94,8 @@ func (a *Agent) processBatch(now hlc.Instant) {
 	}
 	if now >= p.deadline {
 		// The jitter spreads the retries of nodes whose batches an overloaded leader dropped together.
-		p.deadline = now.Add(a.config.RequestTimeout) + hlc.Instant(a.random.Int64N(int64(a.config.RequestTimeout)))
+		p.timeout = min(max(2*p.timeout, a.config.RequestTimeout), a.config.LivenessTTL)
+		p.deadline = now.Add(p.timeout) + hlc.Instant(a.random.Int64N(int64(p.timeout)))
 		a.sendRequest(a.route.getTarget(), &request{batch: p.inFlight})
 	}
 }
@@ -100,7 +105,7 @@ func (a *Agent) handleBatchReply(r *reply) {
 	if r.batchID == 0 || r.batchID != p.inFlight.id {
 		return
 	}
-	p.inFlight, p.deadline = directoryBatch{}, 0
+	p.inFlight, p.deadline, p.timeout = directoryBatch{}, 0, 0
 	if r.firstRangeID != 0 {
 		p.nextRangeID, p.endRangeID = r.firstRangeID, r.firstRangeID+rangeIDBlockSize
 	}

@@ -68,7 +68,7 @@ func (w *logWriter) startSync(now hlc.Instant) {
 	w.isDirty, w.syncStartedAt = false, now
 	w.currentWaiters, w.nextWaiters = w.nextWaiters, nil
 	w.Log.Sync(func(counter meta.DiskCounter, err error) {
-		w.Executor.Post(func() { w.finishSync(counter, err) })
+		w.Executor.Expedite(func() { w.finishSync(counter, err) })
 	})
 }
 

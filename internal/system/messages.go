@@ -86,9 +86,18 @@ func (r *request) encode() []byte {
 	return appendList(buffer, r.batch.lookups, appendInt)
 }
 
+// IsHeartbeat reports whether a message on ChannelSystemRequest is a heartbeat, which should overtake directory batches.
+func IsHeartbeat(payload []byte) bool {
+	return decodeRequestHeader(wire.NewDecoder(payload)).isHeartbeat
+}
+
+func decodeRequestHeader(decoder *wire.Decoder) *request {
+	return &request{origin: decodeNodeID(decoder), viewVersion: wire.ReadInt[ViewVersion](decoder), isHeartbeat: decoder.ReadBool()}
+}
+
 func decodeRequest(payload []byte) (*request, error) {
 	decoder := wire.NewDecoder(payload)
-	r := &request{origin: decodeNodeID(decoder), viewVersion: wire.ReadInt[ViewVersion](decoder), isHeartbeat: decoder.ReadBool()}
+	r := decodeRequestHeader(decoder)
 	if r.isHeartbeat {
 		r.heartbeat = decodeHeartbeatFields(decoder)
 		r.hotRanges = decodeList(decoder, decodeRangeLoad)
