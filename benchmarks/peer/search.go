@@ -87,7 +87,7 @@ func (c *comparison) runTrial(ctx context.Context, s *store, name workloadName, 
 		return trial{}, err
 	}
 	if report.Server.FailedScrapeCount > 0 {
-		// Incomplete CPU figures would flatter the store.
+		// Incomplete CPU figures would overstate the store's efficiency.
 		return trial{Report: report, rate: rate}, nil
 	}
 	result := trial{Report: report, rate: rate, requestsPerSecond: report.ReadsPerSecond}

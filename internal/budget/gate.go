@@ -8,7 +8,7 @@ type Gate struct {
 	tokens chan struct{}
 }
 
-// NewGate returns a gate that nobody has entered.
+// NewGate returns an open, empty gate.
 func NewGate() Gate { return Gate{tokens: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)} }
 
 // Enter waits for the caller's turn. The caller must not block before Leave, other than on the disk.
@@ -26,7 +26,7 @@ func (g Gate) Enter() {
 // Leave follows each Enter.
 func (g Gate) Leave() { <-g.tokens }
 
-// Close returns once everyone has left. Nobody enters afterwards.
+// Close returns once all goroutines have left. None enters afterwards.
 func (g Gate) Close() {
 	for range cap(g.tokens) {
 		g.tokens <- struct{}{}

@@ -86,7 +86,7 @@ var registerModel = porcupine.Model{
 	},
 }
 
-// checkWithPorcupine is a second opinion on linearizability that uses no timestamp of the store.
+// checkWithPorcupine is an independent check of linearizability that uses no timestamp of the store.
 // It covers keys that were both written and read strongly, and subtracts its run time from *budget.
 func checkWithPorcupine(events []event, budget *time.Duration, result *Result) *Violation {
 	strongCount, writeCount := 0, 0

@@ -39,7 +39,7 @@ func (s *Stream) GetIndex(rangeID meta.RangeID) (meta.LogIndex, bool) {
 // ListRanges returns the announced ranges in ascending order.
 func (s *Stream) ListRanges() []meta.RangeID { return slices.Sorted(maps.Keys(s.indexes)) }
 
-// HasGap reports whether an update was lost. The stream stands still until a full update arrives.
+// HasGap reports whether an update was lost. The stream does not advance until a full update arrives.
 func (s *Stream) HasGap() bool { return s.hasGap }
 
 // Receive applies an update of the stream's epoch, in O(entries of the update) if it is incremental.

@@ -65,7 +65,7 @@ func (l *Loop) Expedite(task func()) {
 // Go implements Executor.
 func (l *Loop) Go(task func()) { l.background.Go(task) }
 
-// enqueueTask reports whether the caller must see to a pass.
+// enqueueTask reports whether the caller must run or request a pass.
 func (l *Loop) enqueueTask(queue *[]func(), task func()) bool {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()

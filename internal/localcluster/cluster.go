@@ -76,7 +76,7 @@ func (c *Cluster) startProcesses() (err error) {
 		return err
 	}
 	c.isReopened = c.layout.IsLoaded
-	// Whoever waits for cluster.json must not find that of the previous run.
+	// A process that waits for cluster.json must not find that of the previous run.
 	if err := os.Remove(c.GetManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

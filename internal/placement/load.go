@@ -65,7 +65,7 @@ func (p *planner) estimateLoads(nodes []*nodeState) nodeLoads {
 	return loads
 }
 
-// moveHotLease moves a lease of holder to the least loaded voter for which that pays.
+// moveHotLease moves a lease of holder to the least loaded voter for which that reduces the imbalance.
 func (p *planner) moveHotLease(holder *nodeState, rangeID meta.RangeID, loads nodeLoads) {
 	group := p.findGroup(rangeID)
 	if group == nil || group.leaseholder != holder || p.orderedLeaseholders[rangeID] != nil || !p.canGiveLease(group) {

@@ -78,7 +78,7 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addGauge("tidemark_active_replicas", "Replicas with unfinished work.", int64(status.ActiveCount))
 	o.addGauge("tidemark_unserved_replicas", "Replicas that no live leaseholder covers.", int64(status.UnservedCount))
 	o.addGauge("tidemark_peers", "Nodes that share a range with this one.", int64(status.PeerCount))
-	o.addGauge("tidemark_live_peers", "Peers that were heard from recently.", int64(status.LivePeerCount))
+	o.addGauge("tidemark_live_peers", "Peers that exchange heartbeats with this node.", int64(status.LivePeerCount))
 	o.addGauge("tidemark_pending_bytes", "Size of the requests that the store has accepted and not answered.", status.PendingBytes)
 	o.addGauge("tidemark_cache_rows", "Keys in the read cache.", int64(status.Cache.RowCount))
 	o.addGauge("tidemark_cache_live_bytes", "Size of the newest versions and key lists in the read cache.", int64(status.Cache.LiveBytes))

@@ -34,19 +34,19 @@ type admission struct {
 	updatedAt, limitedUntil hlc.Instant
 }
 
-// admit reserves memory for a request until release. It is safe for concurrent use.
-func (a *admission) admit(sizeBytes int64) bool {
+// reserveBytes reserves memory for a request until releaseBytes. It is safe for concurrent use.
+func (a *admission) reserveBytes(sizeBytes int64) bool {
 	if a.pendingBytes.Add(sizeBytes) <= a.limitBytes.Load() {
 		return true
 	}
-	a.release(sizeBytes)
+	a.releaseBytes(sizeBytes)
 	a.hasRefused.Store(true)
 	return false
 }
 
-func (a *admission) release(sizeBytes int64) { a.pendingBytes.Add(-sizeBytes) }
+func (a *admission) releaseBytes(sizeBytes int64) { a.pendingBytes.Add(-sizeBytes) }
 
-func (a *admission) noteAcknowledgement(sizeBytes int64, latency time.Duration) {
+func (a *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration) {
 	if a.acknowledgedBytes == 0 || latency < a.lowestLatency {
 		a.lowestLatency = latency
 	}

@@ -14,7 +14,7 @@ func TestAdmissionFollowsThroughputOnlyWhileAQueueStands(t *testing.T) {
 	expectLimit := func(expected int64, elapsed time.Duration, latencies ...time.Duration) {
 		t.Helper()
 		for _, latency := range latencies {
-			a.noteAcknowledgement(acknowledgedBytes*int64(elapsed/interval)/int64(len(latencies)), latency)
+			a.recordAcknowledgement(acknowledgedBytes*int64(elapsed/interval)/int64(len(latencies)), latency)
 		}
 		now = now.Add(elapsed)
 		if a.updateLimit(now, maxBytes); a.limitBytes.Load() != expected {
@@ -26,7 +26,7 @@ func TestAdmissionFollowsThroughputOnlyWhileAQueueStands(t *testing.T) {
 	expectLimit(2*acknowledgedBytes, interval, time.Second, 500*time.Millisecond)
 	// Neither a long interval nor one without a refusal raises the limit.
 	expectLimit(2*acknowledgedBytes, 5*interval, 70*time.Millisecond)
-	if !a.admit(2*acknowledgedBytes) || a.admit(1) {
+	if !a.reserveBytes(2*acknowledgedBytes) || a.reserveBytes(1) {
 		t.Fatal("the limit is not enforced exactly")
 	}
 	expectLimit(2*acknowledgedBytes, interval, 70*time.Millisecond)

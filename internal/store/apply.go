@@ -40,7 +40,7 @@ func (b *applyBatch) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Time
 
 func (s *Store) commitBatch() {
 	if s.err == nil {
-		s.fail(s.pipeline.batch.Commit())
+		s.recordFatalError(s.pipeline.batch.Commit())
 	}
 }
 
@@ -59,13 +59,13 @@ func (r *localReplica) applyThrough(index meta.LogIndex) {
 		return
 	}
 	if r.group.Log.GetCompactedIndex() > r.state.AppliedIndex || index > r.group.Log.GetLastIndex() {
-		s.fail(fmt.Errorf("range %d: the log lacks committed entries %d to %d", r.getRangeID(), r.state.AppliedIndex+1, index))
+		s.recordFatalError(fmt.Errorf("range %d: the log lacks committed entries %d to %d", r.getRangeID(), r.state.AppliedIndex+1, index))
 		return
 	}
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)[:index-r.state.AppliedIndex]
 	for i := 0; i < len(entries) && s.err == nil; i++ {
 		if err := r.applyEntry(&entries[i]); err != nil {
-			s.fail(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
+			s.recordFatalError(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
 		}
 	}
 	r.markDirty()
@@ -96,7 +96,7 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 		if closed := r.getClosed(); timestamp <= closed {
 			return fmt.Errorf("timestamp %d is not above the closed timestamp %d", timestamp, closed)
 		}
-		r.noteWrite(timestamp)
+		r.recordWrite(timestamp)
 	}
 	switch command.Kind {
 	case replica.CommandLease:

@@ -12,7 +12,7 @@ type scanQueue struct {
 	runningCount int
 }
 
-func (q *scanQueue) add(s *Store, job scanJob) {
+func (q *scanQueue) addJob(s *Store, job scanJob) {
 	q.waiting = append(q.waiting, job)
 	q.startNext(s)
 }
@@ -26,7 +26,7 @@ func (q *scanQueue) startNext(s *Store) {
 	q.runningCount++
 	s.deps.Executor.Go(func() {
 		finish := job()
-		s.post(func() {
+		s.postTask(func() {
 			finish()
 			q.runningCount--
 			q.startNext(s)

@@ -18,7 +18,7 @@ type beacon struct {
 }
 
 type beaconStatus struct {
-	// isAvailable means that the sender hears the receiver, and can vote and acknowledge.
+	// isAvailable means that the sender receives the receiver's beacons, and can vote and acknowledge.
 	isAvailable   bool
 	acceptsLeases bool
 	isDiskLow     bool
@@ -33,7 +33,7 @@ type beaconStatus struct {
 	diskCounter, observedCounter meta.DiskCounter
 }
 
-func (b *beacon) encode() []byte {
+func (b *beacon) encodeBeacon() []byte {
 	status := &b.status
 	buffer := make([]byte, 0, 64+8*len(b.update.Indexes))
 	for _, flag := range []bool{status.isAvailable, status.acceptsLeases, status.isDiskLow, status.sharesRanges, status.needsFullUpdate} {
@@ -65,7 +65,7 @@ func decodeBeacon(payload []byte) (beacon, error) {
 
 func (s *Store) sendBeacon(p *peer, update closedts.Update) {
 	b := beacon{update: update, status: beaconStatus{
-		isAvailable:     s.isHearing(p) && s.health.isVerified() && !s.health.isDiskStalled,
+		isAvailable:     s.hasRecentBeacon(p) && s.health.isVerified() && !s.health.isDiskStalled,
 		acceptsLeases:   s.acceptsLeases(),
 		isDiskLow:       s.health.isDiskLow,
 		sharesRanges:    len(p.replicas) > 0,
@@ -75,7 +75,7 @@ func (s *Store) sendBeacon(p *peer, update closedts.Update) {
 		diskCounter:     s.health.diskCounter,
 		observedCounter: p.diskCounter,
 	}}
-	s.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encode())
+	s.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encodeBeacon())
 }
 
 func (s *Store) handleBeacon(p *peer, payload []byte) error {
@@ -84,7 +84,7 @@ func (s *Store) handleBeacon(p *peer, payload []byte) error {
 		return err
 	}
 	s.checkObservedCounter(p.id, b.status.observedCounter)
-	p.heardAt, p.status = s.now, b.status
+	p.receivedAt, p.status = s.now, b.status
 	p.clockLead = b.status.wall.Sub(s.deps.Time.ReadWall())
 	p.diskCounter = max(p.diskCounter, b.status.diskCounter)
 	if b.status.needsFullUpdate {

@@ -57,10 +57,10 @@ func (s *Store) finishCheckpoint(segment uint64, replicas []*localReplica) {
 		if err == nil {
 			err = s.deps.Log.RemoveBefore(segment)
 		}
-		s.post(func() {
+		s.postTask(func() {
 			s.checkpoints.isRunning = false
 			if err != nil {
-				s.fail(fmt.Errorf("checkpointing before log segment %d: %w", segment, err))
+				s.recordFatalError(fmt.Errorf("checkpointing before log segment %d: %w", segment, err))
 			}
 		})
 	})

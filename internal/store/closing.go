@@ -29,7 +29,7 @@ func (s *Store) closeInterval() {
 	closed := s.clock.Close(s.health.liveness.Expiration)
 	for _, r := range s.closing.changed {
 		r.isChanged = false
-		r.announce()
+		r.announceLastIndex()
 	}
 	clear(s.closing.changed)
 	s.closing.changed = s.closing.changed[:0]
@@ -37,8 +37,8 @@ func (s *Store) closeInterval() {
 	s.closing.nextAt = s.now.Add(s.config.CloseInterval)
 
 	for _, p := range s.peers.all {
-		isAskedFor := p.status.sharesRanges && s.isHearing(p)
-		if p != s.peers.self && len(p.replicas) == 0 && !p.sender.HasChanges() && !isAskedFor {
+		isRequested := p.status.sharesRanges && s.hasRecentBeacon(p)
+		if p != s.peers.self && len(p.replicas) == 0 && !p.sender.HasChanges() && !isRequested {
 			continue
 		}
 		update := p.sender.BuildUpdate(s.health.liveness.Epoch, s.closing.sequence, closed)
@@ -50,13 +50,13 @@ func (s *Store) closeInterval() {
 	}
 }
 
-// announce brings the range's entry up to date on the stream of each node that has, or had, a replica.
-func (r *localReplica) announce() {
+// announceLastIndex brings the range's entry up to date on the stream of each node that has, or had, a replica.
+func (r *localReplica) announceLastIndex() {
 	var current *meta.Descriptor
 	if r.isServing() {
 		current = r.state.Descriptor
 		for _, member := range current.Replicas {
-			r.store.peers.get(member.NodeID).sender.Announce(current.RangeID, r.group.GetLastIndex())
+			r.store.peers.getPeer(member.NodeID).sender.Announce(current.RangeID, r.group.GetLastIndex())
 		}
 	}
 	if r.announced != nil && r.announced != current {
@@ -76,7 +76,7 @@ func hasNode(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
 
 // receiveUpdate costs O(entries of the update): unchanged ranges read the timestamp from the stream.
 func (s *Store) receiveUpdate(p *peer, update *closedts.Update) {
-	// After a fatal error no view is published, so the streams that the views follow must stand still.
+	// After a fatal error no view is published, so the streams that the views follow must not advance.
 	if s.err != nil || update.Epoch == 0 || p.stream != nil && update.Epoch < p.stream.GetEpoch() {
 		return
 	}
@@ -96,7 +96,7 @@ func (s *Store) receiveUpdate(p *peer, update *closedts.Update) {
 }
 
 func (s *Store) handleAnnouncement(rangeID meta.RangeID) {
-	r := s.replicas.get(rangeID)
+	r := s.replicas.getReplica(rangeID)
 	if r == nil || !r.isInstalled() {
 		return
 	}
@@ -113,14 +113,14 @@ func (s *Store) handleAnnouncement(rangeID meta.RangeID) {
 // applied lease names. Promises from any other sender wait on their stream until their lease applies.
 func (r *localReplica) followLeaseholder() {
 	holder := r.state.Lease.Holder
-	p := r.store.peers.get(holder.NodeID)
+	p := r.store.peers.getPeer(holder.NodeID)
 	if p == nil || p.stream == nil || p.stream.GetEpoch() != holder.Epoch {
 		p = nil
 	}
-	r.follow(p)
+	r.followPeer(p)
 }
 
-func (r *localReplica) follow(p *peer) {
+func (r *localReplica) followPeer(p *peer) {
 	if r.followed != nil {
 		r.followed.followerCount--
 		r.followed = nil

@@ -17,7 +17,7 @@ const (
 	maxLaggingRanges = 10
 )
 
-// GetStatus costs O(peers + replicas with unfinished work). A follower at rest has the lag of the stream that it follows.
+// GetStatus costs O(peers + replicas with unfinished work). An idle follower has the lag of the stream that it follows.
 func (s *Store) GetStatus() Status {
 	s.readClock()
 	status := s.counts
@@ -53,8 +53,8 @@ func (s *Store) GetStatus() Status {
 			status.PeerCount++
 			status.LivePeerCount += getDelta(false, p.isLive)
 		}
-		if restingCount := p.followerCount - activeCounts[p]; restingCount > 0 {
-			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: s.measureLag(p.stream.GetClosed()), ReplicaCount: restingCount})
+		if idleCount := p.followerCount - activeCounts[p]; idleCount > 0 {
+			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: s.measureLag(p.stream.GetClosed()), ReplicaCount: idleCount})
 		}
 	}
 	slices.SortFunc(lagging, func(a, b *localReplica) int { return cmp.Compare(a.getClosed(), b.getClosed()) })
@@ -137,7 +137,7 @@ func (r *localReplica) getStatus() ReplicaStatus {
 // an unapplied index, the state of the applied lease's holder is no cause: that lease may have been replaced.
 func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
 	s, holder := r.store, r.state.Lease.Holder
-	p := s.peers.get(holder.NodeID)
+	p := s.peers.getPeer(holder.NodeID)
 	announcer, announcedIndex := r.findAnnouncer()
 	if index, _ := r.history.GetAnnouncedIndex(); index > announcedIndex {
 		announcedIndex = index
@@ -151,7 +151,7 @@ func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
 		return LagNone, "The replica is up to date."
 	case !isCatchingUp && s.hasEpochEnded(holder.NodeID, holder.Epoch):
 		return LagNoLease, fmt.Sprintf("The lease of node %d ended with its epoch %d, and no live node has announced a later entry.", holder.NodeID, holder.Epoch)
-	case !isCatchingUp && p != s.peers.self && !s.isHearing(p):
+	case !isCatchingUp && p != s.peers.self && !s.hasRecentBeacon(p):
 		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.id, s.config.PeerTimeout)
 	case p.stream != nil && p.stream.HasGap():
 		return LagMissedUpdate, fmt.Sprintf("An update from node %d was lost, and the full update has not arrived yet.", p.id)

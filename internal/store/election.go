@@ -13,8 +13,9 @@ import (
 const (
 	// candidateStagger separates the campaigns of a range's replicas by about one election.
 	candidateStagger = 450 * time.Millisecond
-	// holderGrace is the head start of a fit leaseholder, which after a restart has thousands of elections to run.
-	holderGrace = 5 * time.Second
+	// holderPriorityPeriod delays the campaigns of other replicas for an eligible leaseholder, which after a restart
+	// has thousands of elections to run.
+	holderPriorityPeriod = 5 * time.Second
 	// maxElectionBackoff bounds the pause between the attempts of a range that stays unserved.
 	maxElectionBackoff = 4 * time.Second
 	// leaseMovesPerTick bounds the elections and transfers that a node starts without a request waiting.
@@ -22,37 +23,37 @@ const (
 )
 
 // election is a follower's state while it looks for a leader. Ranges have no election timer:
-// a follower is at rest as long as a live peer announces its range.
+// a follower is idle as long as a live peer announces its range.
 type election struct {
-	// leader is the last replica heard from as leader, and leaderHeardAt when.
-	leader        meta.Replica
-	leaderHeardAt hlc.Instant
+	// leader is the last replica that sent a message as leader, and leaderContactAt is when it arrived.
+	leader          meta.Replica
+	leaderContactAt hlc.Instant
 	// unservedSince is when the range was found unserved, or zero.
 	unservedSince hlc.Instant
 	// retryAt is the earliest time of the next campaign or probe.
 	retryAt      hlc.Instant
 	attemptCount int32
-	// isUrged means that a candidate with a shorter log has asked for this replica's vote.
-	isUrged bool
+	// skipsCampaignDelay means that a candidate with a shorter log has asked for this replica's vote.
+	skipsCampaignDelay bool
 	// isProbing means that the last attempt was a probe, because this replica could not win.
 	isProbing bool
 	// failedHandover is a lease whose holder did not take over the leadership when offered.
 	failedHandover meta.LeaseSequence
 }
 
-func (e *election) reset() {
-	e.unservedSince, e.retryAt, e.attemptCount, e.isUrged, e.isProbing = 0, 0, 0, false, false
+func (e *election) resetAttempts() {
+	e.unservedSince, e.retryAt, e.attemptCount, e.skipsCampaignDelay, e.isProbing = 0, 0, 0, false, false
 }
 
-func (e *election) noteLeader(leader meta.Replica, now hlc.Instant) {
+func (e *election) recordLeader(leader meta.Replica, now hlc.Instant) {
 	e.leader = leader
-	e.postpone(now)
+	e.postponeCampaign(now)
 }
 
-// postpone gives another replica's election or leadership time to take effect.
-func (e *election) postpone(now hlc.Instant) {
-	e.leaderHeardAt = now
-	e.reset()
+// postponeCampaign gives another replica's election or leadership time to take effect.
+func (e *election) postponeCampaign(now hlc.Instant) {
+	e.leaderContactAt = now
+	e.resetAttempts()
 }
 
 // findAnnouncer returns the live peer that announces the range, and the index that it announces.
@@ -60,7 +61,7 @@ func (r *localReplica) findAnnouncer() (*peer, meta.LogIndex) {
 	var announcer *peer
 	var highest meta.LogIndex
 	for _, member := range r.state.Descriptor.Replicas {
-		if p := r.store.peers.get(member.NodeID); p.isServing {
+		if p := r.store.peers.getPeer(member.NodeID); p.isServing {
 			if index, _ := p.stream.GetIndex(r.getRangeID()); index > highest {
 				announcer, highest = p, index
 			}
@@ -78,9 +79,9 @@ func (r *localReplica) reconcileFollower() {
 		r.seekLeader()
 		return
 	}
-	e.reset()
+	e.resetAttempts()
 	if index > r.state.AppliedIndex {
-		if s.now.Sub(e.leaderHeardAt) >= retransmitTimeout {
+		if s.now.Sub(e.leaderContactAt) >= retransmitTimeout {
 			r.sendToNode(announcer.id, &envelope{kind: envelopeProbe})
 		}
 		r.wakeAfter(retransmitTimeout)
@@ -89,7 +90,7 @@ func (r *localReplica) reconcileFollower() {
 	}
 }
 
-// seekLeader runs while nobody serves the range. It campaigns when it is this replica's turn.
+// seekLeader runs while no node serves the range. It campaigns after the delay of this replica's rank.
 // A replica that cannot win probes the others, which may know a leader, or that it was removed.
 func (r *localReplica) seekLeader() {
 	s, e := r.store, &r.election
@@ -101,12 +102,12 @@ func (r *localReplica) seekLeader() {
 	if e.unservedSince == 0 {
 		e.unservedSince = s.now
 	}
-	dueAt := max(e.unservedSince, e.leaderHeardAt.Add(s.config.PeerTimeout))
-	if !e.isUrged {
+	dueAt := max(e.unservedSince, e.leaderContactAt.Add(s.config.PeerTimeout))
+	if !e.skipsCampaignDelay {
 		dueAt = dueAt.Add(r.getCampaignDelay(rank))
 	}
 	if dueAt = max(dueAt, e.retryAt); s.now < dueAt {
-		s.timers.schedule(r, min(dueAt, s.now.Add(s.config.PeerTimeout)))
+		s.timers.scheduleWake(r, min(dueAt, s.now.Add(s.config.PeerTimeout)))
 		return
 	}
 	if !s.canLead() {
@@ -122,7 +123,7 @@ func (r *localReplica) seekLeader() {
 		return
 	}
 	if e.isProbing = !isCandidate; isCandidate {
-		r.campaign()
+		r.startCampaign()
 	} else {
 		for _, member := range r.state.Descriptor.Replicas {
 			r.sendToNode(member.NodeID, &envelope{kind: envelopeProbe})
@@ -132,8 +133,8 @@ func (r *localReplica) seekLeader() {
 		s.deps.Cluster.LookUpRange(r.getRangeID())
 	}
 	backoff := min(time.Duration(e.attemptCount)*2*candidateStagger, maxElectionBackoff)
-	e.retryAt, e.isUrged = s.now.Add(backoff+time.Duration(s.random.Int64N(int64(backoff/2)))), false
-	s.timers.schedule(r, e.retryAt)
+	e.retryAt, e.skipsCampaignDelay = s.now.Add(backoff+time.Duration(s.random.Int64N(int64(backoff/2)))), false
+	s.timers.scheduleWake(r, e.retryAt)
 }
 
 // resumeElections wakes the probing replicas once, when the node can lead again in the same epoch.
@@ -148,7 +149,7 @@ func (s *Store) resumeElections() {
 	}
 }
 
-func (r *localReplica) campaign() {
+func (r *localReplica) startCampaign() {
 	r.store.counts.ElectionCount++
 	if term, _ := r.group.GetRole(); term == replica.InitialTerm && r.state.Lease.Holder.NodeID == r.store.config.NodeID {
 		r.group.ForceCampaign() // A new range has no leader to disturb.
@@ -156,10 +157,10 @@ func (r *localReplica) campaign() {
 		r.group.Campaign()
 	}
 	r.observeRole()
-	r.store.pipeline.enqueue(r)
+	r.store.pipeline.enqueueReplica(r)
 }
 
-// getRank returns the number of fit voters that should campaign before this one, and whether this one could win.
+// getRank returns the number of eligible voters that should campaign before this one, and whether this one could win.
 func (r *localReplica) getRank() (rank int, isCandidate bool) {
 	s, descriptor := r.store, r.state.Descriptor
 	own := r.getPriority(s.config.NodeID)
@@ -186,13 +187,13 @@ func (r *localReplica) getPriority(nodeID meta.NodeID) uint32 {
 func (r *localReplica) getCampaignDelay(rank int) time.Duration {
 	s, holder := r.store, r.state.Lease.Holder
 	delay := time.Duration(rank) * candidateStagger
-	// A node that has just started has not heard from its peers yet, and they may be starting too.
-	isStarting := s.now.Sub(s.health.verifiedAt) < holderGrace
+	// A node that has just started has no beacon from its peers yet, and they may be starting too.
+	isStarting := s.now.Sub(s.health.verifiedAt) < holderPriorityPeriod
 	if holder.NodeID == s.config.NodeID {
 		return delay
 	}
-	if isStarting || s.isAcceptingLeases(holder.NodeID) && s.peers.get(holder.NodeID).stream.GetEpoch() != holder.Epoch {
-		delay += holderGrace
+	if isStarting || s.isAcceptingLeases(holder.NodeID) && s.peers.getPeer(holder.NodeID).stream.GetEpoch() != holder.Epoch {
+		delay += holderPriorityPeriod
 	}
 	return delay
 }
@@ -225,21 +226,21 @@ func (r *localReplica) hasLiveLeaderOtherThan(candidate meta.NodeID) bool {
 	}
 	// Below PeerTimeout, so that two followers that lost the same leader agree that it is gone.
 	recently := s.now.Add(-s.config.PeerTimeout * 2 / 3)
-	if announcer, _ := r.findAnnouncer(); announcer != nil && announcer.id != candidate && announcer == r.followed && announcer.heardAt > recently {
+	if announcer, _ := r.findAnnouncer(); announcer != nil && announcer.id != candidate && announcer == r.followed && announcer.receivedAt > recently {
 		return true
 	}
-	return r.election.leader.NodeID != candidate && r.election.leaderHeardAt > recently && s.peers.isLive(r.election.leader.NodeID)
+	return r.election.leader.NodeID != candidate && r.election.leaderContactAt > recently && s.peers.isLive(r.election.leader.NodeID)
 }
 
-// handleOwnVote adjusts this replica's turn to the answer that it gives a candidate.
+// handleOwnVote adjusts this replica's campaign delay to the answer that it gives a candidate.
 func (r *localReplica) handleOwnVote(reply *raftpb.Message) {
 	switch {
 	case r.leader != nil:
 	case reply.Reject && reply.Type == raftpb.MsgPreVoteResp:
-		r.election.isUrged = true
+		r.election.skipsCampaignDelay = true
 		r.requestReconcile()
 	case !reply.Reject && reply.Type == raftpb.MsgVoteResp:
 		candidate, _ := r.findRecipient(meta.ReplicaID(reply.To))
-		r.election.noteLeader(candidate, r.store.now)
+		r.election.recordLeader(candidate, r.store.now)
 	}
 }

@@ -51,7 +51,7 @@ func FuzzEnvelope(f *testing.F) {
 	fuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
 		var e envelope
 		decoder := wire.NewDecoder(encoded)
-		e.decode(decoder)
+		e.decodeFrom(decoder)
 		return e.appendTo(nil), decoder.Finish()
 	}, seeds...)
 }
@@ -63,8 +63,8 @@ func FuzzBeacon(f *testing.F) {
 	}
 	fuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
 		b, err := decodeBeacon(encoded)
-		return b.encode(), err
-	}, seed.encode())
+		return b.encodeBeacon(), err
+	}, seed.encodeBeacon())
 }
 
 func FuzzLogRecord(f *testing.F) {
@@ -84,8 +84,8 @@ func FuzzSnapshotMessage(f *testing.F) {
 	piece := snapshotMessage{kind: snapshotLastPiece, transferID: 1 << 33, sequence: 1, piece: []byte("piece")}
 	fuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
 		m, err := decodeSnapshotMessage(encoded)
-		return m.encode(), err
-	}, offer.encode(), piece.encode())
+		return m.encodeMessage(), err
+	}, offer.encodeMessage(), piece.encodeMessage())
 }
 
 func FuzzSnapshot(f *testing.F) {
@@ -98,6 +98,6 @@ func FuzzSnapshot(f *testing.F) {
 		for _, chunk := range decoded.chunks {
 			recoded = wire.AppendBytes(recoded, chunk)
 		}
-		return recoded, decoded.validate()
+		return recoded, decoded.validateSnapshot()
 	}, wire.AppendBytes(wire.AppendBytes(seedState.AppendTo(nil), ""), ""))
 }

@@ -81,8 +81,8 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// decode replaces e. Nothing in it aliases the decoder's buffer.
-func (e *envelope) decode(decoder *wire.Decoder) {
+// decodeFrom replaces e. Nothing in it aliases the decoder's buffer.
+func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 	*e = envelope{
 		kind:    wire.ReadInt[envelopeKind](decoder),
 		rangeID: wire.ReadInt[meta.RangeID](decoder),

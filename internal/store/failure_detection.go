@@ -19,11 +19,11 @@ func (s *Store) detectFailures() {
 		if p == s.peers.self {
 			return false
 		}
-		if p.heardAt != 0 && stoppedFor > s.config.CloseInterval {
-			p.heardAt = min(p.heardAt.Add(stoppedFor), s.now)
+		if p.receivedAt != 0 && stoppedFor > s.config.CloseInterval {
+			p.receivedAt = min(p.receivedAt.Add(stoppedFor), s.now)
 		}
 		s.refreshPeer(p)
-		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && s.now.Sub(p.heardAt) > peerRetention
+		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && s.now.Sub(p.receivedAt) > peerRetention
 		if isUnused {
 			delete(s.peers.byID, p.id)
 		}
@@ -35,13 +35,13 @@ func (s *Store) detectFailures() {
 	s.resumeElections()
 }
 
-func (s *Store) isHearing(p *peer) bool {
-	return p.heardAt != 0 && s.now.Sub(p.heardAt) < s.config.PeerTimeout
+func (s *Store) hasRecentBeacon(p *peer) bool {
+	return p.receivedAt != 0 && s.now.Sub(p.receivedAt) < s.config.PeerTimeout
 }
 
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
 func (s *Store) refreshPeer(p *peer) {
-	isLive := s.isHearing(p) && p.status.isAvailable
+	isLive := s.hasRecentBeacon(p) && p.status.isAvailable
 	isServing := isLive && p.stream != nil && !s.hasEpochEnded(p.id, p.stream.GetEpoch())
 	if isLive == p.isLive && isServing == p.isServing {
 		return
@@ -65,7 +65,7 @@ func (s *Store) isAcceptingLeases(nodeID meta.NodeID) bool {
 	if nodeID == s.config.NodeID {
 		return s.acceptsLeases()
 	}
-	p := s.peers.get(nodeID)
+	p := s.peers.getPeer(nodeID)
 	return p != nil && p.isServing && p.status.acceptsLeases
 }
 

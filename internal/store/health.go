@@ -10,14 +10,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// diskStallTimeout is the age of a sync at which the node tells its peers to carry on without it.
+// diskStallTimeout is the age of a sync at which the node reports itself unavailable to its peers.
 // Followers of a written range stop advancing at the start of the stall, and must recover within 3 s.
 const diskStallTimeout = 1500 * time.Millisecond
 
 // cutOffTimeout exceeds the time in which all nodes regain their liveness after an outage of the system group.
 const cutOffTimeout = 2 * time.Second
 
-// health is what a node knows about its own fitness to vote, to lead and to write.
+// health is what a node knows about its own ability to vote, to lead and to write.
 type health struct {
 	liveness meta.Liveness
 	// openedAt is when the store opened, and verifiedAt when it got its first epoch.
@@ -85,7 +85,7 @@ func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
 		s.refreshLiveness()
 		record, _ := s.deps.Cluster.GetNode(nodeID)
 		s.setHealthFlag(&s.health.isRetiring, record.Membership != meta.MembershipActive)
-	} else if p := s.peers.get(nodeID); p != nil {
+	} else if p := s.peers.getPeer(nodeID); p != nil {
 		s.refreshPeer(p)
 	}
 }
@@ -112,10 +112,10 @@ func (s *Store) setHealthFlag(flag *bool, value bool) {
 	})
 }
 
-// checkClock counts this node's own opinion along with its live peers'.
+// checkClock requires that at least half of the live nodes, this one included, are within MaxClockOffset.
 func (s *Store) checkClock() {
 	nodeCount, disagreeingCount := 0, 0
-	var worst time.Duration
+	var excessiveOffset time.Duration
 	for _, p := range s.peers.all {
 		if !p.isLive {
 			continue
@@ -123,7 +123,7 @@ func (s *Store) checkClock() {
 		nodeCount++
 		if offset := p.getProvenClockOffset(); offset.Abs() > s.config.MaxClockOffset {
 			disagreeingCount++
-			worst = offset
+			excessiveOffset = offset
 		}
 	}
 	isHealthy := 2*disagreeingCount <= nodeCount
@@ -131,7 +131,7 @@ func (s *Store) checkClock() {
 		s.deps.Logger.Info("the clock agrees with the peers again")
 	} else if !isHealthy && s.health.isClockHealthy {
 		s.deps.Logger.Error("giving up all leases until the clock is corrected: it disagrees with most peers",
-			"offset", -worst, "bound", s.config.MaxClockOffset, "disagreeing_peers", disagreeingCount)
+			"offset", -excessiveOffset, "bound", s.config.MaxClockOffset, "disagreeing_peers", disagreeingCount)
 	}
 	s.setHealthFlag(&s.health.isClockHealthy, isHealthy)
 }
@@ -149,8 +149,8 @@ func (s *Store) checkDiskStall() {
 // its epoch never ends, so no peer would take over the leases that it cannot use.
 func (s *Store) checkCutOff() {
 	h := &s.health
-	hasFitPeer := slices.ContainsFunc(s.peers.all, func(p *peer) bool { return s.isAcceptingLeases(p.id) })
-	if s.now < h.liveness.ValidUntil || !hasFitPeer {
+	hasEligiblePeer := slices.ContainsFunc(s.peers.all, func(p *peer) bool { return s.isAcceptingLeases(p.id) })
+	if s.now < h.liveness.ValidUntil || !hasEligiblePeer {
 		h.cutOffSince = 0
 	} else if h.cutOffSince == 0 {
 		h.cutOffSince = s.now
@@ -166,7 +166,7 @@ func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter 
 func (s *Store) IsDiskCheckedByPeers() bool {
 	s.readClock()
 	for _, p := range s.peers.all {
-		if len(p.replicas) > 0 && p.heardAt == 0 && s.now.Sub(s.health.openedAt) < s.config.PeerTimeout {
+		if len(p.replicas) > 0 && p.receivedAt == 0 && s.now.Sub(s.health.openedAt) < s.config.PeerTimeout {
 			return false
 		}
 	}
@@ -175,6 +175,6 @@ func (s *Store) IsDiskCheckedByPeers() bool {
 
 func (s *Store) checkObservedCounter(from meta.NodeID, observed meta.DiskCounter) {
 	if observed > s.health.diskCounter {
-		s.fail(fmt.Errorf("%w: it holds %d synced writes, and node %d has seen %d", ErrStaleDisk, s.health.diskCounter, from, observed))
+		s.recordFatalError(fmt.Errorf("%w: it holds %d synced writes, and node %d has seen %d", ErrStaleDisk, s.health.diskCounter, from, observed))
 	}
 }

@@ -30,26 +30,26 @@ type indexEntry struct {
 	replica *localReplica
 }
 
-func (x *replicaIndex) init() {
+func (x *replicaIndex) initializeIndex() {
 	x.byID.Store(new([]*indexPage))
 	x.byStart = btree.NewG(32, func(a, b indexEntry) bool { return bytes.Compare(a.start, b.start) < 0 })
 }
 
-func (x *replicaIndex) insert(r *localReplica) {
+func (x *replicaIndex) insertReplica(r *localReplica) {
 	x.getOrCreateSlot(r.getRangeID()).Store(r)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.byStart.ReplaceOrInsert(indexEntry{start: r.state.Descriptor.Span.Start, replica: r})
 }
 
-func (x *replicaIndex) remove(r *localReplica) {
+func (x *replicaIndex) removeReplica(r *localReplica) {
 	x.getOrCreateSlot(r.getRangeID()).Store(nil)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.byStart.Delete(indexEntry{start: r.state.Descriptor.Span.Start})
 }
 
-func (x *replicaIndex) get(rangeID meta.RangeID) *localReplica {
+func (x *replicaIndex) getReplica(rangeID meta.RangeID) *localReplica {
 	if page := x.findPage(rangeID); page != nil {
 		return page[rangeID%indexPageSize].Load()
 	}

@@ -33,7 +33,7 @@ func (r *localReplica) observeRole() {
 	term, isLeader := r.group.GetRole()
 	if r.leader != nil && (!isLeader || r.leader.term != term) {
 		r.endLeadership()
-		r.election.postpone(r.store.now)
+		r.election.postponeCampaign(r.store.now)
 		r.requestReconcile()
 	}
 	if r.leader == nil && isLeader {
@@ -41,7 +41,7 @@ func (r *localReplica) observeRole() {
 		for i := range r.leader.followers {
 			r.leader.followers[i].WaitingSince = r.store.now
 		}
-		r.election.reset()
+		r.election.resetAttempts()
 		r.requestReconcile()
 	}
 }
@@ -129,8 +129,8 @@ func (r *localReplica) reconcileLeader() {
 	}
 }
 
-// awaitCommit consults the directory now and then: the range may have moved on without this replica,
-// and left none of the members that it knows.
+// awaitCommit consults the directory periodically: the range may have removed this replica,
+// and all the members that it knows.
 func (r *localReplica) awaitCommit() {
 	s, leader := r.store, r.leader
 	if s.now >= leader.lookUpAt {

@@ -44,8 +44,8 @@ type loadSampler struct {
 	keys        [][]byte
 }
 
-// noteLeaseholderRequest counts a request that only the leaseholder can serve.
-func (r *localReplica) noteLeaseholderRequest() {
+// countLeaseholderRequest counts a request that only the leaseholder can serve.
+func (r *localReplica) countLeaseholderRequest() {
 	if r.leader == nil {
 		return
 	}
@@ -89,7 +89,7 @@ func (s *Store) GetLoad() meta.NodeLoad {
 func (r *localReplica) sampleLoad(key []byte, units uint32) {
 	if r.loadUnits.Add(units)%unitsPerSample < units {
 		sample := bytes.Clone(key)
-		r.store.post(func() { r.addSample(sample) })
+		r.store.postTask(func() { r.addSample(sample) })
 	}
 }
 

@@ -24,12 +24,12 @@ func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
 		s.peers.pending = append(s.peers.pending, p)
 	}
 	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxBytes {
-		p.flush(s.deps.Network)
+		p.flushOutbox(s.deps.Network)
 	}
 }
 
-// send addresses e from this replica to another. The applied index must be visible in storage.
-func (r *localReplica) send(to meta.Replica, e *envelope) {
+// sendToReplica addresses e from this replica to another. The applied index must be visible in storage.
+func (r *localReplica) sendToReplica(to meta.Replica, e *envelope) {
 	e.rangeID, e.from, e.to, e.applied = r.getRangeID(), r.group.GetID(), to.ID, r.state.AppliedIndex
 	r.store.sendEnvelope(to.NodeID, e)
 }
@@ -37,7 +37,7 @@ func (r *localReplica) send(to meta.Replica, e *envelope) {
 // sendToNode sends e to the range's replica on another node, if there is one.
 func (r *localReplica) sendToNode(nodeID meta.NodeID, e *envelope) {
 	if member, isMember := r.state.Descriptor.FindNode(nodeID); isMember && member.ID != r.group.GetID() {
-		r.send(member, e)
+		r.sendToReplica(member, e)
 	}
 }
 
@@ -62,7 +62,7 @@ func (r *localReplica) sendRaftMessage(message *raftpb.Message) bool {
 	default:
 	}
 	e.message = *message
-	r.send(to, &e)
+	r.sendToReplica(to, &e)
 	return true
 }
 
@@ -70,16 +70,16 @@ func (r *localReplica) findRecipient(id meta.ReplicaID) (meta.Replica, bool) {
 	if member, isMember := r.state.Descriptor.FindReplica(id); isMember {
 		return member, true
 	}
-	if i := slices.IndexFunc(r.strangers, func(stranger meta.Replica) bool { return stranger.ID == id }); i >= 0 {
-		return r.strangers[i], true
+	if i := slices.IndexFunc(r.unlistedSenders, func(sender meta.Replica) bool { return sender.ID == id }); i >= 0 {
+		return r.unlistedSenders[i], true
 	}
 	return meta.Replica{}, false
 }
 
-// rememberSender lets replies reach a replica that was added after the applied descriptor.
-func (r *localReplica) rememberSender(sender meta.Replica) {
+// recordSender lets replies reach a replica that was added after the applied descriptor.
+func (r *localReplica) recordSender(sender meta.Replica) {
 	if _, isKnown := r.findRecipient(sender.ID); !isKnown {
-		r.strangers = append(r.strangers, sender)
+		r.unlistedSenders = append(r.unlistedSenders, sender)
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 	p.diskCounter = max(p.diskCounter, wire.ReadInt[meta.DiskCounter](decoder))
 	var e envelope
 	for decoder.HasMore() {
-		if e.decode(decoder); decoder.Err() == nil {
+		if e.decodeFrom(decoder); decoder.Err() == nil {
 			s.routeEnvelope(p.id, &e)
 		}
 	}
@@ -98,7 +98,7 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 // routeEnvelope never creates a replica. Only a split or a snapshot does, so every replica has data,
 // and no split can meet Raft state that already exists.
 func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
-	r := s.replicas.get(e.rangeID)
+	r := s.replicas.getReplica(e.rangeID)
 	sender := meta.Replica{NodeID: from, ID: e.from}
 	isReply := e.kind == envelopeNotFound || e.kind == envelopeRemoved
 	switch {
@@ -145,10 +145,10 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 	switch e.message.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		r.rememberSender(sender)
+		r.recordSender(sender)
 		r.compactableIndex = max(r.compactableIndex, e.compactable)
 		if term, _ := r.group.GetRole(); meta.Term(e.message.Term) >= term {
-			r.election.noteLeader(sender, r.store.now)
+			r.election.recordLeader(sender, r.store.now)
 		}
 	case raftpb.MsgPreVote:
 		if r.hasLiveLeaderOtherThan(sender.NodeID) {
@@ -156,10 +156,10 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 			r.contactFollower(sender)
 			return
 		}
-		r.rememberSender(sender)
+		r.recordSender(sender)
 		r.commitLoggedChange(sender, &e.message)
 	case raftpb.MsgVote:
-		r.rememberSender(sender)
+		r.recordSender(sender)
 	case raftpb.MsgPreVoteResp:
 		if e.message.Reject {
 			r.commitLoggedChange(sender, &e.message)
@@ -172,7 +172,7 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 		}
 	default:
 	}
-	r.step(&e.message)
+	r.stepMessage(&e.message)
 }
 
 // commitLoggedChange commits the log through the entry that the sender of a pre-vote or its reply has applied,
@@ -183,9 +183,9 @@ func (r *localReplica) commitLoggedChange(sender meta.Replica, message *raftpb.M
 	}
 }
 
-// step delivers a Raft message, and notices at once if it ends or starts a leadership.
-func (r *localReplica) step(message *raftpb.Message) {
+// stepMessage delivers a Raft message, and notices at once if it ends or starts a leadership.
+func (r *localReplica) stepMessage(message *raftpb.Message) {
 	r.group.Step(message)
 	r.observeRole()
-	r.store.pipeline.enqueue(r)
+	r.store.pipeline.enqueueReplica(r)
 }

@@ -24,30 +24,30 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	for _, key := range read.Keys {
 		sizeBytes += int64(len(key))
 	}
-	if !s.admission.admit(sizeBytes) {
+	if !s.admission.reserveBytes(sizeBytes) {
 		done(0, s.newOverloadedError())
 		return
 	}
 	request := &closeRequest{read: read, done: func(timestamp hlc.Timestamp, refusal *meta.Error) {
-		s.admission.release(sizeBytes)
+		s.admission.releaseBytes(sizeBytes)
 		done(timestamp, refusal)
 	}}
-	s.postToReplica(read.RangeID, getFirstKey(read), request.fail, func(r *localReplica) {
+	s.postToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
 		request.replica = r
-		r.noteLeaseholderRequest()
-		if !request.try() {
-			r.addOperation(request.try, request.fail)
+		r.countLeaseholderRequest()
+		if !request.tryClose() {
+			r.addOperation(request.tryClose, request.failRequest)
 		}
 	})
 }
 
-func (c *closeRequest) fail(refusal *meta.Error) { c.done(0, refusal) }
+func (c *closeRequest) failRequest(refusal *meta.Error) { c.done(0, refusal) }
 
-func (c *closeRequest) try() bool {
+func (c *closeRequest) tryClose() bool {
 	r := c.replica
 	if c.index == 0 {
 		if refusal := c.makePromise(); refusal != nil {
-			c.fail(refusal)
+			c.failRequest(refusal)
 			return true
 		}
 	}
@@ -56,7 +56,7 @@ func (c *closeRequest) try() bool {
 	}
 	// A promise made after a split was appended holds only for the left half.
 	if !coversRead(r.state.Descriptor.Span, c.read) {
-		c.fail(r.store.newMismatchError(r.state.GetInfo()))
+		c.failRequest(r.store.newMismatchError(r.state.GetInfo()))
 		return true
 	}
 	r.history.Raise(c.timestamp)

@@ -24,7 +24,7 @@ type activeOrder struct {
 // HandleOrder starts moving a range, if this node is, or is about to be, its leaseholder.
 func (s *Store) HandleOrder(order meta.Order) {
 	s.readClock()
-	r := s.replicas.get(order.RangeID)
+	r := s.replicas.getReplica(order.RangeID)
 	if r == nil || !r.isInstalled() {
 		return
 	}
@@ -72,15 +72,15 @@ func (r *localReplica) executeOrder() {
 		r.publishToDirectory(r.state.GetInfo())
 		return
 	}
-	successor := r.findFitFollower(order.Leaseholder)
-	if successor != nil && !isSurplus && r.store.now.Sub(r.store.peers.get(successor.NodeID).liveSince) < warmUpDuration {
+	successor := r.findEligibleFollower(order.Leaseholder)
+	if successor != nil && !isSurplus && r.store.now.Sub(r.store.peers.getPeer(successor.NodeID).liveSince) < warmUpDuration {
 		return
 	}
 	if successor == nil && isSurplus {
 		successor = r.chooseSuccessor(func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) })
 	}
 	if successor != nil {
-		r.send(successor.Replica, &envelope{kind: envelopeOrder, order: order})
+		r.sendToReplica(successor.Replica, &envelope{kind: envelopeOrder, order: order})
 		r.order = nil
 		r.startTransfer(successor.Replica, nil)
 	}
@@ -155,7 +155,7 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 // proposeDescriptor tells a removed replica so, because Raft sends it nothing more.
 func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
 	previous := r.state.Descriptor
-	r.propose(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
+	r.proposeCommand(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
 		for _, member := range previous.Replicas {
 			if refusal == nil && next.HasRemoved(member.ID) && r.store.peers.isLive(member.NodeID) {
 				r.sendRemovalNotice(member)

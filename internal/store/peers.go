@@ -17,9 +17,9 @@ type peer struct {
 	// replicas are the local replicas of the shared ranges. It stays empty for this node.
 	replicas map[meta.RangeID]*localReplica
 
-	// heardAt is when the last beacon arrived, and status what it said.
-	heardAt hlc.Instant
-	status  beaconStatus
+	// receivedAt is when the last beacon arrived, and status what it said.
+	receivedAt hlc.Instant
+	status     beaconStatus
 	// isLive means that beacons flow both ways and the peer takes part in Raft.
 	isLive    bool
 	liveSince hlc.Instant
@@ -61,13 +61,13 @@ type peerSet struct {
 	pending []*peer
 }
 
-func (ps *peerSet) init(self meta.NodeID) {
+func (ps *peerSet) initializeSet(self meta.NodeID) {
 	ps.byID = map[meta.NodeID]*peer{}
 	ps.self = ps.getOrCreate(self)
 	ps.self.isLive = true
 }
 
-func (ps *peerSet) get(id meta.NodeID) *peer { return ps.byID[id] }
+func (ps *peerSet) getPeer(id meta.NodeID) *peer { return ps.byID[id] }
 
 func (ps *peerSet) getOrCreate(id meta.NodeID) *peer {
 	p := ps.byID[id]
@@ -85,8 +85,8 @@ func (ps *peerSet) isLive(id meta.NodeID) bool {
 	return p != nil && p.isLive
 }
 
-// link records that r is shared with the nodes of descriptor.
-func (ps *peerSet) link(r *localReplica, descriptor *meta.Descriptor) {
+// linkReplica records that r is shared with the nodes of descriptor.
+func (ps *peerSet) linkReplica(r *localReplica, descriptor *meta.Descriptor) {
 	for _, member := range descriptor.Replicas {
 		if member.NodeID != ps.self.id {
 			ps.getOrCreate(member.NodeID).replicas[descriptor.RangeID] = r
@@ -94,21 +94,21 @@ func (ps *peerSet) link(r *localReplica, descriptor *meta.Descriptor) {
 	}
 }
 
-func (ps *peerSet) unlink(descriptor *meta.Descriptor) {
+func (ps *peerSet) unlinkReplica(descriptor *meta.Descriptor) {
 	for _, member := range descriptor.Replicas {
 		delete(ps.byID[member.NodeID].replicas, descriptor.RangeID)
 	}
 }
 
-// flush sends each peer one message with all its envelopes.
-func (ps *peerSet) flush(network meta.Network) {
+// flushOutboxes sends each peer one message with all its envelopes.
+func (ps *peerSet) flushOutboxes(network meta.Network) {
 	for _, p := range ps.pending {
-		p.flush(network)
+		p.flushOutbox(network)
 	}
 	ps.pending = ps.pending[:0]
 }
 
-func (p *peer) flush(network meta.Network) {
+func (p *peer) flushOutbox(network meta.Network) {
 	if len(p.outbox) > 0 {
 		network.Send(p.id, meta.ChannelRaft, p.outbox)
 		p.outbox = nil

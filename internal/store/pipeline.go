@@ -50,10 +50,10 @@ type syncGroup struct {
 func (g *syncGroup) moveTo(other *syncGroup) {
 	other.readies = append(other.readies, g.readies...)
 	other.callbacks = append(other.callbacks, g.callbacks...)
-	g.reset()
+	g.clearGroup()
 }
 
-func (g *syncGroup) reset() {
+func (g *syncGroup) clearGroup() {
 	clear(g.readies)
 	g.readies, g.callbacks = g.readies[:0], nil
 }
@@ -78,7 +78,7 @@ type delayedApply struct {
 	dueAt   hlc.Instant
 }
 
-func (p *pipeline) enqueue(r *localReplica) {
+func (p *pipeline) enqueueReplica(r *localReplica) {
 	if !r.isQueued {
 		r.isQueued = true
 		p.queue = append(p.queue, r)
@@ -97,9 +97,9 @@ func (s *Store) runPipeline() {
 		}
 		for i := range count {
 			r := p.queue[i]
-			r.advance()
+			r.processQueued()
 			if r.isQueued = false; r.needsReconcile {
-				p.enqueue(r)
+				p.enqueueReplica(r)
 			}
 		}
 		budget -= count
@@ -109,31 +109,31 @@ func (s *Store) runPipeline() {
 	s.limitRetainedLog()
 }
 
-// advance is stage 1.
-func (r *localReplica) advance() {
+// processQueued is stage 1.
+func (r *localReplica) processQueued() {
 	s := r.store
 	if r.isRemoved && !r.isPersisting && !r.isDestroyed {
 		r.applyAllCommitted()
 		s.appendRecord(r, &logRecord{kind: recordDestroy})
-		r.destroy()
+		r.destroyReplica()
 	}
 	if r.isRemoved || !r.isInstalled() {
 		r.needsReconcile = false
 		return
 	}
 	if r.needsReconcile {
-		r.reconcile()
+		r.reconcileState()
 	}
 	r.serveWaiting()
 	if s.now < r.heldUntil {
-		s.timers.schedule(r, r.heldUntil)
+		s.timers.scheduleWake(r, r.heldUntil)
 	} else if !r.isPersisting && r.group.HasReady() {
 		ready := r.group.TakeReady()
-		r.persist(&ready)
+		r.persistReady(&ready)
 	}
 }
 
-func (r *localReplica) persist(ready *raft.Ready) {
+func (r *localReplica) persistReady(ready *raft.Ready) {
 	s := r.store
 	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages}
 	if count := len(ready.CommittedEntries); count > 0 {
@@ -144,7 +144,7 @@ func (r *localReplica) persist(ready *raft.Ready) {
 		pending.snapshot = r.persistSnapshot(ready.Snapshot.Data)
 	}
 	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
-		s.fail(r.group.Append(ready.HardState, ready.Entries))
+		s.recordFatalError(r.group.Append(ready.HardState, ready.Entries))
 		s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
 	}
 	r.isPersisting = true
@@ -180,7 +180,7 @@ func (s *Store) startSync() hlc.Instant {
 		s.deps.Executor.Expedite(func() {
 			if err != nil {
 				// After a failed sync the kernel may have dropped the pages, and a retry would report success.
-				s.fail(fmt.Errorf("syncing the Raft log: %w", err))
+				s.recordFatalError(fmt.Errorf("syncing the Raft log: %w", err))
 				return
 			}
 			s.health.diskCounter, p.syncStartedAt = counter, 0
@@ -194,22 +194,22 @@ func (s *Store) startSync() hlc.Instant {
 func (s *Store) finishDurable() {
 	durable := &s.pipeline.durable
 	for i := range durable.readies {
-		durable.readies[i].apply()
+		durable.readies[i].applyCommitted()
 	}
 	if s.commitBatch(); s.err != nil {
 		return
 	}
 	for i := range durable.readies {
-		durable.readies[i].finish()
+		durable.readies[i].finishReady()
 	}
 	callbacks := durable.callbacks
-	durable.reset()
+	durable.clearGroup()
 	for _, callback := range callbacks {
 		callback()
 	}
 }
 
-func (p *pendingReady) apply() {
+func (p *pendingReady) applyCommitted() {
 	r, s := p.replica, p.replica.store
 	p.appliedBefore = r.state.AppliedIndex
 	if p.snapshot != nil {
@@ -223,7 +223,7 @@ func (p *pendingReady) apply() {
 	r.applyThrough(p.commitIndex)
 }
 
-func (p *pendingReady) finish() {
+func (p *pendingReady) finishReady() {
 	r := p.replica
 	hasApplied := r.state.AppliedIndex != p.appliedBefore || p.snapshot != nil
 	if hasApplied {
@@ -241,12 +241,12 @@ func (p *pendingReady) finish() {
 		r.isPersisting = false
 	}
 	if hasApplied && !hasReported && r.leader == nil && r.election.leader.ID != 0 {
-		r.send(r.election.leader, &envelope{kind: envelopeApplied})
+		r.sendToReplica(r.election.leader, &envelope{kind: envelopeApplied})
 	}
 	r.acknowledgeProposals()
 	r.compactLog()
 	if r.waiting != nil || r.isRemoved || r.group.HasReady() {
-		r.store.pipeline.enqueue(r)
+		r.store.pipeline.enqueueReplica(r)
 	}
 }
 

@@ -24,7 +24,7 @@ func (s *Store) PrefetchReads(rangeIDs []meta.RangeID, keys [][]byte) {
 func (s *Store) prefetchReplicas(rangeIDs []meta.RangeID) {
 	var replicas [prefetchCount]*localReplica
 	for i, rangeID := range rangeIDs {
-		replicas[i] = s.replicas.get(rangeID)
+		replicas[i] = s.replicas.getReplica(rangeID)
 	}
 	views := make([]*view, 0, prefetchCount)
 	for _, r := range replicas[:len(rangeIDs)] {

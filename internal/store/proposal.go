@@ -19,14 +19,14 @@ type proposal struct {
 	isRejected bool
 }
 
-// propose appends command under the applied lease. The caller is the leader, and has not begun a handover.
-func (r *localReplica) propose(command *replica.Command, sizeHint int, p proposal) {
+// proposeCommand appends command under the applied lease. The caller is the leader, and has not begun a handover.
+func (r *localReplica) proposeCommand(command *replica.Command, sizeHint int, p proposal) {
 	leader := r.leader
 	r.startWaitingForFollowers()
 	command.LeaseSequence = r.state.Lease.Sequence
 	var isAppended bool
 	if p.index, isAppended = r.group.Propose(command, sizeHint); !isAppended {
-		p.fail(r.store, r.newNotLeaseholderError())
+		p.failProposal(r.store, r.newNotLeaseholderError())
 		return
 	}
 	if command.Kind != replica.CommandWrite {
@@ -34,12 +34,12 @@ func (r *localReplica) propose(command *replica.Command, sizeHint int, p proposa
 	}
 	leader.proposals = append(leader.proposals, p)
 	r.markChanged()
-	r.store.pipeline.enqueue(r)
+	r.store.pipeline.enqueueReplica(r)
 }
 
-func (p *proposal) fail(s *Store, refusal *meta.Error) {
+func (p *proposal) failProposal(s *Store, refusal *meta.Error) {
 	for i := range p.writes {
-		p.writes[i].finish(s, 0, refusal)
+		p.writes[i].finishWrite(s, 0, refusal)
 	}
 	if p.done != nil {
 		p.done(refusal)
@@ -111,6 +111,6 @@ func (r *localReplica) abandonProposals(reason string) {
 	proposals := leader.proposals
 	leader.proposals, leader.appliedCount = nil, 0
 	for i := range proposals {
-		proposals[i].fail(r.store, refusal)
+		proposals[i].failProposal(r.store, refusal)
 	}
 }

@@ -88,7 +88,7 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 		result.ResumeKey, err = s.data.Scan(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
 	}
 	if err != nil {
-		s.post(func() { s.fail(fmt.Errorf("reading range %d: %w", before.info.Descriptor.RangeID, err)) })
+		s.postTask(func() { s.recordFatalError(fmt.Errorf("reading range %d: %w", before.info.Descriptor.RangeID, err)) })
 		return meta.ReadResult{}, meta.NewError(meta.CodeUnavailable, "node %d cannot read its storage", s.config.NodeID)
 	}
 
@@ -142,7 +142,7 @@ func getFirstKey(read *meta.Read) []byte {
 func (s *Store) findReplica(rangeID meta.RangeID, key []byte) *localReplica {
 	var r *localReplica
 	if rangeID != 0 {
-		r = s.replicas.get(rangeID)
+		r = s.replicas.getReplica(rangeID)
 	} else {
 		r = s.replicas.findPreceding(key)
 	}

@@ -16,9 +16,9 @@ import (
 // replayBatchBytes is how much log is replayed into one batch.
 const replayBatchBytes = 256 << 10
 
-// recover loads the saved replicas, then replays the log over them. Promises are not stored:
+// recoverReplicas loads the saved replicas, then replays the log over them. Promises are not stored:
 // a replica starts with only its last write closed.
-func (s *Store) recover() error {
+func (s *Store) recoverReplicas() error {
 	if exists, err := checkIdentity(s.data, s.config.NodeID); err != nil {
 		return err
 	} else if !exists {
@@ -62,7 +62,7 @@ func (s *Store) loadRequests(key, value []byte) error {
 		return wire.ErrMalformed
 	}
 	rangeID := meta.RangeID(binary.BigEndian.Uint64(key[1:]))
-	r := s.replicas.get(rangeID)
+	r := s.replicas.getReplica(rangeID)
 	if r == nil {
 		return fmt.Errorf("range %d has no replica", rangeID)
 	}
@@ -82,7 +82,7 @@ func (s *Store) replayRecord(encoded []byte) error {
 	if s.checkpoints.logBytes += int64(len(encoded)); before/replayBatchBytes != s.checkpoints.logBytes/replayBatchBytes {
 		s.commitBatch()
 	}
-	r := s.replicas.get(record.rangeID)
+	r := s.replicas.getReplica(record.rangeID)
 	if r == nil || r.group.GetID() != record.replicaID {
 		if s.wasDestroyed(record.rangeID, record.replicaID) {
 			return s.err
@@ -100,9 +100,9 @@ func (s *Store) replayRecord(encoded []byte) error {
 		r.applyThrough(meta.LogIndex(record.hardState.Commit))
 		r.group.Log.Compact(r.state.AppliedIndex)
 	case recordSnapshot:
-		s.fail(s.replaySnapshot(r, &record))
+		s.recordFatalError(s.replaySnapshot(r, &record))
 	case recordDestroy:
-		r.destroy()
+		r.destroyReplica()
 	}
 	return s.err
 }

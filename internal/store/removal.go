@@ -7,7 +7,7 @@ import (
 
 // HandleDirectoryEntry destroys the local replica of the range if the directory shows that it was removed.
 func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
-	if r := s.replicas.get(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
+	if r := s.replicas.getReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
 		r.handleInferredRemoval(info.Descriptor.Replicas...)
 	}
 }
@@ -21,13 +21,13 @@ func (r *localReplica) handleInferredRemoval(members ...meta.Replica) {
 	}
 	for _, member := range members {
 		if member.NodeID != r.store.config.NodeID {
-			r.send(member, &envelope{kind: envelopeProbe})
+			r.sendToReplica(member, &envelope{kind: envelopeProbe})
 		}
 	}
 }
 
 func (r *localReplica) sendRemovalNotice(to meta.Replica) {
-	r.send(to, &envelope{kind: envelopeRemoved, recentSplits: r.state.RecentSplits})
+	r.sendToReplica(to, &envelope{kind: envelopeRemoved, recentSplits: r.state.RecentSplits})
 }
 
 // handleRemovalNotice keeps a replica that has a split to apply. It gets another notice when it next seeks a leader.
@@ -43,25 +43,25 @@ func (r *localReplica) handleRemovalNotice(sender meta.Replica, recentSplits []r
 // markRemoved acts on the knowledge that the range no longer includes this replica.
 func (r *localReplica) markRemoved() {
 	r.isRemoved = true
-	r.store.pipeline.enqueue(r)
+	r.store.pipeline.enqueueReplica(r)
 }
 
-// destroy deletes the replica and its data, and leaves a tombstone so that its ID is never used again.
-func (r *localReplica) destroy() {
+// destroyReplica deletes the replica and its data, and leaves a tombstone so that its ID is never used again.
+func (r *localReplica) destroyReplica() {
 	s, descriptor := r.store, r.state.Descriptor
 	r.endLeadership()
 	r.failWaiting(s.newNoReplicaError(descriptor.RangeID))
 	r.isRemoved, r.isDestroyed = true, true
-	r.announce()
-	r.follow(nil)
+	r.announceLastIndex()
+	r.followPeer(nil)
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
-	s.replicas.remove(r)
-	s.peers.unlink(descriptor)
+	s.replicas.removeReplica(r)
+	s.peers.unlinkReplica(descriptor)
 
 	// Readers check the view after reading, so it must go before the data does.
 	r.view.Store(nil)
 	s.commitBatch()
-	s.fail(s.pipeline.batch.ClearSpan(descriptor.Span))
+	s.recordFatalError(s.pipeline.batch.ClearSpan(descriptor.Span))
 	r.deleteSavedState()
 	s.commitBatch()
 }

@@ -26,8 +26,8 @@ type localReplica struct {
 	election election
 	waiting  *waitingRequests
 	order    *activeOrder
-	// strangers are senders that the applied descriptor does not list yet, so that replies can reach them.
-	strangers []meta.Replica
+	// unlistedSenders are senders that the applied descriptor does not list yet, so that replies can reach them.
+	unlistedSenders []meta.Replica
 
 	// announced is the descriptor to whose nodes this node has announced the range, or nil.
 	announced *meta.Descriptor
@@ -63,8 +63,8 @@ func (s *Store) addReplica(id meta.ReplicaID, machine *replica.Machine) *localRe
 	r := &localReplica{store: s, machine: *machine}
 	r.state = &r.machine.State
 	r.group.Init(id, r.state, &s.retention.logBytes)
-	s.replicas.insert(r)
-	s.peers.link(r, r.state.Descriptor)
+	s.replicas.insertReplica(r)
+	s.peers.linkReplica(r, r.state.Descriptor)
 	return r
 }
 
@@ -74,9 +74,9 @@ func (r *localReplica) isInstalled() bool { return r.view.Load() != nil }
 
 // handleDescriptorChange updates what depends on the set of replicas.
 func (r *localReplica) handleDescriptorChange(previous *meta.Descriptor) {
-	r.store.peers.unlink(previous)
-	r.store.peers.link(r, r.state.Descriptor)
-	r.strangers = nil
+	r.store.peers.unlinkReplica(previous)
+	r.store.peers.linkReplica(r, r.state.Descriptor)
+	r.unlistedSenders = nil
 	if r.leader != nil {
 		r.leader.followers = r.leader.followers.Update(r.state.Descriptor, r.group.GetID())
 	}
@@ -87,12 +87,12 @@ func (r *localReplica) handleDescriptorChange(previous *meta.Descriptor) {
 // requestReconcile makes the pipeline call reconcile.
 func (r *localReplica) requestReconcile() {
 	r.needsReconcile = true
-	r.store.pipeline.enqueue(r)
+	r.store.pipeline.enqueueReplica(r)
 }
 
-// reconcile compares the replica with its surroundings, starts whatever is missing, and sets a timer
+// reconcileState compares the replica with its surroundings, starts whatever is missing, and sets a timer
 // if work remains. It is idempotent, so any event that may matter can ask for it.
-func (r *localReplica) reconcile() {
+func (r *localReplica) reconcileState() {
 	r.needsReconcile = false
 	if !r.store.health.isVerified() {
 		return

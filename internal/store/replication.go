@@ -50,14 +50,14 @@ func (r *localReplica) superviseFollowers() {
 		if s.now.Sub(follower.WaitingSince) >= retransmitTimeout {
 			needsHeartbeat, follower.WaitingSince = true, s.now
 		}
-		s.timers.schedule(r, follower.WaitingSince.Add(retransmitTimeout))
+		s.timers.scheduleWake(r, follower.WaitingSince.Add(retransmitTimeout))
 	}
 	if needsHeartbeat && s.now >= r.heldUntil {
 		r.group.SendHeartbeats()
 	}
 }
 
-// contactFollower makes the leader send a heartbeat to a replica that has lost touch.
+// contactFollower makes the leader send a heartbeat to a replica that has no contact with it.
 func (r *localReplica) contactFollower(sender meta.Replica) {
 	if follower := r.findFollower(sender.ID); follower != nil {
 		follower.WaitingSince = 0

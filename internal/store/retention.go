@@ -33,8 +33,8 @@ type maintenanceVisit struct {
 	dueAt   hlc.Instant
 }
 
-// noteWrite makes sure that maintenance will come back for what a write leaves behind.
-func (r *localReplica) noteWrite(timestamp hlc.Timestamp) {
+// recordWrite schedules maintenance for the old version and the request record of a write.
+func (r *localReplica) recordWrite(timestamp hlc.Timestamp) {
 	if r.firstUncollected == 0 {
 		r.firstUncollected = timestamp
 	}
@@ -43,11 +43,11 @@ func (r *localReplica) noteWrite(timestamp hlc.Timestamp) {
 	}
 }
 
-// resumeMaintenance is noteWrite for state that came from disk or from a snapshot.
+// resumeMaintenance is recordWrite for state that came from disk or from a snapshot.
 func (r *localReplica) resumeMaintenance() {
 	if r.state.LastWrite > r.state.CollectionThreshold {
 		r.firstUncollected = 0
-		r.noteWrite(r.state.CollectionThreshold + 1)
+		r.recordWrite(r.state.CollectionThreshold + 1)
 	} else if !r.isMaintained && !r.machine.Requests.IsEmpty() {
 		r.scheduleMaintenance()
 	}
@@ -66,13 +66,13 @@ func (s *Store) runMaintenance() {
 		r := retention.visits[0].replica
 		retention.visits[0], retention.visits = maintenanceVisit{}, retention.visits[1:]
 		if !r.isDestroyed {
-			r.maintain()
+			r.runMaintenanceVisit()
 		}
 	}
 	s.commitBatch()
 }
 
-func (r *localReplica) maintain() {
+func (r *localReplica) runMaintenanceVisit() {
 	if r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
 		r.group.Log.Compact(r.state.AppliedIndex)
 		if !r.machine.Requests.IsEmpty() {
@@ -116,10 +116,10 @@ func (r *localReplica) collectGarbage(threshold hlc.Timestamp) {
 
 func (r *localReplica) runCollectionStep(threshold hlc.Timestamp, findGarbage func() (*mvcc.Garbage, error)) {
 	s, descriptor := r.store, r.state.Descriptor
-	s.retention.collections.add(s, func() func() {
+	s.retention.collections.addJob(s, func() func() {
 		garbage, err := findGarbage()
 		return func() {
-			if s.fail(err); err != nil || r.isDestroyed {
+			if s.recordFatalError(err); err != nil || r.isDestroyed {
 				return
 			}
 			isCurrent := r.state.Descriptor == descriptor && threshold <= r.getCollectableThreshold()

@@ -136,6 +136,6 @@ func (s *Store) wasDestroyed(rangeID meta.RangeID, replicaID meta.ReplicaID) boo
 	_, err := readLocal(s.data, makeRangeKey(keyTombstone, rangeID), func(decoder *wire.Decoder) {
 		destroyedID = wire.ReadInt[meta.ReplicaID](decoder)
 	})
-	s.fail(err)
+	s.recordFatalError(err)
 	return err != nil || replicaID <= destroyedID
 }

@@ -27,8 +27,8 @@ func decodeSnapshot(encoded []byte) (*snapshot, error) {
 	return decoded, decoder.Err()
 }
 
-// validate makes sure that a snapshot can be installed before it enters the log, where it would be replayed forever.
-func (sn *snapshot) validate() error {
+// validateSnapshot makes sure that a snapshot can be installed before it enters the log, where it would be replayed forever.
+func (sn *snapshot) validateSnapshot() error {
 	for _, chunk := range sn.chunks {
 		if err := mvcc.ValidateChunk(sn.state.Descriptor.Span, chunk); err != nil {
 			return err
@@ -41,7 +41,7 @@ func (sn *snapshot) validate() error {
 func (r *localReplica) persistSnapshot(encoded []byte) *snapshot {
 	decoded, err := decodeSnapshot(encoded)
 	if err != nil {
-		r.store.fail(fmt.Errorf("decoding a snapshot of range %d: %w", r.getRangeID(), err))
+		r.store.recordFatalError(fmt.Errorf("decoding a snapshot of range %d: %w", r.getRangeID(), err))
 		return nil
 	}
 	r.store.appendRecord(r, &logRecord{kind: recordSnapshot, snapshot: encoded})
@@ -49,7 +49,7 @@ func (r *localReplica) persistSnapshot(encoded []byte) *snapshot {
 	return decoded
 }
 
-// installSnapshot replaces the replica's data and state in one commit. Readers carry on meanwhile:
+// installSnapshot replaces the replica's data and state in one commit. Readers continue meanwhile:
 // what they may read under the restricted view is the same before and after.
 func (r *localReplica) installSnapshot(sn *snapshot) {
 	s, previous := r.store, r.state.Descriptor
@@ -58,12 +58,12 @@ func (r *localReplica) installSnapshot(sn *snapshot) {
 	r.restrictView(sn.state.Descriptor, sn.state.CollectionThreshold)
 
 	s.commitBatch()
-	s.fail(s.pipeline.batch.ClearSpan(previous.Span))
+	s.recordFatalError(s.pipeline.batch.ClearSpan(previous.Span))
 	for _, chunk := range sn.chunks {
-		s.fail(s.pipeline.batch.Import(span, chunk))
+		s.recordFatalError(s.pipeline.batch.Import(span, chunk))
 	}
 	r.machine = replica.Machine{State: sn.state}
-	s.fail(r.machine.Requests.Load(sn.requests, span))
+	s.recordFatalError(r.machine.Requests.Load(sn.requests, span))
 	r.resaveState()
 	s.commitBatch()
 
@@ -103,7 +103,7 @@ type snapshotHeader struct {
 	state      replica.State
 }
 
-func (m *snapshotMessage) encode() []byte {
+func (m *snapshotMessage) encodeMessage() []byte {
 	buffer := wire.AppendInt(wire.AppendInt(wire.AppendInt(make([]byte, 0, 32+len(m.piece)), m.kind), m.transferID), m.sequence)
 	if m.kind == snapshotOffer {
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.from), m.offer.to), m.offer.leaderTerm)
@@ -135,7 +135,7 @@ func decodeSnapshotMessage(payload []byte) (*snapshotMessage, error) {
 
 func (s *Store) sendSnapshotMessage(to meta.NodeID, m *snapshotMessage) {
 	if s.err == nil {
-		s.deps.Network.Send(to, meta.ChannelSnapshot, m.encode())
+		s.deps.Network.Send(to, meta.ChannelSnapshot, m.encodeMessage())
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 	if !isMember || member.NodeID != s.config.NodeID {
 		return false
 	}
-	r := s.replicas.get(descriptor.RangeID)
+	r := s.replicas.getReplica(descriptor.RangeID)
 	if r == nil {
 		return !s.health.isDiskLow && !s.replicas.overlapsOther(descriptor) && !s.wasDestroyed(descriptor.RangeID, header.to)
 	}
@@ -87,7 +87,7 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	decoded, err := decodeSnapshot(transfer.encoded)
 	if err == nil {
-		err = decoded.validate()
+		err = decoded.validateSnapshot()
 	}
 	header := &transfer.header
 	if err != nil {
@@ -97,22 +97,22 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 		return false, nil
 	}
 	sender := meta.Replica{NodeID: transfer.sender, ID: header.from}
-	r := s.replicas.get(decoded.state.Descriptor.RangeID)
+	r := s.replicas.getReplica(decoded.state.Descriptor.RangeID)
 	if r == nil {
 		r = s.addReplica(header.to, &replica.Machine{State: decoded.state})
 		r.isPersisting = true
 		s.pipeline.open.readies = append(s.pipeline.open.readies, pendingReady{replica: r, snapshot: r.persistSnapshot(transfer.encoded)})
 	} else {
-		r.rememberSender(sender)
+		r.recordSender(sender)
 		// Raft adopts the snapshot's configuration at once, so an older change must not be on its way to apply.
 		if r.isPersisting && r.group.HasPendingConfigChange() || r.applyLoggedSplit(header.state.RecentSplits, header.from) {
 			return false, nil
 		}
-		r.step(&raftpb.Message{
+		r.stepMessage(&raftpb.Message{
 			Type: raftpb.MsgSnap, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
 			Snapshot: &raftpb.Snapshot{Metadata: replica.DescribeSnapshot(&decoded.state), Data: transfer.encoded},
 		})
 	}
-	r.election.noteLeader(sender, s.now)
+	r.election.recordLeader(sender, s.now)
 	return true, nil
 }

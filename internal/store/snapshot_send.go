@@ -86,7 +86,7 @@ func (s *Store) sendSnapshots() hlc.Instant {
 	o.active = slices.DeleteFunc(o.active, func(transfer *outgoingSnapshot) bool {
 		isDone := transfer.isFinished && !transfer.isReading
 		if isDone {
-			s.fail(transfer.exporter.Close())
+			s.recordFatalError(transfer.exporter.Close())
 			s.finishSnapshotRequest(transfer.snapshotRequest)
 		}
 		return isDone
@@ -127,7 +127,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 	}
 	exporter, err := s.data.NewExporter(r.state.Descriptor.Span)
 	if err != nil {
-		s.fail(err)
+		s.recordFatalError(err)
 		return
 	}
 	o.transferCount++
@@ -154,8 +154,8 @@ func (s *Store) continueSnapshot(transfer *outgoingSnapshot) {
 		transfer.isReading = true
 		s.deps.Executor.Go(func() {
 			chunk, isLast, err := transfer.exporter.ReadChunk(pieceBytes)
-			s.post(func() {
-				s.fail(err)
+			s.postTask(func() {
+				s.recordFatalError(err)
 				transfer.unsent, transfer.isExported, transfer.isReading = wire.AppendBytes(transfer.unsent, chunk), isLast, false
 			})
 		})

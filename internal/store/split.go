@@ -45,7 +45,7 @@ func (r *localReplica) trySplit(key []byte, done func(*meta.Error)) bool {
 	}
 	s.counts.SplitCount++
 	split := replica.Split{Key: key, RightID: rightID, Timestamp: timestamp}
-	r.propose(&replica.Command{Kind: replica.CommandSplit, Split: split}, 0, proposal{done: done})
+	r.proposeCommand(&replica.Command{Kind: replica.CommandSplit, Split: split}, 0, proposal{done: done})
 	return true
 }
 
@@ -61,9 +61,9 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 
 	r.handleDescriptorChange(previous)
 	r.sampler = nil
-	right.noteWrite(r.firstUncollected)
+	right.recordWrite(r.firstUncollected)
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
-		right.election.noteLeader(holder, s.now)
+		right.election.recordLeader(holder, s.now)
 	}
 	right.isSplitOff = true
 	right.requestReconcile()
@@ -75,7 +75,7 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 func (r *localReplica) applyLoggedSplit(splits []replica.EntryID, informer meta.ReplicaID) bool {
 	for _, split := range slices.Backward(splits) {
 		if r.group.CommitEntry(split, informer) {
-			r.store.pipeline.enqueue(r)
+			r.store.pipeline.enqueueReplica(r)
 			return true
 		}
 	}
@@ -90,11 +90,11 @@ func (r *localReplica) checkSize() {
 	}
 	leader.measureAt = hlc.Never
 	descriptor, estimatedBytes := r.state.Descriptor, r.state.SizeBytes
-	s.load.measurements.add(s, func() func() {
+	s.load.measurements.addJob(s, func() func() {
 		sizeBytes, middleKey, err := s.data.MeasureSpan(descriptor.Span)
 		return func() {
 			leader.measureAt = 0
-			if s.fail(err); err != nil || r.leader != leader {
+			if s.recordFatalError(err); err != nil || r.leader != leader {
 				return
 			}
 			if r.state.Descriptor != descriptor {

@@ -70,11 +70,11 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	}
 	s.readClock()
 	s.admission.limitBytes.Store(config.PendingBytes)
-	s.replicas.init()
-	s.peers.init(config.NodeID)
+	s.replicas.initializeIndex()
+	s.peers.initializeSet(config.NodeID)
 	s.pipeline.batch.Batch, s.pipeline.batch.data = s.data.NewBatch(), s.data
-	s.timers.start(s.now)
-	if err := s.recover(); err != nil {
+	s.timers.startWheel(s.now)
+	if err := s.recoverReplicas(); err != nil {
 		return nil, fmt.Errorf("recovering the replicas of node %d: %w", config.NodeID, err)
 	}
 	s.readClock()
@@ -106,7 +106,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.rollLoadWindow()
 		s.expireSnapshots()
 	}
-	s.timers.expire(s.now, (*localReplica).requestReconcile)
+	s.timers.expireTimers(s.now, (*localReplica).requestReconcile)
 	s.runPipeline()
 	nextSyncAt := s.startSync()
 	if s.err != nil {
@@ -115,10 +115,10 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.closeInterval()
 	}
-	s.peers.flush(s.deps.Network)
+	s.peers.flushOutboxes(s.deps.Network)
 	nextPieceAt := s.sendSnapshots()
 	if len(s.pipeline.queue) > 0 {
-		s.post(func() {})
+		s.postTask(func() {})
 	}
 	return min(s.timers.getNext(s.closing.nextAt), nextSyncAt, nextPieceAt), s.err
 }
@@ -146,16 +146,16 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 
 func (s *Store) readClock() { s.now = s.deps.Time.ReadMonotonic() }
 
-// post runs task on the store's thread. It is safe for concurrent use.
-func (s *Store) post(task func()) {
+// postTask runs task on the store's thread. It is safe for concurrent use.
+func (s *Store) postTask(task func()) {
 	s.deps.Executor.Post(func() {
 		s.readClock()
 		task()
 	})
 }
 
-// fail records err, if it is the first fatal error.
-func (s *Store) fail(err error) {
+// recordFatalError records err, if it is the first fatal error.
+func (s *Store) recordFatalError(err error) {
 	if s.err == nil {
 		s.err = err
 	}

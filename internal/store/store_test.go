@@ -47,10 +47,10 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 		{lease.Holder{NodeID: 3, Epoch: 1}, 0},
 	} {
 		s := openFollowerStore(t)
-		s.receiveUpdate(s.peers.get(test.sender.NodeID), &closedts.Update{
+		s.receiveUpdate(s.peers.getPeer(test.sender.NodeID), &closedts.Update{
 			Epoch: test.sender.Epoch, Sequence: 1, Closed: 100, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: replica.InitialIndex}},
 		})
-		if closed := s.replicas.get(1).getClosed(); closed != test.expected {
+		if closed := s.replicas.getReplica(1).getClosed(); closed != test.expected {
 			t.Errorf("a promise from %+v closes %d, expected %d", test.sender, closed, test.expected)
 		}
 	}
@@ -58,7 +58,7 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 
 func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 	s := openFollowerStore(t)
-	failed := s.peers.get(4)
+	failed := s.peers.getPeer(4)
 	failed.isLive = true
 	s.refreshPeer(failed)
 	if queue := s.pipeline.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {

@@ -31,13 +31,13 @@ type floorReport struct {
 	floor  hlc.Timestamp
 }
 
-// acquireLease runs on a leader that does not hold the lease. If the holder is fit, it gets the
+// acquireLease runs on a leader that does not hold the lease. If the holder is eligible, it gets the
 // leadership. Otherwise the leader takes the lease at once, without waiting for the holder's epoch to
 // end: it may then close timestamps, which keeps follower reads going, and writes once it has settled.
 func (r *localReplica) acquireLease() {
 	s, current := r.store, r.state.Lease
-	if holder := r.findFitFollower(current.Holder.NodeID); holder != nil &&
-		s.peers.get(holder.NodeID).stream.GetEpoch() == current.Holder.Epoch && r.election.failedHandover != current.Sequence {
+	if holder := r.findEligibleFollower(current.Holder.NodeID); holder != nil &&
+		s.peers.getPeer(holder.NodeID).stream.GetEpoch() == current.Holder.Epoch && r.election.failedHandover != current.Sequence {
 		r.leader.handover = &handover{target: holder.Replica, deadline: s.now.Add(handoverTimeout)}
 		r.continueHandover()
 		return
@@ -51,7 +51,7 @@ func (r *localReplica) acquireLease() {
 }
 
 func (r *localReplica) proposeLease(next lease.Lease, done func(*meta.Error)) {
-	r.propose(&replica.Command{Kind: replica.CommandLease, Lease: next}, 0, proposal{done: done})
+	r.proposeCommand(&replica.Command{Kind: replica.CommandLease, Lease: next}, 0, proposal{done: done})
 }
 
 // getFloor is a lease.FloorFunc for the applied lease.
@@ -95,7 +95,7 @@ func (r *localReplica) settleLease() {
 			}
 		}
 	}
-	s.timers.schedule(r, settlement.requestAt)
+	s.timers.scheduleWake(r, settlement.requestAt)
 }
 
 // reportFloor lets the holder settle without waiting for this node's epoch to end. Having applied a

@@ -31,10 +31,10 @@ type timerWheel struct {
 	}
 }
 
-func (w *timerWheel) start(now hlc.Instant) { w.current = getTick(now) }
+func (w *timerWheel) startWheel(now hlc.Instant) { w.current = getTick(now) }
 
-// schedule wakes r at the given instant, or earlier if that is beyond the wheel.
-func (w *timerWheel) schedule(r *localReplica, at hlc.Instant) {
+// scheduleWake wakes r at the given instant, or earlier if that is beyond the wheel.
+func (w *timerWheel) scheduleWake(r *localReplica, at hlc.Instant) {
 	due := min(max(getTick(at), w.current)+1, w.current+wheelSize-1)
 	if r.wakeTick == 0 || due < r.wakeTick {
 		r.wakeTick = due
@@ -42,8 +42,8 @@ func (w *timerWheel) schedule(r *localReplica, at hlc.Instant) {
 	}
 }
 
-// expire calls wake, which must not schedule, for each replica that is due.
-func (w *timerWheel) expire(now hlc.Instant, wake func(*localReplica)) {
+// expireTimers calls wake, which must not schedule, for each replica that is due.
+func (w *timerWheel) expireTimers(now hlc.Instant, wake func(*localReplica)) {
 	last := getTick(now)
 	for t := w.current + 1; t <= min(last, w.current+wheelSize); t++ {
 		for _, r := range w.slots[t%wheelSize] {
@@ -80,5 +80,5 @@ func (w *timerWheel) visitScheduled(visit func(*localReplica)) {
 
 // wakeAfter makes the replica reconcile within delay.
 func (r *localReplica) wakeAfter(delay time.Duration) {
-	r.store.timers.schedule(r, r.store.now.Add(delay))
+	r.store.timers.scheduleWake(r, r.store.now.Add(delay))
 }

@@ -35,7 +35,7 @@ func (r *localReplica) tryTransfer(key []byte, target meta.NodeID, done func(*me
 		return false
 	}
 	member, isMember := r.state.Descriptor.FindNode(target)
-	follower := r.findFitFollower(target)
+	follower := r.findEligibleFollower(target)
 	switch {
 	case !r.state.Descriptor.Span.ContainsKey(key):
 		done(s.newMismatchError(r.state.GetInfo()))
@@ -51,25 +51,25 @@ func (r *localReplica) tryTransfer(key []byte, target meta.NodeID, done func(*me
 	return true
 }
 
-// findFitFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
-func (r *localReplica) findFitFollower(nodeID meta.NodeID) *replica.Follower {
+// findEligibleFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
+func (r *localReplica) findEligibleFollower(nodeID meta.NodeID) *replica.Follower {
 	member, _ := r.state.Descriptor.FindNode(nodeID)
 	follower := r.findFollower(member.ID)
 	if follower == nil || follower.IsLearner || !r.store.isAcceptingLeases(nodeID) {
 		return nil
 	}
-	// A new leader has heard from only one follower yet. The holder that it finds gets the benefit of the doubt.
+	// A new leader has a report from only one follower yet, so it assumes that the holder is caught up.
 	if r.isCaughtUp(follower) || follower.Applied == 0 && nodeID == r.state.Lease.Holder.NodeID {
 		return follower
 	}
 	return nil
 }
 
-// chooseSuccessor returns a fit follower among those that accept allows, or nil. Ranges choose differently.
+// chooseSuccessor returns an eligible follower among those that accept allows, or nil. Ranges choose differently.
 func (r *localReplica) chooseSuccessor(accept func(meta.NodeID) bool) *replica.Follower {
 	var best *replica.Follower
 	for _, member := range r.state.Descriptor.Replicas {
-		follower := r.findFitFollower(member.NodeID)
+		follower := r.findEligibleFollower(member.NodeID)
 		if follower != nil && accept(member.NodeID) && (best == nil || r.getPriority(follower.NodeID) > r.getPriority(best.NodeID)) {
 			best = follower
 		}
@@ -81,7 +81,7 @@ func (r *localReplica) chooseSuccessor(accept func(meta.NodeID) bool) *replica.F
 func (r *localReplica) startTransfer(target meta.Replica, done func(*meta.Error)) {
 	s := r.store
 	r.leader.handover = &handover{target: target, deadline: s.now.Add(handoverTimeout)}
-	successor := lease.Holder{NodeID: target.NodeID, Epoch: s.peers.get(target.NodeID).stream.GetEpoch()}
+	successor := lease.Holder{NodeID: target.NodeID, Epoch: s.peers.getPeer(target.NodeID).stream.GetEpoch()}
 	s.counts.TransferCount++
 	r.proposeLease(r.state.Lease.Transfer(successor, s.clock.GetHighWater()), done)
 	r.requestReconcile()
@@ -100,7 +100,7 @@ func (r *localReplica) continueHandover() {
 		handover.isLeadershipOffered = true
 		r.group.TransferLeadership(handover.target.ID)
 	}
-	s.timers.schedule(r, handover.deadline)
+	s.timers.scheduleWake(r, handover.deadline)
 }
 
 // shedLease hands the lease of a draining node to another replica.

@@ -33,7 +33,7 @@ func (r *localReplica) getWaiting() *waitingRequests {
 	if !r.isServing() {
 		r.needsReconcile = true
 	}
-	r.store.pipeline.enqueue(r)
+	r.store.pipeline.enqueueReplica(r)
 	return r.waiting
 }
 
@@ -75,7 +75,7 @@ func (r *localReplica) serveWaiting() {
 		waiting.writes = r.proposeWrites(waiting.writes)
 	}
 	for len(waiting.writes) > 0 && now.Sub(waiting.writes[0].admittedAt) >= waitTimeout {
-		waiting.writes[0].finish(r.store, 0, r.newUnavailableError())
+		waiting.writes[0].finishWrite(r.store, 0, r.newUnavailableError())
 		waiting.writes = waiting.writes[1:]
 	}
 	if len(waiting.writes) == 0 && len(waiting.operations) == 0 {
@@ -92,7 +92,7 @@ func (r *localReplica) failWaiting(refusal *meta.Error) {
 	}
 	r.waiting = nil
 	for i := range waiting.writes {
-		waiting.writes[i].finish(r.store, 0, refusal)
+		waiting.writes[i].finishWrite(r.store, 0, refusal)
 	}
 	for _, o := range waiting.operations {
 		o.fail(refusal)
@@ -101,7 +101,7 @@ func (r *localReplica) failWaiting(refusal *meta.Error) {
 
 // postToReplica runs task on the store's thread with the replica of rangeID, or else of key.
 func (s *Store) postToReplica(rangeID meta.RangeID, key []byte, fail func(*meta.Error), task func(*localReplica)) {
-	s.post(func() {
+	s.postTask(func() {
 		if r := s.findReplica(rangeID, key); r != nil {
 			task(r)
 		} else {

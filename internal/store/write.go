@@ -28,8 +28,8 @@ func getAdmissionSize(write *meta.Write) int64 {
 	return int64(len(write.Key) + len(write.Value) + requestOverheadBytes)
 }
 
-func (w *pendingWrite) finish(s *Store, timestamp hlc.Timestamp, refusal *meta.Error) {
-	s.admission.release(getAdmissionSize(w.write))
+func (w *pendingWrite) finishWrite(s *Store, timestamp hlc.Timestamp, refusal *meta.Error) {
+	s.admission.releaseBytes(getAdmissionSize(w.write))
 	w.done(timestamp, refusal)
 }
 
@@ -37,7 +37,7 @@ func (w *pendingWrite) finish(s *Store, timestamp hlc.Timestamp, refusal *meta.E
 // It is safe for concurrent use. done must not block, and write must not change until done is called.
 // If rangeID is zero, the range is that of the key.
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if !s.admission.admit(getAdmissionSize(write)) {
+	if !s.admission.reserveBytes(getAdmissionSize(write)) {
 		done(0, s.newOverloadedError())
 		return
 	}
@@ -47,7 +47,7 @@ func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Tim
 		pending := pendingWrite{write: write, done: done, admittedAt: admittedAt}
 		r := s.findReplica(rangeID, write.Key)
 		if r == nil {
-			pending.finish(s, 0, s.newNoReplicaError(rangeID))
+			pending.finishWrite(s, 0, s.newNoReplicaError(rangeID))
 			return
 		}
 		waiting := r.getWaiting()
@@ -68,7 +68,7 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		pending := writes[consumedCount]
 		timestamp, refusal := r.stampWrite(pending.write)
 		if refusal != nil {
-			pending.finish(s, 0, refusal)
+			pending.finishWrite(s, 0, refusal)
 			continue
 		}
 		if timestamp == 0 {
@@ -78,14 +78,14 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		entryBytes += len(pending.write.Key) + len(pending.write.Value) + encodedWriteOverheadBytes
 		writes[stampedCount] = pending
 		stampedCount++
-		r.noteLeaseholderRequest()
+		r.countLeaseholderRequest()
 		r.sampleLoad(pending.write.Key, writeLoadUnits)
 		if s.faults.HoldDuration > 0 && bytes.Equal(pending.write.Key, s.faults.HoldKey) {
 			r.heldUntil = s.now.Add(s.faults.HoldDuration)
 		}
 	}
 	if stampedCount > 0 {
-		r.propose(command, entryBytes, proposal{writes: writes[:stampedCount:stampedCount]})
+		r.proposeCommand(command, entryBytes, proposal{writes: writes[:stampedCount:stampedCount]})
 	}
 	return writes[consumedCount:]
 }
@@ -132,7 +132,7 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 			r.getRangeID(), r.state.SizeBytes, s.config.MaxRangeBytes)
 	}
 	for _, member := range r.state.Descriptor.Replicas {
-		p := s.peers.get(member.NodeID)
+		p := s.peers.getPeer(member.NodeID)
 		if p.isLive && p.status.isDiskLow || p == s.peers.self && s.health.isDiskLow {
 			return meta.NewError(meta.CodeOverloaded, "node %d, a replica of range %d, is low on disk space", p.id, r.getRangeID())
 		}
@@ -143,11 +143,11 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 // answerWrite translates the result of an applied write.
 func (r *localReplica) answerWrite(pending *pendingWrite) {
 	s, result := r.store, pending.result
-	s.admission.noteAcknowledgement(getAdmissionSize(pending.write), s.now.Sub(pending.admittedAt))
+	s.admission.recordAcknowledgement(getAdmissionSize(pending.write), s.now.Sub(pending.admittedAt))
 	var refusal *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:
-		pending.finish(s, result.Timestamp, nil)
+		pending.finishWrite(s, result.Timestamp, nil)
 		return
 	case replica.OutcomeConditionFailed:
 		refusal = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Version, pending.write.IfTimestamp)
@@ -160,5 +160,5 @@ func (r *localReplica) answerWrite(pending *pendingWrite) {
 	case replica.OutcomeLeaseChanged:
 		refusal = r.newNotLeaseholderError()
 	}
-	pending.finish(s, 0, refusal)
+	pending.finishWrite(s, 0, refusal)
 }

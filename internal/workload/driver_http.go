@@ -18,7 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// replyGrace lets a gateway's own timeout error, which has a definite code, arrive before the driver gives up.
+// replyGrace lets a gateway's own timeout error, which has a definite code, arrive before the driver times out.
 const replyGrace = time.Second
 
 // httpDriver sends each request to a random node of its region. A batch of writes is one request per write.

@@ -14,7 +14,7 @@ const (
 	maxReadBackKeys     = 128
 	maxReadBackRanges   = 4
 	maxReadBackBytes    = 1 << 20
-	// readBackTimeout is the time without any successful read after which the read-back gives up.
+	// readBackTimeout is the time without any successful read after which the read-back fails.
 	readBackTimeout    = 20 * time.Second
 	readBackRetryDelay = 200 * time.Millisecond
 )

@@ -6,7 +6,7 @@ var wrongAnswerMutations = []Mutation{
 		edit("closedts/history.go", "if h.index > applied {", "if false {")),
 	newMutation("A write is proposed again with its old timestamp", randomSeeds,
 		edit("store/store.go", "\tfaults Faults\n", "\tfaults Faults\n\tstamps map[meta.RequestID]hlc.Timestamp\n"),
-		edit("store/store.go", "\ts.replicas.init()\n", "\ts.replicas.init()\n\ts.stamps = map[meta.RequestID]hlc.Timestamp{}\n"),
+		edit("store/store.go", "\ts.replicas.initializeIndex()\n", "\ts.replicas.initializeIndex()\n\ts.stamps = map[meta.RequestID]hlc.Timestamp{}\n"),
 		edit("store/write.go", "\treturn timestamp, nil\n", `
 			if s.stamps[write.RequestID] == 0 || write.RequestID == (meta.RequestID{}) { s.stamps[write.RequestID] = timestamp }
 			return s.stamps[write.RequestID], nil

@@ -19,7 +19,7 @@ var regressionMutations = []Mutation{
 	newMutation("An old disk that runs cut off counts past its recorded counter", inPackage("sim", "TestOldDiskIsDetectedAfterRunningCutOff"),
 		edit("system/agent.go", "a.heartbeat.nodeID != 0 && !a.isDiskAccepted", "false")),
 	newMutation("A promoted replica with the longest log never learns that it votes", inPackage("sim", "TestPromotedReplicaWithTheLongestLogLearnsThatItVotes"),
-		edit("store/messaging.go", "r.rememberSender(sender)\n\t\tr.commitLoggedChange(sender, &e.message)", "r.rememberSender(sender)")),
+		edit("store/messaging.go", "r.recordSender(sender)\n\t\tr.commitLoggedChange(sender, &e.message)", "r.recordSender(sender)")),
 	newMutation("The system group removes a voter without demoting it", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
 		edit("system/leader_membership.go", "ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode", "ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode")),
 	newMutation("A demoted system voter with the longest log blocks all elections", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
