@@ -106,3 +106,5 @@ destroyed replica again). Scripted scenarios cover what needs several coincidenc
 
 Reading *why* each test failed mattered. One mutation failed on an index out of range that it had caused by accident, and another on bug 11, which
 its changed timing had reached. The command therefore prints each failure, and first runs each test without the mutation.
+
+Which seeds catch a mutation changes with the protocol code. After fix 20, none of the 1,500 caught a new leader that serves before its first entry applies; it now has a scenario.

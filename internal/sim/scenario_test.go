@@ -345,3 +345,21 @@ func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 		s.requireFailover()
 	})
 }
+
+func TestNewLeaderServesNothingBeforeItsFirstEntryApplies(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		// The transfer reaches nobody in its term. The holder has the longest log, and is elected again.
+		term := s.holder.getReplicaStatus(0).Term
+		s.isolate(s.holder, raftChannel, 1200*time.Millisecond)
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		isElected := s.waitUntil(availabilityTimeout, func() bool {
+			status := s.holder.getReplicaStatus(0)
+			return status.IsLeader && status.Term > term
+		})
+		oracle.Require(isElected && s.getLeaseholder(0) == s.holder, "expected %v to lead a new term with its transfer unapplied", s.holder)
+		s.isolate(s.holder, raftChannel, 500*time.Millisecond)
+		s.runFor(400 * time.Millisecond)
+		oracle.Require(!s.holder.getReplicaStatus(0).IsServing, "%v serves although its transfer may still commit", s.holder)
+		s.requireProgress()
+	})
+}

@@ -11,7 +11,7 @@ var wrongAnswerMutations = []Mutation{
 			if s.stamps[write.RequestID] == 0 || write.RequestID == (meta.RequestID{}) { s.stamps[write.RequestID] = timestamp }
 			return s.stamps[write.RequestID], nil
 		`)),
-	newMutation("A new leader serves before its first entry applies", randomSeeds,
+	newMutation("A new leader serves before its first entry applies", inPackage("sim", "TestNewLeaderServesNothingBeforeItsFirstEntryApplies"),
 		edit("store/leadership.go", " && r.state.AppliedTerm == leader.term &&", " &&"),
 		edit("store/leadership.go", "return r.isServing() && r.state.Lease", "return r.isServing() && r.state.AppliedTerm == r.leader.term && r.state.Lease")),
 	newMutation("An update is used although the one before it was lost", randomSeeds,
