@@ -1,8 +1,8 @@
 # Inputs that nobody had tuned to
 
 **Problem.** All speed work had used warm point reads of 256-byte values. `go run ./benchmarks/inputs` was written to run other shapes,
-each alone, so that the server's CPU time can be divided by its requests and rows. Its first run found two collapses that were on no list
-of suspects in that form. Reading the code with the same inputs in mind found four more.
+each alone, so that the server's CPU time can be divided by its requests and rows. Its first run found two collapses,
+a cold cache and long scans. Reading the code with the same inputs in mind found four more.
 
 Figures are from 8-core virtual machines, old and new alternating, three runs each. Cluster runs have three nodes and 1 M keys in 1,000 ranges.
 
@@ -24,6 +24,14 @@ The load itself took 3.5 to 3.7 s without the last change, and 3.9 to 4.1 s with
 A row must start at its key's newest version, and a replayed write need not be that. The store therefore calls `PutNewest` only for entries above
 a replica's last index at recovery. A bound on the timestamps in the engine would have kept this inside `mvcc`, but must be stored with every commit.
 The hash table still drops its first 131,072 rows when it expands. Rehashing them would touch the whole new table at once, on the store's thread.
+
+Short scans had a milder form of the same problem. Each loaded a run of only its own ten keys, inline, so warming took a fill per scan for a long time.
+They now read Pebble and queue a read-ahead (3e71725). Seconds 2 to 5 after the load, and then seconds 7 to 10:
+
+| | p99 before, ms | After | CPU per scan before, µs | After |
+|---|---|---|---|---|
+| 25,000 scans of 10 rows a second | 7.6, 8.1, 8.6 | 1.2, 1.1, 0.77 | 105, 108, 109 | 85, 78, 69 |
+| 10,000 scans of 100 rows | 7.9, 7.3, 8.0 | 0.94, 1.1, 0.79 | 225, 222, 247 | 124, 125, 109 |
 
 ## Long scans
 
@@ -50,7 +58,7 @@ The price is one more round trip for a page that spans more than three ranges. T
 | A snapshot of 300,000 small rows (6c912cd) | Above 524,288 replaced keys, old and new both counted, the cache was emptied | 281–298 ms, 0 of 1 M other rows kept | 221–290 ms, all kept |
 | A queue behind 50,000 deleted keys: append, scan, delete (b3da9c0) | One run covered the deleted keys and the tail, so each append removed it. A run now covers at most 512 deleted keys | 11.3–13.4 ms | 0.11–0.12 ms |
 
-`ClearSpan` still walks its keys on the store's thread. Removing the limit showed that this is not what makes a snapshot slow.
+`ClearSpan` still walks its keys on the store's thread. Removing each key from the cache instead of emptying it did not make the snapshot slower.
 
 ## Many replicas
 
@@ -72,5 +80,5 @@ The last row is from a later series, so compare it only within itself. Overlappi
   that rarer, but snapshots that large do not fit the smallest memory budget. The false "epoch is not extended" did not recur in these runs.
 - **Absent keys beyond memory** cost as much as present ones, because Pebble ignores the bloom filters of its last level by default.
   With them on, a microbenchmark showed no gain for absent keys (one run), and filters that exceed the block cache would slow every read. Left off.
-- **Misses on the connection's goroutine.** From the operating system's page cache a miss took about 45 µs, as much as handing it to another thread. A slow disk was not tested.
+- **Misses on the connection's goroutine.** From the operating system's page cache a miss took about 45 µs, about the cost of a thread's wake-up on these machines. A slow disk was not tested.
 - **Strong reads** still wake the store's thread. Avoiding it means checking the lease and the clock from other threads, a change to the protocol.
