@@ -82,3 +82,6 @@ The last row is from a later series, so compare it only within itself. Overlappi
   With them on, a microbenchmark showed no gain for absent keys (one run), and filters that exceed the block cache would slow every read. Left off.
 - **Misses on the connection's goroutine.** From the operating system's page cache a miss took about 45 µs, about the cost of a thread's wake-up on these machines. A slow disk was not tested.
 - **Strong reads** still wake the store's thread. Avoiding it means checking the lease and the clock from other threads, a change to the protocol.
+- **The tail while replicas move.** Read p99.9 was 93 ms at 923d376 and 50 ms at fce632e (one run each), and 214 to 675 ms at d81c90d (four runs).
+  They did not alternate, and the hypervisor was busier during the last ones, so a regression is neither shown nor excluded.
+- **53 failed writes** in one run of 64 KiB values. The table keeps no error codes, and four later runs had no failure.
