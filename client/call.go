@@ -34,8 +34,8 @@ type operation interface {
 	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
 	// handleSuccess ends the call, unless it returns an error because frame is malformed.
 	handleSuccess(frame dataprotocol.Frame) error
-	// fail ends the call.
-	fail(cause *Error)
+	// failCall ends the call.
+	failCall(cause *Error)
 }
 
 // call routes one request to one range, and retries it. Attempts are grouped in rounds: each round asks
@@ -67,8 +67,8 @@ type call struct {
 	isAmbiguous bool
 }
 
-// dispatch starts the next attempt, or the pause before the next round, or ends the call.
-func (c *call) dispatch(now hlc.Instant) {
+// dispatchAttempt starts the next attempt, or the pause before the next round, or ends the call.
+func (c *call) dispatchAttempt(now hlc.Instant) {
 	if gateway := c.client.gateway; gateway != nil && !gateway.IsLive() {
 		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
 	}
@@ -81,41 +81,41 @@ func (c *call) dispatch(now hlc.Instant) {
 		return
 	}
 	if err := c.operation.prepareAttempt(); err != nil {
-		c.operation.fail(err)
+		c.operation.failCall(err)
 		return
 	}
 	c.attemptCount++
-	c.round.add(c.target.id)
+	c.round.addNode(c.target.id)
 	if c.target.isInProcess {
 		if frame, isAnswered := c.operation.runInline(c.client.gateway.Local); isAnswered {
 			c.handleReply(dataprotocol.ParseFrame(frame))
 			return
 		}
 	}
-	if err := c.target.getConnection().send(c, c.getAttemptExpiry(now)); err != nil {
+	if err := c.target.getConnection().sendRequest(c, c.getAttemptExpiry(now)); err != nil {
 		c.handleFailure(err, false)
 	}
 }
 
-// retry dispatches again if the caller still waits.
-func (c *call) retry() {
+// retryAttempt dispatches again if the caller still waits.
+func (c *call) retryAttempt() {
 	now := c.client.time.ReadMonotonic()
 	select {
 	case <-c.client.lifetime.Done():
-		c.operation.fail(errClientClosed)
+		c.operation.failCall(errClientClosed)
 		return
 	case <-c.canceled:
 	default:
 		if now < c.deadline {
-			c.dispatch(now)
+			c.dispatchAttempt(now)
 			return
 		}
 	}
-	c.giveUp(now)
+	c.failWithLastError(now)
 }
 
-// giveUp ends the call with its last error, under a code that users see.
-func (c *call) giveUp(now hlc.Instant) {
+// failWithLastError ends the call with its last error, under a code that users see.
+func (c *call) failWithLastError(now hlc.Instant) {
 	cause := c.lastError
 	switch {
 	case cause == nil:
@@ -131,7 +131,7 @@ func (c *call) giveUp(now hlc.Instant) {
 		}
 		cause = meta.NewError(meta.CodeUnavailable, "the range of key %.64q %s: %s", c.key, reason, cause.Message)
 	}
-	c.operation.fail(cause)
+	c.operation.failCall(cause)
 }
 
 // handleReply runs on the connection's reader. frame is valid only during the call.
@@ -174,26 +174,26 @@ func (c *call) handleRefusal(refusal *Error) {
 		// and a read that any replica can serve asks each of the others once.
 		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal
 		if !c.round.isShedding && !c.isAmbiguous {
-			c.operation.fail(refusal)
+			c.operation.failCall(refusal)
 			return
 		}
 	case meta.CodeTimestampRefused:
 		// A leaseholder that refuses a valid timestamp has a slow clock. It will catch up, or give up its lease.
 		if !c.hasValidTimestamp {
-			c.operation.fail(refusal)
+			c.operation.failCall(refusal)
 			return
 		}
 	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable:
 	default:
-		c.operation.fail(refusal)
+		c.operation.failCall(refusal)
 		return
 	}
 	c.recordError(refusal)
 	if c.isAmbiguous && !c.isRepeatable {
-		c.operation.fail(refusal)
+		c.operation.failCall(refusal)
 		return
 	}
-	c.retry()
+	c.retryAttempt()
 }
 
 // recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.
@@ -203,27 +203,27 @@ func (c *call) recordError(cause *Error) {
 	}
 }
 
-// endRound ends the call if retries are futile, and otherwise pauses.
+// endRound ends the call if retries cannot succeed, and otherwise pauses.
 func (c *call) endRound(now hlc.Instant) {
 	if c.round.isShedding {
-		c.operation.fail(errReplicasOverloaded)
+		c.operation.failCall(errReplicasOverloaded)
 		return
 	}
 	c.client.directory.refreshRange(c.key, now)
-	if c.isFutile(now) {
-		c.giveUp(now)
+	if c.shouldFailEarly(now) {
+		c.failWithLastError(now)
 		return
 	}
 	c.roundCount++
 	c.round = round{}
 	if err := c.client.reserveMemory(callOverheadBytes); err != nil {
-		c.operation.fail(err)
+		c.operation.failCall(err)
 		return
 	}
 	backoff := min(max(now.Sub(c.startedAt)/4, minBackoff), maxBackoff)
 	time.AfterFunc(min(backoff/2+rand.N(backoff/2), c.deadline.Sub(now)), func() {
 		c.client.memory.Release(callOverheadBytes)
-		c.retry()
+		c.retryAttempt()
 	})
 }
 
@@ -231,7 +231,7 @@ func (c *call) endRound(now hlc.Instant) {
 func (c *call) resolveGap(now hlc.Instant) {
 	const goroutineBytes = 8 << 10
 	if err := c.client.reserveMemory(goroutineBytes); err != nil {
-		c.operation.fail(err)
+		c.operation.failCall(err)
 		return
 	}
 	go func() {
@@ -240,9 +240,9 @@ func (c *call) resolveGap(now hlc.Instant) {
 		cancel()
 		c.client.memory.Release(goroutineBytes)
 		if err != nil {
-			c.operation.fail(err)
+			c.operation.failCall(err)
 			return
 		}
-		c.retry()
+		c.retryAttempt()
 	}()
 }

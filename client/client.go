@@ -82,7 +82,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		}
 	}
 	c := newClient(config, hlc.NewSystemSource())
-	if err := c.directory.join(ctx); err != nil {
+	if err := c.directory.joinCluster(ctx); err != nil {
 		c.Close()
 		return nil, addContextError(ctx, err)
 	}
@@ -98,8 +98,8 @@ func newClient(config Config, source hlc.Source) *Client {
 		memory: budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	c.nodes.initialize(c)
-	c.directory.initialize(c)
+	c.nodes.initializeTable(c)
+	c.directory.initializeDirectory(c)
 	c.monitor.client = c
 	c.readCalls.New = newGetCall
 	c.writeCalls.New = newWriteCall
@@ -109,7 +109,7 @@ func newClient(config Config, source hlc.Source) *Client {
 // Close ends all calls in progress and closes all connections.
 func (c *Client) Close() {
 	c.endLifetime()
-	c.directory.close()
+	c.directory.closeEndpoints()
 }
 
 // GetRegion returns the region whose replicas the client prefers.

@@ -67,9 +67,9 @@ func newConnection(target *node) *connection {
 	return conn
 }
 
-// send queues an attempt of pending. Unless it returns an error, exactly one of pending's
-// handleReply and handleFailure is called later, possibly before send returns.
-func (c *connection) send(pending *call, expiresAt hlc.Instant) *Error {
+// sendRequest queues an attempt of pending. Unless it returns an error, exactly one of pending's
+// handleReply and handleFailure is called later, possibly before sendRequest returns.
+func (c *connection) sendRequest(pending *call, expiresAt hlc.Instant) *Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isRead := !pending.isWrite
@@ -157,8 +157,8 @@ func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []*call {
 	return abandoned
 }
 
-// close fails every waiting call with cause. Only the first call has an effect.
-func (c *connection) close(cause *Error) {
+// closeWithCause fails every waiting call with cause. Only the first call has an effect.
+func (c *connection) closeWithCause(cause *Error) {
 	c.mutex.Lock()
 	if c.failure != nil {
 		c.mutex.Unlock()

@@ -17,15 +17,15 @@ const (
 	maxRetainedQueueBytes = 1 << 20
 )
 
-// run opens the stream and reads replies until the connection is closed.
-func (c *connection) run() {
+// runConnection opens the stream and reads replies until the connection is closed.
+func (c *connection) runConnection() {
 	err := c.serveStream()
 	if refusal, isRefusal := err.(*Error); isRefusal { //nolint:errorlint // Refusals are returned unwrapped.
-		c.close(refusal)
+		c.closeWithCause(refusal)
 	} else if c.node.client.lifetime.Err() != nil {
-		c.close(errClientClosed)
+		c.closeWithCause(errClientClosed)
 	} else {
-		c.close(meta.NewError(meta.CodeUnavailable, "node %d at %s: %v", c.node.id, c.node.location.Load().address, err))
+		c.closeWithCause(meta.NewError(meta.CodeUnavailable, "node %d at %s: %v", c.node.id, c.node.location.Load().address, err))
 	}
 }
 
@@ -34,7 +34,7 @@ func (c *connection) serveStream() error {
 	dialTimer := time.AfterFunc(timeout, func() {
 		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
 		c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
-		c.close(cause)
+		c.closeWithCause(cause)
 	})
 	defer dialTimer.Stop()
 	stream, err := c.dialStream()
@@ -47,7 +47,7 @@ func (c *connection) serveStream() error {
 		return err
 	}
 	dialTimer.Stop()
-	c.establish()
+	c.markEstablished()
 	go c.writeRequests(stream)
 	return c.readReplies(reader)
 }
@@ -86,8 +86,8 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 	return err
 }
 
-// establish queues the requests that arrived while the stream was opening.
-func (c *connection) establish() {
+// markEstablished queues the requests that arrived while the stream was opening.
+func (c *connection) markEstablished() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.failure != nil {

@@ -16,7 +16,7 @@ type scanCursor struct {
 	span      meta.Span
 }
 
-func (c scanCursor) encode() string {
+func (c scanCursor) encodeCursor() string {
 	encoded := wire.AppendBytes(wire.AppendBytes(wire.AppendInt(nil, c.timestamp), c.span.Start), c.span.End)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }

@@ -57,15 +57,15 @@ type directoryTarget struct {
 	rank     time.Duration
 }
 
-func (d *directory) initialize(client *Client) {
+func (d *directory) initializeDirectory(client *Client) {
 	const maxConcurrentLoads = 4
 	d.client = client
 	d.loadTokens = make(chan struct{}, maxConcurrentLoads)
 	d.endpoints = map[string]*endpoint{}
 }
 
-// join fetches the first topology, and completes the client's configuration from it.
-func (d *directory) join(ctx context.Context) *Error {
+// joinCluster fetches the first topology, and completes the client's configuration from it.
+func (d *directory) joinCluster(ctx context.Context) *Error {
 	c := d.client
 	topology, err := d.fetchTopology(ctx)
 	if err != nil {
@@ -78,9 +78,9 @@ func (d *directory) join(ctx context.Context) *Error {
 			c.config.Region = cmp.Or(c.config.Region, Region(record.GetRegion()))
 		}
 	}
-	c.nodes.update(topology)
+	c.nodes.applyTopology(topology)
 	// The connection to the first address has no simulated delay.
-	d.close()
+	d.closeEndpoints()
 	return nil
 }
 
@@ -108,7 +108,7 @@ func (d *directory) fetchTopology(ctx context.Context) (*tidemarkv1.Topology, *E
 func (d *directory) loadTopology(ctx context.Context) *Error {
 	topology, err := d.fetchTopology(ctx)
 	if err == nil {
-		d.client.nodes.update(topology)
+		d.client.nodes.applyTopology(topology)
 	}
 	return err
 }
@@ -117,14 +117,14 @@ func (d *directory) loadTopology(ctx context.Context) *Error {
 func (d *directory) refreshTopology(now hlc.Instant) {
 	if d.topologyRefresh.tryStart(now, topologyRefreshInterval) {
 		go func() {
-			defer d.topologyRefresh.finish()
+			defer d.topologyRefresh.markFinished()
 			// On failure the calls that need the topology ask again.
 			_ = d.loadTopology(d.client.lifetime)
 		}()
 	}
 }
 
-// callNearest runs request on one node after another, until one succeeds or refuses it for good.
+// callNearest runs request on one node after another, until one succeeds or refuses it permanently.
 func (d *directory) callNearest(ctx context.Context, request func(context.Context, tidemarkv1.DirectoryClient) error) *Error {
 	if d.client.GetTopology() == nil && d.client.gateway != nil {
 		if err := d.loadTopology(ctx); err != nil {
@@ -144,7 +144,7 @@ func (d *directory) callNearest(ctx context.Context, request func(context.Contex
 		if ctx.Err() != nil {
 			break
 		}
-		d.penalize(target.location.address)
+		d.recordFailure(target.location.address)
 	}
 	return failure
 }
@@ -220,7 +220,7 @@ func (d *directory) getConn(target directoryTarget) (*grpc.ClientConn, error) {
 	return known.conn, err
 }
 
-func (d *directory) penalize(address string) {
+func (d *directory) recordFailure(address string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if known := d.endpoints[address]; known != nil {
@@ -229,7 +229,7 @@ func (d *directory) penalize(address string) {
 	}
 }
 
-func (d *directory) close() {
+func (d *directory) closeEndpoints() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, known := range d.endpoints {
@@ -258,4 +258,4 @@ func (t *backgroundTask) tryStart(now hlc.Instant, interval time.Duration) bool 
 	return true
 }
 
-func (t *backgroundTask) finish() { t.isRunning.Store(false) }
+func (t *backgroundTask) markFinished() { t.isRunning.Store(false) }

@@ -90,7 +90,7 @@ func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 
 		_, err = db.Get(ctx, []byte("a"), stale)
 		expectError(t, err, client.ErrNotClosed)
-		_, err = db.GetMany(ctx, toBytes("a", "z"), strong)
+		_, err = db.GetMany(ctx, convertToBytes("a", "z"), strong)
 		expectError(t, err, client.ErrUnavailable)
 		_, err = db.Put(ctx, []byte("a"), nil, client.WriteOptions{})
 		expectError(t, err, client.ErrUnavailable)
@@ -132,7 +132,7 @@ func TestStrongReadWaitsForTheSlowerOfTwoClocks(t *testing.T) {
 	cluster.MoveLease("m", 2)
 	// After a restart, a leaseholder's timestamps can be a whole clock bound ahead of its own clock.
 	cluster.GetNode(2).SetClockOffset(700 * time.Millisecond)
-	_, err := dialNode(t, cluster, 3).GetMany(newContext(t), toBytes("a", "z"), strong)
+	_, err := dialNode(t, cluster, 3).GetMany(newContext(t), convertToBytes("a", "z"), strong)
 	expectEqual(t, "error", err, nil)
 }
 

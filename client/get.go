@@ -27,13 +27,13 @@ func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetR
 	}
 	now := c.time.ReadMonotonic()
 	get := c.readCalls.Get().(*getCall)
-	get.begin(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
+	get.beginCall(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
 	if !waitForCall(ctx, get.finished) {
 		// The call may still be in flight, so it does not return to the pool.
 		return GetResult{}, addContextError(ctx, exportError(errCanceled))
 	}
 	result, err := get.result, get.err
-	get.recycle(c)
+	get.releaseCall(c)
 	return result, addContextError(ctx, err)
 }
 
@@ -44,7 +44,7 @@ func (c *Client) GetAsync(key []byte, options ReadOptions, done func(GetResult, 
 	now := c.time.ReadMonotonic()
 	get := c.readCalls.Get().(*getCall)
 	get.done = done
-	get.begin(c, key, &options, now, now.Add(c.config.Timeout), nil)
+	get.beginCall(c, key, &options, now, now.Add(c.config.Timeout), nil)
 }
 
 // getCall is a pooled read of one key.
@@ -64,7 +64,7 @@ func newGetCall() any {
 	return get
 }
 
-func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) {
+func (g *getCall) beginCall(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) {
 	g.client = client
 	plan, err := client.planRead(options, now, deadline)
 	if err == nil {
@@ -75,7 +75,7 @@ func (g *getCall) begin(client *Client, key []byte, options *ReadOptions, now, d
 		return
 	}
 	g.keys[0] = append(g.keys[0][:0], key...)
-	g.start(client, &plan, now, canceled)
+	g.startCall(client, &plan, now, canceled)
 }
 
 func (g *getCall) receiveRows() error {
@@ -90,23 +90,23 @@ func (g *getCall) receiveRows() error {
 		}
 		result.Item = Item(row)
 	}
-	g.deliver(&result, nil)
+	g.deliverResult(&result, nil)
 	return nil
 }
 
-func (g *getCall) receiveError(cause *Error) { g.deliver(&GetResult{}, exportError(cause)) }
+func (g *getCall) receiveError(cause *Error) { g.deliverResult(&GetResult{}, exportError(cause)) }
 
-func (g *getCall) deliver(result *GetResult, err error) {
+func (g *getCall) deliverResult(result *GetResult, err error) {
 	if g.done == nil {
 		g.result, g.err = *result, err
 		g.finished <- struct{}{}
 		return
 	}
 	g.done(*result, err)
-	g.recycle(g.client)
+	g.releaseCall(g.client)
 }
 
-func (g *getCall) recycle(client *Client) {
+func (g *getCall) releaseCall(client *Client) {
 	if g.done == nil {
 		g.result, g.err = GetResult{}, nil
 	}

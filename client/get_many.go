@@ -102,7 +102,7 @@ func (r *keyRead) readGroups(groups []keyGroup) ([]keyGroup, *Error) {
 	for i, group := range groups {
 		parts[i].request.Keys = r.sortedKeys[group.start:group.end]
 	}
-	if err := r.runWave(parts); err != nil {
+	if err := r.runParts(parts); err != nil {
 		return nil, err
 	}
 	var missed []keyGroup

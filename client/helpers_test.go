@@ -121,7 +121,7 @@ func formatKeys(step, end int) []string {
 	return keys
 }
 
-func toBytes(keys ...string) [][]byte {
+func convertToBytes(keys ...string) [][]byte {
 	converted := make([][]byte, len(keys))
 	for i, key := range keys {
 		converted[i] = []byte(key)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -52,14 +53,9 @@ func (h *Hold) Release(ctx context.Context) error {
 
 func (h *Hold) renewPeriodically(ctx context.Context) {
 	defer close(h.stopped)
-	for {
-		select {
-		case <-time.After(holdRenewalInterval):
-			// The TTL outlasts several failed renewals.
-			_ = h.setTTL(ctx, holdTTL)
-		case <-ctx.Done():
-			return
-		}
+	for retry.SleepFor(ctx, holdRenewalInterval) == nil {
+		// The TTL outlasts several failed renewals.
+		_ = h.setTTL(ctx, holdTTL)
 	}
 }
 

@@ -39,17 +39,17 @@ type monitor struct {
 	isRunning bool
 }
 
-func (m *monitor) add(conn *connection) {
+func (m *monitor) addConnection(conn *connection) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.added = append(m.added, conn)
 	if !m.isRunning {
 		m.isRunning = true
-		go m.run()
+		go m.runChecks()
 	}
 }
 
-func (m *monitor) run() {
+func (m *monitor) runChecks() {
 	var watched []*connection
 	for {
 		m.mutex.Lock()
@@ -82,7 +82,7 @@ type health struct {
 func (c *connection) startMonitoringLocked() {
 	if !c.health.isMonitored {
 		c.health.isMonitored = true
-		c.node.client.monitor.add(c)
+		c.node.client.monitor.addConnection(c)
 	}
 }
 
@@ -160,7 +160,7 @@ func (c *connection) checkHealth(now hlc.Instant) bool {
 		pending.handleFailure(cause, wasSent)
 	}
 	if excess >= closeSilence {
-		c.close(cause)
+		c.closeWithCause(cause)
 	}
 	return isWaiting
 }

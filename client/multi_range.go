@@ -15,7 +15,7 @@ import (
 const maxResolveRanges = 16 << 10
 
 // multiRead is a read of several ranges at one timestamp. It runs on the caller's goroutine,
-// in waves of concurrent per-range calls.
+// in batches of concurrent per-range calls.
 type multiRead struct {
 	client *Client
 	ctx    context.Context //nolint:containedctx // A multiRead lives for one call.
@@ -67,20 +67,20 @@ func (m *multiRead) resolveTimestamp(spans []meta.Span) *Error {
 	}
 	var resolved Timestamp
 	for len(spans) > 0 {
-		var waveSpans []meta.Span
-		for len(spans) > 0 && len(waveSpans) < maxResolveRanges {
+		var batchSpans []meta.Span
+		for len(spans) > 0 && len(batchSpans) < maxResolveRanges {
 			last := &spans[len(spans)-1]
-			pieces, restStart, err := m.splitSpan(*last, maxResolveRanges-len(waveSpans))
+			pieces, restStart, err := m.splitSpan(*last, maxResolveRanges-len(batchSpans))
 			if err != nil {
 				return err
 			}
-			waveSpans = append(waveSpans, pieces...)
+			batchSpans = append(batchSpans, pieces...)
 			if last.Start = restStart; restStart == nil {
 				spans = spans[:len(spans)-1]
 			}
 		}
-		parts := newScanParts(waveSpans, 0, 0)
-		if err := m.runWave(parts); err != nil {
+		parts := newScanParts(batchSpans, 0, 0)
+		if err := m.runParts(parts); err != nil {
 			return err
 		}
 		for i := range parts {
@@ -98,10 +98,10 @@ func (m *multiRead) resolveTimestamp(spans []meta.Span) *Error {
 	return nil
 }
 
-// runWave runs parts concurrently. It returns at the first error other than errRangeSplit.
+// runParts runs parts concurrently. It returns at the first error other than errRangeSplit.
 // After an error, parts must not be touched, because some may still be in flight.
-func (m *multiRead) runWave(parts []readPart) *Error {
-	current := &wave{client: m.client, finished: make(chan struct{})}
+func (m *multiRead) runParts(parts []readPart) *Error {
+	current := &partBatch{client: m.client, finished: make(chan struct{})}
 	defer current.releaseMemory()
 	if err := current.reserveMemory(len(parts) * callOverheadBytes); err != nil {
 		return err
@@ -112,11 +112,11 @@ func (m *multiRead) runWave(parts []readPart) *Error {
 	}
 	current.remainingCount.Store(int32(len(parts)))
 	for i := range parts {
-		parts[i].wave, parts[i].receiver = current, &parts[i]
-		parts[i].start(m.client, &m.plan, now, current.finished)
+		parts[i].batch, parts[i].receiver = current, &parts[i]
+		parts[i].startCall(m.client, &m.plan, now, current.finished)
 	}
 	if !waitForCall(m.ctx, current.finished) {
-		current.finish(errCanceled)
+		current.finishBatch(errCanceled)
 	}
 	return current.err
 }
@@ -131,8 +131,8 @@ func (m *multiRead) addServedBy(result *ReadResult, part *readPart) {
 	result.ReadTimestamp = part.reply.Timestamp
 }
 
-// wave tracks concurrent parts.
-type wave struct {
+// partBatch tracks concurrent parts.
+type partBatch struct {
 	client         *Client
 	remainingCount atomic.Int32
 	finishOnce     sync.Once
@@ -145,43 +145,43 @@ type wave struct {
 	isReleased    bool
 }
 
-func (w *wave) finish(cause *Error) {
-	w.finishOnce.Do(func() {
-		w.err = cause
-		close(w.finished)
+func (b *partBatch) finishBatch(cause *Error) {
+	b.finishOnce.Do(func() {
+		b.err = cause
+		close(b.finished)
 	})
 }
 
-func (w *wave) finishPart() {
-	if w.remainingCount.Add(-1) == 0 {
-		w.finish(nil)
+func (b *partBatch) finishPart() {
+	if b.remainingCount.Add(-1) == 0 {
+		b.finishBatch(nil)
 	}
 }
 
-func (w *wave) reserveMemory(byteCount int) *Error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isReleased {
+func (b *partBatch) reserveMemory(byteCount int) *Error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isReleased {
 		return errCanceled
 	}
-	err := w.client.reserveMemory(byteCount)
+	err := b.client.reserveMemory(byteCount)
 	if err == nil {
-		w.reservedBytes += byteCount
+		b.reservedBytes += byteCount
 	}
 	return err
 }
 
-func (w *wave) releaseMemory() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.isReleased = true
-	w.client.memory.Release(w.reservedBytes)
+func (b *partBatch) releaseMemory() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isReleased = true
+	b.client.memory.Release(b.reservedBytes)
 }
 
 // readPart is one range's share of a multiRead. After success, reply.Rows is its own copy.
 type readPart struct {
 	readCall
-	wave      *wave
+	batch     *partBatch
 	resumeKey []byte
 	// isSplit is true if the part's keys must be regrouped.
 	isSplit bool
@@ -198,8 +198,8 @@ func newScanParts(spans []meta.Span, rowLimit, byteLimit int) []readPart {
 func (p *readPart) receiveRows() error {
 	// Small replies are covered by callOverheadBytes.
 	if size := len(p.reply.Rows); size > callOverheadBytes {
-		if err := p.wave.reserveMemory(size); err != nil {
-			p.wave.finish(err)
+		if err := p.batch.reserveMemory(size); err != nil {
+			p.batch.finishBatch(err)
 			return nil
 		}
 	}
@@ -207,15 +207,15 @@ func (p *readPart) receiveRows() error {
 	if !p.target.isInProcess || len(p.inlineBuffer) == 0 {
 		p.reply.Rows = slices.Clone(p.reply.Rows)
 	}
-	p.wave.finishPart()
+	p.batch.finishPart()
 	return nil
 }
 
 func (p *readPart) receiveError(cause *Error) {
 	if p.isSplit = cause == errRangeSplit; p.isSplit {
-		p.wave.finishPart()
+		p.batch.finishPart()
 	} else {
-		p.wave.finish(cause)
+		p.batch.finishBatch(cause)
 	}
 }
 

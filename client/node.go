@@ -120,8 +120,8 @@ func (n *node) isWarmingUpAndBusy(now hlc.Instant) bool {
 	return conn != nil && conn.readCount.Load() >= warmUpReadCount
 }
 
-// probe checks in the background whether a node that is down is back, or has a new address.
-func (n *node) probe(now hlc.Instant) {
+// startProbe checks in the background whether a node that is down is back, or has a new address.
+func (n *node) startProbe(now hlc.Instant) {
 	probedAt := n.probedAt.Load()
 	if now.Sub(hlc.Instant(probedAt)) < probeInterval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
 		return
@@ -156,7 +156,7 @@ func (n *node) openConnection(index int) *connection {
 	if conn == nil {
 		conn = newConnection(n)
 		n.connections[index].Store(conn)
-		go conn.run()
+		go conn.runConnection()
 	}
 	return conn
 }

@@ -19,7 +19,7 @@ const (
 	clockUpdateInterval = 100 * time.Millisecond
 )
 
-// nodeTable holds the nodes that the client has heard of. Readers take no lock.
+// nodeTable holds the nodes that the client knows. Readers take no lock.
 type nodeTable struct {
 	client *Client
 	// byID is replaced, never modified. Nodes are never removed.
@@ -30,7 +30,7 @@ type nodeTable struct {
 	clockUpdatedAt hlc.Instant
 }
 
-func (t *nodeTable) initialize(client *Client) {
+func (t *nodeTable) initializeTable(client *Client) {
 	t.client = client
 	t.byID.Store(&map[NodeID]*node{})
 }
@@ -42,13 +42,13 @@ func (t *nodeTable) addGatewayNode() {
 	t.byID.Store(&map[NodeID]*node{self.id: self})
 }
 
-// find returns nil for an unknown node.
-func (t *nodeTable) find(nodeID NodeID) *node { return (*t.byID.Load())[nodeID] }
+// findNode returns nil for an unknown node.
+func (t *nodeTable) findNode(nodeID NodeID) *node { return (*t.byID.Load())[nodeID] }
 
 func (t *nodeTable) getAll() []*node { return slices.Collect(maps.Values(*t.byID.Load())) }
 
-// update adds the nodes of topology and records changed addresses.
-func (t *nodeTable) update(topology *tidemarkv1.Topology) {
+// applyTopology adds the nodes of topology and records changed addresses.
+func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.topology.Store(topology)

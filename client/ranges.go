@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/rangecache"
+	"github.com/tidemark-db/tidemark/internal/retry"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -115,9 +116,7 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 		if err.Code != meta.CodeUnavailable {
 			return nil, err
 		}
-		select {
-		case <-time.After(gapRetryInterval):
-		case <-ctx.Done():
+		if retry.SleepFor(ctx, gapRetryInterval) != nil {
 			return nil, meta.NewError(meta.CodeUnavailable, "the range of key %.64q is not known: %s", key, err.Message)
 		}
 	}
@@ -151,7 +150,7 @@ func (d *directory) refreshRange(key []byte, now hlc.Instant) {
 	if d.rangeRefresh.tryStart(now, rangeRefreshInterval) {
 		key = bytes.Clone(key)
 		go func() {
-			defer d.rangeRefresh.finish()
+			defer d.rangeRefresh.markFinished()
 			// On failure the calls that need the descriptor ask again.
 			_, _ = d.fetchRanges(d.client.lifetime, key, refreshPageRanges)
 		}()

@@ -32,8 +32,8 @@ type readCall struct {
 	inlineBuffer []byte
 }
 
-// start runs the call for the Keys, or the Span and limits, that request holds.
-func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
+// startCall runs the call for the Keys, or the Span and limits, that request holds.
+func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
 	r.call = call{
 		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
 		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
@@ -44,7 +44,7 @@ func (r *readCall) start(client *Client, plan *readPlan, now hlc.Instant, cancel
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
 	r.spanEnd = r.request.Span.End
-	r.dispatch(now)
+	r.dispatchAttempt(now)
 }
 
 func (r *readCall) prepareAttempt() *Error {
@@ -86,7 +86,7 @@ func (r *readCall) handleSuccess(frame dataprotocol.Frame) error {
 	return r.receiver.receiveRows()
 }
 
-func (r *readCall) fail(cause *Error) { r.receiver.receiveError(cause) }
+func (r *readCall) failCall(cause *Error) { r.receiver.receiveError(cause) }
 
 // getResumeKey returns a copy of the key at which the span continues after a successful scan, or nil.
 func (r *readCall) getResumeKey() []byte {

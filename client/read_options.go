@@ -94,7 +94,7 @@ type readPlan struct {
 	deadline hlc.Instant
 }
 
-func (o *ReadOptions) validate() *Error {
+func (o *ReadOptions) validateOptions() *Error {
 	isBounded := o.MaxStaleness != 0 || o.MinTimestamp != 0
 	switch {
 	case o.Staleness < 0 || o.MaxStaleness < 0:
@@ -112,7 +112,7 @@ func (o *ReadOptions) validate() *Error {
 }
 
 func (c *Client) planRead(options *ReadOptions, now, deadline hlc.Instant) (readPlan, *Error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateOptions(); err != nil {
 		return readPlan{}, err
 	}
 	plan := readPlan{mode: meta.ReadExact, timestamp: options.Timestamp, route: options.Route, deadline: deadline}

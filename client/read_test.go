@@ -70,7 +70,7 @@ func TestRestrictedRoutesNeedAReplica(t *testing.T) {
 		t.Helper()
 		cluster.MoveReplicas("", 1, 2)
 		for _, route := range []client.Route{client.RouteNearestOnly, client.RouteLocal} {
-			_, err := db.GetMany(newContext(t), toBytes("a", "b"), client.ReadOptions{Staleness: time.Second, Route: route})
+			_, err := db.GetMany(newContext(t), convertToBytes("a", "b"), client.ReadOptions{Staleness: time.Second, Route: route})
 			expectError(t, err, client.ErrNoLocalReplica)
 		}
 	})
@@ -100,7 +100,7 @@ func TestGetManyKeepsRequestOrder(t *testing.T) {
 			cluster.Load(key, strings.ToUpper(key))
 		}
 		for _, options := range []client.ReadOptions{strong, stale, {MaxStaleness: time.Minute}} {
-			result, err := db.GetMany(newContext(t), toBytes("e", "absent", "c", "a", "c", "b"), options)
+			result, err := db.GetMany(newContext(t), convertToBytes("e", "absent", "c", "a", "c", "b"), options)
 			expectEqual(t, "error", err, nil)
 			expectEqual(t, "items", formatItems(result.Items), "[e=E c=C a=A c=C b=B]")
 			expectEqual(t, "range count", len(result.ServedBy), 3)
@@ -108,11 +108,11 @@ func TestGetManyKeepsRequestOrder(t *testing.T) {
 	})
 }
 
-// The write is stamped by a fast clock, on a range of which the client has not heard.
+// The write is stamped by a fast clock, on a range that the client has not cached.
 func TestStrongReadAcrossRangesTakesTheHighestTimestamp(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *client.Client) ([]client.Item, error){
 		"GetMany": func(ctx context.Context, db *client.Client) ([]client.Item, error) {
-			result, err := db.GetMany(ctx, toBytes("a", "z"), strong)
+			result, err := db.GetMany(ctx, convertToBytes("a", "z"), strong)
 			return result.Items, err
 		},
 		"Scan": func(ctx context.Context, db *client.Client) (items []client.Item, err error) {
@@ -149,7 +149,7 @@ func TestBoundedReadTakesTheLowestClosedTimestamp(t *testing.T) {
 	cluster.GetNode(4).SetLag(time.Minute)
 	db := dialNode(t, cluster, 3)
 	putKey(t, db, "a", "too new for node 4")
-	result, err := db.GetMany(newContext(t), toBytes("a", "z"), client.ReadOptions{MaxStaleness: time.Hour})
+	result, err := db.GetMany(newContext(t), convertToBytes("a", "z"), client.ReadOptions{MaxStaleness: time.Hour})
 	expectEqual(t, "error", err, nil)
 	expectEqual(t, "items", formatItems(result.Items), "[]")
 	expectEqual(t, "nodes", [2]client.NodeID{result.ServedBy[0].NodeID, result.ServedBy[1].NodeID}, [2]client.NodeID{3, 4})
@@ -177,7 +177,7 @@ func TestSplitsAreLearnedWithoutTheDirectory(t *testing.T) {
 		}
 		expectEqual(t, "range", getKey(t, db, keys[30], stale).ServedBy.RangeID, 32)
 		putKey(t, db, keys[20], "w")
-		result, err := db.GetMany(newContext(t), toBytes(keys...), strong)
+		result, err := db.GetMany(newContext(t), convertToBytes(keys...), strong)
 		expectEqual(t, "error", err, nil)
 		expectEqual(t, "item count", len(result.Items), len(keys))
 	})
@@ -269,12 +269,12 @@ func TestMalformedReadsAreRefused(t *testing.T) {
 		expectError(t, err, client.ErrInvalidArgument)
 	}
 	for _, keys := range [][][]byte{
-		nil, toBytes(""), toBytes("a", strings.Repeat("k", meta.MaxKeyBytes+1)), toBytes(formatKeys(1, meta.MaxRequestKeys+2)...),
+		nil, convertToBytes(""), convertToBytes("a", strings.Repeat("k", meta.MaxKeyBytes+1)), convertToBytes(formatKeys(1, meta.MaxRequestKeys+2)...),
 	} {
 		_, err := db.GetMany(ctx, keys, strong)
 		expectError(t, err, client.ErrInvalidArgument)
 	}
-	_, err := db.GetMany(ctx, toBytes(append(formatKeys(1, meta.MaxRequestKeys), strings.Repeat("k", meta.MaxKeyBytes))...), strong)
+	_, err := db.GetMany(ctx, convertToBytes(append(formatKeys(1, meta.MaxRequestKeys), strings.Repeat("k", meta.MaxKeyBytes))...), strong)
 	expectEqual(t, "error at the limits", err, nil)
 }
 

@@ -16,24 +16,24 @@ const (
 	// minFallbackTimeout, plus two round trips and the call's age, bounds the wait for a remote replica
 	// before the nearest is asked again.
 	minFallbackTimeout = 50 * time.Millisecond
-	// probeGrace is how long a call waits for probes and for the directory before it trusts what is cached.
-	probeGrace = 500 * time.Millisecond
+	// probeTimeout is how long a call waits for probes and for the directory before it trusts what is cached.
+	probeTimeout = 500 * time.Millisecond
 	// quorumTimeout is how long most of a range's replicas must have been down before its calls fail early.
 	quorumTimeout = 1500 * time.Millisecond
 )
 
 // round records the replicas that a call has asked since its last pause.
 type round struct {
-	askedNodes   [rangecache.MaxVoters + 1]NodeID
-	askedCount   int
+	triedNodes   [rangecache.MaxVoters + 1]NodeID
+	triedCount   int
 	hasAlternate bool
 	// isShedding is true once a replica has refused a read as overloaded. The round is then the last.
 	isShedding bool
 }
 
-func (r *round) add(nodeID NodeID) {
-	r.askedNodes[r.askedCount] = nodeID
-	r.askedCount++
+func (r *round) addNode(nodeID NodeID) {
+	r.triedNodes[r.triedCount] = nodeID
+	r.triedCount++
 }
 
 // isRestricted reports whether the route forbids falling back to another region or node.
@@ -42,13 +42,13 @@ func (c *call) isRestricted() bool { return c.route == RouteNearestOnly || c.rou
 // chooseTarget returns the next replica of this round, or nil. The order is the nearest replica unless the call
 // prefers the leaseholder, the leaseholder, and one alternate, which answers or knows a newer leaseholder.
 func (c *call) chooseTarget(now hlc.Instant) *node {
-	if c.round.askedCount == len(c.round.askedNodes) {
+	if c.round.triedCount == len(c.round.triedNodes) {
 		return nil
 	}
 	if c.route == RouteLocal {
 		return c.findCandidate(c.client.homeNodeID, now)
 	}
-	if !c.prefersLeaseholder && c.round.askedCount == 0 || c.round.isShedding {
+	if !c.prefersLeaseholder && c.round.triedCount == 0 || c.round.isShedding {
 		return c.findNearest(now)
 	}
 	if leaseholder := c.findCandidate(c.entry.Leaseholder, now); leaseholder != nil {
@@ -96,10 +96,10 @@ func (c *call) findNearest(now hlc.Instant) *node {
 
 // findCandidate returns a node if the route permits it, it is up, and this round has not asked it.
 func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
-	if nodeID == 0 || slices.Contains(c.round.askedNodes[:c.round.askedCount], nodeID) {
+	if nodeID == 0 || slices.Contains(c.round.triedNodes[:c.round.triedCount], nodeID) {
 		return nil
 	}
-	candidate := c.client.nodes.find(nodeID)
+	candidate := c.client.nodes.findNode(nodeID)
 	if candidate == nil {
 		c.client.directory.refreshTopology(now)
 		return nil
@@ -108,7 +108,7 @@ func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 		return nil
 	}
 	if down := candidate.outage.Load(); down != nil {
-		candidate.probe(now)
+		candidate.startProbe(now)
 		// A gateway's own node answers inline reads even while it shuts down.
 		if !candidate.isInProcess || c.route != RouteLocal {
 			if c.lastError == nil {
@@ -122,7 +122,7 @@ func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 
 // getAttemptExpiry ends a fallback early, because the leaseholder may be silent while the nearest replica catches up.
 func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {
-	if c.round.askedCount == 1 || c.lastError == nil || c.lastError.Code != meta.CodeNotClosed {
+	if c.round.triedCount == 1 || c.lastError == nil || c.lastError.Code != meta.CodeNotClosed {
 		return c.deadline
 	}
 	roundTrip := c.target.getRoundTrip()
@@ -132,9 +132,9 @@ func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {
 	return min(c.deadline, now.Add(minFallbackTimeout+2*roundTrip+now.Sub(c.startedAt)))
 }
 
-// isFutile reports, after a round, whether the call should fail now rather than at its deadline.
-func (c *call) isFutile(now hlc.Instant) bool {
-	hasWaited := now.Sub(c.startedAt) >= probeGrace
+// shouldFailEarly reports, after a round, whether the call should fail now rather than at its deadline.
+func (c *call) shouldFailEarly(now hlc.Instant) bool {
+	hasWaited := now.Sub(c.startedAt) >= probeTimeout
 	if !c.isRestricted() {
 		return hasWaited && c.isQuorumDown(now)
 	}
@@ -147,7 +147,7 @@ func (c *call) isFutile(now hlc.Instant) bool {
 		return true
 	case meta.CodeNotLeaseholder:
 		// A lease that is arriving in this region is worth a short wait.
-		leaseholder := c.client.nodes.find(c.entry.Leaseholder)
+		leaseholder := c.client.nodes.findNode(c.entry.Leaseholder)
 		return hasWaited || c.route == RouteLocal || leaseholder == nil || !leaseholder.location.Load().isInRegion
 	case meta.CodeNoLocalReplica:
 		return hasWaited || c.route == RouteLocal
@@ -160,7 +160,7 @@ func (c *call) isQuorumDown(now hlc.Instant) bool {
 	voters := c.entry.GetVoters()
 	downCount := 0
 	for _, nodeID := range voters {
-		if voter := c.client.nodes.find(nodeID); voter != nil {
+		if voter := c.client.nodes.findNode(nodeID); voter != nil {
 			if down := voter.outage.Load(); down != nil && now.Sub(down.since) >= quorumTimeout {
 				downCount++
 			}

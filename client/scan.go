@@ -18,9 +18,9 @@ const (
 	maxPageBytes = 3 << 20
 	// maxPageRanges bounds the work for a page of mostly empty ranges.
 	maxPageRanges = 4096
-	// maxWaveRanges bounds the ranges read at once, and minPartBytes is the least byte limit for each.
-	maxWaveRanges = 256
-	minPartBytes  = 64 << 10
+	// maxBatchRanges bounds the ranges read at once, and minPartBytes is the least byte limit for each.
+	maxBatchRanges = 256
+	minPartBytes   = 64 << 10
 )
 
 // ScanRequest selects the keys of a scan: those with Prefix, or those in [Start, End).
@@ -99,7 +99,7 @@ type pageRead struct {
 	// rangeCount counts the ranges that were read to their end.
 	rangeCount int
 	isComplete bool
-	// maxPartRowCount is the most rows in a part of the last wave, and isWithinRange is true if one stopped early.
+	// maxPartRowCount is the most rows in a part of the last batch, and isWithinRange is true if one stopped early.
 	maxPartRowCount int
 	isWithinRange   bool
 }
@@ -159,7 +159,7 @@ func (p *pageRead) readRanges() *Error {
 		// A part that stops early wastes those after it, so each may take twice its share of the bytes.
 		missingBytes := maxPageBytes - p.byteCount
 		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max(min(2*missingBytes/len(spans), missingBytes), minPartBytes))
-		if err := p.runWave(parts); err != nil {
+		if err := p.runParts(parts); err != nil {
 			return err
 		}
 		if p.plan.mode != meta.ReadExact {
@@ -173,7 +173,7 @@ func (p *pageRead) readRanges() *Error {
 			}
 			p.plan.mode, p.plan.timestamp = meta.ReadExact, parts[0].reply.Timestamp
 		}
-		if err := p.collectWave(parts); err != nil {
+		if err := p.collectParts(parts); err != nil {
 			return err
 		}
 	}
@@ -181,12 +181,12 @@ func (p *pageRead) readRanges() *Error {
 }
 
 // estimateWidth returns how many ranges probably complete the page. The width grows by at most a constant factor
-// per wave, because the rows so far may be a poor sample: a page can start at the last key of a large range.
+// per batch, because the rows so far may be a poor sample: a page can start at the last key of a large range.
 func (p *pageRead) estimateWidth() int {
 	if p.isWithinRange {
 		return 1
 	}
-	rowCount, maxWidth := len(p.result.Items), min(max(4*p.rangeCount-2, 1), maxWaveRanges)
+	rowCount, maxWidth := len(p.result.Items), min(max(4*p.rangeCount-2, 1), maxBatchRanges)
 	if p.maxPartRowCount == 0 {
 		return maxWidth
 	}
@@ -194,8 +194,8 @@ func (p *pageRead) estimateWidth() int {
 	return min((missingRows+p.maxPartRowCount-1)/p.maxPartRowCount, maxWidth)
 }
 
-// collectWave takes the rows of parts up to the first part that stopped early.
-func (p *pageRead) collectWave(parts []readPart) *Error {
+// collectParts takes the rows of parts up to the first part that stopped early.
+func (p *pageRead) collectParts(parts []readPart) *Error {
 	p.maxPartRowCount = 0
 	for i := range parts {
 		part, previousRowCount := &parts[i], len(p.result.Items)
@@ -244,5 +244,5 @@ func (p *pageRead) collectItems(part *readPart) *Error {
 // endBefore completes the page, with a cursor that continues at key.
 func (p *pageRead) endBefore(key []byte) {
 	p.isComplete = true
-	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}}.encode()
+	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}}.encodeCursor()
 }

@@ -33,7 +33,7 @@ func (s *Session) ObserveTimestamp(timestamp Timestamp) {
 func (s *Session) raiseOptions(options ReadOptions) ReadOptions {
 	seen := s.GetTimestamp()
 	switch {
-	case options.validate() != nil:
+	case options.validateOptions() != nil:
 	case options.Staleness > 0:
 		options.Staleness, options.Timestamp = 0, max(s.client.ReadClock().Add(-options.Staleness), seen, 1)
 	case options.MaxStaleness > 0 || options.MinTimestamp > 0:

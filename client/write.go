@@ -84,7 +84,7 @@ func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 	now := c.time.ReadMonotonic()
 	pending := c.writeCalls.Get().(*writeCall)
 	pending.done = done
-	pending.begin(c, &write, now, now.Add(c.config.Timeout), nil)
+	pending.beginCall(c, &write, now, now.Add(c.config.Timeout), nil)
 }
 
 // writeGroup collects the results of a blocking call.
@@ -105,7 +105,7 @@ func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
 	for i := range writes {
 		pending := c.writeCalls.Get().(*writeCall)
 		pending.group, pending.groupIndex = group, i
-		pending.begin(c, &writes[i], now, deadline, canceled)
+		pending.beginCall(c, &writes[i], now, deadline, canceled)
 	}
 	if !waitForCall(ctx, group.finished) {
 		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
@@ -138,17 +138,17 @@ type writeCall struct {
 
 func newWriteCall() any { return &writeCall{} }
 
-func (w *writeCall) begin(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}) {
+func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}) {
 	w.call = call{
 		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true,
 		isRepeatable: !write.SkipRequestID, startedAt: now, deadline: deadline, canceled: canceled,
 	}
 	if err := w.buildRequest(write); err != nil {
-		w.fail(err)
+		w.failCall(err)
 		return
 	}
 	w.key = w.request.Key
-	w.dispatch(now)
+	w.dispatchAttempt(now)
 }
 
 func (w *writeCall) buildRequest(write *Write) *Error {
@@ -207,21 +207,21 @@ func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
 	if err != nil || frame.Kind != dataprotocol.KindCommitted {
 		return wire.ErrMalformed
 	}
-	w.deliver(WriteResult{Timestamp: timestamp, NodeID: w.target.id, Region: w.target.location.Load().region})
+	w.deliverResult(WriteResult{Timestamp: timestamp, NodeID: w.target.id, Region: w.target.location.Load().region})
 	return nil
 }
 
-// fail reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
+// failCall reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
 // The exceptions are the refusals that are decided at apply, and recorded under the RequestID like a success.
-func (w *writeCall) fail(cause *Error) {
+func (w *writeCall) failCall(cause *Error) {
 	isRecorded := cause.Code == meta.CodeConditionFailed || cause.Code == meta.CodeTimestampRefused && cause.Timestamp != 0
 	if w.isAmbiguous && !isRecorded && cause.Code != meta.CodeOutcomeUnknown {
 		cause = meta.NewError(meta.CodeOutcomeUnknown, "the write may or may not take effect: %s", cause.Message)
 	}
-	w.deliver(WriteResult{Err: exportError(cause)})
+	w.deliverResult(WriteResult{Err: exportError(cause)})
 }
 
-func (w *writeCall) deliver(result WriteResult) {
+func (w *writeCall) deliverResult(result WriteResult) {
 	client, done, group, index := w.client, w.done, w.group, w.groupIndex
 	client.memory.Release(w.reservedBytes)
 	w.done, w.group, w.reservedBytes, w.request.Key, w.request.Value, w.key = nil, nil, 0, nil, nil, nil

@@ -25,7 +25,7 @@ func BenchmarkPointRead(b *testing.B) {
 			batch := bytes.Repeat(encodeGet(1), batchSize)
 			start := readProcessCPUNanoseconds(b)
 			for b.Loop() {
-				c.send(batch)
+				c.sendFrames(batch)
 				for range batchSize {
 					c.expectFrame(dataprotocol.KindRows)
 				}

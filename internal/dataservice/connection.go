@@ -116,7 +116,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 
 // serveRequests alternates between one read of the stream and one write, until either fails.
 func (c *connection) serveRequests() {
-	defer c.inline.reset()
+	defer c.inline.resetBuffer()
 	for {
 		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > dataprotocol.MaxBufferBytes {
 			if !c.serveLargeFrame(frameBytes) {
@@ -131,12 +131,12 @@ func (c *connection) serveRequests() {
 		for frameCount := c.prefetchKeys(); frameCount > 0; frameCount = c.prefetchKeys() {
 			for range frameCount {
 				frame, _ := c.reader.TakeFrame()
-				if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flush(&c.inline) {
+				if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flushReplies(&c.inline) {
 					return
 				}
 			}
 		}
-		if !c.flush(&c.inline) {
+		if !c.flushReplies(&c.inline) {
 			return
 		}
 	}
@@ -170,7 +170,7 @@ func (c *connection) serveLargeFrame(frameBytes int) bool {
 	}
 	if !c.memory.Reserve(frameBytes) {
 		callID, err := c.reader.SkipFrame()
-		c.refuse(callID, c.service.newOverloadedError())
+		c.sendRefusal(callID, c.service.newOverloadedError())
 		return err == nil
 	}
 	frame, err := c.reader.ReadFrame()
@@ -195,28 +195,28 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 
 func (c *connection) handleRead(frame dataprotocol.Frame) {
 	if err := c.request.Decode(frame.Body); err != nil {
-		c.refuse(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
+		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
 	} else if refusal := c.request.Validate(); refusal != nil {
-		c.refuse(frame.CallID, refusal)
+		c.sendRefusal(frame.CallID, refusal)
 	} else if isLargeRead(&c.request) || !c.inline.tryRead(frame.CallID, &c.request) {
 		c.deferRead(frame.CallID, len(frame.Body))
 	}
 }
 
-// refuse answers from the connection's goroutine.
-func (c *connection) refuse(callID dataprotocol.CallID, refusal *meta.Error) {
+// sendRefusal answers from the connection's goroutine.
+func (c *connection) sendRefusal(callID dataprotocol.CallID, refusal *meta.Error) {
 	c.inline.buffer = dataprotocol.AppendError(c.inline.buffer, callID, refusal)
 }
 
-// flush writes and resets replies, and reports whether the connection is still usable.
-func (c *connection) flush(replies *responder) bool {
+// flushReplies writes and resets replies, and reports whether the connection is still usable.
+func (c *connection) flushReplies(replies *responder) bool {
 	isWritten := true
 	if len(replies.buffer) > 0 {
 		c.writeMutex.Lock()
 		isWritten = c.writeLocked(replies.buffer)
 		c.writeMutex.Unlock()
 	}
-	replies.reset()
+	replies.resetBuffer()
 	return isWritten
 }
 

@@ -63,10 +63,10 @@ func (c *connection) drainCompletions() {
 		for _, finished := range batch {
 			reservedBytes += finished.appendReply(&queue.responder)
 			if queue.responder.needsFlush() {
-				c.flush(&queue.responder)
+				c.flushReplies(&queue.responder)
 			}
 		}
-		c.flush(&queue.responder)
+		c.flushReplies(&queue.responder)
 		c.memory.Release(reservedBytes)
 		clear(batch)
 		queue.spare = batch[:0]
@@ -100,22 +100,22 @@ type deferredWrite struct {
 func (c *connection) startWrite(frame dataprotocol.Frame) {
 	size := len(frame.Body) + requestOverheadBytes
 	if !c.canWrite {
-		c.refuse(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
+		c.sendRefusal(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
 		return
 	}
 	write := &deferredWrite{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, reservedBytes: size}}
 	if err := write.request.Decode(bytes.Clone(frame.Body)); err != nil {
-		c.refuse(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "write request: %v", err))
+		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "write request: %v", err))
 	} else if refusal := write.request.Validate(); refusal != nil {
-		c.refuse(frame.CallID, refusal)
+		c.sendRefusal(frame.CallID, refusal)
 	} else if !c.memory.Reserve(size) {
-		c.refuse(frame.CallID, c.service.newOverloadedError())
+		c.sendRefusal(frame.CallID, c.service.newOverloadedError())
 	} else {
-		c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.complete)
+		c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.completeRequest)
 	}
 }
 
-func (w *deferredWrite) complete(timestamp hlc.Timestamp, refusal *meta.Error) {
+func (w *deferredWrite) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
 	w.timestamp, w.refusal = timestamp, refusal
 	w.conn.queueCompletion(w)
 }
@@ -159,10 +159,10 @@ func (c *connection) deferRead(callID dataprotocol.CallID, encodedBytes int) {
 }
 
 func (r *deferredRead) closeTimestamp() {
-	r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.complete)
+	r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.completeRequest)
 }
 
-func (r *deferredRead) complete(timestamp hlc.Timestamp, refusal *meta.Error) {
+func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
 	r.timestamp, r.refusal = timestamp, refusal
 	if isLargeRead(&r.request) {
 		r.startLarge(true)
@@ -196,7 +196,7 @@ func (r *deferredRead) runLarge(isClosed bool) {
 		isAnswered = replies.tryRead(r.callID, &r.request)
 	}
 	service.largeReadGate.Leave()
-	r.conn.flush(&replies)
+	r.conn.flushReplies(&replies)
 	replies.recycleBuffer()
 	r.conn.largeReads.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
 	if isAnswered {

@@ -90,7 +90,7 @@ func sendHello(tb testing.TB, stream net.Conn, hello dataprotocol.Hello) *testCl
 	tb.Cleanup(func() { _ = stream.Close() })
 	_ = stream.SetDeadline(time.Now().Add(testTimeout))
 	c := &testClient{tb: tb, stream: stream, reader: dataprotocol.NewFrameReader(stream, dataprotocol.MaxReplyFrameBytes)}
-	c.send(hello.AppendTo([]byte(dataprotocol.Preamble)))
+	c.sendFrames(hello.AppendTo([]byte(dataprotocol.Preamble)))
 	return c
 }
 
@@ -101,7 +101,7 @@ func connectClient(tb testing.TB, stream net.Conn) *testClient {
 	return c
 }
 
-func (c *testClient) send(frames []byte) {
+func (c *testClient) sendFrames(frames []byte) {
 	if _, err := c.stream.Write(frames); err != nil {
 		c.tb.Fatal(err)
 	}

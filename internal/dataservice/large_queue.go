@@ -12,7 +12,7 @@ const (
 	// maxLargeReadDelay is the longest expected wait at which a large read is admitted. A bound on memory
 	// alone admits seconds of work, so that a read of several ranges learns of an overload only after that long.
 	maxLargeReadDelay = 100 * time.Millisecond
-	// minLargeReadQueue is the number of reads that are admitted however slow they are: one wave of a client's scan.
+	// minLargeReadQueue is the number of reads that are admitted however slow they are: one batch of a client's scan.
 	minLargeReadQueue = 256
 )
 

@@ -92,8 +92,8 @@ func (r *responder) needsFlush() bool {
 	return len(r.buffer) >= flushBytes || r.requestCount >= flushRequestCount
 }
 
-// reset empties the buffer after it has been written, and publishes the counts.
-func (r *responder) reset() {
+// resetBuffer empties the buffer after it has been written, and publishes the counts.
+func (r *responder) resetBuffer() {
 	r.buffer = r.buffer[:0]
 	if r.reservedBytes > 0 {
 		r.memory.Release(r.reservedBytes)

@@ -164,7 +164,7 @@ func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) (
 	inline := s.inlineResponders.Get().(*responder)
 	isAnswered := inline.tryRead(0, request)
 	buffer = append(buffer, inline.buffer...)
-	inline.reset()
+	inline.resetBuffer()
 	s.inlineResponders.Put(inline)
 	return buffer, isAnswered
 }

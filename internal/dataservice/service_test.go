@@ -53,7 +53,7 @@ func TestBatchOfReadsCostsOneReadOneWriteAndNoAllocation(t *testing.T) {
 	counted.readCount.Store(0)
 	counted.writeCount.Store(0)
 	allocationCount := testing.AllocsPerRun(runCount-1, func() {
-		c.send(batch)
+		c.sendFrames(batch)
 		for range batchSize {
 			c.expectFrame(dataprotocol.KindRows)
 		}
@@ -82,7 +82,7 @@ func TestHelloIsChecked(t *testing.T) {
 		sendHello(t, dialTCP(t, service, authorize), hello).expectError(code)
 	}
 	reader := connectClient(t, dialTCP(t, service, authorize))
-	reader.send(encodePut("k", 1))
+	reader.sendFrames(encodePut("k", 1))
 	reader.expectError(meta.CodePermissionDenied)
 }
 
@@ -97,7 +97,7 @@ func TestRevokedTokenEndsItsConnection(t *testing.T) {
 	}))
 	isRevoked.Store(true)
 	time.Sleep(refreshInterval)
-	c.send(encodeGet(1))
+	c.sendFrames(encodeGet(1))
 	if frame, err := c.reader.ReadFrame(); err == nil {
 		t.Fatalf("a revoked client got a frame of kind %d", frame.Kind)
 	}
@@ -113,10 +113,10 @@ func TestRequestsBeyondTheLimitsAreRefused(t *testing.T) {
 		encodeRead(meta.Read{Mode: 9}), encodeRead(meta.Read{IsScan: true, RowLimit: -1}),
 		encodeRead(meta.Read{IsScan: true, Span: meta.Span{Start: []byte("b"), End: []byte("a")}}),
 	} {
-		c.send(frame)
+		c.sendFrames(frame)
 		c.expectError(meta.CodeInvalidArgument)
 	}
-	c.send(encodePut("k", meta.MaxValueBytes))
+	c.sendFrames(encodePut("k", meta.MaxValueBytes))
 	c.expectFrame(dataprotocol.KindCommitted)
 	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 }
@@ -125,7 +125,7 @@ func TestLargeScanDoesNotDelayPointReads(t *testing.T) {
 	store := &constantStore{scanGate: make(chan struct{})}
 	c := connectClient(t, dialTCP(t, newTestService(store, 0), authorizeWriter))
 	scan := dataprotocol.ReadRequest{Read: meta.Read{Mode: meta.ReadExact, IsScan: true, RowLimit: 1000}}
-	c.send(append(scan.AppendTo(nil, 7), encodeGet(1)...))
+	c.sendFrames(append(scan.AppendTo(nil, 7), encodeGet(1)...))
 	first := c.expectFrame(dataprotocol.KindRows).CallID
 	close(store.scanGate)
 	if second := c.expectFrame(dataprotocol.KindRows).CallID; first != 1 || second != 7 {
@@ -139,15 +139,15 @@ func TestSlowLargeReadsAreRefusedBeforeMemoryRunsOut(t *testing.T) {
 	service := newTestService(store, 0)
 	c := connectClient(t, dialTCP(t, service, authorizeWriter))
 	scan := (&dataprotocol.ReadRequest{Read: meta.Read{Mode: meta.ReadExact, IsScan: true, RowLimit: 1000}}).AppendTo(nil, 7)
-	c.send(scan)
+	c.sendFrames(scan)
 	time.Sleep(2 * maxLargeReadDelay)
 	store.scanGate <- struct{}{}
 	c.expectFrame(dataprotocol.KindRows)
 	waitUntil(t, "the slow read is finished", func() bool { return service.memory.GetUsedBytes() == 0 })
 
-	c.send(append(bytes.Repeat(scan, minLargeReadQueue), encodeGet(1)...))
+	c.sendFrames(append(bytes.Repeat(scan, minLargeReadQueue), encodeGet(1)...))
 	c.expectFrame(dataprotocol.KindRows)
-	c.send(scan)
+	c.sendFrames(scan)
 	c.expectError(meta.CodeOverloaded)
 }
 
@@ -161,10 +161,10 @@ func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
 
 	healthy := connectClient(t, service.Connect())
 	for range 20 {
-		healthy.send(encodeGet(200))
+		healthy.sendFrames(encodeGet(200))
 		healthy.expectFrame(dataprotocol.KindRows)
 	}
-	healthy.send(encodeGet(1000))
+	healthy.sendFrames(encodeGet(1000))
 	healthy.expectError(meta.CodeOverloaded)
 	_ = stuck.stream.Close()
 	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
@@ -184,7 +184,7 @@ func (s *countingStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadRes
 func TestLargeReadsOfAStuckClientWaitWithoutBuffers(t *testing.T) {
 	store := &countingStore{}
 	stuck := connectClient(t, newTestService(store, 0).Connect())
-	stuck.send(bytes.Repeat(encodeGet(200), 100))
+	stuck.sendFrames(bytes.Repeat(encodeGet(200), 100))
 	waitUntil(t, "the first reads have run", func() bool { return store.readCount.Load() >= maxLargeBuffers })
 	time.Sleep(50 * time.Millisecond)
 	if count := store.readCount.Load(); count != maxLargeBuffers {
@@ -209,7 +209,7 @@ func TestShutdownWaitsForRepliesAndRefusesNewClients(t *testing.T) {
 	store := &slowStore{pending: make(chan func(hlc.Timestamp, *meta.Error))}
 	service := newTestService(store, 0)
 	c := connectClient(t, dialTCP(t, service, authorizeWriter))
-	c.send(encodePut("k", 1))
+	c.sendFrames(encodePut("k", 1))
 	done := <-store.pending
 	stopped := make(chan struct{})
 	go func() {

@@ -19,41 +19,41 @@ import (
 
 // runLostDisks gives an empty and an old disk to the system group's leader, and to an ordinary node if there is one.
 func runLostDisks(s *session) {
-	findVictims := []func() *process{func() *process { return s.readSystemGroup().leader }}
+	findTargets := []func() *process{func() *process { return s.readSystemGroup().leader }}
 	if s.config.Scale.NodeCount > maxSystemMembers {
-		findVictims = append(findVictims, s.findOrdinaryNode)
+		findTargets = append(findTargets, s.findOrdinaryNode)
 	}
-	for _, findVictim := range findVictims {
+	for _, findTarget := range findTargets {
 		for _, each := range []fault{faultEmptyDisk, faultOldDisk} {
 			s.runUnderLoad(s.newLoad(mixedSpec), func() {
-				victim := findVictim()
+				target := findTarget()
 				s.logger.Printf("fault: %s", each.name)
-				each.inject(s, victim)
-				s.verifyNewIdentity(victim)
+				each.inject(s, target)
+				s.verifyNewIdentity(target)
 			})
 		}
 		for _, isOld := range []bool{false, true} {
-			s.runUnderLoad(s.newLoad(mixedSpec), func() { s.loseDiskWithSecondReplicaDown(findVictim(), isOld) })
+			s.runUnderLoad(s.newLoad(mixedSpec), func() { s.loseDiskWithSecondReplicaDown(findTarget(), isOld) })
 		}
 	}
 }
 
-// loseDiskWithSecondReplicaDown lets the victim and a second replica commit writes that the third one lacks.
-// If the victim then voted with the third replica, those writes would be lost.
-func (s *session) loseDiskWithSecondReplicaDown(victim *process, isOld bool) {
+// loseDiskWithSecondReplicaDown lets the target and a second replica commit writes that the third one lacks.
+// If the target then voted with the third replica, those writes would be lost.
+func (s *session) loseDiskWithSecondReplicaDown(target *process, isOld bool) {
 	const duration = 6 * time.Second
 	s.logger.Printf("fault: lost disk (old copy: %t) with a second replica down", isOld)
-	shared := slices.DeleteFunc(s.readRanges(), func(listed client.Range) bool { return !slices.Contains(listed.Replicas, victim.GetNode().ID) })
+	shared := slices.DeleteFunc(s.readRanges(), func(listed client.Range) bool { return !slices.Contains(listed.Replicas, target.GetNode().ID) })
 	if len(shared) == 0 {
-		s.requireNoError(fmt.Errorf("%s has no replica", formatNodes(victim)))
+		s.requireNoError(fmt.Errorf("%s has no replica", formatNodes(target)))
 	}
 	replicas := drawElement(s.random, shared).Replicas
-	others := filterNodes(subtractNodes(s.listMembers(), victim), func(node *process) bool { return slices.Contains(replicas, node.GetNode().ID) })
+	others := filterNodes(subtractNodes(s.listMembers(), target), func(node *process) bool { return slices.Contains(replicas, node.GetNode().ID) })
 	second, third := others[0], others[1]
 
-	loseDisk := func() { s.eraseDisk(victim) }
+	loseDisk := func() { s.eraseDisk(target) }
 	if isOld {
-		loseDisk = s.copyDisk(victim)
+		loseDisk = s.copyDisk(target)
 		s.sleepFor(oldDiskAge)
 	}
 	s.isolateNodes(third)
@@ -61,17 +61,17 @@ func (s *session) loseDiskWithSecondReplicaDown(victim *process, isOld bool) {
 	s.killNodes(second)
 	loseDisk()
 	s.clearFaults(third)
-	s.restartNode(victim)
+	s.restartNode(target)
 	s.sleepFor(duration)
-	s.verifyNewIdentity(victim)
+	s.verifyNewIdentity(target)
 }
 
-// verifyNewIdentity heals the cluster, and expects that the victim has joined under a new ID.
-func (s *session) verifyNewIdentity(victim *process) {
-	formerID := victim.GetNode().ID
+// verifyNewIdentity heals the cluster, and expects that the target has joined under a new ID.
+func (s *session) verifyNewIdentity(target *process) {
+	formerID := target.GetNode().ID
 	s.healFaults()
 	elapsed := s.waitForReplication()
-	s.expectFigure(victim.GetNode().ID != formerID, "node %d returned as node %d; fully replicated %s later", formerID, victim.GetNode().ID, elapsed)
+	s.expectFigure(target.GetNode().ID != formerID, "node %d returned as node %d; fully replicated %s later", formerID, target.GetNode().ID, elapsed)
 }
 
 func runCorruption(s *session) {
@@ -87,34 +87,34 @@ func runCorruption(s *session) {
 	})
 }
 
-// verifyCorruption damages the largest file with the suffix in a directory of the victim's store.
-// The victim must serve only intact rows, and stop with a message that names the file.
-func (s *session) verifyCorruption(victim *process, directory, suffix string) {
-	s.killNodes(victim)
-	files := slices.DeleteFunc(listFiles(filepath.Join(victim.GetNode().DataDirectory, "store", directory)), func(file dataFile) bool {
+// verifyCorruption damages the largest file with the suffix in a directory of the target's store.
+// The target must serve only intact rows, and stop with a message that names the file.
+func (s *session) verifyCorruption(target *process, directory, suffix string) {
+	s.killNodes(target)
+	files := slices.DeleteFunc(listFiles(filepath.Join(target.GetNode().DataDirectory, "store", directory)), func(file dataFile) bool {
 		return filepath.Ext(file.path) != suffix
 	})
 	if len(files) == 0 {
-		s.requireNoError(fmt.Errorf("%s has no %s file in %s", formatNodes(victim), suffix, directory))
+		s.requireNoError(fmt.Errorf("%s has no %s file in %s", formatNodes(target), suffix, directory))
 	}
 	path := slices.MaxFunc(files, func(a, b dataFile) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) }).path
 	s.logger.Printf("corrupt %s", path)
 	s.requireNoError(corruptFile(path))
 
-	s.setRetired(victim, true)
-	s.restartNode(victim)
-	elapsed := s.waitUntil(formatNodes(victim)+" stops", progressTimeout, func(ctx context.Context) error {
-		if !victim.IsRunning() {
+	s.setRetired(target, true)
+	s.restartNode(target)
+	elapsed := s.waitUntil(formatNodes(target)+" stops", progressTimeout, func(ctx context.Context) error {
+		if !target.IsRunning() {
 			return nil
 		}
-		return errors.Join(errors.New("it still runs"), s.scanLocally(ctx, victim))
+		return errors.Join(errors.New("it still runs"), s.scanLocally(ctx, target))
 	})
-	message := victim.ReadLogTail(1)
+	message := target.ReadLogTail(1)
 	s.expectFigure(strings.Contains(message, "corrupt") && strings.Contains(message, filepath.Base(path)), "the node stopped after %s with: %s", elapsed, message)
 
-	s.eraseDisk(victim)
-	s.setRetired(victim, false)
-	s.verifyNewIdentity(victim)
+	s.eraseDisk(target)
+	s.setRetired(target, false)
+	s.verifyNewIdentity(target)
 }
 
 // corruptFile inverts a byte in the middle of the file's content, which in a log segment is followed by zeros.

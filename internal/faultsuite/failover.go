@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/workload"
 )
 
-// runLeaseholderFaults outlasts the victim's epoch each time, because writes resume only after its end.
+// runLeaseholderFaults outlasts the target's epoch each time, because writes resume only after its end.
 func runLeaseholderFaults(s *session) {
 	s.runUnderLoad(s.newLoad(mixedSpec), func() {
 		for _, each := range []fault{faultKill, faultPause, faultRestartWithOldClock, faultDiskStall, faultBlockFollowers} {
@@ -24,9 +24,9 @@ func runLeaseholderFaults(s *session) {
 }
 
 // verifyFault requires progress during a tolerated fault, and after it.
-func (s *session) verifyFault(tolerated fault, victim *process) {
+func (s *session) verifyFault(tolerated fault, target *process) {
 	s.logger.Printf("fault: %s", tolerated.name)
-	tolerated.inject(s, victim)
+	tolerated.inject(s, target)
 	s.verifyTolerance()
 	s.healFaults()
 }

@@ -87,20 +87,20 @@ func runDroppedConnections(s *session) {
 	}))
 }
 
-// runDelayedApply drains the victim first, so that it is a follower of all its ranges.
+// runDelayedApply drains the target first, so that it is a follower of all its ranges.
 func runDelayedApply(s *session) {
-	victim := s.findOrdinaryNode()
-	s.waitUntil(formatNodes(victim)+" is drained", progressTimeout, func(ctx context.Context) error {
-		response, err := callNode(ctx, victim, (*rpcclient.Client).Drain, &tidemarkv1.DrainRequest{})
+	target := s.findOrdinaryNode()
+	s.waitUntil(formatNodes(target)+" is drained", progressTimeout, func(ctx context.Context) error {
+		response, err := callNode(ctx, target, (*rpcclient.Client).Drain, &tidemarkv1.DrainRequest{})
 		if err == nil && !response.GetProgress().GetIsComplete() {
 			err = fmt.Errorf("%d leases remain", response.GetProgress().GetLeaseCount())
 		}
 		return err
 	})
 	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(mixedSpec), func() {
-		faultApplyDelay.inject(s, victim)
+		faultApplyDelay.inject(s, target)
 		s.verifyTolerance()
-		err := s.checkLocalReads(s.ctx, victim)
+		err := s.checkLocalReads(s.ctx, target)
 		s.expectFigure(errors.Is(err, client.ErrNotClosed), "a local read on the delayed follower returns: %v", err)
 		s.healFaults()
 	}))

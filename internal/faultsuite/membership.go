@@ -107,9 +107,9 @@ func runDestroyedNode(s *session) {
 	load := s.newLoad(workload.Spec{})
 	load.WritesPerSecond, load.IsLoaded = 0, true
 	s.expectNoFailedRequests(s.runUnderLoad(load, func() {
-		victim := s.readSystemGroup().leader
-		s.eraseDisk(victim)
-		s.setRetired(victim, true)
+		target := s.readSystemGroup().leader
+		s.eraseDisk(target)
+		s.setRetired(target, true)
 		s.logger.Printf("fully replicated after %s", s.waitForReplication())
 		s.waitForAllRegions()
 		s.logger.Print(s.waitForProgress())

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/faults"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
 const (
@@ -135,11 +136,7 @@ func (s *session) expectFigure(isMet bool, format string, arguments ...any) {
 }
 
 func (s *session) sleepFor(duration time.Duration) {
-	select {
-	case <-s.ctx.Done():
-		s.requireNoError(s.ctx.Err())
-	case <-time.After(duration):
-	}
+	s.requireNoError(retry.SleepFor(s.ctx, duration))
 }
 
 // waitUntil calls check until it returns nil, and returns the time that took. A timeout is fatal.
@@ -155,7 +152,7 @@ func (s *session) waitUntil(condition string, timeout time.Duration, check func(
 
 // pollCheck calls check until it returns nil or ctx ends. It returns the last error that the end of ctx did not cause.
 func pollCheck(ctx context.Context, check func(context.Context) error) error {
-	var obstacle error
+	var lastErr error
 	for {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		err := check(callCtx)
@@ -163,13 +160,11 @@ func pollCheck(ctx context.Context, check func(context.Context) error) error {
 		if err == nil {
 			return nil
 		}
-		if obstacle == nil || ctx.Err() == nil {
-			obstacle = err
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
-			return obstacle
-		case <-time.After(pollInterval):
+		if retry.SleepFor(ctx, pollInterval) != nil {
+			return lastErr
 		}
 	}
 }
@@ -183,10 +178,7 @@ func (s *session) startRepeating(interval time.Duration, step func(context.Conte
 			callCtx, cancelCall := context.WithTimeout(ctx, callTimeout)
 			step(callCtx)
 			cancelCall()
-			select {
-			case <-ctx.Done():
-			case <-time.After(interval):
-			}
+			_ = retry.SleepFor(ctx, interval) // The loop checks ctx.
 		}
 	})
 	return func() {

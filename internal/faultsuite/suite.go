@@ -29,7 +29,7 @@ type Config struct {
 	Directory string
 	// Output receives the fault schedule and the figures.
 	Output io.Writer
-	// Seed determines the faults, the victims' positions and the requests. Timing is not reproducible.
+	// Seed determines the faults, the targets' positions and the requests. Timing is not reproducible.
 	Seed uint64
 	// Duration applies to the scenarios that have no natural end.
 	Duration       time.Duration

@@ -90,15 +90,15 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 		return err
 	}
 	var versions []write
-	for c.seekKey(span.Start); c.isValid && len(versions) <= maxPointDeleteCount; c.nextVersion() {
+	for c.seekKey(span.Start); c.isValid && len(versions) <= maxPointDeleteCount; c.moveToNextVersion() {
 		versions = append(versions, write{key: cloneKey(c.key), version: version{timestamp: c.timestamp}})
 	}
 	if b.store.cache != nil {
-		for c.seekKey(span.Start); c.isValid; c.nextKey() {
+		for c.seekKey(span.Start); c.isValid; c.moveToNextKey() {
 			b.addReplacedKey(c.key)
 		}
 	}
-	if err := c.close(); err != nil {
+	if err := c.closeIterator(); err != nil {
 		return err
 	}
 	writeCount := len(b.writes)

@@ -292,6 +292,6 @@ func BenchmarkQueue(b *testing.B) {
 	store := newCachedStore(b, openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20), 64<<20)
 	queue := newKeyQueue(b, store, 50_000)
 	for b.Loop() {
-		queue.advance(b)
+		queue.advanceQueue(b)
 	}
 }

@@ -75,8 +75,8 @@ func newCache(budgetBytes int) (*cache, error) {
 	if c.ring, err = ring.New(ringBytes, c.maxRecordBytes); err != nil {
 		return nil, err
 	}
-	c.runs.initialize(c.ring)
-	return c, c.table.initialize(c.ring, tableBytes)
+	c.runs.initializeIndex(c.ring)
+	return c, c.table.initializeTable(c.ring, tableBytes)
 }
 
 // keyHash is a deterministic hash of a user key. Collisions cost hits, never correctness.
@@ -99,7 +99,7 @@ type cacheChanges struct {
 // batch's result already. Removals come first, so the order of the batch's mutations does not matter.
 func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *cacheChanges) {
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.publishAndUnlock()
 	c.commitCount.Add(1)
 	if changes.isUnknown {
 		c.clearLocked()
@@ -115,7 +115,7 @@ func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *
 	}
 	for _, key := range changes.collectedKeys {
 		c.removeRowLocked(hashKey(key))
-		c.noteNewKeyLocked(key)
+		c.recordNewKeyLocked(key)
 	}
 	var hashes [prefetchCount]keyHash
 	for ; len(writes) > 0; writes = writes[min(len(writes), prefetchCount):] {
@@ -132,16 +132,16 @@ func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *
 }
 
 // applyWriteLocked extends the key's row, if it has one. A key without a row gets one only if the engine holds no
-// newer version, and only until the ring first fills: data that nobody reads should not evict data that is read.
+// newer version, and only until the ring first fills: unread data should not evict data that is read.
 func (c *cache) applyWriteLocked(hash keyHash, w *write, isNewest bool) {
-	c.noteChangeLocked(hash)
+	c.recordChangeLocked(hash)
 	slot, address := c.table.findRow(hash, w.key, c.ring.GetTail())
 	if slot != nil {
 		newest := getRecord(c.ring, address)
 		if w.timestamp > newest.timestamp {
 			if added, isAdded := c.appendVersionLocked(w.key, w.version, address); isAdded {
 				if newest.kind == kindTombstone && !w.isTombstone {
-					c.noteNewKeyLocked(w.key)
+					c.recordNewKeyLocked(w.key)
 				}
 				c.setRowLocked(slot, hash, added)
 				c.evictLocked()
@@ -151,14 +151,14 @@ func (c *cache) applyWriteLocked(hash keyHash, w *write, isNewest bool) {
 		c.removeRowLocked(hash) // a replayed write, or no room
 	}
 	if !w.isTombstone {
-		c.noteNewKeyLocked(w.key)
+		c.recordNewKeyLocked(w.key)
 	}
 	if isNewest && c.isWarming.Load() {
 		c.addRowLocked(hash, w.key, []version{w.version})
 	}
 }
 
-func (c *cache) noteChangeLocked(hash keyHash) {
+func (c *cache) recordChangeLocked(hash keyHash) {
 	c.lastChanges[hash%changeStripeCount] = c.commitCount.Load()
 }
 
@@ -174,9 +174,9 @@ func (c *cache) fillRowLocked(hash keyHash, key []byte, versions []version, view
 
 // addRowLocked adds the row of a key that has none, from its newest versions, newest first.
 func (c *cache) addRowLocked(hash keyHash, key []byte, versions []version) {
-	if c.table.isCrowded(c.rowCount) {
+	if c.table.needsExpansion(c.rowCount) {
 		c.clearLocked()
-		c.table.expand()
+		c.table.expandBuckets()
 	}
 	var address ring.Address // zero after a failure, which starts a shorter row
 	for _, v := range slices.Backward(versions) {
@@ -197,7 +197,7 @@ func (c *cache) setRowLocked(slot *slot, hash keyHash, address ring.Address) {
 
 // removeRowLocked removes the rows that may have hash, and discards their fills in progress.
 func (c *cache) removeRowLocked(hash keyHash) {
-	c.noteChangeLocked(hash)
+	c.recordChangeLocked(hash)
 	bucket := c.table.getBucket(hash)
 	for index := range bucket {
 		if address := bucket[index].getMatch(hash); address != 0 {
@@ -207,11 +207,11 @@ func (c *cache) removeRowLocked(hash keyHash) {
 	}
 }
 
-// noteNewKeyLocked removes what claims that key is absent, in case it exists now.
-func (c *cache) noteNewKeyLocked(key []byte) {
+// recordNewKeyLocked removes what claims that key is absent, in case it exists now.
+func (c *cache) recordNewKeyLocked(key []byte) {
 	for _, fill := range c.runFills {
 		if fill.span.ContainsKey(key) {
-			fill.truncate(key)
+			fill.truncateSpan(key)
 		}
 	}
 	if found, isFound := c.runs.findRun(c.runs.current, key); isFound && !found.hasKey(key) {
@@ -248,15 +248,15 @@ func (c *cache) clearLocked() {
 		fill.isDiscarded = true
 	}
 	c.runs.removeAllRuns()
-	c.runs.publish()
+	c.runs.publishChanges()
 	c.ring.FreeBefore(c.ring.GetHead())
 	c.rowCount, c.liveBytes = 0, 0
 	c.isWarming.Store(true)
 }
 
-// unlock shows the changes of the run index to readers, and releases mutex.
-func (c *cache) unlock() {
-	c.runs.publish()
+// publishAndUnlock shows the changes of the run index to readers, and releases mutex.
+func (c *cache) publishAndUnlock() {
+	c.runs.publishChanges()
 	c.mutex.Unlock()
 }
 

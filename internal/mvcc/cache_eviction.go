@@ -48,7 +48,7 @@ func (c *cache) evictLocked() {
 		}
 		position += ring.Address(sizeBytes)
 	}
-	c.runs.publish() // no reader with the new tail may get an index that points below it
+	c.runs.publishChanges() // no reader with the new tail may get an index that points below it
 	c.ring.FreeBefore(position)
 }
 

@@ -36,7 +36,7 @@ var loadedRowsPool = sync.Pool{New: func() any { return new(loadedRows) }}
 
 func acquireLoadedRows() *loadedRows { return loadedRowsPool.Get().(*loadedRows) }
 
-func (l *loadedRows) release() {
+func (l *loadedRows) releaseRows() {
 	if cap(l.buffer) <= maxRetainedBufferBytes {
 		l.keys, l.versionEnds, l.versions, l.buffer = l.keys[:0], l.versionEnds[:0], l.versions[:0], l.buffer[:0]
 		loadedRowsPool.Put(l)
@@ -63,7 +63,7 @@ func (l *loadedRows) loadRow(c *cursor, key []byte, at hlc.Timestamp) (visible v
 			l.versionEnds = append(l.versionEnds, len(l.versions))
 			return visible, isLoaded
 		}
-		isOnKey = c.nextVersion() && !c.isNewKey
+		isOnKey = c.moveToNextVersion() && !c.isNewKey
 	}
 }
 
@@ -86,8 +86,8 @@ type runFill struct {
 	isDiscarded bool
 }
 
-// truncate ends the span at end, which it contains.
-func (f *runFill) truncate(end []byte) {
+// truncateSpan ends the span at end, which it contains.
+func (f *runFill) truncateSpan(end []byte) {
 	f.isDiscarded = f.isDiscarded || bytes.Equal(end, f.span.Start)
 	f.span.End = cloneKey(end)
 }
@@ -101,17 +101,17 @@ func (c *cache) fillRun(storage engine.Engine, span meta.Span, at hlc.Timestamp,
 	}
 	c.engineReadCount.Add(1)
 	rows := acquireLoadedRows()
-	defer rows.release()
+	defer rows.releaseRows()
 	viewCount := c.commitCount.Load()
 	limits.listBytes = c.maxRecordBytes / 2 // the key list has to fit in one record
 	nextKey, validFrom, err := rows.loadRun(storage, span, at, limits)
 
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.publishAndUnlock()
 	if err == nil {
 		c.fillRowsLocked(rows, viewCount)
 		if nextKey != nil && fill.span.ContainsKey(nextKey) {
-			fill.truncate(nextKey)
+			fill.truncateSpan(nextKey)
 		}
 		c.finishRunFillLocked(fill, rows, validFrom)
 	}
@@ -135,7 +135,7 @@ func (c *cache) excludeRunsLocked(fill *runFill) {
 	if _, isCovered := c.runs.findRun(c.runs.current, fill.span.Start); isCovered {
 		fill.isDiscarded = true
 	} else if next, isFound := c.runs.findNextRun(fill.span.Start); isFound && fill.span.EndsAfter(next.getStart()) {
-		fill.truncate(next.getStart())
+		fill.truncateSpan(next.getStart())
 	}
 }
 
@@ -172,7 +172,7 @@ func (l *runLimits) isReached(key []byte) bool {
 }
 
 // loadRun loads the rows of span, except those of keys whose newest version is a tombstone at or below at.
-// validFrom is the newest of those tombstones. nextKey is the first key that a limit excluded, or nil.
+// validFrom is the newest of those tombstones. moveToNextKey is the first key that a limit excluded, or nil.
 func (l *loadedRows) loadRun(storage engine.Engine, span meta.Span, at hlc.Timestamp, remaining runLimits) (nextKey []byte, validFrom hlc.Timestamp, err error) {
 	c, err := openCursor(storage, span)
 	if err != nil {
@@ -186,14 +186,14 @@ func (l *loadedRows) loadRun(storage engine.Engine, span meta.Span, at hlc.Times
 		if c.isTombstone && c.timestamp <= at {
 			validFrom = max(validFrom, c.timestamp)
 			remaining.deletedCount--
-			c.nextKey()
+			c.moveToNextKey()
 			continue
 		}
 		remaining.keyCount--
 		remaining.listBytes -= len(c.key) + runOffsetBytes
 		if oldest, _ := l.loadRow(c, c.key, at); oldest.timestamp != 0 { // otherwise c has left the key
-			c.nextKey()
+			c.moveToNextKey()
 		}
 	}
-	return nextKey, validFrom, c.close()
+	return nextKey, validFrom, c.closeIterator()
 }

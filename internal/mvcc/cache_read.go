@@ -42,15 +42,15 @@ func (s *Store) startCachedRead(at hlc.Timestamp, maxRunFills int) cachedRead {
 	return cachedRead{store: s, cache: s.cache, pin: s.cache.ring.Pin(), at: max(at, 0), remainingRunFills: maxRunFills}
 }
 
-func (r *cachedRead) finish() error {
+func (r *cachedRead) finishRead() error {
 	r.pin.Release()
 	if r.loaded != nil {
-		r.loaded.release()
+		r.loaded.releaseRows()
 	}
 	if r.cursor == nil {
 		return r.err
 	}
-	return cmp.Or(r.cursor.close(), r.err)
+	return cmp.Or(r.cursor.closeIterator(), r.err)
 }
 
 // PrefetchKeys loads the cached rows of keys into the processor's cache, with their misses overlapped.
@@ -168,7 +168,7 @@ func (r *cachedRead) readEngine(key []byte, fillsRow bool) version {
 // fillRow loads key's row, and returns the visible version if the row reaches it.
 func (r *cachedRead) fillRow(key []byte) (visible version, isLoaded bool) {
 	if r.loaded != nil {
-		r.loaded.release()
+		r.loaded.releaseRows()
 	}
 	r.loaded = acquireLoadedRows()
 	r.cursor.seekVersion(key, hlc.MaxTimestamp)
@@ -179,7 +179,7 @@ func (r *cachedRead) fillRow(key []byte) (visible version, isLoaded bool) {
 	// One row is not worth waiting for, or delaying a commit for.
 	if r.cache.mutex.TryLock() {
 		r.cache.fillRowsLocked(r.loaded, r.viewCount)
-		r.cache.unlock()
+		r.cache.publishAndUnlock()
 	}
 	return visible, isLoaded
 }
@@ -261,7 +261,7 @@ func (r *cachedRead) scanRun(found run, span meta.Span, output *scanOutput) (nex
 // discardRun removes a run that lists mostly deleted keys, so that the next scan loads one without them.
 func (c *cache) discardRun(stale run) {
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.publishAndUnlock()
 	if stale.address >= c.ring.GetTail() && stale.flags.Load()&flagLive != 0 {
 		c.removeRunLocked(stale.address)
 	}

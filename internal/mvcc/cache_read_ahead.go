@@ -51,6 +51,6 @@ func (s *Store) runReadAhead() {
 			limits.stopsAtCachedRows = s.cache
 		}
 		read.fillRun(meta.Span{Start: request.key}, limits)
-		_ = read.finish() // a failed fill caches nothing, so a read that needs the data meets the error itself
+		_ = read.finishRead() // a failed fill caches nothing, so a read that needs the data meets the error itself
 	}
 }

@@ -104,7 +104,7 @@ type runIndex struct {
 	hasChanged bool
 }
 
-func (x *runIndex) initialize(memory *ring.Ring) {
+func (x *runIndex) initializeIndex(memory *ring.Ring) {
 	getItemKey := func(item runItem) []byte {
 		if item.address == 0 {
 			return item.searchKey
@@ -123,7 +123,7 @@ func (x *runIndex) initialize(memory *ring.Ring) {
 	x.published.Store(x.current.Clone())
 }
 
-func (x *runIndex) publish() {
+func (x *runIndex) publishChanges() {
 	if x.hasChanged {
 		x.published.Store(x.current.Clone())
 		x.hasChanged = false

@@ -51,7 +51,7 @@ type rowTable struct {
 	usedBucketCount atomic.Uint64
 }
 
-func (t *rowTable) initialize(memory *ring.Ring, sizeBytes int) error {
+func (t *rowTable) initializeTable(memory *ring.Ring, sizeBytes int) error {
 	bucketCount := sizeBytes / bucketBytes
 	words, err := ring.AllocateWords(memory, bucketCount*slotsPerBucket)
 	if err != nil {
@@ -65,14 +65,14 @@ func (t *rowTable) initialize(memory *ring.Ring, sizeBytes int) error {
 	return nil
 }
 
-// isCrowded reports whether the table should expand.
-func (t *rowTable) isCrowded(rowCount int) bool {
+// needsExpansion reports whether the table should expand.
+func (t *rowTable) needsExpansion(rowCount int) bool {
 	bucketCount := int(t.usedBucketCount.Load())
 	return bucketCount < len(t.buckets) && rowCount > bucketCount*slotsPerBucket/2
 }
 
-// expand starts using all buckets. All rows must have been freed.
-func (t *rowTable) expand() { t.usedBucketCount.Store(uint64(len(t.buckets))) }
+// expandBuckets starts using all buckets. All rows must have been freed.
+func (t *rowTable) expandBuckets() { t.usedBucketCount.Store(uint64(len(t.buckets))) }
 
 func (t *rowTable) getBucket(hash keyHash) *bucket {
 	index, _ := bits.Mul64(uint64(hash), t.usedBucketCount.Load())

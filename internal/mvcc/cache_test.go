@@ -288,7 +288,7 @@ func newKeyQueue(t reporter, store *Store, deletedCount int) *keyQueue {
 	return queue
 }
 
-func (q *keyQueue) advance(t reporter) {
+func (q *keyQueue) advanceQueue(t reporter) {
 	key, now := formatKey(q.nextIndex), hlc.Timestamp(2*q.nextIndex)
 	q.batch.Put(key, nil, now)
 	requireNoError(t, q.batch.Commit())
@@ -300,9 +300,9 @@ func (q *keyQueue) advance(t reporter) {
 func TestAppendAfterADeletedSpanReloadsOnlyItsEnd(t *testing.T) {
 	storage := &countingEngine{Engine: memengine.New()}
 	queue := newKeyQueue(t, newCachedStore(t, storage, 1<<20), 20_000)
-	queue.advance(t)
+	queue.advanceQueue(t)
 	storage.moveCount = 0
-	queue.advance(t)
+	queue.advanceQueue(t)
 	if storage.moveCount > 1000 {
 		t.Fatalf("the iterators moved %d times", storage.moveCount)
 	}

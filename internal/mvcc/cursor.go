@@ -13,7 +13,7 @@ import (
 const maxStepCount = 8
 
 // cursor decodes the versions in one view of the engine: keys ascending, each key's newest version first.
-// After an error it is not valid, and close returns the error.
+// After an error it is not valid, and closeIterator returns the error.
 type cursor struct {
 	iterator engine.Iterator
 	isValid  bool
@@ -36,7 +36,7 @@ func openCursor(storage engine.Engine, span meta.Span) (*cursor, error) {
 	return &cursor{iterator: iterator}, nil
 }
 
-func (c *cursor) close() error { return cmp.Or(c.iterator.Close(), c.err) }
+func (c *cursor) closeIterator() error { return cmp.Or(c.iterator.Close(), c.err) }
 
 // getError returns the error, if any, that ended the iteration.
 func (c *cursor) getError() error { return cmp.Or(c.iterator.Err(), c.err) }
@@ -53,18 +53,18 @@ func (c *cursor) seekVersion(key []byte, at hlc.Timestamp) bool {
 	return c.finishMove(c.iterator.SeekPrefixGE(c.seekBuffer))
 }
 
-// nextVersion moves to the next older version, or else to the next key.
-func (c *cursor) nextVersion() bool { return c.finishMove(c.iterator.Next()) }
+// moveToNextVersion moves to the next older version, or else to the next key.
+func (c *cursor) moveToNextVersion() bool { return c.finishMove(c.iterator.Next()) }
 
-// nextKey moves to the newest version of the next key.
-func (c *cursor) nextKey() { c.finishMove(c.iterator.NextPrefix()) }
+// moveToNextKey moves to the newest version of the next key.
+func (c *cursor) moveToNextKey() { c.finishMove(c.iterator.NextPrefix()) }
 
 // skipNewerVersions moves to the current key's newest version at or below at.
 // If there is none, it moves to the next key and returns false.
 func (c *cursor) skipNewerVersions(at hlc.Timestamp) bool {
 	for stepCount := 0; c.timestamp > at; stepCount++ {
 		if stepCount < maxStepCount {
-			c.nextVersion()
+			c.moveToNextVersion()
 		} else {
 			c.seekOlderVersion(at)
 		}

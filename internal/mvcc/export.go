@@ -35,7 +35,7 @@ func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error
 		e.isStarted = true
 		c.seekKey(nil)
 	}
-	for ; c.isValid && len(chunk) < max(maxBytes, 1); c.nextVersion() {
+	for ; c.isValid && len(chunk) < max(maxBytes, 1); c.moveToNextVersion() {
 		chunk = wire.AppendBytes(chunk, c.key)
 		chunk = wire.AppendInt(chunk, c.timestamp)
 		chunk = wire.AppendBool(chunk, c.isTombstone)
@@ -50,7 +50,7 @@ func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error
 }
 
 // Close releases the view.
-func (e *Exporter) Close() error { return e.cursor.close() }
+func (e *Exporter) Close() error { return e.cursor.closeIterator() }
 
 // ValidateChunk returns an error unless chunk is well formed and all its keys are in span.
 func ValidateChunk(span meta.Span, chunk []byte) error {

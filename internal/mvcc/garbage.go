@@ -57,7 +57,7 @@ func (s *Store) searchGarbage(search garbageSearch) (*Garbage, error) {
 			garbage.addKey(c)
 		}
 	}
-	if err := c.close(); err != nil {
+	if err := c.closeIterator(); err != nil {
 		return nil, err
 	}
 	return garbage, nil
@@ -69,9 +69,9 @@ func (g *Garbage) addKey(c *cursor) {
 	if g.search.startTimestamp < visible.timestamp && bytes.Equal(key, g.search.span.Start) {
 		c.seekOlderVersion(g.search.startTimestamp)
 	} else {
-		c.nextVersion()
+		c.moveToNextVersion()
 	}
-	for ; c.isValid && !c.isNewKey; c.nextVersion() {
+	for ; c.isValid && !c.isNewKey; c.moveToNextVersion() {
 		if !g.addVersion(key, c.version, c.timestamp) {
 			return
 		}

@@ -14,7 +14,7 @@ func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error 
 	if s.cache != nil {
 		read := s.startCachedRead(at, maxRunFillsPerRead)
 		read.getKeys(keys, rows)
-		return read.finish()
+		return read.finishRead()
 	}
 	c, err := openCursor(s.storage, meta.Span{})
 	if err != nil {
@@ -25,7 +25,7 @@ func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error 
 			rows.WriteRow(key, c.value, c.timestamp)
 		}
 	}
-	return c.close()
+	return c.closeIterator()
 }
 
 // GetVersionTimestamp returns the timestamp of the version of key that a read at the timestamp at returns,
@@ -34,9 +34,9 @@ func (s *Store) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp
 	if s.cache != nil {
 		read := s.startCachedRead(at, 0) // the caller is applying a write, so load no neighbours
 		if v := read.getKey(hashKey(key), key); !v.isTombstone {
-			return v.timestamp, read.finish()
+			return v.timestamp, read.finishRead()
 		}
-		return 0, read.finish()
+		return 0, read.finishRead()
 	}
 	var row timestampWriter
 	err := s.Get([][]byte{key}, at, &row)
@@ -60,7 +60,7 @@ func (s *Store) Scan(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, 
 	}
 	read := s.startCachedRead(at, maxRunFillsPerRead)
 	read.scanSpan(span, &output)
-	return output.resumeKey, read.finish()
+	return output.resumeKey, read.finishRead()
 }
 
 func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *scanOutput) error {
@@ -75,9 +75,9 @@ func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *scanOutput)
 		if !output.addVersion(c.key, c.version) {
 			break
 		}
-		c.nextKey()
+		c.moveToNextKey()
 	}
-	return c.close()
+	return c.closeIterator()
 }
 
 // scanOutput applies a scan's limits.

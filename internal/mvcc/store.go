@@ -74,11 +74,11 @@ func (s *Store) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, 
 	if err != nil {
 		return 0, nil, err
 	}
-	for c.seekKey(span.Start); c.isValid; c.nextVersion() {
+	for c.seekKey(span.Start); c.isValid; c.moveToNextVersion() {
 		sizeBytes += GetVersionSize(c.key, c.value)
 	}
 	leftBytes, bestImbalance := int64(0), sizeBytes
-	for c.seekKey(span.Start); c.isValid; c.nextVersion() {
+	for c.seekKey(span.Start); c.isValid; c.moveToNextVersion() {
 		if c.isNewKey && leftBytes > 0 {
 			imbalance := max(2*leftBytes-sizeBytes, sizeBytes-2*leftBytes)
 			if imbalance >= bestImbalance {
@@ -88,5 +88,5 @@ func (s *Store) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, 
 		}
 		leftBytes += GetVersionSize(c.key, c.value)
 	}
-	return sizeBytes, middleKey, c.close()
+	return sizeBytes, middleKey, c.closeIterator()
 }

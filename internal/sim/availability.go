@@ -33,11 +33,11 @@ func (s *simulation) imposeLastingFault() {
 	channels := drawElement(s.random, allChannels, allChannels, storeChannels, systemChannels)
 	switch s.random.IntN(8) {
 	case 0:
-		m.crash()
+		m.crashProcess()
 	case 1:
 		injectDiskStall(s, target, lastingFaultDuration)
 	case 2:
-		s.isolate(m, channels, lastingFaultDuration)
+		s.isolateMachine(m, channels, lastingFaultDuration)
 	case 3:
 		s.cutBothWays(m, other, channels, lastingFaultDuration)
 	case 4:

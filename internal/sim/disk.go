@@ -27,7 +27,7 @@ func newDisk() *disk {
 	return &disk{engine: memengine.New(), storeLog: memlog.New(), systemLog: memlog.New()}
 }
 
-func (d *disk) clone() *disk {
+func (d *disk) cloneDisk() *disk {
 	return &disk{nodeID: d.nodeID, view: d.view, engine: d.engine.Clone(), storeLog: d.storeLog.Clone(), systemLog: d.systemLog.Clone()}
 }
 
@@ -45,7 +45,7 @@ func (p *process) attachLog(log *memlog.Log, owner *thread) {
 	var completeSync func()
 	completeSync = func() {
 		if s.now < m.diskStalledUntil {
-			p.schedule(m.diskStalledUntil-s.now, completeSync)
+			p.scheduleTask(m.diskStalledUntil-s.now, completeSync)
 			return
 		}
 		if p.failsNextSync {
@@ -60,7 +60,7 @@ func (p *process) attachLog(log *memlog.Log, owner *thread) {
 		if s.now < m.diskSlowUntil {
 			latency = 400 * time.Millisecond
 		}
-		p.schedule(s.random.drawDuration(latency/4, latency), completeSync)
+		p.scheduleTask(s.random.drawDuration(latency/4, latency), completeSync)
 	}
 }
 

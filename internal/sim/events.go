@@ -32,7 +32,7 @@ type scheduler struct {
 	windowEventCount int
 }
 
-func (s *scheduler) schedule(delay time.Duration, run func()) {
+func (s *scheduler) scheduleEvent(delay time.Duration, run func()) {
 	s.eventCount++
 	s.heap = append(s.heap, event{at: s.now + max(delay, 0), sequence: s.eventCount, run: run})
 	for i := len(s.heap) - 1; i > 0 && s.heap[i].isBefore(&s.heap[(i-1)/2]); i = (i - 1) / 2 {

@@ -35,7 +35,7 @@ func (s *simulation) injectFaults() {
 	s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
 	s.runFor(r.drawDuration(0, time.Second))
 	s.isInjectingFaults, s.noise = true, p.noise
-	s.faults, s.calmUntil = drawSubset(r, listFaults()), 0
+	s.faults, s.faultPauseEndsAt = drawSubset(r, listFaults()), 0
 	s.repeatAtRandom(p.faultInterval, func() { s.injectRandomFault(s.drawFaultTarget()) })
 	if operations := drawSubset(r, listOperations()); len(operations) > 0 {
 		s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
@@ -48,10 +48,10 @@ func (s *simulation) injectFaults() {
 
 // injectRandomFault does nothing if target is nil.
 func (s *simulation) injectRandomFault(target *process) {
-	if s.isInjectingFaults && s.now > s.calmUntil && target != nil && len(s.faults) > 0 {
+	if s.isInjectingFaults && s.now > s.faultPauseEndsAt && target != nil && len(s.faults) > 0 {
 		duration := s.drawFaultDuration()
 		drawElement(s.random, s.faults...)(s, target, duration)
-		s.noteFault(duration)
+		s.recordFault(duration)
 	}
 }
 
@@ -59,7 +59,7 @@ func (s *simulation) injectRandomFault(target *process) {
 // The states in between last one round trip, which faults at random times seldom hit.
 func (s *simulation) injectFaultAfterChange(p *process) {
 	if s.random.drawChance(s.parameters.changeFaultPercent) {
-		p.schedule(s.random.drawSkewedDuration(2*s.parameters.regionLatency, 8), func() { s.injectRandomFault(p) })
+		p.scheduleTask(s.random.drawSkewedDuration(2*s.parameters.regionLatency, 8), func() { s.injectRandomFault(p) })
 	}
 }
 
@@ -70,7 +70,7 @@ func drawSubset[T any](r random, elements []T) []T {
 
 // repeatAtRandom calls action until the end of the fault phase.
 func (s *simulation) repeatAtRandom(meanInterval time.Duration, action func()) {
-	s.schedule(s.random.drawDuration(0, 2*meanInterval), func() {
+	s.scheduleEvent(s.random.drawDuration(0, 2*meanInterval), func() {
 		if s.isInjectingFaults {
 			s.repeatAtRandom(meanInterval, action)
 			action()
@@ -94,14 +94,14 @@ func (s *simulation) drawFaultDuration() time.Duration {
 	return s.random.drawSkewedDuration(s.parameters.maxFaultDuration, 2)
 }
 
-// noteFault records that something is broken for duration from now.
-func (s *simulation) noteFault(duration time.Duration) {
+// recordFault records that something is broken for duration from now.
+func (s *simulation) recordFault(duration time.Duration) {
 	s.faultsEndAt = max(s.faultsEndAt, s.now+duration)
 }
 
-// heal waits for the end of all faults, and corrects the clocks. Timestamps that a majority has
+// removeFaults waits for the end of all faults, and corrects the clocks. Timestamps that a majority has
 // accepted are floors forever, so unless only one clock was wrong, the fastest clock becomes the true one.
-func (s *simulation) heal() {
+func (s *simulation) removeFaults() {
 	for _, p := range s.listProcesses() {
 		p.failsNextSync = false
 	}
@@ -122,7 +122,7 @@ func (s *simulation) drawChannels() channelSet {
 }
 
 func injectIsolation(s *simulation, p *process, duration time.Duration) {
-	s.isolate(p.machine, s.drawChannels(), duration)
+	s.isolateMachine(p.machine, s.drawChannels(), duration)
 }
 
 func injectOneWayIsolation(s *simulation, p *process, duration time.Duration) {
@@ -182,7 +182,7 @@ func injectPowerLoss(s *simulation, _ *process, duration time.Duration) {
 func injectGracefulRestart(s *simulation, p *process, duration time.Duration) {
 	s.tracef("%v: starts draining", p.machine)
 	p.node.StartDraining()
-	s.schedule(duration/2, func() {
+	s.scheduleEvent(duration/2, func() {
 		if p.machine.process == p {
 			p.machine.restartAfter(duration / 2)
 		}
@@ -216,14 +216,14 @@ func injectResourceShortage(s *simulation, p *process, duration time.Duration) {
 	}
 	s.tracef("%v: is short of disk space or compactions for %v", p.machine, duration)
 	p.storeThread.Post(func() { setShortage(true) })
-	s.schedule(duration, func() { p.storeThread.Post(func() { setShortage(false) }) })
+	s.scheduleEvent(duration, func() { p.storeThread.Post(func() { setShortage(false) }) })
 }
 
 func injectSlowStore(s *simulation, p *process, duration time.Duration) {
 	faults := drawElement(s.random, store.Faults{ApplyDelay: duration / 4}, store.Faults{HoldKey: s.drawKey().GetKey(), HoldDuration: duration / 4})
 	s.tracef("%v: store faults %+v for %v", p.machine, faults, duration)
 	p.storeThread.Post(func() { p.node.Store.SetFaults(faults) })
-	s.schedule(duration, func() { p.storeThread.Post(func() { p.node.Store.SetFaults(store.Faults{}) }) })
+	s.scheduleEvent(duration, func() { p.storeThread.Post(func() { p.node.Store.SetFaults(store.Faults{}) }) })
 }
 
 // injectClockStep moves a wall clock by anything from a fraction of the clock bound to hours.
@@ -234,7 +234,7 @@ func injectClockStep(s *simulation, p *process, duration time.Duration) {
 	}
 	size := drawElement(s.random, 500*time.Millisecond, 2*time.Second, 10*time.Second, 5*time.Hour)
 	s.setClockOffset(m, m.clock.offset+s.random.drawDuration(-size, size))
-	s.schedule(duration, func() { s.correctClock(m) })
+	s.scheduleEvent(duration, func() { s.correctClock(m) })
 }
 
 // injectClusterClockStep moves all clocks forward together, which ages request records and versions.
@@ -259,18 +259,18 @@ func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
 // injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has
 // seen it overtaken, so no fault is injected until every node has had the time to see that.
 func injectOldDisk(s *simulation, p *process, duration time.Duration) {
-	if s.calmUntil != 0 || !s.canLoseNode || p.machine == s.soleVoter {
+	if s.faultPauseEndsAt != 0 || !s.canLoseNode || p.machine == s.soleVoter {
 		return
 	}
 	m := p.machine
-	backup := m.disk.clone()
+	backup := m.disk.cloneDisk()
 	backup.losePower(s.random)
-	s.calmUntil = max(s.now, s.faultsEndAt) + s.parameters.node.System.LivenessTTL + time.Second
-	s.schedule(s.calmUntil-s.now, func() {
+	s.faultPauseEndsAt = max(s.now, s.faultsEndAt) + s.parameters.node.System.LivenessTTL + time.Second
+	s.scheduleEvent(s.faultPauseEndsAt-s.now, func() {
 		if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || !m.process.node.IsLive() }) {
 			return
 		}
-		s.schedule(s.random.drawDuration(0, 2*time.Second), func() {
+		s.scheduleEvent(s.random.drawDuration(0, 2*time.Second), func() {
 			if s.isInjectingFaults && s.canLoseNode && m.process != nil {
 				s.tracef("%v: gets an old disk", m)
 				m.restartAfter(duration)

@@ -34,7 +34,7 @@ type machine struct {
 	pausedUntil, diskSlowUntil, diskStalledUntil time.Duration
 	// hasOldDisk is true from the restore of an old copy until the node notices it.
 	hasOldDisk bool
-	// isDecommissioning is true once the operator has asked for it, and isRetired once the process has exited for good.
+	// isDecommissioning is true once the operator has asked for it, and isRetired once the process has exited permanently.
 	isDecommissioning, isRetired bool
 }
 
@@ -78,20 +78,20 @@ func (m *machine) makeJoinRequest() system.JoinRequest {
 	return request
 }
 
-// join repeats request on the system group's leader until the machine's empty disk has an identity.
-func (m *machine) join(request system.JoinRequest) {
+// joinCluster repeats request on the system group's leader until the machine's empty disk has an identity.
+func (m *machine) joinCluster(request system.JoinRequest) {
 	s, emptyDisk := m.simulation, m.disk
 	var attempt func()
 	attempt = func() {
 		if emptyDisk.nodeID != 0 {
 			return
 		}
-		s.schedule(joinRetryInterval, attempt)
+		s.scheduleEvent(joinRetryInterval, attempt)
 		if leader := s.findSystemLeader(); leader != nil {
 			leader.node.Member.Join(request, func(result system.JoinResult, err error) {
-				s.schedule(0, func() {
+				s.scheduleEvent(0, func() {
 					if err == nil && emptyDisk.nodeID == 0 {
-						m.bootstrap(result)
+						m.bootstrapDisk(result)
 					}
 				})
 			})
@@ -100,19 +100,19 @@ func (m *machine) join(request system.JoinRequest) {
 	attempt()
 }
 
-func (m *machine) bootstrap(result system.JoinResult) {
+func (m *machine) bootstrapDisk(result system.JoinResult) {
 	err := store.Bootstrap(m.disk.engine, result.NodeID, result.Ranges)
 	oracle.Require(err == nil, "bootstrapping node %d: %v", result.NodeID, err)
 	m.disk.nodeID, m.disk.view = result.NodeID, result.View
 	m.simulation.machinesByNode[result.NodeID] = m
-	m.start()
+	m.startProcess()
 }
 
-// start runs a new process on the machine's disk.
-func (m *machine) start() {
+// startProcess runs a new process on the machine's disk.
+func (m *machine) startProcess() {
 	s, d := m.simulation, m.disk
 	if d.nodeID == 0 {
-		m.join(m.makeJoinRequest())
+		m.joinCluster(m.makeJoinRequest())
 		return
 	}
 	s.tracef("%v: starts on %s", m, m.getAddress())
@@ -146,8 +146,8 @@ func (m *machine) start() {
 	p.systemThread.Post(func() {})
 }
 
-// crash ends the process with a loss of power.
-func (m *machine) crash() {
+// crashProcess ends the process with a loss of power.
+func (m *machine) crashProcess() {
 	m.simulation.tracef("%v: crashes", m)
 	m.process.collectCounts()
 	m.process, m.pausedUntil = nil, 0
@@ -156,9 +156,9 @@ func (m *machine) crash() {
 }
 
 func (m *machine) restartAfter(downtime time.Duration) {
-	m.crash()
-	m.simulation.noteFault(downtime)
-	m.simulation.schedule(downtime, m.start)
+	m.crashProcess()
+	m.simulation.recordFault(downtime)
+	m.simulation.scheduleEvent(downtime, m.startProcess)
 }
 
 // handleExit does what the server does after a fatal error, and fails the run if no injected fault explains the error.
@@ -174,21 +174,21 @@ func (m *machine) handleExit(err error, hasFailedSync bool) {
 		m.disk, m.hasOldDisk = newDisk(), false
 	case m.isDecommissioning && errors.Is(err, system.ErrDecommissioned):
 		s.counts[CounterDecommission]++
-		m.crash()
+		m.crashProcess()
 		m.isRetired = true
 	default:
 		oracle.Fail("node %d stops: %v", m.disk.nodeID, err)
 	}
 }
 
-// schedule runs task after delay and any pause, unless the process has ended by then.
-func (p *process) schedule(delay time.Duration, task func()) {
+// scheduleTask runs task after delay and any pause, unless the process has ended by then.
+func (p *process) scheduleTask(delay time.Duration, task func()) {
 	m, s := p.machine, p.machine.simulation
-	s.schedule(delay, func() {
+	s.scheduleEvent(delay, func() {
 		switch {
 		case m.process != p:
 		case s.now < m.pausedUntil:
-			p.schedule(m.pausedUntil-s.now+s.random.drawDuration(0, time.Millisecond), task)
+			p.scheduleTask(m.pausedUntil-s.now+s.random.drawDuration(0, time.Millisecond), task)
 		default:
 			task()
 		}

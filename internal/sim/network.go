@@ -45,7 +45,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 		return
 	}
 	deliver := func(payload []byte, delay time.Duration) {
-		s.schedule(delay, func() {
+		s.scheduleEvent(delay, func() {
 			if receiver := s.findProcess(to); receiver != nil {
 				receiver.node.Deliver(p.nodeID, channel, payload)
 			}
@@ -100,7 +100,7 @@ func (s *simulation) cutBothWays(a, b *machine, channels channelSet, duration ti
 	s.cutOneWay(b, a, channels, duration)
 }
 
-func (s *simulation) isolate(m *machine, channels channelSet, duration time.Duration) {
+func (s *simulation) isolateMachine(m *machine, channels channelSet, duration time.Duration) {
 	for _, other := range s.machines {
 		s.cutBothWays(m, other, channels, duration)
 	}

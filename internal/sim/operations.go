@@ -74,21 +74,21 @@ func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
 	switch {
 	case s.random.drawChance(70):
 	case len(s.machines) == s.parameters.machineCount && s.random.drawChance(50):
-		s.addMachine().start()
+		s.addMachine().startProcess()
 	case isReplaceable && m.process != nil && s.canLoseNode:
 		s.tracef("%v: is to be decommissioned", m)
 		s.canLoseNode, m.isDecommissioning = false, true
-		s.decommission(m)
+		s.decommissionMachine(m)
 	}
 }
 
-// decommission repeats the request until the node has exited.
-func (s *simulation) decommission(m *machine) {
+// decommissionMachine repeats the request until the node has exited.
+func (s *simulation) decommissionMachine(m *machine) {
 	if m.isRetired {
 		return
 	}
 	if leader := s.findSystemLeader(); leader != nil {
 		leader.node.Member.SetMembership(m.disk.nodeID, meta.MembershipDecommissioning, func(system.NodeSummary, error) {})
 	}
-	s.schedule(time.Second, func() { s.decommission(m) })
+	s.scheduleEvent(time.Second, func() { s.decommissionMachine(m) })
 }

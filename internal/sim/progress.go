@@ -52,7 +52,7 @@ func (s *simulation) requireWithin(timeout time.Duration, check func() error) {
 }
 
 // requireProgress demands a full recovery. Refusing every request would pass all other checks.
-// No write is sent until the cluster is at rest, because a write could wake a range that is stuck.
+// No write is sent until the cluster is idle, because a write could wake a range that is stuck.
 func (s *simulation) requireProgress() {
 	s.requireWithin(progressTimeout, func() error {
 		if err := s.checkRecovery(); err != nil {
@@ -203,6 +203,6 @@ func (s *simulation) listSystemVoters(member *process) []meta.NodeID {
 			}
 		}
 	})
-	member.systemThread.step()
+	member.systemThread.runIteration()
 	return voters
 }

@@ -56,7 +56,7 @@ func (p *process) startLeaseholderRead(read meta.Read, done func(*meta.Error)) {
 			done(refusal)
 			return
 		}
-		p.schedule(0, func() {
+		p.scheduleTask(0, func() {
 			exact := read
 			exact.Mode, exact.Timestamp = meta.ReadExact, timestamp
 			refusal := p.serveRead(call, exact)

@@ -14,7 +14,7 @@ import (
 // scenarioSeedCount varies the latencies of each scenario, and so the order of its events.
 const scenarioSeedCount = 5
 
-// scenario is a cluster at rest, with the roles in the range of key 0.
+// scenario is an idle cluster, with the roles in the range of key 0.
 type scenario struct {
 	*simulation
 	holder, follower, otherFollower *machine
@@ -75,7 +75,7 @@ func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
 	p := newParameters(3)
 	p.initialRangeCount = 6
 	runScenario(t, p, func(s *scenario) {
-		s.holder.crash()
+		s.holder.crashProcess()
 		for range 100 {
 			s.runFor(50 * time.Millisecond)
 			err := errors.Join(s.follower.process.checkFollowerReads(), s.otherFollower.process.checkFollowerReads())
@@ -86,7 +86,7 @@ func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
 
 func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.follower.crash()
+		s.follower.crashProcess()
 		s.requirePut(s.holder)
 		s.requireWithin(availabilityTimeout, s.checkIdleness)
 	})
@@ -94,10 +94,10 @@ func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
 
 func TestRangeDoesNotWaitOutItsBackoffWhenItsQuorumReturns(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.holder.crash()
-		s.follower.crash()
+		s.holder.crashProcess()
+		s.follower.crashProcess()
 		s.runFor(20 * time.Second)
-		s.follower.start()
+		s.follower.startProcess()
 		s.requireWithin(availabilityTimeout, func() error {
 			if !s.follower.process.node.IsLive() || !s.otherFollower.process.node.IsLive() {
 				return errors.New("the system group has not recovered")
@@ -111,7 +111,7 @@ func TestRangeDoesNotWaitOutItsBackoffWhenItsQuorumReturns(t *testing.T) {
 func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		injectPause(s.simulation, s.holder.process, availabilityTimeout)
-		s.isolate(s.holder, allChannels, lastingFaultDuration)
+		s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 		s.requireFailover()
 		// Its wall clock says that its lease has not expired.
 		s.setClockOffset(s.holder, -time.Hour)
@@ -121,7 +121,7 @@ func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 
 func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.isolate(s.holder, storeChannels, lastingFaultDuration)
+		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
 		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
 		s.runFor(500 * time.Millisecond)
 		// The old holder's epoch has not ended, so it may still answer strong reads.
@@ -131,7 +131,7 @@ func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
 
 func TestLeaseholderCutFromItsFollowersLosesItsLease(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.isolate(s.holder, storeChannels, lastingFaultDuration)
+		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
 		s.requireFailover()
 	})
 }
@@ -177,12 +177,12 @@ func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
 
 func TestOldDiskNeitherVotesNorAcknowledges(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		backup := s.follower.disk.clone()
+		backup := s.follower.disk.cloneDisk()
 		backup.losePower(s.random)
 		s.requirePut(s.holder)
 		s.runFor(2 * time.Second)
 		// Only Raft messages reach it, which say nothing about its disk.
-		s.isolate(s.follower, allChannels&^raftChannel, 2*time.Second)
+		s.isolateMachine(s.follower, allChannels&^raftChannel, 2*time.Second)
 		s.follower.restartAfter(0)
 		s.follower.disk, s.follower.hasOldDisk = backup, true
 		s.requirePut(s.holder)
@@ -194,10 +194,10 @@ func TestOldDiskIsDetectedAfterRunningCutOff(t *testing.T) {
 	runScenario(t, newParameters(4), func(s *scenario) {
 		// The system group has three voters, so only its heartbeats can reveal this node's old disk.
 		m := s.machines[3]
-		backup := m.disk.clone()
+		backup := m.disk.cloneDisk()
 		backup.losePower(s.random)
 		s.runFor(3 * time.Second)
-		s.isolate(m, allChannels, 20*time.Second)
+		s.isolateMachine(m, allChannels, 20*time.Second)
 		m.restartAfter(0)
 		m.disk, m.hasOldDisk = backup, true
 		s.runFor(19 * time.Second)
@@ -208,7 +208,7 @@ func TestOldDiskIsDetectedAfterRunningCutOff(t *testing.T) {
 
 func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.otherFollower.crash()
+		s.otherFollower.crashProcess()
 		for range 100 {
 			s.noise.lossPercent = 40
 			s.startPut(s.getLeaseholder(0), 0)
@@ -227,11 +227,11 @@ func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
 
 func TestFollowerThatNeedsNoSnapshotCountsForTheQuorum(t *testing.T) {
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
-		// The follower applies the write, and the leader compacts it without having heard that.
+		// The follower applies the write, and the leader compacts it without having received that report.
 		s.cutOneWay(s.follower, s.holder, storeChannels, 1500*time.Millisecond)
 		s.requirePut(s.holder)
 		s.runFor(3 * time.Second)
-		s.isolate(s.otherFollower, storeChannels, lastingFaultDuration)
+		s.isolateMachine(s.otherFollower, storeChannels, lastingFaultDuration)
 		s.requirePut(s.holder)
 	})
 }
@@ -257,11 +257,11 @@ func TestSnapshotDoesNotEraseALoggedSplit(t *testing.T) {
 		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
 		// The followers commit early. The leader has the entry, and never learns that it is committed.
 		s.waitUntil(time.Second, func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
-		s.holder.crash()
+		s.holder.crashProcess()
 		s.requireFailover()
 		s.getLeaseholder(0).process.node.Store.Split((splitKey / 2).GetKey(), func(*meta.Error) {})
 		s.runFor(time.Second)
-		s.holder.start()
+		s.holder.startProcess()
 		hasSplit := s.waitUntil(availabilityTimeout, func() bool { return s.holder.getReplicaStatus(0).Range.Descriptor.Generation > 1 })
 		oracle.Require(hasSplit && s.holder.getReplicaStatus(splitKey).AppliedIndex != 0, "%v has lost its copy of the right half", s.holder)
 	})
@@ -290,7 +290,7 @@ func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
 			s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
 			// The followers commit early. The leader has the entry, and never learns that it is committed.
 			s.waitUntil(time.Second, func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
-			s.isolate(s.holder, storeChannels, 30*time.Second)
+			s.isolateMachine(s.holder, storeChannels, 30*time.Second)
 			if isRestarted {
 				s.holder.restartAfter(0)
 			}
@@ -303,7 +303,7 @@ func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
 				return errors.New("the left half has not moved")
 			})
 			// No snapshot can give it the right half again.
-			s.isolate(s.holder, snapshotChannel, lastingFaultDuration)
+			s.isolateMachine(s.holder, snapshotChannel, lastingFaultDuration)
 			hasLeft := s.waitUntil(progressTimeout, func() bool { return s.holder.getReplicaStatus(0).AppliedIndex == 0 })
 			oracle.Require(hasLeft, "%v keeps its removed replica", s.holder)
 			oracle.Require(s.holder.getReplicaStatus(splitKey).AppliedIndex != 0, "%v has lost its copy of the right half", s.holder)
@@ -341,7 +341,7 @@ func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 		isJoint := func(m *machine) bool { return m.getReplicaStatus(0).Range.Descriptor.IsJoint() }
 		isInformed := s.waitUntil(availabilityTimeout, func() bool { return isJoint(s.follower) && isJoint(s.otherFollower) })
 		oracle.Require(isInformed && !isJoint(spare), "expected only the old followers to apply the promotion")
-		s.holder.crash()
+		s.holder.crashProcess()
 		s.requireFailover()
 	})
 }
@@ -350,14 +350,14 @@ func TestNewLeaderServesNothingBeforeItsFirstEntryApplies(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		// The transfer reaches nobody in its term. The holder has the longest log, and is elected again.
 		term := s.holder.getReplicaStatus(0).Term
-		s.isolate(s.holder, raftChannel, 1200*time.Millisecond)
+		s.isolateMachine(s.holder, raftChannel, 1200*time.Millisecond)
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
 		isElected := s.waitUntil(availabilityTimeout, func() bool {
 			status := s.holder.getReplicaStatus(0)
 			return status.IsLeader && status.Term > term
 		})
 		oracle.Require(isElected && s.getLeaseholder(0) == s.holder, "expected %v to lead a new term with its transfer unapplied", s.holder)
-		s.isolate(s.holder, raftChannel, 500*time.Millisecond)
+		s.isolateMachine(s.holder, raftChannel, 500*time.Millisecond)
 		s.runFor(400 * time.Millisecond)
 		oracle.Require(!s.holder.getReplicaStatus(0).IsServing, "%v serves although its transfer may still commit", s.holder)
 		s.requireProgress()

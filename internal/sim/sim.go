@@ -51,8 +51,8 @@ type simulation struct {
 	faults []fault
 	// faultsEndAt is when the last fault injected so far ends.
 	faultsEndAt time.Duration
-	// calmUntil is the end of the fault phase's one pause in the injection of faults, or zero.
-	calmUntil time.Duration
+	// faultPauseEndsAt is the end of the fault phase's one pause in the injection of faults, or zero.
+	faultPauseEndsAt time.Duration
 	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
 	canLoseNode bool
 	// soleVoter is the system group's first member, if the fault phase did not wait for the group to form.
@@ -68,7 +68,7 @@ func Run(seed Seed, trace io.Writer) Result {
 	err := s.runScript(func() {
 		for range s.parameters.roundCount {
 			s.injectFaults()
-			s.heal()
+			s.removeFaults()
 			s.requireProgress()
 		}
 		if leader := s.findSystemLeader(); leader != nil && s.random.drawChance(availabilityTestPercent) {
@@ -98,7 +98,7 @@ func (s *simulation) runScript(script func()) (err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, failure, debug.Stack())
 		}
 	}()
-	s.boot()
+	s.bootCluster()
 	script()
 	for _, p := range s.listProcesses() {
 		p.collectCounts()
@@ -106,8 +106,8 @@ func (s *simulation) runScript(script func()) (err error) {
 	return nil
 }
 
-// boot initializes a cluster, and returns once every machine runs a node.
-func (s *simulation) boot() {
+// bootCluster initializes a cluster, and returns once every machine runs a node.
+func (s *simulation) bootCluster() {
 	request := system.InitRequest{ClusterID: "simulation", FirstMember: 1}
 	for range s.parameters.machineCount {
 		request.Nodes = append(request.Nodes, s.addMachine().makeJoinRequest())
@@ -116,13 +116,13 @@ func (s *simulation) boot() {
 		request.SplitKeys = append(request.SplitKeys, oracle.KeyIndex(i*s.parameters.keyCount/s.parameters.initialRangeCount).GetKey())
 	}
 	first := s.machines[0]
-	first.disk.systemLog.OnSync = func() { s.schedule(0, func() { first.disk.systemLog.CompleteSync() }) }
+	first.disk.systemLog.OnSync = func() { s.scheduleEvent(0, func() { first.disk.systemLog.CompleteSync() }) }
 	system.Initialize(first.disk.systemLog, request, func(result system.JoinResult, err error) {
 		oracle.Require(err == nil, "initializing the cluster: %v", err)
-		s.schedule(0, func() { first.bootstrap(result) })
+		s.scheduleEvent(0, func() { first.bootstrapDisk(result) })
 	})
 	for _, m := range s.machines[1:] {
-		m.join(request.Nodes[m.index])
+		m.joinCluster(request.Nodes[m.index])
 	}
 	hasJoined := s.waitUntil(progressTimeout, func() bool { return len(s.machinesByNode) == len(s.machines) })
 	oracle.Require(hasJoined, "%d of %d nodes have joined a new cluster", len(s.machinesByNode), len(s.machines))

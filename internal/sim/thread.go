@@ -24,7 +24,7 @@ type thread struct {
 func (t *thread) Post(task func()) {
 	if t.tasks = append(t.tasks, task); len(t.tasks) == 1 {
 		s := t.owner.machine.simulation
-		t.owner.schedule(s.random.drawDuration(time.Microsecond, s.parameters.threadLatency), t.step)
+		t.owner.scheduleTask(s.random.drawDuration(time.Microsecond, s.parameters.threadLatency), t.runIteration)
 	}
 }
 
@@ -41,11 +41,11 @@ func (t *thread) Go(task func()) {
 	if s.isInjectingFaults {
 		delay = s.random.drawSkewedDuration(s.parameters.backgroundLatency, 10)
 	}
-	t.owner.schedule(delay, task)
+	t.owner.scheduleTask(delay, task)
 }
 
-// step is one iteration of the event loop.
-func (t *thread) step() {
+// runIteration is one iteration of the event loop.
+func (t *thread) runIteration() {
 	s := t.owner.machine.simulation
 	batch, changeCount := t.tasks, s.model.CountRangeChanges()
 	t.tasks = t.spareTasks[:0]
@@ -75,10 +75,10 @@ func (t *thread) step() {
 
 func (t *thread) setTimer(deadline hlc.Instant) {
 	t.deadline = deadline
-	t.owner.schedule(t.owner.machine.clock.getDelay(deadline), func() {
+	t.owner.scheduleTask(t.owner.machine.clock.getDelay(deadline), func() {
 		if t.deadline == deadline {
 			t.deadline = 0
-			t.step()
+			t.runIteration()
 		}
 	})
 }

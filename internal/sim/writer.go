@@ -69,11 +69,11 @@ func (s *simulation) startRandomWrite() {
 	} else {
 		write.RetryDeadline = now.Add(r.drawDuration(time.Second, meta.RetryWindow-time.Second))
 	}
-	s.newWriter(key, write).retry()
+	s.newWriter(key, write).retryWrite()
 }
 
-// retry makes the next attempt. A write without a request ID is never repeated after an ambiguous attempt.
-func (w *writer) retry() {
+// retryWrite makes the next attempt. A write without a request ID is never repeated after an ambiguous attempt.
+func (w *writer) retryWrite() {
 	s := w.simulation
 	isRepeatable := w.ambiguousCount == 0 || w.write.RequestID != meta.RequestID{}
 	if w.isDecided || w.attemptCount == maxWriteAttempts || !isRepeatable || !s.isInjectingFaults {
@@ -83,15 +83,15 @@ func (w *writer) retry() {
 	attempt := w.attemptCount
 	retryOnce := func() {
 		if w.attemptCount == attempt {
-			w.retry()
+			w.retryWrite()
 		}
 	}
 	delay := time.Millisecond
 	if s.random.drawChance(3) {
 		delay = s.drawFaultDuration()
 	}
-	w.sendAttempt(s.drawRoute(w.key), delay, func() { s.schedule(s.random.drawSkewedDuration(time.Second, 6), retryOnce) })
-	s.schedule(s.random.drawSkewedDuration(maxAttemptTimeout, 4), retryOnce)
+	w.sendAttempt(s.drawRoute(w.key), delay, func() { s.scheduleEvent(s.random.drawSkewedDuration(time.Second, 6), retryOnce) })
+	s.scheduleEvent(s.random.drawSkewedDuration(maxAttemptTimeout, 4), retryOnce)
 }
 
 // sendAttempt hands the write to a machine after delay, and calls onAnswer if the machine answers.
@@ -102,7 +102,7 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 		return
 	}
 	w.ambiguousCount++
-	p.schedule(delay, func() {
+	p.scheduleTask(delay, func() {
 		// The range is fixed now: by the time of the answer, a split may have moved the key to another.
 		var rangeID meta.RangeID
 		if info, isLocal := p.node.Store.FindRange(write.Key); isLocal {

@@ -47,7 +47,7 @@ func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, d
 		done(NodeSummary{}, meta.NewError(meta.CodeInvalidArgument, "cannot set membership %d on node %d", membership, nodeID))
 		return
 	}
-	m.propose(setMembershipCommand{nodeID: nodeID, membership: membership}, func(s *state, err error) {
+	m.proposeCommand(setMembershipCommand{nodeID: nodeID, membership: membership}, func(s *state, err error) {
 		if err != nil {
 			done(NodeSummary{}, err)
 			return
@@ -64,7 +64,7 @@ func (m *Member) SetLeasePreference(preference placement.LeasePreference, done f
 			len(preference.Prefix), len(preference.Region), meta.MaxKeyBytes, maxNameBytes))
 		return
 	}
-	m.propose(setPreferenceCommand{preference}, func(_ *state, err error) { done(err) })
+	m.proposeCommand(setPreferenceCommand{preference}, func(_ *state, err error) { done(err) })
 }
 
 // SetHistoryHold creates or renews a hold that keeps timestamp readable for ttl. A ttl of zero releases it.
@@ -86,7 +86,7 @@ func (m *Member) GetSummary(done func(Summary, error)) {
 			done(Summary{}, &NotLeaderError{})
 			return
 		}
-		summary := m.replica.state.summarize()
+		summary := m.replica.state.buildSummary()
 		summary.Leader = m.GetLeader()
 		done(summary, nil)
 	})
@@ -122,14 +122,14 @@ func (m *Member) runOnLeader(refuse func(error), task func(*leader)) {
 	})
 }
 
-// propose passes done the state right after c has applied, unless there is an error.
-func (m *Member) propose(c command, done func(*state, error)) {
+// proposeCommand passes done the state right after c has applied, unless there is an error.
+func (m *Member) proposeCommand(c command, done func(*state, error)) {
 	m.runOnLeader(func(err error) { done(nil, err) }, func(l *leader) {
 		l.proposals.enqueueUrgently(c, func(err error) { done(l.state, err) })
 	})
 }
 
-func (s *state) summarize() Summary {
+func (s *state) buildSummary() Summary {
 	summary := Summary{RangeCount: s.directory.CountRanges(), LeasePreferences: s.preferences}
 	remainingCount := 0
 	for _, node := range s.nodes {

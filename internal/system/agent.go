@@ -191,7 +191,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 func (a *Agent) sendRequest(to meta.NodeID, r *request) {
 	if to != 0 {
 		r.origin, r.viewVersion = a.config.NodeID, a.GetView().Version
-		a.dependencies.Network.Send(to, meta.ChannelSystemRequest, r.encode())
+		a.dependencies.Network.Send(to, meta.ChannelSystemRequest, r.encodeRequest())
 	}
 }
 
@@ -210,7 +210,7 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 	}
 	// The liveness comes first: a store that sees its own epoch end then already has the next one.
 	previousEpoch := a.GetLiveness().Epoch
-	isNewLeader := a.route.learnLeader(r.leader, r.term)
+	isNewLeader := a.route.updateLeader(r.leader, r.term)
 	if r.outcome != outcomeNone && r.incarnation == a.incarnation {
 		a.route.recordAnswer(from)
 		a.handleOutcome(r)

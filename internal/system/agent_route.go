@@ -21,8 +21,8 @@ type route struct {
 	deadline hlc.Instant
 }
 
-// learnLeader reports whether leader is news.
-func (r *route) learnLeader(leader meta.NodeID, term meta.Term) bool {
+// updateLeader reports whether leader replaces the known one.
+func (r *route) updateLeader(leader meta.NodeID, term meta.Term) bool {
 	if leader == 0 || term <= r.term {
 		return false
 	}

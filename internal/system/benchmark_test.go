@@ -30,7 +30,7 @@ func BenchmarkGroup(b *testing.B) {
 func measureStart(b *testing.B, c *testCluster) {
 	start := c.now
 	for _, node := range c.nodes[1:] {
-		c.schedule(c.now.Add(c.drawDuration(time.Second)), node.start)
+		c.scheduleEvent(c.now.Add(c.drawDuration(time.Second)), node.startProcess)
 	}
 	peakCount := 0
 	for c.now.Sub(start) < 2*time.Second || len(c.listVoters()) < 5 {
@@ -78,7 +78,7 @@ func measureIdle(b *testing.B, c *testCluster) {
 
 func measureFailover(b *testing.B, c *testCluster) {
 	former, killedAt := c.getLeaderNode(), c.now
-	former.kill()
+	former.killProcess()
 	c.getLeaderNode()
 	b.ReportMetric(c.now.Sub(killedAt).Seconds(), "s-to-new-leader")
 	c.requireContinuousLiveness(5*time.Second, former)

@@ -22,8 +22,8 @@ const (
 type command interface {
 	// appendTo appends the command's kind and its fields.
 	appendTo(buffer []byte) []byte
-	// apply returns an error if the command is refused, which leaves the state unchanged.
-	apply(s *state) error
+	// applyTo returns an error if the command is refused, which leaves the state unchanged.
+	applyTo(s *state) error
 }
 
 type commandKind uint8
@@ -94,7 +94,7 @@ type heartbeatCommand struct {
 	report               nodeReport
 }
 
-func (c heartbeatCommand) apply(s *state) error {
+func (c heartbeatCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
 		if node.membership == meta.MembershipRemoved {
 			if node.isReplaced() {
@@ -172,7 +172,7 @@ type endEpochCommand struct {
 	lastCounter meta.DiskCounter
 }
 
-func (c endEpochCommand) apply(s *state) error {
+func (c endEpochCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
 		node.liveness.EndEpoch(c.epoch, c.lastCounter)
 		return nil
@@ -186,7 +186,7 @@ func (c endEpochCommand) appendTo(buffer []byte) []byte {
 
 type markDeadCommand struct{ nodeID meta.NodeID }
 
-func (c markDeadCommand) apply(s *state) error {
+func (c markDeadCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
 		node.isDead = !node.liveness.IsLive
 		return nil
@@ -206,7 +206,7 @@ func (s *state) canRemove(node *nodeState) bool {
 	return isLeaving && node.memberID == 0 && s.counts.GetNodeCounts(node.id).ReplicaCount == 0
 }
 
-func (c removeNodeCommand) apply(s *state) error {
+func (c removeNodeCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
 		if s.canRemove(node) {
 			node.membership = meta.MembershipRemoved
@@ -225,7 +225,7 @@ type updateDirectoryCommand struct {
 	allocatesRangeIDs bool
 }
 
-func (c updateDirectoryCommand) apply(s *state) error {
+func (c updateDirectoryCommand) applyTo(s *state) error {
 	for _, info := range c.ranges {
 		if entry, isChanged := s.mergeRange(info); isChanged {
 			s.directoryChanges = append(s.directoryChanges, entry)
@@ -244,7 +244,7 @@ func (c updateDirectoryCommand) appendTo(buffer []byte) []byte {
 
 type joinCommand struct{ request JoinRequest }
 
-func (c joinCommand) apply(s *state) error {
+func (c joinCommand) applyTo(s *state) error {
 	joined := s.findStore(c.request.StoreID)
 	if joined == nil {
 		joined = s.addNode(c.request)
@@ -271,7 +271,7 @@ type setMembershipCommand struct {
 	membership meta.Membership
 }
 
-func (c setMembershipCommand) apply(s *state) error {
+func (c setMembershipCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
 		switch {
 		case node.membership == meta.MembershipRemoved && c.membership == meta.MembershipActive:
@@ -295,7 +295,7 @@ func (c setMembershipCommand) appendTo(buffer []byte) []byte {
 
 type setPreferenceCommand struct{ preference placement.LeasePreference }
 
-func (c setPreferenceCommand) apply(s *state) error {
+func (c setPreferenceCommand) applyTo(s *state) error {
 	preferences := slices.Clone(s.preferences)
 	index, isPresent := slices.BinarySearchFunc(preferences, c.preference.Prefix,
 		func(preference placement.LeasePreference, prefix []byte) int {
@@ -324,7 +324,7 @@ func (c setPreferenceCommand) appendTo(buffer []byte) []byte {
 // setHoldCommand releases the hold if its ttl is zero.
 type setHoldCommand struct{ hold historyHold }
 
-func (c setHoldCommand) apply(s *state) error {
+func (c setHoldCommand) applyTo(s *state) error {
 	previousLowest := s.getHistoryHold()
 	s.holds = slices.DeleteFunc(s.holds, func(hold historyHold) bool { return hold.id == c.hold.id })
 	if c.hold.ttl > 0 {

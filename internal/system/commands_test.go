@@ -66,7 +66,7 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 	c := newTestCluster(t, 1, 6, 60, nil)
 	late := c.nodes[5]
 	for _, node := range c.nodes[1:5] {
-		node.start()
+		node.startProcess()
 	}
 	c.waitUntilHealthy()
 	first, err := c.callJoin(late.identity)
@@ -79,14 +79,14 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 	left, _ := splitRange(first.Ranges[0], 1000)
 	c.nodes[1].runOnStore(func(agent *Agent) { agent.PublishRange(left) })
 	c.runFor(time.Second)
-	c.getLeaderNode().kill()
+	c.getLeaderNode().killProcess()
 	second, err := c.callJoin(late.identity)
 	requireNoError(t, err)
 	if second.NodeID != late.id || !reflect.DeepEqual(encodeRanges(second.Ranges), encodeRanges(first.Ranges)) {
 		t.Fatalf("the repeated join returned node %d and other ranges", second.NodeID)
 	}
 
-	late.start()
+	late.startProcess()
 	c.waitUntilHealthy()
 	requireEqual(t, "the number of initial ranges kept", len(c.getState().initialRanges), 0)
 	_, err = c.callJoin(late.identity)
@@ -133,7 +133,7 @@ func TestPublishedRangesSurviveLossAndFailover(t *testing.T) {
 		agent.LookUpRange(1)
 	})
 	c.runFor(300 * time.Millisecond)
-	c.getLeaderNode().kill()
+	c.getLeaderNode().killProcess()
 	c.waitUntil("all batches are acknowledged", time.Minute, func() bool { return publisher.process.agent.publisher.inFlight.id == 0 })
 	requireEqual(t, "the range count", c.getSummary().RangeCount, 2*rangeCount)
 	c.getState().directory.VisitRanges(nil, func(info meta.RangeInfo) bool {
@@ -180,7 +180,7 @@ func TestHistoryHoldIsRenewedReleasedAndExpires(t *testing.T) {
 	requireEqual(t, "the lowest of two holds", agent.GetHistoryHold(), 100)
 	requireNoError(t, setHold(1, 0, 0))
 	requireEqual(t, "the renewed hold", agent.GetHistoryHold(), 200)
-	c.getLeaderNode().kill()
+	c.getLeaderNode().killProcess()
 	c.runFor(4 * time.Second)
 	requireEqual(t, "the hold after a failover", agent.GetHistoryHold(), 200)
 	c.waitUntil("the hold expires", 5*time.Second, func() bool { return agent.GetHistoryHold() == hlc.MaxTimestamp })

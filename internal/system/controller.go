@@ -46,7 +46,7 @@ func (c *controller) recordChanges(changes []meta.RangeInfo) {
 	}
 }
 
-func (c *controller) tick(now hlc.Instant) {
+func (c *controller) handleTick(now hlc.Instant) {
 	if c.isRunning || now < c.nextRun {
 		return
 	}

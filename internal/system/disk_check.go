@@ -25,7 +25,7 @@ func decodeMemberCounter(decoder *wire.Decoder) memberCounter {
 }
 
 // counterTable is in ascending order of node ID. Every message between members carries the whole table,
-// so that followers, which talk only to the leader, can vouch for each other while it is down.
+// so that followers, which talk only to the leader, can verify each other's disks while it is down.
 type counterTable []memberCounter
 
 func (t *counterTable) raiseCounter(update memberCounter) {
@@ -63,7 +63,7 @@ type diskCheck struct {
 	votersIndex uint64
 }
 
-func (c *diskCheck) learnVoters(voters voterConfig, appliedIndex uint64) {
+func (c *diskCheck) updateVoters(voters voterConfig, appliedIndex uint64) {
 	if appliedIndex > c.votersIndex {
 		c.voters, c.votersIndex = voters, appliedIndex
 	}
@@ -78,15 +78,15 @@ func (c *diskCheck) handleMessage(from meta.NodeID, message *memberMessage) {
 	case slices.Contains(c.witnesses, from):
 	case message.kind == messageProbeReply && message.nonce == c.nonce:
 		c.witnesses = append(c.witnesses, from)
-		c.learnVoters(message.voters, message.appliedIndex)
+		c.updateVoters(message.voters, message.appliedIndex)
 	case message.kind == messageRaft && c.voters.getRole(memberID(message.raft.From)) == roleNonVoter:
 		c.sendToMember(from, &memberMessage{kind: messageProbe, nonce: c.nonce})
 	}
 }
 
-// advance probes the voters that have not answered, and reports whether the check has passed:
+// advanceCheck probes the voters that have not answered, and reports whether the check has passed:
 // all have answered, or after DiskCheckTimeout enough to form a majority with this node.
-func (c *diskCheck) advance(now hlc.Instant) bool {
+func (c *diskCheck) advanceCheck(now hlc.Instant) bool {
 	silentVoters := slices.DeleteFunc(c.voters.listAll(), c.hasAnswered)
 	if len(silentVoters) == 0 || c.voters.hasQuorum(c.hasAnswered) && now.Sub(c.startedAt) >= c.config.DiskCheckTimeout {
 		return true

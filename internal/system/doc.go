@@ -2,7 +2,7 @@
 // the range directory, lease preferences and history holds.
 //
 // Every node runs an Agent on the store's thread, which heartbeats and implements store.Cluster,
-// and a Member on the system thread, which is dormant unless the node holds a replica of the group.
+// and a Member on the system thread, which is inactive unless the node holds a replica of the group.
 // The leader ends epochs, repairs the group's own membership and runs the placement controller.
 //
 // The package performs no I/O, and is deterministic given its dependencies.

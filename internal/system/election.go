@@ -25,7 +25,7 @@ type election struct {
 	failureCount int
 	// lastLeader is the last other replica that was seen to lead.
 	lastLeader memberID
-	heardAt    map[memberID]hlc.Instant
+	receivedAt map[memberID]hlc.Instant
 	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
 	nextTick hlc.Instant
 	// unpausedSince is the start of the time in which the leader has run without a pause.
@@ -34,7 +34,7 @@ type election struct {
 }
 
 func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
-	r.election.heardAt[memberID(message.From)] = now
+	r.election.receivedAt[memberID(message.From)] = now
 	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
 		r.election.lastLeader, r.election.failureCount = memberID(message.From), 0
 		r.scheduleElection(now, r.config.ElectionTimeout)
@@ -74,7 +74,7 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 		if role == raft.StateCandidate {
 			e.failureCount++ // The voters' disks may be slower than the timeout.
 		}
-		r.fail(r.raft.Campaign())
+		r.recordFatalError(r.raft.Campaign())
 	}
 	r.scheduleElection(now, r.config.ElectionTimeout*time.Duration(min(1+e.failureCount, maxElectionBackoff)))
 	return e.deadline
@@ -92,15 +92,15 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	case now.Sub(e.unpausedSince) > r.config.StallTimeout && !r.hasQuorum(r.voters, now):
 		r.stepDown("no majority of voters answers")
 	case r.leader != nil:
-		r.leader.tick(now)
+		r.leader.handleTick(now)
 	case len(r.voters.current) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout:
 		r.stepDown("the disk stalled before the term's first entry applied")
 	}
 }
 
 func (r *replica) isResponsive(id memberID, now hlc.Instant) bool {
-	heardAt, isKnown := r.election.heardAt[id]
-	return id == r.id || isKnown && now.Sub(heardAt) <= r.config.StallTimeout
+	receivedAt, isKnown := r.election.receivedAt[id]
+	return id == r.id || isKnown && now.Sub(receivedAt) <= r.config.StallTimeout
 }
 
 func (r *replica) hasQuorum(voters voterConfig, now hlc.Instant) bool {
@@ -117,16 +117,16 @@ func (r *replica) commitLoggedChange(message *raftpb.Message) {
 		return
 	}
 	entries, err := r.storage.Entries(r.hardState.Commit+1, index+1, math.MaxUint64)
-	if r.fail(err); slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }) {
+	if r.recordFatalError(err); slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }) {
 		// Raft takes a commit index only from a leader.
-		r.step(raftpb.Message{Type: raftpb.MsgHeartbeat, From: message.From, Term: r.hardState.Term, Commit: index})
-		r.step(raftpb.Message{Type: raftpb.MsgForgetLeader})
+		r.stepMessage(raftpb.Message{Type: raftpb.MsgHeartbeat, From: message.From, Term: r.hardState.Term, Commit: index})
+		r.stepMessage(raftpb.Message{Type: raftpb.MsgForgetLeader})
 	}
 }
 
 // stepDown ends this leader's term. RawNode has no such call, but any message of a higher term has that effect.
 func (r *replica) stepDown(reason string) {
 	r.Logger.Warn("gave up leadership of the system group", "reason", reason)
-	r.step(raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(r.id), To: uint64(r.id), Term: r.hardState.Term + 1})
+	r.stepMessage(raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(r.id), To: uint64(r.id), Term: r.hardState.Term + 1})
 	r.stopLeading()
 }

@@ -63,7 +63,7 @@ var fuzzHeartbeat = heartbeatCommand{
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	fuzzCodec(f, (*request).encode, decodeRequest,
+	fuzzCodec(f, (*request).encodeRequest, decodeRequest,
 		&request{origin: 2, viewVersion: 3, isHeartbeat: true, heartbeat: fuzzHeartbeat,
 			hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, epochEnds: []epochEndRequest{{1, 2, true}}},
 		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{newFuzzState(f).initialRanges, true}, lookups: []meta.RangeID{1}}})
@@ -71,7 +71,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	s := newFuzzState(f)
-	fuzzCodec(f, (*reply).encode, decodeReply, &reply{
+	fuzzCodec(f, (*reply).encodeReply, decodeReply, &reply{
 		destination: 1, leader: 2, term: 3, view: s.getViewUpdate(1), outcome: outcomeStaleDisk, incarnation: 4,
 		record:  liveness.Record{Epoch: 5, IsLive: true, Expiration: 6, EndedExpiration: 7, Incarnation: 8, Counter: 9},
 		batchID: 10, firstRangeID: 11, entries: s.initialRanges, orders: []meta.Order{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
@@ -79,7 +79,7 @@ func FuzzDecodeReply(f *testing.F) {
 }
 
 func FuzzDecodeMemberMessage(f *testing.F) {
-	fuzzCodec(f, (*memberMessage).encode, decodeMemberMessage,
+	fuzzCodec(f, (*memberMessage).encodeMessage, decodeMemberMessage,
 		&memberMessage{kind: messageChunk, wall: 1, counters: []memberCounter{{2, 3}}, nonce: 4, chunkIndex: 5, chunk: []byte("chunk"), voters: voterConfig{current: []memberID{6}, previous: []memberID{1}}},
 		&memberMessage{raft: raftpb.Message{Type: raftpb.MsgApp, From: 1, To: 2, Term: 3, Entries: []raftpb.Entry{{Index: 4, Data: []byte("data")}}}})
 }
@@ -105,7 +105,7 @@ func FuzzApplyCommands(f *testing.F) {
 		s := newFuzzState(t)
 		for decoder := wire.NewDecoder(input); decoder.HasMore(); {
 			if c := decodeCommand(decoder); decoder.Err() == nil {
-				if before := s.encodeCore(); c.apply(s) != nil && !bytes.Equal(before, s.encodeCore()) {
+				if before := s.encodeCore(); c.applyTo(s) != nil && !bytes.Equal(before, s.encodeCore()) {
 					t.Fatalf("the refused command %+v changed the state", c)
 				}
 			}
@@ -131,7 +131,7 @@ func FuzzReplayRecords(f *testing.F) {
 				return
 			}
 		}
-		if recovered.validate() == nil && len(recovered.entries) > 0 {
+		if recovered.checkConsistency() == nil && len(recovered.entries) > 0 {
 			requireEqual(t, "the last index", recovered.entries[len(recovered.entries)-1].Index, recovered.state.appliedIndex+uint64(len(recovered.entries)))
 		}
 	})

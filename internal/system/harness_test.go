@@ -119,7 +119,7 @@ func newTestCluster(t testing.TB, seed uint64, nodeCount, rangeCount int, config
 		}
 	})
 	first.disk.systemLog.CompleteSync()
-	first.start()
+	first.startProcess()
 	return c
 }
 
@@ -155,14 +155,14 @@ func (c *testCluster) joinNode(region meta.Region, address string) *testNode {
 	node := c.addNode(identity)
 	requireEqual(c.t, "the joined node's ID", result.NodeID, node.id)
 	node.disk.view = result.View
-	node.start()
+	node.startProcess()
 	return node
 }
 
 func (c *testCluster) startAll() {
 	for _, node := range c.nodes {
 		if node.process == nil && node.exitError == nil {
-			node.start()
+			node.startProcess()
 		}
 	}
 }
@@ -173,7 +173,7 @@ func (c *testCluster) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit) + 1))
 }
 
-func (c *testCluster) schedule(at hlc.Instant, run func()) {
+func (c *testCluster) scheduleEvent(at hlc.Instant, run func()) {
 	c.lastEvent++
 	c.events.ReplaceOrInsert(testEvent{at: max(at, c.now), sequence: c.lastEvent, run: run})
 }
@@ -194,7 +194,7 @@ func (c *testCluster) waitUntil(description string, timeout time.Duration, isMet
 	start := c.now
 	for !isMet() {
 		if c.now.Sub(start) > timeout {
-			c.t.Fatalf("not within %v: %s\n%s", timeout, description, c.describe())
+			c.t.Fatalf("not within %v: %s\n%s", timeout, description, c.describeNodes())
 		}
 		c.runFor(10 * time.Millisecond)
 	}
@@ -268,7 +268,7 @@ func callLeader[T any](c *testCluster, call func(*Member, func(T, error))) (T, e
 	}
 }
 
-func (c *testCluster) describe() string {
+func (c *testCluster) describeNodes() string {
 	var text bytes.Buffer
 	for _, node := range c.nodes[:min(len(c.nodes), 20)] {
 		if fmt.Fprintf(&text, "node %d: exit error %v", node.id, node.exitError); node.process != nil {
@@ -308,7 +308,7 @@ func (n *testNode) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 	receiver := c.getNode(to)
 	delay := testOneWayDelays[slices.Index(testRegions, n.identity.Region)][slices.Index(testRegions, receiver.identity.Region)]
-	c.schedule(c.now.Add(delay+c.drawDuration(c.maxJitter)), func() {
+	c.scheduleEvent(c.now.Add(delay+c.drawDuration(c.maxJitter)), func() {
 		switch p := receiver.process; {
 		case p == nil:
 		case channel == meta.ChannelSystemRequest:
@@ -321,7 +321,7 @@ func (n *testNode) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	})
 }
 
-func (n *testNode) start() {
+func (n *testNode) startProcess() {
 	c := n.cluster
 	config := NewConfig(n.id)
 	config.RandomSeed, config.Address = c.random.Uint64(), n.identity.Address
@@ -356,8 +356,8 @@ func (n *testNode) saveView(view *View, mustPersist bool) {
 	}
 }
 
-// kill keeps a random prefix of the unsynced records.
-func (n *testNode) kill() {
+// killProcess keeps a random prefix of the unsynced records.
+func (n *testNode) killProcess() {
 	n.process, n.pausedUntil = nil, 0
 	n.disk.systemLog.Crash(n.cluster.random.IntN(n.disk.systemLog.GetUnsyncedCount() + 1))
 }
@@ -379,14 +379,16 @@ func (n *testNode) runOnStore(task func(*Agent)) {
 
 func (p *testProcess) runAfterSync(complete func()) {
 	n := p.node
-	n.cluster.schedule(max(n.cluster.now, n.stalledUntil).Add(n.syncDelay), func() {
+	n.cluster.scheduleEvent(max(n.cluster.now, n.stalledUntil).Add(n.syncDelay), func() {
 		if n.process == p {
 			complete()
 		}
 	})
 }
 
-func (l *testLoop) Post(task func()) { l.process.node.cluster.schedule(0, func() { l.runTask(task) }) }
+func (l *testLoop) Post(task func()) {
+	l.process.node.cluster.scheduleEvent(0, func() { l.runTask(task) })
+}
 
 func (l *testLoop) Dispatch(task func()) { l.Post(task) }
 
@@ -396,7 +398,7 @@ func (l *testLoop) Go(task func()) {
 	p := l.process
 	c := p.node.cluster
 	p.backgroundTaskCount++
-	c.schedule(c.now.Add(c.drawDuration(5*time.Millisecond)), func() {
+	c.scheduleEvent(c.now.Add(c.drawDuration(5*time.Millisecond)), func() {
 		if p.node.process == p {
 			start := time.Now()
 			task()
@@ -413,7 +415,7 @@ func (l *testLoop) runTask(task func()) {
 	}
 	if c.now < node.pausedUntil {
 		// The jitter makes timers race with the messages that were queued during the pause.
-		c.schedule(node.pausedUntil.Add(c.drawDuration(time.Millisecond)), func() { l.runTask(task) })
+		c.scheduleEvent(node.pausedUntil.Add(c.drawDuration(time.Millisecond)), func() { l.runTask(task) })
 		return
 	}
 	start := time.Now()
@@ -426,13 +428,13 @@ func (l *testLoop) runTask(task func()) {
 	}
 	switch {
 	case err != nil:
-		node.kill()
+		node.killProcess()
 		node.exitError = err
 	case next <= c.now:
 		c.t.Fatalf("node %d returned a deadline that has passed by %v", node.id, c.now.Sub(next))
 	case next < l.deadline || l.deadline <= c.now:
 		l.deadline = next
-		c.schedule(next, func() {
+		c.scheduleEvent(next, func() {
 			if l.deadline == next {
 				l.runTask(func() {})
 			}

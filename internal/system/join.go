@@ -80,7 +80,7 @@ func newInitialState(request InitRequest) (*state, error) {
 	// A log that starts after index 0 makes every new member begin with a snapshot.
 	s.clusterID, s.appliedIndex, s.appliedTerm = request.ClusterID, 1, 1
 	for _, identity := range request.Nodes {
-		if err := identity.validate(); err != nil {
+		if err := identity.validateFields(); err != nil {
 			return nil, err
 		}
 		if other := s.findStore(identity.StoreID); other != nil {
@@ -105,11 +105,11 @@ func newInitialState(request InitRequest) (*state, error) {
 // as dead. The error is ErrStaleDisk if a node with this StoreID has already sent a heartbeat.
 // It follows the calling convention of SetMembership.
 func (m *Member) Join(request JoinRequest, done func(JoinResult, error)) {
-	if err := request.validate(); err != nil {
+	if err := request.validateFields(); err != nil {
 		done(JoinResult{}, meta.NewError(meta.CodeInvalidArgument, "%v", err))
 		return
 	}
-	m.propose(joinCommand{request}, func(s *state, err error) {
+	m.proposeCommand(joinCommand{request}, func(s *state, err error) {
 		if err != nil {
 			done(JoinResult{}, err)
 			return
@@ -133,7 +133,7 @@ func filterRanges(ranges []meta.RangeInfo, nodeID meta.NodeID) []meta.RangeInfo 
 	return filtered
 }
 
-func (r JoinRequest) validate() error {
+func (r JoinRequest) validateFields() error {
 	if r.StoreID == (StoreID{}) || r.Region == "" {
 		return fmt.Errorf("the node at %q has store ID %x and region %q; both must be set", r.Address, r.StoreID, r.Region)
 	}

@@ -75,25 +75,25 @@ func (l *leader) getSession(nodeID meta.NodeID) *session {
 	return l.sessions[nodeID-1]
 }
 
-// tick runs every TickInterval, and costs O(nodes).
-func (l *leader) tick(now hlc.Instant) {
+// handleTick runs every TickInterval, and costs O(nodes).
+func (l *leader) handleTick(now hlc.Instant) {
 	l.clocks.Update(l.Time.ReadWall(), now)
 	l.checkNodes(now)
 	l.expireHolds(now)
-	l.proposals.flush(l.raft)
+	l.proposals.proposeQueued(l.raft)
 	l.repairMembership(now)
 	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges != nil)
 	l.considerTransfer(now)
-	l.controller.tick(now)
+	l.controller.handleTick(now)
 }
 
-// process runs after every batch of events, and returns the next deadline.
-func (l *leader) process(now hlc.Instant) hlc.Instant {
+// processEvents runs after every batch of events, and returns the next deadline.
+func (l *leader) processEvents(now hlc.Instant) hlc.Instant {
 	if now >= l.nextExpiry {
 		l.checkNodes(now)
 	}
 	if l.proposals.isUrgent {
-		l.proposals.flush(l.raft)
+		l.proposals.proposeQueued(l.raft)
 	}
 	return l.nextExpiry
 }
@@ -110,7 +110,7 @@ func (l *leader) handleRequest(from meta.NodeID, r *request) {
 }
 
 func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
-	l.proposals.enqueue(r.batch.update, func(err error) {
+	l.proposals.enqueueCommand(r.batch.update, func(err error) {
 		if err != nil {
 			return
 		}
@@ -132,7 +132,7 @@ func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
 // sendReply completes answer with the leader's identity and the records that changed after baseVersion.
 func (l *leader) sendReply(route meta.NodeID, answer *reply, baseVersion ViewVersion) {
 	answer.leader, answer.term, answer.view = l.config.NodeID, l.term, l.state.getViewUpdate(baseVersion)
-	l.Network.Send(route, meta.ChannelSystemReply, answer.encode())
+	l.Network.Send(route, meta.ChannelSystemReply, answer.encodeReply())
 }
 
 // pushView sends urgent changes to all live nodes, at most once per tick. That a node has become live is

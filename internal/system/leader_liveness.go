@@ -30,7 +30,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
 		sendOutcome(outcomeEpochEnding)
 	default:
-		l.proposals.enqueue(r.heartbeat, func(err error) {
+		l.proposals.enqueueCommand(r.heartbeat, func(err error) {
 			switch {
 			case err == nil:
 				if node.liveness.Counter == heartbeat.Counter {
@@ -70,7 +70,7 @@ func (l *leader) checkNodes(now hlc.Instant) {
 		session := l.getSession(node.id)
 		expiry := max(session.renewedAt.Add(l.config.LivenessTTL), earliestExpiry)
 		switch {
-		// A node may hold the right half of a split that the directory has not heard of.
+		// A node may hold the right half of a split that the directory does not list yet.
 		case l.state.canRemove(node) && (!node.liveness.IsLive || session.isStoreEmpty):
 			l.changeNode(node, removeNodeCommand{node.id})
 		case node.liveness.IsLive && now >= expiry:

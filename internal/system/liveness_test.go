@@ -14,7 +14,7 @@ func (c *testCluster) requireContinuousLiveness(duration time.Duration, exempt .
 	for end := c.now.Add(duration); c.now < end; c.runFor(10 * time.Millisecond) {
 		for _, node := range c.nodes {
 			if !slices.Contains(exempt, node) && (!node.process.agent.IsLive() || node.process.agent.GetLiveness().Epoch != 1) {
-				c.t.Fatalf("node %d has liveness %+v at %d\n%s", node.id, node.process.agent.GetLiveness(), c.now, c.describe())
+				c.t.Fatalf("node %d has liveness %+v at %d\n%s", node.id, node.process.agent.GetLiveness(), c.now, c.describeNodes())
 			}
 		}
 	}
@@ -37,21 +37,21 @@ func TestAllNodesLearnPromptlyThatAKilledNodesEpochHasEnded(t *testing.T) {
 	})
 }
 
-func (c *testCluster) requirePromptEpochEnd(victim *testNode) {
+func (c *testCluster) requirePromptEpochEnd(target *testNode) {
 	c.t.Helper()
-	expiration := victim.process.agent.GetLiveness().Expiration
-	victim.kill()
+	expiration := target.process.agent.GetLiveness().Expiration
+	target.killProcess()
 	for _, node := range c.nodes {
-		if node != victim {
+		if node != target {
 			node.process.store.changedNodes = nil
 		}
 	}
 	c.waitUntil("every store has been told", 3350*time.Millisecond, func() bool {
 		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
-			return node != victim && !slices.Contains(node.process.store.changedNodes, victim.id)
+			return node != target && !slices.Contains(node.process.store.changedNodes, target.id)
 		})
 	})
-	record, _ := c.getLeaderNode().process.agent.GetNode(victim.id)
+	record, _ := c.getLeaderNode().process.agent.GetNode(target.id)
 	if record.Epoch != 2 || record.IsLive || record.EndedExpiration < expiration {
 		c.t.Fatalf("the record is %+v, expected epoch 2, not live, and an expiration of at least %d", record, expiration)
 	}
@@ -61,9 +61,9 @@ func TestRestartWithAnEarlierClockEndsTheEpochAndKeepsItsExpiration(t *testing.T
 	c := startTestCluster(t, 9, 10, nil)
 	node := c.listNonMembers()[0]
 	expiration := node.process.agent.GetLiveness().Expiration
-	node.kill()
+	node.killProcess()
 	node.clockOffset, node.identity.Address = -time.Hour, "moved:7400"
-	node.start()
+	node.startProcess()
 	c.waitUntil("the node is live", time.Second, node.process.agent.IsLive)
 	record, _ := node.process.agent.GetNode(node.id)
 	if record.Epoch != 2 || record.EndedExpiration < expiration || record.Address != "moved:7400" {
@@ -107,7 +107,7 @@ func (c *testCluster) requireNoFarExpiration() {
 
 func TestLeaderFailureInterruptsNoOtherNode(t *testing.T) {
 	faults := map[string]func(*testCluster, *testNode){
-		"killed":       func(_ *testCluster, node *testNode) { node.kill() },
+		"killed":       func(_ *testCluster, node *testNode) { node.killProcess() },
 		"paused":       func(c *testCluster, node *testNode) { node.pausedUntil = c.now.Add(5 * time.Second) },
 		"stalled disk": func(c *testCluster, node *testNode) { node.stalledUntil = c.now.Add(time.Minute) },
 		"isolated":     func(c *testCluster, node *testNode) { c.isolateNodes(node) },
@@ -154,12 +154,12 @@ func TestLossOfTheLeadersRegionInterruptsNoOtherRegion(t *testing.T) {
 
 func TestNewLeaderWaitsAFullTTL(t *testing.T) {
 	c := startTestCluster(t, 9, 10, nil)
-	victim := c.listNonMembers()[0]
-	victim.kill()
+	target := c.listNonMembers()[0]
+	target.killProcess()
 	c.runFor(2 * time.Second)
-	c.getLeaderNode().kill()
+	c.getLeaderNode().killProcess()
 	c.getLeaderNode()
-	if elapsed := c.waitUntil("the epoch ends", 4*time.Second, func() bool { return victim.getEpoch() == 2 }); elapsed < 2990*time.Millisecond {
+	if elapsed := c.waitUntil("the epoch ends", 4*time.Second, func() bool { return target.getEpoch() == 2 }); elapsed < 2990*time.Millisecond {
 		t.Fatalf("the epoch ended %v after the election, expected a full TTL", elapsed)
 	}
 }
@@ -169,7 +169,7 @@ func TestNoEpochEndsWhileTheGroupCannotWork(t *testing.T) {
 		c := startTestCluster(t, 9, 10, nil)
 		followers := c.listFollowers()[:3]
 		for _, node := range followers {
-			node.kill()
+			node.killProcess()
 		}
 		c.runFor(20 * time.Second)
 		requireEqual(t, "the leader", c.findLeader(), nil)
@@ -193,7 +193,7 @@ func TestGroupElectsALeaderOnSlowDisks(t *testing.T) {
 	for _, node := range c.nodes {
 		node.syncDelay = 700 * time.Millisecond
 	}
-	c.getLeaderNode().kill()
+	c.getLeaderNode().killProcess()
 	c.waitUntil("a new leader", 20*time.Second, func() bool { return c.findLeader() != nil })
 	term := c.findLeader().term
 	c.runFor(20 * time.Second)

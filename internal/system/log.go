@@ -139,8 +139,8 @@ func (r *recovery) appendEntries(entries []raftpb.Entry) error {
 	return nil
 }
 
-// validate checks that the snapshot, the entries and the hard state fit together.
-func (r *recovery) validate() error {
+// checkConsistency checks that the snapshot, the entries and the hard state fit together.
+func (r *recovery) checkConsistency() error {
 	var snapshotIndex uint64
 	if r.state != nil {
 		snapshotIndex = r.state.appliedIndex

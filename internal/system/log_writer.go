@@ -45,7 +45,7 @@ func (w *logWriter) removeWhenDurable(segment uint64) {
 	w.runWhenDurable(func() {
 		w.Executor.Go(func() {
 			if err := w.Log.RemoveBefore(segment); err != nil {
-				w.Executor.Post(func() { w.fail(fmt.Errorf("remove system log segments below %d: %w", segment, err)) })
+				w.Executor.Post(func() { w.recordFatalError(fmt.Errorf("remove system log segments below %d: %w", segment, err)) })
 			}
 		})
 	})
@@ -74,7 +74,7 @@ func (w *logWriter) startSync(now hlc.Instant) {
 
 func (w *logWriter) finishSync(counter meta.DiskCounter, err error) {
 	if err != nil {
-		w.fail(fmt.Errorf("sync the system log: %w", err))
+		w.recordFatalError(fmt.Errorf("sync the system log: %w", err))
 		return
 	}
 	waiters := w.currentWaiters

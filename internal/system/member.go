@@ -17,8 +17,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// dormantWakeInterval is the timer of a member that has nothing to wait for.
-const dormantWakeInterval = time.Hour
+// idleWakeInterval is the timer of a member that has nothing to wait for.
+const idleWakeInterval = time.Hour
 
 // MemberDependencies are a Member's connections to time, disk, network and threads.
 type MemberDependencies struct {
@@ -50,11 +50,11 @@ type host struct {
 	isForming          atomic.Bool
 }
 
-// Member is a node's part of the system group. It is dormant until the leader sends it a replica,
+// Member is a node's part of the system group. It is inactive until the leader sends it a replica,
 // and again after that replica has been removed. Unless stated, methods are called on the system thread.
 type Member struct {
 	*host
-	replica *replica // nil while dormant
+	replica *replica // nil while inactive
 	// lastMemberID is the ID of the latest replica. Messages for a lower or a removed ID are dropped.
 	lastMemberID memberID
 	diskCheck    *diskCheck // nil once passed
@@ -65,7 +65,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 	var recovered recovery
 	err := dependencies.Log.Replay(dependencies.Log.GetOldestSegment(), recovered.replayRecord)
 	if err == nil {
-		err = recovered.validate()
+		err = recovered.checkConsistency()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("replay the system log: %w", err)
@@ -87,7 +87,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 	}
 	m.diskCheck = &diskCheck{host: h, nonce: h.random.Uint64(), startedAt: h.Time.ReadMonotonic()}
 	if m.hasState() {
-		m.diskCheck.learnVoters(m.replica.voters, m.replica.state.appliedIndex)
+		m.diskCheck.updateVoters(m.replica.voters, m.replica.state.appliedIndex)
 	}
 	return m, nil
 }
@@ -100,7 +100,7 @@ func newRandom(config Config, source hlc.Source) *rand.Rand {
 // Process is the eventloop.ProcessFunc of the system thread.
 func (m *Member) Process() (hlc.Instant, error) {
 	now := m.Time.ReadMonotonic()
-	next := now.Add(dormantWakeInterval)
+	next := now.Add(idleWakeInterval)
 	if m.err != nil {
 		return next, m.err
 	}
@@ -108,14 +108,14 @@ func (m *Member) Process() (hlc.Instant, error) {
 		m.Logger.Info("left the system group")
 		m.replaceReplica(m.replica.id, false)
 	}
-	if m.diskCheck != nil && m.diskCheck.advance(now) {
+	if m.diskCheck != nil && m.diskCheck.advanceCheck(now) {
 		m.diskCheck = nil
 		m.replica.scheduleElection(now, 0)
 	}
 	if m.diskCheck != nil {
 		next = m.diskCheck.nextProbe
 	} else if m.replica != nil {
-		next = m.replica.process(now)
+		next = m.replica.processEvents(now)
 	}
 	if m.writer.needsSync() {
 		m.Log.Append(encodeCountersRecord(m.counters))
@@ -156,7 +156,7 @@ func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
 		redirect.view = view.getFullUpdate()
 	}
 	if redirect.leader != 0 || redirect.view.version != 0 {
-		m.Network.Send(from, meta.ChannelSystemReply, redirect.encode())
+		m.Network.Send(from, meta.ChannelSystemReply, redirect.encodeReply())
 	}
 }
 
@@ -167,7 +167,7 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
 		return
 	}
-	if m.fail(m.mergeCounters(from, message.counters)); m.err != nil {
+	if m.recordFatalError(m.mergeCounters(from, message.counters)); m.err != nil {
 		return
 	}
 	m.pruneCounters()
@@ -232,11 +232,11 @@ func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
 	}
 	h.counters.raiseCounter(memberCounter{nodeID: h.config.NodeID, counter: h.writer.counter})
 	message.wall, message.counters = h.Time.ReadWall(), h.counters
-	h.Network.Send(to, meta.ChannelSystemRaft, message.encode())
+	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
 }
 
-// fail stops the member, unless err is nil.
-func (h *host) fail(err error) {
+// recordFatalError stops the member, unless err is nil.
+func (h *host) recordFatalError(err error) {
 	if h.err == nil {
 		h.err = err
 	}

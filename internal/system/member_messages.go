@@ -38,7 +38,7 @@ type memberMessage struct {
 	voters       voterConfig
 }
 
-func (m *memberMessage) encode() []byte {
+func (m *memberMessage) encodeMessage() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 128+m.raft.Size()+len(m.chunk)), m.kind)
 	buffer = wire.AppendInt(buffer, m.wall)
 	buffer = appendList(buffer, m.counters, memberCounter.appendTo)

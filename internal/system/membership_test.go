@@ -51,7 +51,7 @@ func TestGroupIsFormingUntilItToleratesTheLossOfItsFirstMember(t *testing.T) {
 	c.waitUntilHealthy()
 	c.startAll()
 	c.waitUntil("the group has formed", time.Minute, func() bool { return !first.process.member.IsGroupForming() })
-	first.kill()
+	first.killProcess()
 	c.requireContinuousLiveness(5*time.Second, first)
 }
 
@@ -61,11 +61,11 @@ func TestClusterRestartsFromDisk(t *testing.T) {
 			c := startTestCluster(t, test.nodeCount, 10, nil)
 			absent := c.listVoters()[:test.absentCount]
 			for _, node := range c.nodes {
-				node.kill()
+				node.killProcess()
 			}
 			for _, node := range c.nodes {
 				if !slices.Contains(absent, node) {
-					node.start()
+					node.startProcess()
 				}
 			}
 			c.waitUntilHealthy()
@@ -82,34 +82,34 @@ func TestClusterRestartsFromDisk(t *testing.T) {
 func TestDeadVoterIsReplacedAndRejoinsUsefully(t *testing.T) {
 	c := startTestCluster(t, 9, 90, useShortDeadTimeout)
 	c.enableRanges()
-	victim := c.listFollowers()[0]
-	victim.kill()
+	target := c.listFollowers()[0]
+	target.killProcess()
 	c.runFor(5 * time.Second)
 	requireEqual(t, "the under-replicated count", c.getSummary().UnderReplicatedCount, 30)
-	requireEqual(t, "IsDead before the timeout", c.getSummary().Nodes[victim.id-1].IsDead, false)
+	requireEqual(t, "IsDead before the timeout", c.getSummary().Nodes[target.id-1].IsDead, false)
 	c.waitUntil("the ranges are repaired", time.Minute, func() bool { return c.getSummary().UnderReplicatedCount == 0 })
 	c.waitUntilHealthy()
-	if voters := c.listVoters(); len(voters) != 5 || slices.Contains(voters, victim) {
-		t.Fatalf("the group has %d voters, expected 5 without node %d", len(voters), victim.id)
+	if voters := c.listVoters(); len(voters) != 5 || slices.Contains(voters, target) {
+		t.Fatalf("the group has %d voters, expected 5 without node %d", len(voters), target.id)
 	}
 
-	victim.start()
-	c.waitUntil("the node has replicas again", time.Minute, func() bool { return c.getSummary().Nodes[victim.id-1].Counts.ReplicaCount >= 20 })
-	requireEqual(t, "the removed replica", victim.getReplica(), nil)
+	target.startProcess()
+	c.waitUntil("the node has replicas again", time.Minute, func() bool { return c.getSummary().Nodes[target.id-1].Counts.ReplicaCount >= 20 })
+	requireEqual(t, "the removed replica", target.getReplica(), nil)
 
 	// The node is added again, as a new replica, once it is the only candidate.
 	for _, node := range c.listNonMembers() {
-		if node != victim {
-			node.kill()
+		if node != target {
+			node.killProcess()
 		}
 	}
-	c.listFollowers()[0].kill()
-	c.waitUntil("the node votes again", time.Minute, func() bool { return slices.Contains(c.listVoters(), victim) })
+	c.listFollowers()[0].killProcess()
+	c.waitUntil("the node votes again", time.Minute, func() bool { return slices.Contains(c.listVoters(), target) })
 }
 
 func TestThreeVotersKeepADeadOneThatHasNoReplacement(t *testing.T) {
 	c := startTestCluster(t, 3, 10, useShortDeadTimeout)
-	c.listFollowers()[0].kill()
+	c.listFollowers()[0].killProcess()
 	c.runFor(time.Minute)
 	requireEqual(t, "the voter count", len(c.listVoters()), 3)
 }
@@ -118,14 +118,14 @@ func TestNodeFindsTheGroupAfterAllItsMembersHaveChanged(t *testing.T) {
 	c := startTestCluster(t, 15, 10, nil)
 	c.enableRanges()
 	sleeper := c.listNonMembers()[0]
-	sleeper.kill()
+	sleeper.killProcess()
 	for _, node := range c.listVoters() {
 		_, err := c.setMembership(node, meta.MembershipDecommissioning)
 		requireNoError(t, err)
 		c.waitUntilRemoved(node)
 	}
 	c.runFor(2 * time.Second)
-	sleeper.start()
+	sleeper.startProcess()
 	c.waitUntil("the node is live", 30*time.Second, sleeper.process.agent.IsLive)
 }
 
@@ -168,8 +168,8 @@ func TestDrainLastsUntilRestart(t *testing.T) {
 	node.runOnStore((*Agent).StartDraining)
 	c.waitUntil("the node has no lease", 10*time.Second, func() bool { return c.getSummary().Nodes[node.id-1].Counts.LeaseCount == 0 })
 	requireEqual(t, "the membership", c.getSummary().Nodes[node.id-1].Record.Membership, meta.MembershipDraining)
-	node.kill()
-	node.start()
+	node.killProcess()
+	node.startProcess()
 	c.waitUntil("the leases return", 10*time.Second, func() bool { return c.getSummary().Nodes[node.id-1].Counts.LeaseCount >= 8 })
 }
 
@@ -177,13 +177,13 @@ func TestEmptyDiskReplacesTheNodeAtItsAddress(t *testing.T) {
 	c := startTestCluster(t, 3, 30, nil)
 	c.enableRanges()
 	old := c.getLeaderNode()
-	old.kill()
+	old.killProcess()
 	replacement := c.joinNode(old.identity.Region, old.identity.Address)
 	c.waitUntilRemoved(old) // The default dead node timeout is longer than this wait.
 	if voters := c.listVoters(); len(voters) != 3 || !slices.Contains(voters, replacement) {
 		t.Fatalf("the group has %d voters, expected 3 with node %d", len(voters), replacement.id)
 	}
-	old.start()
+	old.startProcess()
 	c.runFor(5 * time.Second)
 	requireErrorIs(t, old.exitError, ErrNodeReplaced)
 }
@@ -193,16 +193,16 @@ func TestOnlyARunningProcessUndoesItsReplacement(t *testing.T) {
 		t.Run(fmt.Sprintf("running %t", isRunning), func(t *testing.T) {
 			c := startTestCluster(t, 9, 10, nil)
 			old := c.listNonMembers()[0]
-			old.kill()
-			c.joinNode(old.identity.Region, old.identity.Address).kill()
-			old.start()
+			old.killProcess()
+			c.joinNode(old.identity.Region, old.identity.Address).killProcess()
+			old.startProcess()
 			if !isRunning {
 				// Its first heartbeat arrives after it has exited, as if it had been delayed since before the join.
 				c.waitUntil("a heartbeat is sent", time.Second, func() bool { return old.process.agent.heartbeat.nodeID != 0 })
-				old.kill()
+				old.killProcess()
 			}
 			c.runFor(5 * time.Second)
-			old.kill()
+			old.killProcess()
 			c.runFor(5 * time.Second)
 			requireEqual(t, "the epoch", old.getEpoch(), 3)
 			requireEqual(t, "IsDead", c.getSummary().Nodes[old.id-1].IsDead, !isRunning)
@@ -229,7 +229,7 @@ func TestDiskCheckPassesAlthoughTheRecoveredVotersHaveLeft(t *testing.T) {
 	c := startTestCluster(t, 5, 10, nil)
 	c.enableRanges()
 	absent := c.nodes[2]
-	absent.kill()
+	absent.killProcess()
 	for _, node := range c.nodes[3:] {
 		_, err := c.setMembership(node, meta.MembershipDecommissioning)
 		requireNoError(t, err)
@@ -237,10 +237,10 @@ func TestDiskCheckPassesAlthoughTheRecoveredVotersHaveLeft(t *testing.T) {
 	c.waitUntil("the group has three voters", time.Minute, func() bool { return len(c.listVoters()) == 3 })
 	c.runFor(time.Second)
 	for _, node := range []*testNode{c.nodes[0], c.nodes[3], c.nodes[4]} {
-		node.kill()
+		node.killProcess()
 	}
 	c.runFor(5 * time.Second)
-	absent.start()
+	absent.startProcess()
 	c.waitUntil("the node is live", 10*time.Second, absent.process.agent.IsLive)
 }
 
@@ -249,9 +249,9 @@ func TestOldDiskOfANonMemberIsRefused(t *testing.T) {
 	node := c.listNonMembers()[0]
 	backup := node.copyDisk()
 	c.runFor(2 * time.Second)
-	node.kill()
+	node.killProcess()
 	node.disk = backup
-	node.start()
+	node.startProcess()
 	agent := node.process.agent
 	c.runFor(2 * time.Second)
 	requireErrorIs(t, node.exitError, ErrStaleDisk)
@@ -266,21 +266,21 @@ func TestOldDiskOfAVoterIsDetectedWithoutAQuorum(t *testing.T) {
 			leader, node, witness := c.getLeaderNode(), c.listFollowers()[0], c.listFollowers()[1]
 			backup := node.copyDisk()
 			c.runFor(2 * time.Second)
-			leader.kill()
-			node.kill()
+			leader.killProcess()
+			node.killProcess()
 			c.runFor(time.Second) // No message of the leader remains in flight.
 			if isFullRestart {
-				witness.kill()
-				witness.start()
+				witness.killProcess()
+				witness.startProcess()
 			}
 			node.disk = backup
-			node.start()
+			node.startProcess()
 			stale := node.getReplica()
 			hardState := stale.hardState
 			c.runFor(10 * time.Second)
 			requireErrorIs(t, node.exitError, ErrStaleDisk)
 			requireEqual(t, "the old disk's hard state", stale.hardState, hardState)
-			leader.start()
+			leader.startProcess()
 			c.waitUntilHealthy()
 		})
 	}
@@ -296,9 +296,9 @@ func TestTwoOldDisksDoNotElectALeaderBeforeASlowWitnessAnswers(t *testing.T) {
 	c.runFor(200 * time.Millisecond)
 	var staleReplicas []*replica
 	for i, node := range restored {
-		node.kill()
+		node.killProcess()
 		node.disk = backups[i]
-		node.start()
+		node.startProcess()
 		staleReplicas = append(staleReplicas, node.getReplica())
 	}
 	term := staleReplicas[0].hardState.Term
@@ -312,10 +312,10 @@ func TestTwoOldDisksDoNotElectALeaderBeforeASlowWitnessAnswers(t *testing.T) {
 func TestDiskCopiedBeforeTheNodeBecameAMemberIsDetected(t *testing.T) {
 	c := startTestCluster(t, 3, 10, nil)
 	node := c.listFollowers()[0]
-	node.kill()
-	// Only the system log is old, so that the heartbeat's counter does not give it away.
+	node.killProcess()
+	// Only the system log is old, so that the heartbeat's counter does not reveal it.
 	node.disk.systemLog = c.addNode(node.identity).disk.systemLog
-	node.start()
+	node.startProcess()
 	c.runFor(2 * time.Second)
 	requireErrorIs(t, node.exitError, ErrStaleDisk)
 }

@@ -71,7 +71,7 @@ type reply struct {
 	orders []meta.Order
 }
 
-func (r *request) encode() []byte {
+func (r *request) encodeRequest() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 64), r.origin)
 	buffer = wire.AppendInt(buffer, r.viewVersion)
 	buffer = wire.AppendBool(buffer, r.isHeartbeat)
@@ -115,7 +115,7 @@ func decodeRequest(payload []byte) (*request, error) {
 	return r, decoder.Finish()
 }
 
-func (r *reply) encode() []byte {
+func (r *reply) encodeReply() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 80), r.destination)
 	buffer = wire.AppendInt(buffer, r.leader)
 	buffer = wire.AppendInt(buffer, r.term)

@@ -32,8 +32,8 @@ type pendingCommand struct {
 	done      func(error)
 }
 
-// enqueue calls done once: right after the command has applied, with its refusal, or with a failure.
-func (p *proposals) enqueue(c command, done func(error)) {
+// enqueueCommand calls done once: right after the command has applied, with its refusal, or with a failure.
+func (p *proposals) enqueueCommand(c command, done func(error)) {
 	if p.pendingBytes > maxPendingBytes {
 		done(meta.NewError(meta.CodeOverloaded, "the system group has %d bytes of unapplied commands", p.pendingBytes))
 		return
@@ -51,11 +51,11 @@ func (p *proposals) enqueue(c command, done func(error)) {
 
 func (p *proposals) enqueueUrgently(c command, done func(error)) {
 	p.isUrgent = true
-	p.enqueue(c, done)
+	p.enqueueCommand(c, done)
 }
 
-// flush proposes the queued entries. During a leadership transfer Raft refuses them, and they stay queued.
-func (p *proposals) flush(node *raft.RawNode) {
+// proposeQueued proposes the queued entries. During a leadership transfer Raft refuses them, and they stay queued.
+func (p *proposals) proposeQueued(node *raft.RawNode) {
 	p.isUrgent = false
 	for len(p.entries) > 0 && node.Propose(p.entries[0]) == nil {
 		p.entries = p.entries[1:]

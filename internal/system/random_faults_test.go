@@ -80,7 +80,7 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 func (c *testCluster) injectRandomFault(node *testNode) {
 	switch c.random.IntN(12) {
 	case 0, 1:
-		node.kill()
+		node.killProcess()
 	case 2, 3, 4:
 		c.isBlocked = nil
 		c.startAll()

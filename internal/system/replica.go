@@ -31,7 +31,7 @@ type replica struct {
 	hardState raftpb.HardState
 	state     *state      // nil until the first snapshot
 	voters    voterConfig // of state
-	// lastIndexAtChange is where the log ended when voters last changed. Whoever holds a later entry knows of that change.
+	// lastIndexAtChange is where the log ended when voters last changed. A replica that holds a later entry knows of that change.
 	lastIndexAtChange uint64
 	election          election
 	// leader is set from when this replica has applied an entry of its own term as Raft leader.
@@ -56,13 +56,13 @@ func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
 func newReplica(h *host, recovered *recovery) *replica {
 	r := &replica{host: h, id: recovered.memberID, storage: raft.NewMemoryStorage(), hardState: recovered.hardState}
 	r.logChangedAt = h.Time.ReadMonotonic()
-	r.election.heardAt, r.appendSentAt = make(map[memberID]hlc.Instant), make(map[memberID]hlc.Instant)
+	r.election.receivedAt, r.appendSentAt = make(map[memberID]hlc.Instant), make(map[memberID]hlc.Instant)
 	r.snapshots = snapshots{logBytes: recovered.logBytes, snapshotBytes: recovered.snapshotBytes}
 	if recovered.state != nil {
 		r.installState(recovered.state)
 	}
-	r.fail(r.storage.SetHardState(r.hardState))
-	r.fail(r.storage.Append(recovered.entries))
+	r.recordFatalError(r.storage.SetHardState(r.hardState))
+	r.recordFatalError(r.storage.Append(recovered.entries))
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.id),
@@ -79,17 +79,17 @@ func newReplica(h *host, recovered *recovery) *replica {
 		StepDownOnRemoval:         true,
 		Logger:                    raftutil.Logger,
 	})
-	r.fail(err)
+	r.recordFatalError(err)
 	r.handleReady()
 	return r
 }
 
-// process runs the replica's timers and output, and returns its next deadline.
-func (r *replica) process(now hlc.Instant) hlc.Instant {
+// processEvents runs the replica's timers and output, and returns its next deadline.
+func (r *replica) processEvents(now hlc.Instant) hlc.Instant {
 	r.handleReady()
 	next := r.processElection(now)
 	if r.leader != nil {
-		next = min(next, r.leader.process(now))
+		next = min(next, r.leader.processEvents(now))
 	}
 	r.processSnapshots(now)
 	r.handleReady()
@@ -128,7 +128,7 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 	case raftpb.MsgHeartbeat:
 		// The commit index of a heartbeat is never above what this replica has acknowledged.
 		if lastIndex := r.getLastIndex(); message.Commit > lastIndex {
-			r.fail(fmt.Errorf("%w: the system log ends at index %d, and has acknowledged %d", ErrStaleDisk, lastIndex, message.Commit))
+			r.recordFatalError(fmt.Errorf("%w: the system log ends at index %d, and has acknowledged %d", ErrStaleDisk, lastIndex, message.Commit))
 			return
 		}
 	case raftpb.MsgApp:
@@ -145,11 +145,11 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 		r.commitLoggedChange(&message)
 	}
 	r.recordContact(&message, now)
-	r.step(message)
+	r.stepMessage(message)
 }
 
-// step ignores Raft's errors, which concern only responses from removed members.
-func (r *replica) step(message raftpb.Message) { _ = r.raft.Step(message) }
+// stepMessage ignores Raft's errors, which concern only responses from removed members.
+func (r *replica) stepMessage(message raftpb.Message) { _ = r.raft.Step(message) }
 
 func (r *replica) getLastIndex() uint64 {
 	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails.
@@ -220,7 +220,7 @@ func (r *replica) saveReady(ready *raft.Ready, responses []raftpb.Message) {
 		isVoteChanged = raft.MustSync(ready.HardState, r.hardState, 0)
 		r.hardState = ready.HardState
 	}
-	r.fail(r.storage.Append(ready.Entries))
+	r.recordFatalError(r.storage.Append(ready.Entries))
 	record := encodeRaftRecord(use, ready.HardState, ready.Entries)
 	r.snapshots.logBytes += len(record)
 	if use != snapshotUnused || isVoteChanged || len(ready.Entries) > 0 {
@@ -239,7 +239,7 @@ func (r *replica) saveReady(ready *raft.Ready, responses []raftpb.Message) {
 func (r *replica) deliverMessages(messages []raftpb.Message) {
 	for _, message := range messages {
 		if memberID(message.To) == r.id {
-			r.step(message)
+			r.stepMessage(message)
 			continue
 		}
 		if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
@@ -255,7 +255,7 @@ func (r *replica) deliverMessages(messages []raftpb.Message) {
 func (r *replica) installState(s *state) {
 	r.state = s
 	metadata := s.getSnapshotMetadata()
-	r.fail(r.storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
+	r.recordFatalError(r.storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
 	r.voters = newVoterConfig(&metadata.ConfState)
 	r.publishDirectory()
 }
@@ -268,7 +268,7 @@ func (r *replica) publishDirectory() {
 func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus) {
 	for _, entry := range entries {
 		if err := r.applyEntry(&entry); err != nil {
-			r.fail(fmt.Errorf("apply entry %d of the system log: %w", entry.Index, err))
+			r.recordFatalError(fmt.Errorf("apply entry %d of the system log: %w", entry.Index, err))
 			return
 		}
 		r.state.appliedIndex, r.state.appliedTerm = entry.Index, entry.Term
@@ -294,7 +294,7 @@ func (r *replica) applyEntry(entry *raftpb.Entry) error {
 		if err := decoder.Err(); err != nil {
 			return err
 		}
-		if refusal := command.apply(r.state); r.leader != nil {
+		if refusal := command.applyTo(r.state); r.leader != nil {
 			r.leader.proposals.finishNext(refusal)
 		}
 	}

@@ -45,7 +45,7 @@ func TestLogStaysBounded(t *testing.T) {
 func TestFollowerCatchesUpBySnapshotDespiteLossAndCrashes(t *testing.T) {
 	c := startTestCluster(t, 3, 500, useSmallCheckpoints)
 	leader, follower := c.getLeaderNode(), c.listFollowers()[0]
-	follower.kill()
+	follower.killProcess()
 	ranges, _ := c.getState().directory.ListPage(nil, 100)
 	leader.runOnStore(func(agent *Agent) {
 		for i, info := range ranges {
@@ -56,14 +56,14 @@ func TestFollowerCatchesUpBySnapshotDespiteLossAndCrashes(t *testing.T) {
 	})
 	c.runFor(5 * time.Minute)
 	c.lossFraction = 0.05
-	follower.start()
+	follower.startProcess()
 	c.waitUntil("a part of the snapshot has arrived", time.Minute, func() bool { return follower.getReplica().snapshots.chunkCount > 3 })
-	follower.kill()
-	follower.start()
+	follower.killProcess()
+	follower.startProcess()
 	c.waitUntil("the follower has the directory", time.Minute, func() bool { return bytes.Equal(follower.encodeDirectory(), leader.encodeDirectory()) })
 	c.runFor(time.Second)
-	follower.kill()
-	follower.start()
+	follower.killProcess()
+	follower.startProcess()
 	if !bytes.Equal(follower.encodeDirectory(), leader.encodeDirectory()) {
 		t.Fatal("the directory differs after a restart")
 	}
@@ -102,7 +102,7 @@ func TestReplayRefusesALogWithAMissingRecord(t *testing.T) {
 				err = errors.Join(err, recovered.replayRecord(record))
 			}
 		}
-		if errors.Join(err, recovered.validate()) == nil {
+		if errors.Join(err, recovered.checkConsistency()) == nil {
 			t.Errorf("a log without its %s was accepted", name)
 		}
 	}

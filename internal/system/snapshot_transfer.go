@@ -79,7 +79,7 @@ func (r *replica) beginSnapshot() {
 	if r.state != nil && r.state.appliedIndex < r.getLastIndex() {
 		var err error
 		unapplied, err = r.storage.Entries(r.state.appliedIndex+1, r.getLastIndex()+1, math.MaxUint64)
-		r.fail(err)
+		r.recordFatalError(err)
 	}
 	r.writer.appendDurably(encodeRaftRecord(snapshotUnused, r.hardState, unapplied))
 }
@@ -113,7 +113,7 @@ func (r *replica) writeCheckpointChunk() {
 		compactIndex = min(compactIndex, transfer.encoder.index)
 	}
 	if firstIndex, _ := r.storage.FirstIndex(); compactIndex >= firstIndex {
-		r.fail(r.storage.Compact(compactIndex))
+		r.recordFatalError(r.storage.Compact(compactIndex))
 	}
 }
 
@@ -189,7 +189,7 @@ func (r *replica) handleChunk(message *memberMessage, now hlc.Instant) {
 		// Raft ignores the snapshot if the log has caught up meanwhile. Otherwise saveReady installs it.
 		message.raft.Snapshot = &raftpb.Snapshot{Metadata: incoming.decoder.state.getSnapshotMetadata()}
 		message.raft.Type = raftpb.MsgSnap
-		r.step(message.raft)
+		r.stepMessage(message.raft)
 		r.handleReady()
 		s.incoming = nil
 	}

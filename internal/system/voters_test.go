@@ -32,13 +32,13 @@ func (c *testCluster) requireSurvival(leader, informed, lost *testNode) {
 	c.isBlocked = func(from, to meta.NodeID) bool { return from == leader.id && to != informed.id }
 	c.runFor(500 * time.Millisecond)
 	for _, node := range c.nodes {
-		node.kill()
+		node.killProcess()
 	}
 	c.runFor(time.Second)
 	c.isBlocked = nil
 	for _, node := range c.nodes {
 		if node != lost {
-			node.start()
+			node.startProcess()
 		}
 	}
 	c.waitUntil("the group has a leader", time.Minute, func() bool { return c.findLeader() != nil })
@@ -80,9 +80,9 @@ func TestPromotedMemberWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 	c.isBlocked = func(from, to meta.NodeID) bool { return to == leader.id || from == leader.id && to == promoted.id }
 	c.runFor(400 * time.Millisecond)
 	if !c.nodes[0].getReplica().voters.isJoint() || promoted.getReplica().voters.isJoint() {
-		t.Fatalf("expected only the old voters to apply the promotion\n%s", c.describe())
+		t.Fatalf("expected only the old voters to apply the promotion\n%s", c.describeNodes())
 	}
-	leader.kill()
+	leader.killProcess()
 	c.waitUntil("the group has a leader", time.Minute, func() bool { return c.findLeader() != nil })
 }
 

@@ -98,7 +98,7 @@ func (m *Mutation) writeOverlay(moduleRoot, outputDirectory string) (string, err
 	return indexPath, os.WriteFile(indexPath, index, 0o600)
 }
 
-func (t Test) run(ctx context.Context, moduleRoot string, flags ...string) (string, error) {
+func (t Test) runTest(ctx context.Context, moduleRoot string, flags ...string) (string, error) {
 	arguments := slices.Concat([]string{"test", "-vet=off", "-count=1", "-run", "^" + t.Name + "$"}, flags, []string{"./" + t.Package})
 	command := exec.CommandContext(ctx, "go", arguments...)
 	command.Dir = moduleRoot
@@ -108,7 +108,7 @@ func (t Test) run(ctx context.Context, moduleRoot string, flags ...string) (stri
 
 // CheckPasses runs the test against the unchanged source. A test that fails anyway would catch every mutation.
 func (t Test) CheckPasses(ctx context.Context, moduleRoot string) error {
-	if output, err := t.run(ctx, moduleRoot); err != nil {
+	if output, err := t.runTest(ctx, moduleRoot); err != nil {
 		return fmt.Errorf("%s fails without any mutation: %w\n%s", t.Name, err, output)
 	}
 	return nil
@@ -129,7 +129,7 @@ func (m *Mutation) Run(ctx context.Context, moduleRoot string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	output, err := m.Test.run(ctx, moduleRoot, "-overlay", overlay)
+	output, err := m.Test.runTest(ctx, moduleRoot, "-overlay", overlay)
 	switch {
 	case err == nil:
 		return "", fmt.Errorf("%s passes without the defence", m.Test.Name)
@@ -143,8 +143,8 @@ func newMutation(defect string, test Test, edits ...Edit) Mutation {
 	return Mutation{Defect: defect, Test: test, Edits: edits}
 }
 
-// edit takes a file below the directory internal.
-func edit(file, oldText, newText string) Edit { return Edit{"internal/" + file, oldText, newText} }
+// newEdit takes a file below the directory internal.
+func newEdit(file, oldText, newText string) Edit { return Edit{"internal/" + file, oldText, newText} }
 
 // inPackage takes a package below the directory internal.
 func inPackage(name, test string) Test { return Test{"internal/" + name, test} }

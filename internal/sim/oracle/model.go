@@ -162,7 +162,7 @@ func (m *Model) observeVersion(nodeID meta.NodeID, key KeyIndex, v version) {
 		call = m.callsByValue[string(v.value)]
 	}
 	Require(call != nil && call.key == key && call.write.IsDelete == v.isDelete, "node %d commits %q to key %s, which no client wrote", nodeID, v.value, key)
-	call.commit(v.timestamp, last)
+	call.recordCommit(v.timestamp, last)
 	v.value = call.write.Value
 	history.versions = append(history.versions, v)
 }

@@ -38,7 +38,7 @@ func (m *Model) BeginWrite(write meta.Write) *WriteCall {
 	return call
 }
 
-func (c *WriteCall) commit(timestamp hlc.Timestamp, previous version) {
+func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
 	write := &c.write
 	Require(c.committedAt == 0, "P5: the write of %q to key %s commits twice, at %d and %d", write.Value, c.key, c.committedAt, timestamp)
 	Require(!c.isRefused, "the write of %q to key %s commits at %d after it was refused", write.Value, c.key, timestamp)
