@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // failures lists the ways in which a node fails and recovers. A killed node returns on another port.
@@ -31,7 +32,7 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 			_, err := db.Get(newContext(t), []byte("a"), client.ReadOptions{Staleness: time.Second, Route: client.RouteNearestOnly})
 			expectError(t, err, client.ErrUnavailable)
 			failure.recover(cluster.GetNode(3))
-			waitUntil(t, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
+			testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
 		})
 	}
 }
@@ -44,7 +45,7 @@ func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
 	cluster.GetNode(3).Kill()
 	getKey(t, db, "a", stale)
 	cluster.MoveReplicas("", 1, 2, 4)
-	waitUntil(t, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 4 })
+	testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 4 })
 }
 
 func TestWritesFollowTheLeaseOfAFailedNode(t *testing.T) {
@@ -155,13 +156,13 @@ func TestGracefulShutdownFailsNoRequest(t *testing.T) {
 			}
 		})
 	}
-	waitUntil(t, "calls are running", func() bool { return callCount.Load() > 100 })
+	testkit.WaitUntil(t, testTimeout, "calls are running", func() bool { return callCount.Load() > 100 })
 	cluster.MoveLease("", 2)
 	cluster.GetNode(1).GetService().Shutdown(ctx)
 	expectEqual(t, "context error after Shutdown", ctx.Err(), nil)
 	cluster.GetNode(1).Kill()
 	countAtShutdown := callCount.Load()
-	waitUntil(t, "calls continue", func() bool { return callCount.Load() > countAtShutdown+100 })
+	testkit.WaitUntil(t, testTimeout, "calls continue", func() bool { return callCount.Load() > countAtShutdown+100 })
 	stop()
 	workers.Wait()
 }
@@ -174,7 +175,7 @@ func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
 	cluster.GetNode(3).SetReadDelay(time.Millisecond)
 	inRegion := client.ReadOptions{Staleness: time.Second, Route: client.RouteNearestOnly}
 	var sentCount, overloadedCount atomic.Int32
-	waitUntil(t, "a read is refused", func() bool {
+	testkit.WaitUntil(t, testTimeout, "a read is refused", func() bool {
 		for range 100 {
 			sentCount.Add(1)
 			db.GetAsync([]byte("a"), inRegion, func(_ client.GetResult, err error) {
@@ -189,7 +190,7 @@ func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
 		t.Errorf("the first refusal came after %d reads, which is the bound on their count", sentCount.Load())
 	}
 	cluster.GetNode(3).SetReadDelay(0)
-	waitUntil(t, "reads succeed again", func() bool {
+	testkit.WaitUntil(t, testTimeout, "reads succeed again", func() bool {
 		result, err := db.Get(newContext(t), []byte("a"), stale)
 		return err == nil && result.ServedBy.NodeID == 3
 	})
@@ -230,7 +231,7 @@ func TestRestartedNodeGetsOnlyTheReadsThatItKeepsUpWith(t *testing.T) {
 	restarted.Kill()
 	getKey(t, db, "a", stale)
 	restarted.Start()
-	waitUntil(t, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
+	testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
 	restarted.SetPaused(true)
 	nodeIDs := make(chan client.NodeID, 1000)
 	for range cap(nodeIDs) {

@@ -101,15 +101,6 @@ func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func formatKey(index int) string { return fmt.Sprintf("key/%05d", index) }
 
 // formatKeys returns every step-th key below end, from step on.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
@@ -225,7 +226,7 @@ func TestSessionReadsItsOwnWrites(t *testing.T) {
 	for i, options := range []client.ReadOptions{stale, {MaxStaleness: time.Minute}} {
 		_, err := session.Put(ctx, []byte("a"), []byte(formatKey(i)), client.WriteOptions{})
 		expectEqual(t, "Put", err, nil)
-		waitUntil(t, "the follower answers", func() bool {
+		testkit.WaitUntil(t, testTimeout, "the follower answers", func() bool {
 			result, err := session.Get(ctx, []byte("a"), options)
 			expectEqual(t, "Get", err, nil)
 			expectEqual(t, "value", string(result.Value), formatKey(i))

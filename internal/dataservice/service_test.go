@@ -14,16 +14,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
-
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
 
 // countingConn counts the calls that would be system calls.
 type countingConn struct {
@@ -62,7 +54,7 @@ func TestBatchOfReadsCostsOneReadOneWriteAndNoAllocation(t *testing.T) {
 		t.Errorf("%d batches took %d reads, %d writes and %v allocations each",
 			runCount, counted.readCount.Load(), counted.writeCount.Load(), allocationCount)
 	}
-	waitUntil(t, "all reads are counted", func() bool { return testutil.ToFloat64(service.metrics.followerReads) == batchSize*runCount })
+	testkit.WaitUntil(t, testTimeout, "all reads are counted", func() bool { return testutil.ToFloat64(service.metrics.followerReads) == batchSize*runCount })
 }
 
 func TestHelloIsChecked(t *testing.T) {
@@ -118,7 +110,7 @@ func TestRequestsBeyondTheLimitsAreRefused(t *testing.T) {
 	}
 	c.sendFrames(encodePut("k", meta.MaxValueBytes))
 	c.expectFrame(dataprotocol.KindCommitted)
-	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+	testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 }
 
 func TestLargeScanDoesNotDelayPointReads(t *testing.T) {
@@ -143,7 +135,7 @@ func TestSlowLargeReadsAreRefusedBeforeMemoryRunsOut(t *testing.T) {
 	time.Sleep(2 * maxLargeReadDelay)
 	store.scanGate <- struct{}{}
 	c.expectFrame(dataprotocol.KindRows)
-	waitUntil(t, "the slow read is finished", func() bool { return service.memory.GetUsedBytes() == 0 })
+	testkit.WaitUntil(t, testTimeout, "the slow read is finished", func() bool { return service.memory.GetUsedBytes() == 0 })
 
 	c.sendFrames(append(bytes.Repeat(scan, minLargeReadQueue), encodeGet(1)...))
 	c.expectFrame(dataprotocol.KindRows)
@@ -157,7 +149,7 @@ func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
 	stuck := connectClient(t, service.Connect())
 	// Each request asks for 2 MB. The client takes no reply, and the pipe has no buffer.
 	go stuck.stream.Write(bytes.Repeat(encodeGet(200), 1000)) //nolint:errcheck // It fails when the stream is closed.
-	waitUntil(t, "the share is nearly used", func() bool { return service.memory.GetUsedBytes() > maxPendingBytes/6 })
+	testkit.WaitUntil(t, testTimeout, "the share is nearly used", func() bool { return service.memory.GetUsedBytes() > maxPendingBytes/6 })
 
 	healthy := connectClient(t, service.Connect())
 	for range 20 {
@@ -167,7 +159,7 @@ func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
 	healthy.sendFrames(encodeGet(1000))
 	healthy.expectError(meta.CodeOverloaded)
 	_ = stuck.stream.Close()
-	waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+	testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 }
 
 // countingStore counts its reads.
@@ -185,7 +177,7 @@ func TestLargeReadsOfAStuckClientWaitWithoutBuffers(t *testing.T) {
 	store := &countingStore{}
 	stuck := connectClient(t, newTestService(store, 0).Connect())
 	stuck.sendFrames(bytes.Repeat(encodeGet(200), 100))
-	waitUntil(t, "the first reads have run", func() bool { return store.readCount.Load() >= maxLargeBuffers })
+	testkit.WaitUntil(t, testTimeout, "the first reads have run", func() bool { return store.readCount.Load() >= maxLargeBuffers })
 	time.Sleep(50 * time.Millisecond)
 	if count := store.readCount.Load(); count != maxLargeBuffers {
 		t.Fatalf("%d replies wait for the client, expected %d", count, maxLargeBuffers)
@@ -234,6 +226,6 @@ func FuzzServeConnection(f *testing.F) {
 		_, _ = c.stream.Write(frames)
 		_ = c.stream.Close()
 		service.Shutdown(t.Context())
-		waitUntil(t, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+		testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 	})
 }

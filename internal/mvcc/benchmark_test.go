@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 var benchmarkKeyCount = flag.Int("keys", 1_000_000, "number of keys that the benchmarks load")
@@ -58,7 +59,7 @@ func (w *replyWriter) WriteRow(key, value []byte, _ hlc.Timestamp) {
 func loadBenchmarkEngine(b *testing.B) engine.Engine {
 	storage := openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20)
 	putKeys(b, NewStore(storage), *benchmarkKeyCount, benchmarkValueBytes, 1)
-	requireNoError(b, storage.Flush())
+	testkit.RequireNoError(b, storage.Flush())
 	return storage
 }
 
@@ -143,7 +144,7 @@ func BenchmarkSmallCache(b *testing.B) {
 	store := newCachedStore(b, loadBenchmarkEngine(b), int64(*benchmarkKeyCount)*(benchmarkValueBytes+int64(keyBytes))/10)
 	warmUp := newGet(store, newKeySequence(true, 3), 1)
 	for index := range *benchmarkKeyCount {
-		requireNoError(b, warmUp(index, &replyWriter{}))
+		testkit.RequireNoError(b, warmUp(index, &replyWriter{}))
 	}
 	uniform := newKeySequence(false, 2)
 	runReads(b, "zipf", store, newGet(store, newKeySequence(true, 1), 1))
@@ -159,7 +160,7 @@ func BenchmarkColdStart(b *testing.B) {
 		get, reply := newGet(store, uniform, 1), replyWriter{}
 		for index := range *benchmarkKeyCount {
 			reply.buffer = reply.buffer[:0]
-			requireNoError(b, get(index, &reply))
+			testkit.RequireNoError(b, get(index, &reply))
 		}
 		b.ReportMetric(float64(store.GetCacheStats().EngineReadCount), "misses/op")
 	}
@@ -200,7 +201,7 @@ func BenchmarkCacheWrite(b *testing.B) {
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testkit.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -213,7 +214,7 @@ func BenchmarkEngineWrite(b *testing.B) {
 		_, _ = source.Read(value)
 		batch.Put(zipf.getKey(index), value, hlc.Timestamp(2+index))
 		if index%16 == 0 {
-			requireNoError(b, batch.Commit())
+			testkit.RequireNoError(b, batch.Commit())
 		}
 		if storage.IsOverloaded() {
 			overloadedCount++
@@ -225,7 +226,7 @@ func BenchmarkEngineWrite(b *testing.B) {
 	const readCount = 20_000
 	get, reply, readStart := newGet(NewStore(storage), newKeySequence(false, 2), 1), replyWriter{}, time.Now()
 	for index := range readCount {
-		requireNoError(b, get(index, &reply))
+		testkit.RequireNoError(b, get(index, &reply))
 	}
 	b.ReportMetric(float64(time.Since(readStart))/readCount, "ns/later-read")
 }
@@ -237,7 +238,7 @@ func loadLongHistory(b *testing.B) *Store {
 	for timestamp := range hlc.Timestamp(500_000) {
 		putKeys(b, store, 1, 16, 2+timestamp)
 	}
-	requireNoError(b, store.storage.Flush())
+	testkit.RequireNoError(b, store.storage.Flush())
 	return store
 }
 
@@ -249,7 +250,7 @@ func collectAllGarbage(b *testing.B, store *Store) {
 	for err == nil && batch.Collect(garbage) && batch.Commit() == nil && garbage.IsPartial {
 		garbage, err = store.FindMoreGarbage(garbage)
 	}
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 }
 
 func BenchmarkCollectLongHistory(b *testing.B) {
@@ -268,7 +269,7 @@ func BenchmarkScanAfterCollection(b *testing.B) {
 	for b.Loop() {
 		reply.buffer = reply.buffer[:0]
 		_, err := store.Scan(meta.Span{}, hlc.MaxTimestamp, 100, 0, &reply)
-		requireNoError(b, err)
+		testkit.RequireNoError(b, err)
 	}
 }
 
@@ -279,10 +280,10 @@ func BenchmarkReplaceLargeSpan(b *testing.B) {
 	for index := range 300_000 {
 		batch.Put(fmt.Appendf(nil, "small/%010d", index), make([]byte, 16), 1)
 	}
-	requireNoError(b, batch.Commit())
+	testkit.RequireNoError(b, batch.Commit())
 	for b.Loop() {
 		reinstallSpan(b, store, batch, span)
-		requireNoError(b, batch.Commit())
+		testkit.RequireNoError(b, batch.Commit())
 	}
 	b.ReportMetric(float64(store.GetCacheStats().RowCount), "cached-rows")
 }

@@ -19,11 +19,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func newCachedStore(t reporter, storage engine.Engine, cacheBytes int64) *Store {
 	store, err := NewCachedStore(storage, cacheBytes, func(task func()) { task() })
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return store
 }
 
@@ -103,7 +104,7 @@ func TestFillsThatOverlapCommitsLeaveNothingStale(t *testing.T) {
 			case 2:
 				_, err = m.store.Scan(span, at, 100, 0, &rows)
 			}
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 		}
 		storage.afterCommit = readUnchecked
 		mutations := rapid.SampledFrom([]func(*rapid.T){m.WriteKeys, m.ReplayOlderWrite, m.ClearSpan, m.TransferSnapshot, m.CollectGarbage})
@@ -151,7 +152,7 @@ func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 			default:
 				batch.Put(formatKey(index), bytes.Repeat([]byte{byte(now)}, random.IntN(200)), now)
 			}
-			requireNoError(t, batch.Commit())
+			testkit.RequireNoError(t, batch.Commit())
 			committed.Store(int64(now))
 			for int64(now) > 2*readCount.Load()+100 && !t.Failed() {
 				runtime.Gosched()
@@ -166,9 +167,9 @@ func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 func reinstallSpan(t testing.TB, store *Store, batch *Batch, span meta.Span) {
 	t.Helper()
 	exporter, err := store.NewExporter(span)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	chunk, _, err := exporter.ReadChunk(1 << 30)
-	requireNoError(t, cmp.Or(err, exporter.Close(), batch.ClearSpan(span), batch.Import(span, chunk)))
+	testkit.RequireNoError(t, cmp.Or(err, exporter.Close(), batch.ClearSpan(span), batch.Import(span, chunk)))
 }
 
 func compareRandomRead(t *testing.T, random *rand.Rand, cached, uncached *Store, keyCount int, at hlc.Timestamp) {
@@ -199,14 +200,14 @@ func putKeys(t testing.TB, store *Store, keyCount, valueBytes int, at hlc.Timest
 		_, _ = source.Read(value)
 		batch.Put(formatKey(index), value, at)
 		if index%1000 == 0 {
-			requireNoError(t, batch.Commit())
+			testkit.RequireNoError(t, batch.Commit())
 		}
 	}
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 }
 
 func getKey(t reporter, store *Store, key []byte, at hlc.Timestamp) (rows rowList) {
-	requireNoError(t, store.Get([][]byte{key}, at, &rows))
+	testkit.RequireNoError(t, store.Get([][]byte{key}, at, &rows))
 	return rows
 }
 
@@ -226,7 +227,7 @@ func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
 	for count := hlc.Timestamp(1); count <= versionCount; count++ {
 		batch.Put(key, nil, count*interval)
 	}
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	requireEqual(t, countEngineReads(store, func() {
 		for count := hlc.Timestamp(1); count <= versionCount; count += 7 {
 			requireRows(t, getKey(t, store, key, count*interval+count%2), rowList{{string(key), "", count * interval}})
@@ -242,7 +243,7 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 	for index := range 990 {
 		batch.Delete(formatKey(index), 2)
 	}
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	requireEqual(t, countEngineReads(store, func() {
 		requireEqual(t, len(scanAll(t, store, 1)), 1000)
 		requireRows(t, getKey(t, store, append(formatKey(5), 'x'), 1), nil)
@@ -257,7 +258,7 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 	var tasks []func()
 	store, err := NewCachedStore(memengine.New(), 1<<20, func(task func()) { tasks = append(tasks, task) })
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	putKeys(t, store, 2*maxRunKeyCount, 16, 1)
 	getKey(t, store, formatKey(0), 1)
 	getKey(t, store, formatKey(maxRunKeyCount), 1)
@@ -284,14 +285,14 @@ func newKeyQueue(t reporter, store *Store, deletedCount int) *keyQueue {
 		queue.batch.Put(formatKey(index), nil, 1)
 		queue.batch.Delete(formatKey(index), 2)
 	}
-	requireNoError(t, queue.batch.Commit())
+	testkit.RequireNoError(t, queue.batch.Commit())
 	return queue
 }
 
 func (q *keyQueue) advanceQueue(t reporter) {
 	key, now := formatKey(q.nextIndex), hlc.Timestamp(2*q.nextIndex)
 	q.batch.Put(key, nil, now)
-	requireNoError(t, q.batch.Commit())
+	testkit.RequireNoError(t, q.batch.Commit())
 	requireRows(t, scanAll(t, q.store, now), rowList{{string(key), "", now}})
 	q.batch.Delete(key, now+1)
 	q.nextIndex++
@@ -313,7 +314,7 @@ func TestWrittenKeysAreCachedUntilTheCacheFills(t *testing.T) {
 	batch := store.NewBatch()
 	isCachedAfterWrite := func(index int) bool {
 		batch.PutNewest(formatKey(index), []byte("value"), 1)
-		requireNoError(t, batch.Commit())
+		testkit.RequireNoError(t, batch.Commit())
 		return countEngineReads(store, func() {
 			requireRows(t, getKey(t, store, formatKey(index), 1), rowList{{string(formatKey(index)), "value", 1}})
 		}) == 0
@@ -362,21 +363,21 @@ func TestImportDuringAFillDiscardsIt(t *testing.T) {
 			storage := &hookedEngine{Engine: memengine.New(), afterCommit: func() {}}
 			store := newCachedStore(t, storage, 1<<20)
 			_, err := store.GetVersionTimestamp([]byte("b"), 1)
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			storage.afterView = func() {
 				batch := store.NewBatch()
 				chunk := slices.Concat(encodePut('b'), encodePut('c'))
-				requireNoError(t, batch.Import(meta.Span{}, chunk))
+				testkit.RequireNoError(t, batch.Import(meta.Span{}, chunk))
 				if clearsCache {
 					batch.cacheChanges = cacheChanges{isUnknown: true}
 				}
-				requireNoError(t, batch.Commit())
+				testkit.RequireNoError(t, batch.Commit())
 			}
 			if isScan {
 				scanAll(t, store, 1) // concurrent with the commit, so either state is right
 			} else {
 				_, err = store.GetVersionTimestamp([]byte("c"), 1)
-				requireNoError(t, err)
+				testkit.RequireNoError(t, err)
 			}
 			requireRows(t, scanAll(t, store, 1), scanAll(t, NewStore(storage), 1))
 		}
@@ -388,13 +389,13 @@ func TestCollectedTombstoneLeavesNothingInTheCache(t *testing.T) {
 	store := newCachedStore(t, storage, 1<<20)
 	batch := store.NewBatch()
 	batch.Delete(key, 2)
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	garbage, err := store.FindGarbage(meta.Span{}, 2, 10)
 	batch.Put(key, nil, 1)
-	requireNoError(t, cmp.Or(err, batch.Commit()))
+	testkit.RequireNoError(t, cmp.Or(err, batch.Commit()))
 	requireRows(t, scanAll(t, store, 2), nil)
 	requireRows(t, getKey(t, store, key, 1), rowList{{"a", "", 1}})
 	batch.Collect(garbage)
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	requireRows(t, scanAll(t, store, 2), scanAll(t, NewStore(storage), 2))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 type versionID struct {
@@ -137,16 +138,16 @@ func (m *storeMachine) ReplayOlderWrite(t *rapid.T) {
 }
 
 func (m *storeMachine) Commit(t *rapid.T) {
-	requireNoError(t, m.batch.Commit())
+	testkit.RequireNoError(t, m.batch.Commit())
 	m.committed = maps.Clone(m.pending)
 }
 
-func (m *storeMachine) Flush(t *rapid.T) { requireNoError(t, m.store.storage.Flush()) }
+func (m *storeMachine) Flush(t *rapid.T) { testkit.RequireNoError(t, m.store.storage.Flush()) }
 
 func (m *storeMachine) ClearSpan(t *rapid.T) { m.clearSpan(t, drawSpan(t)) }
 
 func (m *storeMachine) clearSpan(t *rapid.T, span meta.Span) {
-	requireNoError(t, m.batch.ClearSpan(span))
+	testkit.RequireNoError(t, m.batch.ClearSpan(span))
 	maps.DeleteFunc(m.pending, func(id versionID, _ version) bool { return span.ContainsKey([]byte(id.key)) })
 }
 
@@ -155,7 +156,7 @@ func (m *storeMachine) TransferSnapshot(t *rapid.T) {
 	if m.snapshot == nil {
 		span := drawSpan(t)
 		exporter, err := m.store.NewExporter(span)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		m.snapshot = &snapshot{span, exporter, m.committed}
 		return
 	}
@@ -165,14 +166,14 @@ func (m *storeMachine) TransferSnapshot(t *rapid.T) {
 	}
 	for isDone := false; !isDone; {
 		chunk, isLast, err := s.exporter.ReadChunk(rapid.IntRange(0, 2000).Draw(t, "maxBytes"))
-		requireNoError(t, cmp.Or(err, m.batch.Import(s.span, chunk)))
+		testkit.RequireNoError(t, cmp.Or(err, m.batch.Import(s.span, chunk)))
 		isDone = isLast
 	}
 	for _, id := range s.versions.getSortedIDs(s.span) {
 		m.pending[id] = s.versions[id]
 	}
 	m.snapshot = nil
-	requireNoError(t, s.exporter.Close())
+	testkit.RequireNoError(t, s.exporter.Close())
 }
 
 // CollectGarbage searches for garbage, or collects what was found earlier.
@@ -190,7 +191,7 @@ func (m *storeMachine) CollectGarbage(t *rapid.T) {
 	m.threshold = min(m.now, m.threshold+hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "advance")))
 	var err error
 	m.garbage, err = m.store.FindGarbage(span, m.threshold, maxCount)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	expected, remaining := m.committed.getGarbage(span, m.threshold), maps.Clone(m.committed)
 	var sizeBytes int64
 	for _, v := range m.garbage.versions {
@@ -211,11 +212,11 @@ func (m *storeMachine) Get(t *rapid.T) {
 	for _, key := range keys {
 		expected = append(expected, m.committed.readKey(key, at)...)
 	}
-	requireNoError(t, m.store.Get(keys, at, &actual))
+	testkit.RequireNoError(t, m.store.Get(keys, at, &actual))
 	requireRows(t, actual, expected)
 
 	timestamp, err := m.store.GetVersionTimestamp(keys[0], at)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, timestamp, append(m.committed.readKey(keys[0], at), row{})[0].timestamp)
 }
 
@@ -229,7 +230,7 @@ func (m *storeMachine) Scan(t *rapid.T) {
 	}
 	var actual rowList
 	resumeKey, err := m.store.Scan(span, at, rowLimit, byteLimit, &actual)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireRows(t, actual, expected[:count])
 	requireEqual(t, resumeKey != nil, count < len(expected))
 	if resumeKey != nil {
@@ -249,7 +250,7 @@ func (m *storeMachine) MeasureSpan(t *rapid.T) {
 		totalBytes += GetVersionSize([]byte(id.key), m.committed[id].value)
 	}
 	sizeBytes, middleKey, err := m.store.MeasureSpan(span)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, sizeBytes, totalBytes)
 	requireEqual(t, middleKey != nil, len(leftBytes) > 0)
 	getLargerHalf := func(key string) int64 { return max(leftBytes[key], totalBytes-leftBytes[key]) }
@@ -275,7 +276,7 @@ func runStoreMachine(t *rapid.T, store *Store) {
 	machine := newStoreMachine(store)
 	defer func() {
 		if machine.snapshot != nil {
-			requireNoError(t, machine.snapshot.exporter.Close())
+			testkit.RequireNoError(t, machine.snapshot.exporter.Close())
 		}
 	}()
 	for range 2 {

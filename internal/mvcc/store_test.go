@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // reporter is what testing.TB and rapid.T have in common.
@@ -37,13 +38,6 @@ type rowList []row
 
 func (l *rowList) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
 	*l = append(*l, row{string(key), string(value), timestamp})
-}
-
-func requireNoError(t reporter, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 func requireEqual[T comparable](t reporter, actual, expected T) {
@@ -69,8 +63,8 @@ func openPebbleIn(t reporter, fs vfs.FS, directory string, memoryBytes int64) en
 		FS: fs, Directory: directory, MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler),
 		OnFatalError: func(err error) { t.Errorf("fatal engine error: %v", err) },
 	})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, storage.Close()) })
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { testkit.RequireNoError(t, storage.Close()) })
 	return storage
 }
 
@@ -79,7 +73,7 @@ func formatKey(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", ind
 func scanAll(t reporter, store *Store, at hlc.Timestamp) (rows rowList) {
 	t.Helper()
 	_, err := store.Scan(meta.Span{}, at, 1<<30, 0, &rows)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return rows
 }
 
@@ -139,10 +133,10 @@ func TestReadsSeekPastManyVersions(t *testing.T) {
 		batch.Put([]byte("a"), nil, timestamp)
 	}
 	batch.Put([]byte("b"), nil, 1)
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	requireRows(t, scanAll(t, store, 50_000), rowList{{"a", "", 50_000}, {"b", "", 1}})
 	garbage, err := store.FindGarbage(meta.Span{}, 1, 10)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, garbage.IsEmpty(), true)
 	if storage.moveCount > 5*maxStepCount {
 		t.Fatalf("the iterators moved %d times", storage.moveCount)
@@ -157,12 +151,12 @@ func TestClearSpanUsesARangeTombstoneOnlyForLargeSpans(t *testing.T) {
 	for index := range keyCount + 1 {
 		batch.Put(formatKey(index), nil, 1)
 	}
-	requireNoError(t, batch.Commit())
-	requireNoError(t, batch.ClearSpan(meta.Span{End: formatKey(160)}))
+	testkit.RequireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.ClearSpan(meta.Span{End: formatKey(160)}))
 	requireEqual(t, storage.rangeDeleteCount, 0)
-	requireNoError(t, batch.ClearSpan(meta.Span{Start: formatKey(160), End: formatKey(keyCount)}))
+	testkit.RequireNoError(t, batch.ClearSpan(meta.Span{Start: formatKey(160), End: formatKey(keyCount)}))
 	requireEqual(t, storage.rangeDeleteCount, 1)
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	requireRows(t, scanAll(t, store, 1), rowList{{string(formatKey(keyCount)), "", 1}})
 }
 
@@ -172,24 +166,24 @@ func TestGarbageFoundBeforeASnapshotIsNotCollected(t *testing.T) {
 		batch := store.NewBatch()
 		batch.Put(key, nil, 1)
 		batch.Delete(key, 2)
-		requireNoError(t, batch.Commit())
+		testkit.RequireNoError(t, batch.Commit())
 		exporter, err := store.NewExporter(span)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		chunk, _, err := exporter.ReadChunk(1000)
-		requireNoError(t, cmp.Or(err, exporter.Close()))
+		testkit.RequireNoError(t, cmp.Or(err, exporter.Close()))
 
 		put, err := store.FindGarbage(span, 2, 1)
 		requireEqual(t, batch.Collect(put), true)
-		requireNoError(t, cmp.Or(err, batch.Commit()))
+		testkit.RequireNoError(t, cmp.Or(err, batch.Commit()))
 		tombstone, err := store.FindGarbage(span, 2, 1)
-		requireNoError(t, cmp.Or(err, batch.ClearSpan(span), batch.Import(span, chunk)))
+		testkit.RequireNoError(t, cmp.Or(err, batch.ClearSpan(span), batch.Import(span, chunk)))
 		requireEqual(t, batch.Collect(tombstone), false)
 		for index := range unrelatedCount {
-			requireNoError(t, batch.ClearSpan(meta.Span{Start: formatKey(index), End: formatKey(index + 1)}))
+			testkit.RequireNoError(t, batch.ClearSpan(meta.Span{Start: formatKey(index), End: formatKey(index + 1)}))
 		}
-		requireNoError(t, batch.Commit())
+		testkit.RequireNoError(t, batch.Commit())
 		requireEqual(t, batch.Collect(tombstone), false)
-		requireNoError(t, batch.Commit())
+		testkit.RequireNoError(t, batch.Commit())
 		requireRows(t, scanAll(t, store, 2), nil)
 	}
 }
@@ -205,16 +199,16 @@ func TestGarbageSearchInStepsFindsWhatOneStepFinds(t *testing.T) {
 				batch.Put(key, nil, 1+timestamp)
 			}
 		}
-		requireNoError(t, batch.Commit())
+		testkit.RequireNoError(t, batch.Commit())
 		threshold := hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "threshold"))
 		expected, err := store.FindGarbage(meta.Span{}, threshold, 100)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		var found []write
 		garbage, err := store.FindGarbage(meta.Span{}, threshold, rapid.IntRange(1, 5).Draw(t, "maxCount"))
 		for ; ; garbage, err = store.FindMoreGarbage(garbage) {
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			requireEqual(t, batch.Collect(garbage), true)
-			requireNoError(t, batch.Commit())
+			testkit.RequireNoError(t, batch.Commit())
 			if found = append(found, garbage.versions...); !garbage.IsPartial {
 				break
 			}
@@ -228,12 +222,12 @@ func TestGarbageSearchDoesNotContinueAcrossASnapshot(t *testing.T) {
 	batch := store.NewBatch()
 	batch.Put(key, nil, 1)
 	batch.Delete(key, 2)
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	put, err := store.FindGarbage(meta.Span{}, 2, 1)
 	requireEqual(t, batch.Collect(put), true)
-	requireNoError(t, cmp.Or(err, batch.Import(meta.Span{}, encodePut('a')), batch.Commit()))
+	testkit.RequireNoError(t, cmp.Or(err, batch.Import(meta.Span{}, encodePut('a')), batch.Commit()))
 	tombstone, err := store.FindMoreGarbage(put)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, batch.Collect(tombstone), false)
 }
 
@@ -245,9 +239,9 @@ func TestLocalKeysAreSeparateFromVersions(t *testing.T) {
 	}
 	batch.DeleteLocal([]byte("b1"))
 	batch.Put([]byte("b2"), nil, 1)
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	var rows rowList
-	requireNoError(t, store.ScanLocal([]byte("b"), func(key, value []byte) error { rows.WriteRow(key, value, 0); return nil }))
+	testkit.RequireNoError(t, store.ScanLocal([]byte("b"), func(key, value []byte) error { rows.WriteRow(key, value, 0); return nil }))
 	requireRows(t, rows, rowList{{"b", "value", 0}, {"b\xff", "value", 0}})
 	requireRows(t, scanAll(t, store, 1), rowList{{"b2", "", 1}})
 	expected := errors.New("stop")
@@ -258,7 +252,7 @@ func TestCorruptVersionIsNeverServed(t *testing.T) {
 	storage := memengine.New()
 	batch := storage.NewBatch()
 	batch.Set(appendVersionKey(nil, []byte("a"), 1), []byte("no tag"))
-	requireNoError(t, batch.Commit())
+	testkit.RequireNoError(t, batch.Commit())
 	cached := newCachedStore(t, storage, 1<<20)
 	for _, store := range []*Store{NewStore(storage), cached, cached} {
 		var rows rowList
@@ -310,10 +304,10 @@ func FuzzImport(f *testing.F) {
 		store, span := NewStore(memengine.New()), meta.Span{Start: []byte("a"), End: []byte("m")}
 		batch := store.NewBatch()
 		importError := batch.Import(span, chunk)
-		requireNoError(t, batch.Commit())
+		testkit.RequireNoError(t, batch.Commit())
 		totalBytes, _, totalError := store.MeasureSpan(meta.Span{})
 		spanBytes, _, spanError := store.MeasureSpan(span)
-		requireNoError(t, cmp.Or(totalError, spanError))
+		testkit.RequireNoError(t, cmp.Or(totalError, spanError))
 		requireEqual(t, spanBytes, totalBytes)
 		requireEqual(t, totalBytes > 0, importError == nil && len(chunk) > 0)
 	})

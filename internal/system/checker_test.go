@@ -84,13 +84,6 @@ func isNotLeader(err error) bool {
 	return isMatch
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireErrorIs(t testing.TB, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {

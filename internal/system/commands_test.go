@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
 	"github.com/tidemark-db/tidemark/internal/raftlog/memlog"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func (c *testCluster) runCommand(call func(*Member, func(error))) error {
@@ -70,7 +71,7 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 	}
 	c.waitUntilHealthy()
 	first, err := c.callJoin(late.identity)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, "the node ID", first.NodeID, late.id)
 	requireEqual(t, "the cluster ID", first.ClusterID, "test")
 	requireEqual(t, "the initial range count", len(first.Ranges), 30)
@@ -81,7 +82,7 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 	c.runFor(time.Second)
 	c.getLeaderNode().killProcess()
 	second, err := c.callJoin(late.identity)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if second.NodeID != late.id || !reflect.DeepEqual(encodeRanges(second.Ranges), encodeRanges(first.Ranges)) {
 		t.Fatalf("the repeated join returned node %d and other ranges", second.NodeID)
 	}
@@ -155,12 +156,12 @@ func TestLeasePreferenceMovesLeases(t *testing.T) {
 	}
 	requireCode(t, setPreference("nowhere"), meta.CodeInvalidArgument)
 	c.runFor(10 * time.Second)
-	requireNoError(t, setPreference("eu-west"))
+	testkit.RequireNoError(t, setPreference("eu-west"))
 	c.lossFraction = 0.2 // Orders are repeated.
 	c.waitUntil("all leases are in the region", time.Minute, func() bool {
 		return !slices.ContainsFunc(c.ranges, func(info meta.RangeInfo) bool { return c.getNode(info.Leaseholder).identity.Region != "eu-west" })
 	})
-	requireNoError(t, setPreference(""))
+	testkit.RequireNoError(t, setPreference(""))
 	requireEqual(t, "the preference count", len(c.getSummary().LeasePreferences), 0)
 }
 
@@ -172,13 +173,13 @@ func TestHistoryHoldIsRenewedReleasedAndExpires(t *testing.T) {
 		return c.runCommand(func(m *Member, done func(error)) { m.SetHistoryHold(HoldID{id}, timestamp, ttl, done) })
 	}
 	requireCode(t, setHold(1, 100, 2*maxHoldTTL), meta.CodeInvalidArgument)
-	requireNoError(t, setHold(1, 100, time.Minute))
+	testkit.RequireNoError(t, setHold(1, 100, time.Minute))
 	for range 5 {
-		requireNoError(t, setHold(2, 200, 5*time.Second))
+		testkit.RequireNoError(t, setHold(2, 200, 5*time.Second))
 		c.runFor(3 * time.Second)
 	}
 	requireEqual(t, "the lowest of two holds", agent.GetHistoryHold(), 100)
-	requireNoError(t, setHold(1, 0, 0))
+	testkit.RequireNoError(t, setHold(1, 0, 0))
 	requireEqual(t, "the renewed hold", agent.GetHistoryHold(), 200)
 	c.getLeaderNode().killProcess()
 	c.runFor(4 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func newFuzzState(t testing.TB) *state {
 		FirstMember: 1,
 		SplitKeys:   [][]byte{[]byte("m")},
 	})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return copyState(t, initial)
 }
 
@@ -30,7 +31,7 @@ func copyState(t testing.TB, s *state) *state {
 	var decoder snapshotDecoder
 	for encoder := newSnapshotEncoder(s); !decoder.isComplete; {
 		chunk, _ := encoder.encodeChunk(1)
-		requireNoError(t, decoder.decodeChunk(chunk))
+		testkit.RequireNoError(t, decoder.decodeChunk(chunk))
 	}
 	return decoder.state
 }
@@ -41,7 +42,7 @@ func fuzzCodec[T any](f *testing.F, encode func(T) []byte, decode func([]byte) (
 	requireRoundTrip := func(t testing.TB, value T) {
 		t.Helper()
 		decoded, err := decode(encode(value))
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if !bytes.Equal(encode(decoded), encode(value)) {
 			t.Fatalf("%+v was decoded as %+v", value, decoded)
 		}

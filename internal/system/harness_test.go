@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftlog/memlog"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const testWallOrigin = hlc.Timestamp(1_800_000_000 * time.Second)
@@ -113,7 +114,7 @@ func newTestCluster(t testing.TB, seed uint64, nodeCount, rangeCount int, config
 	}
 	first := c.nodes[0]
 	Initialize(first.disk.systemLog, request, func(result JoinResult, err error) {
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		for _, node := range c.nodes {
 			node.disk.view = result.View
 		}
@@ -151,7 +152,7 @@ func (c *testCluster) joinNode(region meta.Region, address string) *testNode {
 	c.t.Helper()
 	identity := c.newIdentity(region, address)
 	result, err := callLeader(c, func(m *Member, done func(JoinResult, error)) { m.Join(identity, done) })
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	node := c.addNode(identity)
 	requireEqual(c.t, "the joined node's ID", result.NodeID, node.id)
 	node.disk.view = result.View
@@ -342,7 +343,7 @@ func (n *testNode) startProcess() {
 	p.member, err = OpenMember(config, MemberDependencies{
 		Time: n, Log: n.disk.systemLog, Network: n, Executor: p.systemLoop, Logger: logger, GetView: p.agent.GetView,
 	})
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	p.systemLoop.run = p.member.Process
 	n.disk.systemLog.OnSync = func() { p.runAfterSync(func() { n.disk.systemLog.CompleteSync() }) }
 	n.process, n.exitError = p, nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func useShortDeadTimeout(config *Config) { config.DeadNodeTimeout = 10 * time.Second }
@@ -19,7 +20,7 @@ func (c *testCluster) setMembership(node *testNode, membership meta.Membership) 
 func (c *testCluster) getSummary() Summary {
 	c.t.Helper()
 	summary, err := callLeader(c, (*Member).GetSummary)
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	return summary
 }
 
@@ -70,7 +71,7 @@ func TestClusterRestartsFromDisk(t *testing.T) {
 			}
 			c.waitUntilHealthy()
 			for _, node := range c.nodes {
-				requireNoError(t, node.exitError)
+				testkit.RequireNoError(t, node.exitError)
 				if node.process != nil {
 					requireEqual(t, "the epoch", node.process.agent.GetLiveness().Epoch, 2)
 				}
@@ -121,7 +122,7 @@ func TestNodeFindsTheGroupAfterAllItsMembersHaveChanged(t *testing.T) {
 	sleeper.killProcess()
 	for _, node := range c.listVoters() {
 		_, err := c.setMembership(node, meta.MembershipDecommissioning)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		c.waitUntilRemoved(node)
 	}
 	c.runFor(2 * time.Second)
@@ -134,12 +135,12 @@ func TestDecommissionOfTheLeader(t *testing.T) {
 	c.enableRanges()
 	leaving := c.getLeaderNode()
 	progress, err := c.setMembership(leaving, meta.MembershipDecommissioning)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, "the replica count at the start", progress.Counts.ReplicaCount, 30)
 	c.requireContinuousLiveness(15*time.Second, leaving)
 	requireErrorIs(t, leaving.exitError, ErrDecommissioned)
 	progress, err = c.setMembership(leaving, meta.MembershipDecommissioning)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if progress.Record.Membership != meta.MembershipRemoved || progress.Record.IsSystemMember || progress.Counts.ReplicaCount != 0 {
 		t.Fatalf("the node is %+v, expected it removed and empty", progress)
 	}
@@ -151,13 +152,13 @@ func TestDecommissionOfTheLeader(t *testing.T) {
 func TestDecommissionIsRefusedIfTooFewNodesRemain(t *testing.T) {
 	c := startTestCluster(t, 4, 10, nil)
 	_, err := c.setMembership(c.nodes[3], meta.MembershipDecommissioning)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	_, err = c.setMembership(c.nodes[0], meta.MembershipDecommissioning)
 	requireCode(t, err, meta.CodeConditionFailed)
 	_, err = c.setMembership(&testNode{id: 99}, meta.MembershipDraining)
 	requireCode(t, err, meta.CodeInvalidArgument)
 	cancelled, err := c.setMembership(c.nodes[3], meta.MembershipActive)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	requireEqual(t, "the membership", cancelled.Record.Membership, meta.MembershipActive)
 }
 
@@ -216,7 +217,7 @@ func TestLiveNodeIsRemovedOnlyOnceItsStoreIsEmpty(t *testing.T) {
 	leaving := c.listNonMembers()[0]
 	leaving.process.store.load.ReplicaCount = 1
 	_, err := c.setMembership(leaving, meta.MembershipDecommissioning)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	c.runFor(20 * time.Second)
 	progress := c.getSummary().Nodes[leaving.id-1]
 	requireEqual(t, "the replica count in the directory", progress.Counts.ReplicaCount, 0)
@@ -232,7 +233,7 @@ func TestDiskCheckPassesAlthoughTheRecoveredVotersHaveLeft(t *testing.T) {
 	absent.killProcess()
 	for _, node := range c.nodes[3:] {
 		_, err := c.setMembership(node, meta.MembershipDecommissioning)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 	}
 	c.waitUntil("the group has three voters", time.Minute, func() bool { return len(c.listVoters()) == 3 })
 	c.runFor(time.Second)

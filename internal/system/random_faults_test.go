@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 var seedCount = flag.Uint64("seeds", 30, "the number of seeds of TestRandomFaults")
@@ -69,7 +70,7 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 	c.runFor(10 * time.Second)
 	c.waitUntilHealthy()
 	for _, node := range c.nodes {
-		requireNoError(t, node.exitError)
+		testkit.RequireNoError(t, node.exitError)
 	}
 	if voterCount := len(c.listVoters()); voterCount != 3 && voterCount != 5 {
 		t.Fatalf("the group has %d voters, expected 3 or 5", voterCount)

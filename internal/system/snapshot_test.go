@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func useSmallCheckpoints(config *Config) {
@@ -15,7 +16,7 @@ func useSmallCheckpoints(config *Config) {
 
 func (n *testNode) listRecords() (records [][]byte) {
 	log := n.disk.systemLog
-	requireNoError(n.cluster.t, log.Replay(log.GetOldestSegment(), func(record []byte) error {
+	testkit.RequireNoError(n.cluster.t, log.Replay(log.GetOldestSegment(), func(record []byte) error {
 		records = append(records, bytes.Clone(record))
 		return nil
 	}))

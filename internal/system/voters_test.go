@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // runThroughChanges stops within a millisecond of the leader's changeCount-th membership change from now.
@@ -52,7 +53,7 @@ func (c *testCluster) startSwap() *testNode {
 	c.waitUntil("node 1 has handed over", time.Minute, func() bool { return c.getLeaderNode() != first })
 	first.process.member.isDraining = false
 	_, err := c.setMembership(first, meta.MembershipDecommissioning)
-	requireNoError(c.t, err)
+	testkit.RequireNoError(c.t, err)
 	return c.getLeaderNode()
 }
 

@@ -14,16 +14,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
-const testDirectory = "/engine"
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+const (
+	testDirectory = "/engine"
+	testTimeout   = 30 * time.Second
+)
 
 // openEngine returns an engine, which the caller closes, and the channel that receives its fatal error.
 func openEngine(t *testing.T, fs vfs.FS) (*Engine, <-chan error) {
@@ -33,7 +31,7 @@ func openEngine(t *testing.T, fs vfs.FS) (*Engine, <-chan error) {
 		FS: fs, Directory: testDirectory, MemoryBytes: MinMemoryBytes, Logger: slog.New(slog.DiscardHandler),
 		OnFatalError: func(err error) { fatalErrors <- err },
 	})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return e, fatalErrors
 }
 
@@ -77,7 +75,7 @@ func checkKeyCount(t *testing.T, fs vfs.FS, minCount int) {
 	t.Helper()
 	e, _ := openEngine(t, fs)
 	count, err := countKeys(t, e)
-	requireNoError(t, cmp.Or(err, e.Close()))
+	testkit.RequireNoError(t, cmp.Or(err, e.Close()))
 	if count < minCount {
 		t.Fatalf("%d keys remain, expected at least %d", count, minCount)
 	}
@@ -93,23 +91,36 @@ func interceptTableWrites(fs vfs.FS, intercept func() error) vfs.FS {
 	}))
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
 func TestCrashKeepsAPrefixWithAllFlushedCommits(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	e, _ := openEngine(t, fs)
 	for start := 0; start < 8000; start += 2000 {
-		requireNoError(t, cmp.Or(writeKeys(e, start, start+500), e.Flush(), writeKeys(e, start+500, start+2000)))
+		testkit.RequireNoError(t, cmp.Or(writeKeys(e, start, start+500), e.Flush(), writeKeys(e, start+500, start+2000)))
 		checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), start+500)
 	}
-	requireNoError(t, e.Close())
+	testkit.RequireNoError(t, e.Close())
+}
+
+// Pebble queues a batch of over half a memtable by itself, which must not reorder it with the commits around it.
+func TestCrashKeepsAPrefixAcrossLargeBatches(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	e, _ := openEngine(t, fs)
+	largeKeyCount := int(e.config.getMemTableBytes()) / len(makeValue(0))
+	const smallKeyCount = 10
+	batch, keyCount := e.NewBatch(), 0
+	for range 8 {
+		testkit.RequireNoError(t, writeKeys(e, keyCount, keyCount+smallKeyCount))
+		keyCount += smallKeyCount
+		for range largeKeyCount {
+			batch.Set([]byte(formatKey(keyCount)), makeValue(keyCount))
+			keyCount++
+		}
+		testkit.RequireNoError(t, batch.Commit())
+		checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), 0)
+	}
+	testkit.RequireNoError(t, e.Flush())
+	checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), keyCount)
+	testkit.RequireNoError(t, e.Close())
 }
 
 func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
@@ -121,27 +132,27 @@ func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
 		}
 		return nil
 	}))
-	requireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), writeKeys(e, 100, 120)))
+	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), writeKeys(e, 100, 120)))
 	isFull.Store(true)
 	for _, err := range []error{e.Flush(), <-fatalErrors, writeKeys(e, 120, 121)} {
 		if !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("got %v, expected ENOSPC", err)
 		}
 	}
-	requireNoError(t, e.Close())
+	testkit.RequireNoError(t, e.Close())
 	checkKeyCount(t, fs, 100)
 }
 
 func TestCorruptTableIsFatalAndNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
 	e, _ := openEngine(t, fs)
-	requireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), e.Close()))
+	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), e.Close()))
 	names, err := fs.List(testDirectory)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, ".sst") {
 			data, err := fs.UnsafeGetFileDataBuffer(fs.PathJoin(testDirectory, name))
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			data[len(data)/2] ^= 1
 		}
 	}
@@ -149,18 +160,18 @@ func TestCorruptTableIsFatalAndNeverServed(t *testing.T) {
 	if _, err := countKeys(t, e); err == nil || !strings.Contains(err.Error(), ".sst is corrupt") || !errors.Is(err, <-fatalErrors) {
 		t.Fatalf("reading returned %v, expected the corruption of a table", err)
 	}
-	requireNoError(t, e.Close())
+	testkit.RequireNoError(t, e.Close())
 }
 
 func TestOverloadIsReportedBeforeCommitsBlock(t *testing.T) {
 	released := make(chan struct{})
 	e, _ := openEngine(t, interceptTableWrites(vfs.NewMem(), func() error { <-released; return nil }))
 	keyCount := int(e.config.getMemTableBytes()) * overloadMemTableCount / 1100
-	requireNoError(t, writeKeys(e, 0, keyCount))
-	waitUntil(t, "the engine is overloaded", e.IsOverloaded)
+	testkit.RequireNoError(t, writeKeys(e, 0, keyCount))
+	testkit.WaitUntil(t, testTimeout, "the engine is overloaded", e.IsOverloaded)
 	close(released)
-	waitUntil(t, "the overload ends", func() bool { return !e.IsOverloaded() })
-	requireNoError(t, e.Close())
+	testkit.WaitUntil(t, testTimeout, "the overload ends", func() bool { return !e.IsOverloaded() })
+	testkit.RequireNoError(t, e.Close())
 }
 
 func TestDirectoryInUseIsRefused(t *testing.T) {
@@ -168,5 +179,5 @@ func TestDirectoryInUseIsRefused(t *testing.T) {
 	if _, err := Open(e.config); err == nil || !strings.Contains(err.Error(), testDirectory) {
 		t.Fatalf("a second Open returned %v", err)
 	}
-	requireNoError(t, e.Close())
+	testkit.RequireNoError(t, e.Close())
 }
