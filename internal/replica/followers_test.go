@@ -86,3 +86,21 @@ func TestMajorityAppliedCountsOnlyVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitEntryDoesNotCommitAReplacement(t *testing.T) {
+	for isReplaced, expectedCommit := range map[bool]uint64{false: 2, true: 1} {
+		state := newTestState()
+		var group Group
+		group.Init(1, &state, new(int64))
+		if err := group.Append(raftpb.HardState{Term: 3}, []raftpb.Entry{{Index: 2, Term: 3}}); err != nil {
+			t.Fatal(err)
+		}
+		if isReplaced {
+			group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 2, Term: 4, Index: 1, LogTerm: 1, Entries: []raftpb.Entry{{Index: 2, Term: 4}}})
+		}
+		group.CommitEntry(EntryID{Index: 2, Term: 3}, 3)
+		if commit := group.TakeReady().Commit; commit != expectedCommit {
+			t.Errorf("entry replaced: %t; commit index %d, expected %d", isReplaced, commit, expectedCommit)
+		}
+	}
+}

@@ -85,7 +85,11 @@ func (g *Group) CommitEntry(id EntryID, informer meta.ReplicaID) bool {
 	if logTerm, err := g.Log.getTerm(id.Index); err != nil || logTerm != id.Term || id.Index <= g.state.AppliedIndex || isLeader {
 		return false
 	}
-	g.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(informer), Term: uint64(term), Commit: uint64(id.Index)})
+	// Unlike a heartbeat, an empty append makes Raft check the entry's term again, among entries that no Ready has shown yet.
+	g.Step(&raftpb.Message{
+		Type: raftpb.MsgApp, From: uint64(informer), Term: uint64(term),
+		Index: uint64(id.Index), LogTerm: uint64(id.Term), Commit: uint64(id.Index),
+	})
 	return true
 }
 
