@@ -25,7 +25,7 @@ No run found a wrong answer. Everything below is about availability.
 | 10 minutes, three nodes | 131 | 939, 138 | 1.18 M, 247,000 | 7.5 s, 7.9 s |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
-Five other runs failed a progress check; see [Where the suite was wrong](#where-the-suite-was-wrong).
+Six other runs failed a progress check: five [where the suite was wrong](#where-the-suite-was-wrong), and one on the replica swap below.
 
 | Scenario | Result |
 |---|---|
@@ -70,7 +70,7 @@ So each node is a fifth above its `--memory` at that setting, and the last 15 mi
 | Writes of 1 KiB | 30,000 to 31,000 | 149,000 to 155,000 | 19,000 to 21,000 | 268 to 285 ms | 951 MiB | 2 to 3 s |
 | 400 stuck clients per node | | | | | 463 MiB | 350 ms |
 
-Most refusals of scans come from the Go client's own limit. The write row is close to its bounds of 1 GiB and 3 s.
+Most refusals of scans come from the Go client's own limit. The write row is close to its bounds of 1 GiB and 3 s, and a fourth run, on a later commit, **failed** with 1,106 MiB.
 
 ## What the suite found
 
@@ -83,6 +83,7 @@ Most refusals of scans come from the Go client's own limit. The write row is clo
 | `overload` | Scans: see below | | |
 | `overload` | The write limit assumed intervals of 200 ms, and was lifted after one without a refusal. The queue refilled every second | It uses the elapsed time, and holds for 2 s | 4,000 to 17,000 unknown outcomes to none |
 | `stuck-clients` | HTTP scans starved the store's thread: see below | `budget.Gate` | Lag 10 s to 0.35 s; 5,000 failed requests to none |
+| `random` | A region was cut off 1.3 s after a node had joined it, and a range stopped. The cause, inferred from the code: a leaseholder that was itself being replaced promoted its replacement first, which left two of four voters in one region | It passes the lease on first, and the next holder swaps in a joint configuration | The window remains if no other voter can take the lease |
 | Restarts | A killed node's port was taken by an outgoing connection, where the kernel's ephemeral ports start at 16384 | Local clusters stay below them | |
 
 **Scans under overload** took three steps. The first guess was that the node queued too much, since a memory budget admits seconds of work.
@@ -113,6 +114,7 @@ and Go then takes from the global queue, where goroutines woken by the network w
 
 ## Not fixed
 
+- Under five times its capacity for writes, a node with one thread can exceed `--memory` by 8%. The heap then holds Pebble's compaction buffers, apply batches and entries.
 - A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. The leaseholder cannot tell that case from a follower that nobody reaches.
 - After a leaseholder is cut off from its followers only, writes wait 8.4 s: detection and election, 2.5 s for its report, and a full TTL.
 - With one replica gone for good and a second restarting, a range or two can wait 5 s more, because both survivors give the former holder a head start.

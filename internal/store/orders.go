@@ -57,6 +57,19 @@ func (r *localReplica) executeOrder() {
 	if !r.canProposeControl() {
 		return
 	}
+	self := r.store.config.NodeID
+	isSurplus := len(order.Replicas) > 0 && !slices.Contains(order.Replicas, self)
+	isTarget := func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) }
+	// A holder cannot swap itself out. Promoting its replacement would put two of four voters
+	// in its region, whose loss would then stop the range, so a remaining voter does the swap.
+	isSwapPending := isSurplus && slices.ContainsFunc(order.Replicas, func(nodeID meta.NodeID) bool {
+		member, isMember := r.state.Descriptor.FindNode(nodeID)
+		return !isMember || member.IsLearner
+	})
+	if successor := r.chooseSuccessor(isTarget); isSwapPending && successor != nil {
+		r.passOrder(successor.Replica)
+		return
+	}
 	if len(order.Replicas) > 0 {
 		if next, isBlocked := r.planReplicaChange(order.Replicas); next != nil {
 			r.proposeDescriptor(next)
@@ -65,8 +78,6 @@ func (r *localReplica) executeOrder() {
 			return
 		}
 	}
-	self := r.store.config.NodeID
-	isSurplus := len(order.Replicas) > 0 && !slices.Contains(order.Replicas, self)
 	if !isSurplus && (order.Leaseholder == 0 || order.Leaseholder == self) {
 		r.order = nil
 		r.publishToDirectory(r.state.GetInfo())
@@ -77,13 +88,18 @@ func (r *localReplica) executeOrder() {
 		return
 	}
 	if successor == nil && isSurplus {
-		successor = r.chooseSuccessor(func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) })
+		successor = r.chooseSuccessor(isTarget)
 	}
 	if successor != nil {
-		r.sendToReplica(successor.Replica, &envelope{kind: envelopeOrder, order: order})
-		r.order = nil
-		r.startTransfer(successor.Replica, nil)
+		r.passOrder(successor.Replica)
 	}
+}
+
+// passOrder gives the lease, and the rest of the order, to successor.
+func (r *localReplica) passOrder(successor meta.Replica) {
+	r.sendToReplica(successor, &envelope{kind: envelopeOrder, order: r.order.Order})
+	r.order = nil
+	r.startTransfer(successor, nil)
 }
 
 // leaveJointConfiguration demotes the outgoing voter. If that one has won an election meanwhile, it passes the lease on.

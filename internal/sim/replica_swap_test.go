@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/placement"
+	"github.com/tidemark-db/tidemark/internal/sim/oracle"
+)
+
+// Of four voters, the outgoing and the incoming one are usually in one region, whose loss would stop the range.
+func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
+	runScenario(t, newParameters(4), func(s *scenario) {
+		var targets []meta.NodeID
+		for _, m := range s.machines {
+			if m != s.holder {
+				targets = append(targets, m.disk.nodeID)
+			}
+		}
+		isMoved := false
+		for step := 0; step < 2000 && !isMoved; step++ {
+			// The planner prefers the initial placement, so the order must replace its orders.
+			s.getLeaseholder(0).process.orderMove(0, targets...)
+			s.runFor(5 * time.Millisecond)
+			descriptor := s.model.GetRange(0).Descriptor
+			oracle.Require(descriptor.IsJoint() || descriptor.CountVoters() == placement.ReplicationFactor, "the replicas are %v", descriptor.Replicas)
+			_, hasHolder := descriptor.FindNode(s.holder.disk.nodeID)
+			isMoved = !hasHolder
+		}
+		oracle.Require(isMoved, "%v keeps its replica", s.holder)
+	})
+}
