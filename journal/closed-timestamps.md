@@ -1,7 +1,7 @@
 # Closed timestamps
 
 **Problem.** A follower must know, for each of its 1,667 replicas, up to which timestamp it has every write. Asking per range is 2.5 million
-messages a second at the customer's size, 90% of them about ranges that never change.
+messages a second at the [design scale](README.md), 90% of them about ranges that never change.
 
 ## Timestamps at append
 
@@ -63,4 +63,4 @@ The second round trip landed in 0b48556, and was removed in 6b1f6df.
 | Second round trip | 137.0, 137.1, 137.2 ms | 14,923 to 14,946 | 10.2, 11.5, 11.7 |
 
 It has two costs. The leader must sync before it sends, where plain Raft can do both at once. And a follower that has committed early looks
-up to date even if its acknowledgement was lost, which left a range stuck in the simulation (bug 5 there).
+up to date even if its acknowledgement was lost, which left a range stuck in the simulation ([bug 5](simulation.md#bugs)).

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 **Problem.** The simulation and `bench` were written together with the product, so one misunderstanding could be in all three.
-[audit](../audit) was written from the design and the documentation, by someone who wrote none of the product and read neither of those checkers.
+[audit](../audit) was written from the requirements and the documentation, by a separately instructed model that wrote none of the product and read neither of those checkers.
 The product's source was read afterwards, to plant defects and to explain findings.
 
 ## The promises, and how each is checked
@@ -30,7 +30,7 @@ linearization is needed. A put with an unknown outcome becomes a version when a 
 | A cut-off region | Bounded reads succeed, no write does, and no strong read after 3 s |
 | Progress | Within a minute of healing, all nodes are ready and three replicas of each range serve 3 s reads; finally also without load, and every range takes a write |
 
-Checked by hand with curl and the command line, and found as documented except for the findings below: the limits on keys, values, key counts, replies and pages;
+The same model checked these with single curl requests and commands, and found them as documented except for the findings below: the limits on keys, values, key counts, replies and pages;
 malformed and conflicting parameters; damaged cursors; exit codes; truncated and edited exports; an export that ran for 75 s with a retention of 6 s while every
 key was overwritten; drain and decommission; roles and token revocation; a locked, foreign or corrupt data directory; the loss of the system group's majority, and of a range's.
 
@@ -89,7 +89,7 @@ In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered t
 | 7 | A put to a range without a majority is refused after 1.05 s, not 500 ms, and with `timeout=1s` it returns `outcome_unknown` | Documentation | Corrected |
 | 8 | With two wrong clocks, a node that was an hour fast judged its clock correct for 200 ms. No promise was broken | Product | Open |
 
-## Review of a changed test
+## Check of a changed test
 
 97b5638 made `server.TestFaults` repeat its last put, because a leaseholder learns of its followers' free space only with their next update.
 The reason is valid, but the loop accepted any error for 45 s, where before every error had failed the test. Since 6dfb728 it repeats only

@@ -3,7 +3,7 @@
 ## Epoch leases
 
 **Problem.** A lease with its own expiration must be renewed through its range's log. At 250,000 ranges and a renewal every 1.5 s, that is 167,000
-log entries a second, more than the customer writes, and no range would ever be idle. This was rejected on that arithmetic, and not built.
+log entries a second, more than the 120,000 writes of the [design scale](README.md), and no range would ever be idle. This was rejected on that arithmetic, and not built.
 
 A lease here names an epoch of its holder, and one heartbeat per node keeps all its leases. At 450 nodes the system group sends about 2,100 messages a second.
 The price is a dependence on that group, and three ways for a node to keep its epoch while being useless. Each has its own answer:

@@ -1,6 +1,6 @@
 # The Raft log
 
-Every write waits for a sync on two nodes, and at the customer's density a sync carries only a few records.
+Every write waits for a sync on two nodes, and at the [design density](README.md) a sync carries only a few records.
 So the cost that matters is that of one small sync. An idle node also syncs twice a second for its heartbeat,
 450 nodes share one disk in the `wide` profile, and the disk counter has to be durable each time.
 

@@ -4,7 +4,7 @@ With reads served from the cache, Pebble is mostly a cost of writes: at 40,000 a
 and flushes and compactions 24%.
 
 `go test ./internal/mvcc -run '^$' -bench EngineWrite -cpu 2 -benchtime 3000000x` overwrites 1 M keys (Zipf 0.99, 256 random bytes)
-in commits of 16, with 512 MiB for the engine. It reports the CPU of the whole process. The variants alternated on an 8-core
+in commits of 16, with 512 MiB for the engine. It reports the CPU of the whole process. The settings alternated on an 8-core
 virtual machine whose other load fell from round to round, so compare within a column.
 
 | CPU per write, µs | Round 1 | Round 2 | Round 3 |

@@ -22,7 +22,7 @@ leaseholder's clock, the same in all its attempts, and the leaseholder proposes 
 
 ## Snapshots in the log
 
-Ingesting a table file per snapshot is the usual way, and needs a flush whenever it overlaps the memtable. The customer's ranges are 50 KB, and
+Ingesting a table file per snapshot is the usual way, and needs a flush whenever it overlaps the memtable. At the [design scale](README.md) a range is 50 KB, and
 replacing a node moves 1,667 of them. So a snapshot is one record of the Raft log, durable with the next group commit, and then one batch. The cost is that it
 is assembled in memory, which is why a range that cannot split refuses puts above 512 MiB.
 

@@ -66,6 +66,7 @@ The third was a filter that ignored pre-votes while a leader was heard. It was r
 
 ## Not done
 
-- Members keep the directory as Go objects. At 83,000 ranges a member has 89 MiB resident and the leader 115 MiB, against 50 MiB for other nodes.
+- Members keep the directory as Go objects. At 83,000 ranges a member has 89 MiB resident and the leader 115 MiB, against 50 MiB for other nodes
+  (150 idle processes on a busy 32-core machine; 0.020, 0.056 and 0.011 cores).
 - The dead node timeout restarts with each leader.
 - There is no tool to rebuild the group after the permanent loss of a majority.

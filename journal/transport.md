@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the customer's density a node has about 16 peers, and when idle it sends and receives 80 small messages a second within
+At the [design density](README.md) a node has about 16 peers, and when idle it sends and receives 80 small messages a second within
 0.02 cores for the whole process: 250 µs per message for everything. Messages arrive alone, so nothing batches, and the cost is
 wake-ups and system calls, not bytes. gRPC is already in the binary; a second protocol has to pay for its upkeep.
 
@@ -18,7 +18,7 @@ All have one connection and one bounded queue per (peer, channel), and deliver i
 3. **Framed TCP with raw system calls** (a472bac): the same, but reads and writes skip the scheduler's system call hooks.
 
 `compare` runs one process per node on loopback. The table gives CPU time per message, sender plus receiver, event loop included:
-three alternating runs of 3 s, on a 32-core Firecracker virtual machine that was also compiling and testing (load average 7 to 13).
+three alternating runs of 3 s, on a 32-core virtual machine that was also compiling and testing (load average 7 to 13).
 Option 3 was measured as a prototype of the same two system calls.
 
 | Traffic per node | gRPC | TCP | TCP, raw calls |

@@ -1,4 +1,4 @@
-# Wake-ups at the customer's density
+# Wake-ups at the design density
 
 **Problem.** A node with 3,333 reads and 267 writes a second used 0.5 cores, twice its target, and little of that was work. In `perf`
 on one node, `finish_task_switch` was 23%, the runtime's monitor thread 18% and the log writer 15%; the store's own code was 10%.

@@ -1,0 +1,19 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, what failed, and the choice. Figures are those of the time;
+[docs](../docs) has the current ones. A design that lost is in the history, at the commits that its entry names.
+Language models wrote the code and these entries, so "I" and "we" mean a model.
+
+The *design scale* is 450 nodes in three regions, with 250,000 ranges and 40 M keys, under 1.5 M reads and 120,000 writes a second.
+The *design density* is one node's share of that: 1,667 replicas, 3,333 reads and 267 writes a second.
+A *target* is a goal that the [benchmark profiles](../docs/bench.md#profiles) print beside their results.
+
+| Area | Entries |
+|---|---|
+| Protocol | [Closed timestamps](closed-timestamps.md), [leases and failover](leases.md), [the store's structure](store.md) |
+| Cluster | [System group](system-group.md), [placement](placement.md), [forming a cluster and the memory limit](node-startup.md), [transport](transport.md) |
+| Storage | [Raft log](raft-log.md), [Pebble's cost per write](storage-engine.md), [read path](read-path.md) |
+| Clients | [Protocol](client-protocol.md), [routing](client-routing.md), [security](security.md), [import and export](import-export.md), [console](console.md) |
+| Speed | [Baseline](baseline.md), [wake-ups](wake-ups.md), [untuned inputs](wide-inputs.md) |
+| Correctness | [Simulation](simulation.md), [fault tests](fault-tests.md), [history checker](checker.md), [independent check](independent-check.md) |
+| Tools | [Load generator](load-generator.md), [local cluster](local-cluster.md) |
