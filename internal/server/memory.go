@@ -27,13 +27,19 @@ const minBacklogBytes = 8 << 20
 // minGoHeapBytes is the Go heap of the lowest budget.
 const minGoHeapBytes = 96 << 20
 
+// programBytes is the resident size of a node that holds nothing.
+const programBytes = 48 << 20
+
 func planMemory(totalBytes int64) memoryPlan {
 	// The Go heap's queues have fixed minimums, so a small budget gives the cache less than its half.
 	engineBytes, cacheBytes := totalBytes/8, min(totalBytes/2, totalBytes*7/8-minGoHeapBytes)
+	goHeapBytes := totalBytes - engineBytes - cacheBytes
+	// The cache also gives way to what no part counts: the program's text, thread stacks and allocator overhead.
+	cacheBytes = max(cacheBytes-programBytes-totalBytes/16, cacheBytes/4)
 	return memoryPlan{
 		engineBytes:      engineBytes,
 		cacheBytes:       cacheBytes,
-		goHeapBytes:      totalBytes - engineBytes - cacheBytes,
+		goHeapBytes:      goHeapBytes,
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
 		retainedLogBytes: totalBytes / 32,
 		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),
