@@ -1,6 +1,6 @@
 # The deterministic simulation
 
-**Problem.** The store, the system group and the planner were written in parallel, and the store had never run. Splits, snapshots,
+**Problem.** The store, the system group and the planner were written separately, and the store had never run. Splits, snapshots,
 replica changes and progress had been checked only on paper. A follower that is wrong once is a wrong report.
 
 ## Design
@@ -79,27 +79,27 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 
 ## Failures that changed the simulation
 
-Each was reviewed afterwards by someone who had not made the change. The limits that remain are in docs/guarantees.md.
+Each was checked afterwards by a separately instructed model that had not made the change. The limits that remain are in docs/guarantees.md.
 
 - *An old disk went undetected and lost a write* (1 of 20,000). One node had been partitioned since before the copy, and the only witness was
   down. The restored node and the lagging one were a majority. Waiting for every voter would prevent that, and would also stop a three-node
   cluster from restarting with one node down. The simulation restores a copy only after every node could see it overtaken.
-  **Review:** the test was right and the loss is real; this is a chosen limit. The replacement is weaker than it must be, since it also skips copies that only some nodes saw overtaken.
+  **Check:** the test was right and the loss is real; this is a chosen limit. The replacement is weaker than it must be, since it also skips copies that only some nodes saw overtaken.
 - *One fast clock left a range unwritable for 31 minutes* (1 of 40,000). It belonged to the sole voter of a system group that was still forming, which
   restarted and accepted its own heartbeat before it had heard any other clock. A sole voter that hears nobody cannot tell.
   Runs that demand recovery from one bad clock now wait for three voters.
-  **Review:** a real limit of availability, which only docs/testing.md stated. Other runs still step that clock, under all safety checks.
+  **Check:** a real limit of availability, which only docs/testing.md stated. Other runs still step that clock, under all safety checks.
 - *A replica was still behind after a minute* (3 of 100,000). Its snapshot was advancing, at 200 bytes per round trip. Long runs now use ten times larger chunks.
-  **Review:** the test was wrong: its own parameters made the timeout unreachable. No check or timeout changed, and long runs still send many chunks.
+  **Check:** the test was wrong: its own parameters made the timeout unreachable. No check or timeout changed, and long runs still send many chunks.
 - *A lost disk stopped a range, or the system group* (2 of 100,000). Each had just grown from two voters to three, and only the lost node knew.
   Disks were then lost only in a cluster that had had three voters for a second.
-  **Review:** right for a range in a two-node cluster, wrong for the system group, which never needed two voters. It also took lost disks, old disks and
+  **Check:** right for a range in a two-node cluster, wrong for the system group, which never needed two voters. It also took lost disks, old disks and
   decommissions out of 30% of the phases without a single bad clock. With fix 20 the wait is gone, and those phases spare only the first member's disk.
 - *The leaseholder is not a voter.* During a snapshot, a view briefly has the new descriptor and the old lease hint. The check was dropped for a unit test.
-  **Review:** the check was wrong, and its replacement weaker. It is back, on the newest descriptor and lease of all views.
+  **Check:** the check was wrong, and its replacement weaker. It is back, on the newest descriptor and lease of all views.
 - *The system group lost its quorum under a lasting fault.* The fault came while the group was still replacing a lost voter, which makes two failures.
-  Recovery now includes the system group's. **Review:** the test was wrong, and the replacement demands more. It now also demands that no change is unfinished.
-- *A decommission was refused*, and for a while the simulated operator accepted that. **Review:** already undone; it asks only for what must succeed, and insists.
+  Recovery now includes the system group's. **Check:** the test was wrong, and the replacement demands more. It now also demands that no change is unfinished.
+- *A decommission was refused*, and for a while the simulated operator accepted that. **Check:** already undone; it asks only for what must succeed, and insists.
 
 ## Mutations
 

@@ -39,8 +39,8 @@ type Group struct {
 func ListGroups() []Group {
 	return []Group{
 		{"Protocol rules", ruleMutations},
-		{"Hazards: wrong answers", wrongAnswerMutations},
-		{"Hazards: stalls", stallMutations},
+		{"Common defects: wrong answers", wrongAnswerMutations},
+		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},
 	}
 }
