@@ -32,3 +32,10 @@ all versions of the prefix, so appending a zero byte would be wrong here. Withou
 
 Garbage is found in the background and removed later. A snapshot installed in between can bring back a version below a tombstone that
 is on the list, and removing the tombstone would revive a deleted key. `Collect` therefore refuses a list if its span was cleared or imported since the search began.
+
+## Value blocks
+
+The overload scenario failed one run in three on memory: 1,074 to 1,114 MiB of a 1,024 MiB budget. The first guess, that nothing counted the program
+itself, led to a smaller cache and changed nothing. A heap profile at the peak showed 372 MB in Pebble's value block writer. It moves a key's older versions into
+separate blocks, and holds each in a pooled 32 KiB buffer until the table is finished. With value blocks off, two runs peaked at 785 and 829 MiB.
+Reads step over a few versions and then seek, so they did not rely on the separation.

@@ -95,6 +95,11 @@ func (e *Engine) newOptions() *pebble.Options {
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.requestLoadCheck() },
 		},
 	}
+	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is
+	// finished. Under overwrites, one flush then takes eight times its size from the Go heap.
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
 	return options
