@@ -52,6 +52,10 @@ func (r *localReplica) trySplit(key []byte, done func(*meta.Error)) bool {
 // handleSplit creates the right half. Both halves are saved atomically, and then become readable.
 func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *replica.Machine) {
 	s := r.store
+	if s.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID()) {
+		r.discardRightHalf(previous, rightMachine.State.Descriptor.Span)
+		return
+	}
 	right := s.addReplica(r.group.GetID(), rightMachine)
 	r.resaveState()
 	right.saveState()
@@ -68,6 +72,22 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	right.isSplitOff = true
 	right.requestReconcile()
 	r.publishToDirectory(r.state.GetInfo(), right.state.GetInfo())
+}
+
+// discardRightHalf applies a split whose right replica this node has already created from a snapshot and destroyed,
+// before a delayed snapshot from before the split created r. Creating that replica again would reset its log and its vote.
+func (r *localReplica) discardRightHalf(previous *meta.Descriptor, rightSpan meta.Span) {
+	s := r.store
+	r.restrictView(r.state.Descriptor, r.state.CollectionThreshold)
+	s.commitBatch()
+	s.recordFatalError(s.pipeline.batch.ClearSpan(rightSpan))
+	r.resaveState()
+	s.commitBatch()
+	r.publishView()
+
+	r.handleDescriptorChange(previous)
+	r.sampler = nil
+	r.publishToDirectory(r.state.GetInfo())
 }
 
 // applyLoggedSplit reports whether the log holds one of the splits, which informer has applied, unapplied, and if so commits it.

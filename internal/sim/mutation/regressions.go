@@ -14,6 +14,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/snapshot_receive.go", " || r.applyLoggedSplit(header.state.RecentSplits, header.from)", "")),
 	newMutation("A removal of the left half erases a split from the log", inPackage("sim", "TestRemovalDoesNotEraseALoggedSplit"),
 		newEdit("store/removal.go", "!r.applyLoggedSplit(recentSplits, sender.ID)", "true")),
+	newMutation("A split creates a destroyed replica again", inPackage("sim", "TestSplitDoesNotRecreateADestroyedReplica"),
+		newEdit("store/split.go", "s.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID())", "false")),
 	newMutation("A snapshot of the left half acknowledges a write to the right half", inPackage("sim", "TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf"),
 		newEdit("store/snapshot_send.go", "r.abandonSplitOffWrites()", "")),
 	newMutation("An old disk that runs cut off counts past its recorded counter", inPackage("sim", "TestOldDiskIsDetectedAfterRunningCutOff"),
