@@ -94,6 +94,25 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 	requireErrorIs(t, err, ErrStaleDisk)
 }
 
+func TestGroupFinishesFormingAfterANodeIsRemovedBeforeItsFirstHeartbeat(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 10, nil)
+	// The join precedes the heartbeats of nodes 2 and 3, so the state still has the initial ranges.
+	joined := c.joinNode("us-east", "new:7400")
+	joined.killProcess()
+	for _, node := range c.nodes[1:3] {
+		node.startProcess()
+	}
+	c.waitUntilHealthy()
+	requireEqual(t, "the initial range count before the removal", len(c.getState().initialRanges), 10)
+
+	_, err := c.setMembership(joined, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+	c.waitUntilRemoved(joined)
+	c.waitUntilHealthy()
+	requireEqual(t, "the initial range count after the removal", len(c.getState().initialRanges), 0)
+	requireEqual(t, "IsGroupForming", c.getLeaderNode().process.member.IsGroupForming(), false)
+}
+
 func encodeRanges(ranges []meta.RangeInfo) []byte {
 	return appendList(nil, ranges, meta.RangeInfo.AppendTo)
 }

@@ -109,10 +109,12 @@ func (s *state) mergeRange(info meta.RangeInfo) (meta.RangeInfo, bool) {
 	return change.Current, isChanged
 }
 
-// releaseInitialRanges drops the initial ranges once every node has sent a heartbeat or is dead.
+// releaseInitialRanges drops the initial ranges once every node has sent a heartbeat, is dead or has been removed.
 // A node that starts without them receives its replicas by snapshot.
 func (s *state) releaseInitialRanges() {
-	isAwaited := func(node *nodeState) bool { return !node.hasStarted() && !node.isDead }
+	isAwaited := func(node *nodeState) bool {
+		return !node.hasStarted() && !node.isDead && node.membership != meta.MembershipRemoved
+	}
 	if s.initialRanges != nil && !slices.ContainsFunc(s.nodes, isAwaited) {
 		s.initialRanges = nil
 	}
