@@ -14,6 +14,6 @@ A *target* is a goal that the [benchmark profiles](../docs/bench.md#profiles) pr
 | Cluster | [System group](system-group.md), [placement](placement.md), [forming a cluster and the memory limit](node-startup.md), [transport](transport.md) |
 | Storage | [Raft log](raft-log.md), [Pebble's cost per write](storage-engine.md), [read path](read-path.md) |
 | Clients | [Protocol](client-protocol.md), [routing](client-routing.md), [security](security.md), [import and export](import-export.md), [console](console.md) |
-| Speed | [Baseline](baseline.md), [rooflines and totals](speed.md), [wake-ups](wake-ups.md), [untuned inputs](wide-inputs.md) |
+| Speed | [Baseline](baseline.md), [rooflines and totals](speed.md), [full scale](full-scale.md), [wake-ups](wake-ups.md), [untuned inputs](wide-inputs.md) |
 | Correctness | [Simulation](simulation.md), [fault tests](fault-tests.md), [history checker](checker.md), [independent check](independent-check.md) |
 | Tools | [Load generator](load-generator.md), [local cluster](local-cluster.md) |

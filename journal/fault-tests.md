@@ -109,12 +109,12 @@ and Go then takes from the global queue, where goroutines woken by the network w
   The third replica has then lost one link, and serves nothing newer until it returns. The suite now exempts that replica for those ranges only, and still demands that they commit writes.
 - One run failed in the same way during a decommission, because the partition left out the node that was leaving. It now includes that node.
 - One run failed because the probe read the directory from a partitioned system member, which clients can still reach. It now asks a healthy member.
+- A separately instructed model read the first change, the only one that loosens a check. It exempts only the ranges that the two linked nodes share, and the promise of follower reads is for healthy nodes.
 - These three causes are inferred from the schedules, the regions and the logs. The clusters were not inspected while they failed.
 - `stuck-clients` first opened its connections over 100 s, so few were stuck at once, and it passed. Opening all of them first exposed the starvation.
 
 ## Not fixed
 
-- Under five times its capacity for writes, a node with one thread can exceed `--memory` by 8%. The heap then holds Pebble's compaction buffers, apply batches and entries.
 - A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. The leaseholder cannot tell that case from a follower that nobody reaches.
 - After a leaseholder is cut off from its followers only, writes wait 8.4 s: detection and election, 2.5 s for its report, and a full TTL.
 - With one replica gone for good and a second restarting, a range or two can wait 5 s more, because both survivors give the former holder a head start.

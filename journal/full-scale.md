@@ -26,13 +26,13 @@ It stood at 85 to 98% of a core on every server, and a bare TCP connection withi
 per VM instead of nine relieved the servers. The generators' machines then became the limit, going by where the failures were; I did not sample their tunnels.
 
 **The ten-minute run decayed**, from 99.8% follower hits in the first minute to 86.6% in the last. Five of the thirty generators had 99.7% of the failed
-reads; seventeen had fewer than 20. The servers' closed timestamp lag stayed at 400 ms, the busiest used 0.25 cores, and the epochs afterwards leave room for at most
-seven that ended without an injected fault. The likely mechanism is in the client: when its own network is slow, it takes local nodes for slow, turns to the other regions, and so sends
+reads; seventeen had fewer than 20. The servers' closed timestamp lag stayed at 400 ms, the busiest used 0.25 cores, and the epochs afterwards suggest about
+five that ended without an injected fault. The likely mechanism is in the client: when its own network is slow, it takes local nodes for slow, turns to the other regions, and so sends
 more packets over more connections. That is an inference. A client that sees all nodes slow at once should stay local; this is not built.
 
 ## A start that never finished
 
-450 nodes on one saturated machine did not become ready in five minutes, twice in about six starts. Nodes whose heartbeat was late kept probing their peers
+450 nodes on one saturated machine twice failed to become ready, within 100 s and within three minutes. Nodes whose heartbeat was late kept probing their peers
 and looking up each of their ranges, and the system group's leader handled those batches in order with the heartbeats. Delayed heartbeats also made
 every clock look ahead of the median. Now a node without liveness sends nothing per range, heartbeats overtake batches, and a repeated batch backs off (caa803e).
-The next start took 31 s. That is one run, of a failure that did not always occur.
+The next two starts took 31 and 13 s, and the restarts 17 and 62 s. The failure did not always occur, so that is weak evidence.

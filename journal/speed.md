@@ -34,11 +34,12 @@ writes a second, which is more than one thread. At half the rate it keeps up on 
 neither is built: several threads for stepping ranges, with closing and the clock shared; and applying to Pebble on another thread. The generator
 also takes 10 of the 32 cores.
 
-**Writes** are at 2.8 times etcd, not 4. In a closed loop, the memtable's skip list is 20% of a node, copying into fresh cache memory 14%, flushes 11%, and splits with
+**Writes** were at 2.8 and 2.4 times etcd in two runs, not 4. In a closed loop, the memtable's skip list is 20% of a node, copying into fresh cache memory 14%, flushes 11%, and splits with
 their request records 4%.
 
 **Unary gRPC** is gRPC's own cost: our handler is 11% of a node's CPU. In a closed loop it reaches 2.0 times etcd, but the comparison requires a p99 of 5 ms, which on
-a machine with a noisy tail pushed the search down to a rate at which wake-ups dominate. Scans lose in the same way: 10.1 times in a closed loop, 6.7 at the rate found.
+a machine with a noisy tail pushed the search down to a rate at which wake-ups dominate. Scans reached 10.1 times in a closed loop and 6.7 at the rate found; in the second run, after the client had
+begun to limit concurrent scans, 4.6 and 5.4. I did not check whether that limit is the cause.
 
 **Idle memory.** In a heap profile after a load, with every Raft node alive, a replica took about 3.2 KiB. The resident size is 8 KiB, mostly the collector's headroom. The system
 group's leader also holds the directory and the planner's input, and is the one idle node above 100 MiB and 0.02 cores by a wide margin.
