@@ -14,6 +14,8 @@ type Follower struct {
 	Applied meta.LogIndex
 	// WaitingSince is when the follower last advanced, fell behind or was sent a heartbeat.
 	WaitingSince hlc.Instant
+	// CatchUpIndex is the leader's applied index at the end of the last snapshot transfer to the follower, or zero.
+	CatchUpIndex meta.LogIndex
 	// sentCommit is the highest commit index that the appends sent so far let the follower reach.
 	sentCommit meta.LogIndex
 }

@@ -1,5 +1,11 @@
 package store
 
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/replica"
+)
+
 // compactLog drops the entries that every replica has applied.
 func (r *localReplica) compactLog() {
 	if r.leader != nil {
@@ -18,12 +24,22 @@ func (s *Store) limitRetainedLog() {
 	for count := len(retention.retaining); count > 0 && retention.logBytes > s.config.RetainedLogBytes; count-- {
 		r := retention.retaining[0]
 		retention.retaining[0], retention.retaining = nil, retention.retaining[1:]
-		// Dropping the entries after a snapshot in flight would only call for another.
-		if retention.logBytes < 2*s.config.RetainedLogBytes && s.outgoing.isSending(r) {
+		// Dropping the entries after a snapshot would only call for another, which costs the size of the range.
+		maxLogBytes := 2*s.config.RetainedLogBytes + min(r.state.SizeBytes, s.config.SplitBytes)
+		if retention.logBytes < maxLogBytes && r.hasFollowerRestoringSnapshot() {
 			retention.retaining = append(retention.retaining, r)
 			continue
 		}
 		r.isRetaining = false
 		r.group.Log.Compact(r.state.AppliedIndex)
 	}
+}
+
+// hasFollowerRestoringSnapshot reports whether a live follower is receiving a snapshot,
+// or has yet to apply the entries that committed during the transfer.
+func (r *localReplica) hasFollowerRestoringSnapshot() bool {
+	s := r.store
+	return s.outgoing.isSending(r) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower replica.Follower) bool {
+		return follower.Applied < follower.CatchUpIndex && s.peers.isLive(follower.NodeID)
+	})
 }

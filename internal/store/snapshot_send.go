@@ -112,6 +112,9 @@ func (s *Store) sendSnapshots() hlc.Instant {
 func (s *Store) finishSnapshotRequest(request snapshotRequest) {
 	delete(s.outgoing.requested, request)
 	if r := request.replica; r.leader != nil {
+		if follower := r.findFollower(request.target.ID); follower != nil {
+			follower.CatchUpIndex = r.state.AppliedIndex
+		}
 		r.group.FinishSnapshot(request.target.ID)
 		r.wakeAfter(0)
 	}

@@ -10,6 +10,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/closing.go", "s.err != nil || update.Epoch == 0", "update.Epoch == 0")),
 	newMutation("A node that gets no heartbeat replies keeps leases that it cannot use", inPackage("sim", "TestLeaseholderThatGetsNoHeartbeatRepliesLosesItsLease"),
 		newEdit("store/leadership.go", " || s.health.isCutOff", "")),
+	newMutation("Entries that commit during a snapshot transfer are compacted before the follower gets them", inPackage("sim", "TestFollowerCatchesUpFromTheLogAfterASnapshot"),
+		newEdit("store/snapshot_send.go", "follower.CatchUpIndex = r.state.AppliedIndex", "follower.CatchUpIndex = 0")),
 	newMutation("A snapshot of the left half erases a split from the log", inPackage("sim", "TestSnapshotDoesNotEraseALoggedSplit"),
 		newEdit("store/snapshot_receive.go", " || r.applyLoggedSplit(header.state.RecentSplits, header.from)", "")),
 	newMutation("A removal of the left half erases a split from the log", inPackage("sim", "TestRemovalDoesNotEraseALoggedSplit"),
