@@ -165,9 +165,13 @@ func (c *connection) closeWithCause(cause *Error) {
 		return
 	}
 	c.failure = cause
-	// A draining node was marked when it said so, and may be back by now.
-	if cause.Code == meta.CodeUnavailable && !c.isDraining {
-		c.node.markDown(cause, c.node.client.time.ReadMonotonic())
+	switch now := c.node.client.time.ReadMonotonic(); {
+	case cause.Code == meta.CodeUnavailable && !c.isDraining:
+		// A draining node was marked when it said so, and may be back by now.
+		c.node.markDown(cause, now)
+	case cause.Code == meta.CodeUnauthenticated || cause.Code == meta.CodePermissionDenied:
+		// A node drops the connections of a revoked token. Calls must try it again to receive the reason.
+		c.node.markUp(now)
 	}
 	c.node.detachConnection(c)
 	abandoned, wasSent := c.abandonCallsLocked(func(*slot) bool { return true }), c.isEstablished

@@ -37,6 +37,19 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 	}
 }
 
+func TestRevokedTokenIsNotReportedAsAnOutage(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	// The route permits one replica, so no connection to another node can report the refusal.
+	nearestOnly := client.ReadOptions{Staleness: 3 * time.Second, Route: client.RouteNearestOnly}
+	getKey(t, db, "a", nearestOnly)
+	cluster.GetNode(3).RevokeToken()
+	testkit.WaitUntil(t, testTimeout, "reads fail as unauthenticated", func() bool {
+		_, err := db.Get(newContext(t), []byte("a"), nearestOnly)
+		return errors.Is(err, client.ErrUnauthenticated)
+	})
+}
+
 func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"us-east", "us-west", "eu-west", "eu-west"}})
 	db := dialNode(t, cluster, 3)

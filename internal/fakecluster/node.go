@@ -41,6 +41,7 @@ type Node struct {
 	process     atomic.Pointer[process]
 
 	hasLostLiveness atomic.Bool
+	isTokenRevoked  atomic.Bool
 }
 
 // process is a node from one Start to the next Kill.
@@ -103,6 +104,16 @@ func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
 // LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
 func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
 
+// RevokeToken makes the node refuse every remote client, on open connections too.
+func (n *Node) RevokeToken() { n.isTokenRevoked.Store(true) }
+
+func (n *Node) authorizeClient(string) (canWrite bool, refusal *meta.Error) {
+	if n.isTokenRevoked.Load() {
+		return false, meta.NewError(meta.CodeUnauthenticated, "the token is revoked")
+	}
+	return true, nil
+}
+
 // SetLag sets how far the node's closed timestamp is behind the true time. It is zero at first.
 func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }
 
@@ -150,7 +161,7 @@ func (n *Node) acceptConnections(p *process) {
 		go func() {
 			conn := &pausableConn{Conn: accepted, reader: bufio.NewReader(accepted), node: n, process: p}
 			if start, _ := conn.reader.Peek(len(dataprotocol.Preamble)); string(start) == dataprotocol.Preamble {
-				p.service.ServeConnection(conn, func(string) (bool, *meta.Error) { return true, nil })
+				p.service.ServeConnection(conn, n.authorizeClient)
 				return
 			}
 			select {
