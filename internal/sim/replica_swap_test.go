@@ -31,3 +31,27 @@ func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
 		oracle.Require(isMoved, "%v keeps its replica", s.holder)
 	})
 }
+
+// The former holder's descriptor has a majority of live nodes, but neither of its peers can tell it the new term.
+func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
+	const isolationDuration = 20 * time.Second
+	p := newParameters(4)
+	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
+	runScenario(t, p, func(s *scenario) {
+		spare := s.findNonMember(0)
+		injectPause(s.simulation, s.holder.process, isolationDuration)
+		s.isolateMachine(s.holder, allChannels, isolationDuration)
+		s.requireFailover()
+		successor := s.getLeaseholder(0)
+		successor.process.orderMove(0, s.holder.disk.nodeID, successor.disk.nodeID, spare.disk.nodeID)
+		hasMoved := s.waitUntil(availabilityTimeout, func() bool {
+			descriptor := spare.getReplicaStatus(0).Range.Descriptor
+			return descriptor != nil && descriptor.CountVoters() == 3 && len(descriptor.Replicas) == 3
+		})
+		oracle.Require(hasMoved, "the range has not moved to %v", spare)
+		s.runFor(time.Second)
+		successor.crashProcess()
+		s.runFor(isolationDuration)
+		s.requireWritable(availabilityTimeout, s.listRanges())
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
@@ -230,6 +231,14 @@ func (r *localReplica) hasLiveLeaderOtherThan(candidate meta.NodeID) bool {
 		return true
 	}
 	return r.election.leader.NodeID != candidate && r.election.leaderContactAt > recently && s.peers.isLive(r.election.leader.NodeID)
+}
+
+// isTermSuperseded reports whether the sender of preVote has applied an entry of a later term than this replica's.
+// A deposed leader may have no other evidence: the nodes of its descriptor can be live, and their replicas replaced.
+func (r *localReplica) isTermSuperseded(preVote *raftpb.Message) bool {
+	term, _ := r.group.GetRole()
+	_, appliedTerm := raftutil.GetApplied(preVote)
+	return meta.Term(appliedTerm) > term
 }
 
 // handleOwnVote adjusts this replica's campaign delay to the answer that it gives a candidate.

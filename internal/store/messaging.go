@@ -151,7 +151,7 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 			r.election.recordLeader(sender, r.store.now)
 		}
 	case raftpb.MsgPreVote:
-		if r.hasLiveLeaderOtherThan(sender.NodeID) {
+		if !r.isTermSuperseded(&e.message) && r.hasLiveLeaderOtherThan(sender.NodeID) {
 			r.handleAppliedReport(sender, e.applied)
 			r.contactFollower(sender)
 			return
