@@ -41,6 +41,7 @@ Six other runs failed a progress check: five [where the suite was wrong](#where-
 | 9 to 18 nodes and back, 1,000 ranges | Within 5% of even after 8.9 s; removed after 5.3 s, within 3%. No failed request |
 | Rolling restart, 1,000 ranges, 10,000 reads/s | No failed request. Running followers served 100.000% of their reads |
 | The same with 30 nodes, 16,700 ranges, 2.7 M keys | No failed request, 99.984%. At 25,000 reads/s and 2,000 writes/s: a quarter of the `slice` load, for 8 cores |
+| The whole `slice` load, on 32 cores | No failed request, 100.000% of 3.5 M reads. Longest read 186 ms, longest write 748 ms. Clients saw 97.3% |
 | A node destroyed, `--dead-node-timeout 10s` | Three replicas, one per region, after 10.9 s, serving without a write |
 | Empty or old disk; system leader or not; 9 or 3 nodes | New ID, all ranges writable within 3.8 s, fully replicated 2.4 s later at most |
 | The same with a second replica down, and writes that the third lacks | Nothing lost. Writable 3.7 to 9.0 s after the second replica's restart |
@@ -84,6 +85,7 @@ Most refusals of scans come from the Go client's own limit. The write row is clo
 | `overload` | The write limit assumed intervals of 200 ms, and was lifted after one without a refusal. The queue refilled every second | It uses the elapsed time, and holds for 2 s | 4,000 to 17,000 unknown outcomes to none |
 | `stuck-clients` | HTTP scans starved the store's thread: see below | `budget.Gate` | Lag 10 s to 0.35 s; 5,000 failed requests to none |
 | `random` | A region was cut off 1.3 s after a node had joined it, and a range stopped. The cause, inferred from the code: a leaseholder that was itself being replaced promoted its replacement first, which left two of four voters in one region | It passes the lease on first, and the next holder swaps in a joint configuration | The window remains if no other voter can take the lease |
+| Token revocation, once in CI | The node dropped the revoked connections, so the client marked it as down, and refused probes did not clear that. With every replica marked, calls returned `unavailable` at their deadline | A refusal of the credentials ends the outage | `unauthenticated`. A new client test failed before the fix |
 | Restarts | A killed node's port was taken by an outgoing connection, where the kernel's ephemeral ports start at 16384 | Local clusters stay below them | |
 
 **Scans under overload** took three steps. The first guess was that the node queued too much, since a memory budget admits seconds of work.

@@ -57,6 +57,10 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 20 | System group: as 7. A restarted voter fell back to a configuration whose other voters had left or been lost | Progress, 1 of 45,000; 2 of 150,000 after a first fix | Joint configurations, demotion before removal, and fix 16 |
 | 21 | As 13, by removal: a replica that left the range with a committed split unapplied deleted its copy of the right half | Reasoning, then a scenario | A removal notice names the recent splits. With unapplied entries, other evidence of removal only makes the replica ask for a notice |
 | 22 | As 16, mirrored: a *promoted* replica had the longest log and did not know that it votes, and the leader's disk was lost. Ranges, and the system group after fix 20 | Reasoning, then a scenario | A pre-vote request carries the applied index and term too |
+| 23 | A delayed snapshot from before a split let the split create a destroyed right replica again, without its log or vote | Panic, 1 of 1,000,000 | The split checks the tombstone, and deletes the right half instead |
+| 24 | System group: a node removed before its first heartbeat was still awaited, so a new group never finished forming | Progress, 2 of 1,000,000 | A removed node is not awaited |
+| 25 | Entries that committed during a snapshot transfer were compacted, which forced another snapshot | Progress, 1 of 1,000,000 | Retain them until the follower has applied them, within twice the budget plus the range's size |
+| 26 | A deposed leader ignored the only survivor's pre-votes. The nodes of its old descriptor were live, but their replicas had been replaced, so nobody told it the new term | Progress, 1 of 1,000,000 | A pre-vote whose applied term is later than the recipient's term is not ignored |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
