@@ -38,7 +38,7 @@ func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
 	p := newParameters(4)
 	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
 	runScenario(t, p, func(s *scenario) {
-		spare := s.findNonMember(0)
+		spare := s.findNonMember()
 		injectPause(s.simulation, s.holder.process, isolationDuration)
 		s.isolateMachine(s.holder, allChannels, isolationDuration)
 		s.requireFailover()

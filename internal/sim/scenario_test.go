@@ -286,7 +286,7 @@ func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
 	const splitKey oracle.KeyIndex = 4
 	for _, isRestarted := range []bool{false, true} {
 		runScenario(t, newParameters(4), func(s *scenario) {
-			spare := s.findNonMember(0)
+			spare := s.findNonMember()
 			s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
 			// The followers commit early. The leader has the entry, and never learns that it is committed.
 			s.waitUntil(time.Second, func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
@@ -311,10 +311,10 @@ func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
 	}
 }
 
-// findNonMember returns a machine that holds no replica of key's range.
-func (s *scenario) findNonMember(key oracle.KeyIndex) *machine {
+// findNonMember returns a machine that holds no replica of the first range.
+func (s *scenario) findNonMember() *machine {
 	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool {
-		_, isMember := s.model.GetRange(key).Descriptor.FindNode(m.disk.nodeID)
+		_, isMember := s.model.GetRange(0).Descriptor.FindNode(m.disk.nodeID)
 		return !isMember
 	})]
 }
@@ -323,7 +323,7 @@ func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 	p := newParameters(4)
 	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
 	runScenario(t, p, func(s *scenario) {
-		spare, followers := s.findNonMember(0), []*machine{s.follower, s.otherFollower}
+		spare, followers := s.findNonMember(), []*machine{s.follower, s.otherFollower}
 		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
 		s.waitUntil(availabilityTimeout, func() bool { return len(s.holder.getReplicaStatus(0).Range.Descriptor.Replicas) == 4 })
 		// All replicas get the promotion. Only the new one gets the next entry, and only the others get the commit index.

@@ -13,7 +13,7 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 	p := newParameters(4)
 	p.node.System.PlanInterval = time.Hour // The planner would order the ranges back.
 	runScenario(t, p, func(s *scenario) {
-		spare := s.findNonMember(0)
+		spare := s.findNonMember()
 		hasRightHalf := func() bool { return spare.getReplicaStatus(splitKey).AppliedIndex != 0 }
 		requireStep := func(step string, isDone func() bool) {
 			oracle.Require(s.waitUntil(availabilityTimeout, isDone), "timeout while waiting for %s", step)
