@@ -61,6 +61,7 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 24 | System group: a node removed before its first heartbeat was still awaited, so a new group never finished forming | Progress, 2 of 1,000,000 | A removed node is not awaited |
 | 25 | Entries that committed during a snapshot transfer were compacted, which forced another snapshot | Progress, 1 of 1,000,000 | Retain them until the follower has applied them, within twice the budget plus the range's size |
 | 26 | A deposed leader ignored the only survivor's pre-votes. The nodes of its old descriptor were live, but their replicas had been replaced, so nobody told it the new term | Progress, 1 of 1,000,000 | A pre-vote whose applied term is later than the recipient's term is not ignored |
+| 27 | System group: as 19. A candidate that a majority rejects becomes a follower, so its failure was not counted, and the jitter stayed narrow for over a minute | Progress, 1 of 1,000,000 | Count every candidacy that ends without a leader |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is

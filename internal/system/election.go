@@ -23,6 +23,8 @@ type election struct {
 	deadline hlc.Instant
 	// failureCount is the number of consecutive elections that this replica entered and did not finish.
 	failureCount int
+	// wasCandidate is true from a candidacy to the next campaign or leader. Raft makes a rejected candidate a follower.
+	wasCandidate bool
 	// lastLeader is the last other replica that was seen to lead.
 	lastLeader memberID
 	receivedAt map[memberID]hlc.Instant
@@ -36,7 +38,7 @@ type election struct {
 func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 	r.election.receivedAt[memberID(message.From)] = now
 	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
-		r.election.lastLeader, r.election.failureCount = memberID(message.From), 0
+		r.election.lastLeader, r.election.failureCount, r.election.wasCandidate = memberID(message.From), 0, false
 		r.scheduleElection(now, r.config.ElectionTimeout)
 	}
 }
@@ -66,13 +68,15 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 		return e.nextTick
 	}
 	e.nextTick, e.unpausedSince = 0, 0
+	e.wasCandidate = e.wasCandidate || role == raft.StateCandidate
 	if now < e.deadline {
 		return e.deadline
 	}
 	// A replica with a stalled disk would be a useless leader.
 	if r.voters.getRole(r.id) != roleNonVoter && r.writer.getSyncDuration(now) < r.config.TickInterval {
-		if role == raft.StateCandidate {
-			e.failureCount++ // The voters' disks may be slower than the timeout.
+		if e.wasCandidate {
+			e.failureCount++ // The vote was split, or the voters' disks are slower than the timeout.
+			e.wasCandidate = false
 		}
 		r.recordFatalError(r.raft.Campaign())
 	}
@@ -85,7 +89,7 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
 		e.unpausedSince = now
 	}
-	e.nextTick, e.failureCount = now.Add(r.config.TickInterval), 0
+	e.nextTick, e.failureCount, e.wasCandidate = now.Add(r.config.TickInterval), 0, false
 	r.scheduleElection(now, r.config.ElectionTimeout)
 	r.raft.Tick()
 	switch {

@@ -26,6 +26,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/messaging.go", "r.recordSender(sender)\n\t\tr.commitLoggedChange(sender, &e.message)", "r.recordSender(sender)")),
 	newMutation("A deposed leader ignores the pre-votes of a later term", inPackage("sim", "TestDeposedLeaderGrantsThePreVoteOfALaterTerm"),
 		newEdit("store/messaging.go", "!r.isTermSuperseded(&e.message) && ", "")),
+	newMutation("A rejected system candidate retries without a wider jitter", inPackage("sim", "TestRejectedSystemCandidatesStopSplittingTheVote"),
+		newEdit("system/election.go", "e.wasCandidate || role ==", "role ==")),
 	newMutation("The system group removes a voter without demoting it", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
 		newEdit("system/leader_membership.go", "ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode", "ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode")),
 	newMutation("A demoted system voter with the longest log blocks all elections", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
