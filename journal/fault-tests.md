@@ -23,9 +23,13 @@ No run found a wrong answer. Everything below is about availability.
 | 12 minutes, seed 2 | 153 | 1,245, 174 | 1.40 M, 297,000 | 5.6 s, 6.1 s |
 | 12 minutes, seed 4 | 156 | 1,224, 167 | 1.42 M, 300,000 | 8.1 s, 8.6 s |
 | 10 minutes, three nodes | 131 | 939, 138 | 1.18 M, 247,000 | 7.5 s, 7.9 s |
+| An hour, b9e89fe | 774 | not extracted | 7.16 M, 1.49 M | not extracted |
+| 40 minutes, twice, ccee5d2 | 508 and 524 | not extracted | 9.52 M, 1.99 M | not extracted |
+| 10 minutes, 3c2e244; 7 minutes, 6e3a3ee | 139 and 95 | not extracted | 2.04 M, 425,000 | not extracted |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
 Six other runs failed a progress check: five [where the suite was wrong](#where-the-suite-was-wrong), and one on the replica swap below.
+A run meant to last an hour, on 17794e6, failed after ten minutes with the same pattern, before the swap was fixed: a region was cut off just after a node had joined it.
 
 | Scenario | Result |
 |---|---|

@@ -68,6 +68,8 @@ On an 8-core virtual machine, two runs at a time, at 1,000 operations a second. 
 | 7 | 6dfb728 | 6 | 26 | 212,324 | 28,323 | 0 | none |
 | 8 | 6dfb728 | 6 | 26 | 213,527 | 28,550 | 0 | none |
 
+Ten later runs of 4 or 5 minutes found no wrong answer: six on ccee5d2, two on 3c2e244, one on 6e3a3ee and one on 6a033b3. The one on 6e3a3ee, seed 51, failed with finding 9.
+
 In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered this long after the fault:
 
 | Fault | Seconds |
@@ -88,6 +90,7 @@ In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered t
 | 6 | A `request_id` reused with another value or operation is acknowledged and has no effect | Documentation | Stated since 6dfb728 |
 | 7 | A put to a range without a majority is refused after 1.05 s, not 500 ms, and with `timeout=1s` it returns `outcome_unknown` | Documentation | Corrected |
 | 8 | With two wrong clocks, a node that was an hour fast judged its clock correct for 200 ms. No promise was broken | Product | Open |
+| 9 | Two strong reads of one key, among 268,318 reads, named a follower in `served_by`. Their data was right. Probably the lease moved between choosing the timestamp and reading, where the role is taken from the later view | Product, probably | Open |
 
 ## Check of a changed test
 

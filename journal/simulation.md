@@ -80,6 +80,16 @@ The extra sync is gone. A test loses each disk after each step of a swap, with e
 
 After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 failures in 150,000, five were expected without them.
 
+| Commit | New seeds | Wrong answers | Other failures |
+|---|---|---|---|
+| ccee5d2 | 1,002,000 | 0 | 4: bugs 23 to 25 |
+| 3c2e244 | 1,000,800 | 0 | 1: bug 26 |
+| 6e3a3ee | 1,000,800 | 0 | 2: bug 27, and the open one below |
+| 6a033b3 | 200,000 | 0 | 0 |
+
+**Open.** In seed 35626304 at 6e3a3ee, a follower is still three entries behind after a minute, while the range has a quorum. It advances in steps about 23 s apart,
+which looks like repeated snapshots in chunks of 200 bytes, despite fix 25. The cause is not established.
+
 **Random loss did not find 22.** 300 seeds with 40% loss around the promotion passed without the fix, so that test was replaced by a scripted one.
 
 ## Failures that changed the simulation

@@ -36,6 +36,14 @@ func (inlineExecutor) Go(task func())   { go task() }
 
 func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *testNode {
 	t.Helper()
+	node := newNode(t, nodeID, options...)
+	go node.acceptConnections()
+	return node
+}
+
+// newNode returns a node that accepts no connection yet, so its receivers can still be replaced.
+func newNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *testNode {
+	t.Helper()
 	config := Config{
 		ClusterID: "cluster", NodeID: nodeID, Region: "east", Address: "127.0.0.1:0",
 		BacklogBytes: 8 << 20, IdleTimeout: time.Minute,
@@ -53,22 +61,23 @@ func startNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *test
 	for channel := range meta.ChannelCount {
 		node.SetReceiver(channel, Receiver{func(_ meta.NodeID, _ meta.Channel, payload []byte) { node.received <- payload }, inlineExecutor{}})
 	}
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			node.acceptCount.Add(1)
-			go func() {
-				if stream := node.ServeConnection(NewSocket(conn.(*net.TCPConn))); stream != nil {
-					_, _ = io.Copy(stream, stream)
-				}
-			}()
-		}
-	}()
 	t.Cleanup(node.stopTransport)
 	return node
+}
+
+func (n *testNode) acceptConnections() {
+	for {
+		conn, err := n.listener.Accept()
+		if err != nil {
+			return
+		}
+		n.acceptCount.Add(1)
+		go func() {
+			if stream := n.ServeConnection(NewSocket(conn.(*net.TCPConn))); stream != nil {
+				_, _ = io.Copy(stream, stream)
+			}
+		}()
+	}
 }
 
 func (n *testNode) stopTransport() {
@@ -166,9 +175,10 @@ func (e *stalledExecutor) Post(func()) { e.taskCount.Add(1) }
 
 func TestSlowPeerOverflowsAlone(t *testing.T) {
 	const messageBytes = 128 << 10
-	sender, slow, healthy := startNode(t, 1), startNode(t, 2), startNode(t, 3)
+	sender, slow, healthy := startNode(t, 1), newNode(t, 2), startNode(t, 3)
 	executor := &stalledExecutor{}
 	slow.SetReceiver(meta.ChannelRaft, Receiver{func(meta.NodeID, meta.Channel, []byte) { executor.Post(nil) }, executor})
+	go slow.acceptConnections()
 	sender.addPeer(slow)
 	sender.addPeer(healthy)
 	sender.Send(2, meta.ChannelRaft, nil)
