@@ -35,10 +35,14 @@ type election struct {
 	unpausedSince hlc.Instant
 }
 
+// resetFailures ends the backoff once the group has a leader.
+func (e *election) resetFailures() { e.failureCount, e.wasCandidate = 0, false }
+
 func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 	r.election.receivedAt[memberID(message.From)] = now
 	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
-		r.election.lastLeader, r.election.failureCount, r.election.wasCandidate = memberID(message.From), 0, false
+		r.election.lastLeader = memberID(message.From)
+		r.election.resetFailures()
 		r.scheduleElection(now, r.config.ElectionTimeout)
 	}
 }
@@ -89,7 +93,8 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
 		e.unpausedSince = now
 	}
-	e.nextTick, e.failureCount, e.wasCandidate = now.Add(r.config.TickInterval), 0, false
+	e.nextTick = now.Add(r.config.TickInterval)
+	e.resetFailures()
 	r.scheduleElection(now, r.config.ElectionTimeout)
 	r.raft.Tick()
 	switch {
