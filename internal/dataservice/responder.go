@@ -113,7 +113,7 @@ func (r *responder) tryRead(callID dataprotocol.CallID, request *dataprotocol.Re
 	if request.Mode == meta.ReadStrong {
 		return false
 	}
-	refusal := r.appendRows(callID, request)
+	refusal := r.appendRows(callID, request, false)
 	if refusal == nil {
 		return true
 	}
@@ -131,10 +131,10 @@ func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol
 	switch {
 	case refusal == nil:
 		request.Mode, request.Timestamp = meta.ReadExact, timestamp
-		refusal = r.appendRows(callID, request)
+		refusal = r.appendRows(callID, request, true)
 	case refusal.Code == meta.CodeNotLeaseholder && request.Mode != meta.ReadStrong:
 		// The replica may have caught up meanwhile. If not, it says how far it has closed.
-		refusal = r.appendRows(callID, request)
+		refusal = r.appendRows(callID, request, false)
 	case refusal.Code == meta.CodeNotLeaseholder:
 		refusal = r.addClosedTimestamp(refusal, request)
 	}
@@ -154,11 +154,13 @@ func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotoco
 	return &extended
 }
 
-// appendRows appends a KindRows frame, or nothing.
-func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest) *meta.Error {
+// appendRows appends a KindRows frame, or nothing. isClosedOnDemand means that this node closed the timestamp
+// for this request, and so answers as the leaseholder even if the lease has moved since.
+func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
 	r.replyStart, r.rowError = len(r.buffer), nil
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
 	result, refusal := r.service.config.Store.Read(&request.Read, r)
+	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
 	switch {
 	case refusal != nil:
 	case r.rowError != nil:

@@ -113,6 +113,19 @@ func TestRequestsBeyondTheLimitsAreRefused(t *testing.T) {
 	testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 }
 
+// A constantStore closes a timestamp as the leaseholder and then reads as a follower, as if the lease had moved in between.
+func TestStrongReadReportsTheRoleThatChoseItsTimestamp(t *testing.T) {
+	c := connectClient(t, dialTCP(t, newTestService(&constantStore{}, 0), authorizeWriter))
+	for mode, expected := range map[meta.ReadMode]bool{meta.ReadStrong: true, meta.ReadExact: false} {
+		request := dataprotocol.ReadRequest{Read: meta.Read{Mode: mode, Keys: [][]byte{[]byte("k")}}}
+		c.sendFrames(request.AppendTo(nil, 1))
+		var reply dataprotocol.RowsReply
+		if err := reply.Decode(c.expectFrame(dataprotocol.KindRows).Body); err != nil || reply.IsLeaseholder != expected {
+			t.Errorf("mode %d: IsLeaseholder is %t with decoding error %v, expected %t", mode, reply.IsLeaseholder, err, expected)
+		}
+	}
+}
+
 func TestLargeScanDoesNotDelayPointReads(t *testing.T) {
 	store := &constantStore{scanGate: make(chan struct{})}
 	c := connectClient(t, dialTCP(t, newTestService(store, 0), authorizeWriter))
