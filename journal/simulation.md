@@ -62,6 +62,7 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 25 | Entries that committed during a snapshot transfer were compacted, which forced another snapshot | Progress, 1 of 1,000,000 | Retain them until the follower has applied them, within twice the budget plus the range's size |
 | 26 | A deposed leader ignored the only survivor's pre-votes. The nodes of its old descriptor were live, but their replicas had been replaced, so nobody told it the new term | Progress, 1 of 1,000,000 | A pre-vote whose applied term is later than the recipient's term is not ignored |
 | 27 | System group: as 19. A candidate that a majority rejects becomes a follower, so its failure was not counted, and the jitter stayed narrow for over a minute | Progress, 1 of 1,000,000 | Count every candidacy that ends without a leader |
+| 28 | As 25. The retained entries were limited by the size of the range's data, but a snapshot also holds a minute of request records | Progress, 1 of 1,000,000 | The limit counts the records |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
@@ -84,11 +85,12 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 |---|---|---|---|
 | ccee5d2 | 1,002,000 | 0 | 4: bugs 23 to 25 |
 | 3c2e244 | 1,000,800 | 0 | 1: bug 26 |
-| 6e3a3ee | 1,000,800 | 0 | 2: bug 27, and the open one below |
+| 6e3a3ee | 1,000,800 | 0 | 2: bugs 27 and 28 |
 | 6a033b3 | 200,000 | 0 | 0 |
 
-**Open.** In seed 35626304 at 6e3a3ee, a follower is still three entries behind after a minute, while the range has a quorum. It advances in steps about 23 s apart,
-which looks like repeated snapshots in chunks of 200 bytes, despite fix 25. The cause is not established.
+**The price of a snapshot (28).** In seed 35626304 at 6e3a3ee, a follower advanced in steps 23 s apart. Logging each transfer and compaction showed a range with 126 bytes of data
+and 26,532 bytes of state and request records, so 134 round trips per snapshot. Fix 25 dropped 192 bytes of log because that seemed to cost more than another snapshot.
+With the records counted from index 2057 on, which keeps the seed's execution until then, the cluster is at rest 46 s after the faults.
 
 **Random loss did not find 22.** 300 seeds with 40% loss around the promotion passed without the fix, so that test was replaced by a scripted one.
 

@@ -106,6 +106,9 @@ func (r *Requests) expireRecords(lastWrite hlc.Timestamp) {
 // IsEmpty reports whether all records have been released.
 func (r *Requests) IsEmpty() bool { return len(r.encoded) == 0 }
 
+// GetSizeBytes returns what the records add to a snapshot.
+func (r *Requests) GetSizeBytes() int { return len(r.encoded) }
+
 // GetEndOffset returns the position after the last record, for a later call of Encode.
 func (r *Requests) GetEndOffset() int { return r.droppedBytes + len(r.encoded) }
 

@@ -8,7 +8,18 @@ import (
 
 // A transfer outlasts several writes. If their entries are compacted, each snapshot is followed by another.
 func TestFollowerCatchesUpFromTheLogAfterASnapshot(t *testing.T) {
+	runCatchUpScenario(t, newCompactingParameters())
+}
+
+// Garbage collection keeps the range small, so its request records determine the length of a transfer.
+func TestFollowerCatchesUpAfterASnapshotOfRequestRecords(t *testing.T) {
 	p := newCompactingParameters()
+	p.node.Store.Retention = 200 * time.Millisecond
+	runCatchUpScenario(t, p)
+}
+
+func runCatchUpScenario(t *testing.T, p parameters) {
+	t.Helper()
 	p.node.Store.SnapshotChunkBytes = 200
 	// The follower acknowledges the snapshot after its sync, so well after the last piece.
 	p.syncLatency = 50 * time.Millisecond
