@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"store", "system"},
 	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
 	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
-	{"atomicfile", "budget", "hlc", "meta", "proto", "retry", "testkit", "wire"},
+	{"atomicfile", "budget", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.

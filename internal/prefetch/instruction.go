@@ -1,0 +1,11 @@
+//go:build amd64 || arm64
+
+package prefetch
+
+// loadRange prefetches every cache line of the sizeBytes at address.
+func loadRange(address, sizeBytes uintptr)
+
+// loadLines prefetches the cache line of each address.
+//
+//go:noescape
+func loadLines(addresses []uintptr)
