@@ -98,6 +98,27 @@ func TestDrainAndDecommission(t *testing.T) {
 	}
 }
 
+func TestCancelEndsAWaitingHandover(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, Sample: localcluster.Sample{RangeCount: 3}})
+	cli, leaving := newCLI(t, cluster.GetManifest().Nodes[0]), cluster.GetManifest().Nodes[2]
+	leavingID := fmt.Sprint(leaving.ID)
+	// The only destination of the replicas is paused, so the decommission cannot finish.
+	destination, err := cluster.AddNode(clustertest.NewContext(t), leaving.Region)
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, destination.Pause())
+
+	waiting := cli.startCommand("decommission", leavingID)
+	waiting.waitForOutput("Decommissioning node " + leavingID)
+	requireContains(t, cli.requireSuccess("decommission", leavingID, "--cancel"), "is in service")
+	if exitCode := waiting.waitForExit(); exitCode != exitConditionFailed {
+		t.Errorf("the waiting command exited with %d, expected %d", exitCode, exitConditionFailed)
+	}
+	if status := cli.requireSuccess("status"); strings.Contains(status, "decommissioning") {
+		t.Errorf("the waiting command restarted the decommission:\n%s", status)
+	}
+}
+
 func TestStartAndInit(t *testing.T) {
 	t.Parallel()
 	other := clustertest.Start(t, localcluster.Config{NodeCount: 1})

@@ -174,14 +174,14 @@ func (s *Service) serveSplit(ctx context.Context, request httpRequest) (rangeJSO
 
 func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (rangeJSON, error) {
 	var body struct {
-		Key    *string `json:"key"`
-		NodeID uint32  `json:"node_id"`
+		Key    *string     `json:"key"`
+		NodeID meta.NodeID `json:"node_id"`
 	}
 	key, err := request.decodeKeyBody(&body, "key", &body.Key)
 	if err != nil {
 		return rangeJSON{}, err
 	}
-	response, err := s.TransferLease(ctx, &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: body.NodeID})
+	response, err := s.TransferLease(ctx, &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: uint32(body.NodeID)})
 	return request.encodeRange(response.GetRange()), err
 }
 
@@ -199,21 +199,23 @@ func (s *Service) serveLeasePreference(ctx context.Context, request httpRequest)
 
 func (s *Service) serveDrain(ctx context.Context, request httpRequest) (*tidemarkv1.DrainResponse, error) {
 	var body struct {
-		NodeID uint32 `json:"node_id"`
+		NodeID      meta.NodeID `json:"node_id"`
+		IsCheckOnly bool        `json:"is_check_only"`
 	}
 	if err := httpapi.DecodeBody(request.writer, request.Request, &body); err != nil {
 		return nil, err
 	}
-	return s.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: body.NodeID})
+	return s.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: uint32(body.NodeID), IsCheckOnly: body.IsCheckOnly})
 }
 
 func (s *Service) serveDecommission(ctx context.Context, request httpRequest) (*tidemarkv1.DecommissionResponse, error) {
 	var body struct {
-		NodeID      uint32 `json:"node_id"`
-		IsCancelled bool   `json:"is_cancelled"`
+		NodeID      meta.NodeID `json:"node_id"`
+		IsCancelled bool        `json:"is_cancelled"`
+		IsCheckOnly bool        `json:"is_check_only"`
 	}
 	if err := httpapi.DecodeBody(request.writer, request.Request, &body); err != nil {
 		return nil, err
 	}
-	return s.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: body.NodeID, IsCancelled: body.IsCancelled})
+	return s.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(body.NodeID), IsCancelled: body.IsCancelled, IsCheckOnly: body.IsCheckOnly})
 }

@@ -30,8 +30,8 @@ type handoverView struct {
 
 // handover is a drain or a decommission, as the command follows it.
 type handover struct {
-	// requestProgress starts the handover, or reports on it if it has started.
-	requestProgress func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID) (*tidemarkv1.Progress, error)
+	// requestProgress starts the handover unless isCheckOnly, and reports on it.
+	requestProgress func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID, isCheckOnly bool) (*tidemarkv1.Progress, error)
 	movesReplicas   bool
 	stage           string
 	conclusion      string
@@ -50,8 +50,8 @@ SIGTERM drains a node too, so an ordinary restart does not need this command.`,
 		Args:    requireArguments("[NODE_ID]"),
 	}, &handover{
 		stage: "Draining", conclusion: "holds no leases and can be stopped",
-		requestProgress: func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID) (*tidemarkv1.Progress, error) {
-			response, err := node.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: uint32(nodeID)})
+		requestProgress: func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID, isCheckOnly bool) (*tidemarkv1.Progress, error) {
+			response, err := node.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: uint32(nodeID), IsCheckOnly: isCheckOnly})
 			return response.GetProgress(), err
 		},
 	})
@@ -67,8 +67,8 @@ nodes would remain. Interrupting it does not stop the decommission; run it again
 		Args:    requireArguments("NODE_ID"),
 	}, &handover{
 		stage: "Decommissioning", conclusion: "is removed; its process and data directory are no longer needed", movesReplicas: true,
-		requestProgress: func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID) (*tidemarkv1.Progress, error) {
-			response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(nodeID)})
+		requestProgress: func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID, isCheckOnly bool) (*tidemarkv1.Progress, error) {
+			response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(nodeID), IsCheckOnly: isCheckOnly})
 			return response.GetProgress(), err
 		},
 	})
@@ -107,7 +107,7 @@ func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, n
 		response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(nodeID), IsCancelled: true})
 		return response.GetProgress(), err
 	}
-	progress, err := h.requestProgress(ctx, node, nodeID)
+	progress, err := h.requestProgress(ctx, node, nodeID, false)
 	if err != nil || h.isDetached {
 		return progress, err
 	}
@@ -123,11 +123,14 @@ func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, n
 		}
 		line.showProgress(fmt.Sprintf("%s node %d", h.stage, nodeID), details)
 		time.Sleep(handoverPollInterval)
-		switch latest, err := h.requestProgress(ctx, node, nodeID); {
+		// Repeating the first request would undo a --cancel from another terminal.
+		switch latest, err := h.requestProgress(ctx, node, nodeID, true); {
 		case err == nil:
 			progress, failedPollCount = latest, 0
 		case errors.Is(err, client.ErrUnavailable) && failedPollCount < maxFailedPolls:
 			failedPollCount++
+		case errors.Is(err, client.ErrConditionFailed):
+			return nil, err
 		default:
 			return nil, fmt.Errorf("node %d had %s; run the command again to follow it: %w", nodeID, remainder, err)
 		}

@@ -1229,7 +1229,9 @@ func (x *TransferLeaseResponse) GetRange() *Range {
 type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero means the node that is called.
-	NodeId        uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Report the progress and change nothing. It fails with condition_failed if the node is in service.
+	IsCheckOnly   bool `protobuf:"varint,2,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1269,6 +1271,13 @@ func (x *DrainRequest) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *DrainRequest) GetIsCheckOnly() bool {
+	if x != nil {
+		return x.IsCheckOnly
+	}
+	return false
 }
 
 type DrainResponse struct {
@@ -1319,7 +1328,9 @@ type DecommissionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Return a node that is draining, or not yet removed, to service.
-	IsCancelled   bool `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	IsCancelled bool `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	// Report the progress and change nothing. It fails with condition_failed if the node is not being decommissioned.
+	IsCheckOnly   bool `protobuf:"varint,3,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1375,13 @@ func (x *DecommissionRequest) GetNodeId() uint32 {
 func (x *DecommissionRequest) GetIsCancelled() bool {
 	if x != nil {
 		return x.IsCancelled
+	}
+	return false
+}
+
+func (x *DecommissionRequest) GetIsCheckOnly() bool {
+	if x != nil {
+		return x.IsCheckOnly
 	}
 	return false
 }
@@ -1674,14 +1692,16 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"A\n" +
 	"\x15TransferLeaseResponse\x12(\n" +
-	"\x05range\x18\x01 \x01(\v2\x12.tidemark.v1.RangeR\x05range\"'\n" +
+	"\x05range\x18\x01 \x01(\v2\x12.tidemark.v1.RangeR\x05range\"K\n" +
 	"\fDrainRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"B\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\"\n" +
+	"\ris_check_only\x18\x02 \x01(\bR\visCheckOnly\"B\n" +
 	"\rDrainResponse\x121\n" +
-	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"Q\n" +
+	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"u\n" +
 	"\x13DecommissionRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
-	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\"I\n" +
+	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\"\n" +
+	"\ris_check_only\x18\x03 \x01(\bR\visCheckOnly\"I\n" +
 	"\x14DecommissionResponse\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\x98\x01\n" +
 	"\bProgress\x12%\n" +

@@ -51,9 +51,9 @@ type AdminClient interface {
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error)
 	// TransferLease moves the lease of the range that holds a key to another of its voters.
 	TransferLease(ctx context.Context, in *TransferLeaseRequest, opts ...grpc.CallOption) (*TransferLeaseResponse, error)
-	// Drain makes a node hand over its leases until it restarts. Repeat the call to follow the progress.
+	// Drain makes a node hand over its leases until it restarts. Follow the progress with is_check_only.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
-	// Decommission moves all replicas off a node and removes it. Repeat the call to follow the progress.
+	// Decommission moves all replicas off a node and removes it. Follow the progress with is_check_only.
 	Decommission(ctx context.Context, in *DecommissionRequest, opts ...grpc.CallOption) (*DecommissionResponse, error)
 	// SetLeasePreference keeps the leases of a key prefix in one region.
 	SetLeasePreference(ctx context.Context, in *SetLeasePreferenceRequest, opts ...grpc.CallOption) (*SetLeasePreferenceResponse, error)
@@ -178,9 +178,9 @@ type AdminServer interface {
 	Split(context.Context, *SplitRequest) (*SplitResponse, error)
 	// TransferLease moves the lease of the range that holds a key to another of its voters.
 	TransferLease(context.Context, *TransferLeaseRequest) (*TransferLeaseResponse, error)
-	// Drain makes a node hand over its leases until it restarts. Repeat the call to follow the progress.
+	// Drain makes a node hand over its leases until it restarts. Follow the progress with is_check_only.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
-	// Decommission moves all replicas off a node and removes it. Repeat the call to follow the progress.
+	// Decommission moves all replicas off a node and removes it. Follow the progress with is_check_only.
 	Decommission(context.Context, *DecommissionRequest) (*DecommissionResponse, error)
 	// SetLeasePreference keeps the leases of a key prefix in one region.
 	SetLeasePreference(context.Context, *SetLeasePreferenceRequest) (*SetLeasePreferenceResponse, error)
