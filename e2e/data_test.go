@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -31,6 +32,7 @@ func TestDataCommands(t *testing.T) {
 		"paged scan":     checkPagedScan,
 		"arbitrary data": checkArbitraryData,
 		"bad input":      checkBadInput,
+		"broken output":  checkBrokenOutput,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, cluster, newCLI(t, cluster.GetManifest().Nodes[0])) })
 	}
@@ -128,6 +130,19 @@ func checkBadInput(t *testing.T, cluster *localcluster.Cluster, cli program) {
 	cli.requireFailure(exitUnavailable, "not its HTTP address", "get", "k", "--host", cluster.GetManifest().Nodes[0].HTTPAddress)
 	// A write that was never sent has a known outcome.
 	cli.requireFailure(exitUnavailable, "No node listens there", "put", "k", "v", "--host", getSpareAddress(t, cluster, 50))
+}
+
+func checkBrokenOutput(t *testing.T, _ *localcluster.Cluster, cli program) {
+	t.Helper()
+	readOnly, err := os.Open(os.DevNull)
+	testkit.RequireNoError(t, err)
+	defer readOnly.Close()
+	put := cli.newCommand("put", "unprinted", "committed")
+	put.Stdout = readOnly
+	if err := put.Run(); put.ProcessState.ExitCode() != exitOutcomeUnknown {
+		t.Errorf("a put that cannot print its timestamp returned %v, expected exit code %d", err, exitOutcomeUnknown)
+	}
+	requireContains(t, cli.requireSuccess("get", "unprinted"), "committed")
 }
 
 func TestHeldWriteHasAnUnknownOutcome(t *testing.T) {

@@ -43,11 +43,17 @@ func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
 	return options, nil
 }
 
-func (f *writeFlags) printCommit(command *cobra.Command, timestamp int64) error {
+// printCommit fails with outcome_unknown, because any other exit code says that the write had no effect.
+func (f *writeFlags) printCommit(command *cobra.Command, timestamp int64) (err error) {
 	if f.isJSON {
-		return printJSON(command.OutOrStdout(), commitView{Timestamp: timestamp})
+		err = printJSON(command.OutOrStdout(), commitView{Timestamp: timestamp})
+	} else {
+		err = printLine(command.OutOrStdout(), "%d", timestamp)
 	}
-	return printLine(command.OutOrStdout(), "%d", timestamp)
+	if err != nil {
+		return meta.NewError(meta.CodeOutcomeUnknown, "the write committed at %d, but printing that failed: %v", timestamp, err)
+	}
+	return nil
 }
 
 func newPutCommand() *cobra.Command {
