@@ -39,7 +39,7 @@ func (s *Service) RegisterHTTP(mux *http.ServeMux) {
 }
 
 // newJSONHandler writes the reply or the error of serve.
-func newJSONHandler[Reply rangeJSON | rangesJSON | json.RawMessage](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
+func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var reply Reply
 		encoding, err := httpapi.ParseEncoding(request.URL.Query().Get("encoding"))
@@ -65,41 +65,20 @@ func newProtoHandler[Reply proto.Message](serve func(context.Context, httpReques
 	})
 }
 
-// rangeJSON is a range in the request's encoding. An empty End is the end of the keyspace.
-type rangeJSON struct {
-	RangeID     meta.RangeID  `json:"range_id"`
-	Start       string        `json:"start"`
-	End         string        `json:"end"`
-	Leaseholder meta.NodeID   `json:"leaseholder"`
-	Replicas    []meta.NodeID `json:"replicas"`
-	Learners    []meta.NodeID `json:"learners,omitempty"`
-	// Encoding is "base64" if the bounds are in base64 although the request did not ask for it, because they are not UTF-8.
-	Encoding httpapi.Encoding `json:"encoding,omitempty"`
-}
-
 type rangesJSON struct {
-	Ranges []rangeJSON `json:"ranges"`
+	Ranges []RangeJSON `json:"ranges"`
 	Cursor string      `json:"cursor,omitempty"`
 }
 
-func (r httpRequest) encodeRange(encoded *tidemarkv1.Range) rangeJSON {
-	start, end := encoded.GetStart(), encoded.GetEnd()
-	result := rangeJSON{
-		RangeID: meta.RangeID(encoded.GetRangeId()), Start: string(start), End: string(end), Leaseholder: meta.NodeID(encoded.GetLeaseholder()),
-	}
-	if r.encoding != httpapi.EncodingBase64 && (!utf8.Valid(start) || !utf8.Valid(end)) {
+func (r httpRequest) encodeRange(encoded *tidemarkv1.Range) RangeJSON {
+	result, start, end := NewRangeJSON(encoded), encoded.GetStart(), encoded.GetEnd()
+	if r.encoding != httpapi.EncodingBase64 {
+		if utf8.Valid(start) && utf8.Valid(end) {
+			return result
+		}
 		result.Encoding = httpapi.EncodingBase64
 	}
-	if r.encoding == httpapi.EncodingBase64 || result.Encoding == httpapi.EncodingBase64 {
-		result.Start, result.End = base64.StdEncoding.EncodeToString(start), base64.StdEncoding.EncodeToString(end)
-	}
-	for _, replica := range encoded.GetReplicas() {
-		if replica.GetIsLearner() {
-			result.Learners = append(result.Learners, meta.NodeID(replica.GetNodeId()))
-		} else {
-			result.Replicas = append(result.Replicas, meta.NodeID(replica.GetNodeId()))
-		}
-	}
+	result.Start, result.End = base64.StdEncoding.EncodeToString(start), base64.StdEncoding.EncodeToString(end)
 	return result
 }
 
@@ -114,7 +93,7 @@ func (s *Service) serveRanges(ctx context.Context, request httpRequest) (rangesJ
 		if err != nil {
 			return rangesJSON{}, err
 		}
-		return rangesJSON{Ranges: []rangeJSON{request.encodeRange(apiconvert.EncodeRange(found))}}, nil
+		return rangesJSON{Ranges: []RangeJSON{request.encodeRange(apiconvert.EncodeRange(found))}}, nil
 	}
 	startKey, err := base64.RawURLEncoding.DecodeString(query.Get("cursor"))
 	if err != nil {
@@ -125,7 +104,7 @@ func (s *Service) serveRanges(ctx context.Context, request httpRequest) (rangesJ
 		return rangesJSON{}, meta.NewError(meta.CodeInvalidArgument, "limit is %.64q, expected a positive number", query.Get("limit"))
 	}
 	page, err := s.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
-	reply := rangesJSON{Ranges: []rangeJSON{}}
+	reply := rangesJSON{Ranges: []RangeJSON{}}
 	for _, encoded := range page.GetRanges() {
 		reply.Ranges = append(reply.Ranges, request.encodeRange(encoded))
 		reply.Cursor = base64.RawURLEncoding.EncodeToString(encoded.GetEnd())
@@ -160,26 +139,26 @@ func (r httpRequest) decodeKeyBody(body any, name string, field **string) ([]byt
 	return r.encoding.Decode(name, **field)
 }
 
-func (s *Service) serveSplit(ctx context.Context, request httpRequest) (rangeJSON, error) {
+func (s *Service) serveSplit(ctx context.Context, request httpRequest) (RangeJSON, error) {
 	var body struct {
 		Key *string `json:"key"`
 	}
 	key, err := request.decodeKeyBody(&body, "key", &body.Key)
 	if err != nil {
-		return rangeJSON{}, err
+		return RangeJSON{}, err
 	}
 	response, err := s.Split(ctx, &tidemarkv1.SplitRequest{Key: key})
 	return request.encodeRange(response.GetRange()), err
 }
 
-func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (rangeJSON, error) {
+func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (RangeJSON, error) {
 	var body struct {
 		Key    *string     `json:"key"`
 		NodeID meta.NodeID `json:"node_id"`
 	}
 	key, err := request.decodeKeyBody(&body, "key", &body.Key)
 	if err != nil {
-		return rangeJSON{}, err
+		return RangeJSON{}, err
 	}
 	response, err := s.TransferLease(ctx, &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: uint32(body.NodeID)})
 	return request.encodeRange(response.GetRange()), err

@@ -45,7 +45,7 @@ func (f *issueFlags) registerFlags(command *cobra.Command, defaultDayCount uint1
 	command.Flags().BoolVar(&f.options.ShouldOverwrite, "overwrite", false, "replace an existing certificate and key")
 }
 
-func (f *issueFlags) registerLeaf(command *cobra.Command) {
+func (f *issueFlags) registerLeafFlags(command *cobra.Command) {
 	f.registerFlags(command, leafDayCount)
 	command.Flags().StringVar(&f.authorityDirectory, "ca-dir", "", "`directory` with ca.crt and ca.key (default: --certs-dir)")
 }
@@ -96,7 +96,7 @@ func newCreateNodeCommand() *cobra.Command {
 		Args:    requireArguments("HOST..."),
 	}
 	var flags issueFlags
-	flags.registerLeaf(command)
+	flags.registerLeafFlags(command)
 	command.RunE = func(_ *cobra.Command, hosts []string) error {
 		authority, err := flags.loadAuthority()
 		if err != nil {
@@ -125,7 +125,7 @@ func newCreateClientCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}
 	var flags issueFlags
-	flags.registerLeaf(command)
+	flags.registerLeafFlags(command)
 	getRole := addRoleFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		authority, err := flags.loadAuthority()

@@ -73,32 +73,20 @@ func (f *hostFlags) registerFlags(command *cobra.Command, defaultTimeout time.Du
 	f.credentialFlags.registerFlags(command)
 }
 
-// getAddress returns --host, with the default port if it has none.
-func (f *hostFlags) getAddress() (string, error) {
+// loadConfig validates the flags and loads the certificates. --host gets the default port if it has none.
+func (f *hostFlags) loadConfig() (rpcclient.Config, error) {
 	address := f.host
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		address = net.JoinHostPort(strings.Trim(address, "[]"), defaultPort)
 	}
 	if parsed, err := url.Parse("//" + address); err != nil || parsed.Host != address || parsed.Hostname() == "" {
-		return "", newUsageError("--host %q is not HOST or HOST:PORT, such as %s", f.host, defaultAddress)
+		return rpcclient.Config{}, newUsageError("--host %q is not HOST or HOST:PORT, such as %s", f.host, defaultAddress)
 	}
 	if f.timeout <= 0 {
-		return "", newUsageError("--timeout %s must be positive", f.timeout)
-	}
-	return address, nil
-}
-
-// connectToNode returns a client of the node at --host, which the caller closes.
-func (f *hostFlags) connectToNode() (*rpcclient.Client, error) {
-	address, err := f.getAddress()
-	if err != nil {
-		return nil, err
+		return rpcclient.Config{}, newUsageError("--timeout %s must be positive", f.timeout)
 	}
 	tlsConfig, err := f.loadTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	return rpcclient.New(rpcclient.Config{Address: address, TLS: tlsConfig, Token: f.token, Timeout: f.timeout})
+	return rpcclient.Config{Address: address, TLS: tlsConfig, Token: f.token, Timeout: f.timeout}, err
 }
 
 // runWithNode makes run the command's action, with a client of the node at --host.
@@ -106,7 +94,11 @@ func runWithNode(command *cobra.Command, defaultTimeout time.Duration, run func(
 	var flags hostFlags
 	flags.registerFlags(command, defaultTimeout)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		node, err := flags.connectToNode()
+		config, err := flags.loadConfig()
+		if err != nil {
+			return err
+		}
+		node, err := rpcclient.New(config)
 		if err != nil {
 			return err
 		}
@@ -128,15 +120,11 @@ func (f *connectionFlags) registerFlags(command *cobra.Command) {
 
 // dialCluster returns a Go client, which the caller closes.
 func (f *connectionFlags) dialCluster(ctx context.Context) (*client.Client, error) {
-	address, err := f.getAddress()
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig, err := f.loadTLSConfig()
+	config, err := f.loadConfig()
 	if err != nil {
 		return nil, err
 	}
 	return client.Dial(ctx, client.Config{
-		Addresses: []string{address}, Region: client.Region(f.region), TLS: tlsConfig, Token: f.token, Timeout: f.timeout,
+		Addresses: []string{config.Address}, Region: client.Region(f.region), TLS: config.TLS, Token: config.Token, Timeout: config.Timeout,
 	})
 }

@@ -55,7 +55,7 @@ func diagnoseKey(command *cobra.Command, node *rpcclient.Client, keyText string,
 		return err
 	}
 	var view diagnosisView
-	if view.Range, err = newRangeView(decodeRange(response.GetRange()), output); err != nil {
+	if view.Range, err = newRangeView(response.GetRange(), output); err != nil {
 		return err
 	}
 	for _, replica := range response.GetReplicas() {

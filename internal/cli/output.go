@@ -64,7 +64,7 @@ func escapeText(text string) string {
 	return escaped.String()
 }
 
-// table aligns columns. Nothing is written before flush.
+// table aligns columns. Nothing is written before flushRows.
 type table struct {
 	writer *tabwriter.Writer
 	// buffer collects the tabwriter's writes, of which there are several per cell.

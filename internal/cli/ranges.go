@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -31,29 +30,22 @@ func newRangesCommand() *cobra.Command {
 		Example: "  tidemark ranges --limit 10\n  tidemark ranges --key shipment/0000000042 --json",
 		Args:    requireArguments(),
 	}
-	var connection connectionFlags
 	var output outputFlags
-	connection.hostFlags.registerFlags(command, adminTimeout)
 	output.registerFlags(command)
 	keyText := command.Flags().String("key", "", "list only the range that holds this `key`")
 	startText := command.Flags().String("start", "", "start with the range that holds this `key`")
 	limit := command.Flags().Uint("limit", 1000, "most `ranges` to list; 0 means all")
 	command.MarkFlagsMutuallyExclusive("key", "start")
-	command.RunE = func(*cobra.Command, []string) error {
+	runWithNode(command, adminTimeout, func(node *rpcclient.Client, _ []string) error {
 		startKey, err := output.encoding.decodeArgument("key", cmp.Or(*keyText, *startText))
 		if err != nil {
 			return err
 		}
-		cluster, err := connection.dialCluster(command.Context())
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
 		isOneRange := command.Flags().Changed("key")
 		if isOneRange {
 			*limit = 1
 		}
-		list, err := listRanges(command.Context(), cluster, startKey, *limit, output)
+		list, err := listRanges(command.Context(), node, startKey, *limit, output)
 		if err != nil {
 			return err
 		}
@@ -61,27 +53,27 @@ func newRangesCommand() *cobra.Command {
 			list.NextStart = ""
 		}
 		return printRanges(command, list, output.isJSON)
-	}
+	})
 	return command
 }
 
-func listRanges(ctx context.Context, cluster *client.Client, startKey []byte, limit uint, output outputFlags) (rangeListView, error) {
+func listRanges(ctx context.Context, node *rpcclient.Client, startKey []byte, limit uint, output outputFlags) (rangeListView, error) {
 	var list rangeListView
 	for {
 		pageSize := uint(rangePageSize)
 		if limit > 0 {
 			pageSize = min(pageSize, limit-uint(len(list.Ranges)))
 		}
-		page, err := cluster.ListRanges(ctx, startKey, int(pageSize))
-		if err != nil || len(page) == 0 {
+		page, err := node.Directory.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(pageSize)})
+		if err != nil || len(page.GetRanges()) == 0 {
 			return list, err
 		}
-		for _, location := range page {
+		for _, location := range page.GetRanges() {
 			view, err := newRangeView(location, output)
 			if err != nil {
 				return list, err
 			}
-			list.Ranges, list.NextStart, startKey = append(list.Ranges, view), view.End, location.End
+			list.Ranges, list.NextStart, startKey = append(list.Ranges, view), view.End, location.GetEnd()
 		}
 		if len(startKey) == 0 || uint(len(list.Ranges)) == limit {
 			return list, nil
@@ -113,7 +105,7 @@ func printRangeTable(output io.Writer, ranges ...rangeView) error {
 }
 
 func printRange(output io.Writer, encoded *tidemarkv1.Range, flags outputFlags) error {
-	view, err := newRangeView(decodeRange(encoded), flags)
+	view, err := newRangeView(encoded, flags)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/admin"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -48,33 +48,14 @@ type commitView struct {
 	Timestamp int64 `json:"timestamp,string"`
 }
 
-type rangeView struct {
-	RangeID     meta.RangeID  `json:"range_id"`
-	Start       string        `json:"start"`
-	End         string        `json:"end"`
-	Leaseholder meta.NodeID   `json:"leaseholder"`
-	Replicas    []meta.NodeID `json:"replicas"`
-}
+type rangeView = admin.RangeJSON
 
-func newRangeView(location client.Range, output outputFlags) (rangeView, error) {
-	start, startErr := output.formatKey(location.Start)
-	end, endErr := output.formatKey(location.End)
-	view := rangeView{RangeID: location.RangeID, Start: start, End: end, Leaseholder: location.Leaseholder, Replicas: location.Replicas}
+func newRangeView(encoded *tidemarkv1.Range, output outputFlags) (rangeView, error) {
+	view := admin.NewRangeJSON(encoded)
+	var startErr, endErr error
+	view.Start, startErr = output.formatKey(encoded.GetStart())
+	view.End, endErr = output.formatKey(encoded.GetEnd())
 	return view, errors.Join(startErr, endErr)
-}
-
-// decodeRange keeps only the voters, as the Go client does.
-func decodeRange(encoded *tidemarkv1.Range) client.Range {
-	location := client.Range{
-		RangeID: meta.RangeID(encoded.GetRangeId()), Start: encoded.GetStart(), End: encoded.GetEnd(),
-		Leaseholder: meta.NodeID(encoded.GetLeaseholder()),
-	}
-	for _, replica := range encoded.GetReplicas() {
-		if !replica.GetIsLearner() {
-			location.Replicas = append(location.Replicas, meta.NodeID(replica.GetNodeId()))
-		}
-	}
-	return location
 }
 
 type nodeView struct {
