@@ -7,22 +7,22 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/datadir"
 	"github.com/tidemark-db/tidemark/internal/discovery"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/node"
 	"github.com/tidemark-db/tidemark/internal/retry"
 	"github.com/tidemark-db/tidemark/internal/system"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
-	// announceInterval applies while the node is not live, and livenessCheckInterval while it is.
-	announceInterval      = time.Second
+	addressCheckInterval = 250 * time.Millisecond
+	// The pause between two announcements doubles within these bounds.
+	minAnnouncePause = time.Second
+	maxAnnouncePause = 8 * time.Second
+	// livenessCheckInterval replaces addressCheckInterval while the node is live.
 	livenessCheckInterval = 5 * time.Second
 )
 
 // addressBook keeps the addresses of other nodes current, in the transport and on disk.
 type addressBook struct {
-	nodeID    meta.NodeID
 	transport *transport.Transport
 	directory *datadir.Directory
 	logger    *slog.Logger
@@ -30,8 +30,8 @@ type addressBook struct {
 	unpersisted chan *system.View
 }
 
-func newAddressBook(nodeID meta.NodeID, network *transport.Transport, directory *datadir.Directory, logger *slog.Logger) *addressBook {
-	return &addressBook{nodeID: nodeID, transport: network, directory: directory, logger: logger, unpersisted: make(chan *system.View, 1)}
+func newAddressBook(network *transport.Transport, directory *datadir.Directory, logger *slog.Logger) *addressBook {
+	return &addressBook{transport: network, directory: directory, logger: logger, unpersisted: make(chan *system.View, 1)}
 }
 
 // handleViewChange is called from one goroutine at a time, and never blocks.
@@ -62,20 +62,33 @@ func (b *addressBook) persistViews(ctx context.Context) {
 	}
 }
 
-// announceWhileNotLive asks the seeds for addresses whenever the node cannot reach the system group.
-func (b *addressBook) announceWhileNotLive(ctx context.Context, local *node.Node, service *discovery.Service) {
-	for interval := announceInterval / 4; retry.SleepFor(ctx, interval) == nil; {
-		if interval = livenessCheckInterval; local.IsLive() {
-			continue
+// announceWhileNotLive asks the seeds for addresses while the node is not live and cannot connect to some peer.
+// An announcement opens a connection to every seed, and the seeds tend to be the system group's members.
+// So nodes whose heartbeats are merely late must not announce: they would keep them late (journal/node-startup.md).
+func (b *addressBook) announceWhileNotLive(ctx context.Context, isLive func() bool, announce func() discovery.AnnounceResult) {
+	var knownFailureCount uint64
+	var pause time.Duration
+	for interval := addressCheckInterval; retry.SleepFor(ctx, interval) == nil; {
+		failureCount := b.transport.CountFailedDials()
+		switch {
+		case isLive():
+			interval, pause = livenessCheckInterval, 0
+		case failureCount == knownFailureCount:
+			interval = addressCheckInterval
+		default:
+			b.addAddresses(announce())
+			pause = min(max(2*pause, minAnnouncePause), maxAnnouncePause)
+			interval = pause
 		}
-		interval = announceInterval
-		// A seed of another cluster is an error only at start, and reports no addresses.
-		announced, _ := service.AnnounceSelf(ctx, b.nodeID, local.GetView())
-		for _, record := range announced.View.Nodes {
-			b.transport.UpdateNode(record)
-		}
-		for _, record := range announced.MovedNodes {
-			b.transport.SuggestAddress(record)
-		}
+		knownFailureCount = failureCount
+	}
+}
+
+func (b *addressBook) addAddresses(announced discovery.AnnounceResult) {
+	for _, record := range announced.View.Nodes {
+		b.transport.UpdateNode(record)
+	}
+	for _, record := range announced.MovedNodes {
+		b.transport.SuggestAddress(record)
 	}
 }

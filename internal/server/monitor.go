@@ -17,8 +17,11 @@ import (
 
 const (
 	// sampleInterval is no multiple of a usual closing interval, so lag samples cover all its phases.
-	sampleInterval        = 1037 * time.Millisecond
-	startupSampleInterval = 100 * time.Millisecond
+	sampleInterval = 1037 * time.Millisecond
+	// A sample visits every replica that has unfinished work. So a starting node, which samples more often,
+	// waits startupPausePerReplica for each of them, and at least minStartupSampleInterval.
+	minStartupSampleInterval = 100 * time.Millisecond
+	startupPausePerReplica   = 500 * time.Microsecond
 	// startupTimeout is how long a live node waits for its last replicas to be served before it is ready regardless.
 	startupTimeout = 20 * time.Second
 )
@@ -59,17 +62,16 @@ func (m *monitor) runChecks(ctx context.Context) {
 		m.disk.checkSpace()
 		m.traffic.takeSample()
 		status := m.sampleStatus(ctx)
+		interval = min(max(time.Duration(status.ActiveCount)*startupPausePerReplica, minStartupSampleInterval), sampleInterval)
 		switch {
 		case m.hasStarted.Load():
 			m.lags.addSamples(status.FollowerLags)
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
-			lastNotLiveTime, interval = time.Now(), startupSampleInterval
+			lastNotLiveTime = time.Now()
 		case status.UnservedCount == 0 && !m.running.node.Member.IsGroupForming() || time.Since(lastNotLiveTime) > startupTimeout:
 			m.hasStarted.Store(true)
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
-		default:
-			interval = startupSampleInterval
 		}
 		m.setServing(m.checkReady() == nil)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/admin"
 	"github.com/tidemark-db/tidemark/internal/console"
 	"github.com/tidemark-db/tidemark/internal/dataservice"
+	"github.com/tidemark-db/tidemark/internal/discovery"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/forward"
 	"github.com/tidemark-db/tidemark/internal/httpapi"
@@ -61,7 +62,13 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { stopNode(r.storeLoop.Run(nodeCtx, r.node.ProcessStore)) })
 	tasks.Go(func() { stopNode(r.systemLoop.Run(nodeCtx, r.node.ProcessSystem)) })
 	tasks.Go(func() { r.addresses.persistViews(nodeCtx) })
-	tasks.Go(func() { r.addresses.announceWhileNotLive(nodeCtx, r.node, front.discovery) })
+	tasks.Go(func() {
+		r.addresses.announceWhileNotLive(nodeCtx, r.node.IsLive, func() discovery.AnnounceResult {
+			// A seed of another cluster is an error only at start, and reports no addresses.
+			announced, _ := front.discovery.AnnounceSelf(nodeCtx, r.id, r.node.GetView())
+			return announced
+		})
+	})
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
 	front.setRunning(r)
 
@@ -100,7 +107,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View) (
 		Registerer:   front.registry,
 		Logger:       logger,
 	})
-	r.addresses = newAddressBook(r.id, r.transport, p.directory, logger)
+	r.addresses = newAddressBook(r.transport, p.directory, logger)
 	r.addresses.handleViewChange(view, true)
 	var err error
 	r.node, err = node.Open(p.newNodeConfig(r.id), node.Dependencies{

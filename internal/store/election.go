@@ -113,7 +113,9 @@ func (r *localReplica) seekLeader() {
 	}
 	if !s.canLead() {
 		// A node that has lost the system group must not flood it, or its peers, with a request per range.
-		r.wakeAfter(s.config.CloseInterval * 2)
+		// resumeElections ends this wait.
+		s.health.couldLead = false
+		r.wakeAfter(maxElectionBackoff)
 		return
 	}
 	if !isCandidate && e.attemptCount == 0 && s.now.Sub(e.unservedSince) < s.config.PeerTimeout {
@@ -138,12 +140,12 @@ func (r *localReplica) seekLeader() {
 	s.timers.scheduleWake(r, e.retryAt)
 }
 
-// resumeElections wakes the probing replicas once, when the node can lead again in the same epoch.
+// resumeElections wakes the unserved replicas once, when the node can lead again in the same epoch.
 func (s *Store) resumeElections() {
 	couldLead := s.health.couldLead
 	if s.health.couldLead = s.canLead(); s.health.couldLead && !couldLead {
 		s.replicas.visitAll(func(r *localReplica) {
-			if r.election.isProbing {
+			if r.election.unservedSince != 0 {
 				r.requestReconcile()
 			}
 		})

@@ -3,6 +3,7 @@ package store
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/closedts"
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
@@ -89,5 +90,21 @@ func TestPendingReadsAreBounded(t *testing.T) {
 	}
 	if refusedCount != readCount-admittedCount {
 		t.Errorf("%d of %d reads are refused as overloaded, expected %d", refusedCount, readCount, readCount-admittedCount)
+	}
+}
+
+func TestUnservedReplicasSleepUntilTheNodeCanLead(t *testing.T) {
+	s := openFollowerStore(t)
+	r := s.replicas.getReplica(1)
+	s.now = s.now.Add(time.Hour)
+	s.timers.startWheel(s.now)
+	r.election.unservedSince, s.health.couldLead = s.now.Add(-time.Minute), true
+	r.seekLeader()
+	if delay := r.wakeTick.getInstant().Sub(s.now); delay < maxElectionBackoff {
+		t.Errorf("the replica wakes after %v, expected at least %v", delay, maxElectionBackoff)
+	}
+	s.health.liveness.ValidUntil = s.now.Add(time.Second)
+	if s.resumeElections(); !r.needsReconcile {
+		t.Error("the replica is not woken when the node can lead again")
 	}
 }

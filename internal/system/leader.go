@@ -36,6 +36,9 @@ type session struct {
 	sentVersion ViewVersion
 	// renewedAt is no earlier than the sending of the heartbeat in the node's record.
 	renewedAt hlc.Instant
+	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
+	// proposed and answered, so a leader that has fallen behind catches up in one tick.
+	directHeartbeat, relayedHeartbeat *receivedHeartbeat
 	// endingEpoch is not extended, at another node's request.
 	endingEpoch meta.Epoch
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
@@ -80,6 +83,9 @@ func (l *leader) handleTick(now hlc.Instant) {
 	l.clocks.Update(l.Time.ReadWall(), now)
 	l.checkNodes(now)
 	l.expireHolds(now)
+	for _, session := range l.sessions {
+		l.enqueueHeartbeats(session)
+	}
 	l.proposals.proposeQueued(l.raft)
 	l.repairMembership(now)
 	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges != nil)

@@ -7,13 +7,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
+// receivedHeartbeat is a heartbeat that the leader has yet to answer.
+type receivedHeartbeat struct {
+	command heartbeatCommand
+	// from is the node itself, or a relay.
+	from        meta.NodeID
+	viewVersion ViewVersion
+	receivedAt  hlc.Instant
+}
+
 func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) {
 	now := l.Time.ReadMonotonic()
 	session, heartbeat := l.getSession(node.id), r.heartbeat.heartbeat
-	sendOutcome := func(outcome heartbeatOutcome) {
-		l.sendReply(from, &reply{destination: node.id, outcome: outcome, incarnation: heartbeat.Incarnation, record: node.liveness}, r.viewVersion)
-		session.sentVersion = l.state.viewVersion
-	}
+	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, receivedAt: now}
 	session.route, session.hotRanges, session.isStoreEmpty = from, r.hotRanges, r.heartbeat.report.load.ReplicaCount == 0
 	wall := heartbeat.Expiration.Add(-l.config.LivenessTTL)
 	if node.id != l.config.NodeID {
@@ -26,26 +32,56 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	}
 	switch {
 	case l.clocks.IsTooFarAhead(wall, now):
-		sendOutcome(outcomeClockAhead)
+		l.answerHeartbeat(received, outcomeClockAhead)
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
-		sendOutcome(outcomeEpochEnding)
+		l.answerHeartbeat(received, outcomeEpochEnding)
+	case from == node.id:
+		session.directHeartbeat = chooseNewer(session.directHeartbeat, received)
 	default:
-		l.proposals.enqueueCommand(r.heartbeat, func(err error) {
-			switch {
-			case err == nil:
-				if node.liveness.Counter == heartbeat.Counter {
-					session.renewedAt = max(session.renewedAt, now)
-				}
-				sendOutcome(outcomeApplied)
-			case errors.Is(err, ErrStaleDisk):
-				sendOutcome(outcomeStaleDisk)
-			case errors.Is(err, ErrNodeReplaced):
-				sendOutcome(outcomeReplaced)
-			case errors.Is(err, ErrDecommissioned):
-				sendOutcome(outcomeDecommissioned)
-			}
-		})
+		session.relayedHeartbeat = chooseNewer(session.relayedHeartbeat, received)
 	}
+}
+
+// chooseNewer returns received, unless it was overtaken by waiting, which may be nil.
+func chooseNewer(waiting, received *receivedHeartbeat) *receivedHeartbeat {
+	if waiting != nil && waiting.command.heartbeat.Incarnation == received.command.heartbeat.Incarnation &&
+		waiting.command.heartbeat.Counter > received.command.heartbeat.Counter {
+		return waiting
+	}
+	return received
+}
+
+// enqueueHeartbeats moves the session's waiting heartbeats to the proposals.
+func (l *leader) enqueueHeartbeats(session *session) {
+	for _, received := range []*receivedHeartbeat{session.directHeartbeat, session.relayedHeartbeat} {
+		if received != nil {
+			l.proposals.enqueueCommand(&received.command, func(err error) { l.finishHeartbeat(received, err) })
+		}
+	}
+	session.directHeartbeat, session.relayedHeartbeat = nil, nil
+}
+
+func (l *leader) finishHeartbeat(received *receivedHeartbeat, err error) {
+	switch nodeID := received.command.nodeID; {
+	case err == nil:
+		if session := l.getSession(nodeID); l.state.getNode(nodeID).liveness.Counter == received.command.heartbeat.Counter {
+			session.renewedAt = max(session.renewedAt, received.receivedAt)
+		}
+		l.answerHeartbeat(received, outcomeApplied)
+	case errors.Is(err, ErrStaleDisk):
+		l.answerHeartbeat(received, outcomeStaleDisk)
+	case errors.Is(err, ErrNodeReplaced):
+		l.answerHeartbeat(received, outcomeReplaced)
+	case errors.Is(err, ErrDecommissioned):
+		l.answerHeartbeat(received, outcomeDecommissioned)
+	}
+}
+
+func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatOutcome) {
+	node := l.state.getNode(received.command.nodeID)
+	answer := reply{destination: node.id, outcome: outcome, incarnation: received.command.heartbeat.Incarnation, record: node.liveness}
+	l.sendReply(received.from, &answer, received.viewVersion)
+	l.getSession(node.id).sentVersion = l.state.viewVersion
 }
 
 func (l *leader) handleEpochEndRequests(requests []epochEndRequest) {
@@ -94,6 +130,7 @@ func (l *leader) changeNode(node *nodeState, c command) {
 		return
 	}
 	session.isChangePending = true
+	l.enqueueHeartbeats(session) // One that has arrived in time makes c a no-op.
 	before := *node
 	l.proposals.enqueueUrgently(c, func(error) {
 		session.isChangePending = false

@@ -265,3 +265,24 @@ func sumCounts(counts [meta.ChannelCount]int) (sum int) {
 	}
 	return sum
 }
+
+func TestLeaderAnswersOnlyTheNewestOfQueuedHeartbeats(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	node, leader := c.listNonMembers()[0], c.getLeaderNode()
+	replyCount := 0
+	c.isBlocked = func(from, to meta.NodeID) bool {
+		if from == leader.id && to == node.id {
+			replyCount++
+		}
+		return false
+	}
+	node.runOnStore(func(agent *Agent) {
+		for range 100 {
+			agent.sendHeartbeat(c.now)
+		}
+	})
+	c.requireContinuousLiveness(time.Second)
+	if replyCount == 0 || replyCount > 5 {
+		t.Fatalf("the leader sent %d replies in a second, expected 1 to 5", replyCount)
+	}
+}

@@ -91,8 +91,8 @@ func IsHeartbeat(payload []byte) bool {
 	return decodeRequestHeader(wire.NewDecoder(payload)).isHeartbeat
 }
 
-func decodeRequestHeader(decoder *wire.Decoder) *request {
-	return &request{origin: decodeNodeID(decoder), viewVersion: wire.ReadInt[ViewVersion](decoder), isHeartbeat: decoder.ReadBool()}
+func decodeRequestHeader(decoder *wire.Decoder) request {
+	return request{origin: decodeNodeID(decoder), viewVersion: wire.ReadInt[ViewVersion](decoder), isHeartbeat: decoder.ReadBool()}
 }
 
 func decodeRequest(payload []byte) (*request, error) {
@@ -112,7 +112,7 @@ func decodeRequest(payload []byte) (*request, error) {
 			lookups: decodeList(decoder, wire.ReadInt[meta.RangeID]),
 		}
 	}
-	return r, decoder.Finish()
+	return &r, decoder.Finish()
 }
 
 func (r *reply) encodeReply() []byte {

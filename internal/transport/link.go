@@ -85,6 +85,9 @@ func (l *link) runConnection(delay time.Duration) {
 	time.Sleep(delay)
 	dialled := l.peer.endpoint.Load()
 	conn, socket, err := l.dialPeer(dialled.address)
+	if err != nil {
+		l.transport.failedDialCount.Add(1)
+	}
 	var certificateErr *tls.CertificateVerificationError
 	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
 		l.peer.handleRefusal(dialled, l.transport.config.Logger, err)

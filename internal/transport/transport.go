@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,6 +43,8 @@ type Transport struct {
 	receivers [meta.ChannelCount]Receiver
 	// delayQueues has the regions with a simulated delay. It is constant.
 	delayQueues map[meta.Region]*delayQueue
+
+	failedDialCount atomic.Uint64
 
 	mutex sync.RWMutex
 	peers map[meta.NodeID]*peer
@@ -101,6 +104,9 @@ func (t *Transport) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 		recipient.links[channel].sendPayload(payload)
 	}
 }
+
+// CountFailedDials returns the number of attempts to connect to a peer that have failed.
+func (t *Transport) CountFailedDials() uint64 { return t.failedDialCount.Load() }
 
 // SetBlockedNodes silently drops all traffic to the nodes in outgoing and from the nodes in incoming.
 // It replaces the previous lists.
