@@ -4,6 +4,9 @@
 // result does not depend on that order. Ranges never merge, so a range is identified by its start
 // key as well as by its ID, and entries are never deleted. While only one half of a split has
 // arrived, entries overlap (right half first) or leave a gap (left half first).
+//
+// Entries are kept encoded, in pages, so a range costs about its encoding and the collector has little to scan.
+// Every query decodes a descriptor of its own.
 package directory
 
 import (
@@ -19,30 +22,32 @@ const treeDegree = 16
 
 // Snapshot is an immutable directory. It is safe for concurrent use.
 type Snapshot struct {
-	tree *btree.BTreeG[meta.RangeInfo]
+	// tree orders the pages by lower bound. It always has the first page.
+	tree       *btree.BTreeG[*page]
+	rangeCount int
 }
 
 // Directory is a modifiable directory. It is not safe for concurrent use.
 // The methods of the embedded Snapshot see every Merge.
 type Directory struct {
 	Snapshot
-	descriptors map[meta.RangeID]*meta.Descriptor
+	// pages[i] is the current version of page number i+1.
+	pages       []*page
+	pageNumbers meta.RangeTable[pageNumber]
 }
 
-// Change describes the effect of a Merge. Previous.Descriptor is nil for a new range.
+// Change describes the effect of a Merge. Previous.Descriptor is nil for a new range,
+// and the same pointer as Current.Descriptor if only the lease has changed.
 type Change struct {
 	Previous, Current meta.RangeInfo
 }
 
 // New returns an empty directory.
 func New() *Directory {
-	startsBefore := func(a, b meta.RangeInfo) bool {
-		return bytes.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) < 0
-	}
-	return &Directory{
-		Snapshot:    Snapshot{tree: btree.NewG(treeDegree, startsBefore)},
-		descriptors: make(map[meta.RangeID]*meta.Descriptor),
-	}
+	startsBefore := func(a, b *page) bool { return bytes.Compare(a.lowerBound, b.lowerBound) < 0 }
+	d := &Directory{Snapshot: Snapshot{tree: btree.NewG(treeDegree, startsBefore)}, pages: make([]*page, 1)}
+	d.storePage(&page{number: 1})
+	return d
 }
 
 // Combine returns, of two values for one range, the descriptor with the higher generation and,
@@ -60,54 +65,103 @@ func Combine(known, update meta.RangeInfo) meta.RangeInfo {
 // Merge adds info, or combines it with the range's entry. It returns false if info holds nothing new,
 // or if it contradicts the start key or the ID of a known range.
 func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
-	previous, isStartKnown := d.tree.Get(info)
-	current := info
-	if isStartKnown {
-		if previous.Descriptor.RangeID != info.Descriptor.RangeID {
+	rangeID, p := info.Descriptor.RangeID, d.findPage(info.Descriptor.Span.Start)
+	index, isStartKnown := p.searchStart(info.Descriptor.Span.Start)
+	if !isStartKnown {
+		if d.pageNumbers.GetValue(rangeID) != 0 {
 			return Change{}, false
 		}
-		current = Combine(previous, info)
-		if current == previous {
-			return Change{}, false
-		}
-	} else if d.descriptors[info.Descriptor.RangeID] != nil {
-		return Change{}, false
+		d.rangeCount++
+		d.pageNumbers.SetValue(rangeID, p.number)
+		d.storePage(p.replaceEntries(index, index, info))
+		return Change{Current: info}, true
 	}
-	d.tree.ReplaceOrInsert(current)
-	d.descriptors[current.Descriptor.RangeID] = current.Descriptor
+	previous := p.decodeEntry(index)
+	current := Combine(previous, info)
+	switch {
+	case previous.Descriptor.RangeID != rangeID || current == previous:
+		return Change{}, false
+	case current.Descriptor == previous.Descriptor:
+		d.storePage(p.replaceLease(index, current))
+	default:
+		d.storePage(p.replaceEntries(index, index+1, current))
+	}
 	return Change{Previous: previous, Current: current}, true
+}
+
+// storePage makes p the current version of its page, and splits it if it is too large.
+func (d *Directory) storePage(p *page) {
+	if !p.needsSplit() {
+		d.pages[p.number-1] = p
+		d.tree.ReplaceOrInsert(p)
+		return
+	}
+	d.pages = append(d.pages, nil)
+	left, right := p.splitAt(len(p.slots)/2, pageNumber(len(d.pages)))
+	for index := range right.slots {
+		rangeID, _ := right.peekEntry(index)
+		d.pageNumbers.SetValue(rangeID, right.number)
+	}
+	d.storePage(left)
+	d.storePage(right)
 }
 
 // FindID returns the range with the given ID.
 func (d *Directory) FindID(rangeID meta.RangeID) (meta.RangeInfo, bool) {
-	descriptor, isKnown := d.descriptors[rangeID]
-	if !isKnown {
+	number := d.pageNumbers.GetValue(rangeID)
+	if number == 0 {
 		return meta.RangeInfo{}, false
 	}
-	return d.tree.Get(meta.RangeInfo{Descriptor: descriptor})
+	for p, index := d.pages[number-1], 0; ; index++ {
+		if entryID, _ := p.peekEntry(index); entryID == rangeID {
+			return p.decodeEntry(index), true
+		}
+	}
 }
 
 // GetSnapshot returns the current contents in O(1). Later merges copy the tree nodes that they modify.
-func (d *Directory) GetSnapshot() Snapshot { return Snapshot{tree: d.tree.Clone()} }
+func (d *Directory) GetSnapshot() Snapshot {
+	return Snapshot{tree: d.tree.Clone(), rangeCount: d.rangeCount}
+}
 
 // CountRanges returns the number of entries.
-func (s Snapshot) CountRanges() int { return s.tree.Len() }
+func (s Snapshot) CountRanges() int { return s.rangeCount }
+
+// findPage returns the page to which an entry that starts at key belongs.
+func (s Snapshot) findPage(key []byte) (found *page) {
+	s.tree.DescendLessOrEqual(&page{lowerBound: key}, func(p *page) bool {
+		found = p
+		return false
+	})
+	return found
+}
 
 // FindKey returns the range that contains key. Of overlapping entries, the one that starts last is
 // the newest. If key is in a gap, the result is false, with the entry before the gap if there is one:
 // that range has split, and its replicas probably hold key.
 func (s Snapshot) FindKey(key []byte) (meta.RangeInfo, bool) {
-	var found meta.RangeInfo
-	s.tree.DescendLessOrEqual(newPivot(key), func(info meta.RangeInfo) bool {
-		found = info
-		return false
-	})
-	return found, found.Descriptor != nil && found.Descriptor.Span.EndsAfter(key)
+	p := s.findPage(key)
+	index, isExact := p.searchStart(key)
+	if !isExact {
+		index--
+	}
+	if index < 0 {
+		return meta.RangeInfo{}, false
+	}
+	found := p.decodeEntry(index)
+	return found, found.Descriptor.Span.EndsAfter(key)
 }
 
 // VisitRanges calls visit, in key order and until it returns false, with each range that starts at or after start.
 func (s Snapshot) VisitRanges(start []byte, visit func(meta.RangeInfo) bool) {
-	s.tree.AscendGreaterOrEqual(newPivot(start), visit)
+	s.tree.AscendGreaterOrEqual(s.findPage(start), func(p *page) bool {
+		for index, _ := p.searchStart(start); index < len(p.slots); index++ {
+			if !visit(p.decodeEntry(index)) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // ListPage returns at most limit ranges in key order, beginning with the one that contains start.
@@ -125,8 +179,4 @@ func (s Snapshot) ListPage(start []byte, limit int) (page []meta.RangeInfo, next
 		return true
 	})
 	return page, nextStart
-}
-
-func newPivot(key []byte) meta.RangeInfo {
-	return meta.RangeInfo{Descriptor: &meta.Descriptor{Span: meta.Span{Start: key}}}
 }

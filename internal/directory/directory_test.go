@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -17,6 +18,8 @@ func newRange(rangeID meta.RangeID, generation meta.Generation, start, end strin
 	}
 	return meta.RangeInfo{Descriptor: descriptor}
 }
+
+func isSameEntry(a, b meta.RangeInfo) bool { return bytes.Equal(a.AppendTo(nil), b.AppendTo(nil)) }
 
 func requireKey(t *testing.T, snapshot Snapshot, key string, expectedID meta.RangeID, isExpectedFound bool) {
 	t.Helper()
@@ -111,12 +114,12 @@ func TestResultDoesNotDependOnOrder(t *testing.T) {
 			page, start = d.ListPage(start, 7)
 			listed = append(listed, page...)
 		}
-		if !slices.Equal(listed, expected) {
+		if !slices.EqualFunc(listed, expected, isSameEntry) {
 			t.Fatalf("seed %d: the pages hold %d ranges, which differ from the expected %d", seed, len(listed), len(expected))
 		}
 		for _, info := range expected {
 			byID, _ := d.FindID(info.Descriptor.RangeID)
-			if page, _ := d.ListPage(append(slices.Clone(info.Descriptor.Span.Start), 0), 1); byID != info || page[0] != info {
+			if page, _ := d.ListPage(append(slices.Clone(info.Descriptor.Span.Start), 0), 1); !isSameEntry(byID, info) || !isSameEntry(page[0], info) {
 				t.Fatalf("seed %d: FindID returned %+v and ListPage %+v, expected %+v", seed, byID, page, info)
 			}
 		}
@@ -152,6 +155,40 @@ func requireCounts(t *testing.T, counts *Counts, ranges []meta.RangeInfo) {
 	if actual := counts.CountUnhealthy(3, func(nodeID meta.NodeID) bool { return nodeID != 1 }); actual != expectedHealth {
 		t.Fatalf("the health counts are %+v, expected %+v", actual, expectedHealth)
 	}
+}
+
+func TestEntriesLargerThanAPage(t *testing.T) {
+	const rangeCount = 20
+	formatKey := func(index int) string { return fmt.Sprintf("%02d%0*d", index, index%3*maxPageBytes/2, 0) }
+	d := New()
+	for _, index := range rand.New(rand.NewPCG(1, 0)).Perm(rangeCount) {
+		d.Merge(newRange(meta.RangeID(index)<<40+1, 1, formatKey(index), formatKey(index+1)))
+	}
+	for index := range rangeCount {
+		rangeID := meta.RangeID(index)<<40 + 1
+		requireKey(t, d.Snapshot, formatKey(index)+"x", rangeID, true)
+		if info, _ := d.FindID(rangeID); string(info.Descriptor.Span.Start) != formatKey(index) {
+			t.Fatalf("FindID(%d) returned the range at %.2q, expected index %d", rangeID, info.Descriptor.Span.Start, index)
+		}
+	}
+}
+
+func TestRangeTakesLittleMoreThanItsEncoding(t *testing.T) {
+	const rangeCount, maxBytesPerRange = 50_000, 110
+	measureHeapBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	d, initialBytes := New(), measureHeapBytes()
+	for i := range rangeCount {
+		d.Merge(newRange(meta.RangeID(i+1), 1, fmt.Sprintf("shipment/%010d", i), fmt.Sprintf("shipment/%010d", i+1), 1, 200, 400))
+	}
+	if bytesPerRange := (measureHeapBytes() - initialBytes) / int64(d.CountRanges()); bytesPerRange > maxBytesPerRange {
+		t.Errorf("a range takes %d bytes, expected at most %d", bytesPerRange, maxBytesPerRange)
+	}
+	runtime.KeepAlive(d)
 }
 
 func BenchmarkFindKey(b *testing.B) {

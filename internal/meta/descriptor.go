@@ -133,6 +133,13 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 	return d
 }
 
+// PeekDescriptor returns the range ID and the start key of the descriptor with which encoded begins. start aliases encoded.
+func PeekDescriptor(encoded []byte) (rangeID RangeID, start []byte) {
+	decoder := wire.NewDecoder(encoded)
+	rangeID, _ = wire.ReadInt[RangeID](decoder), wire.ReadInt[Generation](decoder)
+	return rangeID, decoder.ReadBytes()
+}
+
 // RangeInfo is a descriptor with a hint of its leaseholder. Of two values for one range, the higher
 // Generation has the newer descriptor, and the higher LeaseSequence has the newer hint.
 type RangeInfo struct {

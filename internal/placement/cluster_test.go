@@ -58,7 +58,7 @@ func newTestCluster(tb testing.TB, rangeCount int, regionSizes ...int) *testClus
 func newEmptyCluster(tb testing.TB, regionSizes ...int) *testCluster {
 	tb.Helper()
 	c := &testCluster{
-		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(),
+		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(nil),
 		sharedRangeCounts: make(map[meta.NodeID]map[meta.NodeID]int),
 	}
 	c.addNodes(regionSizes...)
@@ -103,6 +103,13 @@ func (c *testCluster) setRange(info meta.RangeInfo) {
 	c.countSharedRange(info.Descriptor, 1)
 	*stored = info
 	c.index.UpdateRange(info)
+}
+
+func (c *testCluster) setLeasePreferences(preferences []LeasePreference) {
+	c.index = NewRangeIndex(preferences)
+	for _, info := range c.ranges {
+		c.index.UpdateRange(info)
+	}
 }
 
 func (c *testCluster) countSharedRange(descriptor *meta.Descriptor, delta int) {

@@ -13,14 +13,15 @@ import (
 // O(copysets) and not O(ranges). It is not safe for concurrent use.
 type RangeIndex struct {
 	preferences []LeasePreference
-	entries     map[meta.RangeID]indexEntry
+	rangeCount  int
+	entries     meta.RangeTable[indexEntry]
 	groups      map[groupKey]*rangeGroup
 }
 
 // rangeGroup holds the ranges that placement cannot tell apart. It is never empty.
 type rangeGroup struct {
 	key    groupKey
-	ranges []*meta.Descriptor
+	ranges []meta.RangeID
 }
 
 type groupKey struct {
@@ -30,15 +31,15 @@ type groupKey struct {
 	preferredRegion meta.Region
 }
 
-// indexEntry locates a range: its descriptor is group.ranges[position].
+// indexEntry locates a range at group.ranges[position]. group is nil for an unknown range.
 type indexEntry struct {
 	group    *rangeGroup
 	position int
 }
 
-// NewRangeIndex returns an empty index.
-func NewRangeIndex() *RangeIndex {
-	return &RangeIndex{entries: make(map[meta.RangeID]indexEntry), groups: make(map[groupKey]*rangeGroup)}
+// NewRangeIndex returns an empty index. It keeps no keys, so other preferences need a new index.
+func NewRangeIndex(preferences []LeasePreference) *RangeIndex {
+	return &RangeIndex{preferences: preferences, groups: make(map[groupKey]*rangeGroup)}
 }
 
 // UpdateRange adds or replaces a range in O(1). Call it with every change of the directory.
@@ -58,45 +59,25 @@ func (x *RangeIndex) UpdateRange(info meta.RangeInfo) {
 		group = &rangeGroup{key: key}
 		x.groups[key] = group
 	}
-	x.entries[descriptor.RangeID] = indexEntry{group: group, position: len(group.ranges)}
-	group.ranges = append(group.ranges, descriptor)
+	x.entries.SetValue(descriptor.RangeID, indexEntry{group: group, position: len(group.ranges)})
+	group.ranges = append(group.ranges, descriptor.RangeID)
+	x.rangeCount++
 }
 
+// removeRange takes a range out of its group. The caller replaces its entry.
 func (x *RangeIndex) removeRange(rangeID meta.RangeID) {
-	entry, isKnown := x.entries[rangeID]
-	if !isKnown {
+	entry := x.entries.GetValue(rangeID)
+	if entry.group == nil {
 		return
 	}
 	group, lastPosition := entry.group, len(entry.group.ranges)-1
-	last := group.ranges[lastPosition]
-	group.ranges[entry.position] = last
-	x.entries[last.RangeID] = entry
-	group.ranges = slices.Delete(group.ranges, lastPosition, lastPosition+1)
-	delete(x.entries, rangeID)
-	if len(group.ranges) == 0 {
+	lastID := group.ranges[lastPosition]
+	group.ranges[entry.position] = lastID
+	x.entries.SetValue(lastID, entry)
+	if group.ranges = group.ranges[:lastPosition]; len(group.ranges) == 0 {
 		delete(x.groups, group.key)
 	}
-}
-
-// SetLeasePreferences replaces the preferences. It costs O(ranges) if they have changed.
-func (x *RangeIndex) SetLeasePreferences(preferences []LeasePreference) {
-	if slices.EqualFunc(x.preferences, preferences, func(a, b LeasePreference) bool {
-		return a.Region == b.Region && bytes.Equal(a.Prefix, b.Prefix)
-	}) {
-		return
-	}
-	x.preferences = slices.Clone(preferences)
-	var affected []meta.RangeInfo
-	for _, group := range x.listGroups() {
-		for _, descriptor := range group.ranges {
-			if x.findPreferredRegion(descriptor.Span) != group.key.preferredRegion {
-				affected = append(affected, meta.RangeInfo{Descriptor: descriptor, Leaseholder: group.key.leaseholder})
-			}
-		}
-	}
-	for _, info := range affected {
-		x.UpdateRange(info)
-	}
+	x.rangeCount--
 }
 
 // findPreferredRegion returns the region of the longest prefix that any key of span can have.
@@ -114,6 +95,6 @@ func (x *RangeIndex) findPreferredRegion(span meta.Span) meta.Region {
 // listGroups returns the groups in an order that does not depend on map iteration.
 func (x *RangeIndex) listGroups() []*rangeGroup {
 	return slices.SortedFunc(maps.Values(x.groups), func(a, b *rangeGroup) int {
-		return cmp.Compare(a.ranges[0].RangeID, b.ranges[0].RangeID)
+		return cmp.Compare(a.ranges[0], b.ranges[0])
 	})
 }

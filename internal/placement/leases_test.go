@@ -13,7 +13,7 @@ func TestLeasePreferences(t *testing.T) {
 	for _, regionSizes := range [][]int{{4, 4, 4}, {4, 4, 4, 4, 4}} {
 		c := newTestCluster(t, 3000, regionSizes...)
 		// The first prefix covers the ranges at indexes 1000 to 1999, the second 1100 to 1199.
-		c.index.SetLeasePreferences([]LeasePreference{
+		c.setLeasePreferences([]LeasePreference{
 			{Prefix: []byte("key/000001"), Region: getRegionName(0)},
 			{Prefix: []byte("key/0000011"), Region: getRegionName(1)},
 			{Prefix: []byte("key/000002"), Region: "unknown"},
@@ -33,7 +33,7 @@ func TestLeasePreferences(t *testing.T) {
 		if _, leaseCounts := countByNode(c.ranges); c.getImbalance(leaseCounts, true) > 0.1 {
 			t.Errorf("lease counts %v are uneven within a region", leaseCounts)
 		}
-		c.index.SetLeasePreferences(nil)
+		c.setLeasePreferences(nil)
 		c.runUntilStable()
 		c.checkBalance(0.1)
 	}

@@ -120,11 +120,11 @@ func chooseLeaseholder(group *groupState, nodes []*nodeState) *nodeState {
 // chooseRange returns a range of group that has no order: one that is not hot, or else the least hot.
 // Successive choices are spread over the group, because adjacent ranges tend to be busy together.
 func (p *planner) chooseRange(group *groupState) meta.RangeID {
-	seed := float64(group.freeCount) + float64(group.ranges[len(group.ranges)-1].RangeID)
+	seed := float64(group.freeCount) + float64(group.ranges[len(group.ranges)-1])
 	start := int(math.Mod(seed*math.Phi, 1) * float64(len(group.ranges)))
 	var best meta.RangeID
 	for i := range group.ranges {
-		rangeID := group.ranges[(start+i)%len(group.ranges)].RangeID
+		rangeID := group.ranges[(start+i)%len(group.ranges)]
 		if _, hasOrder := p.orderedLeaseholders[rangeID]; hasOrder {
 			continue
 		}

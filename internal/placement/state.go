@@ -115,7 +115,7 @@ func (p *planner) addNodes(nodes []Node) {
 		// two peers for each multiple of the smallest share. It is allowed twice that.
 		peerLimit := max(MaxPeers, int(math.Round(4*region.getNodeShare()/minNodeShare)))
 		for _, nodeID := range region.nodes {
-			p.nodesByID[nodeID].evenReplicaCount = region.getNodeShare() * float64(len(p.index.entries))
+			p.nodesByID[nodeID].evenReplicaCount = region.getNodeShare() * float64(p.index.rangeCount)
 			p.nodesByID[nodeID].peerLimit = peerLimit
 		}
 	}
@@ -167,7 +167,7 @@ func (p *planner) getCopyset(key copyset) *copysetState {
 
 // findGroup returns nil if the range is not in the index.
 func (p *planner) findGroup(rangeID meta.RangeID) *groupState {
-	if entry, isKnown := p.index.entries[rangeID]; isKnown {
+	if entry := p.index.entries.GetValue(rangeID); entry.group != nil {
 		return p.groupsByKey[entry.group.key]
 	}
 	return nil

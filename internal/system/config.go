@@ -46,7 +46,8 @@ type Config struct {
 
 	// CheckpointBytes is the least log growth after which the state is written and older segments are removed.
 	CheckpointBytes int
-	// RetainedEntryCount is the number of applied entries that a checkpoint leaves for followers that are behind.
+	// RetainedEntryCount is the number of applied entries that every member keeps in memory, in case it has to lead.
+	// The leader keeps all that a follower lacks, until its next checkpoint.
 	RetainedEntryCount int
 	// ChunkBytes is the size of one message or log record of a snapshot, and of one message of Raft entries.
 	ChunkBytes int
@@ -71,7 +72,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		PlanInterval:        200 * time.Millisecond,
 		OrderRepeatInterval: 2 * time.Second,
 		CheckpointBytes:     8 << 20,
-		RetainedEntryCount:  1000,
+		RetainedEntryCount:  50,
 		ChunkBytes:          768 << 10,
 	}
 }

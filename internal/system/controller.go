@@ -10,7 +10,7 @@ import (
 )
 
 // maxQueuedChanges bounds the directory changes that wait for the planner. Beyond it, the index is rebuilt.
-const maxQueuedChanges = 1 << 20
+const maxQueuedChanges = 1 << 16
 
 // controller runs the placement planner in the background, and delivers its orders.
 // It does nothing while no input has changed and no order is unfinished.
@@ -52,22 +52,21 @@ func (c *controller) handleTick(now hlc.Instant) {
 	}
 	l := c.leader
 	c.nextRun = now.Add(l.config.PlanInterval)
-	isRebuild, isLoadDue := c.index == nil || c.needsRebuild, c.isLoadBalancingDue(now)
-	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.orders) == 0 && !c.hasChangedInputs() {
+	isRebuild, isLoadDue := c.index == nil || c.needsRebuild || c.hasChangedPreferences(), c.isLoadBalancingDue(now)
+	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.orders) == 0 && !c.hasChangedNodes() {
 		return
 	}
 	if isRebuild {
-		c.index = placement.NewRangeIndex()
+		c.index, c.changes = placement.NewRangeIndex(l.state.preferences), nil
 	}
 	c.nodes, c.preferences = make([]placement.Node, len(l.state.nodes)), l.state.preferences
 	for i, node := range l.state.nodes {
 		c.nodes[i] = c.describeNode(node)
 	}
-	index, nodes, preferences, orders, changes := c.index, c.nodes, c.preferences, c.orders, c.changes
+	index, nodes, orders, changes := c.index, c.nodes, c.orders, c.changes
 	snapshot := l.publishedDirectory.Load()
 	c.isRunning, c.changes, c.needsRebuild = true, nil, false
 	l.Executor.Go(func() {
-		index.SetLeasePreferences(preferences)
 		if isRebuild {
 			snapshot.VisitRanges(nil, func(info meta.RangeInfo) bool {
 				index.UpdateRange(info)
@@ -107,16 +106,17 @@ func (c *controller) describeNode(node *nodeState) placement.Node {
 	return described
 }
 
-func (c *controller) hasChangedInputs() bool {
-	s := c.leader.state
-	isSamePreference := func(a, b placement.LeasePreference) bool {
+func (c *controller) hasChangedPreferences() bool {
+	return !slices.EqualFunc(c.preferences, c.leader.state.preferences, func(a, b placement.LeasePreference) bool {
 		return a.Region == b.Region && slices.Equal(a.Prefix, b.Prefix)
-	}
-	isSameNode := func(planned placement.Node, node *nodeState) bool {
+	})
+}
+
+func (c *controller) hasChangedNodes() bool {
+	return !slices.EqualFunc(c.nodes, c.leader.state.nodes, func(planned placement.Node, node *nodeState) bool {
 		current := c.describeNode(node)
 		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow
-	}
-	return !slices.EqualFunc(c.preferences, s.preferences, isSamePreference) || !slices.EqualFunc(c.nodes, s.nodes, isSameNode)
+	})
 }
 
 // deliverOrders sends each order that is new, has a new leaseholder or is due to be repeated, in one message per node.

@@ -61,12 +61,17 @@ func (e *snapshotEncoder) encodeChunk(chunkBytes int) (chunk []byte, isLast bool
 }
 
 // skippedRangeCostBytes bounds the entries that one chunk visits without encoding them.
-const skippedRangeCostBytes = 8
+const skippedRangeCostBytes = 16
 
 // isInitial reports whether the decoder gets this directory entry from the initial ranges.
 func (e *snapshotEncoder) isInitial(info meta.RangeInfo) bool {
 	index := uint64(info.Descriptor.RangeID) - 1
-	return index < uint64(len(e.initialRanges)) && e.initialRanges[index] == info
+	if index >= uint64(len(e.initialRanges)) {
+		return false
+	}
+	// An entry changes only to a higher generation or lease sequence.
+	initial := e.initialRanges[index]
+	return initial.Descriptor.Generation == info.Descriptor.Generation && initial.LeaseSequence == info.LeaseSequence
 }
 
 // snapshotDecoder builds a state from chunks. Its zero value expects the first chunk.

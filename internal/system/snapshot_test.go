@@ -43,6 +43,24 @@ func TestLogStaysBounded(t *testing.T) {
 	}
 }
 
+func TestEntriesStayInMemoryOnlyWhileAFollowerLacksThem(t *testing.T) {
+	c := startTestCluster(t, 3, 100, nil)
+	follower := c.listFollowers()[0]
+	lastIndex := follower.getReplica().getLastIndex()
+	follower.pausedUntil = c.now.Add(time.Minute)
+	c.runFor(time.Minute)
+	if firstIndex, _ := c.getLeaderNode().getReplica().storage.FirstIndex(); firstIndex > lastIndex+1 {
+		t.Errorf("the leader's log starts at index %d, and a follower's ends at %d", firstIndex, lastIndex)
+	}
+	c.runFor(5 * time.Second)
+	for _, node := range c.nodes {
+		r := node.getReplica()
+		if firstIndex, _ := r.storage.FirstIndex(); r.state.appliedIndex-firstIndex > uint64(r.config.RetainedEntryCount) {
+			t.Errorf("node %d keeps the entries from index %d, and has applied %d", node.id, firstIndex, r.state.appliedIndex)
+		}
+	}
+}
+
 func TestFollowerCatchesUpBySnapshotDespiteLossAndCrashes(t *testing.T) {
 	c := startTestCluster(t, 3, 500, useSmallCheckpoints)
 	leader, follower := c.getLeaderNode(), c.listFollowers()[0]

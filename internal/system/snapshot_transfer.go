@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 )
@@ -68,6 +69,9 @@ func (r *replica) processSnapshots(now hlc.Instant) {
 	if s.checkpoint != nil && !s.isChunkPending {
 		r.writeCheckpointChunk()
 	}
+	if r.state != nil {
+		r.compactReplicatedEntries()
+	}
 }
 
 // beginSnapshot starts a segment that, with a snapshot of the applied state or a later one, replaces all before it.
@@ -107,9 +111,22 @@ func (r *replica) writeCheckpointChunk() {
 	}
 	r.writer.appendDurably(encodeRaftRecord(snapshotCheckpoint, raftpb.HardState{}, nil))
 	r.finishSnapshot()
+	r.compactLog(math.MaxUint64)
+}
 
-	compactIndex := r.state.appliedIndex - min(r.state.appliedIndex, uint64(r.config.RetainedEntryCount))
-	for _, transfer := range s.transfers {
+// compactReplicatedEntries drops from memory the entries that no follower lacks. A checkpoint drops the others.
+func (r *replica) compactReplicatedEntries() {
+	limit := uint64(math.MaxUint64)
+	if r.raft.BasicStatus().RaftState == raft.StateLeader {
+		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { limit = min(limit, progress.Match) })
+	}
+	r.compactLog(limit)
+}
+
+// compactLog drops the entries up to limit from memory, except the retained ones and those that follow a snapshot in transfer.
+func (r *replica) compactLog(limit uint64) {
+	compactIndex := min(limit, r.state.appliedIndex-min(r.state.appliedIndex, uint64(r.config.RetainedEntryCount)))
+	for _, transfer := range r.snapshots.transfers {
 		compactIndex = min(compactIndex, transfer.encoder.index)
 	}
 	if firstIndex, _ := r.storage.FirstIndex(); compactIndex >= firstIndex {
