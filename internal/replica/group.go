@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
 
@@ -29,6 +30,8 @@ type Group struct {
 	hardState raftpb.HardState
 	// node is nil until it is needed, and again after Release.
 	node *raft.RawNode
+	// footprint is nil, or locates node for prefetching.
+	footprint prefetch.Footprint
 	// lastIndex includes the leader's proposals that have not yet been in a Ready.
 	lastIndex meta.LogIndex
 	// configIndex is at or above the index of every configuration change in the log.
@@ -105,7 +108,7 @@ func (g *Group) GetRole() (term meta.Term, isLeader bool) {
 // Release frees the Raft node of a follower that has nothing in flight. To Raft, the next use is a restart.
 func (g *Group) Release() {
 	if _, isLeader := g.GetRole(); !isLeader && !g.HasReady() && g.lastIndex == g.state.AppliedIndex {
-		g.node = nil
+		g.node, g.footprint = nil, nil
 	}
 }
 

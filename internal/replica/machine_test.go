@@ -95,8 +95,8 @@ func TestRequestRecordsStayBounded(t *testing.T) {
 	for i := range hlc.Timestamp(200) {
 		m.expectWrite(meta.Write{RequestID: meta.RequestID{byte(i), 1}}, (i+1)*step, Result{Timestamp: (i + 1) * step})
 	}
-	if count := len(m.Requests.offsets); count != 11 {
-		t.Fatalf("%d records remain, expected the 11 of the last window", count)
+	if count, slotCount := countRecords(&m.Requests), len(m.Requests.index.slots); count != 11 || slotCount > 4*count {
+		t.Fatalf("%d records remain in %d slots, expected the 11 of the last window in at most 44", count, slotCount)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestSplitDividesKeysAndRequestRecords(t *testing.T) {
 	left.expectWrite(lowWrite, 40, Result{Timestamp: 10})
 	left.expectWrite(highWrite, 50, Result{Outcome: OutcomeOutsideRange})
 	right.expectWrite(highWrite, 40, Result{Timestamp: 20})
-	if count := len(right.Requests.offsets); count != 1 {
+	if count := countRecords(&right.Requests); count != 1 {
 		t.Fatalf("the right half has %d request records, expected 1", count)
 	}
 }

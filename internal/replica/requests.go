@@ -36,8 +36,8 @@ type Result struct {
 type Requests struct {
 	// encoded holds the records in log order. Bytes are appended and dropped, but never modified.
 	encoded []byte
-	// offsets locates the newest record of each ID, relative to the first byte ever appended.
-	offsets      map[meta.RequestID]int
+	// index locates the newest record of each ID, by its offset from the first byte ever appended.
+	index        requestIndex
 	droppedBytes int
 }
 
@@ -68,21 +68,34 @@ func isExpired(result Result, at hlc.Timestamp) bool {
 	return result.Timestamp.Add(meta.RetryWindow) < at
 }
 
+// findSlot returns the slot of id's record, with its result, or else the unused slot in which id belongs.
+func (r *Requests) findSlot(id meta.RequestID) (found *requestSlot, result Result) {
+	for found = range r.index.probeSlots(hashRequestID(id)) {
+		if position := found.getPosition(r.droppedBytes); *found != 0 && position < len(r.encoded) {
+			if record := decodeRequestRecord(wire.NewDecoder(r.encoded[position:])); record.id == id {
+				return found, record.result
+			}
+		}
+	}
+	return found, Result{}
+}
+
 // findResult returns the result that a write with the given ID and timestamp repeats.
 func (r *Requests) findResult(id meta.RequestID, at hlc.Timestamp) (Result, bool) {
-	offset, isFound := r.offsets[id]
-	if !isFound {
+	if r.IsEmpty() {
 		return Result{}, false
 	}
-	result := decodeRequestRecord(wire.NewDecoder(r.encoded[offset-r.droppedBytes:])).result
-	return result, !isExpired(result, at)
+	slot, result := r.findSlot(id)
+	return result, *slot != 0 && !isExpired(result, at)
 }
 
 func (r *Requests) addRecord(record *requestRecord) {
-	if r.offsets == nil {
-		r.offsets = map[meta.RequestID]int{}
+	r.index.reserveSlot(r.droppedBytes, len(r.encoded))
+	slot, _ := r.findSlot(record.id)
+	if *slot == 0 {
+		r.index.usedCount++
 	}
-	r.offsets[record.id] = r.GetEndOffset()
+	*slot = hashRequestID(record.id) | requestSlot(r.GetEndOffset())&offsetMask
 	r.encoded = record.appendTo(r.encoded)
 }
 
@@ -90,17 +103,13 @@ func (r *Requests) addRecord(record *requestRecord) {
 func (r *Requests) expireRecords(lastWrite hlc.Timestamp) {
 	for len(r.encoded) > 0 {
 		decoder := wire.NewDecoder(r.encoded)
-		record := decodeRequestRecord(decoder)
-		if !isExpired(record.result, lastWrite) {
+		if !isExpired(decodeRequestRecord(decoder).result, lastWrite) {
 			return
-		}
-		if r.offsets[record.id] == r.droppedBytes {
-			delete(r.offsets, record.id)
 		}
 		size := len(r.encoded) - decoder.GetRemainingSize()
 		r.encoded, r.droppedBytes = r.encoded[size:], r.droppedBytes+size
 	}
-	r.encoded, r.offsets = nil, nil
+	r.encoded, r.index = nil, requestIndex{}
 }
 
 // IsEmpty reports whether all records have been released.

@@ -31,7 +31,7 @@ func (s *Store) startCheckpoint() {
 	}
 	segment, replicas := s.deps.Log.Rotate(), c.dirty
 	c.isRunning, c.dirty = true, nil
-	for _, r := range replicas {
+	for r := range visitReplicasPrefetched(replicas, depthState) {
 		r.isDirty = false
 		if entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex); len(entries) > 0 {
 			s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
@@ -43,7 +43,7 @@ func (s *Store) startCheckpoint() {
 
 // finishCheckpoint saves everything else that the earlier segments hold, and removes them once that is flushed.
 func (s *Store) finishCheckpoint(segment uint64, replicas []*localReplica) {
-	for _, r := range replicas {
+	for r := range visitReplicasPrefetched(replicas, depthState) {
 		if !r.isDestroyed {
 			r.saveState()
 		}

@@ -27,7 +27,7 @@ func (r *localReplica) markChanged() {
 // on this thread, so every write at or below the closed timestamp is at or below its range's last index.
 func (s *Store) closeInterval() {
 	closed := s.clock.Close(s.health.liveness.Expiration)
-	for _, r := range s.closing.changed {
+	for r := range visitReplicasPrefetched(s.closing.changed, depthState) {
 		r.isChanged = false
 		r.announceLastIndex()
 	}

@@ -11,8 +11,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// maxOutboxBytes is the size at which a peer's message is sent without waiting for more envelopes.
-const maxOutboxBytes = 1 << 20
+const (
+	minOutboxBytes = 256
+	// maxOutboxBytes is the size at which a peer's message is sent without waiting for more envelopes.
+	maxOutboxBytes = 1 << 20
+)
 
 func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
 	if s.err != nil {
@@ -20,7 +23,7 @@ func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
 	}
 	p := s.peers.getOrCreate(to)
 	if len(p.outbox) == 0 {
-		p.outbox = wire.AppendInt(make([]byte, 0, 512), s.health.diskCounter)
+		p.outbox = wire.AppendInt(make([]byte, 0, p.outboxBytes+p.outboxBytes/4+minOutboxBytes), s.health.diskCounter)
 		s.peers.pending = append(s.peers.pending, p)
 	}
 	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxBytes {
@@ -86,11 +89,18 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	p.diskCounter = max(p.diskCounter, wire.ReadInt[meta.DiskCounter](decoder))
-	var e envelope
+	group := &s.pipeline.envelopes
 	for decoder.HasMore() {
-		if e.decodeFrom(decoder); decoder.Err() == nil {
-			s.routeEnvelope(p.id, &e)
+		count := 0
+		for count < len(group) && decoder.HasMore() {
+			if group[count].decodeFrom(decoder); decoder.Err() == nil {
+				count++
+			}
 		}
+		for e := range visitPrefetched(group[:count], depthRaft, func(e *envelope) *localReplica { return s.replicas.getReplica(e.rangeID) }) {
+			s.routeEnvelope(p.id, e)
+		}
+		clear(group[:count])
 	}
 	return decoder.Err()
 }

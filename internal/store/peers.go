@@ -38,6 +38,8 @@ type peer struct {
 
 	// outbox holds the envelopes of the next ChannelRaft message.
 	outbox []byte
+	// outboxBytes is a moving average of the size of those messages, which sizes the next.
+	outboxBytes int
 }
 
 // getProvenClockOffset returns how far the peer's clock is certain to be ahead (positive) or behind.
@@ -111,6 +113,6 @@ func (ps *peerSet) flushOutboxes(network meta.Network) {
 func (p *peer) flushOutbox(network meta.Network) {
 	if len(p.outbox) > 0 {
 		network.Send(p.id, meta.ChannelRaft, p.outbox)
-		p.outbox = nil
+		p.outbox, p.outboxBytes = nil, (p.outboxBytes+len(p.outbox))/2
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
@@ -35,10 +36,11 @@ type pipeline struct {
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
 	delayed []delayedApply
 
-	batch   applyBatch
-	record  []byte
-	command replica.Command
-	effect  replica.Effect
+	envelopes [prefetch.GroupSize]envelope
+	batch     applyBatch
+	record    []byte
+	command   replica.Command
+	effect    replica.Effect
 }
 
 type syncGroup struct {
@@ -72,6 +74,8 @@ type pendingReady struct {
 	appliedBefore meta.LogIndex
 }
 
+func (p *pendingReady) getReplica() *localReplica { return p.replica }
+
 type delayedApply struct {
 	replica *localReplica
 	index   meta.LogIndex
@@ -95,8 +99,7 @@ func (s *Store) runPipeline() {
 		if count == 0 {
 			break
 		}
-		for i := range count {
-			r := p.queue[i]
+		for r := range visitReplicasPrefetched(p.queue[:count], depthRaft) {
 			r.processQueued()
 			if r.isQueued = false; r.needsReconcile {
 				p.enqueueReplica(r)
@@ -193,14 +196,14 @@ func (s *Store) startSync() hlc.Instant {
 // finishDurable is stage 3.
 func (s *Store) finishDurable() {
 	durable := &s.pipeline.durable
-	for i := range durable.readies {
-		durable.readies[i].applyCommitted()
+	for ready := range visitPrefetched(durable.readies, depthApply, (*pendingReady).getReplica) {
+		ready.applyCommitted()
 	}
 	if s.commitBatch(); s.err != nil {
 		return
 	}
-	for i := range durable.readies {
-		durable.readies[i].finishReady()
+	for ready := range visitPrefetched(durable.readies, depthRaft, (*pendingReady).getReplica) {
+		ready.finishReady()
 	}
 	callbacks := durable.callbacks
 	durable.clearGroup()

@@ -73,6 +73,7 @@ func (s *Store) runMaintenance() {
 }
 
 func (r *localReplica) runMaintenanceVisit() {
+	r.group.DropFootprint()
 	if r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
 		r.group.Log.Compact(r.state.AppliedIndex)
 		if !r.machine.Requests.IsEmpty() {

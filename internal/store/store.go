@@ -31,6 +31,7 @@ type Store struct {
 	data      *mvcc.Store
 	replicas  replicaIndex
 	admission admission
+	inbox     writeInbox
 
 	// err is the first fatal error. After it, nothing leaves the node.
 	err error

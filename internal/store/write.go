@@ -41,18 +41,10 @@ func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Tim
 		done(0, s.newOverloadedError())
 		return
 	}
-	admittedAt := s.deps.Time.ReadMonotonic()
-	s.deps.Executor.Post(func() {
-		s.readClock()
-		pending := pendingWrite{write: write, done: done, admittedAt: admittedAt}
-		r := s.findReplica(rangeID, write.Key)
-		if r == nil {
-			pending.finishWrite(s, 0, s.newNoReplicaError(rangeID))
-			return
-		}
-		waiting := r.getWaiting()
-		waiting.writes = append(waiting.writes, pending)
-	})
+	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic()}
+	if s.inbox.addWrite(addressedWrite{rangeID: rangeID, pendingWrite: pending}) {
+		s.postTask(s.distributeWrites)
+	}
 }
 
 // proposeWrites stamps writes and appends them to the log in one step, and returns those that must wait.

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
+)
+
+// TraceFootprint records where the Raft node's objects are, unless that is known. It suits a group that takes writes.
+func (g *Group) TraceFootprint() {
+	if g.footprint == nil && g.node != nil {
+		// Only a leader consults Raft's maps, which hold the voters and their progress.
+		_, isLeader := g.GetRole()
+		g.footprint = prefetch.TraceFootprint(g.node, isLeader)
+	}
+}
+
+// DropFootprint forgets the footprint, which a change of role or a grown buffer outdates.
+func (g *Group) DropFootprint() { g.footprint = nil }
+
+// PrefetchReferences prefetches what PrefetchNode and GetNextEntryData read.
+func (g *Group) PrefetchReferences() {
+	prefetch.LoadSlice(g.footprint)
+	prefetch.LoadSlice(g.Log.entries[max(len(g.Log.entries)-2, 0):])
+}
+
+// PrefetchNode prefetches the Raft node.
+func (g *Group) PrefetchNode() { g.footprint.LoadLines() }
+
+// GetNextEntryData returns the data of the first entry that is not applied, or nil.
+func (g *Group) GetNextEntryData() []byte {
+	if entries := g.Log.GetEntriesAfter(min(g.state.AppliedIndex, g.Log.GetLastIndex())); len(entries) > 0 {
+		return entries[0].Data
+	}
+	return nil
+}
+
+// PrefetchRecords prefetches what applying an entry touches of the records. It guesses that the entry
+// is the usual one, a single write whose encoding ends in its request ID.
+func (r *Requests) PrefetchRecords(entryData []byte) {
+	if start := len(entryData) - len(meta.RequestID{}); start >= 0 && !r.IsEmpty() {
+		prefetch.LoadObject(&r.encoded[0])
+		prefetch.LoadSlice(r.encoded[len(r.encoded):min(len(r.encoded)+64, cap(r.encoded))])
+		prefetch.LoadObject(&r.index.slots[r.index.getFirstIndex(hashRequestID(meta.RequestID(entryData[start:])))])
+	}
+}
