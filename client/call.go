@@ -84,17 +84,27 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		c.operation.failCall(err)
 		return
 	}
-	c.attemptCount++
-	c.round.addNode(c.target.id)
+	c.countAttempt()
 	if c.target.isInProcess {
 		if frame, isAnswered := c.operation.runInline(c.client.gateway.Local); isAnswered {
 			c.handleReply(dataprotocol.ParseFrame(frame))
 			return
 		}
 	}
-	if err := c.target.getConnection().sendRequest(c, c.getAttemptExpiry(now)); err != nil {
+	if err := c.target.getConnection().sendRequest(c, !c.isWrite, c.getAttemptExpiry(now)); err != nil {
 		c.handleFailure(err, false)
 	}
+}
+
+func (c *call) countAttempt() {
+	c.attemptCount++
+	c.round.addNode(c.target.id)
+}
+
+func (c *call) canRepeat() bool { return c.isRepeatable }
+
+func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return c.operation.appendRequest(buffer, callID)
 }
 
 // retryAttempt dispatches again if the caller still waits.
@@ -134,7 +144,6 @@ func (c *call) failWithLastError(now hlc.Instant) {
 	c.operation.failCall(cause)
 }
 
-// handleReply runs on the connection's reader. frame is valid only during the call.
 func (c *call) handleReply(frame dataprotocol.Frame) {
 	var err error
 	if frame.Kind != dataprotocol.KindError {
@@ -151,7 +160,6 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 	c.handleFailure(meta.NewError(meta.CodeUnavailable, "reply of node %d: %v", c.target.id, err), true)
 }
 
-// handleFailure handles an attempt that has no reply. wasSent is false if the node cannot have received it.
 func (c *call) handleFailure(cause *Error, wasSent bool) {
 	c.isAmbiguous = c.isAmbiguous || c.isWrite && wasSent
 	c.handleRefusal(cause)

@@ -61,6 +61,7 @@ type Client struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	readCalls   sync.Pool
+	getBatches  sync.Pool
 	writeCalls  sync.Pool
 }
 
@@ -102,6 +103,7 @@ func newClient(config Config, source hlc.Source) *Client {
 	c.directory.initializeDirectory(c)
 	c.monitor.client = c
 	c.readCalls.New = newGetCall
+	c.getBatches.New = newGetBatch
 	c.writeCalls.New = newWriteCall
 	return c
 }

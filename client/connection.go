@@ -24,11 +24,23 @@ var (
 	errNodeStalled = meta.NewError(meta.CodeUnavailable, "the node has stopped answering")
 )
 
+// attempt is one request on a connection. Exactly one of handleReply and handleFailure is called.
+type attempt interface {
+	// appendRequest runs under the connection's mutex.
+	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
+	// canRepeat reports whether the request may be sent again while this attempt's outcome is unknown.
+	canRepeat() bool
+	// handleReply runs on the connection's reader. frame is valid only during the call.
+	handleReply(frame dataprotocol.Frame)
+	// handleFailure means that there is no reply. wasSent is false if the node cannot have received the request.
+	handleFailure(cause *Error, wasSent bool)
+}
+
 // slot is a request that has no reply yet. Its index is its CallID.
 type slot struct {
 	// call is nil if the slot is free, or if the call has stopped waiting. In the second case the slot
 	// stays in use until the reply arrives, so that the reply cannot be taken for that of a later request.
-	call      *call
+	call      attempt
 	expiresAt hlc.Instant
 	isInUse   bool
 	isRead    bool
@@ -41,7 +53,7 @@ type connection struct {
 	// lifetime ends when the connection is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// wakeWriter has a token whenever queue is not empty and the writer has not seen that.
+	// wakeWriter has a token, or is about to get one, whenever queue is not empty and the writer has not seen that.
 	wakeWriter chan struct{}
 	// readCount is the number of slots that hold reads. It changes only under mutex.
 	readCount atomic.Int32
@@ -67,15 +79,34 @@ func newConnection(target *node) *connection {
 	return conn
 }
 
-// sendRequest queues an attempt of pending. Unless it returns an error, exactly one of pending's
-// handleReply and handleFailure is called later, possibly before sendRequest returns.
-func (c *connection) sendRequest(pending *call, expiresAt hlc.Instant) *Error {
+// sendRequest queues pending. Unless it returns an error, pending is handled later, possibly before sendRequest returns.
+func (c *connection) sendRequest(pending attempt, isRead bool, expiresAt hlc.Instant) *Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isRead := !pending.isWrite
 	if err := c.admitLocked(isRead); err != nil {
 		return err
 	}
+	wasEmpty := len(c.queue) == 0
+	if c.addRequestLocked(pending, isRead, expiresAt); wasEmpty && c.isEstablished {
+		c.signalWriter()
+	}
+	return nil
+}
+
+// tryQueueRead is sendRequest for an established connection only. If needsSignal is true, the caller must
+// call signalWriter, which it delays in order to queue more reads for the same write.
+func (c *connection) tryQueueRead(pending attempt, expiresAt hlc.Instant) (isQueued, needsSignal bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isEstablished || c.admitLocked(true) != nil {
+		return false, false
+	}
+	wasEmpty := len(c.queue) == 0
+	c.addRequestLocked(pending, true, expiresAt)
+	return true, wasEmpty
+}
+
+func (c *connection) addRequestLocked(pending attempt, isRead bool, expiresAt hlc.Instant) {
 	callID := dataprotocol.CallID(len(c.slots))
 	if last := len(c.freeSlots) - 1; last >= 0 {
 		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
@@ -91,7 +122,6 @@ func (c *connection) sendRequest(pending *call, expiresAt hlc.Instant) *Error {
 		c.queueRequestLocked(callID)
 	}
 	c.startMonitoringLocked()
-	return nil
 }
 
 func (c *connection) admitLocked(isRead bool) *Error {
@@ -110,11 +140,8 @@ func (c *connection) admitLocked(isRead bool) *Error {
 
 func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	queuedBytes := len(c.queue)
-	c.queue = c.slots[callID].call.operation.appendRequest(c.queue, callID)
+	c.queue = c.slots[callID].call.appendRequest(c.queue, callID)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
-	if queuedBytes == 0 {
-		c.signalWriter()
-	}
 }
 
 func (c *connection) signalWriter() {
@@ -127,7 +154,7 @@ func (c *connection) signalWriter() {
 func (c *connection) countInFlightLocked() int { return len(c.slots) - len(c.freeSlots) }
 
 // freeSlotLocked returns the call that waits in a slot, if any.
-func (c *connection) freeSlotLocked(callID dataprotocol.CallID) *call {
+func (c *connection) freeSlotLocked(callID dataprotocol.CallID) attempt {
 	freed := c.slots[callID]
 	c.slots[callID] = slot{}
 	c.freeSlots = append(c.freeSlots, callID)
@@ -138,8 +165,8 @@ func (c *connection) freeSlotLocked(callID dataprotocol.CallID) *call {
 }
 
 // abandonCallsLocked stops waiting for the calls that isSelected picks, and returns them.
-func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []*call {
-	var abandoned []*call
+func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []attempt {
+	var abandoned []attempt
 	c.nextExpiry = math.MaxInt64
 	for i := range c.slots {
 		waiting := &c.slots[i]

@@ -101,6 +101,7 @@ func (c *connection) markEstablished() {
 			c.queueRequestLocked(dataprotocol.CallID(i))
 		}
 	}
+	c.signalWriter()
 }
 
 // writeRequests adds no wait: a batch is whatever was queued during the previous write and this goroutine's wake-up.
@@ -131,7 +132,7 @@ func (c *connection) writeRequests(stream net.Conn) {
 // reply is a frame with the call that waits for it.
 type reply struct {
 	frame dataprotocol.Frame
-	call  *call
+	call  attempt
 }
 
 func (c *connection) readReplies(reader *dataprotocol.FrameReader) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -67,31 +68,45 @@ func newGetCall() any {
 func (g *getCall) beginCall(client *Client, key []byte, options *ReadOptions, now, deadline hlc.Instant, canceled <-chan struct{}) {
 	g.client = client
 	plan, err := client.planRead(options, now, deadline)
-	if err == nil {
-		err = meta.ValidateKey(key)
-	}
 	if err != nil {
 		g.receiveError(err)
 		return
 	}
 	g.keys[0] = append(g.keys[0][:0], key...)
-	g.startCall(client, &plan, now, canceled)
+	g.initializeCall(client, &plan, now, canceled)
+	g.dispatchIfValid(now)
+}
+
+func (g *getCall) dispatchIfValid(now hlc.Instant) {
+	if err := meta.ValidateKey(g.key); err != nil {
+		// An oversized key must not stay in the pool.
+		g.keys[0], g.key = nil, nil
+		g.receiveError(err)
+		return
+	}
+	g.dispatchAttempt(now)
 }
 
 func (g *getCall) receiveRows() error {
-	result := GetResult{ReadTimestamp: g.reply.Timestamp, ServedBy: g.getServedBy(), IsFound: len(g.reply.Rows) > 0}
+	if g.done == nil {
+		g.reply.Rows = bytes.Clone(g.reply.Rows)
+	}
+	result, err := newGetResult(&g.reply, g.getServedBy())
+	if err == nil {
+		g.deliverResult(&result, nil)
+	}
+	return err
+}
+
+// newGetResult returns a result that aliases the rows of reply, or an error if they are malformed.
+func newGetResult(reply *dataprotocol.RowsReply, servedBy ServedBy) (result GetResult, err error) {
+	result = GetResult{ReadTimestamp: reply.Timestamp, ServedBy: servedBy, IsFound: len(reply.Rows) > 0}
 	if result.IsFound {
-		if g.done == nil {
-			g.reply.Rows = bytes.Clone(g.reply.Rows)
-		}
-		row, err := g.reply.Rows.TakeRow()
-		if err != nil {
-			return err
-		}
+		var row dataprotocol.Row
+		row, err = reply.Rows.TakeRow()
 		result.Item = Item(row)
 	}
-	g.deliverResult(&result, nil)
-	return nil
+	return result, err
 }
 
 func (g *getCall) receiveError(cause *Error) { g.deliverResult(&GetResult{}, exportError(cause)) }

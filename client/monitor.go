@@ -134,13 +134,13 @@ func (c *connection) checkHealth(now hlc.Instant) bool {
 	excess := state.silence - c.node.getRoundTrip() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
 
 	var cause *Error
-	var abandoned []*call
+	var abandoned []attempt
 	switch down := c.node.outage.Load(); {
 	case excess >= downSilence && !state.isMarkedDown || excess >= closeSilence:
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.silence)
 		c.node.markDown(cause, now.Add(-state.silence))
-		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.call.isRepeatable })
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.call.canRepeat() })
 	case !c.isEstablished && down != nil:
 		// Another connection has found the node silent, so these calls need not wait for the dial to time out.
 		cause = down.cause

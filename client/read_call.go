@@ -34,6 +34,11 @@ type readCall struct {
 
 // startCall runs the call for the Keys, or the Span and limits, that request holds.
 func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
+	r.initializeCall(client, plan, now, canceled)
+	r.dispatchAttempt(now)
+}
+
+func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
 	r.call = call{
 		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
 		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
@@ -44,7 +49,6 @@ func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, ca
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
 	r.spanEnd = r.request.Span.End
-	r.dispatchAttempt(now)
 }
 
 func (r *readCall) prepareAttempt() *Error {
@@ -100,12 +104,13 @@ func (r *readCall) getResumeKey() []byte {
 }
 
 func (r *readCall) getServedBy() ServedBy {
+	return newServedBy(&r.reply, r.request.RangeID, r.target, r.attemptCount == 1)
+}
+
+func newServedBy(reply *dataprotocol.RowsReply, rangeID RangeID, target *node, isFirstAttempt bool) ServedBy {
 	role := RoleFollower
-	if r.reply.IsLeaseholder {
+	if reply.IsLeaseholder {
 		role = RoleLeaseholder
 	}
-	return ServedBy{
-		RangeID: r.request.RangeID, NodeID: r.target.id, Region: r.target.location.Load().region,
-		Role: role, IsFirstAttempt: r.attemptCount == 1,
-	}
+	return ServedBy{RangeID: rangeID, NodeID: target.id, Region: target.location.Load().region, Role: role, IsFirstAttempt: isFirstAttempt}
 }

@@ -6,6 +6,7 @@ package rangecache
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,6 +91,32 @@ func New() *Cache {
 func (c *Cache) Find(key []byte) *Entry {
 	tree := c.root.Load()
 	return tree.leaves[tree.findLeaf(key)].Load().findEntry(key)
+}
+
+// FindMany appends the result of Find for each key to entries. It overlaps the cache misses of the lookups,
+// and those of the caller's first use of each entry.
+func (c *Cache) FindMany(entries []*Entry, keys [][]byte) []*Entry {
+	// groupSize is about the number of cache misses that a core can have outstanding.
+	const groupSize = 16
+	tree := c.root.Load()
+	var leaves [groupSize]*leaf
+	var loaded uint64
+	for group := range slices.Chunk(keys, groupSize) {
+		for i, key := range group {
+			leaves[i] = tree.leaves[tree.findLeaf(key)].Load()
+		}
+		for _, l := range leaves[:len(group)] {
+			loaded += l.loadCacheLines()
+		}
+		for i, key := range group {
+			entries = append(entries, leaves[i].findEntry(key))
+		}
+		for _, entry := range entries[len(entries)-len(group):] {
+			loaded += uint64(entry.RangeID) + uint64(entry.voters[MaxVoters-1])
+		}
+	}
+	runtime.KeepAlive(loaded) // otherwise the compiler removes the loads
+	return entries
 }
 
 // Update records whatever ranges says that is newer than the cache. It keeps the spans' keys.

@@ -54,7 +54,12 @@ func TestFindReturnsTheNewestDescriptorInAnyOrderOfUpdates(t *testing.T) {
 		for page := range slices.Chunk(history, rapid.IntRange(1, 200).Draw(t, "page size")) {
 			cache.Update(page...)
 		}
-		for _, key := range slices.Concat(keys, [][]byte{nil, []byte("\xff\xff\xff\xff\xff\xff")}) {
+		keys = slices.Concat(keys, [][]byte{nil, []byte("\xff\xff\xff\xff\xff\xff")})
+		entries := cache.FindMany(nil, keys)
+		for i, key := range keys {
+			if entries[i] != cache.Find(key) {
+				t.Fatalf("FindMany returns %+v for key %q, and Find %+v", entries[i], key, cache.Find(key))
+			}
 			expected := &meta.Descriptor{}
 			for _, info := range history {
 				if info.Descriptor.Span.ContainsKey(key) && info.Descriptor.Generation > expected.Generation {

@@ -18,7 +18,7 @@ func (c clusterClock) GetTimestamp(offset time.Duration) hlc.Timestamp {
 	return c.client.ReadClock().Add(offset)
 }
 
-// clientDriver uses the Go client: its asynchronous form for single keys, and a goroutine otherwise.
+// clientDriver uses the Go client: its asynchronous forms for point reads and single writes, and a goroutine otherwise.
 type clientDriver struct {
 	clusterClock
 }
@@ -35,19 +35,12 @@ func getReadOptions(request *ReadRequest) client.ReadOptions {
 	return options
 }
 
+func (d clientDriver) startGets(request *ReadRequest, done func(int, client.GetResult, error)) {
+	d.client.GetAsyncBatch(request.Keys, getReadOptions(request), done)
+}
+
 func (d clientDriver) StartRead(request *ReadRequest, receiver ReadReceiver) {
-	if len(request.Keys) != 1 {
-		StartBlockingRead(request, receiver, d.readPages)
-		return
-	}
-	d.client.GetAsync(request.Keys[0], getReadOptions(request), func(result client.GetResult, err error) {
-		answer := acquireAnswer()
-		answer.AddPage(result.ReadTimestamp, result.ServedBy)
-		if result.IsFound {
-			answer.AddRow(result.Key, result.Value, result.Timestamp)
-		}
-		answer.deliverTo(receiver, err)
-	})
+	StartBlockingRead(request, receiver, d.readPages)
 }
 
 func (d clientDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {

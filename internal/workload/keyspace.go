@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -17,12 +18,24 @@ const maxNewKeyCount = 1 << 26
 
 // keySet is a union of index intervals, whose members are numbered consecutively from zero.
 type keySet struct {
-	firstKeys []sample.KeyIndex
-	// firstNumbers[i] is the number of firstKeys[i].
-	firstNumbers []uint32
-	keyCount     int
+	intervals []keyInterval
+	keyCount  int
 	// stride is the distance between the numbers of consecutive ranks. It is coprime to keyCount.
 	stride uint64
+}
+
+// keyInterval gives keyCount keys from firstKey the numbers from firstNumber.
+type keyInterval struct {
+	firstKey              sample.KeyIndex
+	firstNumber, keyCount uint32
+}
+
+// compareToNumber returns zero if the interval contains number.
+func (i keyInterval) compareToNumber(number uint32) int {
+	if number-i.firstNumber < i.keyCount {
+		return 0
+	}
+	return cmp.Compare(i.firstNumber, number)
 }
 
 func newKeySpan(firstKey, keyCount int) *keySet {
@@ -32,7 +45,7 @@ func newKeySpan(firstKey, keyCount int) *keySet {
 }
 
 func (s *keySet) addInterval(firstKey sample.KeyIndex, keyCount int) {
-	s.firstKeys, s.firstNumbers = append(s.firstKeys, firstKey), append(s.firstNumbers, uint32(s.keyCount))
+	s.intervals = append(s.intervals, keyInterval{firstKey, uint32(s.keyCount), uint32(keyCount)})
 	s.keyCount += keyCount
 }
 
@@ -53,12 +66,16 @@ func (s *keySet) scatterRanks() {
 // getKey maps the ranks [0, keyCount) one-to-one to the members. shift rotates that mapping.
 func (s *keySet) getKey(rank int, shift uint64) sample.KeyIndex {
 	number := uint32((uint64(rank)*s.stride + shift) % uint64(s.keyCount))
-	interval := findInterval(s.firstNumbers, number)
-	return s.firstKeys[interval] + sample.KeyIndex(number-s.firstNumbers[interval])
+	// With intervals of about equal size, interpolation takes one cache miss where a binary search takes several.
+	index := int(uint64(number) * uint64(len(s.intervals)) / uint64(s.keyCount))
+	if index -= s.intervals[index].compareToNumber(number); s.intervals[index].compareToNumber(number) != 0 {
+		index, _ = slices.BinarySearchFunc(s.intervals, number, keyInterval.compareToNumber)
+	}
+	return s.intervals[index].firstKey + sample.KeyIndex(number-s.intervals[index].firstNumber)
 }
 
 // findInterval returns the last index whose element is at most value. starts ascends from zero.
-func findInterval[T ~uint32](starts []T, value T) int {
+func findInterval(starts []sample.KeyIndex, value sample.KeyIndex) int {
 	index, isFound := slices.BinarySearch(starts, value)
 	if isFound {
 		return index

@@ -39,7 +39,9 @@ type lane struct {
 	sentCount, finishedCount int
 	keys                     []sample.KeyIndex
 	request                  ReadRequest
-	_                        cpu.CacheLinePad
+	// batches holds the unsent batch of each component of the read mix, if any. It is nil unless the driver is a batchDriver.
+	batches []*readBatch
+	_       cpu.CacheLinePad
 }
 
 // requestTimes holds times since the start of the run.
@@ -82,8 +84,14 @@ func (l *lane) waitUntilIdle() {
 }
 
 func (l *lane) runClosedLoop(ctx context.Context) {
+	defer l.sendBatches()
 	for ctx.Err() == nil {
-		l.slots <- struct{}{}
+		select {
+		case l.slots <- struct{}{}:
+		default:
+			l.sendBatches()
+			l.slots <- struct{}{}
+		}
 		now := l.run.getElapsed()
 		if now >= l.run.end {
 			return
@@ -95,6 +103,7 @@ func (l *lane) runClosedLoop(ctx context.Context) {
 // sendDueRequests sends the requests that are scheduled up to the last tick, at even intervals.
 // It returns the time of the next one, or the end of the run.
 func (l *lane) sendDueRequests() time.Duration {
+	defer l.sendBatches()
 	now := l.run.getElapsed()
 	lastTick := now.Truncate(l.run.config.PacingInterval)
 	for isCountFresh := false; ; {

@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
@@ -17,8 +19,9 @@ type pacer struct {
 	load float64
 }
 
-// assignPacers packs lanes into pacers.
+// assignPacers packs lanes into pacers. It keeps a region's lanes together, so that their requests can share packets.
 func assignPacers(lanes []*lane) []*pacer {
+	slices.SortStableFunc(lanes, func(a, b *lane) int { return cmp.Compare(a.regionIndex, b.regionIndex) })
 	var pacers []*pacer
 	for _, l := range lanes {
 		if len(pacers) == 0 || pacers[len(pacers)-1].load+l.load > 1 {

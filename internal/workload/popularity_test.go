@@ -50,9 +50,9 @@ func TestRanksCoverEveryKeyOnceAndSpreadTheHottest(t *testing.T) {
 	for rank := range 30 {
 		hotRanges[findInterval(space.rangeStarts, space.written.getKey(rank, 0))] = true
 	}
-	if len(keys) != 100_003 || keys[100_003] || len(space.written.firstKeys) != 100 || len(hotRanges) != 30 {
+	if len(keys) != 100_003 || keys[100_003] || len(space.written.intervals) != 100 || len(hotRanges) != 30 {
 		t.Errorf("%d keys, %d written ranges, and the 30 hottest keys in %d ranges; expected 100003, 100 and 30",
-			len(keys), len(space.written.firstKeys), len(hotRanges))
+			len(keys), len(space.written.intervals), len(hotRanges))
 	}
 }
 

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
@@ -17,24 +18,27 @@ const (
 	minSampleFraction = 0.105
 )
 
-// pendingRead is all that passes from a lane to the completion of its read. It fits one cache line.
-type pendingRead struct {
-	lane  *lane
-	times requestTimes
-	bound hlc.Timestamp
-	// keys aliases singleKey if it has one element.
-	keys              []sample.KeyIndex
-	singleKey         [1]sample.KeyIndex
-	component         uint16
+// readDraw is what the lane decides about a read, besides its component and its keys.
+type readDraw struct {
+	times             requestTimes
 	isSampled, isIdle bool
 }
 
+// pendingRead is all that passes from a lane to the completion of its read.
+type pendingRead struct {
+	lane *lane
+	readDraw
+	bound     hlc.Timestamp
+	keys      []sample.KeyIndex
+	component int
+}
+
+// startRead sends a read, or adds it to a batch for sendBatches.
 func (l *lane) startRead(times requestTimes) {
 	component := l.run.readMix.drawComponent(l.random)
 	spec := &l.run.spec.Reads[component]
-	pending := &pendingRead{lane: l, times: times, component: uint16(component)}
-	pending.isSampled = l.random.Float64() < l.getSampleFraction(times.invoked)
-	l.keys, pending.isIdle = l.run.readMix.samplers[component].drawKeys(l.keys, l.random, times.scheduled)
+	draw := readDraw{times: times, isSampled: l.random.Float64() < l.getSampleFraction(times.invoked)}
+	l.keys, draw.isIdle = l.run.readMix.samplers[component].drawKeys(l.keys, l.random, times.scheduled)
 	if spec.AbsentFraction > 0 && spec.Operation == OperationGet {
 		for i, key := range l.keys {
 			if l.random.Float64() < spec.AbsentFraction {
@@ -42,16 +46,23 @@ func (l *lane) startRead(times requestTimes) {
 			}
 		}
 	}
-	pending.keys = append(pending.singleKey[:0], l.keys...)
-
-	request := &l.request
-	request.setKeys(l.run.spec.Keys, l.keys, spec.Operation == OperationScan)
-	request.Mode, request.Route = l.run.readModes[component], spec.Route
-	if request.Mode != meta.ReadStrong {
-		pending.bound = l.region.Driver.GetTimestamp(-spec.Staleness)
+	if l.batches != nil && spec.Operation == OperationGet && len(l.keys) == 1 {
+		l.addToBatch(component, l.keys[0], draw)
+		return
 	}
-	request.Bound = pending.bound
-	l.region.Driver.StartRead(request, pending)
+	request := l.buildReadRequest(component, l.keys)
+	l.region.Driver.StartRead(request, &pendingRead{lane: l, readDraw: draw, bound: request.Bound, keys: slices.Clone(l.keys), component: component})
+}
+
+// buildReadRequest returns a request that is valid until the next call.
+func (l *lane) buildReadRequest(component int, keys []sample.KeyIndex) *ReadRequest {
+	request, spec := &l.request, &l.run.spec.Reads[component]
+	request.setKeys(l.run.spec.Keys, keys, spec.Operation == OperationScan)
+	request.Mode, request.Route, request.Bound = l.run.readModes[component], spec.Route, 0
+	if request.Mode != meta.ReadStrong {
+		request.Bound = l.region.Driver.GetTimestamp(-spec.Staleness)
+	}
+	return request
 }
 
 func (l *lane) getSampleFraction(elapsed time.Duration) float64 {

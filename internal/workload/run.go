@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,10 +33,12 @@ const (
 	// fenceOffset is how far the timestamp of an earlier write may be ahead of the generator's clock.
 	fenceOffset = time.Second
 	// These rates take about half of a core, and are the capacity of one pacer.
-	maxPacerReadRate  = 130_000
-	maxPacerWriteRate = 50_000
-	minLaneInFlight   = 1 << 10
-	maxLaneInFlight   = 1 << 17
+	maxPacerReadRate        = 130_000
+	maxPacerBatchedReadRate = 900_000
+	maxPacerWriteRate       = 100_000
+	// A lane may have the requests of two timeouts in flight, within these bounds, and always those of one second.
+	minLaneInFlight = 1 << 10
+	maxLaneInFlight = 1 << 17
 )
 
 // run is the state that all lanes share.
@@ -179,7 +182,7 @@ func (r *run) getInterval(invoked, returned time.Duration) checker.Interval {
 func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) (*measurements, error) {
 	measured := &measurements{
 		GeneratorCount: r.config.Generator.Count, KeyCount: r.space.keyCount,
-		RangeCount: len(r.space.rangeStarts), WrittenRangeCount: len(r.space.written.firstKeys),
+		RangeCount: len(r.space.rangeStarts), WrittenRangeCount: len(r.space.written.intervals),
 	}
 	lanes := r.appendLanes(nil, r.config.ReadsPerSecond, false)
 	lanes = r.appendLanes(lanes, r.config.WritesPerSecond, true)
@@ -218,6 +221,18 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 	return measured, err
 }
 
+// getPacerCapacity returns the requests per second that one pacer may send.
+func (r *run) getPacerCapacity(isWrite, hasBatches bool) float64 {
+	isUnbatched := func(spec ReadSpec) bool { return spec.Operation != OperationGet || spec.KeyCount.Max > 1 }
+	switch {
+	case isWrite:
+		return maxPacerWriteRate
+	case hasBatches && !slices.ContainsFunc(r.spec.Reads, isUnbatched):
+		return maxPacerBatchedReadRate
+	}
+	return maxPacerReadRate
+}
+
 // appendLanes divides rate among the regions.
 func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 	if rate == 0 {
@@ -226,10 +241,8 @@ func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 	regions := r.config.Target.Regions
 	laneCount := len(regions) * max(runtime.GOMAXPROCS(0)/(3*len(regions)), 1)
 	peakRate := float64(rate) * max(r.spec.Burst.Factor, 1)
-	load := peakRate / maxPacerReadRate
-	if isWrite {
-		load = peakRate / maxPacerWriteRate
-	}
+	_, hasBatches := regions[0].Driver.(batchDriver)
+	load := peakRate / r.getPacerCapacity(isWrite, hasBatches)
 	if rate != MaxRate {
 		laneCount = len(regions) * int(min(math.Ceil(load/float64(len(regions))), float64(runtime.GOMAXPROCS(0))))
 	}
@@ -237,11 +250,15 @@ func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 		l := &lane{run: r, region: regions[i%len(regions)], index: len(lanes), regionIndex: i % len(regions), isWrite: isWrite, rate: rate, laneCount: laneCount}
 		l.source.Seed(r.config.Seed, uint64(r.config.Generator.Index)<<32|uint64(1+l.index))
 		l.random = rand.New(&l.source)
+		if hasBatches && !isWrite {
+			l.batches = make([]*readBatch, len(r.spec.Reads))
+		}
 		if rate == MaxRate {
 			l.slots = make(chan struct{}, max(r.config.Concurrency/laneCount, 1))
 		} else {
 			l.rate, l.load = rate/Rate(laneCount), load/float64(laneCount)
-			l.maxInFlight = int(min(max(2*r.config.Timeout.Seconds()*peakRate/float64(laneCount), minLaneInFlight), maxLaneInFlight))
+			lanePeakRate := peakRate / float64(laneCount)
+			l.maxInFlight = int(max(min(2*r.config.Timeout.Seconds()*lanePeakRate, maxLaneInFlight), minLaneInFlight, min(lanePeakRate, maxPacerBatchedReadRate)))
 			// The lanes take turns, so that together they send at even intervals.
 			l.nextNanoseconds = float64(i) * float64(time.Second) / float64(rate)
 		}
