@@ -31,7 +31,7 @@ func (s *simulation) imposeLastingFault() {
 	}
 	m, other := target.machine, s.drawMachine()
 	channels := drawElement(s.random, allChannels, allChannels, storeChannels, systemChannels)
-	switch s.random.IntN(8) {
+	switch s.random.IntN(9) {
 	case 0:
 		m.crashProcess()
 	case 1:
@@ -52,6 +52,8 @@ func (s *simulation) imposeLastingFault() {
 		for _, other := range s.machines {
 			s.cutOneWay(other, m, channels, lastingFaultDuration)
 		}
+	case 8:
+		injectPartialIsolation(s, target, lastingFaultDuration)
 	}
 }
 

@@ -14,7 +14,7 @@ type fault func(s *simulation, p *process, duration time.Duration)
 // listFaults repeats the faults that should be more frequent.
 func listFaults() []fault {
 	return []fault{
-		injectIsolation, injectIsolation, injectOneWayIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
+		injectIsolation, injectIsolation, injectOneWayIsolation, injectPartialIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
 		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause,
 		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk,
 		injectClockStep, injectClockStep, injectClusterClockStep, injectSlowStore,
@@ -132,6 +132,16 @@ func injectOneWayIsolation(s *simulation, p *process, duration time.Duration) {
 			s.cutOneWay(p.machine, other, channels, duration)
 		} else {
 			s.cutOneWay(other, p.machine, channels, duration)
+		}
+	}
+}
+
+// injectPartialIsolation leaves a node only its link to the system group's leader.
+func injectPartialIsolation(s *simulation, p *process, duration time.Duration) {
+	leader := s.findSystemLeader()
+	for _, other := range s.machines {
+		if leader == nil || other != leader.machine {
+			s.cutBothWays(p.machine, other, allChannels, duration)
 		}
 	}
 }

@@ -33,6 +33,9 @@ const (
 	envelopeOrder
 	// envelopeSplitRequest suggests a split key to the leaseholder.
 	envelopeSplitRequest
+	// envelopeRelayedFloorRequest and envelopeRelayedFloor pass through a third node; see floor_relay.go.
+	envelopeRelayedFloorRequest
+	envelopeRelayedFloor
 	envelopeKindCount
 )
 
@@ -49,10 +52,11 @@ type envelope struct {
 	// compactable is an index that all replicas have applied, if the sender is the leader.
 	compactable meta.LogIndex // envelopeRaft
 
-	// leaseSequence is the applied lease that names the sender as a predecessor.
-	leaseSequence meta.LeaseSequence // envelopeFloor
-	epoch         meta.Epoch         // envelopeFloor
-	floor         hlc.Timestamp      // envelopeFloor
+	// leaseSequence is the committed lease that names a predecessor.
+	leaseSequence       meta.LeaseSequence // envelopeFloor and the relayed kinds
+	epoch               meta.Epoch         // envelopeFloor and the relayed kinds
+	floor               hlc.Timestamp      // envelopeFloor and the relayed kinds
+	origin, destination meta.NodeID        // the relayed kinds
 
 	order        meta.Order        // envelopeOrder
 	splitKey     []byte            // envelopeSplitRequest
@@ -65,6 +69,9 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 	switch e.kind {
 	case envelopeRaft:
 		buffer = raftutil.AppendMessage(wire.AppendInt(buffer, e.compactable), &e.message)
+	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
+		buffer = wire.AppendInt(wire.AppendInt(buffer, e.origin), e.destination)
+		fallthrough
 	case envelopeFloor:
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.leaseSequence), e.epoch), e.floor)
 	case envelopeOrder:
@@ -94,6 +101,9 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 	case envelopeRaft:
 		e.compactable, e.message = wire.ReadInt[meta.LogIndex](decoder), raftutil.DecodeMessage(decoder)
 		e.message.From, e.message.To = uint64(e.from), uint64(e.to)
+	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
+		e.origin, e.destination = wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.NodeID](decoder)
+		fallthrough
 	case envelopeFloor:
 		e.leaseSequence, e.epoch = wire.ReadInt[meta.LeaseSequence](decoder), wire.ReadInt[meta.Epoch](decoder)
 		e.floor = wire.ReadInt[hlc.Timestamp](decoder)

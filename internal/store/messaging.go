@@ -112,6 +112,8 @@ func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
 	sender := meta.Replica{NodeID: from, ID: e.from}
 	isReply := e.kind == envelopeNotFound || e.kind == envelopeRemoved
 	switch {
+	case e.kind == envelopeRelayedFloorRequest || e.kind == envelopeRelayedFloor:
+		s.routeRelayedEnvelope(from, r, e)
 	case r == nil:
 		if !isReply {
 			s.sendEnvelope(from, &envelope{kind: envelopeNotFound, rangeID: e.rangeID, from: e.to, to: e.from})
@@ -148,7 +150,7 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 		r.acceptOrder(e.order)
 	case envelopeSplitRequest:
 		r.splitForLoad(e.splitKey)
-	case envelopeKindCount:
+	case envelopeRelayedFloorRequest, envelopeRelayedFloor, envelopeKindCount:
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 // predecessorTimeout is how long a predecessor may withhold its floor before the system group is asked
-// to end its epoch. A dead node's epoch has ended by then, so this concerns only one that reaches the
-// system group but not the new holder.
+// to end its epoch. A dead node's epoch has ended by then, so this concerns only one that sends
+// heartbeats but answers neither the new holder nor a relay.
 const predecessorTimeout = 2500 * time.Millisecond
 
 // livePredecessorTimeout applies instead while the predecessor is live, and so most likely just busy.
@@ -89,6 +89,8 @@ func (r *localReplica) settleLease() {
 			if s.peers.isLive(predecessor.NodeID) {
 				timeout = livePredecessorTimeout
 				r.sendToNode(predecessor.NodeID, &envelope{kind: envelopeFloorRequest})
+			} else {
+				r.requestRelayedFloor(predecessor)
 			}
 			if s.now.Sub(settlement.startedAt) > timeout && s.hasLiveQuorum(r.state.Descriptor) {
 				s.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)

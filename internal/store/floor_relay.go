@@ -1,0 +1,54 @@
+package store
+
+import (
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// requestRelayedFloor asks an unreachable predecessor for its floor through a third node. If the predecessor
+// is alive, the lease then settles in two round trips, and that node keeps its epoch and its other leases.
+func (r *localReplica) requestRelayedFloor(predecessor lease.Holder) {
+	s := r.store
+	member, isMember := r.state.Descriptor.FindNode(predecessor.NodeID)
+	if !isMember {
+		return
+	}
+	request := envelope{
+		kind: envelopeRelayedFloorRequest, rangeID: r.getRangeID(), from: r.group.GetID(), to: member.ID,
+		origin: s.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
+	}
+	for _, relay := range s.deps.Cluster.ListRelays(r.state.Descriptor) {
+		if relay != request.origin && relay != request.destination {
+			s.sendEnvelope(relay, &request)
+		}
+	}
+}
+
+// routeRelayedEnvelope forwards e by at most one hop, or delivers it to r, the local replica of its range or nil.
+func (s *Store) routeRelayedEnvelope(from meta.NodeID, r *localReplica, e *envelope) {
+	switch {
+	case e.destination != s.config.NodeID:
+		if record, _ := s.deps.Cluster.GetNode(e.destination); from == e.origin && record.IsLive {
+			s.sendEnvelope(e.destination, e)
+		}
+	case r == nil || r.group.GetID() != e.to || !r.isInstalled():
+	case e.kind == envelopeRelayedFloorRequest:
+		r.reportRelayedFloor(from, e)
+	default:
+		r.handleFloor(meta.Replica{NodeID: e.origin, ID: e.from}, e)
+	}
+}
+
+// reportRelayedFloor answers for a committed lease that this replica may be unable to apply. Once it has
+// stepped down, it serves again only after committing an entry of a new term, and so after applying that lease.
+func (r *localReplica) reportRelayedFloor(relay meta.NodeID, request *envelope) {
+	s := r.store
+	if r.leader != nil && r.state.Lease.Sequence < request.leaseSequence {
+		r.stepDown()
+	}
+	s.sendEnvelope(relay, &envelope{
+		kind: envelopeRelayedFloor, rangeID: request.rangeID, from: request.to, to: request.from,
+		origin: s.config.NodeID, destination: request.origin,
+		leaseSequence: request.leaseSequence, epoch: s.getHolder().Epoch, floor: s.clock.GetHighWater(),
+	})
+}
