@@ -89,7 +89,7 @@ In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered t
 | 5 | A repeated JSON field was accepted, so `"if_timestamp": "5", "if_timestamp": null` wrote unconditionally | Product | Fixed by 6dfb728 |
 | 6 | A `request_id` reused with another value or operation is acknowledged and has no effect | Documentation | Stated since 6dfb728 |
 | 7 | A put to a range without a majority is refused after 1.05 s, not 500 ms, and with `timeout=1s` it returns `outcome_unknown` | Documentation | Corrected |
-| 8 | With two wrong clocks, a node that was an hour fast judged its clock correct for 200 ms. No promise was broken | Product | Open |
+| 8 | With two wrong clocks, a node that was an hour fast judged its clock correct for 200 ms. No promise was broken. When the other clock steps, its next beacon has the new time and an offset that it measured before the step; together they prove no disagreement | Product | Fixed: a wrong clock must pass the check for a second. A scripted simulation failed before |
 | 9 | Two strong reads of one key, among 268,318 reads, named a follower in `served_by`. Their data was right. The store's thread closes the timestamp as leaseholder, and another goroutine then reads the rows and took the role from its own, later view. A get of one range has no other path to that report | Product | Fixed: a read whose timestamp the node closed on demand names the leaseholder. A test moves the lease between the two steps |
 
 ## Check of a changed test

@@ -22,14 +22,16 @@ func TestLeaseSettlesThroughARelayWithoutEndingAnEpoch(t *testing.T) {
 		for _, r := range s.listRanges() {
 			holder := s.getLeaseholder(r.key)
 			epoch := holder.getEpoch()
+			// It closes timestamps ahead of the next holder's clock, so only its floor keeps the next write above them.
+			s.setClockOffset(holder, 400*time.Millisecond)
 			for _, member := range r.Descriptor.Replicas {
 				s.cutBothWays(holder, s.machinesByNode[member.NodeID], allChannels, 10*time.Second)
 			}
-			s.runFor(2 * time.Second)
+			oracle.Require(s.waitUntil(2*time.Second, func() bool { return s.getLeaseholder(r.key) != holder }), "%v keeps its lease", holder)
 			s.requireWritable(time.Second, []rangeState{r})
-			oracle.Require(s.getLeaseholder(r.key) != holder, "%v keeps its lease", holder)
 			s.runFor(8 * time.Second)
 			oracle.Require(holder.getEpoch() == epoch, "the epoch of %v has ended", holder)
+			s.correctClock(holder)
 			s.requireProgress()
 		}
 	})

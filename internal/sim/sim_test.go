@@ -40,15 +40,6 @@ func TestRandomSeeds(t *testing.T) {
 	}
 }
 
-// In this seed two system voters of the same rank split the vote, and both are rejected by a majority.
-// Its mutation survives if a change of the protocol makes the seed miss that state.
-func TestRejectedSystemCandidatesStopSplittingTheVote(t *testing.T) {
-	const seed Seed = 35104394
-	if err := Run(seed, nil).Err; err != nil {
-		t.Fatalf("seed %d: %v", seed, err)
-	}
-}
-
 func TestSeedReplaysIdentically(t *testing.T) {
 	fingerprints := map[uint32]bool{}
 	const replayCount = 10

@@ -29,6 +29,9 @@ type health struct {
 	cutOffSince hlc.Instant
 	isCutOff    bool
 
+	// clockDisagreedAt is the last check at which the clock disagreed with most peers.
+	clockDisagreedAt hlc.Instant
+
 	// couldLead is canLead as of the last interval.
 	couldLead      bool
 	isClockHealthy bool
@@ -113,6 +116,7 @@ func (s *Store) setHealthFlag(flag *bool, value bool) {
 }
 
 // checkClock requires that at least half of the live nodes, this one included, are within MaxClockOffset.
+// A wrong clock must then pass for PeerTimeout, because a peer whose own clock has just stepped reports an outdated offset.
 func (s *Store) checkClock() {
 	nodeCount, disagreeingCount := 0, 0
 	var excessiveOffset time.Duration
@@ -127,6 +131,11 @@ func (s *Store) checkClock() {
 		}
 	}
 	isHealthy := 2*disagreeingCount <= nodeCount
+	if !isHealthy {
+		s.health.clockDisagreedAt = s.now
+	} else if !s.health.isClockHealthy && s.now.Sub(s.health.clockDisagreedAt) < s.config.PeerTimeout {
+		return
+	}
 	if isHealthy && !s.health.isClockHealthy {
 		s.deps.Logger.Info("the clock agrees with the peers again")
 	} else if !isHealthy && s.health.isClockHealthy {

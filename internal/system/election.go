@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
 
@@ -27,12 +28,37 @@ type election struct {
 	wasCandidate bool
 	// lastLeader is the last other replica that was seen to lead.
 	lastLeader memberID
-	receivedAt map[memberID]hlc.Instant
+	// leaderHeartbeat is the last heartbeat of lastLeader's node that was seen in the applied state.
+	leaderHeartbeat observedHeartbeat
+	receivedAt      map[memberID]hlc.Instant
 	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
 	nextTick hlc.Instant
 	// unpausedSince is the start of the time in which the leader has run without a pause.
 	// Silence before it says nothing about other nodes.
 	unpausedSince hlc.Instant
+}
+
+// observedHeartbeat identifies a heartbeat that was sent before observedAt.
+type observedHeartbeat struct {
+	nodeID     meta.NodeID
+	counter    meta.DiskCounter
+	observedAt hlc.Instant
+}
+
+// observeHeartbeat returns an instant after the sending of the heartbeat in the record of lastLeader's node.
+func (e *election) observeHeartbeat(node *nodeState, now hlc.Instant) hlc.Instant {
+	if observed := &e.leaderHeartbeat; observed.nodeID != node.id || observed.counter != node.liveness.Counter {
+		*observed = observedHeartbeat{nodeID: node.id, counter: node.liveness.Counter, observedAt: now}
+	}
+	return e.leaderHeartbeat.observedAt
+}
+
+// findLastLeader returns the node of the last other replica that was seen to lead, or nil.
+func (r *replica) findLastLeader() *nodeState {
+	if r.state == nil {
+		return nil
+	}
+	return r.state.getNode(r.election.lastLeader.getNodeID())
 }
 
 // resetFailures ends the backoff once the group has a leader.
@@ -42,6 +68,9 @@ func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 	r.election.receivedAt[memberID(message.From)] = now
 	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
 		r.election.lastLeader = memberID(message.From)
+		if node := r.findLastLeader(); node != nil {
+			r.election.observeHeartbeat(node, now)
+		}
 		r.election.resetFailures()
 		r.scheduleElection(now, r.config.ElectionTimeout)
 	}

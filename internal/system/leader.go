@@ -61,8 +61,9 @@ func newLeader(r *replica, term meta.Term) *leader {
 	}
 	// All other nodes get a full TTL to find this leader. The previous leader has been silent since before
 	// the election, and counting that time lets writes to its leases resume as soon as after any other failure.
-	if previous := r.state.getNode(r.election.lastLeader.getNodeID()); previous != nil && now.Sub(r.logChangedAt) < r.config.LivenessTTL {
-		l.getSession(previous.id).renewedAt = r.logChangedAt
+	// If its disk had stalled, it went on appending the heartbeats of others after its own last one.
+	if previous := r.findLastLeader(); previous != nil && now.Sub(r.logChangedAt) < r.config.LivenessTTL {
+		l.getSession(previous.id).renewedAt = min(r.logChangedAt, r.election.observeHeartbeat(previous, now))
 	}
 	return l
 }

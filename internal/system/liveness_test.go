@@ -37,6 +37,16 @@ func TestAllNodesLearnPromptlyThatAKilledNodesEpochHasEnded(t *testing.T) {
 	})
 }
 
+func TestEpochOfAStalledLeaderEndsATTLAfterItsLastHeartbeat(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	leader, other := c.getLeaderNode(), c.listNonMembers()[0]
+	leader.stalledUntil = c.now.Add(time.Minute)
+	c.waitUntil("another node sees the epoch end", 3500*time.Millisecond, func() bool {
+		record, _ := other.process.agent.GetNode(leader.id)
+		return record.Epoch == 2
+	})
+}
+
 func (c *testCluster) requirePromptEpochEnd(target *testNode) {
 	c.t.Helper()
 	expiration := target.process.agent.GetLiveness().Expiration

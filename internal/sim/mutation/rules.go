@@ -95,6 +95,10 @@ var ruleMutations = []Mutation{
 		newEdit("lease/lease.go", "formerHolders := l.Predecessors", "var formerHolders []Holder")),
 	newMutation("A predecessor reports less than it has closed", randomSeeds,
 		newEdit("store/takeover.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
+	newMutation("A predecessor goes on serving after its report through a relay", inPackage("sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
+		newEdit("store/floor_relay.go", "r.stepDown()", "")),
+	newMutation("A predecessor reports less than it has closed through a relay", inPackage("sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
+		newEdit("store/floor_relay.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
 }
 
 var earlyCommitConditions = inPackage("replica", "TestEarlyCommitConditions")
