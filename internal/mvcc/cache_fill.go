@@ -172,7 +172,7 @@ func (l *runLimits) isReached(key []byte) bool {
 }
 
 // loadRun loads the rows of span, except those of keys whose newest version is a tombstone at or below at.
-// validFrom is the newest of those tombstones. moveToNextKey is the first key that a limit excluded, or nil.
+// validFrom is the newest of those tombstones. nextKey is the first key that a limit excluded, or nil.
 func (l *loadedRows) loadRun(storage engine.Engine, span meta.Span, at hlc.Timestamp, remaining runLimits) (nextKey []byte, validFrom hlc.Timestamp, err error) {
 	c, err := openCursor(storage, span)
 	if err != nil {
