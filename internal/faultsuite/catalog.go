@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/faults"
-	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 // fault is one kind of fault. healFaults undoes it.
@@ -41,7 +40,7 @@ var (
 	}}
 	faultBlockLink = fault{name: "partition a link", isTolerated: true, inject: func(s *session, target *process) {
 		other := drawElement(s.random, subtractNodes(s.listMembers(), s.listRegion(target.GetNode().Region)...))
-		s.impaired[other] = true
+		s.impaired[other], s.partlyConnected = true, []*process{target, other}
 		s.blockTraffic([]*process{target}, []*process{other})
 	}}
 	faultBlockOneWay = fault{name: "partition one way", isTolerated: true, inject: func(s *session, target *process) {
@@ -60,7 +59,7 @@ var (
 		if target == leader {
 			target = drawElement(s.random, subtractNodes(s.listMembers(), leader))
 		}
-		s.linkedPair = [2]meta.NodeID{target.GetNode().ID, leader.GetNode().ID}
+		s.partlyConnected = []*process{target}
 		s.blockTraffic([]*process{target}, s.listOtherNodes(target, leader))
 	}}
 	faultBlockSystemQuorum = fault{name: "partition the system group's quorum", needsSystemGroup: true, inject: func(s *session, _ *process) {

@@ -13,14 +13,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/workload"
 )
 
-// runLeaseholderFaults outlasts the target's epoch each time, because writes resume only after its end.
+// runLeaseholderFaults gives each fault its own load, whose report then has that fault's longest waits.
 func runLeaseholderFaults(s *session) {
-	s.runUnderLoad(s.newLoad(mixedSpec), func() {
-		for _, each := range []fault{faultKill, faultPause, faultRestartWithOldClock, faultDiskStall, faultBlockFollowers} {
+	for _, each := range []fault{faultKill, faultPause, faultRestartWithOldClock, faultDiskStall, faultBlockFollowers, faultBlockLink} {
+		s.runUnderLoad(s.newLoad(mixedSpec), func() {
 			holders := filterNodes(s.listHealthy(), func(node *process) bool { return s.readMetric(node, "tidemark_leases") > 0 })
 			s.verifyFault(each, drawElement(s.random, holders))
-		}
-	})
+		})
+	}
 }
 
 // verifyFault requires progress during a tolerated fault, and after it.

@@ -52,6 +52,12 @@ func (s *session) blockTraffic(nodes, others []*process) {
 	}
 }
 
+// isLinkBlocked reports whether blockTraffic has separated two nodes.
+func (s *session) isLinkBlocked(first, second meta.NodeID) bool {
+	return slices.Contains(s.injected[s.cluster.FindProcess(first)].BlockedNodes, second) ||
+		slices.Contains(s.injected[s.cluster.FindProcess(second)].BlockedNodes, first)
+}
+
 // isolateNodes leaves nodes connected only to each other and to clients.
 func (s *session) isolateNodes(nodes ...*process) {
 	s.blockTraffic(nodes, s.listOtherNodes(nodes...))
@@ -132,7 +138,7 @@ func (s *session) healFaults() recovery {
 	clear(s.injected)
 	clear(s.impaired)
 	clear(s.needsRestart)
-	s.linkedPair = [2]meta.NodeID{}
+	s.partlyConnected = nil
 	result := s.waitForProgress()
 	s.logger.Printf("healed: %s", result)
 	return result

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -45,7 +47,7 @@ func (s *session) waitForProgress() recovery {
 	defer cancel()
 	nodes := s.listHealthy()
 	var group errgroup.Group
-	for _, node := range nodes {
+	for _, node := range slices.Concat(nodes, s.partlyConnected) {
 		group.Go(func() error {
 			err := node.WaitUntilReady(ctx)
 			if err == nil {
@@ -77,15 +79,40 @@ func (s *session) waitForProgress() recovery {
 // getProbeKey returns a key of the range that no workload writes.
 func getProbeKey(listed client.Range) []byte { return append(slices.Clone(listed.Start), 0) }
 
+// checkLocalReads requires each replica of node to serve, unless its link to the leaseholder is blocked.
+// The node must then answer from another replica, if it reaches one that still has that link.
 func (s *session) checkLocalReads(ctx context.Context, node *process) error {
 	ranges, err := s.listRanges(ctx)
 	if err != nil {
 		return err
 	}
-	return readLocalReplicas(ctx, node, slices.DeleteFunc(ranges, func(listed client.Range) bool {
-		first, second := s.linkedPair[0], s.linkedPair[1]
-		return slices.Contains(listed.Replicas, first) && slices.Contains(listed.Replicas, second) && node.GetNode().ID != second
-	}))
+	nodeID := node.GetNode().ID
+	var localRanges, redirectedRanges []client.Range
+	for _, listed := range ranges {
+		canAnswer := func(voter meta.NodeID) bool {
+			return !s.isLinkBlocked(nodeID, voter) && !s.isLinkBlocked(voter, listed.Leaseholder)
+		}
+		if canAnswer(nodeID) {
+			localRanges = append(localRanges, listed)
+		} else if slices.Contains(listed.Replicas, nodeID) && slices.ContainsFunc(listed.Replicas, canAnswer) {
+			redirectedRanges = append(redirectedRanges, listed)
+		}
+	}
+	return errors.Join(readLocalReplicas(ctx, node, localRanges), readThroughGateway(ctx, node, redirectedRanges))
+}
+
+// readThroughGateway reads each of ranges, three seconds in the past, over HTTP. Injected partitions do not affect Go clients.
+func readThroughGateway(ctx context.Context, gateway *process, ranges []client.Range) error {
+	for batch := range slices.Chunk(ranges, probeBatchSize) {
+		query := url.Values{"staleness": {localcluster.FollowerReadStaleness.String()}}
+		for _, listed := range batch {
+			query.Add("key", string(getProbeKey(listed)))
+		}
+		if _, err := gateway.CallHTTP(ctx, http.MethodGet, "/v1/get?"+query.Encode(), nil); err != nil {
+			return fmt.Errorf("reading %d ranges whose leaseholder it cannot reach: %w", len(batch), err)
+		}
+	}
+	return nil
 }
 
 // readLocalReplicas reads, three seconds in the past, each of ranges of which the node has a voter.

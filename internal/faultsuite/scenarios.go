@@ -30,7 +30,7 @@ var Scenarios = []Scenario{
 	{Name: "delayed-apply", Summary: "a follower that applies late refuses reads, and fails no request", run: runDelayedApply},
 	{Name: "restart-all", Summary: "all nodes are killed, and follower reads resume without a write", run: runRestartAll},
 
-	{Name: "leaseholder", Summary: "a leaseholder is killed, paused, restarted with an old clock, stalled, and cut off from its followers", run: runLeaseholderFaults},
+	{Name: "leaseholder", Summary: "a leaseholder is killed, paused, restarted with an old clock, stalled, and cut off from all its followers and from one node", run: runLeaseholderFaults},
 	{Name: "system-leader", Summary: "the system group's leader is killed, paused and stalled, and no other node loses its epoch", run: runSystemLeaderFaults},
 	{Name: "system-quorum", Summary: "the system group loses its quorum and regains it", run: runSystemQuorumLoss},
 	{Name: "cut-off-region", Summary: "a cut-off region answers bounded reads and scans, and refuses the rest within a second", run: runCutOffRegion},

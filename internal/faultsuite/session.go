@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/faults"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
@@ -46,9 +45,9 @@ type session struct {
 	injected map[*process]faults.Faults
 	// impaired holds the nodes of which no progress is expected until healFaults.
 	impaired map[*process]bool
-	// linkedPair is two nodes that form a majority of their shared ranges, whose third replica has lost its link to one of them.
-	// Those ranges must stay writable, but that replica need not serve. It is zero if there are no such nodes.
-	linkedPair [2]meta.NodeID
+	// partlyConnected holds the impaired nodes that have lost only some links, and still reach the system group.
+	// Their replicas must serve unless the link to the leaseholder is among those.
+	partlyConnected []*process
 	// needsRestart holds the nodes that healFaults restarts.
 	needsRestart map[*process]bool
 
