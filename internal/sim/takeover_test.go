@@ -36,3 +36,28 @@ func TestLeaseSettlesThroughARelayWithoutEndingAnEpoch(t *testing.T) {
 		}
 	})
 }
+
+// runTakeoverScenario isolates a holder whose clock is fast, and keeps a write waiting at its successor.
+// The oracle fails that write unless the lease starts above everything that the old holder has closed.
+func runTakeoverScenario(t *testing.T, isolationDuration time.Duration) {
+	t.Helper()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.setClockOffset(s.holder, 450*time.Millisecond)
+		s.runFor(time.Second)
+		s.isolateMachine(s.holder, allChannels, isolationDuration)
+		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
+		// No relay reaches the old holder, so only its own report or the end of its epoch settles the lease.
+		for _, m := range s.machines {
+			if m != s.getLeaseholder(0) {
+				s.cutBothWays(s.holder, m, allChannels, lastingFaultDuration)
+			}
+		}
+		s.requireWritable(availabilityTimeout, s.listRanges())
+	})
+}
+
+func TestSuccessorWritesAboveTheEndedEpoch(t *testing.T) {
+	runTakeoverScenario(t, lastingFaultDuration)
+}
+
+func TestSuccessorWritesAboveTheReportedFloor(t *testing.T) { runTakeoverScenario(t, 2*time.Second) }

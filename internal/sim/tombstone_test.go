@@ -43,3 +43,27 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 		s.requireWritable(availabilityTimeout, s.listRanges())
 	})
 }
+
+func TestSnapshotDoesNotRecreateADestroyedReplica(t *testing.T) {
+	p := newParameters(4)
+	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
+	runScenario(t, p, func(s *scenario) {
+		spare := s.findNonMember()
+		hasReplica := func() bool { return spare.getReplicaStatus(0).AppliedIndex != 0 }
+
+		// The new learner accepts the offer of a snapshot, whose only piece is delayed by less than the transfer's timeout.
+		s.holdOneWay(spare, s.holder, snapshotChannel, 1600*time.Millisecond)
+		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+		s.runFor(1500 * time.Millisecond)
+		s.holdOneWay(s.holder, spare, snapshotChannel, 3500*time.Millisecond)
+		s.runFor(300 * time.Millisecond)
+
+		// Another leaseholder creates the learner's replica, and removes it.
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		oracle.Require(s.waitUntil(2*time.Second, hasReplica), "%v gets no snapshot from the new leaseholder", spare)
+		s.follower.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
+		oracle.Require(s.waitUntil(time.Second, func() bool { return !hasReplica() }), "%v keeps its removed replica", spare)
+
+		oracle.Require(!s.waitUntil(10*time.Second, hasReplica), "%v has created its destroyed replica again", spare)
+	})
+}

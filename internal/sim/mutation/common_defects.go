@@ -22,7 +22,7 @@ var wrongAnswerMutations = []Mutation{
 		newEdit("closedts/stream.go", "update.Sequence <= s.sequence", "false")),
 	newMutation("A cut-off node closes past its liveness expiration", randomSeeds,
 		newEdit("store/closing.go", "s.clock.Close(s.health.liveness.Expiration)", "s.clock.Close(hlc.MaxTimestamp)")),
-	newMutation("A successor starts below the old holder's last extension", randomSeeds,
+	newMutation("A successor starts below the old holder's last extension", inPackage("sim", "TestSuccessorWritesAboveTheEndedEpoch"),
 		newEdit("liveness/record.go", "max(r.EndedExpiration, r.Expiration)", "max(r.EndedExpiration, r.Expiration-2e9)")),
 	newMutation("The old holder closes after proposing a transfer", randomSeeds,
 		newEdit("store/leadership.go", "leader != nil && leader.handover == nil &&", "leader != nil &&")),

@@ -29,7 +29,7 @@ var ruleMutations = []Mutation{
 		newEdit("store/proposal.go", "\tr.markChanged()\n", "")),
 
 	// Epoch leases.
-	newMutation("A takeover starts below the ended epoch's expiration", randomSeeds,
+	newMutation("A takeover starts below the ended epoch's expiration", inPackage("sim", "TestSuccessorWritesAboveTheEndedEpoch"),
 		newEdit("lease/lease.go", "return record.EndedExpiration, record", "return 0, record")),
 	newMutation("A transfer starts below what the old holder has closed", randomSeeds,
 		newEdit("lease/lease.go", "max(l.Start, highWater) + 1", "l.Start + 1")),
@@ -67,7 +67,7 @@ var ruleMutations = []Mutation{
 	// Replica identity.
 	newMutation("A replica ID is used twice", randomSeeds,
 		newEdit("store/orders.go", "\t\tnext.NextReplicaID++\n", "")),
-	newMutation("A destroyed replica is created again", randomSeeds,
+	newMutation("A destroyed replica is created again", inPackage("sim", "TestSnapshotDoesNotRecreateADestroyedReplica"),
 		newEdit("store/snapshot_receive.go", " && !s.wasDestroyed(descriptor.RangeID, header.to)", "")),
 	newMutation("A snapshot overlaps a replica that has yet to split, and the split resets its Raft state", randomSeeds,
 		newEdit("store/snapshot_receive.go", " && !s.replicas.overlapsOther(descriptor)", "")),
@@ -93,7 +93,7 @@ var ruleMutations = []Mutation{
 		newEdit("store/ondemand.go", "!r.state.Lease.IsSettled() || ", "")),
 	newMutation("A takeover forgets the unsettled predecessors of the previous lease", inPackage("lease", "TestTakeOver"),
 		newEdit("lease/lease.go", "formerHolders := l.Predecessors", "var formerHolders []Holder")),
-	newMutation("A predecessor reports less than it has closed", randomSeeds,
+	newMutation("A predecessor reports less than it has closed", inPackage("sim", "TestSuccessorWritesAboveTheReportedFloor"),
 		newEdit("store/takeover.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
 	newMutation("A predecessor goes on serving after its report through a relay", inPackage("sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
 		newEdit("store/floor_relay.go", "r.stepDown()", "")),
