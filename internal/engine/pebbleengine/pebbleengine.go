@@ -20,6 +20,9 @@ type Engine struct {
 	failure atomic.Pointer[error]
 	failed  chan struct{} // closed after failure is set
 
+	// lastCommit is closed when the last background commit, and so every earlier one, has ended.
+	lastCommit atomic.Pointer[chan struct{}]
+
 	isOverloaded   atomic.Bool
 	uncheckedBytes atomic.Uint64 // committed since the last load check that a commit requested
 	checkRequests  chan struct{}
@@ -38,6 +41,9 @@ func Open(config Config) (*Engine, error) {
 		checkRequests: make(chan struct{}, 1),
 		closing:       make(chan struct{}),
 	}
+	noCommit := make(chan struct{})
+	close(noCommit)
+	e.lastCommit.Store(&noCommit)
 	var err error
 	if e.db, err = pebble.Open(config.Directory, e.newOptions()); err != nil {
 		return nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
@@ -47,11 +53,13 @@ func Open(config Config) (*Engine, error) {
 }
 
 // NewBatch implements engine.Engine.
-func (e *Engine) NewBatch() engine.Batch { return &batch{engine: e, inner: e.db.NewBatch()} }
+func (e *Engine) NewBatch() engine.Batch {
+	return &batch{engine: e, inner: e.db.NewBatch(), spare: e.db.NewBatch()}
+}
 
 // NewIterator implements engine.Engine.
 func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
-	if err := e.getFailure(); err != nil {
+	if err := e.awaitCommits(); err != nil {
 		return nil, err
 	}
 	if bytes.Compare(lower, upper) > 0 {
@@ -66,6 +74,9 @@ func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 
 // Flush implements engine.Engine. Pebble retries a failed flush forever; this returns the failure instead.
 func (e *Engine) Flush() error {
+	if err := e.awaitCommits(); err != nil {
+		return err
+	}
 	flushed, err := e.db.AsyncFlush()
 	if err != nil {
 		return e.checkError(err)
@@ -85,6 +96,7 @@ func (e *Engine) GetDiskBytes() uint64 { return e.db.Metrics().DiskSpaceUsage() 
 
 // Close discards the commits that were not flushed. Iterators must be closed first, and no call may follow.
 func (e *Engine) Close() error {
+	<-*e.lastCommit.Load()
 	close(e.closing)
 	e.monitor.Wait()
 	return e.db.Close()

@@ -123,6 +123,26 @@ func TestCrashKeepsAPrefixAcrossLargeBatches(t *testing.T) {
 	testkit.RequireNoError(t, e.Close())
 }
 
+func TestBackgroundCommitIsSeenByTheNextIteratorAndFlush(t *testing.T) {
+	const roundCount, batchCount = 20, 4 * minBackgroundCount
+	fs := vfs.NewCrashableMem()
+	e, _ := openEngine(t, fs)
+	defer e.Close()
+	batch := e.NewBatch()
+	for round := range roundCount {
+		for index := round * batchCount; index < (round+1)*batchCount; index++ {
+			batch.Set([]byte(formatKey(index)), makeValue(index))
+		}
+		testkit.RequireNoError(t, batch.Commit())
+		if round%2 == 1 {
+			testkit.RequireNoError(t, e.Flush())
+			checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), (round+1)*batchCount)
+		} else if count, err := countKeys(t, e); count != (round+1)*batchCount {
+			t.Fatalf("an iterator sees %d keys, expected %d; error: %v", count, (round+1)*batchCount, err)
+		}
+	}
+}
+
 func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
 	var isFull atomic.Bool
 	fs := vfs.NewMem()
