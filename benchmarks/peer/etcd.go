@@ -42,11 +42,18 @@ type etcdCluster struct {
 	leader  *clientv3.Client
 }
 
-// startEtcd builds, starts and loads etcd. The caller stops the members even after an error.
+func (c *comparison) getEtcdExecutable(ctx context.Context) (string, error) {
+	if c.etcdExecutable != "" {
+		return filepath.Abs(c.etcdExecutable)
+	}
+	return c.BuildProgram(ctx, "etcd", ".", "go.etcd.io/etcd/server/v3")
+}
+
+// startEtcd starts and loads etcd. The caller stops the members even after an error.
 func (c *comparison) startEtcd(ctx context.Context) (*etcdCluster, error) {
-	log.Printf("building, starting and loading etcd")
+	log.Printf("starting and loading etcd")
 	cluster := &etcdCluster{}
-	executable, err := c.BuildProgram(ctx, "etcd", ".", "go.etcd.io/etcd/server/v3")
+	executable, err := c.getEtcdExecutable(ctx)
 	if err != nil {
 		return cluster, err
 	}

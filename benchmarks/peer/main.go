@@ -35,7 +35,7 @@ type comparison struct {
 	searchStepCount, repeatCount       int
 	searchDuration, duration           time.Duration
 	etcdGCPercent                      int
-	rowNames                           string
+	etcdExecutable, rowNames           string
 
 	etcd, tidemark, tidemarkUnary *store
 	// etcdRates caches the result of each search, because two rows share one.
@@ -68,6 +68,7 @@ func main() {
 	flags.IntVar(&c.repeatCount, "repeats", 3, "`number` of alternating runs at the rates found")
 	flags.DurationVar(&c.duration, "duration", 5*time.Second, "length of one such run")
 	flags.IntVar(&c.etcdGCPercent, "etcd-gogc", 400, "etcd's GOGC; above the default of 100, it trades memory for CPU")
+	flags.StringVar(&c.etcdExecutable, "etcd", "", "`path` of the etcd binary (default: built from this module's dependencies)")
 	flags.StringVar(&c.rowNames, "rows", "mix,reads,writes,unary,scans", "`names` of the rows to measure")
 	harness.RunMain(flags, os.Args[1:], c.runComparison)
 }
