@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -45,6 +46,18 @@ func NewGateway(config GatewayConfig) *Client {
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
 	c.nodes.addGatewayNode()
 	return c
+}
+
+// PlanLocalRead returns the read with which a gateway's own replica can answer GetMany, or false if the first key's
+// range has no voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
+func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Read, isLocal bool) {
+	plan, err := c.planRead(&options, c.time.ReadMonotonic(), 0)
+	if err != nil || plan.isFresh || plan.route == RouteLeaseholder || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
+		return read, false
+	}
+	entry := c.findRange(keys[0], plan.route)
+	read = meta.Read{RangeID: entry.RangeID, Mode: plan.mode, Timestamp: plan.timestamp, Keys: keys}
+	return read, slices.Contains(entry.GetVoters(), c.homeNodeID)
 }
 
 // inProcessDirectory presents a gateway's own Directory service as a gRPC client.

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"node"},
 	{"store", "system"},
 	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
-	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
+	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
 	{"atomicfile", "budget", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
 }
 

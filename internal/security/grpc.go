@@ -22,13 +22,13 @@ func (g *Guard) NewServerOptions(policy Policy) []grpc.ServerOption {
 	}
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if refusal := g.authorizeCall(ctx, policy, info.FullMethod); refusal != nil {
+			if refusal := g.authorizeContext(ctx, policy, info.FullMethod); refusal != nil {
 				return nil, apiconvert.ToStatus(refusal)
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if refusal := g.authorizeCall(stream.Context(), policy, info.FullMethod); refusal != nil {
+			if refusal := g.authorizeContext(stream.Context(), policy, info.FullMethod); refusal != nil {
 				return apiconvert.ToStatus(refusal)
 			}
 			return handler(server, stream)
@@ -36,16 +36,22 @@ func (g *Guard) NewServerOptions(policy Policy) []grpc.ServerOption {
 	}
 }
 
-func (g *Guard) authorizeCall(ctx context.Context, policy Policy, method string) *meta.Error {
+// AuthorizeCall enforces policy on a call that bypasses the interceptors. authorization is that header's value.
+func (g *Guard) AuthorizeCall(state *tls.ConnectionState, authorization string, policy Policy, method string) *meta.Error {
 	required, isListed := policy[method]
 	if !isListed {
 		if required, isListed = policy[method[:strings.LastIndexByte(method, '/')+1]]; !isListed {
 			return newUnlistedError(method)
 		}
 	}
-	var token string
+	_, refusal := g.authorizeCaller(state, parseBearerToken(authorization), required)
+	return refusal
+}
+
+func (g *Guard) authorizeContext(ctx context.Context, policy Policy, method string) *meta.Error {
+	var authorization string
 	if headers := metadata.ValueFromIncomingContext(ctx, "authorization"); len(headers) > 0 {
-		token = parseBearerToken(headers[0])
+		authorization = headers[0]
 	}
 	var state *tls.ConnectionState
 	if caller, hasPeer := peer.FromContext(ctx); hasPeer {
@@ -53,6 +59,5 @@ func (g *Guard) authorizeCall(ctx context.Context, policy Policy, method string)
 			state = &info.State
 		}
 	}
-	_, refusal := g.authorizeCaller(state, token, required)
-	return refusal
+	return g.AuthorizeCall(state, authorization, policy, method)
 }

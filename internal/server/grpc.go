@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"strings"
@@ -16,8 +17,10 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/discovery"
 	"github.com/tidemark-db/tidemark/internal/forward"
+	"github.com/tidemark-db/tidemark/internal/inlinegrpc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/security"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -68,7 +71,7 @@ func (s *grpcServices) Init(ctx context.Context, request *tidemarkv1.InitRequest
 
 func (f *frontend) createGRPCServer() {
 	f.grpcServer = grpc.NewServer(append(f.guard.NewServerOptions(grpcPolicy),
-		grpc.Creds(dispatcherCredentials{insecure.NewCredentials()}),
+		grpc.Creds(dispatcherCredentials{insecure.NewCredentials(), f}),
 		grpc.ChainUnaryInterceptor(f.interceptUnary),
 		grpc.ChainStreamInterceptor(f.interceptStream),
 		grpc.ForceServerCodecV2(apiconvert.Codec{Memory: f.replyMemory}),
@@ -76,6 +79,7 @@ func (f *frontend) createGRPCServer() {
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ReadBufferSize(0), // inlinegrpc buffers the input.
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
@@ -128,14 +132,33 @@ func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *g
 	return handler(server, stream)
 }
 
-// dispatcherCredentials tells gRPC about the TLS session that the dispatcher has terminated.
+// newInlineGetHandler returns the handler of one connection. It repeats the checks of the interceptors.
+func (f *frontend) newInlineGetHandler(tlsState *tls.ConnectionState) inlinegrpc.Handler {
+	var getter *dataservice.InlineGetter
+	return func(reply, request []byte, authorization string) ([]byte, bool) {
+		running := f.running.Load()
+		if running == nil || f.guard.AuthorizeCall(tlsState, authorization, grpcPolicy, tidemarkv1.KV_Get_FullMethodName) != nil {
+			return nil, false
+		}
+		if getter == nil {
+			getter = running.data.NewInlineGetter(running.gateway)
+		}
+		return getter.AppendResponse(reply, request)
+	}
+}
+
+// dispatcherCredentials tells gRPC about the TLS session that the dispatcher has terminated,
+// and puts the inline path for gets between the connection and gRPC.
 type dispatcherCredentials struct {
 	credentials.TransportCredentials
+	frontend *frontend
 }
 
 func (c dispatcherCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if accepted, isAccepted := conn.(*acceptedConn); isAccepted && accepted.tlsState != nil {
-		return conn, credentials.TLSInfo{State: *accepted.tlsState}, nil
+	tlsState := conn.(*acceptedConn).tlsState
+	conn = inlinegrpc.NewConn(conn, tidemarkv1.KV_Get_FullMethodName, c.frontend.newInlineGetHandler(tlsState))
+	if tlsState != nil {
+		return conn, credentials.TLSInfo{State: *tlsState}, nil
 	}
 	return c.TransportCredentials.ServerHandshake(conn)
 }

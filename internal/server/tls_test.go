@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -66,6 +68,8 @@ func TestRolesOverTLS(t *testing.T) {
 	_, err = reader.Put(ctx, []byte("c"), nil, client.WriteOptions{})
 	expectCode(t, err, meta.CodePermissionDenied, "")
 
+	checkInlineGetsNeedARole(t, address, loadTLS("reader"))
+
 	// An administrator's certificate does not admit a peer, even with the right cluster and node IDs.
 	peer := transport.New(transport.Config{ClusterID: created.GetClusterId(), NodeID: 99, TLS: loadTLS("admin")})
 	defer peer.Close()
@@ -84,5 +88,28 @@ func TestRolesOverTLS(t *testing.T) {
 		if _ = response.Body.Close(); response.StatusCode != expected {
 			t.Errorf("%s as a reader: status %d, expected %d", path, response.StatusCode, expected)
 		}
+	}
+}
+
+// checkInlineGetsNeedARole reads from each range at any closed timestamp, with a window that leaves credit for inline replies.
+func checkInlineGetsNeedARole(t *testing.T, address string, readerTLS *tls.Config) {
+	t.Helper()
+	anonymousTLS := readerTLS.Clone()
+	anonymousTLS.Certificates, anonymousTLS.GetClientCertificate = nil, nil
+	ctx := newContext(t)
+	getKey := func(ctx context.Context, config *tls.Config, key string) error {
+		connection := requireValue(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithStaticConnWindowSize(1<<20)))
+		defer connection.Close()
+		_, err := tidemarkv1.NewKVClient(connection).Get(ctx, &tidemarkv1.GetRequest{
+			Keys: [][]byte{[]byte(key)}, Options: &tidemarkv1.ReadOptions{Time: &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: 1}},
+		})
+		return err
+	}
+	for _, key := range []string{"a", "b", "c", "d"} {
+		if err := getKey(ctx, readerTLS, key); err != nil {
+			t.Errorf("get %q as a reader: %v", key, err)
+		}
+		expectCode(t, getKey(ctx, anonymousTLS, key), meta.CodeUnauthenticated, "")
+		expectCode(t, getKey(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer unknown"), readerTLS, key), meta.CodeUnauthenticated, "token")
 	}
 }

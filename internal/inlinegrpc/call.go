@@ -1,0 +1,131 @@
+package inlinegrpc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// messagePrefixBytes is gRPC's compression flag and message length.
+	messagePrefixBytes = 5
+	// MaxResponseBytes keeps a response within one frame, and so within the window of any new stream.
+	MaxResponseBytes = maxFramePayloadBytes - messagePrefixBytes
+
+	// A call beyond these bounds goes to grpc-go.
+	maxHeldCallCount = 256
+	maxHeaderBytes   = 4 << 10
+	maxRequestBytes  = 4 << 10
+)
+
+// The header blocks of a reply use only HPACK's static table, because the dynamic one belongs to grpc-go.
+var (
+	// Entry 8 is ":status: 200", and entry 15 + 16 has the name content-type.
+	replyHeaders  = []byte("\x88" + "\x0f\x10" + "\x10application/grpc")
+	replyTrailers = []byte("\x00" + "\x0bgrpc-status" + "\x010")
+)
+
+// heldCall is a call of the method whose request is incomplete. grpc-go has seen nothing of it.
+type heldCall struct {
+	streamID      uint32
+	fields        []hpack.HeaderField
+	authorization string
+	body          []byte
+	// windowIncrement is from the stream's WINDOW_UPDATE, if it has had one.
+	windowIncrement uint32
+}
+
+func (c *conn) handleHeaders(headers *http2.MetaHeadersFrame) {
+	isNewStream := headers.StreamID > c.lastStreamID && headers.StreamID%2 == 1
+	c.lastStreamID = max(c.lastStreamID, headers.StreamID)
+	authorization, isMatch := c.matchHeaders(headers.Fields)
+	if !isMatch || !isNewStream || headers.StreamEnded() || c.isDisabled || len(c.heldCalls) == maxHeldCallCount {
+		c.releaseCalls(headers.StreamID)
+		c.forwarded.writeHeaders(headers.StreamID, headers.Fields, headers.StreamEnded())
+		return
+	}
+	c.heldCalls = append(c.heldCalls, heldCall{streamID: headers.StreamID, fields: headers.Fields, authorization: authorization})
+}
+
+// matchHeaders reports whether fields start a call of the method, and returns the first authorization.
+func (c *conn) matchHeaders(fields []hpack.HeaderField) (authorization string, isMatch bool) {
+	var isPost, isMethod, isProtobuf bool
+	sizeBytes := 0
+	for _, field := range slices.Backward(fields) {
+		sizeBytes += int(field.Size())
+		switch field.Name {
+		case ":method":
+			isPost = field.Value == "POST"
+		case ":path":
+			isMethod = field.Value == c.method
+		case "content-type":
+			isProtobuf = field.Value == "application/grpc" || field.Value == "application/grpc+proto"
+		case "authorization":
+			authorization = field.Value
+		}
+	}
+	return authorization, isPost && isMethod && isProtobuf && sizeBytes <= maxHeaderBytes
+}
+
+// handleStreamFrame takes the frames of a held call, or gives up that call.
+func (c *conn) handleStreamFrame(header http2.FrameHeader, payload []byte) (isConsumed bool) {
+	index, isHeld := slices.BinarySearchFunc(c.heldCalls, header.StreamID, func(call heldCall, streamID uint32) int {
+		return cmp.Compare(call.streamID, streamID)
+	})
+	if !isHeld {
+		return false
+	}
+	call := &c.heldCalls[index]
+	switch increment := parseWindowIncrement(header, payload); {
+	case increment > 0 && call.windowIncrement == 0:
+		call.windowIncrement = increment
+		return true
+	case header.Type != http2.FrameData || header.Flags.Has(http2.FlagDataPadded) || len(call.body)+len(payload) > maxRequestBytes:
+	case !header.Flags.Has(http2.FlagDataEndStream):
+		call.body = append(call.body, payload...)
+		return true
+	case c.answerCall(call, append(call.body, payload...)):
+		c.heldCalls = slices.Delete(c.heldCalls, index, index+1)
+		return true
+	}
+	c.releaseCalls(header.StreamID)
+	return false
+}
+
+// answerCall appends the reply, if body is one uncompressed message that the handler answers.
+func (c *conn) answerCall(call *heldCall, body []byte) bool {
+	if len(body) < messagePrefixBytes || body[0] != 0 || int(binary.BigEndian.Uint32(body[1:])) != len(body)-messagePrefixBytes ||
+		c.isDisabled || !c.output.window.hasInlineCredit(maxFramePayloadBytes) {
+		return false
+	}
+	message, isAnswered := c.handle(append(c.message[:0], make([]byte, messagePrefixBytes)...), body[messagePrefixBytes:], call.authorization)
+	if !isAnswered {
+		return false
+	}
+	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-messagePrefixBytes))
+	_ = c.replyFrames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, call.streamID, replyHeaders)
+	_ = c.replyFrames.WriteData(call.streamID, false, message)
+	_ = c.replyFrames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, call.streamID, replyTrailers)
+	c.output.window.spendInlineCredit(len(message))
+	c.message, c.consumedBytes, c.remainingPings = message, c.consumedBytes+len(body), pingsPerReply
+	return true
+}
+
+// releaseCalls forwards the held calls up to lastStreamID, because streams must open in the order of their IDs.
+func (c *conn) releaseCalls(lastStreamID uint32) {
+	count := 0
+	for ; count < len(c.heldCalls) && c.heldCalls[count].streamID <= lastStreamID; count++ {
+		call := &c.heldCalls[count]
+		c.forwarded.writeHeaders(call.streamID, call.fields, false)
+		if call.windowIncrement > 0 {
+			_ = c.forwarded.frames.WriteWindowUpdate(call.streamID, call.windowIncrement)
+		}
+		if len(call.body) > 0 {
+			_ = c.forwarded.frames.WriteData(call.streamID, false, call.body)
+		}
+	}
+	c.heldCalls = slices.Delete(c.heldCalls, 0, count)
+}

@@ -1,0 +1,73 @@
+package inlinegrpc
+
+import (
+	"io"
+	"sync"
+
+	"golang.org/x/net/http2"
+)
+
+// wakePing is a PING frame. Its acknowledgement ends the reading goroutine's wait for the client.
+var wakePing = []byte("\x00\x00\x08" + "\x06" + "\x00" + "\x00\x00\x00\x00" + "tidemark")
+
+// output merges inline replies with what grpc-go writes.
+type output struct {
+	window sendWindow
+	// mutex keeps frames and header blocks whole.
+	mutex  sync.Mutex
+	client io.Writer
+	// incomplete is the start of a frame or header block of grpc-go. It belongs to grpc-go's writing goroutine.
+	incomplete []byte
+}
+
+func newOutput(client io.Writer) *output {
+	return &output{client: client, window: sendWindow{serverBytes: initialWindowBytes}}
+}
+
+func (o *output) writeFrames(frames []byte) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	_, err := o.client.Write(frames)
+	return err
+}
+
+// writeServerBytes keeps an incomplete end of data for the next call, which follows at once:
+// grpc-go splits a frame only where its buffer is full.
+func (o *output) writeServerBytes(data []byte) (int, error) {
+	pending := data
+	if len(o.incomplete) > 0 {
+		o.incomplete = append(o.incomplete, data...)
+		pending = o.incomplete
+	}
+	completeBytes, dataBytes := measureFrames(pending)
+	if completeBytes > 0 {
+		// The credit is spent first, because the client's answer to the frames may arrive before the write returns.
+		needsGrant := o.window.spendServerCredit(dataBytes)
+		err := o.writeFrames(pending[:completeBytes])
+		if err == nil && needsGrant {
+			err = o.writeFrames(wakePing)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	o.incomplete = append(o.incomplete[:0], pending[completeBytes:]...)
+	return len(data), nil
+}
+
+// measureFrames returns the size of the longest prefix of data that another frame may follow,
+// and how much of that prefix is subject to flow control.
+func measureFrames(data []byte) (completeBytes, dataBytes int) {
+	for offset := 0; ; {
+		header, isComplete := parseFrameHeader(data[offset:])
+		if !isComplete {
+			return completeBytes, dataBytes
+		}
+		if offset += frameHeaderBytes + int(header.Length); !isContinued(header) {
+			completeBytes = offset
+		}
+		if header.Type == http2.FrameData {
+			dataBytes += int(header.Length)
+		}
+	}
+}
