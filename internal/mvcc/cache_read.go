@@ -1,11 +1,13 @@
 package mvcc
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	scanAdmissionInterval = 8
 	// minRunKeyCount keeps short scans from cutting the key space into tiny runs.
 	minRunKeyCount = 32
+	// A scan looks up scanGroupSize keys together, and prefetches each value scanLookaheadCount rows before it copies it.
+	scanGroupSize, scanLookaheadCount = 128, 8
 )
 
 // cachedRead is one read through the cache. Where the cache has no answer, it reads the engine and fills the cache.
@@ -226,24 +230,37 @@ func (r *cachedRead) getRunKeyLimit(output *scanOutput) int {
 
 // scanRun scans the part of span that found covers, and returns where the scan continues, if it does.
 func (r *cachedRead) scanRun(found run, span meta.Span, output *scanOutput) (nextKey []byte, hasMore bool) {
+	prefetch.LoadWholeSlice(found.getValue())
 	index, _ := found.findKey(span.Start)
 	endIndex, nextKey := found.getKeyCount(), found.getSpan().End
 	if hasMore = len(nextKey) > 0 && span.EndsAfter(nextKey); !hasMore && len(span.End) > 0 {
 		endIndex, _ = found.findKey(span.End)
 	}
-	var keys [prefetchCount][]byte
-	var hashes [prefetchCount]keyHash
+	var hashes [scanGroupSize]keyHash
+	var candidates [scanGroupSize]*record
 	deletedCount := 0
 	for index < endIndex {
-		count := min(endIndex-index, prefetchCount, min(max(output.remainingRows, 0), prefetchCount)+1)
+		count := min(endIndex-index, min(max(output.remainingRows, 0), scanGroupSize-1)+1)
 		for offset := range count {
-			keys[offset] = found.getListedKey(index + offset)
+			hashes[offset] = hashKey(found.getListedKey(index + offset))
 		}
-		for offset, key := range r.cache.prefetchKeys(keys[:count], &hashes, r.pin.Tail) {
+		r.cache.table.findCandidates(hashes[:count], r.pin.Tail, candidates[:])
+		for _, candidate := range candidates[:min(count, scanLookaheadCount)] {
+			candidate.prefetchBytes()
+		}
+		for offset, newest := range candidates[:count] {
+			if offset+scanLookaheadCount < count {
+				candidates[offset+scanLookaheadCount].prefetchBytes()
+			}
+			key := found.getListedKey(index + offset)
 			if r.missCount >= maxScanMissCount {
 				return key, true
 			}
-			newest := r.findRow(hashes[offset], key)
+			if newest != nil && bytes.Equal(newest.getKey(), key) {
+				newest.markReferenced()
+			} else {
+				newest = r.findRow(hashes[offset], key)
+			}
 			if newest != nil && newest.kind == kindTombstone && newest.timestamp <= r.at {
 				deletedCount++
 			} else if !output.addVersion(key, r.getVisible(newest, key)) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
 type recordKind uint8
@@ -62,6 +63,13 @@ func (r *record) getSize() int { return getRecordBytes(int(r.keyLength), int(r.v
 
 func (r *record) getBytes() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordHeaderBytes+int(r.keyLength)+int(r.valueLength))
+}
+
+// prefetchBytes prefetches the key and the start of the value. r may be nil.
+func (r *record) prefetchBytes() {
+	if r != nil {
+		prefetch.LoadSlice(r.getBytes())
+	}
 }
 
 func (r *record) getKey() []byte   { return r.getBytes()[recordHeaderBytes:][:r.keyLength] }

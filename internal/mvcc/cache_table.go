@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
 const (
@@ -102,11 +103,26 @@ func (t *rowTable) findOldestSlot(hash keyHash) *slot {
 	return oldest
 }
 
-// prefetchBuckets overlaps the cache misses of the buckets. Go has no prefetch instruction,
-// but the compiler keeps atomic loads, and the processor issues those of a short loop together.
 func (t *rowTable) prefetchBuckets(hashes []keyHash) {
 	for _, hash := range hashes {
-		t.getBucket(hash)[0].word.Load()
+		prefetch.LoadObject(t.getBucket(hash))
+	}
+}
+
+// findCandidates sets candidates[i] to the first record whose tag is that of hashes[i], or nil, and prefetches
+// its header. A candidate may belong to another key.
+func (t *rowTable) findCandidates(hashes []keyHash, tail ring.Address, candidates []*record) {
+	t.prefetchBuckets(hashes)
+	for offset, hash := range hashes {
+		candidates[offset] = nil
+		bucket := t.getBucket(hash)
+		for index := range bucket {
+			if address := bucket[index].getMatch(hash); address >= tail {
+				candidates[offset] = getRecord(t.ring, address)
+				prefetch.LoadObject(candidates[offset])
+				break
+			}
+		}
 	}
 }
 
@@ -115,20 +131,9 @@ func (t *rowTable) prefetchRows(hashes []keyHash, tail ring.Address) {
 	if len(hashes) < 2 {
 		return
 	}
-	t.prefetchBuckets(hashes)
-	var records [prefetchCount]*record
-	recordCount := 0
-	for _, hash := range hashes {
-		bucket := t.getBucket(hash)
-		for index := range bucket {
-			if address := bucket[index].getMatch(hash); address >= tail {
-				records[recordCount] = getRecord(t.ring, address)
-				recordCount++
-				break
-			}
-		}
-	}
-	for _, r := range records[:recordCount] {
-		r.flags.Load()
+	var candidates [prefetchCount]*record
+	t.findCandidates(hashes, tail, candidates[:])
+	for _, candidate := range candidates[:len(hashes)] {
+		candidate.prefetchBytes()
 	}
 }
