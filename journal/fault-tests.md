@@ -23,10 +23,10 @@ No run found a wrong answer. Everything below is about availability.
 | 12 minutes, seed 2 | 153 | 1,245, 174 | 1.40 M, 297,000 | 5.6 s, 6.1 s |
 | 12 minutes, seed 4 | 156 | 1,224, 167 | 1.42 M, 300,000 | 8.1 s, 8.6 s |
 | 10 minutes, three nodes | 131 | 939, 138 | 1.18 M, 247,000 | 7.5 s, 7.9 s |
-| An hour, b9e89fe | 774 | not extracted | 7.16 M, 1.49 M | not extracted |
-| 40 minutes, twice, ccee5d2 | 508 and 524 | not extracted | 9.52 M, 1.99 M | not extracted |
-| 10 minutes, 3c2e244; 7 minutes, 6e3a3ee | 139 and 95 | not extracted | 2.04 M, 425,000 | not extracted |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
+
+Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
+(1,032 faults, 9.52 M, 1.99 M), and 10 minutes on 3c2e244 with 7 on 6e3a3ee (234 faults, 2.04 M, 425,000).
 
 Six other runs failed a progress check: five [where the suite was wrong](#where-the-suite-was-wrong), and one on the replica swap below.
 A run meant to last an hour, on 17794e6, failed after ten minutes with the same pattern, before the swap was fixed: a region was cut off just after a node had joined it.
@@ -36,10 +36,10 @@ A run meant to last an hour, on 17794e6, failed after ten minutes with the same 
 | Idle messages per second, 1,000 against 100,000 ranges | 411/434, 411/416, 412/433 and 415/443 |
 | A write held for 10 s | Every replica of the other 99 ranges served every read. The held range refused 93 of 93 |
 | Leaseholder killed, paused, restarted with an old clock, or stalled | 3.5 s later the other replicas served, and all ranges had committed a write by 3.9 s |
-| Leaseholder that reaches only the system leader | Its followers served at 3.5 s. Writes resumed after 8.4 s, so some timed out |
+| Leaseholder that reaches only the system leader | No failed request, and the longest write took 2.8 s. It was 8.4 s [without a relay](leases.md#a-predecessor-that-only-the-system-group-reaches) |
 | 782 transfers in 20 s; 50 dropped connections in 10 s; a follower with delayed apply | No failed request. Follower hits: 99.2%, 99.6%, 95.9% |
 | All nodes killed, under load and idle | All replicas served 1.6 and 1.3 s after the restart, before any write to the idle ranges |
-| System leader killed, paused, stalled | No other epoch ended, and no read failed. Longest write: 3.3, 3.4, 4.6 s |
+| System leader killed, paused, stalled | No other epoch ended, and no read failed. Longest write of three runs: 3.4, 3.6, 3.2 s |
 | System quorum killed, or partitioned, for 10 s | Everything served 1.5 and 1.2 s after its return |
 | Cut-off region | Bounded reads and scans within 13 ms; refusals within 765 ms |
 | 9 to 18 nodes and back, 1,000 ranges | Within 5% of even after 8.9 s; removed after 5.3 s, within 3%. No failed request |
@@ -116,12 +116,16 @@ and Go then takes from the global queue, where goroutines woken by the network w
 - One run failed in the same way during a decommission, because the partition left out the node that was leaving. It now includes that node.
 - One run failed because the probe read the directory from a partitioned system member, which clients can still reach. It now asks a healthy member.
 - A separately instructed model read the first change, the only one that loosens a check. It exempts only the ranges that the two linked nodes share, and the promise of follower reads is for healthy nodes.
+- A second such reading found that exemption too wide: it applied whoever held the lease, nothing replaced the dropped check, and a blocked link exempted both its ends entirely.
+  Now only a replica whose link to the current leaseholder is blocked may refuse, and an HTTP read through its node must succeed if that node reaches a replica that has such a link.
+  The product passed the stricter check unchanged.
 - These three causes are inferred from the schedules, the regions and the logs. The clusters were not inspected while they failed.
 - `stuck-clients` first opened its connections over 100 s, so few were stuck at once, and it passed. Opening all of them first exposed the starvation.
 
 ## Not fixed
 
-- A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. The leaseholder cannot tell that case from a follower that nobody reaches.
-- After a leaseholder is cut off from its followers only, writes wait 8.4 s: detection and election, 2.5 s for its report, and a full TTL.
+- A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. Its reads go to another region instead:
+  in three runs no request failed, and the longest read took 642 ms. The third replica could ask for the lease when it ignores that follower's pre-vote. That was not built,
+  because the planner knows nothing of links and would move the lease back, so the range would change hands for as long as the fault lasts.
 - With one replica gone for good and a second restarting, a range or two can wait 5 s more, because both survivors give the former holder a head start.
 - The generator runs on the nodes' machine, `disk_full` fails no file write, and a kill keeps the page cache. Power loss needs separate machines.

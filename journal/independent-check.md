@@ -85,7 +85,7 @@ In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered t
 | 1 | Strong reads of several ranges failed with `timestamp_refused`, 32 of them without a clock fault. Another client's future timestamp had advanced one leaseholder's clock beyond another's bound | Product | Fixed by 588e984; not seen since |
 | 2 | Strong reads of several ranges named a follower, with correct data: the lease moved between their two rounds | The audit | It now requires the leaseholder only of a one-round strong read and of `route=leaseholder`. The documentation describes the case |
 | 3 | With a retention of 20 s, history was collected after 18.84 s. Retention counts back from the closed timestamp, which led true time: two clocks were 700 ms fast, and clients used future timestamps | Product | Fixed: the threshold allows for twice the clock bound |
-| 4 | After a disk stall on the system group's leader, writes resumed at 4.5 s and some strong reads took until 6.1 s; documented is about 3.5 s. The handover took 1.2 s, and the epoch ended at 4.3 s | Documentation | The documentation now says 5 s for this case, and the audit checks that figure. The product is unchanged |
+| 4 | After a disk stall on the system group's leader, writes resumed at 4.5 s and some strong reads took until 6.1 s; documented is about 3.5 s. The handover took 1.2 s, and the epoch ended at 4.3 s | Product | At first the documentation and the audit were changed to 5 s. Fixed since: that leader's TTL [counts from its own last heartbeat](leases.md#a-predecessor-that-only-the-system-group-reaches) |
 | 5 | A repeated JSON field was accepted, so `"if_timestamp": "5", "if_timestamp": null` wrote unconditionally | Product | Fixed by 6dfb728 |
 | 6 | A `request_id` reused with another value or operation is acknowledged and has no effect | Documentation | Stated since 6dfb728 |
 | 7 | A put to a range without a majority is refused after 1.05 s, not 500 ms, and with `timeout=1s` it returns `outcome_unknown` | Documentation | Corrected |

@@ -11,7 +11,7 @@ The price is a dependence on that group, and three ways for a node to keep its e
 | The leaseholder | Answer |
 |---|---|
 | has a stalled disk | A heartbeat follows a synced write, and after 1.5 s its updates tell peers to carry on without it |
-| reaches the system group but not its followers | They elect a leader, which asks that the epoch not be extended |
+| reaches the system group but not its followers | They elect a leader, which asks for its floor [through a relay](#a-predecessor-that-only-the-system-group-reaches), and failing that asks that the epoch not be extended |
 | is heard by the system group, but gets no replies | It steps down after 2 s, if a peer is live. The simulation found this one |
 
 ## Failover
@@ -49,3 +49,32 @@ regaining a lease after a restart. Settling through the log costs one round trip
 **No election timers.** A follower is at rest while a live peer announces its range. The first design tracked Raft's leader instead, but a
 restarted follower does not know its leader, and a leader that has been removed never says so. Announcements already carry both facts.
 Etcd/raft's own protection against disruptive candidates needs CheckQuorum and ticks, so the store drops a pre-vote itself while it hears the announcer.
+
+## A predecessor that only the system group reaches
+
+**Problem.** A leaseholder that is cut off from its followers keeps its epoch. Writes waited about 8 s: detection and election, 2.5 s for a report that could not come, and a full TTL.
+
+| Option | Outcome |
+|---|---|
+| Ask for the end of the epoch at the takeover | Not built. About 5 s by arithmetic, and every pause of 1.5 s would cost a node all its leases |
+| The holder gives up its epoch when told | Not built. The next lease starts above the last expiration, which is still up to 3 s ahead |
+| The holder stops its heartbeats when a range loses its quorum | Not built. Two dead followers of one range would end the leases of all its others |
+| Send the floor request through a member of the system group | Built. No epoch ends |
+
+The predecessor cannot apply the lease that replaced its own, so it steps down before it reports. It can serve again only after committing an entry of a new term, and that lease
+precedes any such entry. The relay is the system group's leader, to which every live node has a route. If that leader has a replica of the range, its link may be the broken one, and all members relay.
+
+Scenarios `leaseholder` and `system-leader` of the fault suite, old (26e0535) and new side by side on one 8-core virtual machine, three seeds:
+
+| | Old | New |
+|---|---|---|
+| Leaseholder that reaches only the system leader: all ranges writable after | 7.7, 7.8, 7.9 s | by 4.5, 4.2, 4.3 s; the probe starts at 3.5 s |
+| The same: longest write | the timeout of 5 s | 2.8, 2.6, 2.8 s |
+| The same: failed reads and writes | 227, 391, 108 | 0, 0, 0 |
+| System leader stalled on disk: longest write | 4.7, 0.4, 4.8 s | 3.2, 3.1, 3.0 s |
+| Leaseholder killed: longest write | 3.3, 3.8, 3.2 s | 3.3, 3.7, 3.1 s |
+
+The run with 0.4 s probably stalled a leader without written ranges. That row includes a second change. A new system leader counted its predecessor's TTL from the last entry in the log,
+but a leader with a stalled disk appends the heartbeats of others for another second. It now counts from when it first saw that node's own last heartbeat.
+
+The cost: until a dead node's epoch ends, its successors send about four futile requests per range through the relay. That was not measured at 450 nodes.

@@ -127,3 +127,5 @@ Reading *why* each test failed mattered. One mutation failed on an index out of 
 its changed timing had reached. The command therefore prints each failure, and first runs each test without the mutation.
 
 Which seeds catch a mutation changes with the protocol code. After fix 20, none of the 1,500 caught a new leader that serves before its first entry applies; it now has a scenario.
+So do the four mutations whose first failing seed was above 70, since 1,500 seeds miss a defect that shows in one of 500 with a probability of 5%.
+The test of bug 27 replayed one seed. It now answers a candidate's requests itself, and measures the spread of its timeouts.
