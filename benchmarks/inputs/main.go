@@ -168,6 +168,9 @@ func (s *session) measureLoad(ctx context.Context, c inputCase, name workload.In
 	if err != nil {
 		return err
 	}
+	if report.FailedReadCount+report.FailedWriteCount > 0 {
+		log.Printf("failed reads by code: %v; failed writes: %v", report.ReadFailures, report.WriteFailures)
+	}
 	requestCount := (report.ReadsPerSecond + report.WritesPerSecond) * report.DurationSeconds
 	rowCount := (report.ReadsPerSecond*float64(max(c.read.KeyCount.Max, 1)) + report.WritesPerSecond*float64(max(c.write.KeyCount.Max, 1))) * report.DurationSeconds
 	latency, cpuMicroseconds := report.ReadLatency, 1e6*report.ServerCPUSeconds
