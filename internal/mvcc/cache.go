@@ -26,7 +26,7 @@ const (
 //   - A run lists the keys of an interval that may exist, for scans and absent keys. A B-tree finds it.
 //
 // Reads load both from the engine, and commits extend or remove them. Either can be evicted without the other.
-// Readers take no lock: records are immutable but for their flags. journal/read-path.md has the measurements.
+// Readers take no lock: records are immutable but for their flags and hints. journal/read-path.md has the measurements.
 type cache struct {
 	ring  *ring.Ring
 	table rowTable

@@ -58,7 +58,7 @@ func (c *cache) prefetchRelocationsLocked(position, end ring.Address) ring.Addre
 	liveCount := 0
 	for count := 0; count < prefetchCount && position < end; count++ {
 		r := getRecord(c.ring, position)
-		if r.flags.Load()&flagLive != 0 {
+		if r.isLive() {
 			hashes[liveCount] = hashKey(r.getKey())
 			liveCount++
 		}
@@ -77,6 +77,7 @@ func (c *cache) relocateRecordLocked(address ring.Address) bool {
 	}
 	r.previous, r.jump, r.jumpTimestamp, r.jumpLevel = original.previous, original.jump, original.jumpTimestamp, original.jumpLevel
 	if r.kind == kindRun {
+		clear(run{record: r}.getHints()) // readers may have changed them during the copy
 		c.retireRecordLocked(address)
 		c.activateRecordLocked(newAddress)
 		c.runs.addRun(newAddress)

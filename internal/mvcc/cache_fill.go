@@ -190,7 +190,7 @@ func (l *loadedRows) loadRun(storage engine.Engine, span meta.Span, at hlc.Times
 			continue
 		}
 		remaining.keyCount--
-		remaining.listBytes -= len(c.key) + runOffsetBytes
+		remaining.listBytes -= len(c.key) + runOffsetBytes + runHintBytes
 		if oldest, _ := l.loadRow(c, c.key, at); oldest.timestamp != 0 { // otherwise c has left the key
 			c.moveToNextKey()
 		}

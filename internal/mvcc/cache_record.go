@@ -79,6 +79,8 @@ func (r *record) getVersion() version {
 	return version{timestamp: r.timestamp, value: r.getValue(), isTombstone: r.kind == kindTombstone}
 }
 
+func (r *record) isLive() bool { return r.flags.Load()&flagLive != 0 }
+
 // markReferenced writes only the first time, so that readers of a hot key share its cache line.
 func (r *record) markReferenced() {
 	if r.flags.Load()&flagReferenced == 0 {

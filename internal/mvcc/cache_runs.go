@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sort"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/google/btree"
 
@@ -15,6 +16,7 @@ import (
 
 const (
 	runOffsetBytes = 4
+	runHintBytes   = 8
 	runIndexDegree = 16
 )
 
@@ -22,7 +24,7 @@ const (
 // It omits keys that were deleted by then, so scans skip deleted spans.
 //
 // The record's key is the span's start. Its value holds the keys and then the span's end: first the
-// offset of each and of the value's end, then their bytes.
+// offset of each and of their end, then their bytes. An aligned hint for each key follows.
 type run struct {
 	address ring.Address
 	*record
@@ -39,7 +41,15 @@ func encodeRun(buffer []byte, keys [][]byte, end []byte) []byte {
 	for _, key := range keys {
 		buffer = append(buffer, key...)
 	}
-	return append(buffer, end...)
+	return append(append(buffer, end...), make([]byte, (len(keys)+1)*runHintBytes)...)
+}
+
+// getHints returns, for each key, the address at which a scan last found its row, or zero. Addresses never repeat,
+// so a hinted record that is still live is the key's newest version.
+func (r run) getHints() []atomic.Uint64 {
+	keyCount, value := r.getKeyCount(), r.getValue()
+	padded := unsafe.Pointer(&value[len(value)-(keyCount+1)*runHintBytes])
+	return unsafe.Slice((*atomic.Uint64)(unsafe.Add(padded, -uintptr(padded)%runHintBytes)), keyCount)
 }
 
 func (r run) getKeyCount() int {

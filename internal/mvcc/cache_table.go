@@ -109,31 +109,24 @@ func (t *rowTable) prefetchBuckets(hashes []keyHash) {
 	}
 }
 
-// findCandidates sets candidates[i] to the first record whose tag is that of hashes[i], or nil, and prefetches
-// its header. A candidate may belong to another key.
-func (t *rowTable) findCandidates(hashes []keyHash, tail ring.Address, candidates []*record) {
-	t.prefetchBuckets(hashes)
-	for offset, hash := range hashes {
-		candidates[offset] = nil
-		bucket := t.getBucket(hash)
-		for index := range bucket {
-			if address := bucket[index].getMatch(hash); address >= tail {
-				candidates[offset] = getRecord(t.ring, address)
-				prefetch.LoadObject(candidates[offset])
-				break
-			}
-		}
-	}
-}
-
 // prefetchRows prefetches the buckets, and then the newest versions, of up to prefetchCount keys.
 func (t *rowTable) prefetchRows(hashes []keyHash, tail ring.Address) {
 	if len(hashes) < 2 {
 		return
 	}
-	var candidates [prefetchCount]*record
-	t.findCandidates(hashes, tail, candidates[:])
-	for _, candidate := range candidates[:len(hashes)] {
-		candidate.prefetchBytes()
+	t.prefetchBuckets(hashes)
+	var records [prefetchCount]*record
+	for offset, hash := range hashes {
+		bucket := t.getBucket(hash)
+		for index := range bucket {
+			if address := bucket[index].getMatch(hash); address >= tail {
+				records[offset] = getRecord(t.ring, address)
+				prefetch.LoadObject(records[offset])
+				break
+			}
+		}
+	}
+	for _, r := range records[:len(hashes)] {
+		r.prefetchBytes()
 	}
 }

@@ -90,15 +90,16 @@ type scanOutput struct {
 
 // addVersion takes the visible version of the next key, and reports whether the scan continues.
 func (o *scanOutput) addVersion(key []byte, v version) bool {
-	if v.isTombstone {
-		return true
-	}
+	return v.isTombstone || o.addRow(key, v.value, v.timestamp)
+}
+
+func (o *scanOutput) addRow(key, value []byte, timestamp hlc.Timestamp) bool {
 	if o.remainingRows <= 0 || o.byteLimit > 0 && o.writtenBytes >= o.byteLimit {
 		o.resumeKey = cloneKey(key)
 		return false
 	}
-	o.rows.WriteRow(key, v.value, v.timestamp)
+	o.rows.WriteRow(key, value, timestamp)
 	o.remainingRows--
-	o.writtenBytes += len(key) + len(v.value)
+	o.writtenBytes += len(key) + len(value)
 	return true
 }
