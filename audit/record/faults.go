@@ -21,7 +21,6 @@ const (
 	slowClockOffset = "-4s"
 	// The times after which docs/guarantees.md says that writes resume.
 	nodeResumeTime   = 3500 * time.Millisecond
-	stallResumeTime  = 5 * time.Second
 	regionResumeTime = 6 * time.Second
 )
 
@@ -53,10 +52,11 @@ func listFaults() []fault {
 	return []fault{
 		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false},
 		{"pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure, false},
-		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long + short, history.Expectation{ResumeTime: stallResumeTime}, false},
+		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure, false},
 		{"isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure, false},
 		{"terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure, false},
 		{"kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure, false},
+		{"stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure, false},
 		{"kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime + short, regionFailure, false},
 		{"cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime + short, cutOff, false},
 		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: clockStep},
