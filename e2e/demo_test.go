@@ -105,12 +105,12 @@ func TestDemoOutlivesANodeAndReopens(t *testing.T) {
 	demo := startDemo(launcher.withVariables("TIDEMARK_DATA_DIR=my demo"), smallDemoArguments...)
 	launcher.requireFailure(exitFailure, "in use", "demo", "--data-dir", "my demo")
 
-	victim := demo.Nodes[2]
-	testkit.RequireNoError(t, syscall.Kill(victim.PID, syscall.SIGKILL))
+	killedNode := demo.Nodes[2]
+	testkit.RequireNoError(t, syscall.Kill(killedNode.PID, syscall.SIGKILL))
 	demo.waitForOutput("Node 3 in eu-west has ended")
 	newCLI(t, demo.Nodes[0]).requireSuccess("put", sampleKey, "kept", "--timeout", "1m")
-	restarted := newProgram(t, victim.Command[0]).startCommand(victim.Command[1:]...)
-	newCLI(t, victim).waitForOutput("\tkept", "get", sampleKey, "--max-staleness", "1m", "--route", "local")
+	restarted := newProgram(t, killedNode.Command[0]).startCommand(killedNode.Command[1:]...)
+	newCLI(t, killedNode).waitForOutput("\tkept", "get", sampleKey, "--max-staleness", "1m", "--route", "local")
 	demo.requireCleanStop(syscall.SIGTERM)
 	restarted.waitForExit()
 
