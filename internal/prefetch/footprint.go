@@ -10,10 +10,10 @@ import (
 // private ones included, into one level. It keeps no object alive, and does not follow later allocations.
 type Footprint []uintptr
 
-// TraceFootprint returns the lines of *root and of what it reaches through pointers, slices and, if
-// followsMaps is true, maps. It follows no interface, function or slice element. The graph must have no cycle.
-func TraceFootprint[T any](root *T, followsMaps bool) Footprint {
-	t := tracer{followsMaps: followsMaps, lines: make(Footprint, 0, 64)}
+// TraceFootprint returns the lines of *root and of what it reaches through pointers, slices and maps.
+// It follows no interface, function or slice element. The graph must have no cycle.
+func TraceFootprint[T any](root *T) Footprint {
+	t := tracer{lines: make(Footprint, 0, 64)}
 	t.traceValue(reflect.ValueOf(root))
 	slices.Sort(t.lines)
 	return slices.Clone(slices.Compact(t.lines))
@@ -31,10 +31,7 @@ type mapHeader struct {
 // smallMapSlotCount slots follow one control byte each.
 const smallMapSlotCount = 8
 
-type tracer struct {
-	followsMaps bool
-	lines       Footprint
-}
+type tracer struct{ lines Footprint }
 
 func (t *tracer) traceValue(value reflect.Value) {
 	switch kind := value.Kind(); {
@@ -44,14 +41,14 @@ func (t *tracer) traceValue(value reflect.Value) {
 	case kind == reflect.Slice && value.Cap() > 0:
 		t.addRange(value.Pointer(), min(uintptr(value.Cap())*value.Type().Elem().Size(), maxSliceBytes))
 	case kind == reflect.Struct:
-		for i := range value.NumField() {
+		for i := range value.NumField() { //nolint:modernize // Fields allocates a description of each field.
 			t.traceValue(value.Field(i))
 		}
 	case kind == reflect.Array:
 		for i := range value.Len() {
 			t.traceValue(value.Index(i))
 		}
-	case kind == reflect.Map && t.followsMaps && value.Len() > 0:
+	case kind == reflect.Map && value.Len() > 0:
 		slotBytes := 1 + value.Type().Key().Size() + value.Type().Elem().Size()
 		t.addRange(value.Pointer(), unsafe.Sizeof(mapHeader{}))
 		t.addRange(uintptr((*mapHeader)(value.UnsafePointer()).slots), smallMapSlotCount*slotBytes)

@@ -21,18 +21,13 @@ func hasLine[T any](footprint Footprint, object *T) bool {
 
 func TestFootprintReachesPrivateFields(t *testing.T) {
 	root := &graph{direct: new(leaf), buffer: make([]byte, 4096), byID: map[uint64]*leaf{7: new(leaf)}}
-	for _, followsMaps := range []bool{false, true} {
-		footprint := TraceFootprint(root, followsMaps)
-		footprint.LoadLines()
-		if !hasLine(footprint, root) || !hasLine(footprint, &root.direct.padding[2*lineBytes-1]) || !hasLine(footprint, &root.buffer[0]) {
-			t.Errorf("footprint %x lacks the root, its pointer or its slice", footprint)
-		}
-		if hasLine(footprint, &root.buffer[4095]) {
-			t.Errorf("footprint %x covers more than %d bytes of a slice", footprint, maxSliceBytes)
-		}
-		if actual := hasLine(footprint, root.byID[7]); actual != followsMaps {
-			t.Errorf("with followsMaps %t, the footprint covers the map's value: %t", followsMaps, actual)
-		}
+	footprint := TraceFootprint(root)
+	footprint.LoadLines()
+	if !hasLine(footprint, root) || !hasLine(footprint, &root.direct.padding[2*lineBytes-1]) || !hasLine(footprint, &root.buffer[0]) || !hasLine(footprint, root.byID[7]) {
+		t.Errorf("footprint %x lacks the root, its pointer, its slice or its map's value", footprint)
+	}
+	if hasLine(footprint, &root.buffer[4095]) {
+		t.Errorf("footprint %x covers more than %d bytes of a slice", footprint, maxSliceBytes)
 	}
 }
 

@@ -28,8 +28,11 @@ type Group struct {
 	// state is the replica's applied state.
 	state     *State
 	hardState raftpb.HardState
-	// node is nil until it is needed, and again after Release.
+	// node is nil until it is needed, and again whenever a follower has applied its whole log.
 	node *raft.RawNode
+	// direct is empty unless node is nil. deliveredIndex is the CommitIndex of the last Ready made from it.
+	direct         directAppend
+	deliveredIndex meta.LogIndex
 	// footprint is nil, or locates node for prefetching.
 	footprint prefetch.Footprint
 	// lastIndex includes the leader's proposals that have not yet been in a Ready.
@@ -105,13 +108,6 @@ func (g *Group) GetRole() (term meta.Term, isLeader bool) {
 	return meta.Term(status.Term), status.RaftState == raft.StateLeader
 }
 
-// Release frees the Raft node of a follower that has nothing in flight. To Raft, the next use is a restart.
-func (g *Group) Release() {
-	if _, isLeader := g.GetRole(); !isLeader && !g.HasReady() && g.lastIndex == g.state.AppliedIndex {
-		g.node, g.footprint = nil, nil
-	}
-}
-
 func (g *Group) getNode() *raft.RawNode {
 	if g.node != nil {
 		return g.node
@@ -121,7 +117,7 @@ func (g *Group) getNode() *raft.RawNode {
 		ElectionTick:              math.MaxInt32,
 		HeartbeatTick:             1,
 		Storage:                   (*groupStorage)(g),
-		Applied:                   uint64(g.state.AppliedIndex),
+		Applied:                   uint64(max(g.state.AppliedIndex, g.deliveredIndex)),
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           maxInflightMessages,
@@ -135,20 +131,52 @@ func (g *Group) getNode() *raft.RawNode {
 		panic(err)
 	}
 	g.node = node
+	g.replayDirectAppend()
 	return node
 }
 
 // Step delivers a message. Raft refuses only replies from former members, which need no answer.
-func (g *Group) Step(message *raftpb.Message) { _ = g.getNode().Step(*message) }
+func (g *Group) Step(message *raftpb.Message) {
+	if !g.tryDirectAppend(message) {
+		_ = g.getNode().Step(*message)
+	}
+}
+
+// Ready is a group's pending work.
+type Ready struct {
+	raft.Ready
+	// CommitIndex is the index through which to apply the log, or zero. It replaces CommittedEntries.
+	CommitIndex meta.LogIndex
+}
 
 // HasReady reports whether there is work for TakeReady.
-func (g *Group) HasReady() bool { return g.node != nil && g.node.HasReady() }
+func (g *Group) HasReady() bool { return g.direct.leader != 0 || g.node != nil && g.node.HasReady() }
 
-// TakeReady returns the pending work. The caller calls Advance before it takes more.
-func (g *Group) TakeReady() raft.Ready { return g.node.Ready() }
+// TakeReady returns the pending work. The caller passes it to Append at once, and calls Advance before it takes more.
+func (g *Group) TakeReady() Ready {
+	if g.node == nil {
+		return g.takeDirectReady()
+	}
+	ready := Ready{Ready: g.node.Ready()}
+	if count := len(ready.CommittedEntries); count > 0 {
+		ready.CommitIndex = meta.LogIndex(ready.CommittedEntries[count-1].Index)
+	}
+	return ready
+}
 
-// Advance reports that the last Ready is durable and handled.
-func (g *Group) Advance() { g.node.Advance(raft.Ready{}) }
+// Advance reports that the last Ready is durable and handled. It frees the Raft node of a follower that has a leader
+// and nothing in flight. To Raft, the next use is a restart.
+func (g *Group) Advance() {
+	if g.node == nil {
+		return
+	}
+	g.node.Advance(raft.Ready{})
+	if g.lastIndex == g.state.AppliedIndex && !g.node.HasReady() {
+		if status := g.node.BasicStatus(); status.RaftState == raft.StateFollower && status.Lead != raft.None {
+			g.node, g.footprint = nil, nil
+		}
+	}
+}
 
 // Propose appends command to the leader's log and returns its index, or false if Raft refuses it.
 func (g *Group) Propose(command *Command, sizeHint int) (meta.LogIndex, bool) {

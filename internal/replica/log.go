@@ -31,6 +31,13 @@ func (l *Log) GetCompactedIndex() meta.LogIndex { return l.compactedIndex }
 // GetLastIndex returns the index of the last entry.
 func (l *Log) GetLastIndex() meta.LogIndex { return l.compactedIndex + meta.LogIndex(len(l.entries)) }
 
+func (l *Log) getLastEntryID() EntryID {
+	if count := len(l.entries); count > 0 {
+		return EntryID{Index: l.GetLastIndex(), Term: meta.Term(l.entries[count-1].Term)}
+	}
+	return EntryID{Index: l.compactedIndex, Term: l.compactedTerm}
+}
+
 // GetEntriesAfter returns the entries above index that the log holds.
 func (l *Log) GetEntriesAfter(index meta.LogIndex) []raftpb.Entry {
 	return l.entries[max(index, l.compactedIndex)-l.compactedIndex:]

@@ -5,16 +5,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
-// TraceFootprint records where the Raft node's objects are, unless that is known. It suits a group that takes writes.
+// TraceFootprint records where a leader's Raft node has its objects, unless that is known. It suits a range that takes writes.
 func (g *Group) TraceFootprint() {
-	if g.footprint == nil && g.node != nil {
-		// Only a leader consults Raft's maps, which hold the voters and their progress.
-		_, isLeader := g.GetRole()
-		g.footprint = prefetch.TraceFootprint(g.node, isLeader)
+	if g.footprint == nil {
+		g.footprint = prefetch.TraceFootprint(g.node)
 	}
 }
 
-// DropFootprint forgets the footprint, which a change of role or a grown buffer outdates.
+// DropFootprint forgets the footprint, which a new term or a grown buffer outdates.
 func (g *Group) DropFootprint() { g.footprint = nil }
 
 // PrefetchReferences prefetches what PrefetchNode and GetNextEntryData read.

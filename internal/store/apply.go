@@ -97,7 +97,6 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 			return fmt.Errorf("timestamp %d is not above the closed timestamp %d", timestamp, closed)
 		}
 		r.recordWrite(timestamp)
-		r.group.TraceFootprint()
 	}
 	switch command.Kind {
 	case replica.CommandLease:

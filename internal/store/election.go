@@ -86,8 +86,6 @@ func (r *localReplica) reconcileFollower() {
 			r.sendToNode(announcer.id, &envelope{kind: envelopeProbe})
 		}
 		r.wakeAfter(retransmitTimeout)
-	} else if !r.isPersisting && r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
-		r.group.Release()
 	}
 }
 

@@ -136,12 +136,9 @@ func (r *localReplica) processQueued() {
 	}
 }
 
-func (r *localReplica) persistReady(ready *raft.Ready) {
+func (r *localReplica) persistReady(ready *replica.Ready) {
 	s := r.store
-	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages}
-	if count := len(ready.CommittedEntries); count > 0 {
-		pending.commitIndex = meta.LogIndex(ready.CommittedEntries[count-1].Index)
-	}
+	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages, commitIndex: ready.CommitIndex}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		r.applyAllCommitted()
 		pending.snapshot = r.persistSnapshot(ready.Snapshot.Data)

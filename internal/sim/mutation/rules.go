@@ -86,6 +86,12 @@ var ruleMutations = []Mutation{
 	newMutation("An entry commits early while a replica change is pending", earlyCommitConditions,
 		newEdit("replica/followers.go", " && !g.HasPendingConfigChange()", "")),
 
+	// Appends that bypass the Raft node.
+	newMutation("A follower appends after an entry of another term", inPackage("replica", "TestAppendAfterAnEntryOfAnotherTermIsRejected"),
+		newEdit("replica/direct_append.go", "previous != last ||", "previous.Index != last.Index ||")),
+	newMutation("A follower commits beyond the entries of an append", inPackage("replica", "TestDirectAppendsAgreeWithRaft"),
+		newEdit("replica/direct_append.go", "last.Index+meta.LogIndex(len(message.Entries))", "1<<62")),
+
 	// Early takeover.
 	newMutation("An unsettled lease writes", randomSeeds,
 		newEdit("store/leadership.go", "return r.isServing() && r.state.Lease.IsSettled() &&", "return r.isServing() &&")),
