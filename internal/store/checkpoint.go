@@ -6,6 +6,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+// maxCheckpointSteps divides the saving of states, which for 8,000 busy replicas would stop the thread for 300 ms.
+const maxCheckpointSteps = 256
+
 // checkpointer bounds the log on disk. A checkpoint costs O(replicas with records since the last one),
 // and sends no message.
 type checkpointer struct {
@@ -38,16 +41,27 @@ func (s *Store) startCheckpoint() {
 		}
 	}
 	c.logBytes = 0
-	s.afterSync(func() { s.finishCheckpoint(segment, replicas) })
+	s.afterSync(func() { s.saveReplicas(segment, replicas, len(replicas)/maxCheckpointSteps+1) })
 }
 
-// finishCheckpoint saves everything else that the earlier segments hold, and removes them once that is flushed.
-func (s *Store) finishCheckpoint(segment uint64, replicas []*localReplica) {
-	for r := range visitReplicasPrefetched(replicas, depthState) {
+// saveReplicas saves everything else that the earlier segments hold, a few replicas after each sync.
+func (s *Store) saveReplicas(segment uint64, replicas []*localReplica, replicasPerStep int) {
+	count := min(len(replicas), replicasPerStep)
+	for r := range visitReplicasPrefetched(replicas[:count], depthState) {
 		if !r.isDestroyed {
 			r.saveState()
 		}
 	}
+	if count == len(replicas) {
+		s.finishCheckpoint(segment)
+	} else {
+		s.commitBatch()
+		s.afterSync(func() { s.saveReplicas(segment, replicas[count:], replicasPerStep) })
+	}
+}
+
+// finishCheckpoint removes the earlier segments once the engine is flushed.
+func (s *Store) finishCheckpoint(segment uint64) {
 	s.pipeline.batch.SetLocal([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
 	if s.commitBatch(); s.err != nil {
 		return

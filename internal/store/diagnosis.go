@@ -28,7 +28,7 @@ func (s *Store) GetStatus() Status {
 
 	activeCounts := map[*peer]int{}
 	var lagging []*localReplica
-	for _, r := range s.listActiveReplicas() {
+	for r := range visitReplicasPrefetched(s.listActiveReplicas(), depthState) {
 		status.ActiveCount++
 		if !r.isServing() && (r.followed == nil || !r.followed.isServing) {
 			status.UnservedCount++
