@@ -6,12 +6,12 @@ package rangecache
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
 // MaxVoters is the most voters that an entry records. A range has four while a replica moves.
@@ -96,26 +96,19 @@ func (c *Cache) Find(key []byte) *Entry {
 // FindMany appends the result of Find for each key to entries. It overlaps the cache misses of the lookups,
 // and those of the caller's first use of each entry.
 func (c *Cache) FindMany(entries []*Entry, keys [][]byte) []*Entry {
-	// groupSize is about the number of cache misses that a core can have outstanding.
-	const groupSize = 16
 	tree := c.root.Load()
-	var leaves [groupSize]*leaf
-	var loaded uint64
-	for group := range slices.Chunk(keys, groupSize) {
+	var leaves [prefetch.GroupSize]*leaf
+	for group := range slices.Chunk(keys, len(leaves)) {
 		for i, key := range group {
 			leaves[i] = tree.leaves[tree.findLeaf(key)].Load()
-		}
-		for _, l := range leaves[:len(group)] {
-			loaded += l.loadCacheLines()
+			prefetch.LoadObject(leaves[i])
 		}
 		for i, key := range group {
-			entries = append(entries, leaves[i].findEntry(key))
-		}
-		for _, entry := range entries[len(entries)-len(group):] {
-			loaded += uint64(entry.RangeID) + uint64(entry.voters[MaxVoters-1])
+			entry := leaves[i].findEntry(key)
+			prefetch.LoadObject(entry)
+			entries = append(entries, entry)
 		}
 	}
-	runtime.KeepAlive(loaded) // otherwise the compiler removes the loads
 	return entries
 }
 

@@ -37,16 +37,6 @@ func (l *leaf) findEntry(key []byte) *Entry {
 	return &l.entries[low]
 }
 
-// loadCacheLines reads a word of each cache line that findEntry searches, and returns their sum.
-func (l *leaf) loadCacheLines() uint64 {
-	const wordsPerCacheLine = 8
-	sum := uint64(l.prefixBytes)
-	for i := len(l.abbreviations) - 1; i >= 0; i -= wordsPerCacheLine {
-		sum += l.abbreviations[i]
-	}
-	return sum
-}
-
 // root lists the leaves. A leaf is replaced in place by one with the same bounds; all else is immutable.
 type root struct {
 	leaves []atomic.Pointer[leaf]

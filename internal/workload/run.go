@@ -35,10 +35,9 @@ const (
 	// These rates take about half of a core, and are the capacity of one pacer.
 	maxPacerReadRate        = 130_000
 	maxPacerBatchedReadRate = 900_000
-	maxPacerWriteRate       = 100_000
-	// A lane may have the requests of two timeouts in flight, within these bounds, and always those of one second.
+	maxPacerWriteRate       = 130_000
+	// A lane may have the requests of two timeouts in flight: at least minLaneInFlight, and at most a second of a pacer's capacity.
 	minLaneInFlight = 1 << 10
-	maxLaneInFlight = 1 << 17
 )
 
 // run is the state that all lanes share.
@@ -242,7 +241,8 @@ func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 	laneCount := len(regions) * max(runtime.GOMAXPROCS(0)/(3*len(regions)), 1)
 	peakRate := float64(rate) * max(r.spec.Burst.Factor, 1)
 	_, hasBatches := regions[0].Driver.(batchDriver)
-	load := peakRate / r.getPacerCapacity(isWrite, hasBatches)
+	capacity := r.getPacerCapacity(isWrite, hasBatches)
+	load := peakRate / capacity
 	if rate != MaxRate {
 		laneCount = len(regions) * int(min(math.Ceil(load/float64(len(regions))), float64(runtime.GOMAXPROCS(0))))
 	}
@@ -257,8 +257,7 @@ func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 			l.slots = make(chan struct{}, max(r.config.Concurrency/laneCount, 1))
 		} else {
 			l.rate, l.load = rate/Rate(laneCount), load/float64(laneCount)
-			lanePeakRate := peakRate / float64(laneCount)
-			l.maxInFlight = int(max(min(2*r.config.Timeout.Seconds()*lanePeakRate, maxLaneInFlight), minLaneInFlight, min(lanePeakRate, maxPacerBatchedReadRate)))
+			l.maxInFlight = int(min(max(2*r.config.Timeout.Seconds()*peakRate/float64(laneCount), minLaneInFlight), capacity))
 			// The lanes take turns, so that together they send at even intervals.
 			l.nextNanoseconds = float64(i) * float64(time.Second) / float64(rate)
 		}
