@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 	"github.com/tidemark-db/tidemark/internal/rangecache"
 )
 
@@ -76,7 +77,7 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		c.resolveGap(now)
 		return
 	}
-	if c.target = c.chooseTarget(now); c.target == nil {
+	if c.target = c.chooseTarget(now); c.target == nil || c.isRetry() && !c.client.congestion.tryRetry() {
 		c.endRound(now)
 		return
 	}
@@ -96,10 +97,17 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 	}
 }
 
+// isRetry reports whether the next attempt repeats an earlier one, rather than following a replica's redirect.
+func (c *call) isRetry() bool {
+	return c.attemptCount > 0 && (c.round.triedCount == 0 || c.lastError.Code == meta.CodeUnavailable || c.round.isShedding)
+}
+
 func (c *call) countAttempt() {
 	c.attemptCount++
 	c.round.addNode(c.target.id)
 }
+
+func (c *call) prefetchState() { prefetch.LoadObject(c) }
 
 func (c *call) canRepeat() bool { return c.isRepeatable }
 

@@ -48,12 +48,13 @@ type Client struct {
 	// replicaSeed spreads clients over replicas that are equally near.
 	replicaSeed uint64
 
-	ranges    *rangecache.Cache
-	nodes     nodeTable
-	directory directory
-	monitor   monitor
-	scans     scanLimiter
-	memory    *budget.Budget
+	ranges     *rangecache.Cache
+	nodes      nodeTable
+	directory  directory
+	monitor    monitor
+	congestion congestion
+	scans      scanLimiter
+	memory     *budget.Budget
 	// clockOffset is the cluster's wall clock minus the local monotonic clock.
 	clockOffset atomic.Int64
 
@@ -101,7 +102,7 @@ func newClient(config Config, source hlc.Source) *Client {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.nodes.initializeTable(c)
 	c.directory.initializeDirectory(c)
-	c.monitor.client = c
+	c.monitor.client, c.congestion.client = c, c
 	c.readCalls.New = newGetCall
 	c.getBatches.New = newGetBatch
 	c.writeCalls.New = newWriteCall

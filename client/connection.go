@@ -30,6 +30,8 @@ type attempt interface {
 	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
 	// canRepeat reports whether the request may be sent again while this attempt's outcome is unknown.
 	canRepeat() bool
+	// prefetchState precedes handleReply, so that the cache misses of a batch of replies overlap.
+	prefetchState()
 	// handleReply runs on the connection's reader. frame is valid only during the call.
 	handleReply(frame dataprotocol.Frame)
 	// handleFailure means that there is no reply. wasSent is false if the node cannot have received the request.
@@ -115,6 +117,7 @@ func (c *connection) addRequestLocked(pending attempt, isRead bool, expiresAt hl
 	}
 	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: isRead}
 	c.nextExpiry = min(c.nextExpiry, expiresAt)
+	c.health.requestCount++
 	if isRead {
 		c.readCount.Add(1)
 	}
@@ -125,7 +128,7 @@ func (c *connection) addRequestLocked(pending attempt, isRead bool, expiresAt hl
 }
 
 func (c *connection) admitLocked(isRead bool) *Error {
-	hasTooManyReads := isRead && (c.health.isCongested || c.readCount.Load() >= maxReadsInFlight)
+	hasTooManyReads := isRead && (c.health.isOverloaded || c.readCount.Load() >= maxReadsInFlight)
 	switch {
 	case c.failure != nil:
 		return c.failure

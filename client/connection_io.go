@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -15,6 +16,11 @@ const (
 	dialTimeout = 1500 * time.Millisecond
 	// maxRetainedQueueBytes is the largest write buffer that is kept for reuse.
 	maxRetainedQueueBytes = 1 << 20
+	// Writes to a distant node are spaced by its round trip divided by writesPerRoundTrip, up to maxDistantWriteInterval.
+	// A shorter interval than minWriteInterval is ignored, because the runtime's timers would round it up.
+	writesPerRoundTrip      = 32
+	minWriteInterval        = time.Millisecond
+	maxDistantWriteInterval = 2 * time.Millisecond
 )
 
 // runConnection opens the stream and reads replies until the connection is closed.
@@ -30,7 +36,7 @@ func (c *connection) runConnection() {
 }
 
 func (c *connection) serveStream() error {
-	timeout := dialTimeout + 2*c.node.getRoundTrip()
+	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.getTimeoutExtension()
 	dialTimer := time.AfterFunc(timeout, func() {
 		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
 		c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
@@ -94,6 +100,9 @@ func (c *connection) markEstablished() {
 		return
 	}
 	c.isEstablished = true
+	// The answer to the hello is activity for the monitor to see.
+	c.health.hasReceived.Store(true)
+	c.startMonitoringLocked()
 	c.health.pingedAt = c.node.client.time.ReadMonotonic()
 	c.node.markUp(c.health.pingedAt)
 	for i := range c.slots {
@@ -104,21 +113,26 @@ func (c *connection) markEstablished() {
 	c.signalWriter()
 }
 
-// writeRequests adds no wait: a batch is whatever was queued during the previous write and this goroutine's wake-up.
+// writeRequests sends a request at once unless the previous write was less than getWriteInterval ago.
+// A batch is whatever was queued during that wait, the previous write and this goroutine's wake-up.
 func (c *connection) writeRequests(stream net.Conn) {
 	var batch []byte
-	for {
+	var writtenAt hlc.Instant
+	for clock := c.node.client.time; ; {
 		select {
 		case <-c.wakeWriter:
 		case <-c.lifetime.Done():
 			return
 		}
-		c.mutex.Lock()
-		batch, c.queue = c.queue, batch[:0]
-		c.mutex.Unlock()
+		if interval := c.getWriteInterval(); interval >= minWriteInterval {
+			time.Sleep(interval - clock.ReadMonotonic().Sub(writtenAt))
+		}
+		now := clock.ReadMonotonic()
+		batch = c.takeQueue(batch[:0], now)
 		if len(batch) == 0 {
 			continue
 		}
+		writtenAt = now
 		if _, err := stream.Write(batch); err != nil {
 			// The reader delivers the replies that have arrived, and then sees the same failure.
 			return
@@ -127,6 +141,22 @@ func (c *connection) writeRequests(stream net.Conn) {
 			batch = nil
 		}
 	}
+}
+
+func (c *connection) getWriteInterval() time.Duration {
+	return max(min(c.node.getRoundTrip()/writesPerRoundTrip, maxDistantWriteInterval), c.node.client.congestion.getWriteInterval())
+}
+
+// takeQueue replaces the queue with spare, and returns it for writing.
+func (c *connection) takeQueue(spare []byte, now hlc.Instant) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) > 0 {
+		c.addSamplingPingLocked(now)
+	}
+	batch := c.queue
+	c.queue = spare
+	return batch
 }
 
 // reply is a frame with the call that waits for it.
@@ -176,6 +206,7 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 			return replies, fmt.Errorf("reply to call %d, which is not in flight", frame.CallID)
 		default:
 			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
+				pending.prefetchState()
 				replies = append(replies, reply{frame, pending})
 			}
 		}

@@ -37,6 +37,23 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 	}
 }
 
+func TestReadStaysLocalWhileEveryNodeIsSilent(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	getKey(t, db, "a", stale)
+	setPaused := func(isPaused bool) {
+		for _, nodeID := range []client.NodeID{3, 2, 1} {
+			cluster.GetNode(nodeID).SetPaused(isPaused)
+		}
+	}
+	setPaused(true)
+	// One node alone would be considered down after 500 ms.
+	time.AfterFunc(1200*time.Millisecond, func() { setPaused(false) })
+	servedBy := getKey(t, db, "a", stale).ServedBy
+	expectEqual(t, "node", servedBy.NodeID, 3)
+	expectEqual(t, "IsFirstAttempt", servedBy.IsFirstAttempt, true)
+}
+
 func TestRevokedTokenIsNotReportedAsAnOutage(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db := dialNode(t, cluster, 3)

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 	"github.com/tidemark-db/tidemark/internal/rangecache"
 )
 
@@ -112,6 +113,8 @@ func (r *batchedGet) trySend() bool {
 	}
 	return isQueued
 }
+
+func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
 
 func (r *batchedGet) canRepeat() bool { return true }
 

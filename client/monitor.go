@@ -16,17 +16,20 @@ const (
 	monitorInterval = 20 * time.Millisecond
 	// A connection that waits for replies and receives nothing sends a ping after pingSilence.
 	// After downSilence its node is marked as down, and after closeSilence it is closed.
-	// The last two are extended by the node's round trip and the time to upload the largest request.
+	// All are extended by the node's round trip and the client's congestion, and the last two by the time to upload the largest request.
 	pingSilence  = 100 * time.Millisecond
 	downSilence  = 500 * time.Millisecond
 	closeSilence = 5 * time.Second
+	// maxPingDeferral bounds the first extension of pingSilence, so that the pong of a very distant node precedes downSilence.
+	maxPingDeferral = 150 * time.Millisecond
 	// uploadTimePerByte is that of a slow link, 1 MB/s.
 	uploadTimePerByte = time.Microsecond
 	// maxQueueDelay is how long a ping may wait behind many reads before further reads are refused.
 	// A bound on the count alone would let a slow node's queue grow until every read in it times out.
 	maxQueueDelay = 250 * time.Millisecond
-	// clockPingInterval is how often a connection in use samples its node's clock.
-	clockPingInterval = time.Second
+	// A ping that shares a packet with requests samples the node's clock and delay. Beside reads its pong shares a packet too.
+	readSamplingInterval  = 100 * time.Millisecond
+	writeSamplingInterval = time.Second
 )
 
 // monitor times out calls and detects silent nodes, without a timer per call.
@@ -61,7 +64,9 @@ func (m *monitor) runChecks() {
 		}
 		time.Sleep(monitorInterval)
 		now := m.client.time.ReadMonotonic()
-		watched = slices.DeleteFunc(watched, func(conn *connection) bool { return !conn.checkHealth(now) })
+		var seen activity
+		watched = slices.DeleteFunc(watched, func(conn *connection) bool { return !conn.checkHealth(now, &seen) })
+		m.client.congestion.recordActivity(seen, now)
 	}
 }
 
@@ -70,13 +75,18 @@ type health struct {
 	hasReceived atomic.Bool
 	isMonitored bool
 	// silence counts monitor intervals rather than elapsed time, so that a pause of this process blames no node.
-	silence        time.Duration
-	isMarkedDown   bool
-	isPingInFlight bool
-	// isCongested is true while the node answers, but the ping in flight has waited for more than maxQueueDelay.
-	isCongested         bool
-	pingedAt            hlc.Instant
+	silence      time.Duration
+	isMarkedDown bool
+	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and sets pingedAt.
+	isPingInFlight, isPingQueued bool
+	pingedAt                     hlc.Instant
+	// queueDelay counts the monitor intervals in which the node answered other requests, but not the ping in flight.
+	queueDelay time.Duration
+	// isOverloaded is true while many reads are in flight and queueDelay exceeds maxQueueDelay.
+	isOverloaded        bool
 	largestRequestBytes int
+	// requestCount covers the present monitor interval.
+	requestCount int
 }
 
 func (c *connection) startMonitoringLocked() {
@@ -87,18 +97,38 @@ func (c *connection) startMonitoringLocked() {
 }
 
 // requestPing makes the node prove that it is up. On a connection that is opening, the hello does that.
-func (c *connection) requestPing() {
+// It returns false if the node already owes a pong.
+func (c *connection) requestPing() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queuePingLocked(c.node.client.time.ReadMonotonic())
+	wasInFlight := c.health.isPingInFlight
+	c.sendPingLocked(c.node.client.time.ReadMonotonic())
+	return !wasInFlight
 }
 
-func (c *connection) queuePingLocked(now hlc.Instant) {
-	if c.isEstablished && c.failure == nil && !c.health.isPingInFlight {
-		c.health.isPingInFlight, c.health.pingedAt = true, now
-		c.queue = dataprotocol.AppendSignal(c.queue, dataprotocol.KindPing)
+func (c *connection) sendPingLocked(now hlc.Instant) {
+	if c.queuePingLocked(now) {
 		c.signalWriter()
-		c.startMonitoringLocked()
+	}
+}
+
+func (c *connection) queuePingLocked(now hlc.Instant) (isQueued bool) {
+	if !c.isEstablished || c.failure != nil || c.health.isPingInFlight {
+		return false
+	}
+	c.health.isPingInFlight, c.health.isPingQueued, c.health.pingedAt = true, true, now
+	c.queue = dataprotocol.AppendSignal(c.queue, dataprotocol.KindPing)
+	c.startMonitoringLocked()
+	return true
+}
+
+// addSamplingPingLocked runs just before the queue is written.
+func (c *connection) addSamplingPingLocked(now hlc.Instant) {
+	if age := now.Sub(c.health.pingedAt); age >= writeSamplingInterval || age >= readSamplingInterval && c.readCount.Load() > 0 {
+		c.queuePingLocked(now)
+	}
+	if c.health.isPingQueued {
+		c.health.isPingQueued, c.health.pingedAt = false, now
 	}
 }
 
@@ -107,7 +137,7 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame) error {
 	if err != nil {
 		return err
 	}
-	c.health.isPingInFlight, c.health.isCongested = false, false
+	c.health.isPingInFlight, c.health.isOverloaded, c.health.queueDelay = false, false, 0
 	now := c.node.client.time.ReadMonotonic()
 	c.node.recordPong(clock, c.health.pingedAt, now)
 	if !c.isDraining {
@@ -116,23 +146,35 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame) error {
 	return nil
 }
 
-// checkHealth runs once per monitorInterval, and returns false when the connection no longer needs it.
-func (c *connection) checkHealth(now hlc.Instant) bool {
-	c.mutex.Lock()
-	state := &c.health
-	if state.hasReceived.Swap(false) || !c.isEstablished {
+// measureSilenceLocked pings a node that is busy or silent, and returns the part of the silence that nothing else explains.
+func (c *connection) measureSilenceLocked(now hlc.Instant, seen *activity) time.Duration {
+	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
+	hasReceived := state.hasReceived.Swap(false)
+	if hasReceived || !c.isEstablished {
 		state.silence, state.isMarkedDown = 0, false
 	} else {
 		state.silence += monitorInterval
 	}
-	isBusy := c.readCount.Load() >= spillReadCount
-	if isBusy || state.silence >= pingSilence || now.Sub(state.pingedAt) >= clockPingInterval {
-		c.queuePingLocked(now)
+	isBusy, isSilent := c.readCount.Load() >= spillReadCount, state.silence >= pingSilence
+	if state.isPingInFlight && !isSilent {
+		state.queueDelay += monitorInterval
 	}
-	state.isCongested = isBusy && state.isPingInFlight && state.silence < pingSilence &&
-		now.Sub(state.pingedAt) > maxQueueDelay+c.node.getRoundTrip()
-	excess := state.silence - c.node.getRoundTrip() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
+	state.isOverloaded = isBusy && !isSilent && state.queueDelay > maxQueueDelay+roundTrip+congestion.getWriteInterval()
+	if isBusy || state.silence >= pingSilence+min(roundTrip, maxPingDeferral)+congestion.getOwnDelay() {
+		c.sendPingLocked(now)
+	}
 
+	isPingOverdue := isSilent && state.isPingInFlight && now.Sub(state.pingedAt) >= pingSilence+roundTrip
+	seen.hasReceived = seen.hasReceived || hasReceived
+	seen.hasOverduePing = seen.hasOverduePing || isPingOverdue && !state.isMarkedDown
+	seen.requestCount, state.requestCount = seen.requestCount+state.requestCount, 0
+	return state.silence - roundTrip - congestion.getTimeoutExtension() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
+}
+
+// checkHealth runs once per monitorInterval, and returns false when the connection no longer needs it.
+func (c *connection) checkHealth(now hlc.Instant, seen *activity) bool {
+	c.mutex.Lock()
+	state, excess := &c.health, c.measureSilenceLocked(now, seen)
 	var cause *Error
 	var abandoned []attempt
 	switch down := c.node.outage.Load(); {

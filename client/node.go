@@ -59,8 +59,9 @@ type node struct {
 	location    atomic.Pointer[location]
 	// outage is nil while the node is believed to be up. Calls avoid a node that is down, and probe it instead.
 	outage atomic.Pointer[outage]
-	// clock is nil before the first pong.
-	clock atomic.Pointer[clockSample]
+	// clock and delays are nil before the first pong.
+	clock  atomic.Pointer[clockSample]
+	delays atomic.Pointer[delayHistory]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
 	roundTrip   atomic.Int64
 	warmUpEnd   atomic.Int64
@@ -85,13 +86,18 @@ func (n *node) getDistance() time.Duration {
 	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
 }
 
-// recordPong notes the clock in the answer to a ping.
+// recordPong notes the clock and the delay of the answer to a ping.
 func (n *node) recordPong(clock Timestamp, sentAt, now hlc.Instant) {
 	roundTrip := max(now.Sub(sentAt), 2)
 	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
 		roundTrip = shortest
 	}
 	n.roundTrip.Store(int64(roundTrip))
+	history := &delayHistory{takenAt: now}
+	if history.delays[0] = now.Sub(sentAt) - roundTrip; n.delays.Load() != nil {
+		copy(history.delays[1:], n.delays.Load().delays[:])
+	}
+	n.delays.Store(history)
 	n.clock.Store(&clockSample{clock: clock.Add(roundTrip / 2), takenAt: now})
 	n.client.nodes.updateClusterClock(now)
 }
@@ -113,7 +119,7 @@ func (n *node) markUp(now hlc.Instant) {
 
 // isWarmingUpAndBusy reports whether a read should prefer any other replica.
 func (n *node) isWarmingUpAndBusy(now hlc.Instant) bool {
-	if now >= hlc.Instant(n.warmUpEnd.Load()) {
+	if now >= hlc.Instant(n.warmUpEnd.Load()) || n.client.congestion.isCongested() {
 		return false
 	}
 	conn := n.connections[0].Load()
@@ -136,6 +142,9 @@ func (n *node) getConnection() *connection {
 	for i := range n.connections {
 		conn := n.connections[i].Load()
 		if conn == nil {
+			if best != nil && n.client.congestion.isCongested() {
+				continue
+			}
 			return n.openConnection(i)
 		}
 		readCount := conn.readCount.Load()

@@ -25,6 +25,8 @@ type nodeTable struct {
 	// byID is replaced, never modified. Nodes are never removed.
 	byID     atomic.Pointer[map[NodeID]*node]
 	topology atomic.Pointer[tidemarkv1.Topology]
+	// byRegion holds the nodes of topology. It is replaced, never modified.
+	byRegion atomic.Pointer[map[Region][]*node]
 
 	mutex          sync.Mutex
 	clockUpdatedAt hlc.Instant
@@ -33,6 +35,7 @@ type nodeTable struct {
 func (t *nodeTable) initializeTable(client *Client) {
 	t.client = client
 	t.byID.Store(&map[NodeID]*node{})
+	t.byRegion.Store(&map[Region][]*node{})
 }
 
 // addGatewayNode lets a gateway read from its own node without a topology.
@@ -47,13 +50,15 @@ func (t *nodeTable) findNode(nodeID NodeID) *node { return (*t.byID.Load())[node
 
 func (t *nodeTable) getAll() []*node { return slices.Collect(maps.Values(*t.byID.Load())) }
 
+func (t *nodeTable) getRegions() map[Region][]*node { return *t.byRegion.Load() }
+
 // applyTopology adds the nodes of topology and records changed addresses.
 func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.topology.Store(topology)
 	roundTrips := apiconvert.DecodeRoundTrips(topology.GetSimulatedRoundTrips())
-	byID := maps.Clone(*t.byID.Load())
+	byID, byRegion := maps.Clone(*t.byID.Load()), map[Region][]*node{}
 	for _, record := range topology.GetNodes() {
 		nodeID, region := NodeID(record.GetId()), Region(record.GetRegion())
 		if byID[nodeID] == nil {
@@ -66,8 +71,10 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 			isSystemMember:     record.GetIsSystemMember(),
 			simulatedRoundTrip: roundTrips.GetDuration(t.client.config.Region, region),
 		})
+		byRegion[region] = append(byRegion[region], byID[nodeID])
 	}
 	t.byID.Store(&byID)
+	t.byRegion.Store(&byRegion)
 }
 
 // updateClusterClock sets the client's clock to the median of the nodes' clocks, so that one wrong clock

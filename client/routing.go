@@ -129,7 +129,7 @@ func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {
 	if roundTrip == 0 {
 		roundTrip = assumedRoundTrip
 	}
-	return min(c.deadline, now.Add(minFallbackTimeout+2*roundTrip+now.Sub(c.startedAt)))
+	return min(c.deadline, now.Add(minFallbackTimeout+2*roundTrip+now.Sub(c.startedAt)+c.client.congestion.getTimeoutExtension()))
 }
 
 // shouldFailEarly reports, after a round, whether the call should fail now rather than at its deadline.
