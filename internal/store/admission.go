@@ -29,6 +29,8 @@ type admission struct {
 	// The writes acknowledged in this interval. Only the store's thread uses these.
 	acknowledgedBytes int64
 	lowestLatency     time.Duration
+	// standingLatency is the lowestLatency of the last interval that had writes, if that was a queue, and otherwise zero.
+	standingLatency time.Duration
 	// servedBytes is a moving average of what the node acknowledges in maxStandingLatency.
 	servedBytes             int64
 	updatedAt, limitedUntil hlc.Instant
@@ -53,13 +55,20 @@ func (a *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration
 	a.acknowledgedBytes += sizeBytes
 }
 
-// updateLimit runs once per interval, which an overloaded node stretches. From the first standing queue until
+// updateLimit runs once per interval, which an overloaded node stretches. From the time that a queue grows until
 // limitHoldTime after the last refusal, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
+// A queue that shrinks is what a pause has left, and needs no refusal.
 func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
 	elapsedMilliseconds := max(now.Sub(a.updatedAt).Milliseconds(), 1)
 	a.servedBytes += (a.acknowledgedBytes*maxStandingLatency.Milliseconds()/elapsedMilliseconds - a.servedBytes) / 2
 	isRefusing := a.hasRefused.Swap(false) && now < a.limitedUntil
-	if isRefusing || a.acknowledgedBytes > 0 && a.lowestLatency > maxStandingLatency {
+	isGrowing := a.acknowledgedBytes > 0 && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
+	if a.acknowledgedBytes > 0 {
+		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
+			a.standingLatency = a.lowestLatency
+		}
+	}
+	if isRefusing || isGrowing {
 		a.limitedUntil = now.Add(limitHoldTime)
 	}
 	limitBytes := maxBytes

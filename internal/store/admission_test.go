@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 )
 
-func TestAdmissionFollowsThroughputOnlyWhileAQueueStands(t *testing.T) {
+func TestAdmissionFollowsThroughputOnlyAfterAQueueGrows(t *testing.T) {
 	const interval, maxBytes, acknowledgedBytes = 200 * time.Millisecond, 64 << 20, 4 << 20
 	var a admission
 	var now hlc.Instant
@@ -23,6 +23,11 @@ func TestAdmissionFollowsThroughputOnlyWhileAQueueStands(t *testing.T) {
 	}
 	a.servedBytes = 2 * acknowledgedBytes
 	expectLimit(maxBytes, interval, 10*time.Second, 70*time.Millisecond)
+	// The queue that a pause has left shrinks.
+	expectLimit(maxBytes, interval, 900*time.Millisecond)
+	expectLimit(maxBytes, interval, 600*time.Millisecond)
+	expectLimit(maxBytes, interval, 300*time.Millisecond)
+	expectLimit(maxBytes, interval, 450*time.Millisecond)
 	expectLimit(2*acknowledgedBytes, interval, time.Second, 500*time.Millisecond)
 	// Neither a long interval nor one without a refusal raises the limit.
 	expectLimit(2*acknowledgedBytes, 5*interval, 70*time.Millisecond)
