@@ -34,6 +34,7 @@ It listens on loopback by default. Any other address needs --certs-dir or --inse
 			return usageError{err}
 		}
 		runtime.GOMAXPROCS(int(*threadCount)) // Zero keeps the default.
+		config.ScalesProcessors = true
 		config.Version = readBuildInfo().Version
 		config.Logger = logging.newLogger(command.ErrOrStderr())
 		return server.Run(command.Context(), config)

@@ -58,6 +58,8 @@ type Config struct {
 	// several regions. It is off by default because it only adds latency. See journal/transport.md.
 	RoundTrips transport.RoundTrips
 
+	// ScalesProcessors lets the node lower GOMAXPROCS while its load is light. It needs a process of its own.
+	ScalesProcessors bool
 	// Version is reported in status and metrics.
 	Version string
 	Logger  *slog.Logger

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,7 @@ type monitor struct {
 	startTime  time.Time
 	setServing func(bool)
 	disk       *diskMonitor
+	trimmer    heapTrimmer
 	lags       lagHistogram
 	traffic    *trafficMeter
 
@@ -52,6 +54,10 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
+	m.trimmer = heapTrimmer{readUsage: readHeapUsage, trimHeap: func() {
+		p.scaler.expandProcessors() // Returning pages cannot be preempted.
+		debug.FreeOSMemory()
+	}}
 	m.lastStatus.Store(&store.Status{})
 	return m
 }
@@ -66,6 +72,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 		switch {
 		case m.hasStarted.Load():
 			m.lags.addSamples(status.FollowerLags)
+			m.trimmer.takeSample(m.traffic.hasRecentRequests())
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
 			lastNotLiveTime = time.Now()

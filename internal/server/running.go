@@ -70,6 +70,9 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		})
 	})
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
+	if p.config.ScalesProcessors {
+		tasks.Go(func() { p.scaler.followLoad(nodeCtx) })
+	}
 	front.setRunning(r)
 
 	select {

@@ -29,6 +29,7 @@ type process struct {
 	directory *datadir.Directory
 	time      *hlc.SystemSource
 	memory    memoryPlan
+	scaler    *processorScaler
 	// fs passes through disk if fault injection is on.
 	fs   vfs.FS
 	disk faults.Disk
@@ -62,7 +63,7 @@ func newProcess(config Config) (*process, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	p := &process{config: config, time: hlc.NewSystemSource(), memory: planMemory(config.MemoryBytes), fs: vfs.Default}
+	p := &process{config: config, time: hlc.NewSystemSource(), memory: planMemory(config.MemoryBytes), scaler: newProcessorScaler(), fs: vfs.Default}
 	var err error
 	p.guard, err = security.NewGuard(security.Config{
 		CertsDirectory:   config.CertsDirectory,

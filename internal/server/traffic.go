@@ -88,6 +88,12 @@ func (m *trafficMeter) takeSample() {
 	}
 }
 
+// hasRecentRequests reports whether the node has answered a read or a write between its oldest and its newest sample.
+func (m *trafficMeter) hasRecentRequests() bool {
+	recent := m.recent.Load()
+	return recent.GetFollowerReadsPerSecond()+recent.GetLeaseholderReadsPerSecond()+recent.GetWritesPerSecond() > 0
+}
+
 func (s *trafficSample) addReadCount(metric *prometheusmodel.Metric) {
 	labels := map[string]string{}
 	for _, pair := range metric.GetLabel() {
