@@ -83,3 +83,11 @@ func measureFailover(b *testing.B, c *testCluster) {
 	b.ReportMetric(c.now.Sub(killedAt).Seconds(), "s-to-new-leader")
 	c.requireContinuousLiveness(5*time.Second, former)
 }
+
+// BenchmarkListInitialRanges is the leader's work for one node that joins a new cluster.
+func BenchmarkListInitialRanges(b *testing.B) {
+	initial := newTestCluster(b, 1, 450, 250_000, nil).nodes[0].getReplica().state.initialRanges
+	for nodeID := meta.NodeID(0); b.Loop(); nodeID++ {
+		initial.listForNode(1 + nodeID%450)
+	}
+}

@@ -89,7 +89,7 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 
 	late.startProcess()
 	c.waitUntilHealthy()
-	requireEqual(t, "the number of initial ranges kept", len(c.getState().initialRanges), 0)
+	requireEqual(t, "the number of initial ranges kept", c.getState().initialRanges.countRanges(), 0)
 	_, err = c.callJoin(late.identity)
 	requireErrorIs(t, err, ErrStaleDisk)
 }
@@ -103,13 +103,13 @@ func TestGroupFinishesFormingAfterANodeIsRemovedBeforeItsFirstHeartbeat(t *testi
 		node.startProcess()
 	}
 	c.waitUntilHealthy()
-	requireEqual(t, "the initial range count before the removal", len(c.getState().initialRanges), 10)
+	requireEqual(t, "the initial range count before the removal", c.getState().initialRanges.countRanges(), 10)
 
 	_, err := c.setMembership(joined, meta.MembershipDecommissioning)
 	testkit.RequireNoError(t, err)
 	c.waitUntilRemoved(joined)
 	c.waitUntilHealthy()
-	requireEqual(t, "the initial range count after the removal", len(c.getState().initialRanges), 0)
+	requireEqual(t, "the initial range count after the removal", c.getState().initialRanges.countRanges(), 0)
 	requireEqual(t, "IsGroupForming", c.getLeaderNode().process.member.IsGroupForming(), false)
 }
 

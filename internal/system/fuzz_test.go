@@ -67,7 +67,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, (*request).encodeRequest, decodeRequest,
 		&request{origin: 2, viewVersion: 3, isHeartbeat: true, heartbeat: fuzzHeartbeat,
 			hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, epochEnds: []epochEndRequest{{1, 2, true}}},
-		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{newFuzzState(f).initialRanges, true}, lookups: []meta.RangeID{1}}})
+		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{newFuzzState(f).initialRanges.listForNode(1), true}, lookups: []meta.RangeID{1}}})
 }
 
 func FuzzDecodeReply(f *testing.F) {
@@ -75,7 +75,7 @@ func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, (*reply).encodeReply, decodeReply, &reply{
 		destination: 1, leader: 2, term: 3, view: s.getViewUpdate(1), outcome: outcomeStaleDisk, incarnation: 4,
 		record:  liveness.Record{Epoch: 5, IsLive: true, Expiration: 6, EndedExpiration: 7, Incarnation: 8, Counter: 9},
-		batchID: 10, firstRangeID: 11, entries: s.initialRanges, orders: []meta.Order{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
+		batchID: 10, firstRangeID: 11, entries: s.initialRanges.listForNode(1), orders: []meta.Order{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
 	})
 }
 
@@ -91,7 +91,7 @@ func FuzzDecodeView(f *testing.F) {
 
 // FuzzApplyCommands checks that any commands that decode also apply, and leave a state that survives a snapshot.
 func FuzzApplyCommands(f *testing.F) {
-	left, right := splitRange(newFuzzState(f).initialRanges[0], 3)
+	left, right := splitRange(newFuzzState(f).initialRanges.listForNode(1)[0], 3)
 	var entry []byte
 	for _, c := range []command{
 		fuzzHeartbeat, endEpochCommand{2, 1, 5}, markDeadCommand{2}, updateDirectoryCommand{[]meta.RangeInfo{left, right}, true},

@@ -69,7 +69,7 @@ func Initialize(log Log, request InitRequest, done func(JoinResult, error)) {
 		ClusterID: s.clusterID,
 		NodeID:    request.FirstMember,
 		View:      s.getView(),
-		Ranges:    filterRanges(s.initialRanges, request.FirstMember),
+		Ranges:    s.initialRanges.listForNode(request.FirstMember),
 	}
 	log.Sync(func(_ meta.DiskCounter, err error) { done(result, err) })
 }
@@ -93,11 +93,14 @@ func newInitialState(request InitRequest) (*state, error) {
 		return nil, fmt.Errorf("FirstMember is %d, expected 1 to %d", request.FirstMember, len(s.nodes))
 	}
 	s.setMembers(&raftpb.ConfState{Voters: []uint64{uint64(newMemberID(first.id, s.viewVersion))}})
-	var err error
-	if s.initialRanges, err = placement.PlaceRanges(s.getView().Nodes, request.SplitKeys); err != nil {
+	ranges, err := placement.PlaceRanges(s.getView().Nodes, request.SplitKeys)
+	if err != nil {
 		return nil, err
 	}
-	s.nextRangeID = meta.RangeID(len(s.initialRanges) + 1)
+	for _, info := range ranges {
+		s.initialRanges.addRange(info)
+	}
+	s.nextRangeID = meta.RangeID(len(ranges) + 1)
 	return s, nil
 }
 
@@ -115,22 +118,12 @@ func (m *Member) Join(request JoinRequest, done func(JoinResult, error)) {
 			return
 		}
 		result := JoinResult{ClusterID: s.clusterID, NodeID: s.findStore(request.StoreID).id, View: s.getView()}
-		initialRanges := s.initialRanges
+		initial := s.initialRanges
 		m.Executor.Go(func() {
-			result.Ranges = filterRanges(initialRanges, result.NodeID)
+			result.Ranges = initial.listForNode(result.NodeID)
 			done(result, nil)
 		})
 	})
-}
-
-func filterRanges(ranges []meta.RangeInfo, nodeID meta.NodeID) []meta.RangeInfo {
-	var filtered []meta.RangeInfo
-	for _, info := range ranges {
-		if _, isPresent := info.Descriptor.FindNode(nodeID); isPresent {
-			filtered = append(filtered, info)
-		}
-	}
-	return filtered
 }
 
 func (r JoinRequest) validateFields() error {

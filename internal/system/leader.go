@@ -89,7 +89,7 @@ func (l *leader) handleTick(now hlc.Instant) {
 	}
 	l.proposals.proposeQueued(l.raft)
 	l.repairMembership(now)
-	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges != nil)
+	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges.countRanges() > 0)
 	l.considerTransfer(now)
 	l.controller.handleTick(now)
 }

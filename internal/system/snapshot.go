@@ -1,6 +1,7 @@
 package system
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/directory"
@@ -15,11 +16,12 @@ import (
 type snapshotEncoder struct {
 	index         uint64
 	core          []byte // nil after the first chunk
-	initialRanges []meta.RangeInfo
+	initialRanges initialRanges
 	directory     directory.Snapshot
 
 	nextInitialIndex int
 	nextStart        []byte
+	scratch          []byte
 }
 
 func newSnapshotEncoder(s *state) *snapshotEncoder {
@@ -36,14 +38,15 @@ func (e *snapshotEncoder) encodeChunk(chunkBytes int) (chunk []byte, isLast bool
 	remainingBytes := max(1, chunkBytes-len(e.core))
 	chunk, e.core = e.core, nil
 
-	firstInitialIndex := e.nextInitialIndex
-	for ; remainingBytes > 0 && e.nextInitialIndex < len(e.initialRanges); e.nextInitialIndex++ {
-		remainingBytes -= estimateRangeBytes(e.initialRanges[e.nextInitialIndex])
+	var initial [][]byte
+	for ; remainingBytes > 0 && e.nextInitialIndex < e.initialRanges.countRanges(); e.nextInitialIndex++ {
+		encoding := e.initialRanges.getEncoding(e.nextInitialIndex)
+		initial, remainingBytes = append(initial, encoding), remainingBytes-len(encoding)
 	}
-	chunk = appendList(chunk, e.initialRanges[firstInitialIndex:e.nextInitialIndex], meta.RangeInfo.AppendTo)
+	chunk = appendList(chunk, initial, func(encoding, buffer []byte) []byte { return append(buffer, encoding...) })
 
 	var entries []meta.RangeInfo
-	isLast = e.nextInitialIndex == len(e.initialRanges)
+	isLast = e.nextInitialIndex == e.initialRanges.countRanges()
 	e.directory.VisitRanges(e.nextStart, func(info meta.RangeInfo) bool {
 		if remainingBytes <= 0 {
 			e.nextStart, isLast = info.Descriptor.Span.Start, false
@@ -66,12 +69,11 @@ const skippedRangeCostBytes = 16
 // isInitial reports whether the decoder gets this directory entry from the initial ranges.
 func (e *snapshotEncoder) isInitial(info meta.RangeInfo) bool {
 	index := uint64(info.Descriptor.RangeID) - 1
-	if index >= uint64(len(e.initialRanges)) {
+	if index >= uint64(e.initialRanges.countRanges()) {
 		return false
 	}
-	// An entry changes only to a higher generation or lease sequence.
-	initial := e.initialRanges[index]
-	return initial.Descriptor.Generation == info.Descriptor.Generation && initial.LeaseSequence == info.LeaseSequence
+	e.scratch = info.AppendTo(e.scratch[:0])
+	return bytes.Equal(e.scratch, e.initialRanges.getEncoding(int(index)))
 }
 
 // snapshotDecoder builds a state from chunks. Its zero value expects the first chunk.
@@ -86,7 +88,7 @@ func (d *snapshotDecoder) decodeChunk(chunk []byte) error {
 	if d.chunkCount == 0 {
 		d.state = decodeCore(decoder)
 	}
-	initialRanges := decodeList(decoder, meta.DecodeRangeInfo)
+	initial := decodeList(decoder, meta.DecodeRangeInfo)
 	entries := decodeList(decoder, meta.DecodeRangeInfo)
 	isLast := decoder.ReadBool()
 	if d.isComplete {
@@ -95,8 +97,10 @@ func (d *snapshotDecoder) decodeChunk(chunk []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("snapshot chunk %d: %w", d.chunkCount, err)
 	}
-	d.state.initialRanges = append(d.state.initialRanges, initialRanges...)
-	for _, info := range append(initialRanges, entries...) {
+	for _, info := range initial {
+		d.state.initialRanges.addRange(info)
+	}
+	for _, info := range append(initial, entries...) {
 		d.state.mergeRange(info)
 	}
 	d.chunkCount++

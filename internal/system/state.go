@@ -33,8 +33,8 @@ type state struct {
 	nextRangeID meta.RangeID
 	preferences []placement.LeasePreference // ascending by prefix; replaced, never modified
 	holds       []historyHold
-	// initialRanges[i] is range i+1 as the cluster began. It is immutable, and nil once no node needs it.
-	initialRanges []meta.RangeInfo
+	// initialRanges is emptied once no node needs it.
+	initialRanges initialRanges
 
 	directory *directory.Directory
 	counts    *directory.Counts
@@ -115,8 +115,8 @@ func (s *state) releaseInitialRanges() {
 	isAwaited := func(node *nodeState) bool {
 		return !node.hasStarted() && !node.isDead && node.membership != meta.MembershipRemoved
 	}
-	if s.initialRanges != nil && !slices.ContainsFunc(s.nodes, isAwaited) {
-		s.initialRanges = nil
+	if s.initialRanges.countRanges() > 0 && !slices.ContainsFunc(s.nodes, isAwaited) {
+		s.initialRanges = initialRanges{}
 	}
 }
 
