@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,12 +56,13 @@ func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 
 func (c *Cluster) waitUntilServing(ctx context.Context, reportProgress func(Progress)) error {
 	var lastErr error
+	statuses := make(statusTable)
 	err := c.waitUntil(ctx, func() (bool, error) {
 		if err := c.checkFatalExits(); err != nil {
 			return true, err
 		}
-		progress, err := c.checkServing(ctx)
-		if reportProgress(progress); ctx.Err() == nil {
+		err := statuses.checkServing(ctx, slices.DeleteFunc(c.ListProcesses(), func(p *Process) bool { return !p.IsRunning() }))
+		if reportProgress(statuses.getProgress()); ctx.Err() == nil {
 			lastErr = err
 		}
 		return err == nil, nil
@@ -86,39 +90,68 @@ func (c *Cluster) checkFatalExits() error {
 	return nil
 }
 
-// checkServing returns nil if the cluster serves, and otherwise one reason why it does not.
-func (c *Cluster) checkServing(ctx context.Context) (Progress, error) {
-	processes := c.ListProcesses()
+// statusTable holds the last status of each running process. It is nil for one that did not answer.
+type statusTable map[*Process]*tidemarkv1.GetNodeStatusResponse
+
+// checkServing returns nil if the cluster serves, and otherwise one reason why it does not. A status is costly for
+// a starting node, so it asks all nodes only once each of them has reported that it serves.
+func (t statusTable) checkServing(ctx context.Context, processes []*Process) error {
+	maps.DeleteFunc(t, func(process *Process, _ *tidemarkv1.GetNodeStatusResponse) bool {
+		return !slices.Contains(processes, process)
+	})
+	starting := slices.DeleteFunc(slices.Clone(processes), t.isServing)
+	rand.Shuffle(len(starting), func(i, j int) { starting[i], starting[j] = starting[j], starting[i] })
+	for batch := range slices.Chunk(starting, pollConcurrency) {
+		if err := t.pollProcesses(ctx, batch); err != nil {
+			return err
+		}
+	}
+	if err := t.pollProcesses(ctx, processes); err != nil {
+		return err
+	}
+	switch progress := t.getProgress(); {
+	case progress.TotalCount == 0:
+		return errors.New("the system group has no leader")
+	case progress.DoneCount < progress.TotalCount:
+		return fmt.Errorf("%d of %d ranges accept writes", progress.DoneCount, progress.TotalCount)
+	default:
+		return nil
+	}
+}
+
+func (t statusTable) isServing(process *Process) bool {
+	status := t[process].GetStatus()
+	return status.GetIsReady() && status.GetUnservedReplicaCount() == 0
+}
+
+// pollProcesses updates the statuses of processes, and returns nil if all of them serve.
+func (t statusTable) pollProcesses(ctx context.Context, processes []*Process) error {
 	responses := make([]*tidemarkv1.GetNodeStatusResponse, len(processes))
 	var group errgroup.Group
 	group.SetLimit(pollConcurrency)
 	for i, process := range processes {
-		if process.IsRunning() {
-			group.Go(func() (err error) {
-				responses[i], err = process.checkReady(ctx)
-				return err
-			})
-		}
+		group.Go(func() (err error) {
+			responses[i], err = process.checkReady(ctx)
+			if unservedCount := responses[i].GetStatus().GetUnservedReplicaCount(); err == nil && unservedCount > 0 {
+				return fmt.Errorf("%d replicas of the node at %s have no live leaseholder", unservedCount, process.GetNode().Address)
+			}
+			return err
+		})
 	}
 	err := group.Wait()
+	for i, process := range processes {
+		t[process] = responses[i]
+	}
+	return err
+}
+
+func (t statusTable) getProgress() Progress {
 	progress := Progress{Stage: "Waiting for ranges to serve"}
-	unservedCount := uint64(0)
-	for _, response := range responses {
+	for _, response := range t {
 		progress.DoneCount += int(response.GetStatus().GetWritableLeaseCount())
 		progress.TotalCount = max(progress.TotalCount, int(response.GetSystem().GetRangeCount()))
-		unservedCount += response.GetStatus().GetUnservedReplicaCount()
 	}
-	switch {
-	case err != nil:
-		return progress, err
-	case progress.TotalCount == 0:
-		return progress, errors.New("the system group has no leader")
-	case progress.DoneCount < progress.TotalCount || unservedCount > 0:
-		return progress, fmt.Errorf("%d of %d ranges accept writes, and %d replicas have no live leaseholder",
-			progress.DoneCount, progress.TotalCount, unservedCount)
-	default:
-		return progress, nil
-	}
+	return progress
 }
 
 // WaitUntilReady waits until the node has joined its cluster and serves requests.
