@@ -6,34 +6,53 @@ import "sync/atomic"
 // Budget is a number of bytes that concurrent requests share. It is safe for concurrent use.
 type Budget struct {
 	limitBytes int64
-	usedBytes  atomic.Int64
+	// softLimitBytes refuses a request while the others hold more. So a lone request may use all of limitBytes.
+	softLimitBytes atomic.Int64
+	usedBytes      atomic.Int64
 	// parent, if not nil, is charged too.
 	parent *Budget
 }
 
 // New returns a budget of limitBytes.
-func New(limitBytes int) *Budget { return &Budget{limitBytes: int64(limitBytes)} }
+func New(limitBytes int) *Budget {
+	b := &Budget{limitBytes: int64(limitBytes)}
+	b.SetSoftLimit(limitBytes)
+	return b
+}
 
 // NewShare returns a budget that may take up to limitBytes of b.
 func (b *Budget) NewShare(limitBytes int) *Budget {
-	return &Budget{limitBytes: int64(limitBytes), parent: b}
+	share := New(limitBytes)
+	share.parent = b
+	return share
 }
 
+// SetSoftLimit refuses further requests while those in progress hold more than byteCount.
+func (b *Budget) SetSoftLimit(byteCount int) { b.softLimitBytes.Store(int64(byteCount)) }
+
 // Reserve takes byteCount bytes, or takes nothing and returns false. It never waits.
-func (b *Budget) Reserve(byteCount int) bool {
-	if b.usedBytes.Add(int64(byteCount)) > b.limitBytes || b.parent != nil && !b.parent.Reserve(byteCount) {
+func (b *Budget) Reserve(byteCount int) bool { return b.Extend(0, byteCount) }
+
+// Extend is Reserve for a request that already holds heldBytes.
+func (b *Budget) Extend(heldBytes, byteCount int) bool {
+	usedBytes := b.usedBytes.Add(int64(byteCount))
+	if !b.isWithinLimits(usedBytes, heldBytes+byteCount) || b.parent != nil && !b.parent.Extend(heldBytes, byteCount) {
 		b.usedBytes.Add(-int64(byteCount))
 		return false
 	}
 	return true
 }
 
+func (b *Budget) isWithinLimits(usedBytes int64, requestBytes int) bool {
+	return usedBytes <= b.limitBytes && usedBytes-int64(requestBytes) <= b.softLimitBytes.Load()
+}
+
 // Charge takes bytes that are already in use, even beyond the limit.
 func (b *Budget) Charge(byteCount int) { b.Release(-byteCount) }
 
-// HasRoom reports whether byteCount more bytes are within b's own limit.
+// HasRoom reports whether byteCount more bytes are within b's own limits.
 func (b *Budget) HasRoom(byteCount int) bool {
-	return b.usedBytes.Load()+int64(byteCount) <= b.limitBytes
+	return b.isWithinLimits(b.usedBytes.Load()+int64(byteCount), byteCount)
 }
 
 // Release returns reserved bytes.

@@ -13,3 +13,18 @@ func TestShareIsBoundedByItselfAndItsParent(t *testing.T) {
 		t.Fatalf("parent holds %d bytes and the released share %d, expected 4 and 0", parent.GetUsedBytes(), first.GetUsedBytes())
 	}
 }
+
+func TestSoftLimitSparesALoneRequest(t *testing.T) {
+	parent := New(100)
+	parent.SetSoftLimit(10)
+	first, second := parent.NewShare(50), parent.NewShare(50)
+	if !first.Reserve(20) || !first.Extend(20, 30) || first.Extend(50, 1) {
+		t.Fatalf("a lone request holds %d bytes, expected its share of 50", first.GetUsedBytes())
+	}
+	if second.Reserve(1) || parent.HasRoom(1) {
+		t.Fatal("a second request is admitted above the soft limit")
+	}
+	if first.Release(40); !second.Reserve(1) {
+		t.Fatal("a second request is refused at the soft limit")
+	}
+}

@@ -54,7 +54,7 @@ func (r *responder) reserveBuffer(size int) bool {
 	case r.rowError != nil:
 	case size-r.replyStart > meta.MaxResponseBytes:
 		r.rowError = meta.NewResponseSizeError()
-	case !r.memory.Reserve(size - r.reservedBytes):
+	case !r.memory.Extend(r.reservedBytes, size-r.reservedBytes):
 		r.rowError = r.service.newOverloadedError()
 	default:
 		r.reservedBytes = size

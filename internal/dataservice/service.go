@@ -169,6 +169,9 @@ func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) (
 	return buffer, isAnswered
 }
 
+// GetMemory returns the budget of Config.MaxPendingBytes.
+func (s *Service) GetMemory() *budget.Budget { return s.memory }
+
 // FindRange implements client.LocalNode.
 func (s *Service) FindRange(key []byte) (meta.RangeInfo, bool) { return s.config.Store.FindRange(key) }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -35,7 +36,7 @@ func startAPI(t *testing.T) *testAPI {
 	t.Helper()
 	api := &testAPI{t, fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}}), http.NewServeMux()}
 	t.Cleanup(api.cluster.Close)
-	Register(api.mux, api.cluster.GetNode(3).GetGateway(), 512<<20)
+	Register(api.mux, api.cluster.GetNode(3).GetGateway(), budget.New(512<<20), budget.New(512<<20))
 	return api
 }
 

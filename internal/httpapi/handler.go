@@ -18,15 +18,16 @@ const (
 
 type handler struct {
 	gateway *client.Client
-	memory  *budget.Budget
+	// Responses have a budget of their own, so that waiting requests cannot keep all of them from finishing.
+	requestMemory, responseMemory *budget.Budget
 	// encodingGate leaves processor time for the rest of the node while large responses wait to be encoded.
 	encodingGate budget.Gate
 }
 
 // Register adds /v1/get, /v1/scan, /v1/put and /v1/delete to mux. The caller authorizes the requests.
-// maxPendingBytes bounds the bodies and responses of requests in progress.
-func Register(mux *http.ServeMux, gateway *client.Client, maxPendingBytes int) {
-	h := &handler{gateway: gateway, memory: budget.New(maxPendingBytes), encodingGate: budget.NewGate()}
+// The budgets bound the bodies and the large responses of requests in progress.
+func Register(mux *http.ServeMux, gateway *client.Client, requestMemory, responseMemory *budget.Budget) {
+	h := &handler{gateway: gateway, requestMemory: requestMemory, responseMemory: responseMemory, encodingGate: budget.NewGate()}
 	mux.Handle("GET /v1/get", h.admitRequests(h.serveGet))
 	mux.Handle("GET /v1/scan", h.admitRequests(h.serveScan))
 	mux.Handle("POST /v1/put", h.admitRequests(h.servePut))
@@ -42,9 +43,9 @@ func (h *handler) admitRequests(serve func(http.ResponseWriter, *http.Request) e
 		}
 		// A body or query is held as text, as decoded strings and as bytes.
 		size := requestOverheadBytes + 3*(bodyBytes+len(r.URL.RawQuery))
-		err := h.reserveMemory(size)
+		err := reserveMemory(h.requestMemory, size)
 		if err == nil {
-			defer h.memory.Release(size)
+			defer h.requestMemory.Release(size)
 			err = serve(w, r)
 		}
 		if err != nil {
@@ -53,9 +54,9 @@ func (h *handler) admitRequests(serve func(http.ResponseWriter, *http.Request) e
 	}
 }
 
-func (h *handler) reserveMemory(byteCount int) error {
-	if h.memory.Reserve(byteCount) {
+func reserveMemory(memory *budget.Budget, byteCount int) error {
+	if memory.Reserve(byteCount) {
 		return nil
 	}
-	return meta.NewError(meta.CodeOverloaded, "HTTP requests in progress hold %d bytes", h.memory.GetUsedBytes())
+	return meta.NewError(meta.CodeOverloaded, "HTTP requests in progress hold %d bytes", memory.GetUsedBytes())
 }

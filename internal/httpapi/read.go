@@ -46,10 +46,10 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResu
 	}
 	isLarge := size > requestOverheadBytes/2
 	if isLarge {
-		if err := h.reserveMemory(2 * size); err != nil {
+		if err := reserveMemory(h.responseMemory, 2*size); err != nil {
 			return err
 		}
-		defer h.memory.Release(2 * size)
+		defer h.responseMemory.Release(2 * size)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(size)*time.Microsecond))
 		h.encodingGate.Enter()
 	}

@@ -7,15 +7,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-const (
-	// maxPointDeleteCount is the most versions that ClearSpan deletes one by one. Range tombstones slow
-	// down every later read of the memtable, so they are kept for large spans.
-	maxPointDeleteCount = 2048
-	// maxRetainedBufferBytes bounds a buffer that is kept for reuse.
-	maxRetainedBufferBytes = 4 << 20
-)
+// maxPointDeleteCount is the most versions that ClearSpan deletes one by one. Range tombstones slow
+// down every later read of the memtable, so they are kept for large spans.
+const maxPointDeleteCount = 2048
 
 // Batch collects mutations, which take effect in order and atomically at Commit. It copies its arguments.
 type Batch struct {
@@ -163,9 +160,9 @@ func (b *Batch) Commit() error {
 	}
 	b.cacheChanges = cacheChanges{}
 	clear(b.writes)
-	b.writes, b.writeBuffer, b.replacedSpans = b.writes[:0], b.writeBuffer[:0], nil
-	if cap(b.writeBuffer) > maxRetainedBufferBytes {
+	if len(b.writeBuffer) > 0 && !wire.IsWorthReusing(b.writeBuffer) {
 		b.writes, b.writeBuffer = nil, nil
 	}
+	b.writes, b.writeBuffer, b.replacedSpans = b.writes[:0], b.writeBuffer[:0], nil
 	return err
 }

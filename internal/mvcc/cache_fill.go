@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
@@ -37,7 +38,7 @@ var loadedRowsPool = sync.Pool{New: func() any { return new(loadedRows) }}
 func acquireLoadedRows() *loadedRows { return loadedRowsPool.Get().(*loadedRows) }
 
 func (l *loadedRows) releaseRows() {
-	if cap(l.buffer) <= maxRetainedBufferBytes {
+	if wire.IsWorthReusing(l.buffer) {
 		l.keys, l.versionEnds, l.versions, l.buffer = l.keys[:0], l.versionEnds[:0], l.versions[:0], l.buffer[:0]
 		loadedRowsPool.Put(l)
 	}

@@ -24,11 +24,13 @@ type Config struct {
 	System system.Config
 	// InboxBytes bounds, per channel, the messages that wait for their thread. Further messages are dropped.
 	InboxBytes int64
+	// IntakeBytes bounds the Raft messages that are accepted between two syncs. Further messages are dropped.
+	IntakeBytes int64
 }
 
 // NewConfig returns the default settings.
 func NewConfig(nodeID meta.NodeID) Config {
-	return Config{Store: store.NewConfig(nodeID), System: system.NewConfig(nodeID), InboxBytes: 64 << 20}
+	return Config{Store: store.NewConfig(nodeID), System: system.NewConfig(nodeID), InboxBytes: 64 << 20, IntakeBytes: 64 << 20}
 }
 
 // Dependencies are all of a node's connections to time, disk, network and threads.
@@ -59,6 +61,7 @@ type Node struct {
 	id                            meta.NodeID
 	agent                         *system.Agent
 	storeExecutor, systemExecutor eventloop.Executor
+	intake                        *intakeLog
 	inboxBytes                    int64
 	queuedBytes                   [meta.ChannelCount]atomic.Int64
 }
@@ -83,10 +86,11 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	intake := &intakeLog{Log: dependencies.StoreLog, limitBytes: config.IntakeBytes}
 	localStore, err := store.Open(config.Store, store.Dependencies{
 		Time:     dependencies.Time,
 		Engine:   dependencies.Engine,
-		Log:      dependencies.StoreLog,
+		Log:      intake,
 		Network:  dependencies.Network,
 		Cluster:  agent,
 		Executor: dependencies.StoreExecutor,
@@ -103,6 +107,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		agent:          agent,
 		storeExecutor:  dependencies.StoreExecutor,
 		systemExecutor: dependencies.SystemExecutor,
+		intake:         intake,
 		inboxBytes:     config.InboxBytes,
 	}, nil
 }
@@ -125,6 +130,9 @@ func (n *Node) ProcessSystem() (hlc.Instant, error) { return n.Member.Process() 
 // Deliver hands a message to its channel's thread, and keeps payload. It is safe for concurrent use.
 func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 	queuedBytes, sizeBytes := &n.queuedBytes[channel], int64(len(payload))+messageOverheadBytes
+	if channel == meta.ChannelRaft && !n.intake.admitMessage(sizeBytes) {
+		return
+	}
 	// An empty inbox takes a message of any size.
 	if total := queuedBytes.Add(sizeBytes); total > max(n.inboxBytes, sizeBytes) {
 		queuedBytes.Add(-sizeBytes)

@@ -106,6 +106,22 @@ func TestInboxIsBoundedPerChannel(t *testing.T) {
 	}
 }
 
+func TestRaftIntakeIsBoundedBetweenSyncs(t *testing.T) {
+	config := NewConfig(1)
+	config.IntakeBytes = 10_000
+	n := openSingleNode(t, config)
+	for round := range int64(2) {
+		for range 100 {
+			n.Deliver(2, meta.ChannelRaft, make([]byte, 1000-messageOverheadBytes))
+		}
+		if queued, expected := n.queuedBytes[meta.ChannelRaft].Load(), (round+1)*config.IntakeBytes; queued != expected {
+			t.Fatalf("%d bytes are accepted after %d syncs, expected %d", queued, round, expected)
+		}
+		_, err := eventloop.Await(t.Context(), n.intake.Sync)
+		testkit.RequireNoError(t, err)
+	}
+}
+
 func TestNeedsNewIdentity(t *testing.T) {
 	for err, expected := range map[error]bool{
 		store.ErrStaleDisk: true, system.ErrStaleDisk: true, system.ErrNodeReplaced: true, system.ErrDecommissioned: false,

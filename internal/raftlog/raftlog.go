@@ -16,9 +16,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// maxRetainedBufferBytes bounds each of the two record buffers between syncs.
-const maxRetainedBufferBytes = 4 << 20
-
 var errNotWritable = errors.New("the Raft log is closed or has not been replayed")
 
 // Log implements store.Log in one directory, which the caller has locked. It is safe for concurrent use.
@@ -128,10 +125,10 @@ func (l *Log) runWriter() {
 			done(counter, failure)
 		}
 		clear(work.callbacks)
-		work = group{work.records[:0], work.rotations[:0], work.callbacks[:0]}
-		if cap(work.records) > maxRetainedBufferBytes {
+		if !wire.IsWorthReusing(work.records) {
 			work.records = nil
 		}
+		work = group{work.records[:0], work.rotations[:0], work.callbacks[:0]}
 	}
 }
 

@@ -76,7 +76,9 @@ const (
 	minRetention         = 5 * time.Second
 	minDeadNodeTimeout   = 5 * time.Second
 	minSplitBytes        = 64 << 10
-	minMemoryBytes       = 128 << 20
+	// maxSplitBytes keeps the largest range, of twice that size, within one snapshot.
+	maxSplitBytes  = 256 << 20
+	minMemoryBytes = 128 << 20
 )
 
 var regionPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -132,11 +134,14 @@ func (c *Config) getMaxLag() time.Duration {
 	return c.CloseInterval + c.MaxClockOffset + replicationAllowance
 }
 
-// logWarnings reports settings that are usable, but leave three-second reads little margin.
+// logWarnings reports settings that are usable, but risky or without effect.
 func (c *Config) logWarnings() {
 	if lag := c.getMaxLag(); lag+c.CloseInterval > followerReadStaleness*2/3 {
 		c.Logger.Warn("one late update can make followers refuse three-second-old reads; lower --close-interval or --max-clock-offset",
 			"close_interval", c.CloseInterval, "max_clock_offset", c.MaxClockOffset, "worst_lag", lag)
+	}
+	if c.SplitBytes > maxSplitBytes {
+		c.Logger.Warn("--split-size is above the maximum, which applies instead", "split_bytes", c.SplitBytes, "max_split_bytes", maxSplitBytes)
 	}
 	if c.IsInsecure {
 		c.Logger.Warn("--insecure: anyone who can connect can read, write and administer the cluster")

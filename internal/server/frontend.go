@@ -47,7 +47,8 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		return nil, err
 	}
 	identity := p.directory.GetIdentity()
-	f := &frontend{guard: p.guard, replyMemory: budget.New(p.memory.clientBytes), registry: newRegistry(p.config.Version, p.guard)}
+	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version, p.guard)}
+	f.replyMemory = p.limiter.newRequestBudget(p.memory.clientBytes)
 	f.discovery = discovery.NewService(discovery.Config{
 		Self: system.JoinRequest{
 			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),

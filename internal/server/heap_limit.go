@@ -8,40 +8,137 @@ import (
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/placement"
 )
 
-// heapLimiter maintains the Go runtime's soft memory limit. Replicas and the directory cannot be evicted, and a
-// limit below their size would make the collector run without pause, until the node misses its heartbeats.
-// So the limit is the budget only while that leaves room for garbage.
+const (
+	// minGarbageBytes is the least that the heap may grow between two collections.
+	minGarbageBytes = 8 << 20
+	// requestCopyCount is about how many times its charge a request takes, in buffers that no budget counts.
+	requestCopyCount = 4
+	// minRequestBytes of requests are admitted however short memory is.
+	minRequestBytes = 2 << 20
+	// requestRecordBytes is what a write leaves on each replica for meta.RetryWindow.
+	requestRecordBytes = 128
+	// staleSampleAge is when a node that is short of memory collects, to learn whether it still is.
+	staleSampleAge = 10 * time.Second
+)
+
+// heapLimiter keeps the Go runtime's memory within a budget. It is safe for concurrent use.
+//
+// After each collection it sets the runtime's soft limit, and lets requests in progress have a part of the room
+// that is left. When little is left, it also limits the rate of writes, whose records cannot be evicted.
+// Nor can replicas and the directory. A limit below their size would make the collector run without pause,
+// until the node misses its heartbeats, so they may exceed the budget.
 type heapLimiter struct {
 	budgetBytes int64
 	logger      *slog.Logger
-	warnOnce    sync.Once
-	isStopped   atomic.Bool
+	isShort     atomic.Bool
+	// writeAllowance is the number of writes left for this second, while isShort.
+	writeAllowance atomic.Int64
+
+	mutex          sync.Mutex
+	requestBudgets []*budget.Budget
+	adjustedAt     time.Time
+	hasWarned      bool
+	isStopped      bool
 }
 
-// limitHeap adjusts the limit after every collection, until stop is called. GOMEMLIMIT overrides it.
-func limitHeap(budgetBytes int64, logger *slog.Logger) (stop func()) {
-	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: logger}
-	limiter.isStopped.Store(os.Getenv("GOMEMLIMIT") != "")
-	limiter.adjustLimit()
-	return func() { limiter.isStopped.Store(true) }
+// startHeapLimiter adjusts the limits after every collection, until stopAdjusting. With GOMEMLIMIT it does nothing.
+func startHeapLimiter(budgetBytes int64, logger *slog.Logger) *heapLimiter {
+	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
+	limiter.handleCollection()
+	return limiter
 }
 
-func (l *heapLimiter) adjustLimit() {
-	if l.isStopped.Load() {
+func (l *heapLimiter) stopAdjusting() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isStopped = true
+}
+
+// addRequestBudget makes the soft limit of requestBudget follow the heap's room, from the next collection on.
+func (l *heapLimiter) addRequestBudget(requestBudget *budget.Budget) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.requestBudgets = append(l.requestBudgets, requestBudget)
+}
+
+func (l *heapLimiter) newRequestBudget(limitBytes int) *budget.Budget {
+	requestBudget := budget.New(limitBytes)
+	l.addRequestBudget(requestBudget)
+	return requestBudget
+}
+
+func (l *heapLimiter) handleCollection() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopped {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	metrics.Read(samples)
-	liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	// The runtime's own structures and fragmentation count towards the limit too.
-	debug.SetMemoryLimit(max(l.budgetBytes, liveBytes+liveBytes*3/4))
-	if liveBytes > l.budgetBytes {
-		l.warnOnce.Do(func() {
-			l.logger.Warn("the node uses more than --memory; raise it", "live_heap_bytes", liveBytes, "heap_budget_bytes", l.budgetBytes)
-		})
-	}
+	neededBytes := measureNeededBytes()
+	debug.SetMemoryLimit(max(l.budgetBytes, neededBytes))
+	l.limitRequestsLocked(neededBytes)
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
-	runtime.AddCleanup(new(*heapLimiter), (*heapLimiter).adjustLimit, l)
+	runtime.AddCleanup(new(*heapLimiter), (*heapLimiter).handleCollection, l)
+}
+
+func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
+	roomBytes := l.budgetBytes - neededBytes
+	for _, requestBudget := range l.requestBudgets {
+		requestBudget.SetSoftLimit(max((int(roomBytes)+requestBudget.GetUsedBytes())/requestCopyCount, minRequestBytes))
+	}
+	l.isShort.Store(roomBytes < l.getRecordReserveBytes())
+	l.adjustedAt = time.Now()
+	if roomBytes < 0 && !l.hasWarned {
+		l.hasWarned = true
+		l.logger.Warn("the node uses more than --memory; raise it", "needed_heap_bytes", neededBytes, "heap_budget_bytes", l.budgetBytes)
+	}
+}
+
+// getRecordReserveBytes returns the room that the records of the writes admitted while isShort can fill.
+func (l *heapLimiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
+
+// admitWrite reports whether there is memory for the records of one more write.
+func (l *heapLimiter) admitWrite() bool { return !l.isShort.Load() || l.writeAllowance.Add(-1) >= 0 }
+
+// startSecond is called about once a second.
+func (l *heapLimiter) startSecond() {
+	// A node also follows the writes that its peers admit.
+	const bytesPerWriteRate = placement.ReplicationFactor * requestRecordBytes * int64(meta.RetryWindow/time.Second)
+	l.writeAllowance.Store(l.getRecordReserveBytes() / bytesPerWriteRate)
+	l.mutex.Lock()
+	isStale := l.isShort.Load() && time.Since(l.adjustedAt) > staleSampleAge
+	l.mutex.Unlock()
+	if isStale {
+		runtime.GC()
+	}
+}
+
+// measureNeededBytes returns the lowest soft limit at which the collector takes a bounded share of the CPU time.
+// A collection costs as much as it scans, so the room for garbage follows that, not the live heap.
+func measureNeededBytes() int64 {
+	liveBytes, scannedBytes := readMetrics("/gc/heap/live:bytes"), readMetrics("/gc/scan/total:bytes")
+	// Stacks, the runtime's own structures and fragmentation count towards the limit too.
+	overheadBytes := readMetrics("/memory/classes/total:bytes",
+		"/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
+	return liveBytes + overheadBytes + max(min(scannedBytes, liveBytes)/2, liveBytes/8, minGarbageBytes)
+}
+
+// readMetrics returns a metric of the runtime, less the others, all of one instant.
+func readMetrics(name string, subtractedNames ...string) int64 {
+	samples := []metrics.Sample{{Name: name}}
+	for _, subtracted := range subtractedNames {
+		samples = append(samples, metrics.Sample{Name: subtracted})
+	}
+	metrics.Read(samples)
+	value := samples[0].Value.Uint64()
+	for _, sample := range samples[1:] {
+		value -= sample.Value.Uint64()
+	}
+	return int64(value)
 }

@@ -7,17 +7,61 @@ import (
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
 )
 
 func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	defer debug.SetMemoryLimit(math.MaxInt64)
-	defer limitHeap(32<<20, slog.New(slog.DiscardHandler))()
+	defer startHeapLimiter(32<<20, slog.New(slog.DiscardHandler)).stopAdjusting()
 	live := make([]byte, 128<<20)
-	for deadline := time.Now().Add(testTimeout); debug.SetMemoryLimit(-1) < int64(len(live))*3/2; runtime.GC() {
+	for deadline := time.Now().Add(testTimeout); debug.SetMemoryLimit(-1) < int64(len(live))*9/8; runtime.GC() {
 		if time.Now().After(deadline) {
 			t.Fatalf("the limit is %d bytes with %d live bytes", debug.SetMemoryLimit(-1), len(live))
 		}
 	}
 	runtime.KeepAlive(live)
+}
+
+func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
+	const budgetBytes = 100 << 20
+	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: slog.New(slog.DiscardHandler)}
+	requests := limiter.newRequestBudget(budgetBytes)
+	for _, test := range []struct {
+		neededBytes                                  int64
+		expectedRequestMebibytes, expectedWriteCount int
+	}{
+		{20 << 20, 21, 1000},
+		{95 << 20, 3, 568},
+		{500 << 20, 3, 568},
+		{60 << 20, 11, 1000},
+	} {
+		limiter.limitRequestsLocked(test.neededBytes)
+		limiter.startSecond()
+		requestMebibytes, writeCount := 0, 0
+		for requests.Reserve(1 << 20) {
+			requestMebibytes++
+		}
+		requests.Release(requestMebibytes << 20)
+		for writeCount < 1000 && limiter.admitWrite() {
+			writeCount++
+		}
+		if requestMebibytes != test.expectedRequestMebibytes || writeCount != test.expectedWriteCount {
+			t.Errorf("%d MiB of requests and %d writes are admitted, expected %+v", requestMebibytes, writeCount, test)
+		}
+	}
+}
+
+func TestMemoryPlanIncludesTheProgram(t *testing.T) {
+	for totalBytes := int64(minMemoryBytes); totalBytes < 1<<40; totalBytes += totalBytes / 8 {
+		plan := planMemory(totalBytes)
+		plannedBytes := plan.goHeapBytes + plan.cacheBytes + textBytes
+		if !pebbleengine.UsesGoHeap {
+			plannedBytes += plan.engineBytes
+		}
+		if plannedBytes > totalBytes || plan.goHeapBytes < totalBytes/4 {
+			t.Fatalf("%+v takes %d of %d bytes", plan, plannedBytes, totalBytes)
+		}
+	}
 }

@@ -1,7 +1,5 @@
 package server
 
-import "runtime/metrics"
-
 const (
 	// maxIdleAllocationBytes, between two samples, is above what the system group's leader allocates for 1,000 idle nodes.
 	maxIdleAllocationBytes = 4 << 20
@@ -17,7 +15,7 @@ const (
 // heapUsage is a sample of the Go runtime's memory.
 type heapUsage struct {
 	// allocatedBytes is a total since the process started.
-	allocatedBytes, residentBytes uint64
+	allocatedBytes, residentBytes int64
 }
 
 // heapTrimmer returns an idle node's garbage to the operating system. The runtime would keep room
@@ -26,11 +24,11 @@ type heapTrimmer struct {
 	readUsage func() heapUsage
 	trimHeap  func()
 
-	allocatedBytes uint64
+	allocatedBytes int64
 	// idleSampleCount is the number of samples since the node was last busy.
 	idleSampleCount int
 	// trimmedBytes is the resident size after the last trim.
-	trimmedBytes uint64
+	trimmedBytes int64
 }
 
 // takeSample is called about once a second. hasRequests says whether the node has served any recently.
@@ -48,7 +46,8 @@ func (t *heapTrimmer) takeSample(hasRequests bool) {
 }
 
 func readHeapUsage() heapUsage {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(samples)
-	return heapUsage{allocatedBytes: samples[0].Value.Uint64(), residentBytes: samples[1].Value.Uint64() - samples[2].Value.Uint64()}
+	return heapUsage{
+		allocatedBytes: readMetrics("/gc/heap/allocs:bytes"),
+		residentBytes:  readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes"),
+	}
 }

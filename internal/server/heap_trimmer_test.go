@@ -9,7 +9,7 @@ func TestHeapIsTrimmedOnlyWhileIdleAndGrown(t *testing.T) {
 	for _, step := range []struct {
 		description       string
 		sampleCount       int
-		allocatedBytes    uint64
+		allocatedBytes    int64
 		hasRequests       bool
 		expectedTrimCount int
 	}{

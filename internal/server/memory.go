@@ -1,21 +1,26 @@
 package server
 
-import "github.com/tidemark-db/tidemark/internal/meta"
+import (
+	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
 
 // memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.
 // What they leave of the Go heap holds replicas, the directory, connections and garbage.
 type memoryPlan struct {
-	// engineBytes is Pebble's memtables and block cache, which are outside the Go heap.
+	// engineBytes is Pebble's memtables and block cache.
 	engineBytes int64
-	// cacheBytes is the read cache, also outside the Go heap.
+	// cacheBytes is the read cache, which is outside the Go heap.
 	cacheBytes int64
 	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
 	goHeapBytes      int64
 	pendingBytes     int64
 	retainedLogBytes int64
+	// intakeBytes bounds the entries that arrive between two syncs, and separately the snapshots being received.
+	intakeBytes int64
 	// clientBytes holds the requests and replies of client connections, and separately those of the gateway.
 	clientBytes int
-	// httpBytes holds HTTP requests, which exist as text and decoded.
+	// httpBytes holds HTTP requests, which exist as text and decoded, and separately their responses.
 	httpBytes int
 	// backlogBytes applies to each connection to a peer.
 	backlogBytes int
@@ -24,24 +29,31 @@ type memoryPlan struct {
 // minBacklogBytes holds several snapshot chunks or writes of the largest size.
 const minBacklogBytes = 8 << 20
 
-// minGoHeapBytes is the Go heap of the lowest budget.
+// minGoHeapBytes is what the read cache leaves to the Go heap and the program in the lowest budget.
 const minGoHeapBytes = 96 << 20
 
-// programBytes is the resident size of a node that holds nothing.
-const programBytes = 48 << 20
+// programBytes is the resident size of a node that holds nothing, of which textBytes are pages of the binary.
+const (
+	programBytes = 48 << 20
+	textBytes    = 30 << 20
+)
 
 func planMemory(totalBytes int64) memoryPlan {
 	// The Go heap's queues have fixed minimums, so a small budget gives the cache less than its half.
 	engineBytes, cacheBytes := totalBytes/8, min(totalBytes/2, totalBytes*7/8-minGoHeapBytes)
-	goHeapBytes := totalBytes - engineBytes - cacheBytes
-	// The cache also gives way to what no part counts: the program's text, thread stacks and allocator overhead.
 	cacheBytes = max(cacheBytes-programBytes-totalBytes/16, cacheBytes/4)
+	// The runtime's limit is soft, so it keeps a distance from the budget.
+	goHeapBytes := totalBytes - cacheBytes - textBytes - totalBytes/32
+	if !pebbleengine.UsesGoHeap {
+		goHeapBytes -= engineBytes + engineBytes/4 // malloc keeps freed blocks.
+	}
 	return memoryPlan{
 		engineBytes:      engineBytes,
 		cacheBytes:       cacheBytes,
 		goHeapBytes:      goHeapBytes,
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
 		retainedLogBytes: totalBytes / 32,
+		intakeBytes:      totalBytes / 32,
 		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),
 		httpBytes:        int(max(totalBytes/4, 6*meta.MaxRequestBytes)),
 		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),

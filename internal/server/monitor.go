@@ -35,6 +35,7 @@ type monitor struct {
 	startTime  time.Time
 	setServing func(bool)
 	disk       *diskMonitor
+	limiter    *heapLimiter
 	trimmer    heapTrimmer
 	lags       lagHistogram
 	traffic    *trafficMeter
@@ -54,6 +55,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
+	m.limiter = p.limiter
 	m.trimmer = heapTrimmer{readUsage: readHeapUsage, trimHeap: func() {
 		p.scaler.expandProcessors() // Returning pages cannot be preempted.
 		debug.FreeOSMemory()
@@ -67,6 +69,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()
 		m.traffic.takeSample()
+		m.limiter.startSecond()
 		status := m.sampleStatus(ctx)
 		interval = min(max(time.Duration(status.ActiveCount)*startupPausePerReplica, minStartupSampleInterval), sampleInterval)
 		switch {

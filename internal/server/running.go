@@ -144,11 +144,11 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.PeerTimeout = max(config.Store.PeerTimeout, 3*p.config.CloseInterval)
 	config.Store.MaxClockOffset = p.config.MaxClockOffset
 	config.Store.Retention = p.config.Retention
-	config.Store.SplitBytes = p.config.SplitBytes
-	config.Store.MaxRangeBytes = max(config.Store.MaxRangeBytes, 2*p.config.SplitBytes)
+	config.Store.SplitBytes = min(p.config.SplitBytes, maxSplitBytes)
 	config.Store.PendingBytes = p.memory.pendingBytes
 	config.Store.CacheBytes = p.memory.cacheBytes
 	config.Store.RetainedLogBytes = p.memory.retainedLogBytes
+	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
 	config.System.RandomSeed = rand.Uint64()
 	config.System.Address = p.config.AdvertiseAddress
 	config.System.HTTPAddress = p.getAdvertisedHTTPAddress()
@@ -173,9 +173,10 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		DescribeProcess: r.monitor.describeProcess,
 	})
 	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(r.node.Store), Time: p.time,
+		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(r.node.Store, p.limiter.admitWrite), Time: p.time,
 		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
+	p.limiter.addRequestBudget(r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)
 	r.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID:          r.id,
@@ -191,7 +192,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	})
 	r.kv = dataservice.NewKVServer(r.gateway, front.replyMemory)
 	r.httpAPI = http.NewServeMux()
-	httpapi.Register(r.httpAPI, r.gateway, p.memory.httpBytes)
+	httpapi.Register(r.httpAPI, r.gateway, p.limiter.newRequestBudget(p.memory.httpBytes), p.limiter.newRequestBudget(p.memory.httpBytes))
 	r.admin.RegisterHTTP(r.httpAPI)
 	console.RegisterRelay(r.httpAPI, console.RelayConfig{
 		ClusterID: clusterID, NodeID: r.id, GetView: r.node.GetView, TLS: p.guard.NewPeerTLSConfig(),

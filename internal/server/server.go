@@ -29,6 +29,7 @@ type process struct {
 	directory *datadir.Directory
 	time      *hlc.SystemSource
 	memory    memoryPlan
+	limiter   *heapLimiter
 	scaler    *processorScaler
 	// fs passes through disk if fault injection is on.
 	fs   vfs.FS
@@ -43,7 +44,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer p.directory.Close()
-	defer limitHeap(p.memory.goHeapBytes, config.Logger)()
+	p.limiter = startHeapLimiter(p.memory.goHeapBytes, config.Logger)
+	defer p.limiter.stopAdjusting()
 	for {
 		err := p.runIdentity(ctx)
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {

@@ -127,14 +127,15 @@ func findP99(earlier, later *prometheusmodel.Histogram) *durationpb.Duration {
 	return durationpb.New(time.Duration(boundSeconds * float64(time.Second)))
 }
 
-// timedStore records the latency of a store's reads and committed writes.
+// timedStore records the latency of a store's reads and committed writes, and refuses writes that admitWrite does.
 type timedStore struct {
 	dataservice.Store
-	meter *trafficMeter
+	meter      *trafficMeter
+	admitWrite func() bool
 }
 
-func (m *trafficMeter) wrapStore(store dataservice.Store) dataservice.Store {
-	return &timedStore{Store: store, meter: m}
+func (m *trafficMeter) wrapStore(store dataservice.Store, admitWrite func() bool) dataservice.Store {
+	return &timedStore{Store: store, meter: m, admitWrite: admitWrite}
 }
 
 func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
@@ -148,6 +149,10 @@ func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 }
 
 func (s *timedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	if !s.admitWrite() {
+		done(0, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
+		return
+	}
 	startedAt := s.meter.time.ReadMonotonic()
 	s.Store.Write(rangeID, write, func(timestamp hlc.Timestamp, refusal *meta.Error) {
 		if refusal == nil {

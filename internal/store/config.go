@@ -33,6 +33,8 @@ type Config struct {
 	PendingBytes int64
 	// CacheBytes is the memory of the read cache, which is outside the Go heap.
 	CacheBytes int64
+	// IncomingSnapshotBytes bounds the snapshots being assembled in memory. A larger one is accepted when it is the only one.
+	IncomingSnapshotBytes int64
 	// SnapshotChunkBytes is the size of one message of a snapshot.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits all outgoing snapshots together.
@@ -55,6 +57,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		RetainedLogBytes:       64 << 20,
 		PendingBytes:           64 << 20,
 		CacheBytes:             1 << 20,
+		IncomingSnapshotBytes:  128 << 20,
 		SnapshotChunkBytes:     1 << 20,
 		SnapshotBytesPerSecond: 32 << 20,
 	}

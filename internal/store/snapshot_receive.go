@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// maxIncomingSnapshots and maxIncomingSnapshotBytes bound the snapshots being assembled in memory.
-	// A larger snapshot is accepted when it is the only one.
-	maxIncomingSnapshots     = 512
-	maxIncomingSnapshotBytes = 128 << 20
+	// maxIncomingSnapshots bounds the snapshots being assembled in memory.
+	maxIncomingSnapshots = 512
 	// maxSnapshotBytes keeps a snapshot within one log record.
 	maxSnapshotBytes = 1000 << 20
 )
@@ -33,11 +31,11 @@ type incomingSnapshot struct {
 	deadline hlc.Instant
 }
 
-func (in *snapshotReceiver) hasRoomFor(sizeBytes int64) bool {
+func (in *snapshotReceiver) hasRoomFor(sizeBytes, limitBytes int64) bool {
 	for _, transfer := range in.transfers {
 		sizeBytes += max(transfer.header.state.SizeBytes, int64(len(transfer.encoded)))
 	}
-	return len(in.transfers) == 0 || len(in.transfers) < maxIncomingSnapshots && sizeBytes <= maxIncomingSnapshotBytes
+	return len(in.transfers) == 0 || len(in.transfers) < maxIncomingSnapshots && sizeBytes <= limitBytes
 }
 
 // receiveSnapshotMessage reports whether the transfer may go on.
@@ -45,7 +43,7 @@ func (s *Store) receiveSnapshotMessage(from meta.NodeID, m *snapshotMessage) (bo
 	in := &s.incoming
 	i := slices.IndexFunc(in.transfers, func(transfer *incomingSnapshot) bool { return transfer.sender == from && transfer.id == m.transferID })
 	if i < 0 {
-		isAccepted := m.kind == snapshotOffer && in.hasRoomFor(m.offer.state.SizeBytes) && s.needsSnapshot(&m.offer)
+		isAccepted := m.kind == snapshotOffer && in.hasRoomFor(m.offer.state.SizeBytes, s.config.IncomingSnapshotBytes) && s.needsSnapshot(&m.offer)
 		if isAccepted {
 			in.transfers = append(in.transfers, &incomingSnapshot{sender: from, id: m.transferID, header: m.offer, deadline: s.now.Add(snapshotTimeout)})
 		}

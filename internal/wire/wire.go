@@ -118,3 +118,10 @@ func (d *Decoder) Finish() error {
 
 // GetRemainingSize returns the number of bytes not yet consumed.
 func (d *Decoder) GetRemainingSize() int { return len(d.remaining) }
+
+// IsWorthReusing reports whether to keep an encoding buffer for the next use, given the length of the last.
+// A large one is kept only while it is needed, so that one burst does not hold memory for good.
+func IsWorthReusing(buffer []byte) bool {
+	const smallBytes, maxBytes, minUsedFraction = 256 << 10, 4 << 20, 8
+	return cap(buffer) <= smallBytes || cap(buffer) <= maxBytes && len(buffer) >= cap(buffer)/minUsedFraction
+}
