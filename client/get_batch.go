@@ -11,8 +11,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/rangecache"
 )
 
-// maxPooledBatchKeyBytes is the largest key buffer that a pooled batch keeps.
-const maxPooledBatchKeyBytes = 256 << 10
+const (
+	// maxPooledBatchKeyBytes is the largest key buffer that a pooled batch keeps.
+	maxPooledBatchKeyBytes = 256 << 10
+	// lookupKeyCount is how many ranges are looked up at once. Their entries stay in the processor's cache until they are used.
+	lookupKeyCount = 64
+)
 
 // GetAsyncBatch is GetAsync for each of keys, at a fraction of the CPU time, and with one packet for each node.
 // The reads are independent: unlike those of GetMany, they may fail separately, and have different timestamps
@@ -62,10 +66,12 @@ func (b *getBatch) sendReads(keys [][]byte) {
 		b.keyStorage = append(b.keyStorage, key...)
 		b.keys = append(b.keys, b.keyStorage[start:])
 	}
-	b.entries = b.client.ranges.FindMany(b.entries[:0], keys)
-	b.reads = slices.Grow(b.reads[:0], len(keys))[:len(keys)]
+	b.entries, b.reads = slices.Grow(b.entries[:0], len(keys))[:len(keys)], slices.Grow(b.reads[:0], len(keys))[:len(keys)]
 	b.router.initializeCall(b.client, &b.plan, b.startedAt, nil)
 	for index := range b.reads {
+		if index%lookupKeyCount == 0 {
+			b.client.ranges.FindMany(b.entries[index:], b.keys[index:min(index+lookupKeyCount, len(keys))])
+		}
 		read := &b.reads[index]
 		if *read = (batchedGet{batch: b, index: index}); !read.trySend() {
 			read.convertToCall().dispatchIfValid(b.startedAt)

@@ -93,9 +93,9 @@ func (c *Cache) Find(key []byte) *Entry {
 	return tree.leaves[tree.findLeaf(key)].Load().findEntry(key)
 }
 
-// FindMany appends the result of Find for each key to entries. It overlaps the cache misses of the lookups,
+// FindMany sets entries[i] to the result of Find for keys[i]. It overlaps the cache misses of the lookups,
 // and those of the caller's first use of each entry.
-func (c *Cache) FindMany(entries []*Entry, keys [][]byte) []*Entry {
+func (c *Cache) FindMany(entries []*Entry, keys [][]byte) {
 	tree := c.root.Load()
 	var leaves [prefetch.GroupSize]*leaf
 	for group := range slices.Chunk(keys, len(leaves)) {
@@ -104,12 +104,11 @@ func (c *Cache) FindMany(entries []*Entry, keys [][]byte) []*Entry {
 			prefetch.LoadObject(leaves[i])
 		}
 		for i, key := range group {
-			entry := leaves[i].findEntry(key)
-			prefetch.LoadObject(entry)
-			entries = append(entries, entry)
+			entries[i] = leaves[i].findEntry(key)
+			prefetch.LoadObject(entries[i])
 		}
+		entries = entries[len(group):]
 	}
-	return entries
 }
 
 // Update records whatever ranges says that is newer than the cache. It keeps the spans' keys.

@@ -55,7 +55,8 @@ func TestFindReturnsTheNewestDescriptorInAnyOrderOfUpdates(t *testing.T) {
 			cache.Update(page...)
 		}
 		keys = slices.Concat(keys, [][]byte{nil, []byte("\xff\xff\xff\xff\xff\xff")})
-		entries := cache.FindMany(nil, keys)
+		entries := make([]*Entry, len(keys))
+		cache.FindMany(entries, keys)
 		for i, key := range keys {
 			if entries[i] != cache.Find(key) {
 				t.Fatalf("FindMany returns %+v for key %q, and Find %+v", entries[i], key, cache.Find(key))

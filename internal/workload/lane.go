@@ -15,6 +15,9 @@ import (
 // or its scheduled start was more than the timeout ago.
 const CodeNotSent meta.Code = "not_sent"
 
+// maxTurnRequestCount bounds a batch, and the time for which a lane keeps its pacer.
+const maxTurnRequestCount = 4096
+
 // lane is a share of the reads or of the writes of one region.
 type lane struct {
 	run                *run
@@ -101,14 +104,15 @@ func (l *lane) runClosedLoop(ctx context.Context) {
 }
 
 // sendDueRequests sends the requests that are scheduled up to the last tick, at even intervals.
-// It returns the time of the next one, or the end of the run.
+// It returns the time of the next one, or the end of the run. A lane that is behind returns early, so that the others get a turn.
 func (l *lane) sendDueRequests() time.Duration {
 	defer l.sendBatches()
 	now := l.run.getElapsed()
 	lastTick := now.Truncate(l.run.config.PacingInterval)
+	turnEndCount := l.sentCount + maxTurnRequestCount
 	for isCountFresh := false; ; {
 		scheduled := time.Duration(min(l.nextNanoseconds, float64(l.run.end)))
-		if scheduled > lastTick || scheduled == l.run.end {
+		if scheduled > lastTick || scheduled == l.run.end || l.sentCount == turnEndCount {
 			return scheduled
 		}
 		if l.sentCount-l.finishedCount >= l.maxInFlight && !isCountFresh {

@@ -10,9 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
-// maxBatchReadCount bounds the time for which a lane that is behind its schedule holds due reads.
-const maxBatchReadCount = 4096
-
 // batchDriver is a Driver that takes many single-key gets in one call.
 type batchDriver interface {
 	// startGets reads each of request.Keys separately, and passes its index to done. It may use request only until it returns.
@@ -45,7 +42,7 @@ func (l *lane) addToBatch(component int, key sample.KeyIndex, draw readDraw) {
 		l.batches[component] = batch
 	}
 	batch.keys, batch.reads = append(batch.keys, key), append(batch.reads, draw)
-	if len(batch.keys) == maxBatchReadCount {
+	if len(batch.keys) == maxTurnRequestCount {
 		l.sendBatches()
 	}
 }

@@ -34,7 +34,7 @@ const (
 	fenceOffset = time.Second
 	// These rates take about half of a core, and are the capacity of one pacer.
 	maxPacerReadRate        = 130_000
-	maxPacerBatchedReadRate = 900_000
+	maxPacerBatchedReadRate = 400_000
 	maxPacerWriteRate       = 130_000
 	// A lane may have the requests of two timeouts in flight: at least minLaneInFlight, and at most a second of a pacer's capacity.
 	minLaneInFlight = 1 << 10
