@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	stallTimeout = 10 * time.Second
 	// refreshInterval is how often a busy connection is authorized again, and extends its write deadline.
 	refreshInterval = time.Second
-	// prefetchFrameCount is about the number of cache misses that a core can have outstanding.
-	prefetchFrameCount = 16
 	// maxPrefetchedRequestBytes spares requests with many keys, which the store prefetches by itself, a second decoding.
 	maxPrefetchedRequestBytes = 256
 	maxHelloBytes             = 16 << 10
@@ -37,8 +36,8 @@ type connection struct {
 	reader             *dataprotocol.FrameReader
 	inline             responder
 	request            dataprotocol.ReadRequest
-	prefetchedKeys     [prefetchFrameCount][]byte
-	prefetchedRangeIDs [prefetchFrameCount]meta.RangeID
+	prefetchedKeys     [prefetch.GroupSize][]byte
+	prefetchedRangeIDs [prefetch.GroupSize]meta.RangeID
 	authorize          AuthorizeFunc
 	token              string
 	canWrite           bool

@@ -21,7 +21,7 @@ const (
 	initialTableBytes   = 2 << 20
 	minStagedTableBytes = 4 * initialTableBytes
 	// prefetchCount is how many rows are requested from memory together.
-	prefetchCount = 16
+	prefetchCount = prefetch.GroupSize
 )
 
 // slot holds the address of a row's newest version. It is empty if that is below the ring's tail.

@@ -18,7 +18,7 @@ func (discardedRows) WriteRow(_, _ []byte, _ hlc.Timestamp) {}
 
 // BenchmarkReadManyReplicas reads one cached key of a random replica, in batches as a connection does.
 func BenchmarkReadManyReplicas(b *testing.B) {
-	const replicaCount, batchLength, keyBytes = 83_000, 16, len("shipment/0000000000")
+	const replicaCount, batchLength, keyBytes = 83_000, 32, len("shipment/0000000000")
 	appendKey := func(buffer []byte, index int) []byte { return fmt.Appendf(buffer, "shipment/%010d", index) }
 	ranges := make([]meta.RangeInfo, replicaCount)
 	for i := range ranges {
