@@ -1,18 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/rangecache"
 )
-
-// maxResolveRanges is how many ranges are asked for a timestamp at once.
-const maxResolveRanges = 16 << 10
 
 // multiRead is a read of several ranges at one timestamp. It runs on the caller's goroutine,
 // in batches of concurrent per-range calls.
@@ -22,6 +19,9 @@ type multiRead struct {
 	plan   readPlan
 	// isRetried is true if some range took more than one attempt to resolve the timestamp, or keys were regrouped.
 	isRetried bool
+	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
+	resolved          Timestamp
+	hasResolvedByNode bool
 }
 
 func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*multiRead, *Error) {
@@ -58,62 +58,29 @@ func (m *multiRead) splitSpan(span meta.Span, maxCount int) (spans []meta.Span, 
 	return spans, span.Start, nil
 }
 
-// resolveTimestamp turns a strong or bounded plan into an exact one that suits all keys of spans. Strong: the highest
-// timestamp that their leaseholders choose. Bounded: the lowest that their nearest replicas have closed.
-// Each replica confirms that it holds its whole part, so a split cannot hide a range from the result.
-func (m *multiRead) resolveTimestamp(spans []meta.Span) *Error {
-	if m.plan.mode == meta.ReadExact {
-		return nil
-	}
-	var resolved Timestamp
-	for len(spans) > 0 {
-		var batchSpans []meta.Span
-		for len(spans) > 0 && len(batchSpans) < maxResolveRanges {
-			last := &spans[len(spans)-1]
-			pieces, restStart, err := m.splitSpan(*last, maxResolveRanges-len(batchSpans))
-			if err != nil {
-				return err
-			}
-			batchSpans = append(batchSpans, pieces...)
-			if last.Start = restStart; restStart == nil {
-				spans = spans[:len(spans)-1]
-			}
-		}
-		parts := newScanParts(batchSpans, 0, 0)
-		if err := m.runParts(parts); err != nil {
-			return err
-		}
-		for i := range parts {
-			part := &parts[i]
-			if resolved == 0 || (m.plan.mode == meta.ReadStrong) == (part.reply.Timestamp > resolved) {
-				resolved = part.reply.Timestamp
-			}
-			m.isRetried = m.isRetried || part.attemptCount > 1
-			if end := part.request.Span.End; !bytes.Equal(end, part.spanEnd) {
-				spans = append(spans, meta.Span{Start: end, End: part.spanEnd})
-			}
-		}
-	}
-	m.plan.mode, m.plan.timestamp = meta.ReadExact, resolved
-	return nil
-}
-
 // runParts runs parts concurrently. It returns at the first error other than errRangeSplit.
 // After an error, parts must not be touched, because some may still be in flight.
 func (m *multiRead) runParts(parts []readPart) *Error {
-	current := &partBatch{client: m.client, finished: make(chan struct{})}
+	return m.runBatch(len(parts), 0, func(index int, batch *partBatch) {
+		part := &parts[index]
+		part.batch, part.receiver = batch, part
+		part.startCall(m.client, &m.plan, batch.startedAt, batch.finished)
+	})
+}
+
+// runBatch starts callCount calls that hold requestBytes besides their overhead, and waits until they finish the batch.
+func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index int, batch *partBatch)) *Error {
+	current := &partBatch{client: m.client, startedAt: m.client.time.ReadMonotonic(), finished: make(chan struct{})}
 	defer current.releaseMemory()
-	if err := current.reserveMemory(len(parts) * callOverheadBytes); err != nil {
+	if err := current.reserveMemory(callCount*callOverheadBytes + requestBytes); err != nil {
 		return err
 	}
-	now := m.client.time.ReadMonotonic()
-	if now >= m.plan.deadline {
+	if current.startedAt >= m.plan.deadline {
 		return meta.NewError(meta.CodeUnavailable, "the read did not cover all its ranges before its timeout")
 	}
-	current.remainingCount.Store(int32(len(parts)))
-	for i := range parts {
-		parts[i].batch, parts[i].receiver = current, &parts[i]
-		parts[i].startCall(m.client, &m.plan, now, current.finished)
+	current.remainingCount.Store(int32(callCount))
+	for index := range callCount {
+		startCall(index, current)
 	}
 	if !waitForCall(m.ctx, current.finished) {
 		current.finishBatch(errCanceled)
@@ -134,6 +101,7 @@ func (m *multiRead) addServedBy(result *ReadResult, part *readPart) {
 // partBatch tracks concurrent parts.
 type partBatch struct {
 	client         *Client
+	startedAt      hlc.Instant
 	remainingCount atomic.Int32
 	finishOnce     sync.Once
 	// finished is closed after err is set.

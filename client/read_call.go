@@ -30,6 +30,8 @@ type readCall struct {
 	reply   dataprotocol.RowsReply
 	// inlineBuffer holds the reply of a gateway's own node.
 	inlineBuffer []byte
+	// mayBeOutdated asks for the range's current descriptor with the first attempt.
+	mayBeOutdated bool
 }
 
 // startCall runs the call for the Keys, or the Span and limits, that request holds.
@@ -38,13 +40,18 @@ func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, ca
 	r.dispatchAttempt(now)
 }
 
-func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
-	r.call = call{
-		client: client, operation: r, key: r.request.GetFirstKey(), route: plan.route, isRepeatable: true,
-		prefersLeaseholder: plan.isFresh || plan.route == RouteLeaseholder,
-		startedAt:          now, deadline: plan.deadline, canceled: canceled,
-		hasValidTimestamp: plan.isFresh || plan.timestamp <= client.getClockAt(now),
+// newCall returns a call that is routed by key.
+func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.Instant, canceled <-chan struct{}) call {
+	return call{
+		client: client, operation: read, key: key, route: p.route, isRepeatable: true,
+		prefersLeaseholder: p.isFresh || p.route == RouteLeaseholder,
+		startedAt:          now, deadline: p.deadline, canceled: canceled,
+		hasValidTimestamp: p.isFresh || p.timestamp <= client.getClockAt(now),
 	}
+}
+
+func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
+	r.call = plan.newCall(client, r, r.request.GetFirstKey(), now, canceled)
 	r.request.Mode, r.request.Timestamp = plan.mode, plan.timestamp
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
@@ -62,7 +69,7 @@ func (r *readCall) prepareAttempt() *Error {
 	}
 	request.RangeID = entry.RangeID
 	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
-	request.ChecksRange = r.attemptCount > 0 || !r.target.location.Load().isInRegion
+	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || !r.target.location.Load().isInRegion
 	request.Generation, request.LeaseSequence = entry.Generation, entry.LeaseSequence
 	return nil
 }

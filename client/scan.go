@@ -26,8 +26,8 @@ const (
 // ScanRequest selects the keys of a scan: those with Prefix, or those in [Start, End).
 // An empty End is the end of the keyspace, so the zero value selects all keys.
 //
-// The first page of a strong or bounded scan asks every range of the interval for a timestamp.
-// Over many thousands of ranges, narrow the interval or read at an exact staleness.
+// The first page of a strong or bounded scan needs a timestamp from every range of the interval,
+// so its cost grows with their number whatever Limit is.
 type ScanRequest struct {
 	Prefix     []byte
 	Start, End []byte

@@ -35,6 +35,7 @@ const (
 	KindError
 	// KindGoAway asks the client to send its next requests elsewhere, and to close after the last reply.
 	KindGoAway
+	KindResolved
 )
 
 // CallID pairs a reply with its request. The client may reuse it after the reply.

@@ -65,6 +65,20 @@ func TestRowsRoundTrip(t *testing.T) {
 	expectSameText(t, []any{row, err, len(reply.Rows)}, []any{Row{Key: []byte("k"), Timestamp: 5}, nil, 0})
 }
 
+var sampleResolve = meta.Resolve{Mode: meta.ReadBounded, Timestamp: 5, Ranges: []meta.RangeGeneration{{RangeID: 7, Generation: 2}, {RangeID: 300}}}
+
+func TestResolveIsNoValidRead(t *testing.T) {
+	body := ParseFrame(AppendResolve(nil, 1, &sampleResolve)).Body
+	resolve, err := DecodeResolve(body)
+	expectSameText(t, []any{IsResolve(body), resolve, err}, []any{true, sampleResolve, nil})
+	if read := new(ReadRequest); read.Decode(body) == nil && read.Validate() == nil {
+		t.Errorf("the resolve is also the read %+v", read)
+	}
+	if _, err := DecodeResolved(ParseFrame(AppendResolved(nil, 1, meta.NewSkippedResult(3))).Body, 2); err == nil {
+		t.Error("a reply may skip range 2 of 2")
+	}
+}
+
 func TestFrameReaderHandlesAnySizeAndFragmentation(t *testing.T) {
 	sizes := []int{0, 1, minBufferBytes, 10, 3 * MaxBufferBytes, 2, MaxBufferBytes - HeaderBytes, 3}
 	var stream []byte
@@ -91,6 +105,7 @@ func TestFrameReaderHandlesAnySizeAndFragmentation(t *testing.T) {
 func FuzzDecodeFrames(f *testing.F) {
 	f.Add(sampleWrite.AppendTo(sampleScan.AppendTo(sampleGet.AppendTo(Hello{Version, "c", 1, "t"}.AppendTo(nil), 1), 2), 3))
 	f.Add(AppendError(AppendTimestampReply(buildRowsFrame(), KindPong, 0, 9), 1, &meta.Error{Code: meta.CodeNotClosed, Ranges: sampleRanges}))
+	f.Add(AppendResolved(AppendResolve(nil, 1, &sampleResolve), 1, meta.NewSkippedResult(2)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		reader := NewFrameReader(bytes.NewReader(stream), 1<<16)
 		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
@@ -109,9 +124,17 @@ func reencodeFrame(frame Frame) (encoded []byte) {
 		hello, decodeErr := DecodeHello(frame.Body)
 		encoded, err = hello.AppendTo(nil), decodeErr
 	case KindRead:
+		if IsResolve(frame.Body) {
+			resolve, decodeErr := DecodeResolve(frame.Body)
+			encoded, err = AppendResolve(nil, frame.CallID, &resolve), decodeErr
+			break
+		}
 		var read ReadRequest
 		err = read.Decode(frame.Body)
 		encoded = read.AppendTo(nil, frame.CallID)
+	case KindResolved:
+		result, decodeErr := DecodeResolved(frame.Body, meta.MaxResolveRanges)
+		encoded, err = AppendResolved(nil, frame.CallID, result), decodeErr
 	case KindWrite:
 		var write WriteRequest
 		err = write.Decode(frame.Body)

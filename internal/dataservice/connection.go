@@ -193,7 +193,9 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 }
 
 func (c *connection) handleRead(frame dataprotocol.Frame) {
-	if err := c.request.Decode(frame.Body); err != nil {
+	if dataprotocol.IsResolve(frame.Body) {
+		c.startResolve(frame)
+	} else if err := c.request.Decode(frame.Body); err != nil {
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
 	} else if refusal := c.request.Validate(); refusal != nil {
 		c.sendRefusal(frame.CallID, refusal)

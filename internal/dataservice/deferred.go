@@ -82,7 +82,7 @@ func (goAway) appendReply(replies *responder) int {
 
 func (c *connection) queueGoAway() { c.queueCompletion(goAway{}) }
 
-// deferredRequest is what the two kinds of request that outlive their frame share.
+// deferredRequest is what the kinds of request that outlive their frame share.
 type deferredRequest struct {
 	conn          *connection
 	callID        dataprotocol.CallID

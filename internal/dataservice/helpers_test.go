@@ -39,6 +39,10 @@ func (s *constantStore) CloseTimestamp(_ *meta.Read, done func(hlc.Timestamp, *m
 	done(2, nil)
 }
 
+func (s *constantStore) ResolveTimestamp(_ *meta.Resolve, done func(meta.ResolveResult, *meta.Error)) {
+	done(meta.ResolveResult{Timestamp: 2}, nil)
+}
+
 func (s *constantStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	done(3, nil)
 }

@@ -30,6 +30,7 @@ type Store interface {
 	Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error)
 	PrefetchReads(rangeIDs []meta.RangeID, keys [][]byte)
 	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
+	ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error))
 	Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error))
 	FindRange(key []byte) (meta.RangeInfo, bool)
 }

@@ -42,6 +42,7 @@ type Node struct {
 
 	hasLostLiveness atomic.Bool
 	isTokenRevoked  atomic.Bool
+	lacksResolve    atomic.Bool
 }
 
 // process is a node from one Start to the next Kill.
@@ -103,6 +104,9 @@ func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
 
 // LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
 func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
+
+// DisableResolve makes the node refuse a meta.Resolve, as builds without that request do.
+func (n *Node) DisableResolve() { n.lacksResolve.Store(true) }
 
 // RevokeToken makes the node refuse every remote client, on open connections too.
 func (n *Node) RevokeToken() { n.isTokenRevoked.Store(true) }

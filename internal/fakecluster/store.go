@@ -130,7 +130,13 @@ func (c *Cluster) scanLocked(read *meta.Read, at hlc.Timestamp, rows meta.RowWri
 }
 
 func (s store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
+	timestamp, refusal := s.closeTimestamp(read)
+	go done(timestamp, refusal)
+}
+
+func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {
 	s.cluster.mutex.Lock()
+	defer s.cluster.mutex.Unlock()
 	refusal := s.checkLeaseLocked(read)
 	timestamp := read.Timestamp
 	switch clock := s.time.ReadWall(); {
@@ -143,8 +149,34 @@ func (s store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Er
 	if refusal == nil {
 		s.cluster.floors[read.RangeID] = max(s.cluster.floors[read.RangeID], timestamp)
 	}
-	s.cluster.mutex.Unlock()
-	go done(timestamp, refusal)
+	return timestamp, refusal
+}
+
+// ResolveTimestamp merges what Read or CloseTimestamp answer for each range.
+func (s store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error)) {
+	if s.lacksResolve.Load() {
+		done(meta.ResolveResult{}, meta.NewError(meta.CodeInvalidArgument, "read request: malformed encoding"))
+		return
+	}
+	var result meta.ResolveResult
+	for index, named := range request.Ranges {
+		read := &meta.Read{RangeID: named.RangeID, Mode: request.Mode, Timestamp: request.Timestamp}
+		s.cluster.mutex.Lock()
+		info, refusal := s.findReplicaLocked(read)
+		s.cluster.mutex.Unlock()
+		var proposed meta.ReadResult
+		if refusal == nil && request.Mode == meta.ReadBounded {
+			proposed, refusal = s.Read(read, nil)
+		} else if refusal == nil {
+			proposed.Timestamp, refusal = s.closeTimestamp(read)
+		}
+		if refusal != nil || info.Descriptor.Generation != named.Generation {
+			result.SkippedIndexes = append(result.SkippedIndexes, index)
+		} else if result.Timestamp == 0 || (request.Mode == meta.ReadStrong) == (proposed.Timestamp > result.Timestamp) {
+			result.Timestamp = proposed.Timestamp
+		}
+	}
+	done(result, nil)
 }
 
 func (s store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
