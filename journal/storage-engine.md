@@ -19,7 +19,8 @@ virtual machine whose other load fell from round to round, so compare within a c
   Scans that miss were not measured.
 - Single runs on a busy machine showed no gain from disabling compression, 16 KiB blocks or huge pages in `malloc`.
   Memtables of 4 MiB were overloaded most of the time. Value separation gained 11%, the same as the threshold, and was not adopted for so little.
-- The skiplist insert remains, at about 2 µs of memory misses on the store's thread. Avoiding it would take a write buffer in front of
+- The skiplist insert remains, at 2 to 5 µs of memory misses that each depend on the last. A batch of 32 or more is inserted on another goroutine, and the next iterator
+  waits for it; that took a quarter off the store's thread ([store](store.md#cache-misses)). Avoiding it would take a write buffer in front of
   Pebble that is sorted and ingested, and that every uncached read merges.
 
 ## The comparer

@@ -45,6 +45,41 @@ The first run of the dense profile, on a machine that was half taken by other wo
 
 In the same overloaded run afterwards (at two thirds of the rate, so not like for like), no epoch ended, and unknown outcomes fell from 573,555 to 10,636; the rest were refused.
 
+Admission first limited writes after a single interval in which the fastest took 400 ms. Every pause of that length then cost two seconds of refusals,
+though the queue would have drained by itself. The queue must now also have grown since the interval before.
+
+## Cache misses
+
+With 83,000 replicas an applied write took 33 µs on the store's thread, and the dense profile needs 40,000 a second. The profile was flat: some 50 cache
+misses, spread over our objects and etcd/raft's. I had concluded that it needed several threads. A 20-line test in C changed that:
+
+| Load from a random page, among | Each depends on the last | Independent | After a prefetch instruction, in groups of 32 |
+|---|---|---|---|
+| 25 MiB | 268 ns | 24 ns | |
+| 500 MiB | 629 ns | 28 ns | 27 ns |
+
+The machine overlaps 25 misses, and the store used one at a time. The rig for the next table is three nodes with 83,000 ranges each, 8,300 of them written,
+24,000 writes and 100,000 reads a second, on an 8-core virtual machine. The figure is the store thread's samples in a 12 s profile, per applied write.
+
+| Change | µs per applied write |
+|---|---|
+| Before | 32.7, 33.7 |
+| Prefetch in groups of 32, one level of pointers at a time | 23.0, 22.3 |
+| A request table that can be prefetched, instead of a Go map; outboxes sized in advance (3442d45 has these two rows) | 23.3, 23.5, 26.1 |
+| The memtable insert on another goroutine (10206f6), which moves CPU and saves none | 17.6, 20.2 |
+| Followers append without a Raft node (b0c0f4e) | 15.7, 18.0 |
+| The same at 40,000 writes a second, over 140 s, with checkpoints in steps | 12.0 |
+
+The third row shows no gain. The table stays because its slot is 8 bytes instead of 25.
+
+- **etcd/raft's objects are private**, so a leader's are found once by reflection and kept as a list of addresses, a *footprint*. Go does not move
+  heap objects, and a prefetch of an outdated address is harmless. A footprint is traced again every 30 s, because Raft replaces its buffers.
+- **Writing our own Raft** would remove the rest, about a third of the thread. The library's record of correctness is worth more. The follower's shortcut
+  repeats one rule of Raft, and a property test compares it with the library on the same messages. That test missed a removed check of the previous entry's
+  term, which only matters after a restart, so that case has its own test.
+- **Checkpoints** then showed as a 300 ms pause every 32 s, when 8,000 replicas saved their request records in one batch of 40 MB. Each was followed by about 20,000
+  refused writes. They now save in 256 steps.
+
 **Huge pages for the Go heap** (d5298fb, since removed) looked like the answer to 32 µs per applied write that is nearly all cache misses.
 With 250,000 ranges, 750,000 reads and 60,000 writes a second on a fresh 32-core machine, reads per CPU-second went from 53,233, 57,404 and 59,359 to
 59,546, 60,031 and 60,154. That 5% did not pay for finding the runtime's heap in `/proc/self/maps`, or for the memory that an idle node would keep.
