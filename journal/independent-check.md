@@ -97,3 +97,25 @@ In seeds 1, 2, 3 and 5, the last write that waited for a failover was answered t
 97b5638 made `server.TestFaults` repeat its last put, because a leaseholder learns of its followers' free space only with their next update.
 The reason is valid, but the loop accepted any error for 45 s, where before every error had failed the test. Since 6dfb728 it repeats only
 after "low on disk", and it also reads the value back. That is as strict as the original.
+
+## Review of two loosened checks
+
+A separately instructed model, which wrote neither the product nor the checks, reviewed both against the requirements and [the guarantees](../docs/guarantees.md).
+
+**17794e6 raised the audit's limit for a disk stall from 3.5 s to 5 s: rejected.** The check was not wrong. It had tested the documented figure, and made finding 4.
+The new limit was also looser than the amended documentation, because it applied to every stalled node.
+
+The cause was in the product. A new system leader counted its predecessor's TTL from the last change of the log, but a leader with a stalled disk
+goes on appending other nodes' heartbeats until it hands over. 779391d counts from that node's own last heartbeat.
+The audit's limit is 3.5 s again, and a new fault always stalls the system leader.
+
+| Commit | Stalls, with the limit of 3.5 s | Late requests | |
+|---|---|---|---|
+| 057199e | 7 of the system leader | 92 of 17,160 | The last ended 5.6 s after the fault |
+| 057199e | 9 of other nodes | 0 | |
+| b851792 | 7 of the system leader | 1 of 17,174 | A strong scan ended 0.2 s late, while the machine's load average was 500. That epoch had ended 3.03 s after the fault |
+| b851792 | 8 of the system leader, 8 of random nodes | 0 | |
+
+**bbb8bc2 exempted a follower that has lost only its link to the leaseholder from the fault suite's check of local reads: accepted, but it was too wide.**
+P4 lets such a follower refuse, and the range still had to commit writes. But the exemption applied whoever held the lease, nothing required
+that the read succeed elsewhere, and a blocked link exempted every replica at both its ends. 8595366 corrects all three; see [fault tests](fault-tests.md).
