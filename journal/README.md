@@ -16,4 +16,4 @@ A *target* is a goal that the [benchmark profiles](../docs/bench.md#profiles) pr
 | Clients | [Protocol](client-protocol.md), [routing](client-routing.md), [security](security.md), [import and export](import-export.md), [console](console.md) |
 | Speed | [Baseline](baseline.md), [rooflines and totals](speed.md), [full scale](full-scale.md), [wake-ups](wake-ups.md), [untuned inputs](wide-inputs.md) |
 | Correctness | [Simulation](simulation.md), [fault tests](fault-tests.md), [history checker](checker.md), [independent check](independent-check.md) |
-| Tools | [Load generator](load-generator.md), [local cluster](local-cluster.md) |
+| Tools | [Load generator](load-generator.md), [local cluster](local-cluster.md), [deployment files](deployment.md) |
