@@ -76,7 +76,7 @@ func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
 		d.storePage(p.replaceEntries(index, index, info))
 		return Change{Current: info}, true
 	}
-	previous := p.decodeEntry(index)
+	previous := p.decodeEntryLike(index, info.Descriptor)
 	current := Combine(previous, info)
 	switch {
 	case previous.Descriptor.RangeID != rangeID || current == previous:

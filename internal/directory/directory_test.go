@@ -202,3 +202,32 @@ func BenchmarkFindKey(b *testing.B) {
 		d.FindKey(keys[rand.IntN(rangeCount)])
 	}
 }
+
+// BenchmarkMerge loads a directory in key order, as a snapshot does, and then gives every range a new lease.
+func BenchmarkMerge(b *testing.B) {
+	const rangeCount, nodeCount = 250_000, 450
+	ranges := make([]meta.RangeInfo, rangeCount)
+	for i := range ranges {
+		ranges[i] = newRange(meta.RangeID(i+1), 1, fmt.Sprintf("shipment/%010d", i), fmt.Sprintf("shipment/%010d", i+1), 1, 200, 400)
+	}
+	var d *Directory
+	b.Run("load", func(b *testing.B) {
+		for b.Loop() {
+			d = New()
+			for _, info := range ranges {
+				d.Merge(info)
+			}
+		}
+	})
+	b.Run("leases", func(b *testing.B) {
+		for b.Loop() {
+			for node := range nodeCount {
+				for i := node; i < rangeCount; i += nodeCount {
+					ranges[i].LeaseSequence++
+					d.Merge(ranges[i])
+				}
+				d.GetSnapshot()
+			}
+		}
+	})
+}

@@ -12,6 +12,9 @@ import (
 // maxPageBytes is the size of a page's descriptors above which it splits. A change of a descriptor copies that much.
 const maxPageBytes = 2 << 10
 
+// typicalDescriptorBytes is the size up to which an encoding stays on the stack.
+const typicalDescriptorBytes = 128
+
 // pageNumber identifies a page across its versions, from 1. Zero means none.
 type pageNumber uint32
 
@@ -51,6 +54,14 @@ func (p *page) decodeEntry(index int) meta.RangeInfo {
 	return meta.RangeInfo{Descriptor: descriptor, Leaseholder: p.slots[index].leaseholder, LeaseSequence: p.slots[index].leaseSequence}
 }
 
+// decodeEntryLike is decodeEntry, but returns likely itself if that is the entry's descriptor.
+func (p *page) decodeEntryLike(index int, likely *meta.Descriptor) meta.RangeInfo {
+	if !bytes.HasPrefix(p.descriptors[p.getOffset(index):], likely.AppendTo(make([]byte, 0, typicalDescriptorBytes))) {
+		return p.decodeEntry(index)
+	}
+	return meta.RangeInfo{Descriptor: likely, Leaseholder: p.slots[index].leaseholder, LeaseSequence: p.slots[index].leaseSequence}
+}
+
 // searchStart returns the index of the first entry that starts at or after key, and whether it starts at key.
 func (p *page) searchStart(key []byte) (index int, isExact bool) {
 	return sort.Find(len(p.slots), func(i int) int {
@@ -69,8 +80,13 @@ func (p page) replaceLease(index int, info meta.RangeInfo) *page {
 // replaceEntries returns a version in which info takes the place of the entries in [first, end).
 func (p page) replaceEntries(first, end int, info meta.RangeInfo) *page {
 	firstOffset, endOffset := p.getOffset(first), p.getOffset(end)
-	encoded := info.Descriptor.AppendTo(make([]byte, 0, 128))
+	encoded := info.Descriptor.AppendTo(make([]byte, 0, typicalDescriptorBytes))
 	added := slot{leaseSequence: info.LeaseSequence, leaseholder: info.Leaseholder, endOffset: firstOffset + uint32(len(encoded))}
+	if first == len(p.slots) {
+		// Earlier versions end before this entry, so it can use the spare capacity. A snapshot loads this way.
+		p.descriptors, p.slots = append(p.descriptors, encoded...), append(p.slots, added)
+		return &p
+	}
 	p.descriptors = slices.Concat(p.descriptors[:firstOffset], encoded, p.descriptors[endOffset:])
 	p.slots = slices.Concat(p.slots[:first], []slot{added}, p.slots[end:])
 	for i := first + 1; i < len(p.slots); i++ {
