@@ -40,6 +40,9 @@ func (c *acceptedConn) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
+// NetConn returns the wrapped connection, as tls.Conn does.
+func (c *acceptedConn) NetConn() net.Conn { return c.Conn }
+
 // dispatcher shares one port among gRPC, the data protocol and the peer protocol. It terminates TLS and
 // looks at the first bytes. As a net.Listener it yields only the gRPC connections.
 type dispatcher struct {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -15,6 +16,10 @@ const (
 	receiveWindowBytes = 1 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty ones are bounded too.
 	messageOverheadBytes = 128
+	// From minBatchedCount connections on, requests to the system group are read once per batchInterval.
+	// Most are heartbeats, which wait for the leader's next tick anyway.
+	minBatchedCount = 64
+	batchInterval   = 20 * time.Millisecond
 )
 
 // Receiver takes the messages of one channel.
@@ -55,7 +60,17 @@ func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channe
 	receiver := t.receivers[channel]
 	pendingMarker := make(chan struct{}, 1)
 	windowBytes := 0
+	var unbatched *socket
+	if channel == meta.ChannelSystemRequest {
+		unbatched = findSocket(conn)
+		t.systemRequesterCount.Add(1)
+		defer t.systemRequesterCount.Add(-1)
+	}
 	for {
+		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {
+			unbatched.moveToPoller(&t.poller)
+			unbatched = nil
+		}
 		payload, err := reader.readFrame()
 		if err != nil {
 			return err

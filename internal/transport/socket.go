@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -15,6 +16,8 @@ type socket struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer socketCall
+	// batched is nil until moveToPoller, and then takes the place of Conn.
+	batched atomic.Pointer[io.ReadCloser]
 }
 
 // socketCall is the state of the calls in one direction, so that a call allocates no closure.
@@ -67,6 +70,9 @@ func (c *socketCall) runLocked(name string, poll func(func(uintptr) bool) error,
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	if batched := s.batched.Load(); batched != nil {
+		return (*batched).Read(buffer)
+	}
 	s.reader.mutex.Lock()
 	defer s.reader.mutex.Unlock()
 	size, err := s.reader.runLocked("read", s.raw.Read, buffer, true)
@@ -92,6 +98,38 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	return s.writer.runLocked("write", s.raw.Write, data, false)
+}
+
+// moveToPoller is called between two reads. Afterwards the socket takes no writes and no deadlines.
+// If poller cannot take it, the socket stays as it is.
+func (s *socket) moveToPoller(poller *batchPoller) {
+	var batched io.ReadCloser
+	var err error
+	if s.raw.Control(func(descriptor uintptr) { batched, err = poller.addSocket(descriptor) }) != nil || err != nil {
+		return
+	}
+	s.batched.Store(&batched)
+	// Only closing its descriptor takes a connection out of Go's poller. If that fails, Close has come first.
+	if s.Conn.Close() != nil {
+		_ = batched.Close()
+	}
+}
+
+func (s *socket) Close() error {
+	err := s.Conn.Close()
+	if batched := s.batched.Load(); batched != nil {
+		return (*batched).Close()
+	}
+	return err
+}
+
+// findSocket returns the socket below conn and its wrappers, such as TLS, or nil.
+func findSocket(conn net.Conn) *socket {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return findSocket(wrapper.NetConn())
+	}
+	found, _ := conn.(*socket)
+	return found
 }
 
 // abortConnection closes the connection and discards the bytes that the kernel still holds.

@@ -45,6 +45,9 @@ type Transport struct {
 	delayQueues map[meta.Region]*delayQueue
 
 	failedDialCount atomic.Uint64
+	// systemRequesterCount is the number of accepted connections of meta.ChannelSystemRequest.
+	systemRequesterCount atomic.Int64
+	poller               batchPoller
 
 	mutex sync.RWMutex
 	peers map[meta.NodeID]*peer
