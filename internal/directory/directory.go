@@ -154,9 +154,22 @@ func (s Snapshot) FindKey(key []byte) (meta.RangeInfo, bool) {
 
 // VisitRanges calls visit, in key order and until it returns false, with each range that starts at or after start.
 func (s Snapshot) VisitRanges(start []byte, visit func(meta.RangeInfo) bool) {
+	s.visitEntries(start, func(p *page, index int) bool { return visit(p.decodeEntry(index)) })
+}
+
+// VisitEncodings is VisitRanges without decoding or allocating. An encoding is valid only during its visit.
+func (s Snapshot) VisitEncodings(start []byte, visit func(encoding []byte) bool) {
+	var encoding []byte
+	s.visitEntries(start, func(p *page, index int) bool {
+		encoding = p.appendEntry(encoding[:0], index)
+		return visit(encoding)
+	})
+}
+
+func (s Snapshot) visitEntries(start []byte, visit func(p *page, index int) bool) {
 	s.tree.AscendGreaterOrEqual(s.findPage(start), func(p *page) bool {
 		for index, _ := p.searchStart(start); index < len(p.slots); index++ {
-			if !visit(p.decodeEntry(index)) {
+			if !visit(p, index) {
 				return false
 			}
 		}

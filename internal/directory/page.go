@@ -54,6 +54,12 @@ func (p *page) decodeEntry(index int) meta.RangeInfo {
 	return meta.RangeInfo{Descriptor: descriptor, Leaseholder: p.slots[index].leaseholder, LeaseSequence: p.slots[index].leaseSequence}
 }
 
+// appendEntry appends the encoding of an entry as a meta.RangeInfo.
+func (p *page) appendEntry(buffer []byte, index int) []byte {
+	buffer = append(buffer, p.descriptors[p.getOffset(index):p.getOffset(index+1)]...)
+	return meta.AppendLeaseHint(buffer, p.slots[index].leaseholder, p.slots[index].leaseSequence)
+}
+
 // decodeEntryLike is decodeEntry, but returns likely itself if that is the entry's descriptor.
 func (p *page) decodeEntryLike(index int, likely *meta.Descriptor) meta.RangeInfo {
 	if !bytes.HasPrefix(p.descriptors[p.getOffset(index):], likely.AppendTo(make([]byte, 0, typicalDescriptorBytes))) {

@@ -13,13 +13,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/forward"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/system"
-	"github.com/tidemark-db/tidemark/internal/wire"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 const (
 	minJoinInterval = 50 * time.Millisecond
 	maxJoinInterval = time.Second
+	// maxHeldJoinDuration leaves most of callTimeout for the join itself.
+	maxHeldJoinDuration = 5 * time.Second
 	// waitingLogInterval is the period at which a node says why it has not joined.
 	waitingLogInterval = 30 * time.Second
 )
@@ -111,6 +112,7 @@ func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*t
 	if err != nil {
 		return nil, err
 	}
+	s.waitWhileInitializing(ctx)
 	clusterID, running := s.getState()
 	if running == nil {
 		s.mutex.Lock()
@@ -129,6 +131,21 @@ func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*t
 	}.RunOnLeader(ctx)
 }
 
+// waitWhileInitializing holds a call for a while if this node is creating the cluster. All other nodes ask it
+// then, and would repeat their calls, each on a new connection, just when it is busiest.
+func (s *Service) waitWhileInitializing(ctx context.Context) {
+	s.mutex.Lock()
+	isCoordinator := s.coordinatorAddress == s.config.Self.Address && time.Now().Before(s.reservedUntil)
+	s.mutex.Unlock()
+	if isCoordinator {
+		select {
+		case <-s.started:
+		case <-time.After(maxHeldJoinDuration):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // NewNotRunningError returns the answer to requests that arrive before the node has started.
 func (s *Service) NewNotRunningError() *meta.Error {
 	if s.config.ClusterID != "" {
@@ -143,11 +160,9 @@ func encodeJoinResponse(result system.JoinResult, err error) (*tidemarkv1.JoinRe
 	} else if err != nil {
 		return nil, err
 	}
-	response := &tidemarkv1.JoinResponse{ClusterId: result.ClusterID, NodeId: uint32(result.NodeID), View: result.View.Encode()}
-	for _, info := range result.Ranges {
-		response.Ranges = info.AppendTo(response.Ranges)
-	}
-	return response, nil
+	return &tidemarkv1.JoinResponse{
+		ClusterId: result.ClusterID, NodeId: uint32(result.NodeID), View: result.View.Encode(), Ranges: result.EncodedRanges,
+	}, nil
 }
 
 func decodeJoinResponse(response *tidemarkv1.JoinResponse) (system.JoinResult, error) {
@@ -155,13 +170,10 @@ func decodeJoinResponse(response *tidemarkv1.JoinResponse) (system.JoinResult, e
 		return system.JoinResult{}, system.ErrStaleDisk
 	}
 	view, err := system.DecodeView(response.GetView())
-	result := system.JoinResult{ClusterID: response.GetClusterId(), NodeID: meta.NodeID(response.GetNodeId()), View: view}
-	decoder := wire.NewDecoder(response.GetRanges())
-	for decoder.HasMore() {
-		result.Ranges = append(result.Ranges, meta.DecodeRangeInfo(decoder))
-	}
-	if err := errors.Join(err, decoder.Finish()); err != nil {
+	if err != nil {
 		return system.JoinResult{}, fmt.Errorf("decode the reply to Join: %w", err)
 	}
-	return result, nil
+	return system.JoinResult{
+		ClusterID: response.GetClusterId(), NodeID: meta.NodeID(response.GetNodeId()), View: view, EncodedRanges: response.GetRanges(),
+	}, nil
 }

@@ -46,6 +46,8 @@ type Service struct {
 	// initCommands and reserved are received by JoinCluster.
 	initCommands chan initCommand
 	reserved     chan struct{}
+	// started is closed by SetRunning.
+	started chan struct{}
 	// initMutex serializes calls of Init.
 	initMutex sync.Mutex
 
@@ -66,15 +68,17 @@ func NewService(config Config) *Service {
 		startTime:    time.Now(),
 		initCommands: make(chan initCommand),
 		reserved:     make(chan struct{}, 1),
+		started:      make(chan struct{}),
 		clusterID:    config.ClusterID,
 	}
 }
 
-// SetRunning lets the service admit other nodes.
+// SetRunning lets the service admit other nodes. It is called at most once.
 func (s *Service) SetRunning(running *RunningNode) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.running = running
+	close(s.started)
 }
 
 func (s *Service) getState() (clusterID string, running *RunningNode) {

@@ -150,9 +150,12 @@ type RangeInfo struct {
 
 // AppendTo appends the encoding of info to buffer.
 func (info RangeInfo) AppendTo(buffer []byte) []byte {
-	buffer = info.Descriptor.AppendTo(buffer)
-	buffer = wire.AppendInt(buffer, info.Leaseholder)
-	return wire.AppendInt(buffer, info.LeaseSequence)
+	return AppendLeaseHint(info.Descriptor.AppendTo(buffer), info.Leaseholder, info.LeaseSequence)
+}
+
+// AppendLeaseHint turns the encoding of a Descriptor at the end of buffer into that of a RangeInfo.
+func AppendLeaseHint(buffer []byte, leaseholder NodeID, sequence LeaseSequence) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, leaseholder), sequence)
 }
 
 // DecodeRangeInfo consumes a RangeInfo. The result does not alias the decoder's buffer.

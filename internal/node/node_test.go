@@ -45,7 +45,9 @@ func openSingleNode(t *testing.T, config Config) *singleNode {
 	testkit.RequireNoError(t, initLog.Close())
 	storage, err := pebbleengine.Open(pebbleengine.Config{FS: fs, Directory: "/engine", MemoryBytes: 32 << 20, Logger: logger})
 	testkit.RequireNoError(t, err)
-	testkit.RequireNoError(t, store.Bootstrap(storage, 1, joined.Ranges))
+	ranges, err := joined.DecodeRanges()
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, store.Bootstrap(storage, 1, ranges))
 
 	n := &singleNode{storeLoop: eventloop.New(source), systemLoop: eventloop.New(source)}
 	storeLog, systemLog := openLog("/store"), openLog("/system")

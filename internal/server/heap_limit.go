@@ -126,7 +126,7 @@ func measureNeededBytes() int64 {
 	// Stacks, the runtime's own structures and fragmentation count towards the limit too.
 	overheadBytes := readMetrics("/memory/classes/total:bytes",
 		"/memory/classes/heap/released:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	return liveBytes + overheadBytes + max(min(scannedBytes, liveBytes)/2, liveBytes/8, minGarbageBytes)
+	return liveBytes + overheadBytes + max(min(scannedBytes, liveBytes)*3/4, liveBytes/8, minGarbageBytes)
 }
 
 // readMetrics returns a metric of the runtime, less the others, all of one instant.

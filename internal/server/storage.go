@@ -73,12 +73,16 @@ func (p *process) createSystemGroup(request system.InitRequest) (system.JoinResu
 }
 
 func (p *process) createStorage(result system.JoinResult) error {
+	ranges, err := result.DecodeRanges()
+	if err != nil {
+		return fmt.Errorf("decode the initial ranges: %w", err)
+	}
 	// A failure of the engine is also the result of Bootstrap.
 	created, err := p.openStorage(func(error) {})
 	if err != nil {
 		return err
 	}
-	err = errors.Join(store.Bootstrap(created.engine, result.NodeID, result.Ranges), createSegment(created.storeLog), createSegment(created.systemLog))
+	err = errors.Join(store.Bootstrap(created.engine, result.NodeID, ranges), createSegment(created.storeLog), createSegment(created.systemLog))
 	return errors.Join(err, created.closeFiles())
 }
 

@@ -101,7 +101,10 @@ func (m *machine) joinCluster(request system.JoinRequest) {
 }
 
 func (m *machine) bootstrapDisk(result system.JoinResult) {
-	err := store.Bootstrap(m.disk.engine, result.NodeID, result.Ranges)
+	ranges, err := result.DecodeRanges()
+	if err == nil {
+		err = store.Bootstrap(m.disk.engine, result.NodeID, ranges)
+	}
 	oracle.Require(err == nil, "bootstrapping node %d: %v", result.NodeID, err)
 	m.disk.nodeID, m.disk.view = result.NodeID, result.View
 	m.simulation.machinesByNode[result.NodeID] = m

@@ -84,10 +84,10 @@ func measureFailover(b *testing.B, c *testCluster) {
 	c.requireContinuousLiveness(5*time.Second, former)
 }
 
-// BenchmarkListInitialRanges is the leader's work for one node that joins a new cluster.
-func BenchmarkListInitialRanges(b *testing.B) {
+// BenchmarkEncodeInitialRanges is the leader's work for one node that joins a new cluster.
+func BenchmarkEncodeInitialRanges(b *testing.B) {
 	initial := newTestCluster(b, 1, 450, 250_000, nil).nodes[0].getReplica().state.initialRanges
 	for nodeID := meta.NodeID(0); b.Loop(); nodeID++ {
-		initial.listForNode(1 + nodeID%450)
+		initial.encodeForNode(1 + nodeID%450)
 	}
 }

@@ -1,8 +1,8 @@
 package system
 
 import (
+	"bytes"
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -74,16 +74,18 @@ func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	requireEqual(t, "the node ID", first.NodeID, late.id)
 	requireEqual(t, "the cluster ID", first.ClusterID, "test")
-	requireEqual(t, "the initial range count", len(first.Ranges), 30)
+	ranges, err := first.DecodeRanges()
+	testkit.RequireNoError(t, err)
+	requireEqual(t, "the initial range count", len(ranges), 30)
 
 	// The answer is the same from another leader, and after one of the ranges has split.
-	left, _ := splitRange(first.Ranges[0], 1000)
+	left, _ := splitRange(ranges[0], 1000)
 	c.nodes[1].runOnStore(func(agent *Agent) { agent.PublishRange(left) })
 	c.runFor(time.Second)
 	c.getLeaderNode().killProcess()
 	second, err := c.callJoin(late.identity)
 	testkit.RequireNoError(t, err)
-	if second.NodeID != late.id || !reflect.DeepEqual(encodeRanges(second.Ranges), encodeRanges(first.Ranges)) {
+	if second.NodeID != late.id || !bytes.Equal(second.EncodedRanges, first.EncodedRanges) {
 		t.Fatalf("the repeated join returned node %d and other ranges", second.NodeID)
 	}
 
@@ -111,10 +113,6 @@ func TestGroupFinishesFormingAfterANodeIsRemovedBeforeItsFirstHeartbeat(t *testi
 	c.waitUntilHealthy()
 	requireEqual(t, "the initial range count after the removal", c.getState().initialRanges.countRanges(), 0)
 	requireEqual(t, "IsGroupForming", c.getLeaderNode().process.member.IsGroupForming(), false)
-}
-
-func encodeRanges(ranges []meta.RangeInfo) []byte {
-	return appendList(nil, ranges, meta.RangeInfo.AppendTo)
 }
 
 func TestFollowerNamesTheLeaderAndAnswersReads(t *testing.T) {

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -15,8 +17,11 @@ func appendList[T any](buffer []byte, items []T, appendItem func(T, []byte) []by
 }
 
 func decodeList[T any](decoder *wire.Decoder, decodeItem func(*wire.Decoder) T) []T {
-	var items []T
-	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+	// The bound keeps a corrupt count from allocating a multiple of the message's size.
+	const maxPreallocatedCount = 1 << 14
+	count := decoder.ReadCount()
+	items := slices.Grow([]T(nil), min(count, maxPreallocatedCount))
+	for ; count > 0 && decoder.Err() == nil; count-- {
 		items = append(items, decodeItem(decoder))
 	}
 	return items

@@ -13,6 +13,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+func listInitialRanges(tb testing.TB, s *state) []meta.RangeInfo {
+	tb.Helper()
+	ranges, err := (&JoinResult{EncodedRanges: s.initialRanges.encoded}).DecodeRanges()
+	testkit.RequireNoError(tb, err)
+	return ranges
+}
+
 func newFuzzState(t testing.TB) *state {
 	t.Helper()
 	initial, err := newInitialState(InitRequest{
@@ -67,7 +74,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, (*request).encodeRequest, decodeRequest,
 		&request{origin: 2, viewVersion: 3, isHeartbeat: true, heartbeat: fuzzHeartbeat,
 			hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, epochEnds: []epochEndRequest{{1, 2, true}}},
-		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{newFuzzState(f).initialRanges.listForNode(1), true}, lookups: []meta.RangeID{1}}})
+		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{listInitialRanges(f, newFuzzState(f)), true}, lookups: []meta.RangeID{1}}})
 }
 
 func FuzzDecodeReply(f *testing.F) {
@@ -75,7 +82,7 @@ func FuzzDecodeReply(f *testing.F) {
 	fuzzCodec(f, (*reply).encodeReply, decodeReply, &reply{
 		destination: 1, leader: 2, term: 3, view: s.getViewUpdate(1), outcome: outcomeStaleDisk, incarnation: 4,
 		record:  liveness.Record{Epoch: 5, IsLive: true, Expiration: 6, EndedExpiration: 7, Incarnation: 8, Counter: 9},
-		batchID: 10, firstRangeID: 11, entries: s.initialRanges.listForNode(1), orders: []meta.Order{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
+		batchID: 10, firstRangeID: 11, entries: listInitialRanges(f, s), orders: []meta.Order{{RangeID: 1, Replicas: []meta.NodeID{1, 2}, Leaseholder: 2}},
 	})
 }
 
@@ -91,7 +98,7 @@ func FuzzDecodeView(f *testing.F) {
 
 // FuzzApplyCommands checks that any commands that decode also apply, and leave a state that survives a snapshot.
 func FuzzApplyCommands(f *testing.F) {
-	left, right := splitRange(newFuzzState(f).initialRanges.listForNode(1)[0], 3)
+	left, right := splitRange(listInitialRanges(f, newFuzzState(f))[0], 3)
 	var entry []byte
 	for _, c := range []command{
 		fuzzHeartbeat, endEpochCommand{2, 1, 5}, markDeadCommand{2}, updateDirectoryCommand{[]meta.RangeInfo{left, right}, true},

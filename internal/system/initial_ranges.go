@@ -1,8 +1,10 @@
 package system
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // initialRanges lists the ranges with which the cluster began: index i has range i+1. They are kept encoded and indexed
@@ -27,18 +29,27 @@ func (r *initialRanges) addRange(info meta.RangeInfo) {
 
 func (r *initialRanges) countRanges() int { return len(r.endOffsets) }
 
-func (r *initialRanges) getEncoding(index int) []byte {
+func (r *initialRanges) getOffset(index int) int {
 	if index == 0 {
-		return r.encoded[:r.endOffsets[0]]
+		return 0
 	}
-	return r.encoded[r.endOffsets[index-1]:r.endOffsets[index]]
+	return r.endOffsets[index-1]
 }
 
-// listForNode costs O(the node's replicas).
-func (r *initialRanges) listForNode(nodeID meta.NodeID) []meta.RangeInfo {
-	var ranges []meta.RangeInfo
-	for _, index := range r.indexesByNode[nodeID] {
-		ranges = append(ranges, meta.DecodeRangeInfo(wire.NewDecoder(r.getEncoding(int(index)))))
+func (r *initialRanges) getEncoding(index int) []byte {
+	return r.encoded[r.getOffset(index):r.getOffset(index+1)]
+}
+
+// hasEncoding reports whether encoding is that of the initial range with the given ID.
+func (r *initialRanges) hasEncoding(rangeID meta.RangeID, encoding []byte) bool {
+	return rangeID-1 < meta.RangeID(r.countRanges()) && bytes.Equal(encoding, r.getEncoding(int(rangeID-1)))
+}
+
+// encodeForNode concatenates the ranges that have a replica on the node, in O(their number).
+func (r *initialRanges) encodeForNode(nodeID meta.NodeID) []byte {
+	encodings := make([][]byte, len(r.indexesByNode[nodeID]))
+	for i, index := range r.indexesByNode[nodeID] {
+		encodings[i] = r.getEncoding(int(index))
 	}
-	return ranges
+	return slices.Concat(encodings...)
 }

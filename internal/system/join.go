@@ -29,8 +29,18 @@ type JoinResult struct {
 	ClusterID string
 	NodeID    meta.NodeID
 	View      *View
-	// Ranges holds the node's initial ranges. It is empty unless the node was part of the InitRequest.
-	Ranges []meta.RangeInfo
+	// EncodedRanges holds the node's initial ranges. It is empty unless the node was part of the InitRequest.
+	EncodedRanges []byte
+}
+
+// DecodeRanges returns the node's initial ranges.
+func (r *JoinResult) DecodeRanges() ([]meta.RangeInfo, error) {
+	var ranges []meta.RangeInfo
+	decoder := wire.NewDecoder(r.EncodedRanges)
+	for decoder.HasMore() {
+		ranges = append(ranges, meta.DecodeRangeInfo(decoder))
+	}
+	return ranges, decoder.Finish()
 }
 
 // InitRequest describes a new cluster.
@@ -66,10 +76,10 @@ func Initialize(log Log, request InitRequest, done func(JoinResult, error)) {
 	}
 	log.Append(encodeRaftRecord(snapshotInstall, raftpb.HardState{Term: s.appliedTerm, Commit: s.appliedIndex}, nil))
 	result := JoinResult{
-		ClusterID: s.clusterID,
-		NodeID:    request.FirstMember,
-		View:      s.getView(),
-		Ranges:    s.initialRanges.listForNode(request.FirstMember),
+		ClusterID:     s.clusterID,
+		NodeID:        request.FirstMember,
+		View:          s.getView(),
+		EncodedRanges: s.initialRanges.encodeForNode(request.FirstMember),
 	}
 	log.Sync(func(_ meta.DiskCounter, err error) { done(result, err) })
 }
@@ -117,12 +127,8 @@ func (m *Member) Join(request JoinRequest, done func(JoinResult, error)) {
 			done(JoinResult{}, err)
 			return
 		}
-		result := JoinResult{ClusterID: s.clusterID, NodeID: s.findStore(request.StoreID).id, View: s.getView()}
-		initial := s.initialRanges
-		m.Executor.Go(func() {
-			result.Ranges = initial.listForNode(result.NodeID)
-			done(result, nil)
-		})
+		nodeID := s.findStore(request.StoreID).id
+		done(JoinResult{ClusterID: s.clusterID, NodeID: nodeID, View: s.getView(), EncodedRanges: s.initialRanges.encodeForNode(nodeID)}, nil)
 	})
 }
 

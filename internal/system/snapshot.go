@@ -3,6 +3,7 @@ package system
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/directory"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -21,7 +22,8 @@ type snapshotEncoder struct {
 
 	nextInitialIndex int
 	nextStart        []byte
-	scratch          []byte
+	// entries is reused for the directory entries of each chunk.
+	entries []byte
 }
 
 func newSnapshotEncoder(s *state) *snapshotEncoder {
@@ -36,45 +38,36 @@ func newSnapshotEncoder(s *state) *snapshotEncoder {
 // encodeChunk returns the next chunk, which exceeds chunkBytes by at most the core or one range.
 func (e *snapshotEncoder) encodeChunk(chunkBytes int) (chunk []byte, isLast bool) {
 	remainingBytes := max(1, chunkBytes-len(e.core))
-	chunk, e.core = e.core, nil
-
-	var initial [][]byte
+	firstInitialIndex := e.nextInitialIndex
 	for ; remainingBytes > 0 && e.nextInitialIndex < e.initialRanges.countRanges(); e.nextInitialIndex++ {
-		encoding := e.initialRanges.getEncoding(e.nextInitialIndex)
-		initial, remainingBytes = append(initial, encoding), remainingBytes-len(encoding)
+		remainingBytes -= len(e.initialRanges.getEncoding(e.nextInitialIndex))
 	}
-	chunk = appendList(chunk, initial, func(encoding, buffer []byte) []byte { return append(buffer, encoding...) })
+	initial := e.initialRanges.encoded[e.initialRanges.getOffset(firstInitialIndex):e.initialRanges.getOffset(e.nextInitialIndex)]
 
-	var entries []meta.RangeInfo
-	isLast = e.nextInitialIndex == e.initialRanges.countRanges()
-	e.directory.VisitRanges(e.nextStart, func(info meta.RangeInfo) bool {
-		if remainingBytes <= 0 {
-			e.nextStart, isLast = info.Descriptor.Span.Start, false
+	entryCount := 0
+	e.entries, isLast = e.entries[:0], e.nextInitialIndex == e.initialRanges.countRanges()
+	e.directory.VisitEncodings(e.nextStart, func(encoding []byte) bool {
+		rangeID, start := meta.PeekDescriptor(encoding)
+		switch {
+		case remainingBytes <= 0:
+			e.nextStart, isLast = bytes.Clone(start), false
 			return false
-		}
-		if e.isInitial(info) {
+		case e.initialRanges.hasEncoding(rangeID, encoding): // The decoder takes the entry from there.
 			remainingBytes -= skippedRangeCostBytes
-		} else {
-			remainingBytes -= estimateRangeBytes(info)
-			entries = append(entries, info)
+		default:
+			remainingBytes -= len(encoding)
+			e.entries, entryCount = append(e.entries, encoding...), entryCount+1
 		}
 		return true
 	})
-	return wire.AppendBool(appendList(chunk, entries, meta.RangeInfo.AppendTo), isLast), isLast
+	chunk = slices.Concat(e.core, wire.AppendInt(nil, e.nextInitialIndex-firstInitialIndex), initial,
+		wire.AppendInt(nil, entryCount), e.entries, wire.AppendBool(nil, isLast))
+	e.core = nil
+	return chunk, isLast
 }
 
 // skippedRangeCostBytes bounds the entries that one chunk visits without encoding them.
-const skippedRangeCostBytes = 16
-
-// isInitial reports whether the decoder gets this directory entry from the initial ranges.
-func (e *snapshotEncoder) isInitial(info meta.RangeInfo) bool {
-	index := uint64(info.Descriptor.RangeID) - 1
-	if index >= uint64(e.initialRanges.countRanges()) {
-		return false
-	}
-	e.scratch = info.AppendTo(e.scratch[:0])
-	return bytes.Equal(e.scratch, e.initialRanges.getEncoding(int(index)))
-}
+const skippedRangeCostBytes = 8
 
 // snapshotDecoder builds a state from chunks. Its zero value expects the first chunk.
 type snapshotDecoder struct {
@@ -99,8 +92,9 @@ func (d *snapshotDecoder) decodeChunk(chunk []byte) error {
 	}
 	for _, info := range initial {
 		d.state.initialRanges.addRange(info)
+		d.state.mergeRange(info)
 	}
-	for _, info := range append(initial, entries...) {
+	for _, info := range entries {
 		d.state.mergeRange(info)
 	}
 	d.chunkCount++

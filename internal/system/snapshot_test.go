@@ -26,7 +26,7 @@ func (n *testNode) listRecords() (records [][]byte) {
 func (n *testNode) encodeDirectory() []byte {
 	snapshot, _ := n.process.member.GetDirectory()
 	ranges, _ := snapshot.ListPage(nil, snapshot.CountRanges())
-	return encodeRanges(ranges)
+	return appendList(nil, ranges, meta.RangeInfo.AppendTo)
 }
 
 func TestLogStaysBounded(t *testing.T) {

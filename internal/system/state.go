@@ -134,6 +134,8 @@ func (s *state) getViewUpdate(baseVersion ViewVersion) viewUpdate {
 		return viewUpdate{historyHold: hlc.MaxTimestamp}
 	}
 	update := viewUpdate{baseVersion: baseVersion, version: s.viewVersion, historyHold: s.getHistoryHold()}
+	// Each version changes at most one record.
+	update.nodes = make([]meta.NodeRecord, 0, min(s.viewVersion-baseVersion, ViewVersion(len(s.nodes))))
 	for _, node := range s.nodes {
 		if node.version > baseVersion {
 			update.nodes = append(update.nodes, node.getRecord())

@@ -10,6 +10,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+const typicalRecordBytes = 64
+
 // ViewVersion increases with every change of a node record or of the lowest history hold.
 type ViewVersion uint64
 
@@ -109,7 +111,7 @@ func (u viewUpdate) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, u.version)
 	// The complement encodes the usual value, hlc.MaxTimestamp, in one byte.
 	buffer = wire.AppendInt(buffer, hlc.MaxTimestamp-u.historyHold)
-	return appendList(buffer, u.nodes, appendNodeRecord)
+	return appendList(slices.Grow(buffer, typicalRecordBytes*len(u.nodes)), u.nodes, appendNodeRecord)
 }
 
 func decodeViewUpdate(decoder *wire.Decoder) viewUpdate {
