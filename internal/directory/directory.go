@@ -5,7 +5,7 @@
 // key as well as by its ID, and entries are never deleted. While only one half of a split has
 // arrived, entries overlap (right half first) or leave a gap (left half first).
 //
-// Entries are kept encoded, in pages, so a range costs about its encoding and the collector has little to scan.
+// Entries are kept encoded, in pages, so a range costs less than its encoding and the collector has little to scan.
 // Every query decodes a descriptor of its own.
 package directory
 
@@ -76,7 +76,7 @@ func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
 		d.storePage(p.replaceEntries(index, index, info))
 		return Change{Current: info}, true
 	}
-	previous := p.decodeEntryLike(index, info.Descriptor)
+	previous := p.decodeEntry(index, info.Descriptor)
 	current := Combine(previous, info)
 	switch {
 	case previous.Descriptor.RangeID != rangeID || current == previous:
@@ -99,8 +99,8 @@ func (d *Directory) storePage(p *page) {
 	d.pages = append(d.pages, nil)
 	left, right := p.splitAt(len(p.slots)/2, pageNumber(len(d.pages)))
 	for index := range right.slots {
-		rangeID, _ := right.peekEntry(index)
-		d.pageNumbers.SetValue(rangeID, right.number)
+		parts, _ := right.parseEntry(index)
+		d.pageNumbers.SetValue(parts.RangeID, right.number)
 	}
 	d.storePage(left)
 	d.storePage(right)
@@ -113,8 +113,8 @@ func (d *Directory) FindID(rangeID meta.RangeID) (meta.RangeInfo, bool) {
 		return meta.RangeInfo{}, false
 	}
 	for p, index := d.pages[number-1], 0; ; index++ {
-		if entryID, _ := p.peekEntry(index); entryID == rangeID {
-			return p.decodeEntry(index), true
+		if parts, _ := p.parseEntry(index); parts.RangeID == rangeID {
+			return p.decodeEntry(index, nil), true
 		}
 	}
 }
@@ -148,20 +148,20 @@ func (s Snapshot) FindKey(key []byte) (meta.RangeInfo, bool) {
 	if index < 0 {
 		return meta.RangeInfo{}, false
 	}
-	found := p.decodeEntry(index)
+	found := p.decodeEntry(index, nil)
 	return found, found.Descriptor.Span.EndsAfter(key)
 }
 
 // VisitRanges calls visit, in key order and until it returns false, with each range that starts at or after start.
 func (s Snapshot) VisitRanges(start []byte, visit func(meta.RangeInfo) bool) {
-	s.visitEntries(start, func(p *page, index int) bool { return visit(p.decodeEntry(index)) })
+	s.visitEntries(start, func(p *page, index int) bool { return visit(p.decodeEntry(index, nil)) })
 }
 
 // VisitEncodings is VisitRanges without decoding or allocating. An encoding is valid only during its visit.
 func (s Snapshot) VisitEncodings(start []byte, visit func(encoding []byte) bool) {
 	var encoding []byte
 	s.visitEntries(start, func(p *page, index int) bool {
-		encoding = p.appendEntry(encoding[:0], index)
+		encoding = meta.AppendLeaseHint(p.appendDescriptor(encoding[:0], index), p.slots[index].leaseholder, p.slots[index].leaseSequence)
 		return visit(encoding)
 	})
 }

@@ -173,8 +173,8 @@ func TestEntriesLargerThanAPage(t *testing.T) {
 	}
 }
 
-func TestRangeTakesLittleMoreThanItsEncoding(t *testing.T) {
-	const rangeCount, maxBytesPerRange = 50_000, 110
+func TestMemoryPerRange(t *testing.T) {
+	const rangeCount, maxBytesPerRange = 50_000, 65
 	measureHeapBytes := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()

@@ -9,11 +9,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// maxPageBytes is the size of a page's descriptors above which it splits. A change of a descriptor copies that much.
-const maxPageBytes = 2 << 10
-
-// typicalDescriptorBytes is the size up to which an encoding stays on the stack.
-const typicalDescriptorBytes = 128
+const (
+	// maxPageBytes is the size of a page's descriptors above which it splits. A change of a descriptor copies that much.
+	maxPageBytes = 1 << 10
+	// typicalEncodingBytes is the size up to which an encoding stays on the stack.
+	typicalEncodingBytes = 192
+)
 
 // pageNumber identifies a page across its versions, from 1. Zero means none.
 type pageNumber uint32
@@ -24,7 +25,8 @@ type page struct {
 	number pageNumber
 	// lowerBound is empty in the first page, and the start key of the first entry in all others.
 	lowerBound []byte
-	// descriptors is a concatenation of encodings, one for each element of slots.
+	// descriptors has, for each element of slots, the length of the prefix that its two keys share
+	// with lowerBound, and the descriptor's encoding without that prefix.
 	descriptors []byte
 	slots       []slot
 }
@@ -33,7 +35,7 @@ type page struct {
 type slot struct {
 	leaseSequence meta.LeaseSequence
 	leaseholder   meta.NodeID
-	// endOffset is where the entry's descriptor ends in page.descriptors.
+	// endOffset is where the entry ends in page.descriptors.
 	endOffset uint32
 }
 
@@ -44,35 +46,49 @@ func (p *page) getOffset(index int) uint32 {
 	return p.slots[index-1].endOffset
 }
 
-// peekEntry returns an entry's identity without allocating. start aliases the page.
-func (p *page) peekEntry(index int) (rangeID meta.RangeID, start []byte) {
-	return meta.PeekDescriptor(p.descriptors[p.getOffset(index):])
+// parseEntry returns an entry's descriptor with the suffixes of its keys, and their prefix. Both alias the page.
+func (p *page) parseEntry(index int) (parts meta.DescriptorParts, prefix []byte) {
+	decoder := wire.NewDecoder(p.descriptors[p.getOffset(index):p.getOffset(index+1)])
+	prefix = p.lowerBound[:wire.ReadInt[int](decoder)]
+	return meta.SplitDescriptor(decoder.ReadRest()), prefix
 }
 
-func (p *page) decodeEntry(index int) meta.RangeInfo {
-	descriptor := meta.DecodeDescriptor(wire.NewDecoder(p.descriptors[p.getOffset(index):]))
-	return meta.RangeInfo{Descriptor: descriptor, Leaseholder: p.slots[index].leaseholder, LeaseSequence: p.slots[index].leaseSequence}
+// appendDescriptor appends the encoding of an entry's descriptor.
+func (p *page) appendDescriptor(buffer []byte, index int) []byte {
+	parts, prefix := p.parseEntry(index)
+	return parts.AppendWithPrefix(buffer, prefix)
 }
 
-// appendEntry appends the encoding of an entry as a meta.RangeInfo.
-func (p *page) appendEntry(buffer []byte, index int) []byte {
-	buffer = append(buffer, p.descriptors[p.getOffset(index):p.getOffset(index+1)]...)
-	return meta.AppendLeaseHint(buffer, p.slots[index].leaseholder, p.slots[index].leaseSequence)
-}
-
-// decodeEntryLike is decodeEntry, but returns likely itself if that is the entry's descriptor.
-func (p *page) decodeEntryLike(index int, likely *meta.Descriptor) meta.RangeInfo {
-	if !bytes.HasPrefix(p.descriptors[p.getOffset(index):], likely.AppendTo(make([]byte, 0, typicalDescriptorBytes))) {
-		return p.decodeEntry(index)
+// compressDescriptor appends the encoding of a descriptor in the form of descriptors.
+func (p *page) compressDescriptor(buffer, encoding []byte) []byte {
+	parts, prefixLength := meta.SplitDescriptor(encoding), 0
+	for limit := min(len(p.lowerBound), len(parts.Start), len(parts.End)); prefixLength < limit; prefixLength++ {
+		if shared := p.lowerBound[prefixLength]; parts.Start[prefixLength] != shared || parts.End[prefixLength] != shared {
+			break
+		}
 	}
-	return meta.RangeInfo{Descriptor: likely, Leaseholder: p.slots[index].leaseholder, LeaseSequence: p.slots[index].leaseSequence}
+	parts.Start, parts.End = parts.Start[prefixLength:], parts.End[prefixLength:]
+	return parts.AppendWithPrefix(wire.AppendInt(buffer, prefixLength), nil)
+}
+
+// decodeEntry returns an entry. Its descriptor is likely, which may be nil, if that is equal.
+func (p *page) decodeEntry(index int, likely *meta.Descriptor) meta.RangeInfo {
+	info := meta.RangeInfo{Descriptor: likely, Leaseholder: p.slots[index].leaseholder, LeaseSequence: p.slots[index].leaseSequence}
+	encoding := p.appendDescriptor(make([]byte, 0, typicalEncodingBytes), index)
+	if likely == nil || !bytes.Equal(encoding, likely.AppendTo(make([]byte, 0, typicalEncodingBytes))) {
+		info.Descriptor = meta.DecodeDescriptor(wire.NewDecoder(encoding))
+	}
+	return info
 }
 
 // searchStart returns the index of the first entry that starts at or after key, and whether it starts at key.
 func (p *page) searchStart(key []byte) (index int, isExact bool) {
 	return sort.Find(len(p.slots), func(i int) int {
-		_, start := p.peekEntry(i)
-		return bytes.Compare(key, start)
+		parts, prefix := p.parseEntry(i)
+		if suffix, hasPrefix := bytes.CutPrefix(key, prefix); hasPrefix {
+			return bytes.Compare(suffix, parts.Start)
+		}
+		return bytes.Compare(key, prefix)
 	})
 }
 
@@ -83,10 +99,10 @@ func (p page) replaceLease(index int, info meta.RangeInfo) *page {
 	return &p
 }
 
-// replaceEntries returns a version in which info takes the place of the entries in [first, end).
+// replaceEntries returns a version in which info replaces the entries in [first, end).
 func (p page) replaceEntries(first, end int, info meta.RangeInfo) *page {
 	firstOffset, endOffset := p.getOffset(first), p.getOffset(end)
-	encoded := info.Descriptor.AppendTo(make([]byte, 0, typicalDescriptorBytes))
+	encoded := p.compressDescriptor(make([]byte, 0, typicalEncodingBytes), info.Descriptor.AppendTo(make([]byte, 0, typicalEncodingBytes)))
 	added := slot{leaseSequence: info.LeaseSequence, leaseholder: info.Leaseholder, endOffset: firstOffset + uint32(len(encoded))}
 	if first == len(p.slots) {
 		// Earlier versions end before this entry, so it can use the spare capacity. A snapshot loads this way.
@@ -105,12 +121,14 @@ func (p *page) needsSplit() bool { return len(p.descriptors) > maxPageBytes && l
 
 // splitAt returns a version with the entries below index, and a new page with the others.
 func (p *page) splitAt(index int, rightNumber pageNumber) (left, right *page) {
-	offset := p.getOffset(index)
-	_, start := p.peekEntry(index)
-	left = &page{p.number, p.lowerBound, bytes.Clone(p.descriptors[:offset]), slices.Clone(p.slots[:index])}
-	right = &page{rightNumber, bytes.Clone(start), bytes.Clone(p.descriptors[offset:]), slices.Clone(p.slots[index:])}
+	left = &page{p.number, p.lowerBound, bytes.Clone(p.descriptors[:p.getOffset(index)]), slices.Clone(p.slots[:index])}
+	first, prefix := p.parseEntry(index)
+	right = &page{number: rightNumber, lowerBound: slices.Concat(prefix, first.Start), slots: slices.Clone(p.slots[index:])}
+	descriptors := make([]byte, 0, maxPageBytes)
 	for i := range right.slots {
-		right.slots[i].endOffset -= offset
+		descriptors = right.compressDescriptor(descriptors, p.appendDescriptor(make([]byte, 0, typicalEncodingBytes), index+i))
+		right.slots[i].endOffset = uint32(len(descriptors))
 	}
+	right.descriptors = bytes.Clone(descriptors)
 	return left, right
 }

@@ -133,11 +133,29 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 	return d
 }
 
-// PeekDescriptor returns the range ID and the start key of the descriptor with which encoded begins. start aliases encoded.
-func PeekDescriptor(encoded []byte) (rangeID RangeID, start []byte) {
-	decoder := wire.NewDecoder(encoded)
-	rangeID, _ = wire.ReadInt[RangeID](decoder), wire.ReadInt[Generation](decoder)
-	return rangeID, decoder.ReadBytes()
+// DescriptorParts is the encoding of a descriptor, cut around its keys.
+type DescriptorParts struct {
+	RangeID RangeID
+	Span
+	head, tail []byte
+}
+
+// SplitDescriptor cuts a valid encoding without decoding or allocating. The result aliases it.
+func SplitDescriptor(encoding []byte) (parts DescriptorParts) {
+	decoder := wire.NewDecoder(encoding)
+	parts.RangeID, _ = wire.ReadInt[RangeID](decoder), wire.ReadInt[Generation](decoder)
+	parts.head = encoding[:len(encoding)-decoder.GetRemainingSize()]
+	parts.Start, parts.End, parts.tail = decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadRest()
+	return parts
+}
+
+// AppendWithPrefix is the inverse of SplitDescriptor, and puts prefix before both keys.
+func (p *DescriptorParts) AppendWithPrefix(buffer, prefix []byte) []byte {
+	buffer = append(buffer, p.head...)
+	for _, suffix := range [][]byte{p.Start, p.End} {
+		buffer = append(append(wire.AppendInt(buffer, len(prefix)+len(suffix)), prefix...), suffix...)
+	}
+	return append(buffer, p.tail...)
 }
 
 // RangeInfo is a descriptor with a hint of its leaseholder. Of two values for one range, the higher

@@ -47,12 +47,12 @@ func (e *snapshotEncoder) encodeChunk(chunkBytes int) (chunk []byte, isLast bool
 	entryCount := 0
 	e.entries, isLast = e.entries[:0], e.nextInitialIndex == e.initialRanges.countRanges()
 	e.directory.VisitEncodings(e.nextStart, func(encoding []byte) bool {
-		rangeID, start := meta.PeekDescriptor(encoding)
+		parts := meta.SplitDescriptor(encoding)
 		switch {
 		case remainingBytes <= 0:
-			e.nextStart, isLast = bytes.Clone(start), false
+			e.nextStart, isLast = bytes.Clone(parts.Start), false
 			return false
-		case e.initialRanges.hasEncoding(rangeID, encoding): // The decoder takes the entry from there.
+		case e.initialRanges.hasEncoding(parts.RangeID, encoding): // The decoder takes the entry from there.
 			remainingBytes -= skippedRangeCostBytes
 		default:
 			remainingBytes -= len(encoding)

@@ -34,7 +34,7 @@ func TestManySystemRequestersAreReadInBatches(t *testing.T) {
 		sendRequest(sender, []byte("second"))
 	}
 	leader.waitForBatchedCount(t, minBatchedCount)
-	for _, size := range []int{0, readBufferBytes - frameHeaderBytes, 1 << 20, 1} {
+	for _, size := range []int{0, heartbeatBufferBytes - frameHeaderBytes, 1 << 20, 1} {
 		sendRequest(senders[0], bytes.Repeat([]byte{byte(size)}, size))
 	}
 	senders[1].stopTransport()

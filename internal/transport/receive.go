@@ -12,6 +12,8 @@ import (
 const (
 	// readBufferBytes holds a typical batch. A larger payload is read directly into its own buffer.
 	readBufferBytes = 8 << 10
+	// heartbeatBufferBytes replaces it for the connections that the system group has from every node.
+	heartbeatBufferBytes = 512
 	// receiveWindowBytes is half of what one connection can have waiting in an event loop.
 	receiveWindowBytes = 1 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty ones are bounded too.
@@ -56,16 +58,17 @@ func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 // receiveFrames stops reading while the channel's event loop is behind, and TCP then holds back the sender.
 // It posts a marker after each window of messages, and first waits for the previous marker to run.
 func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channel) error {
-	reader := frameReader{reader: bufio.NewReaderSize(conn, readBufferBytes), limitBytes: maxPayloadBytes}
 	receiver := t.receivers[channel]
 	pendingMarker := make(chan struct{}, 1)
 	windowBytes := 0
 	var unbatched *socket
+	bufferBytes := readBufferBytes
 	if channel == meta.ChannelSystemRequest {
-		unbatched = findSocket(conn)
+		unbatched, bufferBytes = findSocket(conn), heartbeatBufferBytes
 		t.systemRequesterCount.Add(1)
 		defer t.systemRequesterCount.Add(-1)
 	}
+	reader := frameReader{reader: bufio.NewReaderSize(conn, bufferBytes), limitBytes: maxPayloadBytes}
 	for {
 		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {
 			unbatched.moveToPoller(&t.poller)
