@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
@@ -63,15 +64,29 @@ func (s *keySet) scatterRanks() {
 	}
 }
 
-// getKey maps the ranks [0, keyCount) one-to-one to the members. shift rotates that mapping.
-func (s *keySet) getKey(rank int, shift uint64) sample.KeyIndex {
-	number := uint32((uint64(rank)*s.stride + shift) % uint64(s.keyCount))
-	// With intervals of about equal size, interpolation takes one cache miss where a binary search takes several.
-	index := int(uint64(number) * uint64(len(s.intervals)) / uint64(s.keyCount))
-	if index -= s.intervals[index].compareToNumber(number); s.intervals[index].compareToNumber(number) != 0 {
-		index, _ = slices.BinarySearchFunc(s.intervals, number, keyInterval.compareToNumber)
+// keyPosition is a member of a keySet whose key has not been looked up yet.
+type keyPosition struct {
+	set    *keySet
+	number uint32
+	// estimatedIndex is the index of the member's interval if all intervals have the same size.
+	estimatedIndex uint32
+}
+
+// locateRank maps the ranks [0, keyCount) one-to-one to the members. shift rotates that mapping.
+// It prefetches what getKey reads, so a caller with many ranks locates them all first.
+func (s *keySet) locateRank(rank int, shift uint64) keyPosition {
+	number := (uint64(rank)*s.stride + shift) % uint64(s.keyCount)
+	index := number * uint64(len(s.intervals)) / uint64(s.keyCount)
+	prefetch.LoadObject(&s.intervals[index])
+	return keyPosition{s, uint32(number), uint32(index)}
+}
+
+func (p keyPosition) getKey() sample.KeyIndex {
+	intervals, index := p.set.intervals, int(p.estimatedIndex)
+	if index -= intervals[index].compareToNumber(p.number); intervals[index].compareToNumber(p.number) != 0 {
+		index, _ = slices.BinarySearchFunc(intervals, p.number, keyInterval.compareToNumber)
 	}
-	return s.intervals[index].firstKey + sample.KeyIndex(number-s.intervals[index].firstNumber)
+	return intervals[index].firstKey + sample.KeyIndex(p.number-intervals[index].firstNumber)
 }
 
 // findInterval returns the last index whose element is at most value. starts ascends from zero.

@@ -131,6 +131,11 @@ func (s *keySampler) drawKeys(buffer []sample.KeyIndex, random *rand.Rand, elaps
 
 // drawKey returns the first of runLength consecutive keys.
 func (s *keySampler) drawKey(random *rand.Rand, elapsed time.Duration, runLength int) (key sample.KeyIndex, isIdle bool) {
+	position, isIdle := s.drawPosition(random, elapsed, runLength)
+	return position.getKey(), isIdle
+}
+
+func (s *keySampler) drawPosition(random *rand.Rand, elapsed time.Duration, runLength int) (position keyPosition, isIdle bool) {
 	popularity := &s.spec.Popularity
 	var rank int
 	switch popularity.Distribution {
@@ -151,7 +156,7 @@ func (s *keySampler) drawKey(random *rand.Rand, elapsed time.Duration, runLength
 	if rank >= set.keyCount {
 		rank, set = rank-set.keyCount, s.sets[1]
 	}
-	return set.getKey(rank, shift), set == s.space.idle
+	return set.locateRank(rank, shift), set == s.space.idle
 }
 
 // operationMix is a weighted choice among the components of the read mix or the write mix.

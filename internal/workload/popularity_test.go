@@ -43,12 +43,12 @@ func TestRanksCoverEveryKeyOnceAndSpreadTheHottest(t *testing.T) {
 	keys := map[sample.KeyIndex]bool{}
 	for _, set := range []*keySet{space.written, space.idle} {
 		for rank := range set.keyCount {
-			keys[set.getKey(rank, 12345)] = true
+			keys[set.locateRank(rank, 12345).getKey()] = true
 		}
 	}
 	hotRanges := map[int]bool{}
 	for rank := range 30 {
-		hotRanges[findInterval(space.rangeStarts, space.written.getKey(rank, 0))] = true
+		hotRanges[findInterval(space.rangeStarts, space.written.locateRank(rank, 0).getKey())] = true
 	}
 	if len(keys) != 100_003 || keys[100_003] || len(space.written.intervals) != 100 || len(hotRanges) != 30 {
 		t.Errorf("%d keys, %d written ranges, and the 30 hottest keys in %d ranges; expected 100003, 100 and 30",

@@ -21,9 +21,10 @@ type readBatch struct {
 	lane      *lane
 	component int
 	bound     hlc.Timestamp
-	// keys[i] is the key of reads[i].
-	keys  []sample.KeyIndex
-	reads []readDraw
+	// positions[i] and keys[i] belong to reads[i]. sendBatches fills keys.
+	positions []keyPosition
+	keys      []sample.KeyIndex
+	reads     []readDraw
 	// done is finishGet, bound once so that a batch allocates nothing.
 	done            func(int, client.GetResult, error)
 	unfinishedCount atomic.Int32
@@ -31,18 +32,18 @@ type readBatch struct {
 
 var readBatchPool sync.Pool
 
-func (l *lane) addToBatch(component int, key sample.KeyIndex, draw readDraw) {
+func (l *lane) addToBatch(component int, position keyPosition, draw readDraw) {
 	batch := l.batches[component]
 	if batch == nil {
 		if batch, _ = readBatchPool.Get().(*readBatch); batch == nil {
 			batch = &readBatch{}
 			batch.done = batch.finishGet
 		}
-		batch.lane, batch.component, batch.keys, batch.reads = l, component, batch.keys[:0], batch.reads[:0]
+		batch.lane, batch.component, batch.positions, batch.keys, batch.reads = l, component, batch.positions[:0], batch.keys[:0], batch.reads[:0]
 		l.batches[component] = batch
 	}
-	batch.keys, batch.reads = append(batch.keys, key), append(batch.reads, draw)
-	if len(batch.keys) == maxTurnRequestCount {
+	batch.positions, batch.reads = append(batch.positions, position), append(batch.reads, draw)
+	if len(batch.reads) == maxTurnRequestCount {
 		l.sendBatches()
 	}
 }
@@ -54,6 +55,10 @@ func (l *lane) sendBatches() {
 			continue
 		}
 		l.batches[component] = nil
+		for _, position := range batch.positions {
+			batch.keys = append(batch.keys, position.getKey())
+		}
+		l.drawAbsentKeys(&l.run.spec.Reads[component], batch.keys)
 		request := l.buildReadRequest(component, batch.keys)
 		batch.bound = request.Bound
 		batch.unfinishedCount.Store(int32(len(batch.keys)))

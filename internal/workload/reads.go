@@ -38,20 +38,30 @@ func (l *lane) startRead(times requestTimes) {
 	component := l.run.readMix.drawComponent(l.random)
 	spec := &l.run.spec.Reads[component]
 	draw := readDraw{times: times, isSampled: l.random.Float64() < l.getSampleFraction(times.invoked)}
-	l.keys, draw.isIdle = l.run.readMix.samplers[component].drawKeys(l.keys, l.random, times.scheduled)
+	sampler := l.run.readMix.samplers[component]
+	if l.batches != nil && spec.isPointRead() {
+		var position keyPosition
+		position, draw.isIdle = sampler.drawPosition(l.random, times.scheduled, 1)
+		l.addToBatch(component, position, draw)
+		return
+	}
+	l.keys, draw.isIdle = sampler.drawKeys(l.keys, l.random, times.scheduled)
+	l.drawAbsentKeys(spec, l.keys)
+	request := l.buildReadRequest(component, l.keys)
+	l.region.Driver.StartRead(request, &pendingRead{lane: l, readDraw: draw, bound: request.Bound, keys: slices.Clone(l.keys), component: component})
+}
+
+func (s *ReadSpec) isPointRead() bool { return s.Operation == OperationGet && s.KeyCount.Max == 1 }
+
+// drawAbsentKeys replaces a random spec.AbsentFraction of keys with their gap keys.
+func (l *lane) drawAbsentKeys(spec *ReadSpec, keys []sample.KeyIndex) {
 	if spec.AbsentFraction > 0 && spec.Operation == OperationGet {
-		for i, key := range l.keys {
+		for i, key := range keys {
 			if l.random.Float64() < spec.AbsentFraction {
-				l.keys[i] = key.GetGapKey()
+				keys[i] = key.GetGapKey()
 			}
 		}
 	}
-	if l.batches != nil && spec.Operation == OperationGet && len(l.keys) == 1 {
-		l.addToBatch(component, l.keys[0], draw)
-		return
-	}
-	request := l.buildReadRequest(component, l.keys)
-	l.region.Driver.StartRead(request, &pendingRead{lane: l, readDraw: draw, bound: request.Bound, keys: slices.Clone(l.keys), component: component})
 }
 
 // buildReadRequest returns a request that is valid until the next call.

@@ -222,7 +222,7 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 
 // getPacerCapacity returns the requests per second that one pacer may send.
 func (r *run) getPacerCapacity(isWrite, hasBatches bool) float64 {
-	isUnbatched := func(spec ReadSpec) bool { return spec.Operation != OperationGet || spec.KeyCount.Max > 1 }
+	isUnbatched := func(spec ReadSpec) bool { return !spec.isPointRead() }
 	switch {
 	case isWrite:
 		return maxPacerWriteRate

@@ -159,6 +159,37 @@ func TestRunDetectsDefectiveStores(t *testing.T) {
 	}
 }
 
+// batchingStore takes point reads in batches, and answers them in reverse order.
+type batchingStore struct{ *memoryStore }
+
+func (s batchingStore) startGets(request *ReadRequest, done func(int, client.GetResult, error)) {
+	for index, key := range slices.Backward(request.Keys) {
+		s.StartRead(&ReadRequest{Keys: [][]byte{key}, Mode: request.Mode, Bound: request.Bound}, readReceiverFunc(func(answer *ReadAnswer, err error) {
+			result := client.GetResult{ReadTimestamp: answer.timestamp, ServedBy: answer.servedBy[0], IsFound: len(answer.rows) > 0}
+			if result.IsFound {
+				result.Item = client.Item(answer.rows[0])
+			}
+			done(index, result, err)
+		}))
+	}
+}
+
+func TestBatchedReadsAreMeasuredAndCheckedOneByOne(t *testing.T) {
+	store := batchingStore{newMemoryStore()}
+	config := newTestConfig(store)
+	config.PacingInterval, config.Spec.Reads = 100*time.Millisecond, []ReadSpec{{AbsentFraction: 0.2}}
+	report := runTestLoad(t, config)
+	if report.ReadLatency.Count != 800 || report.CheckedReadCount != 800 || report.ViolationCount != 0 || report.ReadLatency.P50 < 45 {
+		t.Errorf("the read latency is %+v, with %d checked reads and violations %v, expected 800 reads with a median of half a tick, and none",
+			report.ReadLatency, report.CheckedReadCount, report.Examples)
+	}
+	store = batchingStore{newMemoryStore()}
+	store.followerLag = time.Minute
+	if report := runTestLoad(t, newTestConfig(store)); report.CountsByKind[checker.MissedWrite] == 0 {
+		t.Errorf("a lagging follower caused the violations %v, expected missed writes", report.CountsByKind)
+	}
+}
+
 func TestExampleWorkloadsPassOnACorrectStore(t *testing.T) {
 	paths, err := filepath.Glob("../../benchmarks/workloads/*.yaml")
 	if err != nil || len(paths) == 0 {
