@@ -17,8 +17,8 @@ const (
 	delaySampleLifetime = 3 * time.Second
 	// minDelaySampleCount is the fewest nodes whose delays say anything about the client.
 	minDelaySampleCount = 3
-	// estimateHalfLife is long, because the measures that the estimates cause also remove the delay.
-	estimateHalfLife = 4 * time.Second
+	// maxHalfLife is long, because the measures that the estimates cause also remove the delay.
+	maxHalfLife = 4 * time.Second
 	// witnessTimeout is how long a node that works may take to accept a connection and to answer its hello.
 	witnessTimeout = 200 * time.Millisecond
 	// maxOwnDelay leaves a read with the default timeout 2 s for other replicas.
@@ -29,8 +29,10 @@ const (
 	requestsPerRetry = 10
 	maxRetryTokens   = 1000
 	// A standing delay of at least minStandingDelay spaces each connection's writes by half of it, up to maxWriteInterval.
-	minStandingDelay = 10 * time.Millisecond
-	maxWriteInterval = 100 * time.Millisecond
+	// That needs minSpacedNodeCount nodes in use: with few, each packet already carries many requests at any high rate.
+	minStandingDelay   = 10 * time.Millisecond
+	maxWriteInterval   = 100 * time.Millisecond
+	minSpacedNodeCount = 32
 )
 
 // congestion estimates the delay that all nodes share, whose cause is therefore the client's own network or CPU.
@@ -46,6 +48,9 @@ type congestion struct {
 
 	// The remaining fields belong to the monitor's goroutine.
 	estimatedAt hlc.Instant
+	// standingHalfLife grows while there is a standing delay, and shrinks ten times more slowly.
+	// So a short delay spaces writes briefly, and a lasting limit is approached slowly.
+	standingHalfLife time.Duration
 	// totalSilence is how long nothing has arrived on any connection while some ping was overdue.
 	totalSilence time.Duration
 	// uncreditedRequestCount is the remainder of requests that have not yet earned a retry token.
@@ -118,10 +123,21 @@ func (c *congestion) pingWitnesses() {
 
 func (c *congestion) updateEstimates(now hlc.Instant) {
 	worst, standing := c.measureSharedDelays(now)
-	decay := math.Exp2(-float64(now.Sub(c.estimatedAt)) / float64(estimateHalfLife))
+	elapsed := now.Sub(c.estimatedAt)
 	c.estimatedAt = now
-	c.ownDelay.Store(max(int64(min(worst, maxOwnDelay)), int64(decay*float64(c.ownDelay.Load()))))
-	c.standingDelay.Store(max(int64(min(standing, 2*maxWriteInterval)), int64(decay*float64(c.standingDelay.Load()))))
+	if standing >= minStandingDelay {
+		c.standingHalfLife = min(c.standingHalfLife+estimateInterval, maxHalfLife)
+	} else {
+		c.standingHalfLife = max(c.standingHalfLife-elapsed/10, 0)
+	}
+	updatePeak(&c.ownDelay, min(worst, maxOwnDelay), elapsed, maxHalfLife)
+	updatePeak(&c.standingDelay, min(standing, 2*maxWriteInterval), elapsed, c.standingHalfLife)
+}
+
+// updatePeak lets peak decay for elapsed, which is positive, and raises it to sample.
+func updatePeak(peak *atomic.Int64, sample, elapsed, halfLife time.Duration) {
+	decay := math.Exp2(-float64(elapsed) / float64(halfLife))
+	peak.Store(max(int64(sample), int64(decay*float64(peak.Load()))))
 }
 
 // measureSharedDelays returns the present values of ownDelay and standingDelay, each for the region in which it is lowest.
@@ -143,8 +159,11 @@ func (c *congestion) measureSharedDelays(now hlc.Instant) (worst, standing time.
 			sampleCount += len(highest)
 		}
 	}
-	if sampleCount < minDelaySampleCount {
+	switch {
+	case sampleCount < minDelaySampleCount:
 		return 0, 0
+	case sampleCount < minSpacedNodeCount:
+		return worst, 0
 	}
 	return worst, standing
 }

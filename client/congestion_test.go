@@ -8,7 +8,7 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// congestionFixture is a client that knows ten nodes in each of three regions, and has no connection.
+// congestionFixture is a client that knows 20 nodes in each of three regions, and has no connection.
 type congestionFixture struct {
 	*Client
 	now hlc.Instant
@@ -17,8 +17,8 @@ type congestionFixture struct {
 func newCongestionFixture() *congestionFixture {
 	f := &congestionFixture{Client: newClient(Config{Region: "a"}, hlc.NewSystemSource())}
 	topology := &tidemarkv1.Topology{}
-	for index := range uint32(30) {
-		topology.Nodes = append(topology.Nodes, &tidemarkv1.Node{Id: index + 1, Region: string(rune('a' + index/10))})
+	for index := range uint32(60) {
+		topology.Nodes = append(topology.Nodes, &tidemarkv1.Node{Id: index + 1, Region: string(rune('a' + index/20))})
 	}
 	f.nodes.applyTopology(topology)
 	f.advanceTime(time.Second, func(NodeID) time.Duration { return 0 })
@@ -29,7 +29,9 @@ func newCongestionFixture() *congestionFixture {
 func (f *congestionFixture) advanceTime(duration time.Duration, getDelay func(NodeID) time.Duration) {
 	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(estimateInterval) {
 		for _, member := range f.nodes.getAll() {
-			member.recordPong(1, f.now.Add(-time.Millisecond-getDelay(member.id)), f.now)
+			sentAt := f.now.Add(-time.Millisecond - getDelay(member.id))
+			member.recordPong(1, sentAt, f.now)
+			member.recordDelay(sentAt, f.now)
 		}
 		f.congestion.recordActivity(activity{hasReceived: true}, f.now)
 	}
@@ -41,9 +43,9 @@ func TestOnlyADelayInEveryRegionIsCongestion(t *testing.T) {
 		isSlow                  func(NodeID) bool
 		ownDelay, writeInterval time.Duration
 	}{
-		"one node per region":    {isSlow: func(id NodeID) bool { return id%10 == 0 }},
-		"the local region":       {isSlow: func(id NodeID) bool { return id <= 10 }},
-		"both other regions":     {isSlow: func(id NodeID) bool { return id > 10 }},
+		"a tenth of each region": {isSlow: func(id NodeID) bool { return id%10 == 0 }},
+		"the local region":       {isSlow: func(id NodeID) bool { return id <= 20 }},
+		"both other regions":     {isSlow: func(id NodeID) bool { return id > 20 }},
 		"a fifth of each region": {isSlow: func(id NodeID) bool { return id%5 == 0 }, ownDelay: delay},
 		"all nodes":              {isSlow: func(NodeID) bool { return true }, ownDelay: delay, writeInterval: delay / 2},
 	} {
@@ -56,6 +58,17 @@ func TestOnlyADelayInEveryRegionIsCongestion(t *testing.T) {
 		})
 		if ownDelay, interval := f.congestion.getOwnDelay(), f.congestion.getWriteInterval(); ownDelay != test.ownDelay || interval != test.writeInterval {
 			t.Errorf("%s: the own delay is %s and the write interval %s, expected %s and %s", name, ownDelay, interval, test.ownDelay, test.writeInterval)
+		}
+	}
+}
+
+func TestWritesStaySpacedOnlyAfterALastingDelay(t *testing.T) {
+	for duration, isSpaced := range map[time.Duration]bool{400 * time.Millisecond: false, 5 * time.Second: true} {
+		f := newCongestionFixture()
+		f.advanceTime(duration, func(NodeID) time.Duration { return 200 * time.Millisecond })
+		f.advanceTime(time.Second, func(NodeID) time.Duration { return 0 })
+		if interval := f.congestion.getWriteInterval(); (interval > 0) != isSpaced {
+			t.Errorf("1 s after a delay that lasted %s, the write interval is %s, expected a positive one: %t", duration, interval, isSpaced)
 		}
 	}
 }

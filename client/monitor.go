@@ -80,6 +80,8 @@ type health struct {
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and sets pingedAt.
 	isPingInFlight, isPingQueued bool
 	pingedAt                     hlc.Instant
+	// isPingBehindReads is true if the node's own queue may explain the ping's delay.
+	isPingBehindReads bool
 	// queueDelay counts the monitor intervals in which the node answered other requests, but not the ping in flight.
 	queueDelay time.Duration
 	// isOverloaded is true while many reads are in flight and queueDelay exceeds maxQueueDelay.
@@ -128,7 +130,7 @@ func (c *connection) addSamplingPingLocked(now hlc.Instant) {
 		c.queuePingLocked(now)
 	}
 	if c.health.isPingQueued {
-		c.health.isPingQueued, c.health.pingedAt = false, now
+		c.health.isPingQueued, c.health.pingedAt, c.health.isPingBehindReads = false, now, c.readCount.Load() >= spillReadCount
 	}
 }
 
@@ -140,6 +142,9 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame) error {
 	c.health.isPingInFlight, c.health.isOverloaded, c.health.queueDelay = false, false, 0
 	now := c.node.client.time.ReadMonotonic()
 	c.node.recordPong(clock, c.health.pingedAt, now)
+	if !c.health.isPingBehindReads {
+		c.node.recordDelay(c.health.pingedAt, now)
+	}
 	if !c.isDraining {
 		c.node.markUp(now)
 	}
@@ -159,7 +164,7 @@ func (c *connection) measureSilenceLocked(now hlc.Instant, seen *activity) time.
 	if state.isPingInFlight && !isSilent {
 		state.queueDelay += monitorInterval
 	}
-	state.isOverloaded = isBusy && !isSilent && state.queueDelay > maxQueueDelay+roundTrip+congestion.getWriteInterval()
+	state.isOverloaded = isBusy && !isSilent && state.queueDelay > maxQueueDelay+roundTrip+congestion.getTimeoutExtension()
 	if isBusy || state.silence >= pingSilence+min(roundTrip, maxPingDeferral)+congestion.getOwnDelay() {
 		c.sendPingLocked(now)
 	}

@@ -59,7 +59,7 @@ type node struct {
 	location    atomic.Pointer[location]
 	// outage is nil while the node is believed to be up. Calls avoid a node that is down, and probe it instead.
 	outage atomic.Pointer[outage]
-	// clock and delays are nil before the first pong.
+	// clock is nil before the first pong, and delays before the first that follows the hello.
 	clock  atomic.Pointer[clockSample]
 	delays atomic.Pointer[delayHistory]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
@@ -86,20 +86,25 @@ func (n *node) getDistance() time.Duration {
 	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
 }
 
-// recordPong notes the clock and the delay of the answer to a ping.
+// recordPong notes the clock in the answer to a ping.
 func (n *node) recordPong(clock Timestamp, sentAt, now hlc.Instant) {
 	roundTrip := max(now.Sub(sentAt), 2)
 	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
 		roundTrip = shortest
 	}
 	n.roundTrip.Store(int64(roundTrip))
-	history := &delayHistory{takenAt: now}
-	if history.delays[0] = now.Sub(sentAt) - roundTrip; n.delays.Load() != nil {
-		copy(history.delays[1:], n.delays.Load().delays[:])
-	}
-	n.delays.Store(history)
 	n.clock.Store(&clockSample{clock: clock.Add(roundTrip / 2), takenAt: now})
 	n.client.nodes.updateClusterClock(now)
+}
+
+// recordDelay follows recordPong for a ping that did not wait behind many of this client's reads.
+func (n *node) recordDelay(sentAt, now hlc.Instant) {
+	history := &delayHistory{takenAt: now}
+	history.delays[0] = now.Sub(sentAt) - n.getRoundTrip()
+	if previous := n.delays.Load(); previous != nil {
+		copy(history.delays[1:], previous.delays[:])
+	}
+	n.delays.Store(history)
 }
 
 // markDown keeps the start of an outage that has already begun.
