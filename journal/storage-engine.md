@@ -19,6 +19,8 @@ virtual machine whose other load fell from round to round, so compare within a c
   Scans that miss were not measured.
 - Single runs on a busy machine showed no gain from disabling compression, 16 KiB blocks or huge pages in `malloc`.
   Memtables of 4 MiB were overloaded most of the time. Value separation gained 11%, the same as the threshold, and was not adopted for so little.
+- Pebble hands each table block to another goroutine over an unbuffered channel, so larger blocks were tried again, three runs each beside one another. Per write, 4 KiB took 5.8 to 6.4 µs,
+  16 KiB 5.6 to 6.2 and 32 KiB 5.3 to 6.1; with 16 KiB, MinLZ took 6.1 to 6.6, and no compression in level 0 took 4.7 to 6.2. Reads that miss became 15 to 30% slower. None was adopted.
 - The skiplist insert remains, at 2 to 5 µs of memory misses that each depend on the last. A batch of 32 or more is inserted on another goroutine, and the next iterator
   waits for it; that took a quarter off the store's thread ([store](store.md#cache-misses)). Avoiding it would take a write buffer in front of
   Pebble that is sorted and ingested, and that every uncached read merges.
