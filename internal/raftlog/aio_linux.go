@@ -12,7 +12,7 @@ import (
 )
 
 // asyncWriter makes a direct, synced write with Linux AIO, and waits for it in Go's network poller.
-// A blocking pwrite and fdatasync would each park a thread and wake the runtime's monitor thread,
+// A blocking pwrite and fdatasync would each park a thread and hand its processor to another,
 // which costs more than the writes themselves (journal/wake-ups.md).
 type asyncWriter struct {
 	context uintptr
@@ -70,7 +70,8 @@ func (w *asyncWriter) writeSynced(descriptor uintptr, pages []byte, offset int64
 	request := &w.request
 	request.descriptor, request.offset = uint32(descriptor), uint64(offset)
 	request.buffer, request.length = uint64(uintptr(unsafe.Pointer(&pages[0]))), uint64(len(pages))
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+	// A frozen file system or a full request queue blocks this call, so the scheduler must be able to take its processor.
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
 		return os.NewSyscallError("io_submit", errno)
 	}
 	var errno syscall.Errno
