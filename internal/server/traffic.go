@@ -127,7 +127,7 @@ func findP99(earlier, later *prometheusmodel.Histogram) *durationpb.Duration {
 	return durationpb.New(time.Duration(boundSeconds * float64(time.Second)))
 }
 
-// timedStore records the latency of a store's reads and committed writes, and refuses writes that admitWrite does.
+// timedStore records the latency of a store's reads and committed writes, and asks admitWrite about writes that leave a request record.
 type timedStore struct {
 	dataservice.Store
 	meter      *trafficMeter
@@ -149,7 +149,7 @@ func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 }
 
 func (s *timedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if !s.admitWrite() {
+	if write.RequestID != (meta.RequestID{}) && !s.admitWrite() {
 		done(0, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
 		return
 	}
