@@ -17,6 +17,11 @@ const (
 	// holderPriorityPeriod delays the campaigns of other replicas for an eligible leaseholder, which after a restart
 	// has thousands of elections to run.
 	holderPriorityPeriod = 5 * time.Second
+	// holderPriorityPerReplica extends it once the holder is known to be live. Campaigns against a holder that is
+	// still busy with its own add to its load, until no range is served (journal/node-startup.md).
+	holderPriorityPerReplica = campaignDuration / 2
+	// campaignDuration is a generous estimate of the thread time, on all replicas, from a campaign until the range serves.
+	campaignDuration = 500 * time.Microsecond
 	// maxElectionBackoff bounds the pause between the attempts of a range that stays unserved.
 	maxElectionBackoff = 4 * time.Second
 	// leaseMovesPerTick bounds the elections and transfers that a node starts without a request waiting.
@@ -105,6 +110,9 @@ func (r *localReplica) seekLeader() {
 	if !e.skipsCampaignDelay {
 		dueAt = dueAt.Add(r.getCampaignDelay(rank))
 	}
+	if e.attemptCount > 0 && r.waitForCampaignBurst() {
+		return
+	}
 	if dueAt = max(dueAt, e.retryAt); s.now < dueAt {
 		s.timers.scheduleWake(r, min(dueAt, s.now.Add(s.config.PeerTimeout)))
 		return
@@ -152,6 +160,9 @@ func (s *Store) resumeElections() {
 
 func (r *localReplica) startCampaign() {
 	r.store.counts.ElectionCount++
+	if pace := &r.store.timers.pace; r.election.attemptCount == 0 {
+		pace.busyUntil = max(pace.busyUntil, r.store.now).Add(campaignDuration)
+	}
 	if term, _ := r.group.GetRole(); term == replica.InitialTerm && r.state.Lease.Holder.NodeID == r.store.config.NodeID {
 		r.group.ForceCampaign() // A new range has no leader to disturb.
 	} else {
@@ -159,6 +170,17 @@ func (r *localReplica) startCampaign() {
 	}
 	r.observeRole()
 	r.store.pipeline.enqueueReplica(r)
+}
+
+// waitForCampaignBurst reports whether a retry must wait, and then sets a timer. While thousands of campaigns are
+// in progress, an unanswered message is queued, not lost, and repeating it would lengthen the queues.
+func (r *localReplica) waitForCampaignBurst() bool {
+	timers := &r.store.timers
+	mustWait := r.waiting == nil && timers.pace.busyUntil > r.store.now.Add(retransmitTimeout)
+	if mustWait {
+		timers.scheduleWake(r, timers.pace.busyUntil.Add(-retransmitTimeout))
+	}
+	return mustWait
 }
 
 // getRank returns the number of eligible voters that should campaign before this one, and whether this one could win.
@@ -193,7 +215,9 @@ func (r *localReplica) getCampaignDelay(rank int) time.Duration {
 	if holder.NodeID == s.config.NodeID {
 		return delay
 	}
-	if isStarting || s.isAcceptingLeases(holder.NodeID) && s.peers.getPeer(holder.NodeID).stream.GetEpoch() != holder.Epoch {
+	if s.isAcceptingLeases(holder.NodeID) && s.peers.getPeer(holder.NodeID).stream.GetEpoch() != holder.Epoch {
+		delay += holderPriorityPeriod + time.Duration(s.replicas.getCount())*holderPriorityPerReplica
+	} else if isStarting {
 		delay += holderPriorityPeriod
 	}
 	return delay

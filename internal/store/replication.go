@@ -47,6 +47,9 @@ func (r *localReplica) superviseFollowers() {
 		if min(follower.Applied, r.state.AppliedIndex) >= r.group.GetLastIndex() && follower.WaitingSince != 0 {
 			continue
 		}
+		if follower.WaitingSince != 0 && !r.leader.isCounted && r.waitForCampaignBurst() {
+			continue
+		}
 		if s.now.Sub(follower.WaitingSince) >= retransmitTimeout {
 			needsHeartbeat, follower.WaitingSince = true, s.now
 		}

@@ -108,3 +108,23 @@ func TestUnservedReplicasSleepUntilTheNodeCanLead(t *testing.T) {
 		t.Error("the replica is not woken when the node can lead again")
 	}
 }
+
+func TestRetriesWaitOnlyForABurstOfCampaigns(t *testing.T) {
+	s := openFollowerStore(t)
+	r := s.replicas.getReplica(1)
+	for _, test := range []struct {
+		campaignCount     int
+		isExpectedWaiting bool
+	}{{500, false}, {10_000, true}} {
+		for range test.campaignCount {
+			r.startCampaign()
+		}
+		if isWaiting := r.waitForCampaignBurst(); isWaiting != test.isExpectedWaiting {
+			t.Errorf("waitForCampaignBurst is %t after %d more campaigns", isWaiting, test.campaignCount)
+		}
+	}
+	r.waiting = &waitingRequests{}
+	if r.waitForCampaignBurst() {
+		t.Error("a range with waiting requests waits for the burst")
+	}
+}

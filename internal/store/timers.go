@@ -28,6 +28,8 @@ type timerWheel struct {
 	pace struct {
 		tick         tick
 		requestCount int
+		// busyUntil estimates when the first campaigns of all ranges will have finished.
+		busyUntil hlc.Instant
 	}
 }
 
