@@ -71,18 +71,21 @@ func (c *cache) prefetchRelocationsLocked(position, end ring.Address) ring.Addre
 // relocateRecordLocked replaces a live record by a copy at the head, and returns false if there is no room.
 func (c *cache) relocateRecordLocked(address ring.Address) bool {
 	original := getRecord(c.ring, address)
-	newAddress, r := c.appendRecordLocked(original.kind, original.getKey(), original.getValue(), original.timestamp)
+	newAddress, r := c.allocateRecordLocked(original.kind, original.getKey(), int(original.valueLength), original.timestamp)
 	if r == nil {
 		return false
 	}
 	r.previous, r.jump, r.jumpTimestamp, r.jumpLevel = original.previous, original.jump, original.jumpTimestamp, original.jumpLevel
 	if r.kind == kindRun {
-		clear(run{record: r}.getHints()) // readers may have changed them during the copy
+		// The hints start empty, because readers may be changing those of the original.
+		listBytes := copy(r.getValue(), run{record: original}.getList())
+		clear(r.getValue()[listBytes:])
 		c.retireRecordLocked(address)
 		c.activateRecordLocked(newAddress)
 		c.runs.addRun(newAddress)
 		return true
 	}
+	copy(r.getValue(), original.getValue())
 	hash := hashKey(r.getKey())
 	slot, _ := c.table.findRow(hash, r.getKey(), address)
 	c.setRowLocked(slot, hash, newAddress)

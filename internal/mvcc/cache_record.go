@@ -106,7 +106,16 @@ func (r *record) findVisible(memory *ring.Ring, at hlc.Timestamp, tail ring.Addr
 
 // appendRecordLocked adds a record without links that is not live. It returns zero and nil if there is no room.
 func (c *cache) appendRecordLocked(kind recordKind, key, value []byte, timestamp hlc.Timestamp) (ring.Address, *record) {
-	sizeBytes := getRecordBytes(len(key), len(value))
+	address, r := c.allocateRecordLocked(kind, key, len(value), timestamp)
+	if r != nil {
+		copy(r.getValue(), value)
+	}
+	return address, r
+}
+
+// allocateRecordLocked is appendRecordLocked for a caller that writes the value itself.
+func (c *cache) allocateRecordLocked(kind recordKind, key []byte, valueLength int, timestamp hlc.Timestamp) (ring.Address, *record) {
+	sizeBytes := getRecordBytes(len(key), valueLength)
 	if sizeBytes > c.maxRecordBytes || len(key) > math.MaxUint16 {
 		return 0, nil
 	}
@@ -115,9 +124,8 @@ func (c *cache) appendRecordLocked(kind recordKind, key, value []byte, timestamp
 		return 0, nil
 	}
 	r := getRecord(c.ring, address)
-	*r = record{kind: kind, keyLength: uint16(len(key)), valueLength: uint32(len(value)), timestamp: timestamp}
+	*r = record{kind: kind, keyLength: uint16(len(key)), valueLength: uint32(valueLength), timestamp: timestamp}
 	copy(r.getKey(), key)
-	copy(r.getValue(), value)
 	return address, r
 }
 

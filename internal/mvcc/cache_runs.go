@@ -44,12 +44,17 @@ func encodeRun(buffer []byte, keys [][]byte, end []byte) []byte {
 	return append(append(buffer, end...), make([]byte, (len(keys)+1)*runHintBytes)...)
 }
 
+// getList returns the immutable part of the value, which precedes the hints.
+func (r run) getList() []byte {
+	value := r.getValue()
+	return value[:len(value)-(r.getKeyCount()+1)*runHintBytes]
+}
+
 // getHints returns, for each key, the address at which a scan last found its row, or zero. Addresses never repeat,
 // so a hinted record that is still live is the key's newest version.
 func (r run) getHints() []atomic.Uint64 {
-	keyCount, value := r.getKeyCount(), r.getValue()
-	padded := unsafe.Pointer(&value[len(value)-(keyCount+1)*runHintBytes])
-	return unsafe.Slice((*atomic.Uint64)(unsafe.Add(padded, -uintptr(padded)%runHintBytes)), keyCount)
+	padded := unsafe.Pointer(&r.getValue()[len(r.getList())])
+	return unsafe.Slice((*atomic.Uint64)(unsafe.Add(padded, -uintptr(padded)%runHintBytes)), r.getKeyCount())
 }
 
 func (r run) getKeyCount() int {
