@@ -62,7 +62,9 @@ Etcd/raft's own protection against disruptive candidates needs CheckQuorum and t
 | Send the floor request through a member of the system group | Built. No epoch ends |
 
 The predecessor cannot apply the lease that replaced its own, so it steps down before it reports. It can serve again only after committing an entry of a new term, and that lease
-precedes any such entry. The relay is the system group's leader, to which every live node has a route. If that leader has a replica of the range, its link may be the broken one, and all members relay.
+precedes any such entry. At first only the system group's leader relayed, unless it had a replica of the range. The audit then cut a node from both other regions; its heartbeats
+went through a member in its own, and writes waited for the epoch's end again. Now all members relay. A node with more than four failed peers uses no relay, so that a lost region
+does not make every survivor connect to every member.
 
 Scenarios `leaseholder` and `system-leader` of the fault suite, old (26e0535) and new side by side on one 8-core virtual machine, three seeds:
 
@@ -77,4 +79,4 @@ Scenarios `leaseholder` and `system-leader` of the fault suite, old (26e0535) an
 The run with 0.4 s probably stalled a leader without written ranges. That row includes a second change. A new system leader counted its predecessor's TTL from the last entry in the log,
 but a leader with a stalled disk appends the heartbeats of others for another second. It now counts from when it first saw that node's own last heartbeat.
 
-The cost: until a dead node's epoch ends, its successors send about four futile requests per range through the relay. That was not measured at 450 nodes.
+The cost: until a dead node's epoch ends, its successors send about four futile requests per range through each relay. That was not measured at 450 nodes.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,36 @@ func (m *machine) getEpoch() meta.Epoch {
 	return record.Epoch
 }
 
+const relayCutDuration = 10 * time.Second
+
 func TestLeaseSettlesThroughARelayWithoutEndingAnEpoch(t *testing.T) {
+	runRelayScenario(t, func(s *scenario, holder *machine, r rangeState) {
+		for _, member := range r.Descriptor.Replicas {
+			s.cutBothWays(holder, s.machinesByNode[member.NodeID], allChannels, relayCutDuration)
+		}
+	})
+}
+
+func TestAnySystemMemberRelays(t *testing.T) {
+	runRelayScenario(t, func(s *scenario, holder *machine, r rangeState) {
+		leader := s.findSystemLeader()
+		voters := s.listSystemVoters(leader)
+		relay := voters[slices.IndexFunc(voters, func(nodeID meta.NodeID) bool {
+			_, hasReplica := r.Descriptor.FindNode(nodeID)
+			return !hasReplica && nodeID != leader.nodeID
+		})]
+		for _, m := range s.machines {
+			// As the system group's leader, the holder needs its other links for a quorum.
+			if _, hasReplica := r.Descriptor.FindNode(m.disk.nodeID); hasReplica || m.disk.nodeID != relay && holder != leader.machine {
+				s.cutBothWays(holder, m, allChannels, relayCutDuration)
+			}
+		}
+	})
+}
+
+// runRelayScenario lets cutLinks separate the holder of each range in turn from its followers.
+func runRelayScenario(t *testing.T, cutLinks func(s *scenario, holder *machine, r rangeState)) {
+	t.Helper()
 	p := newParameters(6)
 	p.initialRangeCount = 8
 	runScenario(t, p, func(s *scenario) {
@@ -24,12 +54,10 @@ func TestLeaseSettlesThroughARelayWithoutEndingAnEpoch(t *testing.T) {
 			epoch := holder.getEpoch()
 			// It closes timestamps ahead of the next holder's clock, so only its floor keeps the next write above them.
 			s.setClockOffset(holder, 400*time.Millisecond)
-			for _, member := range r.Descriptor.Replicas {
-				s.cutBothWays(holder, s.machinesByNode[member.NodeID], allChannels, 10*time.Second)
-			}
+			cutLinks(s, holder, r)
 			oracle.Require(s.waitUntil(2*time.Second, func() bool { return s.getLeaseholder(r.key) != holder }), "%v keeps its lease", holder)
 			s.requireWritable(time.Second, []rangeState{r})
-			s.runFor(8 * time.Second)
+			s.runFor(relayCutDuration - 2*time.Second)
 			oracle.Require(holder.getEpoch() == epoch, "the epoch of %v has ended", holder)
 			s.correctClock(holder)
 			s.requireProgress()

@@ -50,8 +50,8 @@ type Cluster interface {
 	GetHistoryHold() hlc.Timestamp
 	// RequestEpochEnd asks that an epoch not be extended. It may be called once per range; requests are coalesced.
 	RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch)
-	// ListRelays returns nodes through which the range's replicas may reach each other when their own links fail.
-	ListRelays(descriptor *meta.Descriptor) []meta.NodeID
+	// ListSystemMembers returns the nodes of the system group. Every node that keeps its epoch reaches one of them.
+	ListSystemMembers() []meta.NodeID
 	// PublishRange delivers info to the directory, retrying until it is recorded or superseded.
 	PublishRange(info meta.RangeInfo)
 	// LookUpRange asks for the directory's entry of a range. The answer, if any, goes to Store.HandleDirectoryEntry.

@@ -5,19 +5,23 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// requestRelayedFloor asks an unreachable predecessor for its floor through a third node. If the predecessor
-// is alive, the lease then settles in two round trips, and that node keeps its epoch and its other leases.
+// maxUnreachablePeers is the most failed peers with which a node uses relays. More indicate the loss of a region,
+// whose epochs end anyway, and hundreds of nodes would connect to the system group's members during its own failover.
+const maxUnreachablePeers = 4
+
+// requestRelayedFloor asks an unreachable predecessor for its floor through the system group's members.
+// If it is alive, the lease then settles in two round trips, and that node keeps its epoch and its other leases.
 func (r *localReplica) requestRelayedFloor(predecessor lease.Holder) {
 	s := r.store
 	member, isMember := r.state.Descriptor.FindNode(predecessor.NodeID)
-	if !isMember {
+	if !isMember || s.peers.countUnreachable() > maxUnreachablePeers {
 		return
 	}
 	request := envelope{
 		kind: envelopeRelayedFloorRequest, rangeID: r.getRangeID(), from: r.group.GetID(), to: member.ID,
 		origin: s.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
 	}
-	for _, relay := range s.deps.Cluster.ListRelays(r.state.Descriptor) {
+	for _, relay := range s.deps.Cluster.ListSystemMembers() {
 		if relay != request.origin && relay != request.destination {
 			s.sendEnvelope(relay, &request)
 		}

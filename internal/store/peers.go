@@ -87,6 +87,16 @@ func (ps *peerSet) isLive(id meta.NodeID) bool {
 	return p != nil && p.isLive
 }
 
+// countUnreachable returns the number of peers that share a range and are not live.
+func (ps *peerSet) countUnreachable() (count int) {
+	for _, p := range ps.all {
+		if !p.isLive && len(p.replicas) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // linkReplica records that r is shared with the nodes of descriptor.
 func (ps *peerSet) linkReplica(r *localReplica, descriptor *meta.Descriptor) {
 	for _, member := range descriptor.Replicas {

@@ -98,6 +98,9 @@ func (a *Agent) GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool) {
 // GetHistoryHold implements store.Cluster.
 func (a *Agent) GetHistoryHold() hlc.Timestamp { return a.GetView().HistoryHold }
 
+// ListSystemMembers implements store.Cluster.
+func (a *Agent) ListSystemMembers() []meta.NodeID { return a.GetView().ListMembers() }
+
 // RequestEpochEnd implements store.Cluster.
 func (a *Agent) RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch) {
 	record, _ := a.GetNode(nodeID)

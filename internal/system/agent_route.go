@@ -66,13 +66,3 @@ func (r *route) chooseRelay(view *View, random *rand.Rand) {
 
 // getTarget returns the one node to which a directory batch goes.
 func (r *route) getTarget() meta.NodeID { return cmp.Or(r.relay, r.leader) }
-
-// ListRelays implements store.Cluster. Every live node reaches the leader, or else another member. The leader
-// alone is enough unless it has a replica of the range, so that its own link may be the one that has failed.
-func (a *Agent) ListRelays(descriptor *meta.Descriptor) []meta.NodeID {
-	target := a.route.getTarget()
-	if _, hasReplica := descriptor.FindNode(target); target != 0 && !hasReplica {
-		return []meta.NodeID{target}
-	}
-	return a.GetView().ListMembers()
-}
