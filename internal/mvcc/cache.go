@@ -28,9 +28,10 @@ const (
 // Reads load both from the engine, and commits extend or remove them. Either can be evicted without the other.
 // Readers take no lock: records are immutable but for their flags and hints. journal/read-path.md has the measurements.
 type cache struct {
-	ring  *ring.Ring
-	table rowTable
-	runs  runIndex
+	ring      *ring.Ring
+	table     rowTable
+	runs      runIndex
+	startTask StartTaskFunc
 	// evictionBytes is the ring occupancy at which eviction starts. The rest is reserved for relocation,
 	// and for allocations while pinned readers delay the reuse of freed memory.
 	evictionBytes, evictionStepBytes, maxRecordBytes int
@@ -63,11 +64,11 @@ type CacheStats struct {
 	EngineReadCount uint64
 }
 
-func newCache(budgetBytes int) (*cache, error) {
+func newCache(budgetBytes int, startTask StartTaskFunc) (*cache, error) {
 	tableBytes := budgetBytes / tableShareDivisor
 	ringBytes := budgetBytes - tableBytes
 	reservedBytes := min(ringBytes/4, 512<<10+ringBytes/32)
-	c := &cache{maxRecordBytes: min(reservedBytes/2, 2*meta.MaxValueBytes), evictionStepBytes: min(reservedBytes/16, 16<<10)}
+	c := &cache{startTask: startTask, maxRecordBytes: min(reservedBytes/2, 2*meta.MaxValueBytes), evictionStepBytes: min(reservedBytes/16, 16<<10)}
 	ringBytes -= c.maxRecordBytes
 	c.evictionBytes = ringBytes - reservedBytes
 	c.isWarming.Store(true)
@@ -257,7 +258,11 @@ func (c *cache) clearLocked() {
 // publishAndUnlock shows the changes of the run index to readers, and releases mutex.
 func (c *cache) publishAndUnlock() {
 	c.runs.publishChanges()
+	populate := c.ring.TakePopulationTask()
 	c.mutex.Unlock()
+	if populate != nil {
+		c.startTask(populate)
+	}
 }
 
 func (c *cache) getStats() CacheStats {

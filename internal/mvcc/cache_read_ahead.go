@@ -16,7 +16,6 @@ type StartTaskFunc func(task func())
 // readAheadQueue warms an empty cache with the keys that follow each miss. That takes thirty times as long as
 // the miss, so one background task does it, and requests beyond its pace are dropped.
 type readAheadQueue struct {
-	startTask StartTaskFunc
 	requests  chan readAheadRequest
 	isRunning atomic.Bool
 }
@@ -35,7 +34,7 @@ func (s *Store) requestReadAhead(key []byte, at hlc.Timestamp, isForScan bool) {
 	default:
 	}
 	if queue.isRunning.CompareAndSwap(false, true) {
-		queue.startTask(s.runReadAhead)
+		s.cache.startTask(s.runReadAhead)
 	}
 }
 

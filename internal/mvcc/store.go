@@ -26,17 +26,17 @@ func NewStore(storage engine.Engine) *Store { return &Store{storage: storage} }
 
 // NewCachedStore returns a store that keeps recently read keys in cacheBytes of memory, which becomes resident
 // as it fills. Its answers are those of storage, except that it may still serve versions that were collected.
-// startTask runs the read-ahead that warms the cache. Its tasks must end before storage is closed.
+// startTask runs the read-ahead that warms the cache, and takes its page faults. Its tasks must end before storage is closed.
 func NewCachedStore(storage engine.Engine, cacheBytes int64, startTask StartTaskFunc) (*Store, error) {
 	if cacheBytes < MinCacheBytes {
 		return nil, fmt.Errorf("cacheBytes %d is below the minimum %d", cacheBytes, MinCacheBytes)
 	}
-	cache, err := newCache(int(cacheBytes))
+	cache, err := newCache(int(cacheBytes), startTask)
 	if err != nil {
 		return nil, fmt.Errorf("create a read cache of %d bytes: %w", cacheBytes, err)
 	}
 	requests := make(chan readAheadRequest, maxReadAheadCount)
-	return &Store{storage: storage, cache: cache, readAhead: readAheadQueue{startTask: startTask, requests: requests}}, nil
+	return &Store{storage: storage, cache: cache, readAhead: readAheadQueue{requests: requests}}, nil
 }
 
 // GetCacheStats returns zeros for a store without a cache.

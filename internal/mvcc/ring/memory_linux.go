@@ -27,3 +27,9 @@ func AllocateWords[Owner any](owner *Owner, wordCount int) ([]uint64, error) {
 	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return unsafe.Slice((*uint64)(unsafe.Pointer(&memory[0])), wordCount), nil
 }
+
+// populateWords makes mapped words, which start at a page, resident. It leaves their content alone.
+func populateWords(words []uint64) {
+	// Before Linux 5.14 this fails, and the first write to each page faults instead.
+	_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), len(words)*Alignment), unix.MADV_POPULATE_WRITE)
+}

@@ -6,3 +6,5 @@ package ring
 func AllocateWords[Owner any](_ *Owner, wordCount int) ([]uint64, error) {
 	return make([]uint64, wordCount), nil
 }
+
+func populateWords([]uint64) {}

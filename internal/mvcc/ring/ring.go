@@ -9,6 +9,7 @@ package ring
 import (
 	"math"
 	"math/bits"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -21,6 +22,8 @@ const (
 	stripeCount = 64
 	// paddingBytes keeps fields that different cores write out of one pair of cache lines.
 	paddingBytes = 128
+	// From minPopulatedBytes on, one or two steps of memory are made resident ahead of the head.
+	minPopulatedBytes, populationStepBytes = 64 << 20, 4 << 20
 )
 
 // Address locates an allocation. Zero is below every tail.
@@ -41,7 +44,9 @@ type Ring struct {
 	head        Address
 	tailAtSwap  Address // the tail when the phases last swapped
 	reusableEnd Address // no pinned reader has a lower tail
-	_           [paddingBytes]byte
+	// populatedBytes is the end, in memory, of the last population task.
+	populatedBytes uint64
+	_              [paddingBytes]byte
 
 	stripes [stripeCount]struct {
 		readerCounts [2]atomic.Int32
@@ -88,6 +93,22 @@ func (r *Ring) Allocate(sizeBytes int) (Address, bool) {
 	}
 	r.head = end
 	return address, true
+}
+
+// TakePopulationTask returns nil, or a task for another thread that takes the page faults of the next allocations.
+// During the first pass through the memory, those cost the writer more than its copies do. Only the writer calls it.
+func (r *Ring) TakePopulationTask() func() {
+	usedBytes := uint64(r.head) - r.capacityBytes
+	start := max(r.populatedBytes, usedBytes&^(populationStepBytes-1))
+	if usedBytes < minPopulatedBytes || start >= min(usedBytes+populationStepBytes, r.capacityBytes) {
+		return nil
+	}
+	end := min(start+populationStepBytes, r.capacityBytes)
+	r.populatedBytes = end
+	return func() {
+		populateWords(r.memory[start/Alignment : end/Alignment])
+		runtime.KeepAlive(r)
+	}
 }
 
 // FreeBefore frees the memory below tail. Readers that pin later do not see it.

@@ -34,3 +34,28 @@ func TestMemoryIsReusedOnlyAfterEarlierReadersRelease(t *testing.T) {
 		checkAllocation(true)
 	}
 }
+
+func TestPopulationStaysAheadOfTheFirstPassAndKeepsContent(t *testing.T) {
+	const capacityBytes, allocationBytes = minPopulatedBytes + 3*populationStepBytes + 1<<20, 1 << 20
+	r, err := New(capacityBytes, allocationBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	taskCount := 0
+	for usedBytes := uint64(allocationBytes); usedBytes < 2*capacityBytes; usedBytes += allocationBytes {
+		r.FreeBefore(r.GetHead())
+		address, _ := r.Allocate(allocationBytes)
+		word := (*uint64)(r.GetPointer(address))
+		*word = usedBytes
+		for task := r.TakePopulationTask(); task != nil; task = r.TakePopulationTask() {
+			task()
+			taskCount++
+		}
+		if expectedBytes := min(usedBytes+populationStepBytes, capacityBytes); *word != usedBytes || usedBytes >= minPopulatedBytes && r.populatedBytes < expectedBytes {
+			t.Fatalf("after %d bytes, the last word is %d and %d bytes are populated", usedBytes, *word, r.populatedBytes)
+		}
+	}
+	if taskCount != 4 {
+		t.Errorf("taskCount is %d, expected 4", taskCount)
+	}
+}
