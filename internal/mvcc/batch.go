@@ -87,13 +87,16 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 		return err
 	}
 	var versions []write
-	for c.seekKey(span.Start); c.isValid && len(versions) <= maxPointDeleteCount; c.moveToNextVersion() {
-		versions = append(versions, write{key: cloneKey(c.key), version: version{timestamp: c.timestamp}})
-	}
-	if b.store.cache != nil {
-		for c.seekKey(span.Start); c.isValid; c.moveToNextKey() {
+	for c.seekKey(span.Start); c.isValid; {
+		if c.isNewKey {
 			b.addReplacedKey(c.key)
 		}
+		if len(versions) > maxPointDeleteCount {
+			c.moveToNextKey()
+			continue
+		}
+		versions = append(versions, write{key: cloneKey(c.key), version: version{timestamp: c.timestamp}})
+		c.moveToNextVersion()
 	}
 	if err := c.closeIterator(); err != nil {
 		return err
