@@ -7,8 +7,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// maxReadAheadCount bounds the queued requests, and the work of one background task.
-const maxReadAheadCount = 32
+const (
+	// maxReadAheadCount bounds the queued requests, and the work of one background task.
+	maxReadAheadCount = 32
+	// scanReadAheadRunCount runs follow a scan's miss. With one, scans leave many short runs, and gaps that each cost a miss.
+	scanReadAheadRunCount = 8
+)
 
 // StartTaskFunc arranges for task to run once, usually on another thread. It is called concurrently and must not block.
 type StartTaskFunc func(task func())
@@ -43,13 +47,25 @@ func (s *Store) runReadAhead() {
 	queue := &s.readAhead
 	defer queue.isRunning.Store(false)
 	for count := 0; count < maxReadAheadCount && len(queue.requests) > 0; count++ {
-		request := <-queue.requests
+		s.loadRuns(<-queue.requests)
+	}
+}
+
+// loadRuns loads adjacent runs from the request's key on, and stops at one that is cached.
+func (s *Store) loadRuns(request readAheadRequest) {
+	limits, runCount := runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunDeletedCount}, scanReadAheadRunCount
+	if !request.isForScan {
+		limits.stopsAtCachedRows, runCount = s.cache, 1
+	}
+	for key, hasMore := request.key, true; hasMore; runCount-- {
 		read := s.startCachedRead(request.at, 1)
-		limits := runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunDeletedCount}
-		if !request.isForScan {
-			limits.stopsAtCachedRows = s.cache
+		if hasMore = read.fillRun(meta.Span{Start: key}, limits) && runCount > 1 && s.cache.isWarming.Load(); hasMore {
+			var loaded run
+			if loaded, hasMore = s.cache.runs.findRun(s.cache.runs.published.Load(), key); hasMore {
+				key = cloneKey(loaded.getSpan().End)
+				hasMore = len(key) > 0
+			}
 		}
-		read.fillRun(meta.Span{Start: request.key}, limits)
 		_ = read.finishRead() // a failed fill caches nothing, so a read that needs the data meets the error itself
 	}
 }

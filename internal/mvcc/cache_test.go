@@ -272,6 +272,21 @@ func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 	}), 0)
 }
 
+func TestShortScanLoadsSeveralRunsAhead(t *testing.T) {
+	const loadedCount = scanReadAheadRunCount * maxRunKeyCount
+	store := newCachedStore(t, memengine.New(), 4<<20)
+	putKeys(t, store, 2*loadedCount, 16, 1)
+	countMisses := func(index int) int {
+		return int(countEngineReads(store, func() {
+			_, err := store.Scan(meta.Span{Start: formatKey(index)}, 1, 10, 0, new(rowList))
+			testkit.RequireNoError(t, err)
+		}))
+	}
+	countMisses(0)
+	requireEqual(t, countMisses(loadedCount-20), 0)
+	requireEqual(t, countMisses(loadedCount) > 0, true)
+}
+
 // keyQueue is a queue of one element, whose consumer scans from the start of the keyspace.
 type keyQueue struct {
 	store     *Store
