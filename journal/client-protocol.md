@@ -57,3 +57,44 @@ The guess was wrong: a wake-up takes long enough for the burst to gather. Withou
 
 **Not tried: skipping the read that finds the socket empty.** After each batch the Go runtime makes one such call before it waits, so a lone request costs two reads and one write.
 Both reads together were 7.5% of a node's CPU time at 3,333 reads/s, and the scheduler's sleep and wake-up 31%.
+
+## Unary gRPC
+
+A unary get cost a node 80 to 96 µs at 20,000 a second, and 46 to 56 µs in a closed loop, against a target of half of etcd's 60 to 80.
+In its profile the handler was 12%. The rest was grpc-go's three goroutines per call (31% in the worker, 26% in the reader, 17% in the writer, 21% in the scheduler).
+
+All figures in this section: one node of three takes the load on 4 cores of an 8-core virtual machine, the generator has the other 4, 200,000 keys, three alternating runs of 3 s.
+They are µs of all nodes' CPU per read. The host withheld up to half of the CPU time in some runs, which enlarges batches and so *lowers* these figures.
+
+| At 20,000 reads a second | µs |
+|---|---|
+| As it was: 256 stream workers, static windows, vtprotobuf | 80, 81, 71 |
+| 4 stream workers | 76, 81, 77 |
+| `SharedWriteBuffer`, and buffers of 128 KiB | 74, 83, 77 |
+| `GOGC=400` | 89, 94, 77 |
+| At least 500 µs between reads of the socket, to enlarge batches | 77, 71, 71; p50 doubled |
+
+No option came near the target. The shared listener costs one method call per read, and there is no stats handler to remove.
+
+**Choice: answer gets below grpc-go** (`internal/inlinegrpc`). A `net.Conn` wrapper runs inside grpc-go's own `Read` call. It holds back the frames of `KV.Get`,
+answers from the node's own replica, and writes a batch's replies with one system call. Everything else, every refusal included, is forwarded.
+A server of our own would be less intricate in two places, but would also own streaming, deadlines, status encoding, keepalive and shutdown. The two places:
+
+- *Header compression* has one table per direction. The wrapper decodes every request block, and encodes those that it forwards again. Its replies use no dynamic entry.
+- *The connection's send window* has two users. Letting grpc-go believe in the whole window, and blocking its writes when inline replies have used it, can deadlock:
+  grpc-go stops reading while its writer is behind, and so never sees the update. The window is divided instead. When grpc-go has used up its part, a ping's
+  acknowledgement wakes the reader, which hands over the rest.
+
+| Reads a second | grpc-go | Inline |
+|---|---|---|
+| 5,000 | 187, 201, 216 | 96, 100, 99 |
+| 20,000 | 81, 84, 96 | 27, 30, 29 |
+| Closed loop, about 42,000 | 46, 56, 56 | 13, 12, 13 |
+
+What is left at 20,000 is mostly the wake-up and two system calls per batch of two or three: the handler is 22%, and decoding headers 14%.
+Of 400 gets from Python's client (C core) all were inline. From Node.js, whose window is 64 KiB, 42 to 66% were, with a 270 KB scan as every hundredth call.
+A get gains nothing if the node has no replica of its range, if it is strong or spans ranges, or if its reply exceeds 16 KiB.
+
+**Why the latency bound forced a low rate.** Not the server: with a third of the CPU per read, the closed-loop rate stayed the same and p99 at 20,000 a second fell only from 6 to 14 ms to 4 to 5.
+grpc-go's *client* takes 75 to 125 µs per call, a third of it allocation and 13% stack growth, and p99 was about 4 ms even at 5,000 a second.
+While the host withheld 25 to 50% of the CPU time, neither store met 5 ms at 1,300 reads a second, and the search ended at 321, where each request pays a whole wake-up.

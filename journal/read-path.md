@@ -75,3 +75,32 @@ and a run is cut short at any key that a commit may have created. Three tests ch
 caches from 4 KiB, the same with commits forced into the middle of fills and the reverse, and concurrent readers against an uncached store.
 Removing each of 13 defences in turn, those tests caught 8. The other five (a snapshot during a run fill, both effects of collecting a
 tombstone, and both of clearing the whole cache) now have tests of their own, which catch them.
+
+## Scans, second round
+
+A warm 100-row scan cost a node 43 to 50 µs in a closed loop, about two thirds of it in this package, where a copy would take 3.
+
+| Part of a scan | Cannot do without | Floor, µs |
+|---|---|---|
+| Finding the run and the first key | About 10 dependent misses | 3 |
+| Reading the rows and copying them into the reply | 500 cache lines, mostly adjacent | 6 |
+| The socket | Zeroing and filling 7 pages, and TCP on loopback | about 12 |
+| A wake-up, divided among the scans that arrive together | | 0 to 30 |
+
+The floors are estimates. A row is 284 bytes on the wire for 275 of key and value, so there is nothing to gain there, and replies reuse their buffer.
+
+| Change, each against the one before | `BenchmarkRead` scan, µs | Node in a closed loop, µs | At 10,000 scans a second |
+|---|---|---|---|
+| Before | 29.7, 30.7, 30.4 | 43, 50 | 72, 76 |
+| Prefetch instructions for the key list and for whole rows, 128 lookups together | 18.2, 14.3, 16.4 | 39, 37 | 65, 59 |
+| The same, in a second series | 15.7, 13.7, 15.3 | 41, 40, 48 | 64, 62, 62 |
+| **A hint per listed key** | 8.8, 11.6, 9.3 | 34, 31, 34 | 53, 57, 51 |
+
+A hint is the address at which a scan last found the key's row. If that record is still live, it is the newest version, so the scan needs no hash, bucket or key comparison.
+Writers never touch hints. They cost 8 bytes per key, and are the only part of a record besides its flags that readers write.
+The first change also took a get of 32 keys from 14.5–17.7 to 6.8–9.0 µs. With prefetch instructions for the replica too, and groups of 32 instead of 16,
+a point read over 83,000 replicas went from 0.89, 0.74 and 0.82 µs to 0.55, 0.62 and 0.64 (`BenchmarkReadManyReplicas`).
+
+**The closed-loop "regression" from 14,400 to 8,270 scans per CPU-second was not the client's limit on scans.** That limit starts at 1,024,000 rows in flight, the benchmark has 204,800,
+and a refusal would have counted as a failure. The closed loop is the comparison's first run of scans, and puts cache rows but no runs. In one comparison it cost 126 µs per scan,
+and the later runs, at lower rates, 98, 90, 78, 70 and 60: the cache was still warming after half a minute.
