@@ -22,14 +22,20 @@ import (
 	"github.com/tidemark-db/tidemark/audit/record"
 )
 
-const minNodeCount = 6 // With fewer, a region has no second node to repair a lost disk on.
+const (
+	minNodeCount = 6 // With fewer, a region has no second node to repair a lost disk on.
+	minKeyCount  = 480
+)
 
 func main() {
 	config := record.Config{Progress: os.Stderr}
 	flag.StringVar(&config.Binary, "binary", "tidemark", "`path` of the tidemark binary")
-	flag.DurationVar(&config.Duration, "duration", 4*time.Minute, "time during which faults start; one round of all faults takes about 3 minutes")
+	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults start; one round of all faults takes about 5 minutes")
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the faults and the load")
 	flag.IntVar(&config.NodeCount, "nodes", minNodeCount, "number of nodes")
+	flag.IntVar(&config.KeyCount, "keys", minKeyCount, "number of keys")
+	flag.IntVar(&config.RangeCount, "ranges", 12, "number of ranges at the start")
+	flag.StringVar(&config.Memory, "memory", "512MiB", "memory budget `size` of each node")
 	flag.IntVar(&config.OperationsPerSecond, "rate", 1000, "operations started per second; each sends one or more requests")
 	flag.StringVar(&config.FaultFilter, "faults", "", "inject only the faults whose names contain this `text`")
 	flag.Parse()
@@ -42,6 +48,9 @@ func main() {
 func runAudit(config record.Config) (err error) {
 	if config.NodeCount < minNodeCount || config.OperationsPerSecond < 1 {
 		return fmt.Errorf("--nodes is %d and --rate is %d; expected at least %d and 1", config.NodeCount, config.OperationsPerSecond, minNodeCount)
+	}
+	if config.KeyCount < minKeyCount || config.KeyCount > record.MaxKeyCount {
+		return fmt.Errorf("--keys is %d; expected %d to %d", config.KeyCount, minKeyCount, record.MaxKeyCount)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -23,12 +23,22 @@ func isDuring(call history.Call, phase history.Phase) bool {
 	return call.Start >= phase.Start && call.End <= phase.End
 }
 
-// checkFollowerHits counts every miss as a violation if more than 1% of the reads are misses.
+// checkFollowerHits counts every miss of an interface as a violation if more than 1% of its reads are misses.
 func checkFollowerHits(m *model, result *Result) {
+	for _, api := range []history.Interface{history.InterfaceHTTP, history.InterfaceGRPC, history.InterfaceGo} {
+		hits := m.countFollowerHits(api)
+		result.ObservationCount += hits.ObservationCount
+		if hits.ViolationCount*100 > hits.ObservationCount {
+			result.ViolationCount, result.Examples = result.ViolationCount+hits.ViolationCount, hits.Examples
+		}
+	}
+}
+
+func (m *model) countFollowerHits(api history.Interface) (result Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
 		isHealthy := slices.ContainsFunc(m.Phases, func(phase history.Phase) bool { return phase.IsHealthy && isDuring(read.Call, phase) })
-		if !isHealthy || !isFollowerRead(read) {
+		if !isHealthy || !isFollowerRead(read) || read.Interface != api {
 			continue
 		}
 		isHit := read.Code == history.CodeOK && !slices.ContainsFunc(read.ServedBy, func(server history.Server) bool {
@@ -38,15 +48,18 @@ func checkFollowerHits(m *model, result *Result) {
 			result.addObservation(isHit, read)
 		}
 	}
-	if result.ViolationCount*100 <= result.ObservationCount {
-		result.ViolationCount, result.Examples = 0, nil
-	}
+	return result
 }
 
-// findFailover returns the phase that promises availability to call, if there is one.
+// isThroughAffectedNode reports whether call depends on a node that phase affects. The Go client depends on none.
+func isThroughAffectedNode(call history.Call, phase history.Phase) bool {
+	return call.Interface != history.InterfaceGo && slices.Contains(phase.AffectedNodes, call.Gateway)
+}
+
+// findFailover returns the phase with a promise of availability in which call started, if there is one.
 func (m *model) findFailover(call history.Call) (history.Phase, bool) {
 	for _, phase := range m.Phases {
-		if phase.ResumeTime > 0 && phase.Start <= call.Start && call.Start < phase.End && !slices.Contains(phase.AffectedNodes, call.Gateway) {
+		if phase.ResumeTime > 0 && phase.Start <= call.Start && call.Start < phase.End {
 			return phase, true
 		}
 	}
@@ -56,7 +69,8 @@ func (m *model) findFailover(call history.Call) (history.Phase, bool) {
 func checkReadAvailability(m *model, result *Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
-		if phase, isPromised := m.findFailover(read.Call); isPromised && isFollowerRead(read) {
+		phase, isPromised := m.findFailover(read.Call)
+		if isPromised && isFollowerRead(read) && (phase.IsLinkFailure || !isThroughAffectedNode(read.Call, phase)) {
 			result.addObservation(read.Code == history.CodeOK, phase, read)
 		}
 	}
@@ -65,7 +79,7 @@ func checkReadAvailability(m *model, result *Result) {
 // observeResumption allows call to wait or fail until the phase's ResumeTime, and requires a prompt answer afterwards.
 func (m *model) observeResumption(result *Result, call history.Call, request any) {
 	phase, isPromised := m.findFailover(call)
-	if !isPromised {
+	if !isPromised || isThroughAffectedNode(call, phase) {
 		return
 	}
 	resumedAt := phase.Start.Add(phase.ResumeTime)
@@ -87,7 +101,7 @@ func checkResumption(m *model, result *Result) {
 func checkCutOffRegion(m *model, result *Result) {
 	for _, phase := range m.Phases {
 		isInside := func(call history.Call) bool {
-			return phase.IsCutOff && isDuring(call, phase) && slices.Contains(phase.AffectedNodes, call.Gateway)
+			return phase.IsCutOff && isDuring(call, phase) && isThroughAffectedNode(call, phase)
 		}
 		for i := range m.Reads {
 			switch read := &m.Reads[i]; {
@@ -103,6 +117,12 @@ func checkCutOffRegion(m *model, result *Result) {
 				result.addObservation(write.Calls[0].Code != history.CodeOK, phase, write)
 			}
 		}
+	}
+}
+
+func checkWrongClocks(m *model, result *Result) {
+	for _, sample := range m.WrongClockSamples {
+		result.addObservation(!sample.IsClockHealthy && !sample.HasWritableLeases, sample)
 	}
 }
 

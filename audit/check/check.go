@@ -54,12 +54,13 @@ var promises = []struct {
 	{"min_timestamp and max_timestamp of writes", checkWriteBounds},
 	{"the read mode chooses the timestamp", checkReadModes},
 	{"routes and served_by", checkRoutes},
-	{"error codes and HTTP statuses", checkErrorCodes},
+	{"error codes, and HTTP and gRPC statuses", checkErrorCodes},
 	{"versions stay readable for the retention period", checkRetention},
 	{"an export is a complete strong snapshot", checkExports},
 	{"3 s reads continue during a failure", checkReadAvailability},
 	{"writes and strong reads resume after a failure", checkResumption},
 	{"a cut-off region serves only bounded reads", checkCutOffRegion},
+	{"a node with a wrong clock gives up its leases", checkWrongClocks},
 	{"every replica serves after healing", checkRecovery},
 }
 

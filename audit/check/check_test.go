@@ -27,6 +27,19 @@ func createFailure(start int, code history.Code) history.Call {
 	return history.Call{Start: newInstant(start), End: newInstant(start + 100), Code: code, HTTPStatus: httpStatuses[code], Message: "failed"}
 }
 
+func createGRPCFailure(status, message string) history.Call {
+	call := createFailure(500, history.CodeUnavailable)
+	call.Interface, call.HTTPStatus, call.GRPCStatus, call.Message = history.InterfaceGRPC, 0, status, message
+	return call
+}
+
+// failAtAffectedNode makes the read during the failover fail, through the node that the phase affects.
+func failAtAffectedNode(h *history.History, api history.Interface) {
+	read := &h.Reads[failoverRead]
+	read.Call = createFailure(21000, history.CodeUnavailable)
+	read.Gateway, read.Interface = h.Phases[1].AffectedNodes[0], api
+}
+
 func createItem(key, value string, timestamp int) history.Item {
 	return history.Item{Key: key, Value: value, Timestamp: newTimestamp(timestamp)}
 }
@@ -111,6 +124,7 @@ func createHistory() *history.History {
 	h.Reads[multiRangeRead].Keys, h.Reads[multiRangeRead].ServedBy = []string{"a", "c"}, []history.Server{follower, follower}
 	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = newTimestamp(7000), newTimestamp(7000), 1
 	h.Reads[export].ServedBy = nil
+	h.WrongClockSamples = []history.ClockSample{{Node: 1, At: newInstant(40000)}}
 	return h
 }
 
@@ -188,6 +202,28 @@ var defects = []struct {
 	{"writes and strong reads resume", "late answer", func(h *record) { h.Writes[failoverPut].Calls[0].End = newInstant(28000) }},
 	{"a cut-off region", "acknowledged write", func(h *record) { h.Writes[cutOffPut].Calls[0] = createCall(31000, 31050) }},
 	{"a cut-off region", "failed bounded read", func(h *record) { h.Reads[cutOffRead].Call = createFailure(31000, history.CodeUnavailable) }},
+	{"P4", "misses of one interface among hits of another", func(h *record) {
+		h.Reads = append(h.Reads, slices.Repeat(h.Reads[staleRead:staleRead+1], 200)...)
+		h.Reads[staleRead].Interface, h.Reads[staleRead].ServedBy = history.InterfaceGo, []history.Server{leaseholder}
+	}},
+	{"P5 a repeated", "concurrent calls commit twice", func(h *record) { h.Writes[repeatedPut].Calls[1] = createCall(1001, 1051) }},
+	{"error codes", "wrong gRPC status", func(h *record) { h.Writes[refusedPut].Calls[0] = createGRPCFailure("Internal", "unavailable: failed") }},
+	{"error codes", "gRPC message without its code", func(h *record) { h.Writes[refusedPut].Calls[0] = createGRPCFailure("Unavailable", "failed") }},
+	{"error codes", "missing callback", func(h *record) {
+		h.Reads[staleRead].Call = history.Call{Interface: history.InterfaceGo, Code: history.CodeMalformed, Message: "0 callbacks"}
+	}},
+	{"the read mode", "the Go client follows one wrong clock", func(h *record) {
+		h.Phases[1].HasClockStep, h.Phases[1].RecoveredAt = true, h.Phases[1].End
+		read := &h.Reads[failoverRead]
+		read.Gateway, read.Interface, read.Timestamp = 1, history.InterfaceGo, newTimestamp(14000)
+	}},
+	{"3 s reads continue", "the Go client fails with the node that it dialed", func(h *record) { failAtAffectedNode(h, history.InterfaceGo) }},
+	{"3 s reads continue", "failure at the end of a failed link", func(h *record) {
+		h.Phases[1].IsLinkFailure = true
+		failAtAffectedNode(h, history.InterfaceHTTP)
+	}},
+	{"a node with a wrong clock", "healthy clock", func(h *record) { h.WrongClockSamples[0].IsClockHealthy = true }},
+	{"a node with a wrong clock", "writable lease", func(h *record) { h.WrongClockSamples[0].HasWritableLeases = true }},
 	{"every replica serves", "no recovery", func(h *record) { h.Phases[1].RecoveryError = "not ready" }},
 }
 
@@ -218,6 +254,10 @@ func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 			h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = 0, newTimestamp(8040)
 			h.Reads[export].Keys, h.Reads[export].Items = nil, nil
 		},
+		"a gRPC failure": func(h *record) {
+			h.Writes[refusedPut].Calls[0] = createGRPCFailure("Unavailable", "unavailable: failed")
+		},
+		"a failed node's gateway fails": func(h *record) { failAtAffectedNode(h, history.InterfaceGRPC) },
 		"an ambiguous put takes effect": func(h *record) {
 			h.Writes[refusedPut].Calls[0] = createFailure(500, history.CodeOutcomeUnknown)
 			h.Reads[staleRead].Timestamp, h.Reads[staleRead].Staleness = newTimestamp(600), 4400*time.Millisecond

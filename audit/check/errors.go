@@ -2,6 +2,7 @@ package check
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/audit/history"
 )
@@ -17,13 +18,32 @@ var httpStatuses = map[history.Code]int{
 	history.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
 }
 
-// observeError requires that a failed call has a documented HTTP status, and a code that its request can cause.
+var grpcStatuses = map[history.Code]string{
+	history.CodeConditionFailed:  "FailedPrecondition",
+	history.CodeTimestampRefused: "OutOfRange",
+	history.CodeNotClosed:        "Unavailable",
+	history.CodeNoLocalReplica:   "FailedPrecondition",
+	history.CodeHistoryCollected: "OutOfRange",
+	history.CodeUnavailable:      "Unavailable",
+	history.CodeOverloaded:       "ResourceExhausted",
+	history.CodeOutcomeUnknown:   "Unknown",
+}
+
+// hasDocumentedStatus is true of the Go client's errors and of the results of a gRPC batch, which have no status.
+func hasDocumentedStatus(call history.Call) bool {
+	if call.Interface == history.InterfaceHTTP {
+		return call.HTTPStatus == httpStatuses[call.Code]
+	}
+	return call.GRPCStatus == "" || call.GRPCStatus == grpcStatuses[call.Code] && strings.HasPrefix(call.Message, string(call.Code))
+}
+
+// observeError requires that a failed call has a documented status, and a code that its request can cause.
 func observeError(result *Result, call history.Call, isPossible map[history.Code]bool, request any) {
 	switch call.Code {
 	case history.CodeOK, history.CodeNotSent, history.CodeNoResponse:
 	default:
 		isTransient := call.Code == history.CodeUnavailable || call.Code == history.CodeOverloaded
-		result.addObservation((isTransient || isPossible[call.Code]) && call.HTTPStatus == httpStatuses[call.Code] && call.Message != "", request)
+		result.addObservation((isTransient || isPossible[call.Code]) && hasDocumentedStatus(call) && call.Message != "", request)
 	}
 }
 

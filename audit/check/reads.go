@@ -112,10 +112,11 @@ func checkExports(m *model, result *Result) {
 }
 
 // hasClockStep reports whether the clock of call's gateway may have been stepped during call.
+// The Go client uses the median of several nodes' clocks, which two wrong ones can move.
 func (m *model) hasClockStep(call history.Call) bool {
 	return slices.ContainsFunc(m.Phases, func(phase history.Phase) bool {
-		return phase.HasClockStep && slices.Contains(phase.AffectedNodes, call.Gateway) &&
-			call.End >= phase.DisturbedFrom && call.Start <= phase.RecoveredAt
+		isAffected := isThroughAffectedNode(call, phase) || call.Interface == history.InterfaceGo && len(phase.AffectedNodes) > 1
+		return phase.HasClockStep && isAffected && call.End >= phase.DisturbedFrom && call.Start <= phase.RecoveredAt
 	})
 }
 

@@ -99,7 +99,9 @@ func checkRepeats(m *model, result *Result) {
 			case first == nil:
 				first = &call
 			default:
-				result.addObservation(call.Code == first.Code && call.Timestamp == first.Timestamp, write)
+				// HTTP has no field for the timestamp of timestamp_refused.
+				isComparable := call.Code != history.CodeTimestampRefused || (call.Interface == history.InterfaceHTTP) == (first.Interface == history.InterfaceHTTP)
+				result.addObservation(call.Code == first.Code && (call.Timestamp == first.Timestamp || !isComparable), write)
 			}
 		}
 	}

@@ -63,12 +63,24 @@ const (
 	RouteLocal       Route = "local"
 )
 
+// Interface is one of the three APIs.
+type Interface string
+
+// The interfaces.
+const (
+	InterfaceHTTP Interface = ""
+	InterfaceGRPC Interface = "grpc"
+	InterfaceGo   Interface = "go"
+)
+
 // Call is one request and its result.
 type Call struct {
-	Gateway    NodeIndex
+	Gateway    NodeIndex // For the Go client, the node that it dialed, which gives it its region.
+	Interface  Interface `json:",omitempty"`
 	Start, End Instant
 	Code       Code   `json:",omitempty"`
 	HTTPStatus int    `json:",omitempty"`
+	GRPCStatus string `json:",omitempty"` // Only if the whole gRPC call failed.
 	Message    string `json:",omitempty"`
 	// Timestamp is the read or commit timestamp, or an error's closed_timestamp or current_timestamp.
 	Timestamp Timestamp
@@ -107,7 +119,8 @@ type Read struct {
 	ServedBy  []Server
 }
 
-// Write is a put or delete. Its calls are sequential, and share one request_id if there are several.
+// Write is a put or delete. Its calls are in order of their start, and share one request_id if there are several.
+// A call that starts after the result is known may have had another value or operation.
 type Write struct {
 	Key          string
 	Value        string     // Unique among the key's writes. Empty in a delete.
@@ -131,6 +144,8 @@ type Expectation struct {
 	// ResumeTime, if nonzero, says that 3 s reads continue through the unaffected nodes, and that their writes and
 	// strong reads resume this long after the phase's start.
 	ResumeTime time.Duration
+	// IsLinkFailure says that the two affected nodes lack only the link between them, so their 3 s reads continue too.
+	IsLinkFailure bool
 	// IsCutOff says that the affected nodes are a region without a connection to the others.
 	IsCutOff bool
 	// HasClockStep says that the affected nodes' clocks are wrong.
@@ -148,6 +163,14 @@ type Phase struct {
 	RecoveryError              string // Why the cluster had not recovered at the deadline.
 }
 
+// ClockSample is what a node's metrics said about it.
+type ClockSample struct {
+	Node              NodeIndex
+	At                Instant
+	IsClockHealthy    bool
+	HasWritableLeases bool
+}
+
 // Node is a position in cluster.json.
 type Node struct {
 	Region string
@@ -158,10 +181,12 @@ type Node struct {
 type History struct {
 	Retention time.Duration
 	Nodes     []Node
-	Initial   []Item // Every key's first version, in key order. No other keys are written.
+	Initial   []Item // Every key's first version, in key order. No other keys are recorded.
 	// Boundaries maps each key that may start a range to an instant before which it did not. Ranges never merge.
 	Boundaries map[string]Instant
 	Reads      []Read
 	Writes     []Write
 	Phases     []Phase
+	// WrongClockSamples are from nodes whose clocks had been seconds away from all others for a while.
+	WrongClockSamples []ClockSample
 }

@@ -127,24 +127,50 @@ func encodeReadOptions(read *history.Read) url.Values {
 	return query
 }
 
-// getKeys sends read as a get, records it, and returns it with its result.
-func (r *recorder) getKeys(gateway history.NodeIndex, read history.Read) history.Read {
-	query := encodeReadOptions(&read)
-	query["key"] = read.Keys
-	call, reply := r.sendRequest(gateway, "/v1/get?"+query.Encode(), nil)
-	read.Call, read.Items, read.ServedBy = call, reply.Items, reply.ServedBy
-	r.addRead(read)
-	return read
+// httpEndpoint calls the HTTP API.
+type httpEndpoint struct {
+	recorder *recorder
+	gateway  history.NodeIndex
 }
 
-// sendWrite makes one call for write, and appends it to write.Calls. An empty requestID is left out.
-func (r *recorder) sendWrite(gateway history.NodeIndex, write *history.Write, requestID string) history.Call {
-	path, body := "/v1/delete", jsonObject{"key": write.Key}
+func (e httpEndpoint) readPage(path string, query url.Values) page {
+	call, reply := e.recorder.sendRequest(e.gateway, path+"?"+query.Encode(), nil)
+	return page{call, reply.Items, reply.ServedBy, reply.Cursor}
+}
+
+func (e httpEndpoint) getKeys(read *history.Read) page {
+	query := encodeReadOptions(read)
+	query["key"] = read.Keys
+	return e.readPage("/v1/get", query)
+}
+
+func (e httpEndpoint) scanPage(request scanRequest) page {
+	query := encodeReadOptions(&request.first)
+	query.Set("start", request.start)
+	query.Set("end", request.end)
+	query.Set("limit", strconv.Itoa(request.first.Limit))
+	if request.cursor != "" {
+		query.Set("cursor", request.cursor)
+	}
+	return e.readPage("/v1/scan", query)
+}
+
+func (e httpEndpoint) sendWrites(attempts []attempt) (calls []history.Call) {
+	for _, write := range attempts {
+		path, body := encodeWrite(write)
+		call, _ := e.recorder.sendRequest(e.gateway, path, body)
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+func encodeWrite(write attempt) (path string, body jsonObject) {
+	path, body = "/v1/delete", jsonObject{"key": write.Key}
 	if !write.IsDelete() {
 		path, body["value"] = "/v1/put", write.Value
 	}
-	if requestID != "" {
-		body["request_id"] = requestID
+	if write.requestID != "" {
+		body["request_id"] = write.requestID
 	}
 	if write.IfTimestamp != nil {
 		body["if_timestamp"] = formatTimestamp(*write.IfTimestamp)
@@ -155,7 +181,5 @@ func (r *recorder) sendWrite(gateway history.NodeIndex, write *history.Write, re
 	if write.MaxTimestamp != 0 {
 		body["max_timestamp"] = formatTimestamp(write.MaxTimestamp)
 	}
-	call, _ := r.sendRequest(gateway, path, body)
-	write.Calls = append(write.Calls, call)
-	return call
+	return path, body
 }

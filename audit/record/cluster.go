@@ -84,8 +84,8 @@ func startCluster(ctx context.Context, config Config) (*cluster, error) {
 	directory := filepath.Join(config.OutputDirectory, "demo")
 	demo, err := startProcess([]string{
 		config.Binary, "demo", "--fault-injection", "--data-dir", directory, "--nodes", strconv.Itoa(config.NodeCount),
-		"--ranges", strconv.Itoa(initialRangeCount), "--keys", strconv.Itoa(keyCount), "--value-size", "16",
-		"--retention", retention.String(), "--memory", "512MiB",
+		"--ranges", strconv.Itoa(config.RangeCount), "--keys", strconv.Itoa(config.KeyCount), "--value-size", "16",
+		"--retention", retention.String(), "--memory", config.Memory,
 	}, directory+".log")
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ func (r *recorder) runExports(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, 3*time.Second)) {
 		read := history.Read{Mode: history.ModeExport, Keys: r.keys}
 		read.Gateway, read.Start = r.chooseNode(random), r.getNow()
-		output, err := exec.CommandContext(ctx, r.config.Binary, "export", "-", "--host", r.cluster.Nodes[read.Gateway].Address).Output()
+		output, err := exec.CommandContext(ctx, r.config.Binary, "export", "-", "--prefix", keyPrefix, "--host", r.cluster.Nodes[read.Gateway].Address).Output()
 		read.End = r.getNow()
 		if err != nil {
 			read.Code, read.Message = history.CodeNoResponse, err.Error()

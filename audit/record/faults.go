@@ -22,6 +22,8 @@ const (
 	// The times after which docs/guarantees.md says that writes resume.
 	nodeResumeTime   = 3500 * time.Millisecond
 	regionResumeTime = 6 * time.Second
+	relayResumeTime  = 3 * time.Second
+	linkResumeTime   = time.Nanosecond // Writes continue.
 )
 
 // injection is one application of a fault.
@@ -48,6 +50,7 @@ func listFaults() []fault {
 	nodeFailure := history.Expectation{ResumeTime: nodeResumeTime}
 	regionFailure := history.Expectation{ResumeTime: regionResumeTime}
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
+	relayed := history.Expectation{ResumeTime: relayResumeTime}
 	clockStep := history.Expectation{HasClockStep: true}
 	return []fault{
 		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false},
@@ -59,6 +62,11 @@ func listFaults() []fault {
 		{"stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure, false},
 		{"kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime + short, regionFailure, false},
 		{"cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime + short, cutOff, false},
+		{"cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed, false},
+		{"cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed, false},
+		{"cut one link", (*in).chooseLink, (*in).cutLink, long, history.Expectation{ResumeTime: linkResumeTime, IsLinkFailure: true}, false},
+		{name: "step two clocks", chooseNodes: (*in).chooseTwoNodes, inject: (*in).stepTwoClocks, expectation: clockStep},
+		{name: "kill all nodes during a checkpoint", chooseNodes: (*in).listAllNodes, inject: (*in).killDuringCheckpoint},
 		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: clockStep},
 		{name: "isolate a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).isolateWithSlowClock, duration: long, expectation: clockStep},
 		{name: "pause a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseWithSlowClock, duration: long, expectation: clockStep},
@@ -144,8 +152,8 @@ func (in *injection) chooseOneNode() []history.NodeIndex {
 }
 
 func (in *injection) chooseRegion() []history.NodeIndex {
-	region := in.cluster.Nodes[in.chooseNode(in.random)].Region
-	return in.listNodes(func(index history.NodeIndex) bool { return in.cluster.Nodes[index].Region == region })
+	chosen := in.chooseNode(in.random)
+	return in.listNodes(func(index history.NodeIndex) bool { return in.isSameRegion(index, chosen) })
 }
 
 func (in *injection) chooseTwoRegions() []history.NodeIndex {
@@ -162,9 +170,46 @@ func (in *injection) chooseSystemLeader() []history.NodeIndex {
 	return in.listNodes(func(index history.NodeIndex) bool { return in.getStatus(index).System != nil })
 }
 
+func (in *injection) listSystemMembers() []history.NodeIndex {
+	return in.listNodes(func(index history.NodeIndex) bool { return in.getStatus(index).Status.Node.IsSystemMember })
+}
+
 func (in *injection) chooseSystemMajority() []history.NodeIndex {
-	members := in.listNodes(func(index history.NodeIndex) bool { return in.getStatus(index).Status.Node.IsSystemMember })
+	members := in.listSystemMembers()
 	return members[len(members)/2:]
+}
+
+// chooseNeighbor returns a node that is not the system leader, and shares a region with another node that is in relays.
+func (in *injection) chooseNeighbor(relays []history.NodeIndex) []history.NodeIndex {
+	candidates := in.listNodes(func(index history.NodeIndex) bool {
+		return in.getStatus(index).System == nil && slices.ContainsFunc(relays, func(relay history.NodeIndex) bool {
+			return relay != index && in.isSameRegion(relay, index)
+		})
+	})
+	in.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return candidates[:min(1, len(candidates))]
+}
+
+func (in *injection) chooseNeighborOfSystemLeader() []history.NodeIndex {
+	return in.chooseNeighbor(in.chooseSystemLeader())
+}
+
+func (in *injection) chooseNeighborOfSystemFollower() []history.NodeIndex {
+	leaders := in.chooseSystemLeader()
+	return in.chooseNeighbor(slices.DeleteFunc(in.listSystemMembers(), func(member history.NodeIndex) bool {
+		return slices.ContainsFunc(leaders, func(leader history.NodeIndex) bool { return in.isSameRegion(leader, member) })
+	}))
+}
+
+// chooseLink returns two nodes of different regions.
+func (in *injection) chooseLink() []history.NodeIndex {
+	first := in.chooseNode(in.random)
+	others := in.listNodes(func(index history.NodeIndex) bool { return !in.isSameRegion(index, first) })
+	return []history.NodeIndex{first, chooseElement(in.random, others...)}
+}
+
+func (in *injection) isSameRegion(a, b history.NodeIndex) bool {
+	return in.cluster.Nodes[a].Region == in.cluster.Nodes[b].Region
 }
 
 // listNodeIDs returns every ID that the matching nodes have had.
@@ -207,6 +252,19 @@ func (in *injection) listUnaffectedNodeIDs() []history.NodeID {
 
 func (in *injection) isolateNodes() error {
 	return in.setFaults(jsonObject{"blocked_nodes": in.listUnaffectedNodeIDs()})
+}
+
+// cutFromOtherRegions leaves a node none of its followers, which are all in other regions.
+func (in *injection) cutFromOtherRegions() error {
+	return in.forEachNode(func(index history.NodeIndex, _ *node) error {
+		isRemote := func(other history.NodeIndex) bool { return !in.isSameRegion(index, other) }
+		return in.narrowTo(index).setFaults(jsonObject{"blocked_nodes": in.listNodeIDs(isRemote)})
+	})
+}
+
+func (in *injection) cutLink() error {
+	isFarEnd := func(index history.NodeIndex) bool { return index == in.nodes[1] }
+	return in.narrowTo(in.nodes[0]).setFaults(jsonObject{"blocked_nodes": in.listNodeIDs(isFarEnd)})
 }
 
 func (in *injection) isolateWithSlowClock() error {
@@ -265,7 +323,7 @@ func (in *injection) holdWrite() error {
 	if err := in.setFaults(jsonObject{"hold_writes": jsonObject{"key": write.Key, "duration": holdDuration.String()}}); err != nil {
 		return err
 	}
-	call := in.sendWrite(in.chooseNode(in.random), &write, "")
+	call := in.sendWrite(in.chooseTarget(in.random), &write, "")
 	if heldUntil := call.Start.Add(holdDuration); call.End >= heldUntil {
 		write.HeldUntil = heldUntil
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -34,9 +35,10 @@ func (r *recorder) chooseNode(random *rand.Rand) history.NodeIndex {
 }
 
 // chooseKeyIndex draws popularity ranks with Zipf exponent 1, and scatters them over the ranges. It never returns heldKeyIndex.
-func chooseKeyIndex(random *rand.Rand) int {
+func (r *recorder) chooseKeyIndex(random *rand.Rand) int {
 	const stride = 149
-	rank := int(math.Pow(keyCount, random.Float64())) - 1
+	keyCount := len(r.keys)
+	rank := int(math.Pow(float64(keyCount), random.Float64())) - 1
 	return 1 + rank*stride%(keyCount-1)
 }
 
@@ -63,7 +65,7 @@ func (r *recorder) runLoad(ctx context.Context, random *rand.Rand) {
 
 // getWriteProbability divides the keys into busy, rarely written and idle ranges. A busy range always has a write
 // outstanding when its leaseholder fails, which blocks its reads and so hides what the others would get wrong.
-func getWriteProbability(keyIndex int) float64 {
+func getWriteProbability(keyIndex, keyCount int) float64 {
 	switch {
 	case keyIndex < keyCount/3:
 		return 1
@@ -73,28 +75,53 @@ func getWriteProbability(keyIndex int) float64 {
 	return 0
 }
 
-func (r *recorder) runOperation(ctx context.Context, random *rand.Rand) {
-	keyIndex := chooseKeyIndex(random)
-	switch percentile := random.IntN(100); {
-	case percentile < 50:
-		r.getKeys(r.chooseNode(random), r.chooseRead(random, r.keys[keyIndex]))
-	case percentile < 62:
-		keys := []string{r.keys[keyIndex]}
-		for range 1 + random.IntN(5) {
-			if key := r.keys[chooseKeyIndex(random)]; !slices.Contains(keys, key) {
-				keys = append(keys, key)
-			}
+// chooseKeys returns up to maxCount different keys, starting with the one at firstIndex.
+func (r *recorder) chooseKeys(random *rand.Rand, firstIndex, maxCount int) []string {
+	keys := []string{r.keys[firstIndex]}
+	for range 1 + random.IntN(maxCount-1) {
+		if key := r.keys[r.chooseKeyIndex(random)]; !slices.Contains(keys, key) {
+			keys = append(keys, key)
 		}
-		r.getKeys(r.chooseNode(random), r.chooseRead(random, keys...))
+	}
+	return keys
+}
+
+func (r *recorder) runOperation(ctx context.Context, random *rand.Rand) {
+	keyIndex := r.chooseKeyIndex(random)
+	switch percentile := random.IntN(100); {
+	case percentile < 1:
+		r.runWideRead(ctx, random, keyIndex)
+	case percentile < 50:
+		r.getKeys(r.chooseTarget(random), r.chooseRead(random, r.keys[keyIndex]))
+	case percentile < 62:
+		r.getKeys(r.chooseTarget(random), r.chooseRead(random, r.chooseKeys(random, keyIndex, 6)...))
 	case percentile < 68:
 		start := max(0, keyIndex-random.IntN(20))
-		r.scanKeys(ctx, random, start, min(start+1+random.IntN(50), keyCount-1))
-	case random.Float64() >= getWriteProbability(keyIndex):
-		r.getKeys(r.chooseNode(random), history.Read{Keys: r.keys[keyIndex : keyIndex+1], Route: history.RouteNearest, Mode: history.ModeStrong})
+		r.scanKeys(ctx, random, start, start+1+random.IntN(50), 3+random.IntN(20))
+	case random.Float64() >= getWriteProbability(keyIndex, len(r.keys)):
+		r.getKeys(r.chooseTarget(random), history.Read{Keys: r.keys[keyIndex : keyIndex+1], Route: history.RouteNearest, Mode: history.ModeStrong})
 	case percentile < 73:
 		r.writeAfterRead(ctx, random, keyIndex)
+	case percentile < 74:
+		r.runSession(random, r.keys[keyIndex])
+	case percentile < 75:
+		r.runWriteBatch(ctx, random)
 	default:
 		r.runWrite(ctx, random, r.chooseWrite(random, r.keys[keyIndex]))
+	}
+}
+
+// runWideRead reads about a hundred keys of many ranges, as a batch of point reads, one get or a scan.
+func (r *recorder) runWideRead(ctx context.Context, random *rand.Rand, keyIndex int) {
+	const maxKeyCount = 200
+	switch random.IntN(3) {
+	case 0:
+		r.getAsyncBatch(r.chooseNode(random), r.chooseRead(random, r.chooseKeys(random, keyIndex, maxKeyCount)...))
+	case 1:
+		r.getKeys(r.chooseTarget(random), r.chooseRead(random, r.chooseKeys(random, keyIndex, maxKeyCount)...))
+	default:
+		start := random.IntN(keyIndex)
+		r.scanKeys(ctx, random, start, start+1+random.IntN(2*maxKeyCount), maxKeyCount/2+random.IntN(maxKeyCount))
 	}
 }
 
@@ -131,36 +158,33 @@ func (r *recorder) chooseRead(random *rand.Rand, keys ...string) history.Read {
 	return read
 }
 
-// scanKeys reads the keys at the indexes [start, end) in small pages. Each page goes through a random node.
-func (r *recorder) scanKeys(ctx context.Context, random *rand.Rand, start, end int) {
-	if start == end {
+// scanKeys reads the keys at the indexes [start, end) in pages of limit items. Each page goes to a random target.
+func (r *recorder) scanKeys(ctx context.Context, random *rand.Rand, start, end, limit int) {
+	if end = min(end, len(r.keys)-1); start == end {
 		return
 	}
 	read := r.chooseRead(random)
-	read.Limit = 3 + random.IntN(20)
-	query := encodeReadOptions(&read)
-	query.Set("start", r.keys[start])
-	query.Set("end", r.keys[end])
-	query.Set("limit", strconv.Itoa(read.Limit))
+	read.Limit = limit
+	request := scanRequest{first: read, start: r.keys[start], end: r.keys[end]}
 	for remainingKeys := r.keys[start:end]; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, time.Second)) {
-		call, reply := r.sendRequest(r.chooseNode(random), "/v1/scan?"+query.Encode(), nil)
+		to, startedAt := r.chooseTarget(random), r.getNow()
+		result := r.endpoints[to].scanPage(request)
 		coveredCount := len(remainingKeys)
-		if reply.Cursor != "" {
+		if result.cursor != "" {
 			coveredCount = 0
-			if len(reply.Items) > 0 {
-				coveredCount = slices.Index(remainingKeys, reply.Items[len(reply.Items)-1].Key) + 1
+			if len(result.items) > 0 {
+				coveredCount = slices.Index(remainingKeys, result.items[len(result.items)-1].Key) + 1
 			}
 		}
-		read.Call, read.Items, read.ServedBy = call, reply.Items, reply.ServedBy
 		read.Keys, remainingKeys = remainingKeys[:coveredCount], remainingKeys[coveredCount:]
-		r.addRead(read)
-		if reply.Cursor == "" {
+		r.recordRead(read, result, to, startedAt)
+		if result.cursor == "" {
 			return
 		}
 		if read.Mode != history.ModeCursor {
-			read.Mode, read.Bound = history.ModeCursor, call.Timestamp
+			read.Mode, read.Bound = history.ModeCursor, result.Timestamp
 		}
-		query.Set("cursor", reply.Cursor)
+		request.cursor = result.cursor
 	}
 }
 
@@ -170,7 +194,7 @@ func (r *recorder) createPut(key string) history.Write {
 
 // writeAfterRead reads one key ahead of the leaseholder's clock and then writes the next, which P3 must move above the read.
 func (r *recorder) writeAfterRead(ctx context.Context, random *rand.Rand, keyIndex int) {
-	r.getKeys(r.chooseNode(random), history.Read{
+	r.getKeys(r.chooseTarget(random), history.Read{
 		Keys: r.keys[keyIndex-1 : keyIndex], Route: history.RouteLeaseholder,
 		Mode: history.ModeTimestamp, Bound: r.chooseTimestamp(random, 0, 400*time.Millisecond),
 	})
@@ -184,7 +208,7 @@ func (r *recorder) chooseWrite(random *rand.Rand, key string) history.Write {
 	}
 	switch random.IntN(8) {
 	case 0, 1:
-		current := r.getKeys(r.chooseNode(random), history.Read{Keys: []string{key}, Route: history.RouteNearest, Mode: history.ModeStrong})
+		current := r.getKeys(r.chooseTarget(random), history.Read{Keys: []string{key}, Route: history.RouteNearest, Mode: history.ModeStrong})
 		write.IfTimestamp = new(history.Timestamp)
 		if len(current.Items) > 0 {
 			*write.IfTimestamp = current.Items[0].Timestamp
@@ -197,34 +221,81 @@ func (r *recorder) chooseWrite(random *rand.Rand, key string) history.Write {
 	return write
 }
 
-// runWrite sends write, reads it back, and may repeat it under its request_id.
-func (r *recorder) runWrite(ctx context.Context, random *rand.Rand, write history.Write) {
-	defer func() { r.addWrite(write) }()
-	requestID := ""
+// chooseRequestID gives every delete an ID, so that a repeat can settle its outcome, and half of the puts.
+func chooseRequestID(random *rand.Rand, write *history.Write) string {
 	if write.IsDelete() || random.IntN(2) == 0 {
-		requestID = strconv.FormatUint(random.Uint64(), 36)
+		return strconv.FormatUint(random.Uint64(), 36)
 	}
-	call := r.sendWrite(r.chooseNode(random), &write, requestID)
+	return ""
+}
+
+// runWrite sends write, sometimes to two targets at once, and follows it up.
+func (r *recorder) runWrite(ctx context.Context, random *rand.Rand, write history.Write) {
+	request := attempt{&write, chooseRequestID(random, &write)}
+	write.Calls = make([]history.Call, 1)
+	if request.requestID != "" && random.IntN(4) == 0 {
+		write.Calls = make([]history.Call, 2)
+	}
+	var group sync.WaitGroup
+	for i := range write.Calls {
+		to := r.chooseTarget(random)
+		group.Go(func() { write.Calls[i] = r.sendAttempts(to, request)[0] })
+	}
+	group.Wait()
+	slices.SortFunc(write.Calls, func(a, b history.Call) int { return cmp.Compare(a.Start, b.Start) })
+	r.followUpWrite(ctx, random, request)
+}
+
+// runWriteBatch sends one batch of writes to busy keys, and follows each up. A key may occur twice.
+func (r *recorder) runWriteBatch(ctx context.Context, random *rand.Rand) {
+	attempts := make([]attempt, 2+random.IntN(6))
+	for i := range attempts {
+		write := r.chooseWrite(random, r.keys[heldKeyIndex+1+random.IntN(len(r.keys)/3-1)])
+		attempts[i] = attempt{&write, chooseRequestID(random, &write)}
+	}
+	to := target{r.chooseNode(random), chooseElement(random, history.InterfaceGRPC, history.InterfaceGo)}
+	var group sync.WaitGroup
+	for i, call := range r.sendAttempts(to, attempts...) {
+		attempts[i].Calls = []history.Call{call}
+		writeRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+		group.Go(func() { r.followUpWrite(ctx, writeRandom, attempts[i]) })
+	}
+	group.Wait()
+}
+
+func isSettled(call history.Call) bool {
+	return call.Code == history.CodeOK || call.Code == history.CodeConditionFailed
+}
+
+// followUpWrite reads a write back after its first calls, may repeat it under its request_id, and records it.
+func (r *recorder) followUpWrite(ctx context.Context, random *rand.Rand, request attempt) {
+	write := request.Write
+	defer func() { r.addWrite(*write) }()
+	call, deadline := write.Calls[0], write.Calls[0].Start.Add(repeatWindow)
+	if other := write.Calls[len(write.Calls)-1]; !isSettled(call) && (isSettled(other) || other.IsAmbiguous()) {
+		call = other
+	}
 	if call.Code == history.CodeOK {
-		r.readBack(random, &write, call.Timestamp)
+		r.readBack(random, write, call.Timestamp)
 	}
-	if requestID == "" || call.Code == history.CodeNotSent {
+	if request.requestID == "" {
 		return
 	}
-	isSettled := func(call history.Call) bool {
-		return call.Code == history.CodeOK || call.Code == history.CodeConditionFailed
-	}
-	deadline := call.Start.Add(repeatWindow)
 	if call.IsAmbiguous() {
 		for !isSettled(call) && call.Code != history.CodeTimestampRefused && r.getNow() < deadline {
 			sleepFor(ctx, chooseDuration(random, 0, time.Second))
-			call = r.sendWrite(r.chooseNode(random), &write, requestID)
+			call = r.sendWrite(r.chooseTarget(random), write, request.requestID)
 		}
 	}
 	if (isSettled(call) || call.Code == history.CodeTimestampRefused) && random.IntN(3) == 0 {
 		sleepFor(ctx, chooseDuration(random, 0, repeatWindow/2))
+		if isSettled(call) && random.IntN(3) == 0 { // The first result stands, whatever the repeat asks for.
+			altered := *write
+			altered.Value = chooseElement(random, "", "altered-"+write.Value)
+			request.Write = &altered
+		}
 		if r.getNow() < deadline {
-			r.sendWrite(r.chooseNode(random), &write, requestID)
+			write.Calls = append(write.Calls, r.sendAttempts(r.chooseTarget(random), request)[0])
 		}
 	}
 }
@@ -235,13 +306,13 @@ func (r *recorder) readBack(random *rand.Rand, write *history.Write, committedAt
 	switch choice := random.IntN(8); {
 	case choice < 3:
 		read.Mode = chooseElement(random, history.ModeMinTimestamp, history.ModeTimestamp, history.ModeStrong)
-		r.getKeys(r.chooseNode(random), read)
+		r.getKeys(r.chooseTarget(random), read)
 	case choice == 3 && r.isProbing.Load():
 		read.Mode, read.Route = history.ModeTimestamp, history.RouteLocal
 		codes := make([]history.Code, len(r.cluster.Nodes))
 		var group sync.WaitGroup
 		for _, index := range r.listAllNodes() {
-			group.Go(func() { codes[index] = r.getKeys(index, read).Code })
+			group.Go(func() { codes[index] = r.getKeys(selectHTTP(index), read).Code })
 		}
 		group.Wait()
 		if r.isProbing.Load() {
@@ -256,11 +327,11 @@ func (r *recorder) runAdministration(ctx context.Context, random *rand.Rand) {
 		gateway := r.chooseNode(random)
 		r.administrationMutex.Lock()
 		if random.IntN(5) == 0 {
-			key := r.keys[heldKeyIndex+2+random.IntN(keyCount-2)]
+			key := r.keys[heldKeyIndex+2+random.IntN(len(r.keys)-2)]
 			r.addBoundary(key, r.getNow())
 			r.sendRequest(gateway, "/v1/admin/split", jsonObject{"key": key})
 		} else {
-			key := r.keys[chooseKeyIndex(random)]
+			key := r.keys[r.chooseKeyIndex(random)]
 			if _, reply := r.sendRequest(gateway, "/v1/ranges?key="+key, nil); len(reply.Ranges) > 0 {
 				target := chooseElement(random, reply.Ranges[0].Replicas...)
 				r.sendRequest(gateway, "/v1/admin/transfer-lease", jsonObject{"key": key, "node_id": target})

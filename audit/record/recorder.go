@@ -1,5 +1,5 @@
 // Package record runs `tidemark demo` under load and faults, and records what its clients see.
-// It uses only the documented commands, files and HTTP API.
+// It uses only the documented commands, files and APIs.
 package record
 
 import (
@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	keyCount          = 480
-	initialRangeCount = 12
-	retention         = 20 * time.Second
+	// MaxKeyCount is the API's limit on one get or page.
+	MaxKeyCount = 10000
+	keyPrefix   = "shipment/"
+	retention   = 20 * time.Second
 )
 
 // Config describes a run.
@@ -30,6 +31,9 @@ type Config struct {
 	Duration            time.Duration // No fault starts after it.
 	Seed                uint64
 	NodeCount           int
+	KeyCount            int
+	RangeCount          int    // Before the first split.
+	Memory              string // The --memory of each node.
 	OperationsPerSecond int
 	FaultFilter         string // Only faults whose names contain it are injected.
 	Progress            io.Writer
@@ -39,6 +43,8 @@ type recorder struct {
 	config     Config
 	cluster    *cluster
 	httpClient *http.Client
+	endpoints  map[target]endpoint
+	goClients  []goEndpoint // By node index.
 	startTime  time.Time
 	keys       []string // Sorted.
 
@@ -69,6 +75,11 @@ func RunCluster(ctx context.Context, config Config) (_ *history.History, err err
 		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxOperationCount}},
 		history:    history.History{Retention: retention, Boundaries: map[string]history.Instant{}},
 	}
+	closeEndpoints, err := r.connectEndpoints()
+	defer closeEndpoints()
+	if err != nil {
+		return nil, err
+	}
 	if err := r.recordInitialState(ctx); err != nil {
 		return nil, err
 	}
@@ -88,12 +99,12 @@ func RunCluster(ctx context.Context, config Config) (_ *history.History, err err
 }
 
 func (r *recorder) recordInitialState(ctx context.Context) error {
-	reply, err := r.sendControl(0, "/v1/scan?prefix=shipment/", nil)
+	reply, err := r.sendControl(0, fmt.Sprintf("/v1/scan?prefix=%s&limit=%d", keyPrefix, MaxKeyCount), nil)
 	if err != nil {
 		return err
 	}
-	if len(reply.Items) != keyCount {
-		return fmt.Errorf("the demo has %d keys; expected %d", len(reply.Items), keyCount)
+	if len(reply.Items) != r.config.KeyCount {
+		return fmt.Errorf("the demo has %d keys; expected %d", len(reply.Items), r.config.KeyCount)
 	}
 	r.history.Initial = reply.Items
 	for _, item := range reply.Items {
@@ -138,6 +149,12 @@ func (r *recorder) addPhase(phase history.Phase) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.history.Phases = append(r.history.Phases, phase)
+}
+
+func (r *recorder) addWrongClockSample(sample history.ClockSample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.WrongClockSamples = append(r.history.WrongClockSamples, sample)
 }
 
 // listNodes returns the indexes of the nodes that match.

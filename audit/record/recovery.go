@@ -18,7 +18,7 @@ const (
 
 // listRangeKeys returns the first key of each range, and records the boundaries that the audit did not request.
 func (r *recorder) listRangeKeys() (keys []string, err error) {
-	reply, err := r.sendControl(0, "/v1/ranges", nil)
+	reply, err := r.sendControl(0, fmt.Sprintf("/v1/ranges?limit=%d", MaxKeyCount), nil)
 	for _, info := range reply.Ranges {
 		r.addBoundary(info.Start, 0)
 		keys = append(keys, max(info.Start, r.keys[0]))
@@ -59,12 +59,12 @@ func (r *recorder) verifyRecovered() error {
 	}
 	for _, key := range keys {
 		read := history.Read{Keys: []string{key}, Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
-		servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.getKeys(index, read).Code == history.CodeOK })
+		servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.getKeys(selectHTTP(index), read).Code == history.CodeOK })
 		if len(servingNodes) < replicaCount {
 			return fmt.Errorf("only the nodes at the indexes %v serve a 3 s read of %s", servingNodes, key)
 		}
 	}
-	read := r.getKeys(0, history.Read{Keys: r.keys, Route: history.RouteNearest, Mode: history.ModeStrong})
+	read := r.getKeys(selectHTTP(0), history.Read{Keys: r.keys, Route: history.RouteNearest, Mode: history.ModeStrong})
 	return convertToError(read.Call, "a strong read of all keys")
 }
 
@@ -79,7 +79,7 @@ func (r *recorder) recordRecovery(ctx context.Context, phase history.Phase, veri
 		phase.RecoveryError = err.Error()
 	}
 	r.addPhase(phase)
-	fmt.Fprintf(r.config.Progress, "%s  %-36s nodes at %v, recovery %s\n", time.Unix(0, int64(phase.Start)).UTC().Format("15:04:05.000"),
+	fmt.Fprintf(r.config.Progress, "%s  %-38s nodes at %v, recovery %s\n", time.Unix(0, int64(phase.Start)).UTC().Format("15:04:05.000"),
 		phase.Name, phase.AffectedNodes, time.Duration(phase.RecoveredAt-phase.End).Round(100*time.Millisecond))
 	return err
 }
@@ -99,7 +99,7 @@ func (r *recorder) verifyIdleCluster(ctx context.Context) error {
 		for _, key := range keys {
 			go func() {
 				write := r.createPut(key)
-				call := r.sendWrite(0, &write, "")
+				call := r.sendWrite(selectHTTP(0), &write, "")
 				r.addWrite(write)
 				errs <- convertToError(call, "a put of "+key)
 			}()
