@@ -171,6 +171,12 @@ type ClockSample struct {
 	HasWritableLeases bool
 }
 
+// AdminCall is a split or a lease transfer. No check uses it; it helps to explain a delay.
+type AdminCall struct {
+	Call
+	Request string
+}
+
 // Node is a position in cluster.json.
 type Node struct {
 	Region string
@@ -183,10 +189,11 @@ type History struct {
 	Nodes     []Node
 	Initial   []Item // Every key's first version, in key order. No other keys are recorded.
 	// Boundaries maps each key that may start a range to an instant before which it did not. Ranges never merge.
-	Boundaries map[string]Instant
-	Reads      []Read
-	Writes     []Write
-	Phases     []Phase
+	Boundaries     map[string]Instant
+	Reads          []Read
+	Writes         []Write
+	Phases         []Phase
+	Administration []AdminCall
 	// WrongClockSamples are from nodes whose clocks had been seconds away from all others for a while.
 	WrongClockSamples []ClockSample
 }
