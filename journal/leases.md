@@ -80,3 +80,9 @@ The run with 0.4 s probably stalled a leader without written ranges. That row in
 but a leader with a stalled disk appends the heartbeats of others for another second. It now counts from when it first saw that node's own last heartbeat.
 
 The cost: until a dead node's epoch ends, its successors send about four futile requests per range through each relay. That was not measured at 450 nodes.
+
+## A failure just after a start
+
+The audit restarted all nodes and killed one 3 s later. Its ranges were taken over after 2.6 to 5.2 s. For 5 s after its start, a node left elections to the holder, which may be starting too,
+even if it had seen that holder live and then fail. When the period ended, the delays of both followers had passed at once, which probably split the vote.
+A holder that was seen to fail now gets no such period, and the followers' ranks count from its end.

@@ -76,12 +76,30 @@ func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
 	p.initialRangeCount = 6
 	runScenario(t, p, func(s *scenario) {
 		s.holder.crashProcess()
-		for range 100 {
-			s.runFor(50 * time.Millisecond)
-			err := errors.Join(s.follower.process.checkFollowerReads(), s.otherFollower.process.checkFollowerReads())
-			oracle.Require(err == nil, "%v", err)
-		}
+		s.requireContinuousFollowerReads()
 	})
+}
+
+func TestFollowersKeepServingWhenTheLeaseholderDiesJustAfterARestart(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		for _, m := range s.machines {
+			m.restartAfter(0)
+		}
+		s.runFor(time.Millisecond)
+		s.requireWritable(availabilityTimeout, s.listRanges())
+		s.runFor(500 * time.Millisecond)
+		oracle.Require(s.getLeaseholder(0) == s.holder, "%v has not regained its lease", s.holder)
+		s.holder.crashProcess()
+		s.requireContinuousFollowerReads()
+	})
+}
+
+func (s *scenario) requireContinuousFollowerReads() {
+	for range 100 {
+		s.runFor(50 * time.Millisecond)
+		err := errors.Join(s.follower.process.checkFollowerReads(), s.otherFollower.process.checkFollowerReads())
+		oracle.Require(err == nil, "%v", err)
+	}
 }
 
 func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {

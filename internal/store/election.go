@@ -108,7 +108,7 @@ func (r *localReplica) seekLeader() {
 	}
 	dueAt := max(e.unservedSince, e.leaderContactAt.Add(s.config.PeerTimeout))
 	if !e.skipsCampaignDelay {
-		dueAt = dueAt.Add(r.getCampaignDelay(rank))
+		dueAt = r.getHolderPriorityEnd(dueAt).Add(time.Duration(rank) * candidateStagger)
 	}
 	if e.attemptCount > 0 && r.waitForCampaignBurst() {
 		return
@@ -207,20 +207,18 @@ func (r *localReplica) getPriority(nodeID meta.NodeID) uint32 {
 	return uint32((mixed ^ mixed>>32) * goldenRatio >> 33)
 }
 
-func (r *localReplica) getCampaignDelay(rank int) time.Duration {
+// getHolderPriorityEnd returns until when this replica leaves an election that is due at dueAt to the leaseholder.
+func (r *localReplica) getHolderPriorityEnd(dueAt hlc.Instant) hlc.Instant {
 	s, holder := r.store, r.state.Lease.Holder
-	delay := time.Duration(rank) * candidateStagger
-	// A node that has just started has no beacon from its peers yet, and they may be starting too.
-	isStarting := s.now.Sub(s.health.verifiedAt) < holderPriorityPeriod
-	if holder.NodeID == s.config.NodeID {
-		return delay
+	p := s.peers.getPeer(holder.NodeID)
+	switch {
+	case p == s.peers.self || p != nil && p.liveSince != 0 && !p.isLive:
+		return dueAt
+	case s.isAcceptingLeases(holder.NodeID) && p.stream.GetEpoch() != holder.Epoch:
+		return dueAt.Add(holderPriorityPeriod + time.Duration(s.replicas.getCount())*holderPriorityPerReplica)
 	}
-	if s.isAcceptingLeases(holder.NodeID) && s.peers.getPeer(holder.NodeID).stream.GetEpoch() != holder.Epoch {
-		delay += holderPriorityPeriod + time.Duration(s.replicas.getCount())*holderPriorityPerReplica
-	} else if isStarting {
-		delay += holderPriorityPeriod
-	}
-	return delay
+	// A node that has just started cannot tell a failed holder from one that is starting too, unless it has seen it fail.
+	return max(dueAt, s.health.verifiedAt.Add(holderPriorityPeriod))
 }
 
 // takeLeaseMoveToken paces mass elections and transfers. Ranges with waiting requests go first.

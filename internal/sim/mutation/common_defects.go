@@ -103,6 +103,8 @@ var stallMutations = []Mutation{
 		newEdit("closedts/history.go", "h.pending = append(h.pending, p)", "")),
 	newMutation("Nothing touches the idle ranges of a dead leaseholder", inPackage("sim", "TestFollowersKeepServingWhenTheLeaseholderDies"),
 		newEdit("store/failure_detection.go", "p.replicas[rangeID].requestReconcile()", "_ = rangeID")),
+	newMutation("A node that has just started waits for a leaseholder that it saw fail", inPackage("sim", "TestFollowersKeepServingWhenTheLeaseholderDiesJustAfterARestart"),
+		newEdit("store/election.go", " || p != nil && p.liveSince != 0 && !p.isLive", "")),
 	newMutation("An idle range is not announced when its new leader starts to serve", randomSeeds,
 		newEdit("store/leadership.go", "isServing != (r.announced != nil)", "false")),
 	newMutation("A timestamp that was readable stops being so", randomSeeds,
