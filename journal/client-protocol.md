@@ -93,8 +93,13 @@ A server of our own would be less intricate in two places, but would also own st
 
 What is left at 20,000 is mostly the wake-up and two system calls per batch of two or three: the handler is 22%, and decoding headers 14%.
 Of 400 gets from Python's client (C core) all were inline. From Node.js, whose window is 64 KiB, 42 to 66% were, with a 270 KB scan as every hundredth call.
+With 32 Python threads over TLS, mixing gets with 2.7 MB scans, puts, cancellations and deadlines, 99.5% of the gets were inline. That connection survived keepalive pings,
+refused a revoked token, and lost no call to a graceful shutdown. A minute of fuzzing (1.3 M inputs) found nothing.
 A get gains nothing if the node has no replica of its range, if it is strong or spans ranges, or if its reply exceeds 16 KiB.
 
 **Why the latency bound forced a low rate.** Not the server: with a third of the CPU per read, the closed-loop rate stayed the same and p99 at 20,000 a second fell only from 6 to 14 ms to 4 to 5.
 grpc-go's *client* takes 75 to 125 µs per call, a third of it allocation and 13% stack growth, and p99 was about 4 ms even at 5,000 a second.
 While the host withheld 25 to 50% of the CPU time, neither store met 5 ms at 1,300 reads a second, and the search ended at 321, where each request pays a whole wake-up.
+
+The comparison's generator now keeps 256 MiB of ballast, for both stores' clients, so that it collects rarely. In one run without and one with it, the search for unary reads
+ended at 23,400 and 54,100 a second. The host withheld 8 to 15% in the first and nothing in the second, so how much of that is the ballast is not established.

@@ -26,7 +26,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/workload"
 )
 
-const nodeCount = 3
+const (
+	nodeCount = 3
+	// ballastBytes of untouched heap make the generator's collections rare. Both stores' clients allocate
+	// for each gRPC call or scan, and with a small heap the generator's own pauses decide the read p99.
+	ballastBytes = 256 << 20
+)
 
 // comparison is one execution of the command.
 type comparison struct {
@@ -75,6 +80,7 @@ func main() {
 
 func (c *comparison) runComparison(ctx context.Context, environment *harness.Environment) error {
 	c.Environment = environment
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	var selected []row
 	for name := range strings.SplitSeq(c.rowNames, ",") {
 		index := slices.IndexFunc(rows, func(r row) bool { return r.name == name })
