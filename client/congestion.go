@@ -17,8 +17,9 @@ const (
 	delaySampleLifetime = 3 * time.Second
 	// minDelaySampleCount is the fewest nodes whose delays say anything about the client.
 	minDelaySampleCount = 3
-	// maxHalfLife is long, because the measures that the estimates cause also remove the delay.
-	maxHalfLife = 4 * time.Second
+	// The half-lives are long, because the measures that the estimates cause also remove the delay.
+	ownDelayHalfLife    = 4 * time.Second
+	maxStandingHalfLife = 15 * time.Second
 	// witnessTimeout is how long a node that works may take to accept a connection and to answer its hello.
 	witnessTimeout = 200 * time.Millisecond
 	// maxOwnDelay leaves a read with the default timeout 2 s for other replicas.
@@ -26,7 +27,7 @@ const (
 	// From congestedDelay on, a client retries within a budget and opens no second connection to a node.
 	congestedDelay = 100 * time.Millisecond
 	// The budget is one retry per requestsPerRetry requests, plus one per monitorInterval, saved up to maxRetryTokens.
-	requestsPerRetry = 10
+	requestsPerRetry = 5
 	maxRetryTokens   = 1000
 	// A standing delay of at least minStandingDelay spaces each connection's writes by half of it, up to maxWriteInterval.
 	// That needs minSpacedNodeCount nodes in use: with few, each packet already carries many requests at any high rate.
@@ -126,11 +127,11 @@ func (c *congestion) updateEstimates(now hlc.Instant) {
 	elapsed := now.Sub(c.estimatedAt)
 	c.estimatedAt = now
 	if standing >= minStandingDelay {
-		c.standingHalfLife = min(c.standingHalfLife+estimateInterval, maxHalfLife)
+		c.standingHalfLife = min(c.standingHalfLife+estimateInterval, maxStandingHalfLife)
 	} else {
 		c.standingHalfLife = max(c.standingHalfLife-elapsed/10, 0)
 	}
-	updatePeak(&c.ownDelay, min(worst, maxOwnDelay), elapsed, maxHalfLife)
+	updatePeak(&c.ownDelay, min(worst, maxOwnDelay), elapsed, ownDelayHalfLife)
 	updatePeak(&c.standingDelay, min(standing, 2*maxWriteInterval), elapsed, c.standingHalfLife)
 }
 

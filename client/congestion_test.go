@@ -85,10 +85,10 @@ func TestRetriesHaveABudgetUntilCongestionEnds(t *testing.T) {
 	countRetries()
 	f.congestion.recordActivity(activity{hasReceived: true, requestCount: 50 * requestsPerRetry}, f.now)
 	if count := countRetries(); count != 51 {
-		t.Errorf("500 requests in one monitor interval permit %d retries, expected 51", count)
+		t.Errorf("%d requests in one monitor interval permit %d retries, expected 51", 50*requestsPerRetry, count)
 	}
-	f.advanceTime(30*time.Second, func(NodeID) time.Duration { return 0 })
+	f.advanceTime(2*time.Minute, func(NodeID) time.Duration { return 0 })
 	if count, interval := countRetries(), f.congestion.getWriteInterval(); count != 2*maxRetryTokens || interval != 0 {
-		t.Errorf("after 30 s without delay, %d retries are permitted and the write interval is %s, expected no limit and 0", count, interval)
+		t.Errorf("after 2 minutes without delay, %d retries are permitted and the write interval is %s, expected no limit and 0", count, interval)
 	}
 }
