@@ -35,9 +35,11 @@ const (
 	// These rates take about half of a core, and are the capacity of one pacer.
 	maxPacerReadRate        = 130_000
 	maxPacerBatchedReadRate = 400_000
-	maxPacerWriteRate       = 130_000
-	// A lane may have the requests of two timeouts in flight: at least minLaneInFlight, and at most a second of a pacer's capacity.
+	maxPacerWriteRate       = 50_000
+	// A lane may have the requests of two timeouts in flight: at least minLaneInFlight, and at most maxLaneInFlight
+	// or a second of its pacer's capacity, whichever is more.
 	minLaneInFlight = 1 << 10
+	maxLaneInFlight = 1 << 17
 )
 
 // run is the state that all lanes share.
@@ -257,7 +259,7 @@ func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
 			l.slots = make(chan struct{}, max(r.config.Concurrency/laneCount, 1))
 		} else {
 			l.rate, l.load = rate/Rate(laneCount), load/float64(laneCount)
-			l.maxInFlight = int(min(max(2*r.config.Timeout.Seconds()*peakRate/float64(laneCount), minLaneInFlight), capacity))
+			l.maxInFlight = int(min(max(2*r.config.Timeout.Seconds()*peakRate/float64(laneCount), minLaneInFlight), max(capacity, maxLaneInFlight)))
 			// The lanes take turns, so that together they send at even intervals.
 			l.nextNanoseconds = float64(i) * float64(time.Second) / float64(rate)
 		}
