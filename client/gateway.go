@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -82,3 +83,6 @@ func (d inProcessDirectory) HoldHistory(
 ) (*tidemarkv1.HoldHistoryResponse, error) {
 	return d.server.HoldHistory(ctx, request)
 }
+
+// GetMemory returns the budget of GatewayConfig.MaxPendingBytes. Only Tidemark's server uses it.
+func (c *Client) GetMemory() *budget.Budget { return c.memory }

@@ -22,6 +22,8 @@ type multiRead struct {
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
 	resolved          Timestamp
 	hasResolvedByNode bool
+	// heldBytes is the charge for the rows of earlier batches.
+	heldBytes int
 }
 
 func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*multiRead, *Error) {
@@ -70,7 +72,7 @@ func (m *multiRead) runParts(parts []readPart) *Error {
 
 // runBatch starts callCount calls that hold requestBytes besides their overhead, and waits until they finish the batch.
 func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index int, batch *partBatch)) *Error {
-	current := &partBatch{client: m.client, startedAt: m.client.time.ReadMonotonic(), finished: make(chan struct{})}
+	current := &partBatch{client: m.client, heldBytes: m.heldBytes, startedAt: m.client.time.ReadMonotonic(), finished: make(chan struct{})}
 	defer current.releaseMemory()
 	if err := current.reserveMemory(callCount*callOverheadBytes + requestBytes); err != nil {
 		return err
@@ -101,6 +103,7 @@ func (m *multiRead) addServedBy(result *ReadResult, part *readPart) {
 // partBatch tracks concurrent parts.
 type partBatch struct {
 	client         *Client
+	heldBytes      int
 	startedAt      hlc.Instant
 	remainingCount atomic.Int32
 	finishOnce     sync.Once
@@ -132,7 +135,7 @@ func (b *partBatch) reserveMemory(byteCount int) *Error {
 	if b.isReleased {
 		return errCanceled
 	}
-	err := b.client.reserveMemory(byteCount)
+	err := b.client.extendMemory(b.heldBytes+b.reservedBytes, byteCount)
 	if err == nil {
 		b.reservedBytes += byteCount
 	}

@@ -137,3 +137,22 @@ func TestMalformedScansAreRefused(t *testing.T) {
 	_, err = db.ScanPage(ctx, client.ScanRequest{Cursor: page.Cursor}, stale)
 	expectError(t, err, client.ErrHistoryCollected)
 }
+
+func TestRowsOfEarlierRangesStayCharged(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"b"}})
+	for _, key := range []string{"a", "b"} {
+		cluster.Load(key, strings.Repeat("v", 600<<10))
+	}
+	db, err := client.Dial(newContext(t), client.Config{Addresses: []string{cluster.GetNode(3).GetAddress()}, MaxPendingBytes: 1 << 20})
+	expectEqual(t, "Dial", err, nil)
+	defer db.Close()
+	_, err = db.ScanPage(newContext(t), client.ScanRequest{}, stale)
+	expectError(t, err, client.ErrOverloaded)
+
+	gateway := cluster.GetNode(3).GetGateway()
+	gateway.GetMemory().SetSoftLimit(0)
+	page, err := gateway.ScanPage(newContext(t), client.ScanRequest{}, stale)
+	expectEqual(t, "error of a lone scan", err, nil)
+	expectEqual(t, "item count", len(page.Items), 2)
+	expectEqual(t, "bytes charged afterwards", gateway.GetMemory().GetUsedBytes(), 0)
+}

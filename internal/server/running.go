@@ -190,6 +190,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 			return r.transport.DialTunnel(ctx, nodeID)
 		},
 	})
+	p.limiter.addRequestBudget(r.gateway.GetMemory())
 	r.kv = dataservice.NewKVServer(r.gateway, front.replyMemory)
 	r.httpAPI = http.NewServeMux()
 	httpapi.Register(r.httpAPI, r.gateway, p.limiter.newRequestBudget(p.memory.httpBytes), p.limiter.newRequestBudget(p.memory.httpBytes))
