@@ -1,10 +1,12 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/audit/history"
@@ -48,6 +50,31 @@ func (r *recorder) verifyNodesReady() error {
 	return nil
 }
 
+// forEachKey calls action for up to maxConcurrentKeyCount keys at a time, and returns the error of the first key that has one.
+func forEachKey(keys []string, action func(key string) error) error {
+	const maxConcurrentKeyCount = 128
+	errs, semaphore := make([]error, len(keys)), make(chan struct{}, maxConcurrentKeyCount)
+	var group sync.WaitGroup
+	for i, key := range keys {
+		semaphore <- struct{}{}
+		group.Go(func() {
+			errs[i] = action(key)
+			<-semaphore
+		})
+	}
+	group.Wait()
+	return cmp.Or(errs...)
+}
+
+func (r *recorder) verifyReplicasServe(key string) error {
+	read := history.Read{Keys: []string{key}, Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
+	servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.getKeys(selectHTTP(index), read).Code == history.CodeOK })
+	if len(servingNodes) < replicaCount {
+		return fmt.Errorf("only the nodes at the indexes %v serve a 3 s read of %s", servingNodes, key)
+	}
+	return nil
+}
+
 // verifyRecovered succeeds if all nodes are ready, and every range serves a strong read and, on all replicas, a 3 s read.
 func (r *recorder) verifyRecovered() error {
 	if err := r.verifyNodesReady(); err != nil {
@@ -57,12 +84,8 @@ func (r *recorder) verifyRecovered() error {
 	if err != nil {
 		return err
 	}
-	for _, key := range keys {
-		read := history.Read{Keys: []string{key}, Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
-		servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.getKeys(selectHTTP(index), read).Code == history.CodeOK })
-		if len(servingNodes) < replicaCount {
-			return fmt.Errorf("only the nodes at the indexes %v serve a 3 s read of %s", servingNodes, key)
-		}
+	if err := forEachKey(keys, r.verifyReplicasServe); err != nil {
+		return err
 	}
 	read := r.getKeys(selectHTTP(0), history.Read{Keys: r.keys, Route: history.RouteNearest, Mode: history.ModeStrong})
 	return convertToError(read.Call, "a strong read of all keys")
@@ -95,18 +118,11 @@ func (r *recorder) verifyIdleCluster(ctx context.Context) error {
 	phase = history.Phase{Name: "a write to every range", Start: r.getNow(), End: r.getNow()}
 	return r.recordRecovery(ctx, phase, func() error {
 		keys, err := r.listRangeKeys()
-		errs := make(chan error, len(keys))
-		for _, key := range keys {
-			go func() {
-				write := r.createPut(key)
-				call := r.sendWrite(selectHTTP(0), &write, "")
-				r.addWrite(write)
-				errs <- convertToError(call, "a put of "+key)
-			}()
-		}
-		for range keys {
-			err = errors.Join(err, <-errs)
-		}
-		return errors.Join(err, r.verifyRecovered())
+		return errors.Join(err, forEachKey(keys, func(key string) error {
+			write := r.createPut(key)
+			call := r.sendWrite(selectHTTP(0), &write, "")
+			r.addWrite(write)
+			return convertToError(call, "a put of "+key)
+		}), r.verifyRecovered())
 	})
 }
