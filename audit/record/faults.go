@@ -41,7 +41,8 @@ type fault struct {
 	inject      func(*injection) error
 	duration    time.Duration
 	expectation history.Expectation
-	keepsProbes bool // It takes no applied write away from a replica.
+	keepsProbes bool   // It takes no applied write away from a replica.
+	previous    *fault // If not nil, it is injected first, with no healthy phase in between.
 }
 
 func listFaults() []fault {
@@ -52,25 +53,27 @@ func listFaults() []fault {
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
 	relayed := history.Expectation{ResumeTime: relayResumeTime}
 	clockStep := history.Expectation{HasClockStep: true}
+	killAll := fault{name: "kill all nodes", chooseNodes: (*in).listAllNodes, inject: (*in).killNodes}
 	return []fault{
-		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false},
-		{"pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure, false},
-		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure, false},
-		{"isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure, false},
-		{"terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure, false},
-		{"kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure, false},
-		{"stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure, false},
-		{"kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime + short, regionFailure, false},
-		{"cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime + short, cutOff, false},
-		{"cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed, false},
-		{"cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed, false},
-		{"cut one link", (*in).chooseLink, (*in).cutLink, long, history.Expectation{ResumeTime: linkResumeTime, IsLinkFailure: true}, false},
+		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false, nil},
+		{"pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure, false, nil},
+		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure, false, nil},
+		{"isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure, false, nil},
+		{"terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure, false, nil},
+		{"kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure, false, nil},
+		{"stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure, false, nil},
+		{"kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime + short, regionFailure, false, nil},
+		{"cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime + short, cutOff, false, nil},
+		{"cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed, false, nil},
+		{"cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed, false, nil},
+		{"cut one link", (*in).chooseLink, (*in).cutLink, long, history.Expectation{ResumeTime: linkResumeTime, IsLinkFailure: true}, false, nil},
 		{name: "step two clocks", chooseNodes: (*in).chooseTwoNodes, inject: (*in).stepTwoClocks, expectation: clockStep},
 		{name: "kill all nodes during a checkpoint", chooseNodes: (*in).listAllNodes, inject: (*in).killDuringCheckpoint},
 		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: clockStep},
 		{name: "isolate a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).isolateWithSlowClock, duration: long, expectation: clockStep},
 		{name: "pause a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseWithSlowClock, duration: long, expectation: clockStep},
-		{name: "kill all nodes", chooseNodes: (*in).listAllNodes, inject: (*in).killNodes},
+		{name: "kill a node after a full restart", chooseNodes: (*in).chooseOneNode, inject: (*in).killNodes, duration: long, expectation: nodeFailure, previous: &killAll},
+		killAll,
 		{name: "pause a system majority", chooseNodes: (*in).chooseSystemMajority, inject: (*in).pauseNodes, duration: long},
 		{name: "block random links", chooseNodes: (*in).listAllNodes, inject: (*in).blockRandomLinks},
 		{name: "fill a disk", chooseNodes: (*in).chooseOneNode, inject: (*in).fillDisks, duration: short, keepsProbes: true},
@@ -106,6 +109,11 @@ func (r *recorder) runFaults(ctx context.Context, random *rand.Rand, faults []fa
 }
 
 func (in *injection) runFault(f fault) error {
+	if f.previous != nil {
+		if err := in.runFault(*f.previous); err != nil {
+			return err
+		}
+	}
 	in.isProbing.Store(f.keepsProbes)
 	in.nodes = f.chooseNodes(in)
 	phase := history.Phase{Name: f.name, Expectation: f.expectation, AffectedNodes: in.nodes, DisturbedFrom: in.getNow()}
