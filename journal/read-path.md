@@ -104,3 +104,15 @@ a point read over 83,000 replicas went from 0.89, 0.74 and 0.82 µs to 0.55, 0.6
 **The closed-loop "regression" from 14,400 to 8,270 scans per CPU-second was not the client's limit on scans.** That limit starts at 1,024,000 rows in flight, the benchmark has 204,800,
 and a refusal would have counted as a failure. The closed loop is the comparison's first run of scans, and puts cache rows but no runs. In one comparison it cost 126 µs per scan,
 and the later runs, at lower rates, 98, 90, 78, 70 and 60: the cache was still warming after half a minute.
+
+A scan's miss loaded one run, up to the next cached one, which left many gaps. It now loads up to eight. µs per scan at 8,000 a second, in three consecutive periods of 4 s after the load:
+
+| Runs per miss | First | Second | Third |
+|---|---|---|---|
+| 1 | 141, 143, 113 | 88, 88, 70 | 70, 69, 55 |
+| **8** | 83, 81, 78 | 45, 55, 52 | 45, 53, 53 |
+
+With all of this, one closed loop cost 26 µs per scan. At 8,000 a second the cache is 26% of a node's time, the write system call 32%, and the wake-up with its reads 34%.
+Only larger batches would lower that further, and they would need an added wait.
+
+The hints had one bug, which the race detector found after they had landed: relocation copied a run, and then cleared the hints, while scans stored them. It now skips them.
