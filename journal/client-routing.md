@@ -48,6 +48,44 @@ sends the descriptor's generation, and gets the newer one back. Without that, a 
 Ten defences were removed one at a time, and a test failed for each: the fixed retry deadline, the unknown outcome, no repeat without a request ID, the highest timestamp,
 the two split checks of a strong read, probing, the generation check, closing on demand, and shedding by delay.
 
+## When the client's own network is the bottleneck
+
+At [full size](full-scale.md), five of thirty generators failed for good, one after another, while the servers were healthy.
+
+**Reproduction.** 90 nodes, and one generator with a fifth of that run's rates (10,000 reads and 800 writes a second, ticks of 20 ms) in a network namespace of its own. Between them ran a user-space tunnel over
+two TUN devices, with one queue for both directions, a packet rate limit and tail drop. So TCP's acknowledgements and retransmissions count, which a proxy would hide. The VM's CPU steal was 0 to 40%.
+
+**Cause.** The client sent 13,600 packets a second unhindered, and at first got along with a limit of 9,500. But a stall of 1.5 s made every local node silent for 500 ms. All their reads were repeated on the
+twice as many connections to other regions, and each write whose leaseholder was marked as down asked another replica up to ten times a second. The offered rate rose to 13,400, losses kept nodes silent, and it never ended.
+
+**Fewer packets**: 5,400 a second for the same load. `GetAsyncBatch` sends one packet per node and tick. Sampling pings share a packet with requests.
+The ping for a silent node waits for the node's round trip too; before, most writes to another region caused one. Fewer packets alone only move the threshold, as the third column shows.
+
+**Congestion control** (`client/congestion.go`) looks for a delay that every region in use has:
+
+- The slowest tenth of the nodes' ping delays extends the failure timeouts, up to 3 s. So does a silence of all connections, unless a random node of some region answers a ping. One silent node, or region, is left as quickly as before.
+- From 100 ms on, retries have a budget, and no second connection is opened. Redirects are free. Without congestion there is no budget, since a failover must repeat every read in flight.
+- The median node's standing delay spaces each connection's writes. This is the only measure that raises the capacity, and the others keep the client alive until it acts. I did not measure the three separately.
+
+Failed reads and follower hits in runs of 20 s; one run each, except the first row.
+
+| Limit, queue, event | Before | Batches only | Now |
+|---|---|---|---|
+| 9,500/s, 2,000, stall of 1.5 s; three alternating runs | 12,229 to 13,299; 49 to 78% | | None; 100% |
+| 5,400/s, 10,000, generator stopped for 2 s | 102,500; 27% | | None; 100% |
+| 3,800/s, 2,000, stall of 1.5 s | | 123,787; 21% | None; 100% |
+| 2,200/s, 300, so 18% loss | | 95,135; 16% | None, and 5 writes; 99.1% |
+
+A paused node's longest read in the fault suite stayed at 0.6 s.
+
+Corrections on the way:
+
+- A ping behind 512 of the client's own reads measures the node, so it does not count. Only then could the estimate also delay refusals as `overloaded` without feeding on itself. Before that, 359 reads failed in the third row.
+- Spacing removes the delay that it is derived from. With a half-life of 4 s, the client overran a limit of 3,800/s every 14 s, and reads waited up to 2.5 s each time. With 15 s the peaks fell from 2.6 to 1.2 and 0.6 s.
+  The half-life grows only while the delay lasts, so a short delay is forgotten within a second. Clients of fewer than 32 nodes never space their writes for congestion.
+
+The costs: a client that is cut off from every node finds that out after 3 s instead of 0.5 s. And a permanent packet limit shows as a sawtooth in the latency, with a p99 of 1.7 s in the first 70 s.
+
 ## Known costs
 
 A strong or bounded scan asks every range of its interval for a timestamp before its first page, because the cursor fixes the timestamp for all pages. Taking the clock plus the clock bound
