@@ -23,6 +23,7 @@ No run found a wrong answer. Everything below is about availability.
 | 12 minutes, seed 2 | 153 | 1,245, 174 | 1.40 M, 297,000 | 5.6 s, 6.1 s |
 | 12 minutes, seed 4 | 156 | 1,224, 167 | 1.42 M, 300,000 | 8.1 s, 8.6 s |
 | 10 minutes, three nodes | 131 | 939, 138 | 1.18 M, 247,000 | 7.5 s, 7.9 s |
+| 10 minutes, seed 21, b25d767 | 139 | 1,034, 141 | 1.19 M, 251,000 | 6.1 s, 6.4 s |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
 Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
@@ -77,6 +78,18 @@ So each node is a fifth above its `--memory` at that setting, and the last 15 mi
 
 Most refusals of scans come from the Go client's own limit. The write row is close to its bounds of 1 GiB and 3 s, and a fourth run, on a later commit, **failed** with 1,106 MiB.
 
+**The first seconds of a write flood** are the weak point. One of four runs on f22cdf4 **failed**: a node lost its epoch, and the lag's p99 was in the bucket up to 5 s. The other three had 2 to 3 s,
+as did 057199e. On 9d07657 a run that overlapped with another **failed** on the lag alone, at up to 10 s. Its log of slow passes showed the cause: each node admits its whole 32 MiB before any
+acknowledgement can show a queue, and needs 3.5 s to work that off in passes of 400 ms, during which one heartbeat waited 1.5 s for its sync.
+Lowering the limit as soon as the 32 MiB are full was tried on 9d07657, alternately and without the flood of scans:
+
+| | Lag p99 bucket | Longest write | Served per second |
+|---|---|---|---|
+| Unchanged, four runs | 1.5 s | 1.5 to 2.0 s | 39,000 to 47,000 |
+| Earlier limit, four runs | 1 to 1.5 s | 1.7 to 1.8 s | 36,000 to 42,000 |
+
+Beside six busy threads the two did not differ either, so it was not kept. The burst is admitted in both; only a lower limit for an idle node would prevent it, and that would refuse large batches.
+
 ## What the suite found
 
 | Found by | Problem | Change | Effect |
@@ -128,4 +141,5 @@ and Go then takes from the global queue, where goroutines woken by the network w
   in three runs no request failed, and the longest read took 642 ms. The third replica could ask for the lease when it ignores that follower's pre-vote. That was not built,
   because the planner knows nothing of links and would move the lease back, so the range would change hands for as long as the fault lasts.
 - With one replica gone for good and a second restarting, a range or two can wait 5 s more, because both survivors give the former holder a head start.
+- On a slow machine, the first burst of a write flood can still exceed the `overload` scenario's bounds.
 - The generator runs on the nodes' machine, `disk_full` fails no file write, and a kill keeps the page cache. Power loss needs separate machines.

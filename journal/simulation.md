@@ -87,6 +87,8 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 | 3c2e244 | 1,000,800 | 0 | 1: bug 26 |
 | 6e3a3ee | 1,000,800 | 0 | 2: bugs 27 and 28 |
 | 6a033b3 | 200,000 | 0 | 0 |
+| 057199e | 100,000 | 0 | 0 |
+| With relays, and a fault that leaves a node only the system leader: a working copy, b25d767, a883609 | 30,000, 80,000, 60,000 | 0 | 0 |
 
 **The price of a snapshot (28).** In seed 35626304 at 6e3a3ee, a follower advanced in steps 23 s apart. Logging each transfer and compaction showed a range with 126 bytes of data
 and 26,532 bytes of state and request records, so 134 round trips per snapshot. Fix 25 dropped 192 bytes of log because that seemed to cost more than another snapshot.
@@ -127,5 +129,5 @@ Reading *why* each test failed mattered. One mutation failed on an index out of 
 its changed timing had reached. The command therefore prints each failure, and first runs each test without the mutation.
 
 Which seeds catch a mutation changes with the protocol code. After fix 20, none of the 1,500 caught a new leader that serves before its first entry applies; it now has a scenario.
-So do the four mutations whose first failing seed was above 70, since 1,500 seeds miss a defect that shows in one of 500 with a probability of 5%.
+So do five mutations whose first failing seed was between 75 and 520, since 1,500 seeds miss a defect that shows in one of 500 with a probability of 5%.
 The test of bug 27 replayed one seed. It now answers a candidate's requests itself, and measures the spread of its timeouts.

@@ -89,3 +89,12 @@ func TestSuccessorWritesAboveTheEndedEpoch(t *testing.T) {
 }
 
 func TestSuccessorWritesAboveTheReportedFloor(t *testing.T) { runTakeoverScenario(t, 2*time.Second) }
+
+// A write that is stamped an hour ahead would be a floor for every later write to its range.
+func TestHolderWithAFastClockWritesBelowItsExpiration(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.setClockOffset(s.holder, time.Hour)
+		s.startPut(s.holder, 0)
+		s.requireFailover()
+	})
+}

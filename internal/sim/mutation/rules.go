@@ -7,7 +7,7 @@ var ruleMutations = []Mutation{
 		newEdit("hlc/clock.go", "c.highWater+1, floor+1)", "floor+1)")),
 	newMutation("A write is stamped below the start of its lease", randomSeeds,
 		newEdit("replica/state.go", "return max(s.Lease.Start, s.LastWrite)", "return s.LastWrite")),
-	newMutation("A write is stamped beyond the liveness expiration", randomSeeds,
+	newMutation("A write is stamped beyond the liveness expiration", inPackage("sim", "TestHolderWithAFastClockWritesBelowItsExpiration"),
 		newEdit("store/write.go", "s.clock.Next(floor, s.health.liveness.Expiration)", "s.clock.Next(floor, hlc.MaxTimestamp)")),
 	newMutation("A condition is not evaluated at apply", randomSeeds,
 		newEdit("replica/machine.go", "if write.HasCondition {", "if false {")),
