@@ -28,7 +28,7 @@ per VM instead of nine relieved the servers. The generators' machines then becam
 **The ten-minute run decayed**, from 99.8% follower hits in the first minute to 86.6% in the last. Five of the thirty generators had 99.7% of the failed
 reads; seventeen had fewer than 20. The servers' closed timestamp lag stayed at 400 ms, the busiest used 0.25 cores, and the epochs afterwards suggest about
 five that ended without an injected fault. The likely mechanism is in the client: when its own network is slow, it takes local nodes for slow, turns to the other regions, and so sends
-more packets over more connections. That is an inference. A client that sees all nodes slow at once should stay local; this is not built.
+more packets over more connections. It was later [reproduced and fixed](client-routing.md#when-the-clients-own-network-is-the-bottleneck).
 
 ## A start that never finished
 

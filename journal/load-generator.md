@@ -74,6 +74,7 @@ Three nodes with 80,000 ranges and 4 M keys of 64 bytes, and the generator, on o
 An earlier single run of the old version did hold 1.5 M, on 5.1 cores with a p99 of 61 ms. The servers' CPU time did not change measurably.
 With nine nodes on the same VM, 1.5 M reads/s took 2.5 to 3.0, 2.2 to 2.8 and 2.5 to 2.8 µs per read with ticks of 250 µs, 500 µs and 1 ms; the machine was nearly saturated.
 At 250,000 reads and 20,000 writes a second there, with ticks of 500 µs, the generator went from 2.94 to 3.07 cores to 2.37 to 2.38: wake-ups for 27 connections, 18 of them with simulated delay, dominate at that rate.
+At 30,000 reads and 2,400 writes a second with ticks of 100 µs, nothing changed: 2.0 to 2.3 cores before, and 2.2 after.
 At 1 M reads and 8,000 writes a second the collector ran once in 38 s, for 78 ms with pauses below 1 ms. The whole `dense` mix does not fit on that VM.
 
 What is left is flat. The largest item is the page walk for a range's entry, since the Go heap has no huge pages here.
