@@ -73,8 +73,50 @@ With 83,000 replicas, a read follows five pointers before it reaches the cache: 
 
 The last row is from a later series, so compare it only within itself. Overlapping the misses gained more than removing them. It helps only a connection that has several requests waiting.
 
+## One timestamp for many ranges
+
+The first page of a strong or bounded scan sent a read without rows to every range of its interval, 16,384 per round trip. Over 250,000 ranges that took 1.2 s to more than the timeout.
+The cursor fixes the timestamp for all pages, so every range must be covered before the first page returns. Options:
+
+- *Ask one range per leaseholder*, because a node stamps from one clock. Rejected: it misses writes of nodes that have since died, restarted or given up the lease, and leases that the client's cache does not know.
+- *Read at the oldest timestamp that the bound allows.* Rejected: a bounded read promises the newest.
+- **Name up to 1,024 ranges, with their generations, in one request to a node.** The node makes the checks of a strong read for all of them in one step, or takes the lowest closed timestamp.
+  It skips a range whose generation differs, whose lease it cannot vouch for, or that has a split in flight, and the client asks those separately. Writes in flight need no wait: they were stamped from the same clock.
+
+`GET /v1/scan?limit=10` on one of nine nodes of an 8-core machine, ms. Each cell is the range of the three requests after the first, in three clusters, old and new alternately.
+
+| 80,000 ranges | Per range | Per node |
+|---|---|---|
+| `max_staleness` | 194–439, 137–305, 119–238 | 46–68, 46–54, 35–56 |
+| strong | 214–446, 170–272, 137–261 | 37–96, 56–107, 51–133 |
+| The first strong request | 818, 724, 604 | 77, 63, 75 |
+
+Over 250,000 ranges, in one cluster, the new code took 94 to 227 ms bounded and 84 to 99 ms strong. A gateway's first wide request also loads the directory, and took 1.07 s.
+The new checks ran under random faults for 3,000 seeds, and each of six mutations of them is caught.
+
+## Large values, and moving replicas
+
+**The failed writes of 64 KiB values** are `overloaded`. They came back in both runs during which the host withheld about 40% of the CPU time (354 and 625 writes), and in none of seven with 25% or less.
+In a profile, 56% of the store's thread went to page faults: each version is copied into cache memory that has never been touched. A background task now touches 4 to 8 MiB ahead (b5a23d9).
+
+| 32 MB/s of writes | Before | After |
+|---|---|---|
+| Write p99, ms | 40, 177, 76 | 16, 37, 29 |
+| Read p99, ms | 8.2, 16, 6.9 | 2.0, 6.1, 4.4 |
+| CPU time withheld | 10, 25, 0% | 1, 7, 0% |
+
+The last row favours the new code, except in the third pair. A node that is short of CPU still refuses such writes, as it should.
+
+**The read tail while replicas move** follows the shortage of CPU. On eight cores, p99.9 was 124 to 288 ms with 29 to 43% withheld, and 30 to 61 ms in six runs with 0 to 20%. On 18 cores it was 7 ms (one run).
+I found no sign of a regression, but did not run the old commit again. Two things stall, and these reads are only one second old, so a stall of 0.8 s reaches them:
+
+- Installing a snapshot and destroying a replica clear a span on the store's thread. Stack samples of passes above 60 ms were mostly there: waiting for the previous commit, or walking the span on disk.
+  It now walks once instead of twice (d638c6b). That made no measurable difference: p99.9 was 36, 61 and 48 ms before it and the change above, and 46, 30 and 46 after.
+- Eight seconds after nodes join, all the lease moves that waited for them start at once. In most runs that second had the longest read, 230 to 470 ms, and writes of 0.5 to 3.2 s. In one, two handovers timed out.
+
 ## Not fixed
 
+- **Clearing spans off the store's thread, and pacing the lease moves** after a node's warm-up.
 - **Import into one range**: 62,000 rows/s with the demo's round trips and 118,000 without, in one run each, ending with about 50 ranges.
   The likely cause is that each split refuses the writes in flight, and the right half must hold an election. Letting a fresh range grow to 64 MiB would make
   that rarer, but snapshots that large do not fit the smallest memory budget. The false "epoch is not extended" did not recur in these runs.
@@ -82,6 +124,3 @@ The last row is from a later series, so compare it only within itself. Overlappi
   With them on, a microbenchmark showed no gain for absent keys (one run), and filters that exceed the block cache would slow every read. Left off.
 - **Misses on the connection's goroutine.** From the operating system's page cache a miss took about 45 µs, about the cost of a thread's wake-up on these machines. A slow disk was not tested.
 - **Strong reads** still wake the store's thread. Avoiding it means checking the lease and the clock from other threads, a change to the protocol.
-- **The tail while replicas move.** Read p99.9 was 93 ms at 923d376 and 50 ms at fce632e (one run each), and 214 to 675 ms at d81c90d (four runs).
-  They did not alternate, and the hypervisor was busier during the last ones, so a regression is neither shown nor excluded.
-- **53 failed writes** in one run of 64 KiB values. The table keeps no error codes, and four later runs had no failure.
