@@ -86,14 +86,19 @@ func (n *node) getDistance() time.Duration {
 	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
 }
 
-// recordPong notes the clock in the answer to a ping.
+// recordPong notes the clock in the answer to a ping. A late answer may have been delayed in either direction,
+// so it only bounds the clock, and corrects the previous estimate no further than to those bounds.
 func (n *node) recordPong(clock Timestamp, sentAt, now hlc.Instant) {
 	roundTrip := max(now.Sub(sentAt), 2)
 	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
 		roundTrip = shortest
 	}
 	n.roundTrip.Store(int64(roundTrip))
-	n.clock.Store(&clockSample{clock: clock.Add(roundTrip / 2), takenAt: now})
+	estimate := clock.Add(roundTrip / 2)
+	if previous := n.clock.Load(); previous != nil {
+		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
+	}
+	n.clock.Store(&clockSample{clock: estimate, takenAt: now})
 	n.client.nodes.updateClusterClock(now)
 }
 
