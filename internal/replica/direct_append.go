@@ -19,12 +19,25 @@ type directAppend struct {
 	leader  meta.ReplicaID
 	commit  meta.LogIndex
 	entries []raftpb.Entry
+	// isHeartbeat means that only a heartbeat is waiting.
+	isHeartbeat bool
+}
+
+// tryDirectHeartbeat reports whether it has accepted message, a heartbeat that changes nothing.
+// A busy leader sends one to each follower that it waits for, and creating their nodes would make those busier.
+func (g *Group) tryDirectHeartbeat(message *raftpb.Message) bool {
+	if g.node != nil || g.direct.leader != 0 || message.Type != raftpb.MsgHeartbeat || message.Term != g.hardState.Term || message.Commit > g.hardState.Commit {
+		return false
+	}
+	g.direct = directAppend{leader: meta.ReplicaID(message.From), isHeartbeat: true}
+	return true
 }
 
 // tryDirectAppend reports whether it has accepted message.
 func (g *Group) tryDirectAppend(message *raftpb.Message) bool {
 	direct, sender := &g.direct, meta.ReplicaID(message.From)
-	if g.node != nil || message.Type != raftpb.MsgApp || message.Term != g.hardState.Term || direct.leader != 0 && direct.leader != sender {
+	isCompatible := direct.leader == 0 || direct.leader == sender && !direct.isHeartbeat
+	if g.node != nil || message.Type != raftpb.MsgApp || message.Term != g.hardState.Term || !isCompatible {
 		return false
 	}
 	last := g.Log.getLastEntryID()
@@ -50,22 +63,27 @@ func (g *Group) tryDirectAppend(message *raftpb.Message) bool {
 func (g *Group) takeDirectReady() Ready {
 	direct := g.direct
 	g.direct = directAppend{}
+	reply := raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(g.id), To: uint64(direct.leader), Term: g.hardState.Term}
+	if direct.isHeartbeat {
+		return Ready{Ready: raft.Ready{Messages: []raftpb.Message{reply}}}
+	}
 	g.deliveredIndex = max(direct.commit, meta.LogIndex(g.hardState.Commit))
 	ready := Ready{CommitIndex: g.deliveredIndex, Ready: raft.Ready{Entries: direct.entries, MustSync: len(direct.entries) > 0}}
 	if uint64(direct.commit) > g.hardState.Commit {
 		ready.HardState = raftpb.HardState{Term: g.hardState.Term, Vote: g.hardState.Vote, Commit: uint64(direct.commit)}
 	}
-	ready.Messages = []raftpb.Message{{
-		Type: raftpb.MsgAppResp, From: uint64(g.id), To: uint64(direct.leader), Term: g.hardState.Term,
-		Index: uint64(g.Log.GetLastIndex()) + uint64(len(direct.entries)),
-	}}
+	reply.Type, reply.Index = raftpb.MsgAppResp, uint64(g.Log.GetLastIndex())+uint64(len(direct.entries))
+	ready.Messages = []raftpb.Message{reply}
 	return ready
 }
 
 // replayDirectAppend gives a new Raft node what is waiting, as one message.
 func (g *Group) replayDirectAppend() {
-	if direct, last := g.direct, g.Log.getLastEntryID(); direct.leader != 0 {
-		g.direct = directAppend{}
+	direct, last := g.direct, g.Log.getLastEntryID()
+	g.direct = directAppend{}
+	if direct.isHeartbeat {
+		g.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(direct.leader), Term: g.hardState.Term})
+	} else if direct.leader != 0 {
 		g.Step(&raftpb.Message{
 			Type: raftpb.MsgApp, From: uint64(direct.leader), Term: g.hardState.Term,
 			Index: uint64(last.Index), LogTerm: uint64(last.Term), Entries: direct.entries, Commit: uint64(direct.commit),

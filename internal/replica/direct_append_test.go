@@ -17,7 +17,8 @@ type testFollower struct {
 	// pending is the Ready that is taken and not finished.
 	pending *Ready
 	// acknowledged is the highest index that the follower has reported, by term.
-	acknowledged map[uint64]uint64
+	acknowledged        map[uint64]uint64
+	heartbeatReplyCount int
 }
 
 func newTestFollower() *testFollower {
@@ -33,6 +34,8 @@ func (f *testFollower) advanceReady(t *rapid.T) {
 		for _, message := range ready.Messages {
 			if message.Type == raftpb.MsgAppResp && !message.Reject {
 				f.acknowledged[message.Term] = max(f.acknowledged[message.Term], message.Index)
+			} else if message.Type == raftpb.MsgHeartbeatResp {
+				f.heartbeatReplyCount++
 			}
 		}
 		f.group.Advance()
@@ -90,6 +93,9 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 		leader := testLeader{term: uint64(InitialTerm), commit: uint64(InitialIndex), terms: []uint64{0, uint64(InitialTerm)}}
 		for range 30 {
 			message := leader.drawAppend(t)
+			if rapid.IntRange(0, 3).Draw(t, "isHeartbeat") == 3 {
+				message = raftpb.Message{Type: raftpb.MsgHeartbeat, From: 1, Term: leader.term, Commit: min(leader.commit, expected.acknowledged[leader.term])}
+			}
 			expected.group.getNode()
 			expected.group.Step(&message)
 			if actual.group.Step(&message); actual.group.node == nil {
@@ -105,7 +111,7 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 			expected.advanceReady(t)
 		}
 		describe := func(f *testFollower) []any {
-			return []any{f.state.AppliedIndex, f.group.GetHardState(), f.group.Log.GetEntriesAfter(0), f.acknowledged}
+			return []any{f.state.AppliedIndex, f.group.GetHardState(), f.group.Log.GetEntriesAfter(0), f.acknowledged, f.heartbeatReplyCount}
 		}
 		if !reflect.DeepEqual(describe(actual), describe(expected)) {
 			t.Fatalf("the follower ends with %v, and one that always uses Raft with %v", describe(actual), describe(expected))

@@ -137,7 +137,7 @@ func (g *Group) getNode() *raft.RawNode {
 
 // Step delivers a message. Raft refuses only replies from former members, which need no answer.
 func (g *Group) Step(message *raftpb.Message) {
-	if !g.tryDirectAppend(message) {
+	if !g.tryDirectAppend(message) && !g.tryDirectHeartbeat(message) {
 		_ = g.getNode().Step(*message)
 	}
 }
