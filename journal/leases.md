@@ -64,7 +64,7 @@ Etcd/raft's own protection against disruptive candidates needs CheckQuorum and t
 The predecessor cannot apply the lease that replaced its own, so it steps down before it reports. It can serve again only after committing an entry of a new term, and that lease
 precedes any such entry. At first only the system group's leader relayed, unless it had a replica of the range. The audit then cut a node from both other regions; its heartbeats
 went through a member in its own, and writes waited for the epoch's end again. Now all members relay. A node with more than four failed peers uses no relay, so that a lost region
-does not make every survivor connect to every member.
+does not make every survivor connect to every member. The audit also cut a holder off just before it applied a split, and it did not answer for the right half, which it lacked. It does now.
 
 Scenarios `leaseholder` and `system-leader` of the fault suite, old (26e0535) and new side by side on one 8-core virtual machine, three seeds:
 

@@ -41,6 +41,24 @@ func TestAnySystemMemberRelays(t *testing.T) {
 	})
 }
 
+func TestRelaySettlesTheRightHalfOfAnUnappliedSplit(t *testing.T) {
+	const splitKey oracle.KeyIndex = 4
+	runScenario(t, newParameters(5), func(s *scenario) {
+		s.setClockOffset(s.holder, 400*time.Millisecond)
+		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+		// The followers commit early. The leader has the entry, and never learns that it is committed.
+		s.cutOneWay(s.follower, s.holder, allChannels, relayCutDuration)
+		s.cutOneWay(s.otherFollower, s.holder, allChannels, relayCutDuration)
+		s.runFor(100 * time.Millisecond)
+		s.cutOneWay(s.holder, s.follower, allChannels, relayCutDuration)
+		s.cutOneWay(s.holder, s.otherFollower, allChannels, relayCutDuration)
+		oracle.Require(len(s.listRanges()) == 2 && s.holder.getReplicaStatus(0).Range.Descriptor.Span.ContainsKey(splitKey.GetKey()),
+			"expected only the followers to apply the split")
+		s.requireWritable(3500*time.Millisecond, s.listRanges())
+		s.requireProgress()
+	})
+}
+
 // runRelayScenario lets cutLinks separate the holder of each range in turn from its followers.
 func runRelayScenario(t *testing.T, cutLinks func(s *scenario, holder *machine, r rangeState)) {
 	t.Helper()

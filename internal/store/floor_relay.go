@@ -35,19 +35,18 @@ func (s *Store) routeRelayedEnvelope(from meta.NodeID, r *localReplica, e *envel
 		if record, _ := s.deps.Cluster.GetNode(e.destination); from == e.origin && record.IsLive {
 			s.sendEnvelope(e.destination, e)
 		}
-	case r == nil || r.group.GetID() != e.to || !r.isInstalled():
 	case e.kind == envelopeRelayedFloorRequest:
-		r.reportRelayedFloor(from, e)
-	default:
+		s.reportRelayedFloor(from, r, e)
+	case r != nil && r.group.GetID() == e.to:
 		r.handleFloor(meta.Replica{NodeID: e.origin, ID: e.from}, e)
 	}
 }
 
-// reportRelayedFloor answers for a committed lease that this replica may be unable to apply. Once it has
+// reportRelayedFloor answers for a committed lease that r may be unable to apply. Once it has
 // stepped down, it serves again only after committing an entry of a new term, and so after applying that lease.
-func (r *localReplica) reportRelayedFloor(relay meta.NodeID, request *envelope) {
-	s := r.store
-	if r.leader != nil && r.state.Lease.Sequence < request.leaseSequence {
+// The same holds if r is nil because a split is unapplied: promises made after its append cover only the left half.
+func (s *Store) reportRelayedFloor(relay meta.NodeID, r *localReplica, request *envelope) {
+	if r != nil && r.leader != nil && r.state.Lease.Sequence < request.leaseSequence {
 		r.stepDown()
 	}
 	s.sendEnvelope(relay, &envelope{
