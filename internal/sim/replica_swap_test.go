@@ -55,3 +55,22 @@ func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
 		s.requireWritable(availabilityTimeout, s.listRanges())
 	})
 }
+
+// The old followers are a quorum of the outgoing voters, and need the incoming voter for the other quorum.
+func TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches(t *testing.T) {
+	p := newParameters(4)
+	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
+	runScenario(t, p, func(s *scenario) {
+		spare := s.findNonMember()
+		isJoint := func(m *machine) bool { return m.getReplicaStatus(0).Range.Descriptor.IsJoint() }
+		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+		s.waitUntil(availabilityTimeout, func() bool { return isJoint(s.holder) })
+		// The commit index of the joint configuration has left, and the entry that ends it waits for its sync.
+		s.runFor(p.syncLatency / 4)
+		s.cutBothWays(s.holder, s.follower, storeChannels, lastingFaultDuration)
+		s.cutBothWays(s.holder, s.otherFollower, storeChannels, lastingFaultDuration)
+		s.runFor(500 * time.Millisecond)
+		oracle.Require(isJoint(s.follower) && isJoint(s.otherFollower), "expected the old followers to apply the joint configuration")
+		s.requireFailover()
+	})
+}

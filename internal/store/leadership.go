@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -94,7 +96,7 @@ func getDelta(before, after bool) int {
 
 func (r *localReplica) reconcileLeader() {
 	s, leader := r.store, r.leader
-	if !s.health.isClockHealthy || s.health.isCutOff {
+	if !s.health.isClockHealthy || s.health.isCutOff || r.isBlockingElection() {
 		r.stepDown()
 		return
 	}
@@ -127,6 +129,15 @@ func (r *localReplica) reconcileLeader() {
 		r.shedLease()
 		r.checkSize()
 	}
+}
+
+// isBlockingElection reports whether this leader has no quorum but reaches another voter, which takes more than
+// three voters. That voter ignores candidates while it hears the leader, and their quorum may need it.
+func (r *localReplica) isBlockingElection() bool {
+	s := r.store
+	return !s.hasLiveQuorum(r.state.Descriptor) && slices.ContainsFunc(r.leader.followers, func(follower replica.Follower) bool {
+		return !follower.IsLearner && s.peers.isLive(follower.NodeID)
+	})
 }
 
 // awaitCommit consults the directory periodically: the range may have removed this replica,

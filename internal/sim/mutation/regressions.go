@@ -28,6 +28,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/messaging.go", "r.recordSender(sender)\n\t\tr.commitLoggedChange(sender, &e.message)", "r.recordSender(sender)")),
 	newMutation("A deposed leader ignores the pre-votes of a later term", inPackage("sim", "TestDeposedLeaderGrantsThePreVoteOfALaterTerm"),
 		newEdit("store/messaging.go", "!r.isTermSuperseded(&e.message) && ", "")),
+	newMutation("A leader without a joint quorum keeps the voter that it reaches from voting", inPackage("sim", "TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches"),
+		newEdit("store/leadership.go", " || r.isBlockingElection()", "")),
 	newMutation("A rejected system candidate retries without a wider jitter", inPackage("system", "TestRejectedCandidateWidensItsJitter"),
 		newEdit("system/election.go", "e.wasCandidate || role ==", "role ==")),
 	newMutation("The system group removes a voter without demoting it", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
