@@ -34,6 +34,7 @@ type location struct {
 	address            string
 	isInRegion         bool
 	isSystemMember     bool
+	isRemoved          bool
 	simulatedRoundTrip time.Duration
 }
 

@@ -69,6 +69,7 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 			address:            record.GetAddress(),
 			isInRegion:         region == t.client.config.Region,
 			isSystemMember:     record.GetIsSystemMember(),
+			isRemoved:          record.GetMembership() == tidemarkv1.Membership_MEMBERSHIP_REMOVED,
 			simulatedRoundTrip: roundTrips.GetDuration(t.client.config.Region, region),
 		})
 		byRegion[region] = append(byRegion[region], byID[nodeID])

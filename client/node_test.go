@@ -3,6 +3,12 @@ package client
 import (
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/rangecache"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 func TestLatePongOnlyBoundsTheClock(t *testing.T) {
@@ -26,4 +32,22 @@ func TestLatePongOnlyBoundsTheClock(t *testing.T) {
 	expectOffset(time.Hour, time.Hour, delay, 0)
 	expectOffset(time.Minute+delay, time.Minute, delay, 0)
 	expectOffset(time.Minute, time.Minute, 0, 0)
+}
+
+func TestRemovedNodesDoNotFailACallEarly(t *testing.T) {
+	f := newCongestionFixture()
+	entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 1}, {NodeID: 21}, {NodeID: 41}}}})
+	c := call{client: f.Client, entry: &entry, startedAt: f.now}
+	for _, nodeID := range []NodeID{1, 21} {
+		f.nodes.findNode(nodeID).markDown(meta.NewError(meta.CodeUnavailable, "connection refused"), f.now)
+	}
+	if !c.shouldFailEarly(f.now.Add(quorumTimeout)) {
+		t.Fatal("the call goes on with two of three replicas down")
+	}
+	topology := proto.CloneOf(f.GetTopology())
+	topology.Nodes[0].Membership = tidemarkv1.Membership_MEMBERSHIP_REMOVED
+	f.nodes.applyTopology(topology)
+	if c.shouldFailEarly(f.now.Add(quorumTimeout)) {
+		t.Fatal("the call fails on an entry that names a removed node")
+	}
 }

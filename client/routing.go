@@ -156,11 +156,12 @@ func (c *call) shouldFailEarly(now hlc.Instant) bool {
 }
 
 // isQuorumDown reports whether this client is cut off from most of the range's replicas.
+// A removed node has no replica: an entry that names one is outdated, and the call must wait for the directory.
 func (c *call) isQuorumDown(now hlc.Instant) bool {
 	voters := c.entry.GetVoters()
 	downCount := 0
 	for _, nodeID := range voters {
-		if voter := c.client.nodes.findNode(nodeID); voter != nil {
+		if voter := c.client.nodes.findNode(nodeID); voter != nil && !voter.location.Load().isRemoved {
 			if down := voter.outage.Load(); down != nil && now.Sub(down.since) >= quorumTimeout {
 				downCount++
 			}
