@@ -65,6 +65,7 @@ The predecessor cannot apply the lease that replaced its own, so it steps down b
 precedes any such entry. At first only the system group's leader relayed, unless it had a replica of the range. The audit then cut a node from both other regions; its heartbeats
 went through a member in its own, and writes waited for the epoch's end again. Now all members relay. A node with more than four failed peers uses no relay, so that a lost region
 does not make every survivor connect to every member. The audit also cut a holder off just before it applied a split, and it did not answer for the right half, which it lacked. It does now.
+That is safe because only a settled lease splits. So the right half's predecessor proposed the split, and what it has promised since that append covers only the left half.
 
 Scenarios `leaseholder` and `system-leader` of the fault suite, old (26e0535) and new side by side on one 8-core virtual machine, three seeds:
 
@@ -79,7 +80,7 @@ Scenarios `leaseholder` and `system-leader` of the fault suite, old (26e0535) an
 The run with 0.4 s probably stalled a leader without written ranges. That row includes a second change. A new system leader counted its predecessor's TTL from the last entry in the log,
 but a leader with a stalled disk appends the heartbeats of others for another second. It now counts from when it first saw that node's own last heartbeat.
 
-The cost: until a dead node's epoch ends, its successors send about four futile requests per range through each relay. That was not measured at 450 nodes.
+That table predates the change to all members. The cost: until a dead node's epoch ends, its successors send about four futile requests per range through each relay. That was not measured at 450 nodes.
 
 ## A failure just after a start
 

@@ -91,6 +91,7 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 | 057199e | 100,000 | 0 | 0 |
 | With relays, and a fault that leaves a node only the system leader: a working copy, b25d767, a883609 | 30,000, 80,000, 60,000 | 0 | 0 |
 | 09c0029 | 70,000 | 0 | 1: bug 29 |
+| 28f0eea | 50,000 | 0 | 0 |
 
 **The price of a snapshot (28).** In seed 35626304 at 6e3a3ee, a follower advanced in steps 23 s apart. Logging each transfer and compaction showed a range with 126 bytes of data
 and 26,532 bytes of state and request records, so 134 round trips per snapshot. Fix 25 dropped 192 bytes of log because that seemed to cost more than another snapshot.
@@ -132,4 +133,4 @@ its changed timing had reached. The command therefore prints each failure, and f
 
 Which seeds catch a mutation changes with the protocol code. After fix 20, none of the 1,500 caught a new leader that serves before its first entry applies; it now has a scenario.
 So do five mutations whose first failing seed was between 75 and 520, since 1,500 seeds miss a defect that shows in one of 500 with a probability of 5%.
-The test of bug 27 replayed one seed. It now answers a candidate's requests itself, and measures the spread of its timeouts.
+The test of bug 27 replayed one seed. It now answers a candidate's requests itself, and measures the spread of its timeouts. On 28f0eea, all 119 mutations were caught.
