@@ -35,3 +35,8 @@ Every query of the dashboard returned data, and its read and write rates matched
 - It had no panel for writes or for latency.
 
 **Not run:** Grafana itself, which is packaged in neither Debian nor conda-forge. So the dashboard's queries are checked, and its import and layout are not.
+
+## A rolling upgrade
+
+Three nodes of 057199e were restarted one at a time as 1a4e653, under `bench` of the older build: no request failed, with no violation in 104,000 reads and 31,200 writes.
+Then the newer build reopened the directories after a SIGKILL. Python's gRPC 1.78 made 16,399 checked gets there on one connection, among large scans and canceled calls, without an error.
