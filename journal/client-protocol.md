@@ -104,6 +104,6 @@ While the host withheld 25 to 50% of the CPU time, neither store met 5 ms at 1,3
 The comparison's generator now keeps 256 MiB of ballast, for both stores' clients, so that it collects rarely. In one run without and one with it, the search for unary reads
 ended at 23,400 and 54,100 a second. The host withheld 8 to 15% in the first and nothing in the second, so how much of that is the ballast is not established.
 A later pair of whole comparisons, old and new code with the ballast, ran while up to 41% and 29% was withheld. Both ended below 2,000 reads a second, at 0.3 times etcd.
-So the ratio needs a quiet machine: the one quiet run gave 2.2, and the one with 8 to 15% withheld 1.1.
+So the ratio needs a quiet machine: two quiet runs gave 2.2 and 1.98, and the one with 8 to 15% withheld 1.1.
 
 Strong gets pass through the wrapper and are encoded again. That cost is below the noise: 250, 247 and 249 µs before, and 232, 239 and 180 after (8,000 a second, with other changes in between).

@@ -115,4 +115,7 @@ A scan's miss loaded one run, up to the next cached one, which left many gaps. I
 With all of this, one closed loop cost 26 µs per scan. At 8,000 a second the cache is 26% of a node's time, the write system call 32%, and the wake-up with its reads 34%.
 Only larger batches would lower that further, and they would need an added wait.
 
+Beside etcd, with one core per node on eight, two quiet runs gave 6.3 and 5.4 times: 48 and 51 µs against 304 and 276. The target of 10 is missed.
+The second ran at 13,284 scans a second with a p99 of only 0.7 ms, so its search stopped early, probably because its first step met a cache that was still warming.
+
 The hints had one bug, which the race detector found after they had landed: relocation copied a run, and then cleared the hints, while scans stored them. It now skips them.
