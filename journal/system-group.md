@@ -64,9 +64,29 @@ needed the new node, which was then wiped too. Removing the unresponsive voter f
 We removed twelve defences one at a time; the tests missed three. Two were gaps in the old-disk tests (in one, a dead leader's messages in flight gave the counter away), now closed.
 The third was a filter that ignored pre-votes while a leader was heard. It was redundant: the log grows every tick, so a voter that has timed out is behind and loses the pre-vote. We deleted it.
 
+## What a member costs at 450 nodes
+
+The members were the only idle nodes above 100 MiB and 0.02 cores. The leader's heap held 51 MB of descriptors, 29 MB of tree and ID map, 17 MB of planner index, the initial ranges and up to 1,000 log entries.
+
+| Change | Effect by itself |
+|---|---|
+| Entries encoded in immutable pages, with the lease hints apart (bd2b4fc) | About 320 bytes a range became 92 |
+| Appending in place, and not decoding an unchanged descriptor (000da7a) | Loading 250,000 ranges 0.61 to 0.34 s (0.33 as objects); a new lease for each 1.47 to 1.33 s (2.09 as objects) |
+| Keys without the prefix that they share with their page (2fa7ec5) | 53 bytes a range; 0.40 and 1.19 s |
+| The planner keeps IDs, and is rebuilt when a preference changes (bd2b4fc) | It no longer keeps descriptors alive. It was already idle without changes |
+| Log entries leave memory once all followers have them, except 50 (bd2b4fc) | Up to 16 MB less between checkpoints |
+| Heartbeat sockets are polled every 20 ms, outside Go's poller (f2e1c8b) | The leader of 200 nodes: 0.102 and 0.091 cores before, 0.081 and 0.078 after |
+
+One string per entry would have been simpler than pages, at an estimated 110 bytes a range. Leaving the sockets in Go's poller with `SO_RCVLOWAT` silences the wake-ups, but hides the data from any other poller too.
+
+With 450 real nodes, a leader was 94 MiB resident and another member 90 MiB, 16 s after the start, where the members had been 235 to 277. The profile still reported 118 MiB and 0.25 cores:
+it takes the peak from 5 to 15 s after the start, and on shared cores the group had not settled by then. A CPU profile found the planner's index being rebuilt.
+
+**The floor.** The leader must read and answer 900 heartbeats a second. In a profile with 200 nodes, its socket writes took 28% of 0.08 cores, about 45 µs each on these virtual machines, and its reads 9%. At 450 nodes those
+two alone come to about 0.06 cores, on top of the 0.015 of any node. A follower applies every heartbeat and syncs ten times a second, for 0.03 cores. So 0.02 is out of reach of this design; it would take a tree of relays
+that combine heartbeats and replies, which adds a hop and a failure mode to liveness. That is not built.
+
 ## Not done
 
-- Members keep the directory as Go objects. At 83,000 ranges a member has 89 MiB resident and the leader 115 MiB, against 50 MiB for other nodes
-  (150 idle processes on a busy 32-core machine; 0.020, 0.056 and 0.011 cores).
 - The dead node timeout restarts with each leader.
 - There is no tool to rebuild the group after the permanent loss of a majority.

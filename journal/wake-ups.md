@@ -55,6 +55,40 @@ alternating, three runs each. The hypervisor withheld 17 to 46% of the CPU time,
 | Read p99, ms | 9.8, 15.1, 39.8 | 5.2, 5.2, 14.0 |
 | Cores per idle node | 0.022, 0.027, 0.033 | 0.016, 0.017, 0.019 |
 
+## One processor while the load is light
+
+Counted with `perf` on one of nine nodes at the design density, with three processors, per second:
+
+| Source | Count | With one processor |
+|---|---|---|
+| Voluntary context switches of the threads that run Go code | 4,380 | 2,035 |
+| The same for the runtime's monitor thread | 200 | 305 |
+| `read` calls, half of which find nothing | 3,590 | 3,500 |
+| `write` calls: replies, and 720 messages to peers | 1,990 | 1,920 |
+| Log syncs | not counted | 220 |
+| Share of CPU time in the scheduler, sleeping and waking included | 35% | 24% |
+
+Go wakes a second thread whenever a goroutine becomes runnable or a timer fires while a processor is idle: for the store's loop, the log writer, the reply goroutine, the sync pause and the simulated delay.
+Inlining could remove only the first three. One processor removes all, and the objection above, that a flush then blocks reads, is met by adding the others back. The node samples its CPU time every 50 ms (250 ms when idle),
+expands above 0.7 cores or when that timer is 30 ms late, and shrinks after a second below 0.5 (1987d79).
+
+| Nine nodes on an 8-core VM, alternating | Cores per node | Read p99, ms |
+|---|---|---|
+| 057199e | 0.357, 0.359, 0.342 | 3.6, 3.6, 2.6 |
+| The same with `--max-procs 1` (one run) | 0.269 | 1.8 |
+| Scaling, 1987d79 | 0.292, 0.287 | 2.2, 2.4 |
+| Later, with 3 to 11% steal: 057199e | 0.373, 0.373, 0.358 | 6.1, 7.3, 7.4 |
+| f5caed6 with a raw `io_submit` | 0.312, 0.320, 0.304 | 6.1, 5.5, 7.3 |
+| f5caed6 | 0.337, 0.329, 0.332 | 6.4, 6.5, 5.9 |
+
+The last row gives part of the gain back. `io_submit` was a raw system call, which holds its processor, and a frozen file system blocks it: with one processor the node stopped answering at once, and with more
+at the next collection. It now goes through the scheduler's hooks (5a84107), which wake the monitor thread for each sync.
+
+Four idle clusters of 30 nodes ran side by side, once. The mean node, and a follower of the system group, used 0.0195 and 0.027 cores at 057199e, 0.0185 and 0.032 at f5caed6,
+0.0173 and 0.023 with the raw call, and 0.0205 and 0.036 without scaling.
+
+The target of 0.25 cores is not reached. What is left is one wake-up for each batch of reads, message, sync and simulated delay, about 2,000 a second, with their TCP processing; the store is a fifth of the time.
+
 ## Not built
 
 Sending appends to the far follower only with the next closed timestamp update would halve the messages again. It would also make writes
