@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/sim/oracle"
 )
 
 // A transfer outlasts several writes. If their entries are compacted, each snapshot is followed by another.
@@ -37,5 +39,22 @@ func runCatchUpScenario(t *testing.T, p parameters) {
 			}
 			return nil
 		})
+	})
+}
+
+// The leader drops each entry as it applies it, so the new replica must be sent the entries that promote it at once.
+func TestNewReplicaNeedsOneSnapshot(t *testing.T) {
+	p := newParameters(4)
+	p.node.Store.RetainedLogBytes = 0
+	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
+	runScenario(t, p, func(s *scenario) {
+		spare := s.findNonMember()
+		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return spare.getReplicaStatus(0).AppliedIndex != 0 }), "%v has no replica", spare)
+		s.isolateMachine(spare, snapshotChannel, lastingFaultDuration)
+		s.runFor(5 * time.Second)
+		actual, expected := spare.getReplicaStatus(0), s.holder.getReplicaStatus(0)
+		oracle.Require(actual.AppliedIndex == expected.AppliedIndex && len(actual.Range.Descriptor.Replicas) == 3,
+			"%v has applied index %d in %v, expected %d and three replicas", spare, actual.AppliedIndex, actual.Range.Descriptor, expected.AppliedIndex)
 	})
 }

@@ -135,6 +135,7 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 		r.handleRaftMessage(sender, e)
 	case envelopeApplied:
 		r.handleAppliedReport(sender, e.applied)
+		r.resumeReplication(sender, e.applied)
 	case envelopeProbe:
 		r.handleAppliedReport(sender, e.applied)
 		r.contactFollower(sender)

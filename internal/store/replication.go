@@ -85,6 +85,15 @@ func (r *localReplica) handleAppliedReport(sender meta.Replica, applied meta.Log
 	r.compactLog()
 }
 
+// resumeReplication tells Raft of a snapshot that has created a replica, which Raft never saw. Otherwise the replica
+// would count as caught up and yet get no entry until a heartbeat, and might need another snapshot by then.
+func (r *localReplica) resumeReplication(sender meta.Replica, applied meta.LogIndex) {
+	if r.findFollower(sender.ID) != nil {
+		r.group.AcknowledgeApplied(sender.ID, applied)
+		r.store.pipeline.enqueueReplica(r)
+	}
+}
+
 // prepareLeaderMessage reports whether an append, heartbeat or snapshot message should be sent as it is now.
 func (r *localReplica) prepareLeaderMessage(message *raftpb.Message, to meta.Replica) bool {
 	follower := r.findFollower(to.ID)

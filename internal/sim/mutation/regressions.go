@@ -26,6 +26,8 @@ var regressionMutations = []Mutation{
 		newEdit("system/agent.go", "a.heartbeat.nodeID != 0 && !a.isDiskAccepted", "false")),
 	newMutation("A promoted replica with the longest log never learns that it votes", inPackage("sim", "TestPromotedReplicaWithTheLongestLogLearnsThatItVotes"),
 		newEdit("store/messaging.go", "r.recordSender(sender)\n\t\tr.commitLoggedChange(sender, &e.message)", "r.recordSender(sender)")),
+	newMutation("A replica that a snapshot has created gets no entry until a heartbeat", inPackage("sim", "TestNewReplicaNeedsOneSnapshot"),
+		newEdit("store/messaging.go", "r.resumeReplication(sender, e.applied)", "")),
 	newMutation("A deposed leader ignores the pre-votes of a later term", inPackage("sim", "TestDeposedLeaderGrantsThePreVoteOfALaterTerm"),
 		newEdit("store/messaging.go", "!r.isTermSuperseded(&e.message) && ", "")),
 	newMutation("A leader without a joint quorum keeps the voter that it reaches from voting", inPackage("sim", "TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches"),
