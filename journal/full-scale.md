@@ -1,6 +1,6 @@
 # The customer's size on separate machines
 
-450 node processes, 250,000 ranges and 40 M keys of 256 bytes, with the round trips in the network and clock offsets within 100 ms. Thirty generators,
+450 node processes, 250,000 ranges and 40 M keys of 256 bytes, with the round trips in the network and clock offsets within 100 ms. In the first runs, thirty generators,
 ten per region, each on an 8-core VM, sent 50,000 reads and 4,000 writes a second. The current figures are in `docs/benchmarks.md`. No run had a violation.
 
 ## Rehearsal
@@ -29,6 +29,22 @@ per VM instead of nine relieved the servers. The generators' machines then becam
 reads; seventeen had fewer than 20. The servers' closed timestamp lag stayed at 400 ms, the busiest used 0.25 cores, and the epochs afterwards suggest about
 five that ended without an injected fault. The likely mechanism is in the client: when its own network is slow, it takes local nodes for slow, turns to the other regions, and so sends
 more packets over more connections. It was later [reproduced and fixed](client-routing.md#when-the-clients-own-network-is-the-bottleneck).
+
+## The run that held
+
+With that client (03dc179), 36 generators on 3-core VMs held the load for ten minutes without a failed request, and with 237 follower misses in 600 M reads.
+A rehearsal at a tenth of the size had none of either. The generators' tunnels stood at 48 to 60% of a core. No epoch ended during the ten minutes; one machine lost three during the data load.
+
+**The ceiling is still not the store's.** Twice the load held. At four times, every write succeeded, and five generators could not send 3.5% of the reads in time.
+Their processes were at 0.8 to 0.9 cores beside tunnels at 0.6, on machines with 17 to 32% of CPU steal. The busiest node used 0.43 cores, and the tunnels of 18 sampled servers 0.5 to 0.6.
+
+**A machine's return costs more than its loss.** The loss failed no request. After the restart, its three nodes took 21 to 25 s to report that they served, lost four epochs
+among them, and 326 reads and 4,788 writes timed out. The same happened in the earlier run. I repeated it with 27 nodes at the same density, after a minute and a half of load instead of a quarter of an hour:
+no request failed, the longest read took 2.8 s, and the nodes served after 5 s. For about 8 s the machine had no idle CPU, while it read 1 GB from a cold disk, and one node received 452 snapshots.
+So the likely cause is the same work on more history, on three cores for three nodes and a tunnel. That is an inference, and it is not fixed.
+
+The system group's leader was killed during that recovery, so this run does not show its effect alone. No read failed after it, and the only other epochs that ended were the recovering machine's.
+In the earlier run that kill failed no request.
 
 ## A start that never finished
 

@@ -76,10 +76,29 @@ The third row shows no gain. The table stays because its slot is 8 bytes instead
   heap objects, and a prefetch of an outdated address is harmless. A footprint is traced again every 30 s, because Raft replaces its buffers.
 - **Writing our own Raft** would remove the rest, about a third of the thread. The library's record of correctness is worth more. The follower's shortcut
   repeats one rule of Raft, and a property test compares it with the library on the same messages. That test missed a removed check of the previous entry's
-  term, which only matters after a restart, so that case has its own test.
+  term, which only matters after a restart, so that case has its own test. Heartbeats at first still created a node, which took 12% of the CPU in a saturated start; they no longer do.
 - **Checkpoints** then showed as a 300 ms pause every 32 s, when 8,000 replicas saved their request records in one batch of 40 MB. Each was followed by about 20,000
   refused writes. They now save in 256 steps.
 
 **Huge pages for the Go heap** (d5298fb, since removed) looked like the answer to 32 µs per applied write that is nearly all cache misses.
 With 250,000 ranges, 750,000 reads and 60,000 writes a second on a fresh 32-core machine, reads per CPU-second went from 53,233, 57,404 and 59,359 to
 59,546, 60,031 and 60,154. That 5% did not pay for finding the runtime's heap in `/proc/self/maps`, or for the memory that an idle node would keep.
+
+## The dense profile, step by step
+
+The whole load of 1.5 M reads and 120,000 writes a second, for 40 or 50 s right after the data load, on a fresh 32-core machine. Three runs each; the rows of a pair alternated.
+
+| Commit | Tick | Failed writes | Read p99, ms | Cores of the nodes, of the generator |
+|---|---|---|---|---|
+| b25d767: prefetching | 250 µs | 22,000 to 28,000 | 53 to 454 | 17.3 to 17.7, 7.0 |
+| 10206f6: background insert | 250 µs | 45,000 to 129,000 | 326 to 2,234 | 17.4 to 18.0, 6.5 |
+| b0c0f4e: followers without a Raft node | 250 µs | 31,000 to 44,000 | 96 to 162 | 16.9, 7.2 |
+| f22cdf4: checkpoints in steps, admission, more pacers in the generator | 250 µs | 0 | 11 to 14 | 16.9 to 17.3, 8.1 |
+| ec1d848, 8 threads per node and 32 in the generator | 500 µs | 0 | 9.6 to 13 | 16.5, 7.9 |
+| ec339f7, 4 and 12 threads | 500 µs | 0 | 7.9 to 9.6 | 16.5 to 17.2, 6.7 |
+
+The background insert made this run worse, not better. At that point the limits were the checkpoint's pause and one pacer of the generator, which fell behind during compactions; the insert only added wake-ups.
+It stays for the store's thread: at 40,000 writes a second, that thread would be 70% busy instead of 48%. I did not repeat the comparison after the other two were fixed.
+
+What remains of the tail seems to be the kernel's run queues, with 24 of 32 cores busy: in a trace, client connections were rarely runnable for long, and the generator collected garbage once in 30 s.
+A scheduler slice of 200 µs for every thread did not help (p99 4.7, 7.0 and 4.9 ms on the small rig, against 4.0, 5.4 and 5.0).
