@@ -116,3 +116,28 @@ func TestHolderWithAFastClockWritesBelowItsExpiration(t *testing.T) {
 		s.requireFailover()
 	})
 }
+
+// The successor fails before it takes the lease, so the followers see the holder announce the range again.
+func TestIdleHolderLearnsThatItWasDeposed(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		const isolationDuration = 3 * time.Second
+		before := s.holder.getReplicaStatus(0)
+		s.isolateMachine(s.holder, storeChannels, isolationDuration)
+		// The one heartbeat that the holder sends to a follower that returns is lost.
+		s.isolateMachine(s.holder, raftChannel, 3*isolationDuration)
+		var successor *machine
+		hasCommitted := s.waitUntil(isolationDuration, func() bool {
+			if s.follower.getReplicaStatus(0).AppliedIndex > before.AppliedIndex {
+				successor = s.otherFollower
+			} else if s.otherFollower.getReplicaStatus(0).AppliedIndex > before.AppliedIndex {
+				successor = s.follower
+			}
+			return successor != nil
+		})
+		oracle.Require(hasCommitted, "no entry of a new term has committed")
+		successor.restartAfter(isolationDuration)
+		s.runFor(5 * isolationDuration)
+		after := s.holder.getReplicaStatus(0)
+		oracle.Require(after.Term > before.Term, "%v is still in term %d", s.holder, after.Term)
+	})
+}

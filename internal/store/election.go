@@ -86,7 +86,8 @@ func (r *localReplica) reconcileFollower() {
 		return
 	}
 	e.resetAttempts()
-	if index > r.state.AppliedIndex {
+	// An announcer that stays behind its follower has been deposed, and learns that from the answer to its heartbeat.
+	if index != r.state.AppliedIndex {
 		if s.now.Sub(e.leaderContactAt) >= retransmitTimeout {
 			r.sendToNode(announcer.id, &envelope{kind: envelopeProbe})
 		}

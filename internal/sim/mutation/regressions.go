@@ -28,6 +28,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/messaging.go", "r.recordSender(sender)\n\t\tr.commitLoggedChange(sender, &e.message)", "r.recordSender(sender)")),
 	newMutation("A replica that a snapshot has created gets no entry until a heartbeat", inPackage("sim", "TestNewReplicaNeedsOneSnapshot"),
 		newEdit("store/messaging.go", "r.resumeReplication(sender, e.applied)", "")),
+	newMutation("An idle leader never learns that it was deposed", inPackage("sim", "TestIdleHolderLearnsThatItWasDeposed"),
+		newEdit("store/election.go", "if index != r.state.AppliedIndex {", "if index > r.state.AppliedIndex {")),
 	newMutation("A deposed leader ignores the pre-votes of a later term", inPackage("sim", "TestDeposedLeaderGrantsThePreVoteOfALaterTerm"),
 		newEdit("store/messaging.go", "!r.isTermSuperseded(&e.message) && ", "")),
 	newMutation("A leader without a joint quorum keeps the voter that it reaches from voting", inPackage("sim", "TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches"),
