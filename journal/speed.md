@@ -12,6 +12,15 @@ Three nodes, 500,000 keys, 200,000 reads and 16,000 writes a second, no delay; a
 | Reads per server CPU-second | 29,274, 29,314, 30,045 | 67,491, 71,643, 73,395 |
 | Read p99, ms | 12.7, 13.4, 13.5 | 1.5, 1.6, 1.8 |
 
+The same comparison on a slower machine:
+
+| | `baseline` | 6cb58bb |
+|---|---|---|
+| Reads per server CPU-second | 23,554, 23,768, 24,464 | 53,619, 53,894, 54,645 |
+| Read p99, ms | 12.1, 13.2, 14.2 | 0.77, 0.82, 0.90 |
+
+So the later work, which aimed at many ranges and light loads, did not improve this case of 100 ranges in CPU: the ratio was 2.4, and is 2.3.
+
 ## Rooflines
 
 Two unit costs decide everything on these virtual machines: a thread's wake-up takes 15 to 70 µs, and a cache miss up to 500 ns while all cores are busy.
@@ -28,18 +37,16 @@ The floors are estimates from those unit costs, not measurements.
 
 ## What is left
 
-**The dense profile is limited by the store's thread.** With 83,000 replicas, an applied write costs 32 µs on it, against about 10 with 100 ranges.
-The profile is flat: etcd/raft keeps each group in a dozen separate allocations and several maps, and every step finds them cold. At the full rate each node applies 40,000
-writes a second, which is more than one thread. At half the rate it keeps up on average, and refuses 1.6% of the writes in bursts. Two things would help, and
-neither is built: several threads for stepping ranges, with closing and the clock shared; and applying to Pebble on another thread. The generator
-also takes 10 of the 32 cores.
+**The dense profile** holds its load since the store [overlaps its cache misses](store.md#cache-misses). Its read p99 is 7 ms, not 5, with 24 of 32 cores busy.
+STALL
 
-**Writes** were at 2.8 and 2.4 times etcd in two runs, not 4. In a closed loop, the memtable's skip list is 20% of a node, copying into fresh cache memory 14%, flushes 11%, and splits with
-their request records 4%.
+**Writes** were at 2.4 to 3.1 times etcd in four runs, not 4. In a closed loop, flushes and compactions are 37% of a node, the memtable's skip list 17% and the read cache 11%.
+Pebble's options [gave under a tenth](storage-engine.md). Reaching the target would take a write buffer of our own that is sorted and ingested, and values kept out of compactions.
 
-**Unary gRPC** is gRPC's own cost: our handler is 11% of a node's CPU. In a closed loop it reaches 2.0 times etcd, but the comparison requires a p99 of 5 ms, which on
-a machine with a noisy tail pushed the search down to a rate at which wake-ups dominate. Scans reached 10.1 times in a closed loop and 6.7 at the rate found; in the second run, after the client had
-begun to limit concurrent scans, 4.6 and 5.4. I did not check whether that limit is the cause.
+**Scans** cost 26 to 34 µs in a warm closed loop, which is their floor. At the rate that meets the p99, two thirds of their cost are system calls and wake-ups,
+and the ratio to etcd was between 5.4 and 9.96 depending on the machine. **Unary gRPC** is [answered below grpc-go](client-protocol.md), and was at 1.5 to 2.5 times etcd.
 
-**Idle memory.** In a heap profile after a load, with every Raft node alive, a replica took about 3.2 KiB. The resident size is 8 KiB, mostly the collector's headroom. The system
-group's leader also holds the directory and the planner's input, and is the one idle node above 100 MiB and 0.02 cores by a wide margin.
+**The `slice` profile's CPU** is wake-ups, whose price follows the host. On one machine within 40 minutes, the busiest node took 0.235 cores once, and 0.34 to 0.48 in nine later runs,
+of which all but one had CPU steal of 5 to 31%. Six of those alternated between 28f0eea (0.35, 0.41, 0.42) and 6cb58bb (0.40, 0.42, 0.48), which is too noisy to rule out a small cost of the last two fixes.
+
+**The system group's leader** is the one idle node far above 0.02 cores. It receives and answers 900 heartbeats a second; going lower needs a tree of relays.
