@@ -66,6 +66,7 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 29 | A leader in a joint configuration reached only the incoming voter. It had no quorum, and that voter ignored the candidates that needed its vote | Availability, 1 of 240,000 with the new partial isolation | A leader without a quorum steps down if it reaches another voter |
 | 30 | Raft never sees a snapshot that creates a replica, so it sent that replica nothing until the next heartbeat. Meanwhile the replica was promoted and its entries were compacted, so it needed a second snapshot | Progress, 2 of 1,020,000 | The replica's report of its applied index resumes replication |
 | 31 | A successor committed its first entry and failed before it took the lease. The old holder's one heartbeat was lost, so it kept an idle range in its old term. Reads were right; its next write would have started an election | Progress, 1 of 1,000,000 | A follower that stays ahead of the announced index probes the announcer |
+| 32 | The one replica that had applied a split lost its disk. A second had the entry but not its commit, and the third had only the right half, from a snapshot. Each refused the other's snapshot as overlapping, forever | Progress, 1 of 1,000,000 | A snapshot offer of the right half commits the logged split that names its range ID |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
@@ -95,6 +96,7 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 | 09c0029 | 70,000 | 0 | 1: bug 29 |
 | 28f0eea | 1,070,000 | 0 | 2: bug 30 |
 | e289b9f | 1,010,000 | 0 | 1: bug 31 |
+| 6cb58bb | 1,000,000 | 0 | 1: bug 32 |
 
 **The price of a snapshot (28).** In seed 35626304 at 6e3a3ee, a follower advanced in steps 23 s apart. Logging each transfer and compaction showed a range with 126 bytes of data
 and 26,532 bytes of state and request records, so 134 round trips per snapshot. Fix 25 dropped 192 bytes of log because that seemed to cost more than another snapshot.

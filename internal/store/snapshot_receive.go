@@ -46,6 +46,8 @@ func (s *Store) receiveSnapshotMessage(from meta.NodeID, m *snapshotMessage) (bo
 		isAccepted := m.kind == snapshotOffer && in.hasRoomFor(m.offer.state.SizeBytes, s.config.IncomingSnapshotBytes) && s.needsSnapshot(&m.offer)
 		if isAccepted {
 			in.transfers = append(in.transfers, &incomingSnapshot{sender: from, id: m.transferID, header: m.offer, deadline: s.now.Add(snapshotTimeout)})
+		} else if m.kind == snapshotOffer {
+			s.applySplitOf(m.offer.state.Descriptor, m.offer.from)
 		}
 		return isAccepted, nil
 	}

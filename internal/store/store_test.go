@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/closedts"
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -64,6 +66,31 @@ func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 	s.refreshPeer(failed)
 	if queue := s.pipeline.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {
 		t.Errorf("%d replicas are woken, expected only that of range 2", len(queue))
+	}
+}
+
+func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
+	const loggedRightID = 9
+	for offeredID, expected := range map[meta.RangeID]meta.LogIndex{loggedRightID: 2, loggedRightID + 1: 0} {
+		s := openFollowerStore(t)
+		left := s.replicas.getReplica(1)
+		split := replica.Command{Kind: replica.CommandSplit, Split: replica.Split{Key: []byte("g"), RightID: loggedRightID}}
+		if err := left.group.Append(raftpb.HardState{Term: 2}, []raftpb.Entry{{Index: 2, Term: 2, Data: split.AppendTo(nil)}}); err != nil {
+			t.Fatal(err)
+		}
+		right := *left.state.Descriptor
+		right.RangeID, right.Span.Start = offeredID, split.Split.Key
+		offer := snapshotHeader{from: 3, to: 1, state: replica.NewState(meta.RangeInfo{Descriptor: &right})}
+		if isAccepted, err := s.receiveSnapshotMessage(3, &snapshotMessage{kind: snapshotOffer, offer: offer}); isAccepted || err != nil {
+			t.Fatalf("the overlapping snapshot is accepted: %t, error %v", isAccepted, err)
+		}
+		var actual meta.LogIndex
+		if left.group.HasReady() {
+			actual = left.group.TakeReady().CommitIndex
+		}
+		if actual != expected {
+			t.Errorf("an offer of range %d commits index %d, expected %d", offeredID, actual, expected)
+		}
 	}
 }
 

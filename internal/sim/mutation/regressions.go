@@ -30,6 +30,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/messaging.go", "r.resumeReplication(sender, e.applied)", "")),
 	newMutation("An idle leader never learns that it was deposed", inPackage("sim", "TestIdleHolderLearnsThatItWasDeposed"),
 		newEdit("store/election.go", "if index != r.state.AppliedIndex {", "if index > r.state.AppliedIndex {")),
+	newMutation("Two nodes that each hold one half of a split refuse each other's snapshots", inPackage("store", "TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit"),
+		newEdit("store/snapshot_receive.go", "s.applySplitOf(m.offer.state.Descriptor, m.offer.from)", "")),
 	newMutation("A deposed leader ignores the pre-votes of a later term", inPackage("sim", "TestDeposedLeaderGrantsThePreVoteOfALaterTerm"),
 		newEdit("store/messaging.go", "!r.isTermSuperseded(&e.message) && ", "")),
 	newMutation("A leader without a joint quorum keeps the voter that it reaches from voting", inPackage("sim", "TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches"),
