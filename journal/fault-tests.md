@@ -25,6 +25,8 @@ No run found a wrong answer. Everything below is about availability.
 | 10 minutes, three nodes | 131 | 939, 138 | 1.18 M, 247,000 | 7.5 s, 7.9 s |
 | 10 minutes, seed 21, b25d767 | 139 | 1,034, 141 | 1.19 M, 251,000 | 6.1 s, 6.4 s |
 | 7 minutes, seed 23, 09c0029 | 95 | 730, 95 | 842,000, 176,000 | 3.9 s, 4.5 s |
+| An hour, 28f0eea | 765 | 6,213, 848 | 7.12 M, 1.49 M | 8.5 s, 8.7 s |
+| An hour, 28f0eea | 750 | 5,966, 826 | 7.08 M, 1.49 M | 9.1 s, 9.4 s |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
 Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
@@ -67,7 +69,7 @@ The figures are MiB for all three. The log is a sawtooth with a period of four m
 | Peak disk | 516 | 515 | 542 | 494 |
 | Peak resident | 884 | 914 | 921 | 929 |
 
-So each node is a fifth above its `--memory` at that setting, and the last 15 minutes added 2%.
+At that commit each node was a fifth above its `--memory` at that setting, and the last 15 minutes added 2%.
 
 **Overload.** Three nodes with one thread and 1 GiB each; three runs. No epoch ended, and no request failed afterwards.
 
@@ -90,7 +92,7 @@ Lowering the limit as soon as the 32 MiB are full was tried on 9d07657, alternat
 | Earlier limit, four runs | 1 to 1.5 s | 1.7 to 1.8 s | 36,000 to 42,000 |
 
 Beside six busy threads the two did not differ either, so it was not kept. The burst is admitted in both; only a lower limit for an idle node would prevent it, and that would refuse large batches.
-The whole scenario passed twice on 28f0eea, with 1.5 and 2 s.
+The whole scenario passed twice on 28f0eea, with 1.5 and 2 s, and three more times on 03dc179.
 
 ## What the suite found
 

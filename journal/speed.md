@@ -38,15 +38,17 @@ The floors are estimates from those unit costs, not measurements.
 ## What is left
 
 **The dense profile** holds its load since the store [overlaps its cache misses](store.md#cache-misses). Its read p99 is 7 ms, not 5, with 24 of 32 cores busy.
-STALL
+Two of three ten-minute runs refused a few thousand writes in second 514, about when the loaded data reached the retention period and all ranges began their first collection.
+A third of the profile on 14 cores had one write pause of 0.8 s at that stage, with collection in its CPU profile but too little of it to explain the pause. The cause is not established.
 
-**Writes** were at 2.4 to 3.1 times etcd in four runs, not 4. In a closed loop, flushes and compactions are 37% of a node, the memtable's skip list 17% and the read cache 11%.
+**Writes** were at 2.4 to 3.1 times etcd in four runs, not 4. In a closed loop, flushes and compactions are 32% of a node, the memtable's skip list 17% and the read cache 11%.
 Pebble's options [gave under a tenth](storage-engine.md). Reaching the target would take a write buffer of our own that is sorted and ingested, and values kept out of compactions.
 
 **Scans** cost 26 to 34 µs in a warm closed loop, which is their floor. At the rate that meets the p99, two thirds of their cost are system calls and wake-ups,
 and the ratio to etcd was between 5.4 and 9.96 depending on the machine. **Unary gRPC** is [answered below grpc-go](client-protocol.md), and was at 1.5 to 2.5 times etcd.
 
-**The `slice` profile's CPU** is wake-ups, whose price follows the host. On one machine within 40 minutes, the busiest node took 0.235 cores once, and 0.34 to 0.48 in nine later runs,
+**The `slice` profile's CPU** is wake-ups, whose price follows the host. Alternating on a quiet machine, the busiest node went from 0.39, 0.40 and 0.42 cores (057199e) to 0.32, 0.32 and 0.34 (6cb58bb).
+In those runs the longest read after a leaseholder's death rose from between 7 and 21 ms to between 68 and 85, about one round trip to another region; I did not find which change did that. On a shared machine within 40 minutes, the busiest node took 0.235 cores once, and 0.34 to 0.48 in nine later runs,
 of which all but one had CPU steal of 5 to 31%. Six of those alternated between 28f0eea (0.35, 0.41, 0.42) and 6cb58bb (0.40, 0.42, 0.48), which is too noisy to rule out a small cost of the last two fixes.
 
 **The system group's leader** is the one idle node far above 0.02 cores. It receives and answers 900 heartbeats a second; going lower needs a tree of relays.
