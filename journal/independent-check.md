@@ -3,6 +3,7 @@
 **Problem.** The simulation and `bench` were written together with the product, so one misunderstanding could be in all three.
 [audit](../audit) was written from the requirements and the documentation, by a separately instructed model that wrote none of the product and read neither of those checkers.
 The product's source was read afterwards, to plant defects and to explain findings.
+Another separately instructed model, which read no implementation at all, extended it for the [second check](#second-check).
 
 ## The promises, and how each is checked
 
@@ -11,22 +12,26 @@ linearization is needed. A put with an unknown outcome becomes a version when a 
 
 | Promise | Check on the record |
 |---|---|
-| P1: later reads see an acknowledged write | Each read at or above it returns it, or a later version; also after all nodes are killed, and after a disk is erased or replaced by an old copy |
+| P1: later reads see an acknowledged write | Each read at or above it returns it, or a later version; also after all nodes are killed, between checkpoints or during one, and after a disk is erased or replaced by an old copy |
 | P1: applied on a majority | After an acknowledgement, fewer than two nodes left that could serve `route=local` at the commit timestamp is a violation. Probed while healthy, and with `apply_delay` in two regions |
 | P2 | Each reply equals the versions at its timestamp: values, timestamps, absent keys and order |
 | P3 | A commit is above each read of *any key of its range* that ended before the write started, or before its `hold_writes` ended. Some reads are up to 400 ms in the future |
-| P4 | In healthy phases, with splits and transfers, 99% of 3 s reads stay in their region |
+| P4 | In healthy phases, with splits and transfers, 99% of each interface's 3 s reads stay in their region |
 | P5: one timestamp | P2's check on reads of several ranges, and on pages that go through different nodes |
 | P5: linearizable | A strong read or a write is ordered after each version that any client knew of before it started |
-| P5: `request_id` | Repeats through other nodes, up to 40 s later, return the first result, and the value has one timestamp |
+| P5: `request_id` | Repeats through other nodes and interfaces, concurrent or up to 40 s later, and with another value or operation, return the first result, and the value has one timestamp |
 | A refused write never takes effect | No read returns its value |
 | `if_timestamp` | A commit replaced exactly that version. A refusal names another version that can have been current |
 | `min_timestamp`, `max_timestamp`, read modes | The timestamp is within the bounds, with 500 ms for clocks in the staleness modes |
 | Routes, `served_by` | The node, region and role fit the route |
-| Errors | The request can cause the code, and the HTTP status is the documented one |
+| Errors | The request can cause the code, and the HTTP or gRPC status is the documented one |
+| Batches, sessions | Each key of a `GetAsyncBatch` gets one callback, and counts as a read. Each write of a batch counts as a write. A session's read is at or above its write |
 | Retention | No `history_collected` within the retention period less 500 ms |
 | Export | Its row count and checksum match, and it is a complete strong read |
 | A node or region fails | Through the other nodes, no 3 s read fails. Writes and strong reads that start after 3.5 s (6 s for a region) succeed, and none ends more than 2 s after that time or its own start |
+| A leaseholder loses only its followers | The same, after 3 s, whether it still reaches the system leader or only another member |
+| One link fails | The same, at once; 3 s reads also succeed through both its ends |
+| Two wrong clocks | After 3 s, each node's metrics show an unhealthy clock and no writable lease, also while the other is corrected |
 | A cut-off region | Bounded reads succeed, no write does, and no strong read after 3 s |
 | Progress | Within a minute of healing, all nodes are ready and three replicas of each range serve 3 s reads; finally also without load, and every range takes a write |
 
@@ -34,11 +39,13 @@ The same model checked these with single curl requests and commands, and found t
 malformed and conflicting parameters; damaged cursors; exit codes; truncated and edited exports; an export that ran for 75 s with a retention of 6 s while every
 key was overwritten; drain and decommission; roles and token revocation; a locked, foreign or corrupt data directory; the loss of the system group's majority, and of a range's.
 
-Not checked: power loss, gRPC's `KV` service, sessions and batches of the Go client, memory limits, and repair after `--dead-node-timeout`.
+The load is divided evenly between HTTP, gRPC and the Go client.
+
+Not checked: power loss, `GetAsync` and `WriteAsync` by themselves, memory and overload limits, the 8.5 s failover without a relay, repair after `--dead-node-timeout`, and the README's figures.
 
 ## Does the audit detect defects?
 
-Its tests edit a valid record in 48 ways, at least one per check. Six defects were also planted in the product:
+Its tests edit a valid record in 58 ways, at least one per check. Six defects were also planted in the product:
 
 | Defect | Violations |
 |---|---|
@@ -119,3 +126,35 @@ The audit's limit is 3.5 s again, and a new fault always stalls the system leade
 **bbb8bc2 exempted a follower that has lost only its link to the leaseholder from the fault suite's check of local reads: accepted, but it was too wide.**
 P4 lets such a follower refuse, and the range still had to commit writes. But the exemption applied whoever held the lease, nothing required
 that the read succeed elsewhere, and a blocked link exempted every replica at both its ends. 8595366 corrects all three; see [fault tests](fault-tests.md).
+
+## Second check
+
+The audit had used only HTTP, so it missed the fast paths of gRPC and the Go client. It gained those interfaces, wide reads, batches, and six faults; no limit was raised.
+Two of the new faults found or reproduced findings 10 and 11, and pass since the fixes. Findings 10 to 17 and 20 come first from 26 runs on earlier commits, seeds 7001 to 7026, none with a wrong answer.
+Two failures were the extension's own: it compared a timestamp that HTTP's `timestamp_refused` lacks, and sent 3,000 puts at once to a node with 128 MiB.
+
+Runs of five minutes, two at a time on 8-core virtual machines, with 0.3 to 12% of the CPU stolen by the hypervisor. No failed seed was repeated.
+On each of the first two commits, four runs differed from the defaults: nine nodes, 128 MiB, 1,000 ranges, or only the faults that cut off followers.
+
+| Commit | Runs | Successful reads | Commits | Wrong answers | Runs without a violation | The others: seed (finding) |
+|---|---|---|---|---|---|---|
+| 28f0eea | 16 | not summed | not summed | 0 | 10 | 8002, 8004, 8023, 8024 (15); 8033 (16); 8014 (18) |
+| e289b9f | 16 | 5,622,017 | 671,986 | 0 | 11 | 9001, 9011, 9012, 9024 (15); 9014 (19) |
+| 6cb58bb | 8 | 2,732,871 | 337,447 | 0 | 5 | 9111 (15, 17); 9131, 9132 (16) |
+| FINALHASH | 4 | 1,367,146 | 167,278 | 0 | 2 | 9201 (15); 9204 (15 or 16) |
+
+| | Finding | Seeds | State |
+|---|---|---|---|
+| 10 | A leaseholder that reached a member of the system group, but neither its leader nor any follower, blocked writes until the fault ended at 6.5 s; documented is 3 s | 7002, 7007, 7008 | Fixed by 30119a4 |
+| 11 | A failover just after a restart of all nodes took 5 to 8.5 s | 7001, 7012 | Fixed by 9d07657 |
+| 12 | As 10, for the right half of a split that the cut-off leaseholder had not applied | 7010 | Fixed by 889266b |
+| 13 | Without a clock fault, a Go client's clock fell up to 0.8 s behind for a moment, so 3 s reads were up to 3.74 s old | 7011, 7025 | Fixed by 7b5ae00 |
+| 14 | With a region down and two other nodes replaced earlier, a Go client failed a 3 s read at once, although two replicas were healthy | 7025 | Fixed by 03dc179 |
+| 15 | After a failover, up to nine strong reads of many ranges per run succeed, but up to 0.9 s after the audit's limit of 2 s. Such scans take up to 1.1 s when healthy. Those inspected took 1 to 1.7 s to get their timestamp, perhaps because of old leaseholder hints | 7011, 7016, 7018, 7024 to 7026 | Open. The 2 s are the audit's own allowance, not a documented figure |
+| 16 | After one link fails, a range's writes and strong reads sometimes wait 2 to 3.3 s | 7006, 7019, 7024 | In 7024 and 8033 a lease transfer crossed that link, which is documented since. Open for the others: in 9132 the audit had requested no such transfer |
+| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Open. The refusal is documented; its cause at this load is not established |
+| 18 | 0.3 s after a region's clocks stepped forward, its history was collected at an age of 18.99 s, with a retention of 20 s | 8014 | Open: the guarantees say "at least". Seen once |
+| 19 | With a node isolated and a lease transfer pending, 11 Go client requests succeeded only after 5.5 to 5.6 s; a gateway had read that range after 3.5 s. Steal was 11 to 16% | 9014 | Open; cause not established |
+| 20 | For 2 s after a disk's repair, with 2,000 ranges, 40 of the Go client's 3 s reads left their region, which is over 1%. In another run, one 3 s scan of a Go client in a cut-off region failed although it could reach other regions | 7011, 7010 | Open; probably old cached locations. Each seen once |
+
+With 15 to 17 open, about one run in three exits with 1.
