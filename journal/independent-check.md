@@ -141,7 +141,7 @@ On each of the first two commits, four runs differed from the defaults: nine nod
 | 28f0eea | 16 | not summed | not summed | 0 | 10 | 8002, 8004, 8023, 8024 (15); 8033 (16); 8014 (18) |
 | e289b9f | 16 | 5,622,017 | 671,986 | 0 | 11 | 9001, 9011, 9012, 9024 (15); 9014 (19) |
 | 6cb58bb | 8 | 2,732,871 | 337,447 | 0 | 5 | 9111 (15, 17); 9131, 9132 (16) |
-| FINALHASH | 4 | 1,367,146 | 167,278 | 0 | 2 | 9201 (15); 9204 (15 or 16) |
+| e09e803 | 4 | 1,367,146 | 167,278 | 0 | 2 | 9201 (15); 9204 (15 or 16) |
 
 | | Finding | Seeds | State |
 |---|---|---|---|
