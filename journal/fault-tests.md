@@ -27,6 +27,9 @@ No run found a wrong answer. Everything below is about availability.
 | 7 minutes, seed 23, 09c0029 | 95 | 730, 95 | 842,000, 176,000 | 3.9 s, 4.5 s |
 | An hour, 28f0eea | 765 | 6,213, 848 | 7.12 M, 1.49 M | 8.5 s, 8.7 s |
 | An hour, 28f0eea | 750 | 5,966, 826 | 7.08 M, 1.49 M | 9.1 s, 9.4 s |
+| An hour, e289b9f | 784 | 6,029, 851 | 7.11 M, 1.49 M | 10.7 s, 11.2 s |
+| 38 minutes twice, 6cb58bb | 993 | 7,809, 1,050 | 9.03 M, 1.89 M | 9.8 s, 10.1 s |
+| 15 minutes twice, e09e803 | 399 | 3,045, 416 | 3.59 M, 749,000 | 7.7 s, 8.0 s |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
 Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
@@ -141,6 +144,9 @@ and Go then takes from the global queue, where goroutines woken by the network w
 
 ## Not fixed
 
+- **A second hour-long run on e289b9f (seed 2002) failed a progress check after 56 minutes**, with no wrong answer in 6.6 M reads. Four seconds after a restart of all nodes, during a decommission,
+  one link was blocked. For 30 s, the node that had lost its leaseholder did not answer the check's HTTP get of one key in each of those 45 ranges, which it should have served by redirect.
+  Its log shows nothing. I kept only the start of the error, which is the request's URL, so the cause is not established.
 - A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. Its reads go to another region instead:
   in three runs no request failed, and the longest read took 642 ms. The third replica could ask for the lease when it ignores that follower's pre-vote. That was not built,
   because the planner knows nothing of links and would move the lease back, so the range would change hands for as long as the fault lasts.
