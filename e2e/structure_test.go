@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"store", "system"},
 	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
 	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
-	{"atomicfile", "budget", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
+	{"atomicfile", "budget", "cputime", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
@@ -40,7 +40,7 @@ var protocolComponents = []string{"node", "store", "system", "replica", "closedt
 
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}
-	inputOutputComponents = []string{"datadir", "faults", "raftlog", "security", "transport"}
+	inputOutputComponents = []string{"cputime", "datadir", "faults", "raftlog", "security", "transport"}
 	clockFunctions        = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
 )
 

@@ -4,8 +4,9 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/cputime"
 )
 
 const (
@@ -49,14 +50,14 @@ func newProcessorScaler() *processorScaler {
 // followLoad scales until ctx ends, and leaves the processors expanded.
 func (s *processorScaler) followLoad(ctx context.Context) {
 	defer s.expandProcessors()
-	interval, startTime, startCPUTime := busyScaleInterval, time.Now(), readCPUTime()
+	interval, startTime, startCPUTime := busyScaleInterval, time.Now(), cputime.ReadTotal()
 	for timer := time.NewTimer(interval); ; timer.Reset(interval) {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		now, cpuTime := time.Now(), readCPUTime()
+		now, cpuTime := time.Now(), cputime.ReadTotal()
 		elapsed, usedTime := now.Sub(startTime), cpuTime-startCPUTime
 		s.recordInterval(elapsed, usedTime, elapsed-interval)
 		if interval = busyScaleInterval; usedTime.Seconds() < idleCores*elapsed.Seconds() {
@@ -93,11 +94,4 @@ func (s *processorScaler) startPeriodLocked(isShrunk bool) {
 		s.isShrunk = isShrunk
 		s.setExpanded(!isShrunk)
 	}
-}
-
-// readCPUTime returns the user and system time of the process.
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -3,16 +3,7 @@ package workload
 import (
 	"fmt"
 	"os"
-	"syscall"
-	"time"
 )
-
-func getProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	// Getrusage fails only for invalid arguments.
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // machineTicks is the time of all CPUs since boot, and the part in which the hypervisor ran something else.
 type machineTicks struct {

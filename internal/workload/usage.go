@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/tidemark-db/tidemark/internal/cputime"
 	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
@@ -125,10 +126,10 @@ func (r *run) measureUsage(ctx context.Context, measured *measurements) {
 	for i, url := range source.URLs {
 		scrapers.Go(func() { nodes[i] = source.monitorNode(ctx, url, end) })
 	}
-	startCPU, startTicks := getProcessCPU(), readMachineTicks()
+	startCPU, startTicks := cputime.ReadTotal(), readMachineTicks()
 	_ = retry.SleepFor(ctx, time.Until(end))
 	measured.Duration = min(time.Since(start), r.config.Duration)
-	measured.GeneratorCPUSeconds = (getProcessCPU() - startCPU).Seconds()
+	measured.GeneratorCPUSeconds = (cputime.ReadTotal() - startCPU).Seconds()
 	endTicks := readMachineTicks()
 	measured.StealFraction = divideOrZero(endTicks.stolen-startTicks.stolen, endTicks.total-startTicks.total)
 	scrapers.Wait()
