@@ -32,10 +32,9 @@ func (l *Log) GetCompactedIndex() meta.LogIndex { return l.compactedIndex }
 func (l *Log) GetLastIndex() meta.LogIndex { return l.compactedIndex + meta.LogIndex(len(l.entries)) }
 
 func (l *Log) getLastEntryID() EntryID {
-	if count := len(l.entries); count > 0 {
-		return EntryID{Index: l.GetLastIndex(), Term: meta.Term(l.entries[count-1].Term)}
-	}
-	return EntryID{Index: l.compactedIndex, Term: l.compactedTerm}
+	index := l.GetLastIndex()
+	term, _ := l.getTerm(index) // The last index always has a term.
+	return EntryID{Index: index, Term: term}
 }
 
 // GetEntriesAfter returns the entries above index that the log holds.
