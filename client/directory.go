@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -30,6 +31,9 @@ const (
 	rangeRefreshInterval    = 100 * time.Millisecond
 	maxDirectoryReplyBytes  = 256 << 20
 )
+
+// errAskNextMember makes callNearest go on to the next node without counting a failure.
+var errAskNextMember = errors.New("the member's directory is outdated")
 
 // directory calls the gRPC Directory service of the nearest system member that answers.
 type directory struct {
@@ -136,6 +140,9 @@ func (d *directory) callNearest(ctx context.Context, request func(context.Contex
 		err := d.callTarget(ctx, target, request)
 		if err == nil {
 			return nil
+		}
+		if errors.Is(err, errAskNextMember) {
+			continue
 		}
 		if failure = apiconvert.FromStatus(err); failure.Code != meta.CodeUnavailable {
 			return failure

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,11 +72,22 @@ func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"us-east", "us-west", "eu-west", "eu-west"}})
 	db := dialNode(t, cluster, 3)
 	getKey(t, db, "a", stale)
-	cluster.FreezeDirectory()
+	cluster.FreezeDirectory(1, 2, 3)
 	cluster.GetNode(3).Kill()
 	getKey(t, db, "a", stale)
 	cluster.MoveReplicas("", 1, 2, 4)
 	testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 4 })
+}
+
+func TestCallsFindMovedReplicasAlthoughTheNearestDirectoryIsOutdated(t *testing.T) {
+	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, fakecluster.ThreeRegions)}
+	runOnBothClients(t, config, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		putKey(t, db, "a", "1")
+		cluster.FreezeDirectory(3)
+		cluster.MoveReplicas("", 4, 5, 6)
+		cluster.MoveLease("", 4)
+		expectEqual(t, "node", getKey(t, db, "a", strong).ServedBy.NodeID, 4)
+	})
 }
 
 func TestWritesFollowTheLeaseOfAFailedNode(t *testing.T) {

@@ -146,33 +146,46 @@ func (d *directory) fillGap(ctx context.Context, key []byte) *Error {
 }
 
 // refreshRange asks the directory about key in the background, in case all the cached replicas are gone.
+// It passes over members whose copy is outdated. A cache miss does not, because in a cut-off region there are no others.
 func (d *directory) refreshRange(key []byte, now hlc.Instant) {
 	if d.rangeRefresh.tryStart(now, rangeRefreshInterval) {
 		key = bytes.Clone(key)
 		go func() {
 			defer d.rangeRefresh.markFinished()
 			// On failure the calls that need the descriptor ask again.
-			_, _ = d.fetchRanges(d.client.lifetime, key, refreshPageRanges)
+			_ = d.callForRanges(d.client.lifetime, key, refreshPageRanges, func(_ []meta.RangeInfo, isOutdated bool) bool { return !isOutdated })
 		}()
 	}
 }
 
 // fetchRanges returns one page of the directory, and caches it.
-func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int) ([]meta.RangeInfo, *Error) {
-	var response *tidemarkv1.ListRangesResponse
-	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) (err error) {
-		response, err = service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
-		return err
+func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int) (fetched []meta.RangeInfo, err *Error) {
+	err = d.callForRanges(ctx, startKey, limit, func(page []meta.RangeInfo, _ bool) bool {
+		fetched = page
+		return true
+	})
+	return fetched, err
+}
+
+// callForRanges caches the page of one member after another, until accept returns true.
+func (d *directory) callForRanges(ctx context.Context, startKey []byte, limit int, accept func(page []meta.RangeInfo, isOutdated bool) bool) *Error {
+	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
+		response, err := service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+		if err != nil {
+			return err
+		}
+		page := make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
+		for i := range page {
+			page[i] = apiconvert.DecodeRange(response.GetRanges()[i])
+		}
+		if d.client.ranges.Update(page...); !accept(page, response.GetIsOutdated()) {
+			return errAskNextMember
+		}
+		return nil
 	})
 	if err != nil {
 		// The system group's members may have changed.
 		d.refreshTopology(d.client.time.ReadMonotonic())
-		return nil, err
 	}
-	page := make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
-	for i := range page {
-		page[i] = apiconvert.DecodeRange(response.GetRanges()[i])
-	}
-	d.client.ranges.Update(page...)
-	return page, nil
+	return err
 }

@@ -170,7 +170,7 @@ func TestSplitsAreLearnedWithoutTheDirectory(t *testing.T) {
 	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
 		t.Helper()
 		getKey(t, db, "a", stale)
-		cluster.FreezeDirectory()
+		cluster.FreezeDirectory(1, 2, 3)
 		keys := formatKeys(1, 40)
 		for _, key := range keys {
 			cluster.Load(key, "v")

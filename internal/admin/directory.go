@@ -50,7 +50,9 @@ func (s *Service) listLocalRanges(request *tidemarkv1.ListRangesRequest) (*tidem
 		limit = defaultPageRanges
 	}
 	page, _ := snapshot.ListPage(request.GetStartKey(), limit)
-	response := &tidemarkv1.ListRangesResponse{Ranges: make([]*tidemarkv1.Range, 0, len(page))}
+	response := &tidemarkv1.ListRangesResponse{
+		Ranges: make([]*tidemarkv1.Range, 0, len(page)), IsOutdated: s.config.Node.Member.IsDirectoryOutdated(),
+	}
 	keyBytes := 0
 	for _, info := range page {
 		response.Ranges = append(response.Ranges, apiconvert.EncodeRange(info))

@@ -36,9 +36,9 @@ type Cluster struct {
 	nodes  []*Node
 
 	mutex sync.Mutex
-	// ranges partitions the keyspace. directory is what system members report, and equals ranges unless it is frozen.
-	ranges, directory []meta.RangeInfo
-	isDirectoryFrozen bool
+	// ranges partitions the keyspace. frozenDirectories is what the system members that it lists report instead.
+	ranges            []meta.RangeInfo
+	frozenDirectories map[meta.NodeID][]meta.RangeInfo
 	startKeys         map[meta.RangeID][]byte
 	// floors is, for each range, the highest timestamp that was written or read.
 	floors    map[meta.RangeID]hlc.Timestamp
@@ -125,11 +125,14 @@ func (c *Cluster) MoveReplicas(key string, nodeIDs ...meta.NodeID) {
 	}
 }
 
-// FreezeDirectory keeps later changes of ranges out of the directory.
-func (c *Cluster) FreezeDirectory() {
+// FreezeDirectory keeps later changes of ranges out of the directories of nodeIDs, which report them as outdated.
+func (c *Cluster) FreezeDirectory(nodeIDs ...meta.NodeID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.directory, c.isDirectoryFrozen = slices.Clone(c.ranges), true
+	c.frozenDirectories = map[meta.NodeID][]meta.RangeInfo{}
+	for _, nodeID := range nodeIDs {
+		c.frozenDirectories[nodeID] = slices.Clone(c.ranges)
+	}
 }
 
 // CollectHistory makes reads below threshold fail.

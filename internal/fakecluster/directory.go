@@ -34,12 +34,12 @@ func (d directory) ListRanges(_ context.Context, request *tidemarkv1.ListRangesR
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	d.node.pageCount.Add(1)
-	ranges := c.ranges
-	if c.isDirectoryFrozen {
-		ranges = c.directory
+	ranges, isFrozen := c.frozenDirectories[d.node.id]
+	if !isFrozen {
+		ranges = c.ranges
 	}
 	ranges = ranges[findRangeIndex(ranges, request.GetStartKey()):]
-	response := &tidemarkv1.ListRangesResponse{}
+	response := &tidemarkv1.ListRangesResponse{IsOutdated: isFrozen}
 	for _, info := range ranges[:min(len(ranges), int(request.GetLimit()))] {
 		response.Ranges = append(response.Ranges, apiconvert.EncodeRange(info))
 	}

@@ -39,9 +39,7 @@ var (
 		s.isolateNodes(s.listRegion(target.GetNode().Region)...)
 	}}
 	faultBlockLink = fault{name: "partition a link", isTolerated: true, inject: func(s *session, target *process) {
-		other := drawElement(s.random, subtractNodes(s.listMembers(), s.listRegion(target.GetNode().Region)...))
-		s.impaired[other], s.partlyConnected = true, []*process{target, other}
-		s.blockTraffic([]*process{target}, []*process{other})
+		s.blockLink(target, drawElement(s.random, subtractNodes(s.listMembers(), s.listRegion(target.GetNode().Region)...)))
 	}}
 	faultBlockOneWay = fault{name: "partition one way", isTolerated: true, inject: func(s *session, target *process) {
 		others, isOutgoing := listIDs(s.listOtherNodes(target)), s.random.IntN(2) == 0

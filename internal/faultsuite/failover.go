@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -54,6 +55,29 @@ func runSystemQuorumLoss(s *session) {
 		faultBlockSystemQuorum.inject(s, nil)
 		s.sleepFor(duration)
 		s.healFaults()
+	})
+}
+
+// runOutdatedDirectory blocks the link between a system member and the system leader, which also holds the lease of
+// a range that they share. Neither that member's directory nor its replica learns that the third replica then moves.
+func runOutdatedDirectory(s *session) {
+	s.runUnderLoad(s.newLoad(mixedSpec), func() {
+		group := s.readSystemGroup()
+		for _, listed := range s.readRanges() {
+			followers := filterNodes(subtractNodes(s.listMembers(), group.leader), func(node *process) bool {
+				return slices.Contains(listed.Replicas, node.GetNode().ID)
+			})
+			index := slices.IndexFunc(followers, func(node *process) bool { return slices.Contains(group.members, node) })
+			if listed.Leaseholder != group.leader.GetNode().ID || index < 0 {
+				continue
+			}
+			s.blockLink(followers[index], group.leader)
+			s.startDecommission(subtractNodes(followers, followers[index])[0])()
+			s.verifyTolerance()
+			s.healFaults()
+			return
+		}
+		s.requireNoError(errors.New("the system leader holds no lease of a range that has another system member as a follower"))
 	})
 }
 

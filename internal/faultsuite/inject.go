@@ -52,6 +52,12 @@ func (s *session) blockTraffic(nodes, others []*process) {
 	}
 }
 
+// blockLink separates two nodes, both of which must go on serving.
+func (s *session) blockLink(first, second *process) {
+	s.impaired[second], s.partlyConnected = true, []*process{first, second}
+	s.blockTraffic([]*process{first}, []*process{second})
+}
+
 // isLinkBlocked reports whether blockTraffic has separated two nodes.
 func (s *session) isLinkBlocked(first, second meta.NodeID) bool {
 	return slices.Contains(s.injected[s.cluster.FindProcess(first)].BlockedNodes, second) ||

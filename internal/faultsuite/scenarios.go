@@ -33,6 +33,7 @@ var Scenarios = []Scenario{
 	{Name: "leaseholder", Summary: "a leaseholder is killed, paused, restarted with an old clock, stalled, and cut off from all its followers and from one node", run: runLeaseholderFaults},
 	{Name: "system-leader", Summary: "the system group's leader is killed, paused and stalled, and no other node loses its epoch", run: runSystemLeaderFaults},
 	{Name: "system-quorum", Summary: "the system group loses its quorum and regains it", run: runSystemQuorumLoss},
+	{Name: "outdated-directory", Summary: "a system member without a link to its leader finds replicas that have moved since", run: runOutdatedDirectory},
 	{Name: "cut-off-region", Summary: "a cut-off region answers bounded reads and scans, and refuses the rest within a second", run: runCutOffRegion},
 
 	{

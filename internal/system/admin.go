@@ -101,6 +101,12 @@ func (m *Member) GetDirectory() (directory.Snapshot, bool) {
 	return directory.Snapshot{}, false
 }
 
+// IsDirectoryOutdated reports whether this member has applied no entry for longer than a failover takes.
+// Heartbeats keep the log growing, so it has then lost its leader or its disk. It is safe for concurrent use.
+func (m *Member) IsDirectoryOutdated() bool {
+	return m.Time.ReadMonotonic().Sub(hlc.Instant(m.lastAppliedAt.Load())) > 2*m.config.StallTimeout
+}
+
 // GetLeader returns the leader that this member knows, or zero. It is safe for concurrent use.
 func (m *Member) GetLeader() meta.NodeID { return meta.NodeID(m.publishedLeader.Load()) }
 

@@ -160,6 +160,9 @@ func TestLossOfTheLeadersRegionInterruptsNoOtherRegion(t *testing.T) {
 			requireEqual(t, "the range count in the lost region", snapshot.CountRanges(), 10)
 		}
 	}
+	for _, voter := range c.listVoters() {
+		requireEqual(t, "whether a directory is outdated", voter.process.member.IsDirectoryOutdated(), slices.Contains(lost, voter))
+	}
 }
 
 func TestNewLeaderWaitsAFullTTL(t *testing.T) {

@@ -46,6 +46,7 @@ type host struct {
 	// The next fields are read by other goroutines.
 	publishedDirectory atomic.Pointer[directory.Snapshot]
 	publishedLeader    atomic.Uint32
+	lastAppliedAt      atomic.Int64 // an hlc.Instant
 	hasSuccessor       atomic.Bool
 	isForming          atomic.Bool
 }

@@ -276,6 +276,9 @@ func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus)
 			r.leader = newLeader(r, meta.Term(entry.Term))
 		}
 	}
+	if len(entries) > 0 {
+		r.lastAppliedAt.Store(int64(r.Time.ReadMonotonic()))
+	}
 	if len(r.state.directoryChanges) > 0 {
 		if r.leader != nil {
 			r.leader.controller.recordChanges(r.state.directoryChanges)

@@ -159,7 +159,9 @@ func (x *ListRangesRequest) GetLimit() uint32 {
 type ListRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order. Just after a split, ranges may overlap or leave a gap.
-	Ranges        []*Range `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges []*Range `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The member that answered has received no change for seconds, so another member may know more.
+	IsOutdated    bool `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *ListRangesResponse) GetRanges() []*Range {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ListRangesResponse) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 type HoldHistoryRequest struct {
@@ -309,9 +318,11 @@ const file_tidemark_v1_directory_proto_rawDesc = "" +
 	"\btopology\x18\x01 \x01(\v2\x15.tidemark.v1.TopologyR\btopology\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"@\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"a\n" +
 	"\x12ListRangesResponse\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.tidemark.v1.RangeR\x06ranges\"x\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.tidemark.v1.RangeR\x06ranges\x12\x1f\n" +
+	"\vis_outdated\x18\x02 \x01(\bR\n" +
+	"isOutdated\"x\n" +
 	"\x12HoldHistoryRequest\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +
