@@ -54,9 +54,10 @@ func (h *Holder) Acknowledge(record Record) {
 		return
 	}
 	h.liveness = meta.Liveness{
-		Epoch:      record.Epoch,
-		Expiration: record.Expiration,
-		ValidUntil: h.unacknowledged[index].sentAt.Add(h.validity),
+		Epoch:        record.Epoch,
+		Expiration:   record.Expiration,
+		CheckedClock: record.Expiration.Add(-h.ttl),
+		ValidUntil:   h.unacknowledged[index].sentAt.Add(h.validity),
 	}
 	h.unacknowledged = slices.Delete(h.unacknowledged, 0, index+1)
 }

@@ -75,7 +75,7 @@ func TestHolderCountsValidityFromSending(t *testing.T) {
 	}
 	holder.Acknowledge(record)
 	holder.Acknowledge(older)
-	if actual, expected := holder.GetLiveness(), (meta.Liveness{Epoch: 1, Expiration: 51_500, ValidUntil: 11_400}); actual != expected {
+	if actual, expected := holder.GetLiveness(), (meta.Liveness{Epoch: 1, Expiration: 51_500, CheckedClock: 50_500, ValidUntil: 11_400}); actual != expected {
 		t.Fatalf("the liveness is %+v, expected %+v", actual, expected)
 	}
 }

@@ -224,8 +224,11 @@ func (g *Group) StepDown() {
 	g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(g.id), Term: uint64(term) + 1})
 }
 
-// TransferLeadership makes target campaign once it has the whole log. The leader proposes nothing more in its term.
+// TransferLeadership makes target campaign once it has the whole log. Meanwhile the leader can propose nothing.
 func (g *Group) TransferLeadership(target meta.ReplicaID) { g.node.TransferLeader(uint64(target)) }
+
+// CancelLeadershipTransfer lets the leader propose again. To etcd/raft, a transfer to the leader itself ends the pending one.
+func (g *Group) CancelLeadershipTransfer() { g.node.TransferLeader(uint64(g.id)) }
 
 // SendHeartbeats makes the leader send heartbeats. Their replies restart any stalled replication.
 func (g *Group) SendHeartbeats() { g.node.Tick() }

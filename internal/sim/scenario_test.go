@@ -137,6 +137,21 @@ func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 	})
 }
 
+func TestReplacedLeaseholderRefusesWithoutWaiting(t *testing.T) {
+	for _, inject := range []func(s *scenario){
+		func(s *scenario) { s.isolateMachine(s.holder, allChannels, lastingFaultDuration) },
+		func(s *scenario) { injectDiskStall(s.simulation, s.holder.process, lastingFaultDuration) },
+	} {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			inject(s)
+			s.requireFailover()
+			start := s.now
+			s.requireRefusedStrongRead(s.holder)
+			oracle.Require(s.now-start < 100*time.Millisecond, "%v refuses a strong read only after %v", s.holder, s.now-start)
+		})
+	}
+}
+
 func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
@@ -178,6 +193,25 @@ func TestForwardClockStepLeavesNoTrace(t *testing.T) {
 		s.requireFailover()
 		s.correctClock(s.holder)
 		s.requireProgress()
+	})
+}
+
+func TestForwardClockStepDoesNotShortenRetention(t *testing.T) {
+	const retention = 2 * time.Second
+	p := newParameters(3)
+	p.node.Store.Retention = retention
+	runScenario(t, p, func(s *scenario) {
+		for range 20 {
+			s.requirePut(s.holder)
+			s.runFor(100 * time.Millisecond)
+		}
+		s.setClockOffset(s.holder, time.Hour)
+		for range 100 {
+			s.runFor(20 * time.Millisecond)
+			read := meta.Read{Mode: meta.ReadExact, IsScan: true, Timestamp: s.readClusterTime().Add(-retention)}
+			_, refusal := s.follower.process.node.Store.Read(&read, nil)
+			oracle.Require(refusal == nil || refusal.Code != meta.CodeHistoryCollected, "%v: %v", s.follower, refusal)
+		}
 	})
 }
 

@@ -41,11 +41,13 @@ func (s *Store) newBeyondBoundError(name string, timestamp hlc.Timestamp) *meta.
 		name, timestamp, timestamp.Sub(s.deps.Time.ReadWall()), s.config.MaxClockOffset)
 }
 
-// newUnavailableError says why a request has waited in vain.
+// newUnavailableError says why a request cannot start or finish.
 func (r *localReplica) newUnavailableError() *meta.Error {
 	s := r.store
 	reason := "replication is slow"
 	switch {
+	case s.health.isDiskStalled:
+		reason = "the node's disk is stalled"
 	case !s.hasLiveQuorum(r.state.Descriptor):
 		reason = "a majority of its replicas is unreachable"
 	case s.now >= s.health.liveness.ValidUntil:

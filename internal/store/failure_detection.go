@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -37,6 +38,15 @@ func (s *Store) detectFailures() {
 
 func (s *Store) hasRecentBeacon(p *peer) bool {
 	return p.receivedAt != 0 && s.now.Sub(p.receivedAt) < s.config.PeerTimeout
+}
+
+// getSuspicionTime returns when a peer's silence becomes too long for it to be given a lease. That is well before
+// it counts as failed, because a wrong suspicion costs only a repeated transfer.
+func (s *Store) getSuspicionTime(nodeID meta.NodeID) hlc.Instant {
+	if p := s.peers.getPeer(nodeID); p != nil && p.isLive {
+		return p.receivedAt.Add(s.config.PeerTimeout / 2)
+	}
+	return 0
 }
 
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.

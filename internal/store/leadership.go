@@ -17,7 +17,7 @@ type leadership struct {
 	appliedCount int
 	// controlIndex is the last lease, split or replica change proposed. One is in flight at a time.
 	controlIndex meta.LogIndex
-	// handover, once set, lasts to the end of the term.
+	// handover, once set, lasts to the end of the term, unless the lease is reclaimed.
 	handover   *handover
 	settlement *settlement
 	// lookUpAt is when a leader that commits nothing next asks the directory about its range, or zero.

@@ -99,15 +99,17 @@ func (r *localReplica) finishMaintenance() {
 	}
 }
 
-// getCollectableThreshold counts retention back from the closed timestamp, so no local clock can shorten it.
-// That timestamp can lead true time by a clock's error, plus the clock bound that a request may add.
+// getCollectableThreshold counts retention back from the closed timestamp, or from the last clock reading that the system
+// group has checked, because a leaseholder whose clock jumps forward closes up to its expiration. That reading
+// can lead true time by the median clock's error, plus the clock bound.
 // It collects nothing while the node may have missed a history hold.
 func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
 	s := r.store
 	if s.now >= s.health.liveness.ValidUntil {
 		return 0
 	}
-	return min(r.getClosed().Add(-s.config.Retention-2*s.config.MaxClockOffset), s.deps.Cluster.GetHistoryHold())
+	present := min(r.getClosed(), s.health.liveness.CheckedClock)
+	return min(present.Add(-s.config.Retention-2*s.config.MaxClockOffset), s.deps.Cluster.GetHistoryHold())
 }
 
 func (r *localReplica) collectGarbage(threshold hlc.Timestamp) {

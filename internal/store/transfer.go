@@ -12,11 +12,13 @@ import (
 // handoverTimeout is how long a transfer may take before a new term resolves it.
 const handoverTimeout = 1200 * time.Millisecond
 
-// handover is a leader's attempt to pass the range to target. The leader does not serve again in its
-// term, even if the attempt times out: a transfer that it has proposed may still commit.
+// handover is a leader's attempt to pass the range to target. The leader does not serve again under its
+// lease, even if the attempt times out: a transfer that it has proposed may still commit.
 type handover struct {
 	target   meta.Replica
 	deadline hlc.Instant
+	// isTransfer is true if the target's lease was proposed in this term.
+	isTransfer bool
 	// isLeadershipOffered is true once Raft has been told to transfer leadership.
 	isLeadershipOffered bool
 }
@@ -55,7 +57,7 @@ func (r *localReplica) tryTransfer(key []byte, target meta.NodeID, done func(*me
 func (r *localReplica) findEligibleFollower(nodeID meta.NodeID) *replica.Follower {
 	member, _ := r.state.Descriptor.FindNode(nodeID)
 	follower := r.findFollower(member.ID)
-	if follower == nil || follower.IsLearner || !r.store.isAcceptingLeases(nodeID) {
+	if follower == nil || follower.IsLearner || !r.store.isAcceptingLeases(nodeID) || r.store.now >= r.store.getSuspicionTime(nodeID) {
 		return nil
 	}
 	// A new leader has a report from only one follower yet, so it assumes that the holder is caught up.
@@ -80,7 +82,7 @@ func (r *localReplica) chooseSuccessor(accept func(meta.NodeID) bool) *replica.F
 // startTransfer first stops serving, so the high water mark covers every promise made for the range.
 func (r *localReplica) startTransfer(target meta.Replica, done func(*meta.Error)) {
 	s := r.store
-	r.leader.handover = &handover{target: target, deadline: s.now.Add(handoverTimeout)}
+	r.leader.handover = &handover{target: target, deadline: s.now.Add(handoverTimeout), isTransfer: true}
 	successor := lease.Holder{NodeID: target.NodeID, Epoch: s.peers.getPeer(target.NodeID).stream.GetEpoch()}
 	s.counts.TransferCount++
 	r.proposeLease(r.state.Lease.Transfer(successor, s.clock.GetHighWater()), done)
@@ -96,11 +98,30 @@ func (r *localReplica) continueHandover() {
 		r.group.Campaign()
 		return
 	}
-	if !handover.isLeadershipOffered && len(r.leader.proposals) == 0 && r.state.Lease.Holder.NodeID == handover.target.NodeID {
+	s.timers.scheduleWake(r, handover.deadline)
+	if len(r.leader.proposals) > 0 || r.state.Lease.Holder.NodeID != handover.target.NodeID {
+		return
+	}
+	if suspectedAt := s.getSuspicionTime(handover.target.NodeID); s.now < suspectedAt {
+		s.timers.scheduleWake(r, suspectedAt)
+	} else if handover.isTransfer && s.canLead() {
+		r.reclaimLease()
+		return
+	}
+	if !handover.isLeadershipOffered {
 		handover.isLeadershipOffered = true
 		r.group.TransferLeadership(handover.target.ID)
 	}
-	s.timers.scheduleWake(r, handover.deadline)
+}
+
+// reclaimLease reverses an applied transfer of this term. If the reversal commits, no entry of a later term precedes it,
+// so the target has never served and is no predecessor. Writes then resume after one round trip instead of a failover.
+func (r *localReplica) reclaimLease() {
+	s := r.store
+	r.leader.handover = nil
+	r.group.CancelLeadershipTransfer()
+	r.proposeLease(r.state.Lease.Transfer(s.getHolder(), s.clock.GetHighWater()), nil)
+	r.requestReconcile()
 }
 
 // shedLease hands the lease of a draining node to another replica.

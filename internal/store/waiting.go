@@ -20,7 +20,7 @@ type waitingRequests struct {
 
 // operation is any request to the leaseholder other than a write.
 type operation struct {
-	deadline hlc.Instant
+	addedAt hlc.Instant
 	// try returns false if the operation must wait. Otherwise it has answered the request, or will.
 	try  func() bool
 	fail func(*meta.Error)
@@ -39,7 +39,7 @@ func (r *localReplica) getWaiting() *waitingRequests {
 
 func (r *localReplica) addOperation(try func() bool, fail func(*meta.Error)) {
 	waiting := r.getWaiting()
-	waiting.operations = append(waiting.operations, operation{deadline: r.store.now.Add(waitTimeout), try: try, fail: fail})
+	waiting.operations = append(waiting.operations, operation{addedAt: r.store.now, try: try, fail: fail})
 }
 
 // expectsToServe reports whether this node serves the range, or soon will.
@@ -49,6 +49,12 @@ func (r *localReplica) expectsToServe() bool {
 		return r.leader.handover == nil || r.state.Lease.Holder.NodeID == s.config.NodeID
 	}
 	return r.state.Lease.Holder.NodeID == s.config.NodeID && s.health.isClockHealthy
+}
+
+// mayBeReplaced reports whether the other replicas take this node for failed. It cannot learn of their new lease,
+// so a request that waited here would only be kept from finding it.
+func (r *localReplica) mayBeReplaced() bool {
+	return r.store.health.isDiskStalled || !r.store.hasLiveQuorum(r.state.Descriptor)
 }
 
 // serveWaiting starts the requests that can start, and fails those that have waited too long.
@@ -62,9 +68,10 @@ func (r *localReplica) serveWaiting() {
 		return
 	}
 	now := r.store.now
+	isExpired := func(since hlc.Instant) bool { return now.Sub(since) >= waitTimeout || r.mayBeReplaced() }
 	waiting.operations = slices.DeleteFunc(waiting.operations, func(o operation) bool {
 		isDone := o.try()
-		if !isDone && now >= o.deadline {
+		if !isDone && isExpired(o.addedAt) {
 			o.fail(r.newUnavailableError())
 			return true
 		}
@@ -74,7 +81,7 @@ func (r *localReplica) serveWaiting() {
 	if !r.isPersisting && now >= r.heldUntil {
 		waiting.writes = r.proposeWrites(waiting.writes)
 	}
-	for len(waiting.writes) > 0 && now.Sub(waiting.writes[0].admittedAt) >= waitTimeout {
+	for len(waiting.writes) > 0 && isExpired(waiting.writes[0].admittedAt) {
 		waiting.writes[0].finishWrite(r.store, 0, r.newUnavailableError())
 		waiting.writes = waiting.writes[1:]
 	}
