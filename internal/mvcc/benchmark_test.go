@@ -1,5 +1,3 @@
-//go:build unix
-
 package mvcc
 
 import (
@@ -9,12 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidemark-db/tidemark/internal/cputime"
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -199,17 +197,11 @@ func BenchmarkCacheWrite(b *testing.B) {
 	})
 }
 
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	testkit.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkEngineWrite overwrites random keys in commits of 16. CPU time includes flushes and compactions.
 func BenchmarkEngineWrite(b *testing.B) {
 	storage, zipf := loadBenchmarkEngine(b), newKeySequence(true, 1)
 	batch, value, source := NewStore(storage).NewBatch(), make([]byte, benchmarkValueBytes), rand.NewChaCha8([32]byte{})
-	start, overloadedCount := getProcessCPUTime(b), 0
+	start, overloadedCount := cputime.ReadTotal(), 0
 	for index := 0; b.Loop(); index++ {
 		_, _ = source.Read(value)
 		batch.Put(zipf.getKey(index), value, hlc.Timestamp(2+index))
@@ -220,7 +212,7 @@ func BenchmarkEngineWrite(b *testing.B) {
 			overloadedCount++
 		}
 	}
-	b.ReportMetric(float64(getProcessCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(float64(cputime.ReadTotal()-start)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(overloadedCount)/float64(b.N), "overloaded/op")
 
 	const readCount = 20_000

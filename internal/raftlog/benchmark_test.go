@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidemark-db/tidemark/internal/cputime"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
@@ -22,11 +23,11 @@ const (
 	benchmarkSegmentBytes = 128 << 20
 )
 
-// getUsage returns the process's CPU time and the bytes that it has written to disks.
-func getUsage(b *testing.B) (time.Duration, int64) {
+// countWrittenBytes returns the bytes that the process has written to disks.
+func countWrittenBytes(b *testing.B) int64 {
 	var usage syscall.Rusage
 	testkit.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
+	return usage.Oublock * 512
 }
 
 // BenchmarkSync appends some records and waits for their sync, with a checkpoint every 128 MiB.
@@ -46,7 +47,7 @@ func runSyncs(b *testing.B, log *Log, recordCount int) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(records)
 	var latencies []time.Duration
 	var removals sync.WaitGroup
-	startCPU, startBytes := getUsage(b)
+	startCPU, startBytes := cputime.ReadTotal(), countWrittenBytes(b)
 	for segmentBytes := 0; b.Loop(); segmentBytes += len(records) {
 		start, segment := time.Now(), uint64(0)
 		if segmentBytes >= benchmarkSegmentBytes {
@@ -68,7 +69,7 @@ func runSyncs(b *testing.B, log *Log, recordCount int) {
 	}
 	removals.Wait()
 	testkit.RequireNoError(b, log.Close())
-	endCPU, endBytes := getUsage(b)
+	endCPU, endBytes := cputime.ReadTotal(), countWrittenBytes(b)
 	slices.Sort(latencies)
 	b.ReportMetric(float64((endCPU-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(endBytes-startBytes)/float64(b.N), "disk-B/op")
