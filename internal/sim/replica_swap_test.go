@@ -35,9 +35,7 @@ func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
 // The former holder's descriptor has a majority of live nodes, but neither of its peers can tell it the new term.
 func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
 	const isolationDuration = 20 * time.Second
-	p := newParameters(4)
-	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
-	runScenario(t, p, func(s *scenario) {
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.findNonMember()
 		injectPause(s.simulation, s.holder.process, isolationDuration)
 		s.isolateMachine(s.holder, allChannels, isolationDuration)
@@ -58,19 +56,38 @@ func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
 
 // The old followers are a quorum of the outgoing voters, and need the incoming voter for the other quorum.
 func TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches(t *testing.T) {
-	p := newParameters(4)
-	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
-	runScenario(t, p, func(s *scenario) {
-		spare := s.findNonMember()
-		isJoint := func(m *machine) bool { return m.getReplicaStatus(0).Range.Descriptor.IsJoint() }
-		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
-		s.waitUntil(availabilityTimeout, func() bool { return isJoint(s.holder) })
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
+		s.startReplicaMove()
+		s.requireEvent(availabilityTimeout, "the joint configuration", s.holder.hasJointConfiguration)
 		// The commit index of the joint configuration has left, and the entry that ends it waits for its sync.
-		s.runFor(p.syncLatency / 4)
+		s.runFor(s.parameters.syncLatency / 4)
 		s.cutBothWays(s.holder, s.follower, storeChannels, lastingFaultDuration)
 		s.cutBothWays(s.holder, s.otherFollower, storeChannels, lastingFaultDuration)
 		s.runFor(500 * time.Millisecond)
-		oracle.Require(isJoint(s.follower) && isJoint(s.otherFollower), "expected the old followers to apply the joint configuration")
+		oracle.Require(s.follower.hasJointConfiguration() && s.otherFollower.hasJointConfiguration(), "expected the old followers to apply the joint configuration")
+		s.requireFailover()
+	})
+}
+
+func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
+		spare, followers := s.startReplicaMove(), []*machine{s.follower, s.otherFollower}
+		s.requireEvent(availabilityTimeout, "the learner", func() bool { return len(s.holder.getReplicaStatus(0).Range.Descriptor.Replicas) == 4 })
+		// All replicas get the promotion. Only the new one gets the next entry, and only the others get the commit index.
+		for _, m := range followers {
+			s.holdOneWay(m, s.holder, raftChannel, 1200*time.Millisecond)
+		}
+		s.runFor(time.Second)
+		for _, m := range followers {
+			s.cutOneWay(m, s.holder, raftChannel, lastingFaultDuration)
+			s.cutOneWay(s.holder, m, raftChannel, 100*time.Millisecond)
+		}
+		s.startPut(s.holder, 0)
+		s.runFor(100 * time.Millisecond)
+		s.cutOneWay(s.holder, spare, raftChannel, lastingFaultDuration)
+		isInformed := s.waitUntil(availabilityTimeout, func() bool { return s.follower.hasJointConfiguration() && s.otherFollower.hasJointConfiguration() })
+		oracle.Require(isInformed && !spare.hasJointConfiguration(), "expected only the old followers to apply the promotion")
+		s.holder.crashProcess()
 		s.requireFailover()
 	})
 }

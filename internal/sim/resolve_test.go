@@ -90,7 +90,7 @@ func TestReplacedLeaseholderResolvesNothing(t *testing.T) {
 func TestUnsettledLeaseResolvesNothing(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
-		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
+		s.requireTakeover()
 		s.runFor(500 * time.Millisecond)
 		s.requireStrongResolve(s.getLeaseholder(0), s.listRanges()[:1], 0)
 	})
@@ -101,7 +101,7 @@ func TestSplittingRangeResolvesNothing(t *testing.T) {
 		ranges := s.listRanges()[:1]
 		s.cutOneWay(s.follower, s.holder, raftChannel, 2*time.Second)
 		s.cutOneWay(s.otherFollower, s.holder, raftChannel, 2*time.Second)
-		s.holder.process.node.Store.Split(oracle.KeyIndex(1).GetKey(), func(*meta.Error) {})
+		s.holder.startSplit(1)
 		oracle.Require(s.waitUntil(2*time.Second, func() bool { return len(s.listRanges()) > s.parameters.initialRangeCount }), "no follower splits")
 		s.requireStrongResolve(s.holder, ranges, 0)
 		s.requireProgress()

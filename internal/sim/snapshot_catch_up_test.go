@@ -44,17 +44,38 @@ func runCatchUpScenario(t *testing.T, p parameters) {
 
 // The leader drops each entry as it applies it, so the new replica must be sent the entries that promote it at once.
 func TestNewReplicaNeedsOneSnapshot(t *testing.T) {
-	p := newParameters(4)
+	p := newManualMoveParameters()
 	p.node.Store.RetainedLogBytes = 0
-	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
 	runScenario(t, p, func(s *scenario) {
-		spare := s.findNonMember()
-		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
-		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return spare.getReplicaStatus(0).AppliedIndex != 0 }), "%v has no replica", spare)
+		spare := s.startReplicaMove()
+		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return spare.hasReplica(0) }), "%v has no replica", spare)
 		s.isolateMachine(spare, snapshotChannel, lastingFaultDuration)
 		s.runFor(5 * time.Second)
 		actual, expected := spare.getReplicaStatus(0), s.holder.getReplicaStatus(0)
 		oracle.Require(actual.AppliedIndex == expected.AppliedIndex && len(actual.Range.Descriptor.Replicas) == 3,
 			"%v has applied index %d in %v, expected %d and three replicas", spare, actual.AppliedIndex, actual.Range.Descriptor, expected.AppliedIndex)
+	})
+}
+
+func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		s.cutOneWay(s.holder, s.follower, raftChannel|snapshotChannel, lastingFaultDuration)
+		s.requirePut(s.holder)
+		s.requirePut(s.holder)
+		before := s.model.GetRange(0)
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		s.runFor(time.Second)
+		oracle.Require(s.model.GetRange(0) == before, "the lease has moved")
+	})
+}
+
+func TestFollowerThatNeedsNoSnapshotCountsForTheQuorum(t *testing.T) {
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		// The follower applies the write, and the leader compacts it without having received that report.
+		s.cutOneWay(s.follower, s.holder, storeChannels, 1500*time.Millisecond)
+		s.requirePut(s.holder)
+		s.runFor(3 * time.Second)
+		s.isolateMachine(s.otherFollower, storeChannels, lastingFaultDuration)
+		s.requirePut(s.holder)
 	})
 }

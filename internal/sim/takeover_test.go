@@ -42,10 +42,9 @@ func TestAnySystemMemberRelays(t *testing.T) {
 }
 
 func TestRelaySettlesTheRightHalfOfAnUnappliedSplit(t *testing.T) {
-	const splitKey oracle.KeyIndex = 4
 	runScenario(t, newParameters(5), func(s *scenario) {
 		s.setClockOffset(s.holder, 400*time.Millisecond)
-		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+		s.holder.startSplit(splitKey)
 		// The followers commit early. The leader has the entry, and never learns that it is committed.
 		s.cutOneWay(s.follower, s.holder, allChannels, relayCutDuration)
 		s.cutOneWay(s.otherFollower, s.holder, allChannels, relayCutDuration)
@@ -91,7 +90,7 @@ func runTakeoverScenario(t *testing.T, isolationDuration time.Duration) {
 		s.setClockOffset(s.holder, 450*time.Millisecond)
 		s.runFor(time.Second)
 		s.isolateMachine(s.holder, allChannels, isolationDuration)
-		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
+		s.requireTakeover()
 		// No relay reaches the old holder, so only its own report or the end of its epoch settles the lease.
 		for _, m := range s.machines {
 			if m != s.getLeaseholder(0) {

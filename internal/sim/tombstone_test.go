@@ -4,37 +4,30 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sim/oracle"
 )
 
 func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
-	const splitKey oracle.KeyIndex = 4
-	p := newParameters(4)
-	p.node.System.PlanInterval = time.Hour // The planner would order the ranges back.
-	runScenario(t, p, func(s *scenario) {
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.findNonMember()
-		hasRightHalf := func() bool { return spare.getReplicaStatus(splitKey).AppliedIndex != 0 }
-		requireStep := func(step string, isDone func() bool) {
-			oracle.Require(s.waitUntil(availabilityTimeout, isDone), "timeout while waiting for %s", step)
-		}
+		hasRightHalf := func() bool { return spare.hasReplica(splitKey) }
 
 		// The new learner's snapshot, taken before the split, is delayed by less than the transfer's timeout.
 		s.holdOneWay(s.holder, spare, snapshotChannel, 4500*time.Millisecond)
-		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+		s.startReplicaMove()
 		s.runFor(time.Second)
-		s.holder.process.node.Store.Split(splitKey.GetKey(), func(*meta.Error) {})
+		s.holder.startSplit(splitKey)
 		s.runFor(500 * time.Millisecond)
 
 		// Another leaseholder creates the learner's replica of the right half, and removes it.
 		s.holder.process.transferLease(splitKey, s.follower.disk.nodeID)
-		requireStep("the right half's snapshot", hasRightHalf)
+		s.requireEvent(availabilityTimeout, "the right half's snapshot", hasRightHalf)
 		s.follower.process.orderMove(splitKey, s.holder.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
-		requireStep("the right half's removal", func() bool { return !hasRightHalf() })
-		oracle.Require(spare.getReplicaStatus(0).AppliedIndex == 0, "the delayed snapshot has reached %v before the removal", spare)
+		s.requireEvent(availabilityTimeout, "the right half's removal", func() bool { return !hasRightHalf() })
+		oracle.Require(!spare.hasReplica(0), "the delayed snapshot has reached %v before the removal", spare)
 
-		requireStep("the delayed snapshot", hasRightHalf)
-		requireStep("the learner's split", func() bool { return !spare.getReplicaStatus(0).Range.Descriptor.Span.ContainsKey(splitKey.GetKey()) })
+		s.requireEvent(availabilityTimeout, "the delayed snapshot", hasRightHalf)
+		s.requireEvent(availabilityTimeout, "the learner's split", func() bool { return !spare.getReplicaStatus(0).Range.Descriptor.Span.ContainsKey(splitKey.GetKey()) })
 		oracle.Require(!hasRightHalf(), "%v has created its destroyed replica again", spare)
 
 		spare.restartAfter(0)
@@ -45,15 +38,13 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 }
 
 func TestSnapshotDoesNotRecreateADestroyedReplica(t *testing.T) {
-	p := newParameters(4)
-	p.node.System.PlanInterval = time.Hour // The planner would order the range back.
-	runScenario(t, p, func(s *scenario) {
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.findNonMember()
-		hasReplica := func() bool { return spare.getReplicaStatus(0).AppliedIndex != 0 }
+		hasReplica := func() bool { return spare.hasReplica(0) }
 
 		// The new learner accepts the offer of a snapshot, whose only piece is delayed by less than the transfer's timeout.
 		s.holdOneWay(spare, s.holder, snapshotChannel, 1600*time.Millisecond)
-		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+		s.startReplicaMove()
 		s.runFor(1500 * time.Millisecond)
 		s.holdOneWay(s.holder, spare, snapshotChannel, 3500*time.Millisecond)
 		s.runFor(300 * time.Millisecond)

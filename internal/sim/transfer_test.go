@@ -60,7 +60,7 @@ func TestLeaseOfAnEarlierTermIsNotReclaimed(t *testing.T) {
 			m.process.node.Store.SetFaults(store.Faults{})
 		}
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
-		oracle.Require(s.waitUntil(availabilityTimeout, func() bool { return s.getLeaseholder(0) != s.holder }), "nobody takes the lease")
+		s.requireTakeover()
 		s.requireWritable(availabilityTimeout, s.listRanges())
 	})
 }
