@@ -11,11 +11,6 @@ import (
 // clockDetectionTime is what a node gets to notice its wrong clock and to give up its leases.
 const clockDetectionTime = 3 * time.Second
 
-func (in *injection) chooseTwoNodes() []history.NodeIndex {
-	order := in.random.Perm(len(in.cluster.Nodes))
-	return []history.NodeIndex{history.NodeIndex(order[0]), history.NodeIndex(order[1])}
-}
-
 // stepTwoClocks gives two nodes different wrong clocks, and then corrects the first. It samples each clock while it is wrong.
 func (in *injection) stepTwoClocks() error {
 	const samplingDuration = 2 * time.Second

@@ -72,7 +72,7 @@ func RunCluster(ctx context.Context, config Config) (_ *history.History, err err
 	defer func() { err = errors.Join(err, c.stopAll()) }()
 	r := &recorder{
 		config: config, cluster: c, startTime: time.Now(),
-		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxOperationCount}},
+		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxConcurrentOperationCount}},
 		history:    history.History{Retention: retention, Boundaries: map[string]history.Instant{}},
 	}
 	closeEndpoints, err := r.connectEndpoints()
