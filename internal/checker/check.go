@@ -1,3 +1,10 @@
+// Package checker records what clients sent and received, and checks that history against the
+// store's promises. Its oracle is the complete history of writes, never a replica.
+//
+// Checking has two stages. A Recorder checks each answer by itself (its rows, their integrity and
+// its timestamp) and appends one event per key to a history file, partitioned by key. Check then
+// loads one partition at a time, orders each key's writes by commit timestamp, and compares every
+// read of that key with the version that was current at the read's timestamp.
 package checker
 
 import (

@@ -1,10 +1,3 @@
-// Package checker records what clients sent and received, and checks that history against the
-// store's promises. Its oracle is the complete history of writes, never a replica.
-//
-// Checking has two stages. A Recorder checks each answer by itself (its rows, their integrity and
-// its timestamp) and appends one event per key to a history file, partitioned by key. Check then
-// loads one partition at a time, orders each key's writes by commit timestamp, and compares every
-// read of that key with the version that was current at the read's timestamp.
 package checker
 
 import "fmt"
@@ -61,43 +54,3 @@ func newViolation(kind ViolationKind, format string, arguments ...any) *Violatio
 
 // String formats the violation on one line.
 func (v Violation) String() string { return fmt.Sprintf("%s: key %q: %s", v.Kind, v.Key, v.Evidence) }
-
-// maxExamplesPerKind bounds Result.Examples.
-const maxExamplesPerKind = 5
-
-// Result is the outcome of a check.
-type Result struct {
-	// ViolationCount counts the answers that are wrong by themselves, and the keys with a wrong history.
-	ViolationCount int                   `json:"violations"`
-	CountsByKind   map[ViolationKind]int `json:"violations_by_kind,omitempty"`
-	Examples       []Violation           `json:"violation_examples,omitempty"`
-	// CheckedReadCount counts the requests that were compared with the history, without the read-back.
-	CheckedReadCount  int `json:"checked_reads"`
-	CheckedWriteCount int `json:"checked_writes"`
-	// PorcupineKeyCount counts the keys that Porcupine also found linearizable, without using timestamps.
-	PorcupineKeyCount int `json:"porcupine_keys"`
-}
-
-func (r *Result) addViolation(violation Violation) {
-	r.mergeResult(Result{ViolationCount: 1, CountsByKind: map[ViolationKind]int{violation.Kind: 1}, Examples: []Violation{violation}})
-}
-
-func (r *Result) mergeResult(other Result) {
-	r.ViolationCount += other.ViolationCount
-	r.CheckedReadCount += other.CheckedReadCount
-	r.CheckedWriteCount += other.CheckedWriteCount
-	r.PorcupineKeyCount += other.PorcupineKeyCount
-	if r.CountsByKind == nil {
-		r.CountsByKind = map[ViolationKind]int{}
-	}
-	addedCounts := map[ViolationKind]int{}
-	for _, example := range other.Examples {
-		if r.CountsByKind[example.Kind]+addedCounts[example.Kind] < maxExamplesPerKind {
-			addedCounts[example.Kind]++
-			r.Examples = append(r.Examples, example)
-		}
-	}
-	for kind, count := range other.CountsByKind {
-		r.CountsByKind[kind] += count
-	}
-}

@@ -1,3 +1,5 @@
+// Package localcluster runs a cluster on this machine, one process per node, for the demo,
+// benchmarks and tests. It also defines cluster.json.
 package localcluster
 
 import (

@@ -1,5 +1,3 @@
-// Package localcluster runs a cluster on this machine, one process per node, for the demo,
-// benchmarks and tests. It also defines cluster.json.
 package localcluster
 
 import (

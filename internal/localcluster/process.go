@@ -197,9 +197,9 @@ func (p *Process) ReadLogTail(lineCount int) string {
 // killAllRuns also ends a process that someone else started from the command in cluster.json.
 func (p *Process) killAllRuns() error {
 	p.mutex.Lock()
-	mayHaveSuccessor := p.run.hasExited()
+	mayHaveBeenRestarted := p.run.hasExited()
 	p.mutex.Unlock()
-	if !mayHaveSuccessor {
+	if !mayHaveBeenRestarted {
 		return p.Kill()
 	}
 	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {

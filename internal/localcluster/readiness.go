@@ -19,12 +19,12 @@ import (
 const (
 	// The interval between polls grows with the node count and with the time that a poll takes,
 	// so polling takes a bounded share of the machine, and of a node with many starting replicas.
-	basePollInterval    = 50 * time.Millisecond
-	pollIntervalPerNode = 2 * time.Millisecond
-	pausePerPollTime    = 8
-	maxPollInterval     = 2 * time.Second
-	pollConcurrency     = 32
-	statusTimeout       = 5 * time.Second
+	basePollInterval        = 50 * time.Millisecond
+	pollIntervalPerNode     = 2 * time.Millisecond
+	intervalToPollTimeRatio = 8
+	maxPollInterval         = 2 * time.Second
+	pollConcurrency         = 32
+	statusTimeout           = 5 * time.Second
 )
 
 func findFirstExit(processes []*Process) error {
@@ -44,7 +44,7 @@ func (c *Cluster) waitUntil(ctx context.Context, check func() (bool, error)) err
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		if err := retry.SleepFor(ctx, max(interval, min(pausePerPollTime*time.Since(startTime), maxPollInterval))); err != nil {
+		if err := retry.SleepFor(ctx, max(interval, min(intervalToPollTimeRatio*time.Since(startTime), maxPollInterval))); err != nil {
 			return err
 		}
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// replyGrace lets a gateway's own timeout error, which has a definite code, arrive before the driver times out.
-const replyGrace = time.Second
+// replyGracePeriod lets a gateway's own timeout error, which has a definite code, arrive before the driver times out.
+const replyGracePeriod = time.Second
 
 // httpDriver sends each request to a random node of its region. A batch of writes is one request per write.
 type httpDriver struct {
@@ -125,7 +125,7 @@ func (d *httpDriver) sendWrite(write client.Write) client.WriteResult {
 }
 
 func (d *httpDriver) sendRequest(method, path string, query url.Values, body []byte) (httpReply, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), d.timeout+replyGrace)
+	ctx, cancel := context.WithTimeout(context.Background(), d.timeout+replyGracePeriod)
 	defer cancel()
 	query.Set("timeout", d.timeout.String())
 	request, err := http.NewRequestWithContext(ctx, method, d.baseURLs[rand.N(len(d.baseURLs))]+path+"?"+query.Encode(), bytes.NewReader(body))

@@ -89,15 +89,6 @@ func (p keyPosition) getKey() sample.KeyIndex {
 	return intervals[index].firstKey + sample.KeyIndex(p.number-intervals[index].firstNumber)
 }
 
-// findInterval returns the last index whose element is at most value. starts ascends from zero.
-func findInterval(starts []sample.KeyIndex, value sample.KeyIndex) int {
-	index, isFound := slices.BinarySearch(starts, value)
-	if isFound {
-		return index
-	}
-	return index - 1
-}
-
 // keySpace divides the keys into those of the written ranges and those of the idle ranges.
 type keySpace struct {
 	keyCount int
@@ -137,6 +128,15 @@ func newKeySpace(spec Spec, keyCount int, rangeStartKeys [][]byte, seed uint64) 
 	space.written.scatterRanks()
 	space.idle.scatterRanks()
 	return space
+}
+
+// findRangeIndex returns the index in rangeStarts of the range that holds key.
+func (s *keySpace) findRangeIndex(key sample.KeyIndex) int {
+	index, isFound := slices.BinarySearch(s.rangeStarts, key)
+	if isFound {
+		return index
+	}
+	return index - 1
 }
 
 // keyBitmap is a set of keys that is safe for concurrent use.

@@ -13,9 +13,9 @@ type machineTicks struct {
 // readMachineTicks returns zeros where there is no /proc/stat.
 func readMachineTicks() machineTicks {
 	content, _ := os.ReadFile("/proc/stat")
-	var user, nice, system, idle, wait, interrupt, softInterrupt, stolen float64
-	if _, err := fmt.Sscan(string(content), new(string), &user, &nice, &system, &idle, &wait, &interrupt, &softInterrupt, &stolen); err != nil {
+	var user, nice, system, idle, ioWait, interrupt, softInterrupt, stolen float64
+	if _, err := fmt.Sscan(string(content), new(string), &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &stolen); err != nil {
 		return machineTicks{}
 	}
-	return machineTicks{user + nice + system + idle + wait + interrupt + softInterrupt + stolen, stolen}
+	return machineTicks{user + nice + system + idle + ioWait + interrupt + softInterrupt + stolen, stolen}
 }

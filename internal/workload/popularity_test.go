@@ -3,9 +3,6 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -48,7 +45,7 @@ func TestRanksCoverEveryKeyOnceAndSpreadTheHottest(t *testing.T) {
 	}
 	hotRanges := map[int]bool{}
 	for rank := range 30 {
-		hotRanges[findInterval(space.rangeStarts, space.written.locateRank(rank, 0).getKey())] = true
+		hotRanges[space.findRangeIndex(space.written.locateRank(rank, 0).getKey())] = true
 	}
 	if len(keys) != 100_003 || keys[100_003] || len(space.written.intervals) != 100 || len(hotRanges) != 30 {
 		t.Errorf("%d keys, %d written ranges, and the 30 hottest keys in %d ranges; expected 100003, 100 and 30",
@@ -67,7 +64,7 @@ func TestDefaultWorkloadWritesATenthOfTheRangesAndReadsThemMost(t *testing.T) {
 		counts := map[int]int{}
 		for range 10_000 {
 			keys, _ := sampler.drawKeys(nil, random, 0)
-			counts[findInterval(space.rangeStarts, keys[0])]++
+			counts[space.findRangeIndex(keys[0])]++
 		}
 		return counts
 	}
@@ -104,35 +101,5 @@ func TestHotSpotsMoveAndGeneratorsAppendDistinctKeys(t *testing.T) {
 	}
 	if len(keys) != 10 || !keys[100_003] || !keys[100_012] {
 		t.Errorf("two generators appended %v, expected 100003 to 100012", keys)
-	}
-}
-
-func TestBurstsMultiplyTheRate(t *testing.T) {
-	config := newTestConfig(newMemoryStore())
-	config.Spec.Burst = Burst{Period: 200 * time.Millisecond, Duration: 100 * time.Millisecond, Factor: 4}
-	if count := runTestLoad(t, config).ReadLatency.Count; count < 1990 || count > 2010 {
-		t.Errorf("%d reads were scheduled, expected about 2000", count)
-	}
-}
-
-func TestBadWorkloadFilesNameTheField(t *testing.T) {
-	for content, expected := range map[string]string{
-		"reeds: []":                          "reeds",
-		"reads: [{operation: put}]":          `reads[0].operation is "put"`,
-		"reads: [{key_count: [5, 2]}]":       "the maximum of reads[0].key_count is 2",
-		"reads: [{key_count: many}]":         "line 1",
-		"reads: [{absent_fraction: .nan}]":   "absent_fraction is NaN",
-		`{"writes": [{"value_bytes": 4}]}`:   "writes[0].value_bytes is 4",
-		"writes: [{popularity: {scope: x}}]": `writes[0].popularity.scope is "x"`,
-		"burst: {period: 1s, duration: 2s}":  "burst.duration is 2s",
-		"reads_per_second: -1":               `rate "-1"`,
-	} {
-		path := filepath.Join(t.TempDir(), "workload.yaml")
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := ReadSpecFile(path); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("%s: the error is %v, expected it to contain %q", content, err, expected)
-		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	mebibyte              = 1 << 20
-	maxQuietStealFraction = 0.02
+	mebibyte             = 1 << 20
+	stealWarningFraction = 0.02
 )
 
 // PrintSummary writes the report, without its time series, as text.
@@ -36,7 +36,7 @@ func (r *Report) PrintSummary(output io.Writer) error {
 		}
 	}
 	fmt.Fprintf(table, "Generator CPU\t%.2f s\n", r.GeneratorCPUSeconds)
-	if r.StealFraction > maxQuietStealFraction {
+	if r.StealFraction > stealWarningFraction {
 		fmt.Fprintf(table, "Warning\tthe hypervisor withheld %.0f%% of this machine's CPU time, which inflates latencies and CPU times\n", 100*r.StealFraction)
 	}
 	fmt.Fprintf(table, "Checked\t%d reads and %d writes, warm-up included: %d violations\n", r.CheckedReadCount, r.CheckedWriteCount, r.ViolationCount)

@@ -19,9 +19,9 @@ const (
 	readBackRetryDelay = 200 * time.Millisecond
 )
 
-// readBack reads strongly each key that the run wrote, to find lost writes,
+// readBackVerifier reads strongly each key that the run wrote, to find lost writes,
 // and each key whose initial state no checksum confirms.
-type readBack struct {
+type readBackVerifier struct {
 	run *run
 	// lastSuccess is a time since the start of the run.
 	lastSuccess        atomic.Int64
@@ -30,14 +30,14 @@ type readBack struct {
 
 // runReadBack returns the number of keys that it could not read.
 func (r *run) runReadBack() int {
-	back := &readBack{run: r}
-	back.lastSuccess.Store(int64(r.getElapsed()))
+	verifier := &readBackVerifier{run: r}
+	verifier.lastSuccess.Store(int64(r.getElapsed()))
 	batches := make(chan []sample.KeyIndex)
 	var workers sync.WaitGroup
 	for worker := range readBackConcurrency {
 		workers.Go(func() {
 			for keys := range batches {
-				back.verifyKeys(keys, worker)
+				verifier.verifyKeys(keys, worker)
 			}
 		})
 	}
@@ -49,7 +49,7 @@ func (r *run) runReadBack() int {
 	var batch []sample.KeyIndex
 	rangeCount, lastRange := 0, -1
 	for key := range r.readBackKeys.iterateKeys {
-		if rangeIndex := findInterval(r.space.rangeStarts, key); rangeIndex != lastRange {
+		if rangeIndex := r.space.findRangeIndex(key); rangeIndex != lastRange {
 			rangeCount, lastRange = rangeCount+1, rangeIndex
 		}
 		if len(batch) == maxKeyCount || rangeCount > maxReadBackRanges {
@@ -63,31 +63,31 @@ func (r *run) runReadBack() int {
 	}
 	close(batches)
 	workers.Wait()
-	return int(back.unverifiedKeyCount.Load())
+	return int(verifier.unverifiedKeyCount.Load())
 }
 
 // verifyKeys tries the regions in turn, starting with regionIndex modulo their number.
-func (b *readBack) verifyKeys(keys []sample.KeyIndex, regionIndex int) {
-	for ; b.run.getElapsed()-time.Duration(b.lastSuccess.Load()) < readBackTimeout; regionIndex++ {
-		regions := b.run.config.Target.Regions
-		err := b.readKeys(keys, regions[regionIndex%len(regions)])
+func (v *readBackVerifier) verifyKeys(keys []sample.KeyIndex, regionIndex int) {
+	for ; v.run.getElapsed()-time.Duration(v.lastSuccess.Load()) < readBackTimeout; regionIndex++ {
+		regions := v.run.config.Target.Regions
+		err := v.readKeys(keys, regions[regionIndex%len(regions)])
 		if err == nil {
-			b.lastSuccess.Store(int64(b.run.getElapsed()))
+			v.lastSuccess.Store(int64(v.run.getElapsed()))
 			return
 		}
 		// Large values of an earlier run can exceed the size limit of a request.
 		if half := len(keys) / 2; half > 0 && getErrorCode(err, "") == meta.CodeInvalidArgument {
-			b.verifyKeys(keys[:half], regionIndex)
+			v.verifyKeys(keys[:half], regionIndex)
 			keys = keys[half:]
 			continue
 		}
 		time.Sleep(readBackRetryDelay)
 	}
-	b.unverifiedKeyCount.Add(int64(len(keys)))
+	v.unverifiedKeyCount.Add(int64(len(keys)))
 }
 
-func (b *readBack) readKeys(keys []sample.KeyIndex, region Region) error {
+func (v *readBackVerifier) readKeys(keys []sample.KeyIndex, region Region) error {
 	done := make(chan error, 1)
-	b.run.startStrongRead(region.Driver, keys, true, func(_ *ReadAnswer, err error) { done <- err })
+	v.run.startStrongRead(region.Driver, keys, true, func(_ *ReadAnswer, err error) { done <- err })
 	return <-done
 }

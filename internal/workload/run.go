@@ -15,8 +15,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,18 +27,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
-const (
-	// fenceOffset is how far the timestamp of an earlier write may be ahead of the generator's clock.
-	fenceOffset = time.Second
-	// These rates take about half of a core, and are the capacity of one pacer.
-	maxPacerReadRate        = 130_000
-	maxPacerBatchedReadRate = 400_000
-	maxPacerWriteRate       = 50_000
-	// A lane may have the requests of two timeouts in flight: at least minLaneInFlight, and at most maxLaneInFlight
-	// or a second of its pacer's capacity, whichever is more.
-	minLaneInFlight = 1 << 10
-	maxLaneInFlight = 1 << 17
-)
+// fenceOffset is how far the timestamp of an earlier write may be ahead of the generator's clock.
+const fenceOffset = time.Second
 
 // run is the state that all lanes share.
 type run struct {
@@ -220,50 +208,4 @@ func (r *run) generateLoad(ctx context.Context, history *checker.HistoryWriter) 
 		}
 	}
 	return measured, err
-}
-
-// getPacerCapacity returns the requests per second that one pacer may send.
-func (r *run) getPacerCapacity(isWrite, hasBatches bool) float64 {
-	isUnbatched := func(spec ReadSpec) bool { return !spec.isPointRead() }
-	switch {
-	case isWrite:
-		return maxPacerWriteRate
-	case hasBatches && !slices.ContainsFunc(r.spec.Reads, isUnbatched):
-		return maxPacerBatchedReadRate
-	}
-	return maxPacerReadRate
-}
-
-// appendLanes divides rate among the regions.
-func (r *run) appendLanes(lanes []*lane, rate Rate, isWrite bool) []*lane {
-	if rate == 0 {
-		return lanes
-	}
-	regions := r.config.Target.Regions
-	laneCount := len(regions) * max(runtime.GOMAXPROCS(0)/(3*len(regions)), 1)
-	peakRate := float64(rate) * max(r.spec.Burst.Factor, 1)
-	_, hasBatches := regions[0].Driver.(batchDriver)
-	capacity := r.getPacerCapacity(isWrite, hasBatches)
-	load := peakRate / capacity
-	if rate != MaxRate {
-		laneCount = len(regions) * int(min(math.Ceil(load/float64(len(regions))), float64(runtime.GOMAXPROCS(0))))
-	}
-	for i := range laneCount {
-		l := &lane{run: r, region: regions[i%len(regions)], index: len(lanes), regionIndex: i % len(regions), isWrite: isWrite, rate: rate, laneCount: laneCount}
-		l.source.Seed(r.config.Seed, uint64(r.config.Generator.Index)<<32|uint64(1+l.index))
-		l.random = rand.New(&l.source)
-		if hasBatches && !isWrite {
-			l.batches = make([]*readBatch, len(r.spec.Reads))
-		}
-		if rate == MaxRate {
-			l.slots = make(chan struct{}, max(r.config.Concurrency/laneCount, 1))
-		} else {
-			l.rate, l.load = rate/Rate(laneCount), load/float64(laneCount)
-			l.maxInFlight = int(min(max(2*r.config.Timeout.Seconds()*peakRate/float64(laneCount), minLaneInFlight), max(capacity, maxLaneInFlight)))
-			// The lanes take turns, so that together they send at even intervals.
-			l.nextNanoseconds = float64(i) * float64(time.Second) / float64(rate)
-		}
-		lanes = append(lanes, l)
-	}
-	return lanes
 }

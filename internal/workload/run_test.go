@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -17,95 +16,11 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/checker"
-	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sample"
 )
 
 const testKeyCount = 200
-
-type storedVersion struct {
-	timestamp hlc.Timestamp
-	value     []byte
-}
-
-// memoryStore is a correct multi-version store, unless one of its defects is set.
-type memoryStore struct {
-	// followerLag makes stale reads ignore the newest writes, and dropEvery acknowledges every nth write without applying it.
-	followerLag time.Duration
-	dropEvery   int
-
-	mutex      sync.Mutex
-	versions   map[string][]storedVersion
-	last       hlc.Timestamp
-	writeCount int
-}
-
-func newMemoryStore() *memoryStore {
-	store := &memoryStore{versions: map[string][]storedVersion{}}
-	for index := range sample.KeyIndex(testKeyCount) {
-		key := sample.Shipments.AppendKey(nil, index)
-		store.versions[string(key)] = []storedVersion{{1, sample.AppendValue(nil, key, sample.WriteID{}, 32)}}
-	}
-	return store
-}
-
-func (*memoryStore) GetTimestamp(offset time.Duration) hlc.Timestamp {
-	return hlc.FromTime(time.Now().Add(offset))
-}
-
-func (s *memoryStore) findVersion(key []byte, at hlc.Timestamp) storedVersion {
-	for _, version := range slices.Backward(s.versions[string(key)]) {
-		if version.timestamp <= at && version.value != nil {
-			return version
-		} else if version.timestamp <= at {
-			break
-		}
-	}
-	return storedVersion{}
-}
-
-func (s *memoryStore) StartRead(request *ReadRequest, receiver ReadReceiver) {
-	answer := acquireAnswer()
-	s.mutex.Lock()
-	timestamp, visible := request.Bound, request.Bound.Add(-s.followerLag)
-	if request.Mode == meta.ReadStrong {
-		timestamp = max(s.last, s.GetTimestamp(0))
-		visible = timestamp
-	}
-	s.last = max(s.last, timestamp)
-	keys := slices.Clone(request.Keys)
-	if request.IsScan {
-		first, _ := sample.Shipments.ParseKey(request.Span.Start)
-		end, _ := sample.Shipments.ParseKey(request.Span.End)
-		for index := first; index < end; index++ {
-			keys = append(keys, sample.Shipments.AppendKey(nil, index))
-		}
-	}
-	for _, key := range keys {
-		if version := s.findVersion(key, visible); version.value != nil {
-			answer.AddRow(key, version.value, version.timestamp)
-		}
-	}
-	s.mutex.Unlock()
-	answer.AddPage(timestamp, client.ServedBy{Region: "east", Role: client.RoleFollower, IsFirstAttempt: true})
-	answer.deliverTo(receiver, nil)
-}
-
-func (s *memoryStore) StartWrite(call *WriteCall) {
-	s.mutex.Lock()
-	for i, write := range call.Writes {
-		s.last, s.writeCount = max(s.last+1, s.GetTimestamp(0)), s.writeCount+1
-		call.Results[i] = client.WriteResult{Timestamp: s.last, Region: "east"}
-		if write.IfTimestamp != nil && *write.IfTimestamp != s.findVersion(write.Key, s.last).timestamp {
-			call.Results[i] = client.WriteResult{Err: client.ErrConditionFailed}
-		} else if s.dropEvery == 0 || s.writeCount%s.dropEvery != 0 {
-			s.versions[string(write.Key)] = append(s.versions[string(write.Key)], storedVersion{s.last, bytes.Clone(write.Value)})
-		}
-	}
-	s.mutex.Unlock()
-	call.Finish()
-}
 
 func newTestConfig(driver Driver) Config {
 	return Config{
@@ -302,41 +217,10 @@ func TestServerUsageSurvivesRestartedAndFailingNodes(t *testing.T) {
 	}
 }
 
-// instantStore answers at once and keeps nothing, so its answers are wrong. It leaves the generator's own cost.
-type instantStore struct {
-	*memoryStore
-	values *sync.Pool
-}
-
-func (s instantStore) StartRead(request *ReadRequest, receiver ReadReceiver) {
-	answer := acquireAnswer()
-	answer.AddPage(max(request.Bound, 1))
-	value := s.values.Get().(*[]byte)
-	*value = sample.AppendValue((*value)[:0], request.Keys[0], sample.WriteID{}, sample.MinValueBytes)
-	answer.AddRow(request.Keys[0], *value, 1)
-	answer.deliverTo(receiver, nil)
-	s.values.Put(value)
-}
-
-func (s instantStore) StartWrite(call *WriteCall) {
-	call.Results[0] = client.WriteResult{Timestamp: s.GetTimestamp(0)}
-	call.Finish()
-}
-
-// BenchmarkGenerator reports the generator's cores and the latency of its pacing, without a client or a store.
-func BenchmarkGenerator(b *testing.B) {
-	for _, rate := range []Rate{100_000, 1_500_000} {
-		b.Run(rate.String(), func(b *testing.B) {
-			driver := instantStore{values: &sync.Pool{New: func() any { return new([]byte) }}}
-			config := Config{KeyCount: 40_000_000, ReadsPerSecond: rate, WritesPerSecond: rate / 12.5, WarmUp: time.Second, Duration: 5 * time.Second}
-			config.Target.Regions = []Region{{Name: "a", Driver: driver}, {Name: "b", Driver: driver}, {Name: "c", Driver: driver}}
-			config.Target.RangeStartKeys = sample.Shipments.ListSplitKeys(config.KeyCount, 250_000)
-			for b.Loop() {
-				report := runTestLoad(b, config)
-				b.ReportMetric(report.GeneratorCPUSeconds/report.DurationSeconds, "cores")
-				b.ReportMetric(report.ReadLatency.P50, "p50-ms")
-				b.ReportMetric(report.ReadLatency.P99, "p99-ms")
-			}
-		})
+func TestBurstsMultiplyTheRate(t *testing.T) {
+	config := newTestConfig(newMemoryStore())
+	config.Spec.Burst = Burst{Period: 200 * time.Millisecond, Duration: 100 * time.Millisecond, Factor: 4}
+	if count := runTestLoad(t, config).ReadLatency.Count; count < 1990 || count > 2010 {
+		t.Errorf("%d reads were scheduled, expected about 2000", count)
 	}
 }

@@ -60,7 +60,7 @@ func (l *lane) getWriteID(request *writeRequest, index int) sample.WriteID {
 func (l *lane) readVersions(request *writeRequest) {
 	l.run.startStrongRead(l.region.Driver, request.keys, false, func(answer *ReadAnswer, err error) {
 		if err != nil {
-			l.completeWrite(l.run.sinks.lockSink(), request, requestOutcome{returned: l.run.getElapsed(), code: getErrorCode(err, meta.CodeUnavailable)})
+			l.recordWriteOutcome(l.run.sinks.lockSink(), request, requestOutcome{returned: l.run.getElapsed(), code: getErrorCode(err, meta.CodeUnavailable)})
 			return
 		}
 		versions := make(map[string]hlc.Timestamp, len(answer.rows))
@@ -100,11 +100,11 @@ func (l *lane) finishWrite(request *writeRequest) {
 		measured.LocalWrites.recordLatency(latency)
 		measured.LocalWriteOverhead.recordLatency(latency - l.region.NearestRoundTrip)
 	}
-	l.completeWrite(local, request, outcome)
+	l.recordWriteOutcome(local, request, outcome)
 }
 
-// completeWrite unlocks local, and releases request.
-func (l *lane) completeWrite(local *sink, request *writeRequest, outcome requestOutcome) {
+// recordWriteOutcome unlocks local, and releases request.
+func (l *lane) recordWriteOutcome(local *sink, request *writeRequest, outcome requestOutcome) {
 	outcome.name, outcome.times = request.spec.Name, request.times
 	writeRequestPool.Put(request)
 	l.finishRequest(local, outcome)
