@@ -35,9 +35,8 @@ func TestPrometheusFiles(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "queries.yml")
 	testkit.RequireNoError(t, os.WriteFile(path, []byte(`{"groups": [{"name": "dashboard", "rules": [`+strings.Join(rules, ",")+"]}]}"), 0o600))
-	if output := promtool.requireSuccess("check", "rules", "--lint", "none", path); len(rules) == 0 {
-		t.Errorf("the dashboard has no query: %s", output)
-	}
+	requireMatches(t, "query in the dashboard", len(rules))
+	promtool.requireSuccess("check", "rules", "--lint", "none", path)
 }
 
 func TestMonitoringUsesExistingMetrics(t *testing.T) {
@@ -51,9 +50,7 @@ func TestMonitoringUsesExistingMetrics(t *testing.T) {
 	requireContains(t, exposition, `tidemark_closed_timestamp_lag_seconds_bucket{le="3"}`, `tidemark_reads_total{outcome="ok",role="follower"}`)
 	for _, name := range []string{"alerts.yml", "grafana-dashboard.json"} {
 		metrics := regexp.MustCompile(`\b(tidemark|process|go)_\w+`).FindAllString(readFile(t, clustertest.GetModuleRoot(t), "deploy", name), -1)
-		if len(metrics) == 0 {
-			t.Errorf("%s names no metric", name)
-		}
+		requireMatches(t, "metric in "+name, len(metrics))
 		for _, metric := range metrics {
 			if !regexp.MustCompile(`(?m)^` + metric + `[ {]`).MatchString(exposition) {
 				t.Errorf("%s uses %s, which no node exports", name, metric)
@@ -67,6 +64,7 @@ func TestSystemdSettings(t *testing.T) {
 	t.Parallel()
 	manifest := clustertest.Start(t, localcluster.Config{NodeCount: 1, HasTLS: true}).GetManifest()
 	variables := regexp.MustCompile(`(?m)^TIDEMARK_(\w+)=.*`).FindAllStringSubmatch(readFile(t, clustertest.GetModuleRoot(t), "deploy/tidemark.env"), -1)
+	requireMatches(t, "variable in tidemark.env", len(variables))
 	launcher := newProgram(t, clustertest.BuildBinary(t))
 	help := launcher.requireSuccess("start", "--help")
 	for _, variable := range variables {

@@ -46,6 +46,7 @@ func listPages(t *testing.T) map[string]string {
 func TestDocumentedCommandsRun(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
+	scriptCount := 0
 	for path, page := range listPages(t) {
 		var script string
 		for _, block := range shellBlockPattern.FindAllStringSubmatch(page, -1) {
@@ -54,12 +55,14 @@ func TestDocumentedCommandsRun(t *testing.T) {
 			}
 		}
 		if script != "" {
+			scriptCount++
 			t.Run(path, func(t *testing.T) {
 				t.Parallel()
 				runDocumentedScript(t, script)
 			})
 		}
 	}
+	requireMatches(t, "code block marked \"sh test\"", scriptCount)
 }
 
 func runDocumentedScript(t *testing.T, script string) {
@@ -101,10 +104,11 @@ func runDocumentedScript(t *testing.T, script string) {
 func TestDocumentedCommandsExist(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	cli := newProgram(t, clustertest.BuildBinary(t))
+	cli, invocationCount := newProgram(t, clustertest.BuildBinary(t)), 0
 	for path, page := range listPages(t) {
 		for _, block := range shellBlockPattern.FindAllStringSubmatch(page, -1) {
 			for _, invocation := range invocationPattern.FindAllStringSubmatch(strings.ReplaceAll(block[2], "\\\n", " "), -1) {
+				invocationCount++
 				help := cli.runCommand(append(strings.Fields(invocation[1]), "--help")...)
 				if help.exitCode != 0 {
 					t.Errorf("%s: %q: %s", path, invocation[0], help.stderr)
@@ -118,14 +122,18 @@ func TestDocumentedCommandsExist(t *testing.T) {
 			}
 		}
 	}
+	requireMatches(t, "invocation of tidemark", invocationCount)
 }
 
 func TestDocumentedLinksResolve(t *testing.T) {
+	linkCount := 0
 	for path, page := range listPages(t) {
 		for _, link := range linkPattern.FindAllStringSubmatch(page, -1) {
+			linkCount++
 			if _, err := os.Stat(filepath.Join(clustertest.GetModuleRoot(t), filepath.Dir(path), link[1])); errors.Is(err, os.ErrNotExist) {
 				t.Errorf("%s links to %s, which does not exist", path, link[1])
 			}
 		}
 	}
+	requireMatches(t, "relative link", linkCount)
 }

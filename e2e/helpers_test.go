@@ -42,6 +42,14 @@ func requireContains(t *testing.T, text string, expectedParts ...string) {
 	}
 }
 
+// requireMatches keeps a test from passing because its pattern has stopped matching.
+func requireMatches(t *testing.T, subject string, matchCount int) {
+	t.Helper()
+	if matchCount == 0 {
+		t.Fatalf("found no %s", subject)
+	}
+}
+
 func decodeJSON[T any](t *testing.T, text string) (value T) {
 	t.Helper()
 	if err := json.Unmarshal([]byte(text), &value); err != nil {

@@ -119,9 +119,7 @@ func TestProtocolCodeIsDeterministic(t *testing.T) {
 			}
 		}
 	}
-	if checkedCount == 0 {
-		t.Error("found no protocol code")
-	}
+	requireMatches(t, "protocol code", checkedCount)
 }
 
 func findNondeterminism(node ast.Node) string {

@@ -210,16 +210,20 @@ func BenchmarkMerge(b *testing.B) {
 	for i := range ranges {
 		ranges[i] = newRange(meta.RangeID(i+1), 1, fmt.Sprintf("shipment/%010d", i), fmt.Sprintf("shipment/%010d", i+1), 1, 200, 400)
 	}
-	var d *Directory
+	loadDirectory := func() *Directory {
+		d := New()
+		for _, info := range ranges {
+			d.Merge(info)
+		}
+		return d
+	}
 	b.Run("load", func(b *testing.B) {
 		for b.Loop() {
-			d = New()
-			for _, info := range ranges {
-				d.Merge(info)
-			}
+			loadDirectory()
 		}
 	})
 	b.Run("leases", func(b *testing.B) {
+		d := loadDirectory()
 		for b.Loop() {
 			for node := range nodeCount {
 				for i := node; i < rangeCount; i += nodeCount {

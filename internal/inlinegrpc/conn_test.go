@@ -205,7 +205,8 @@ func FuzzForwardedFramesAreWhole(f *testing.F) {
 	var seed bytes.Buffer
 	frames := newFrameWriter(&seed)
 	_ = frames.WriteWindowUpdate(0, 1<<20)
-	for streamID, route := range map[uint32]string{1: "inline", 3: "server"} {
+	for index, route := range []string{"inline", "server"} {
+		streamID := uint32(2*index + 1)
 		frames.writeCallHeaders(streamID)
 		_ = frames.WriteData(streamID, true, encodeMessage(newRequest(route, 1, "")))
 	}

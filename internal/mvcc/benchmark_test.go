@@ -238,11 +238,14 @@ func loadLongHistory(b *testing.B) *Store {
 func collectAllGarbage(b *testing.B, store *Store) {
 	const maxCount = 8192
 	batch := store.NewBatch()
-	garbage, err := store.FindGarbage(meta.Span{}, hlc.MaxTimestamp, maxCount)
-	for err == nil && batch.Collect(garbage) && batch.Commit() == nil && garbage.IsPartial {
-		garbage, err = store.FindMoreGarbage(garbage)
+	for garbage, err := store.FindGarbage(meta.Span{}, hlc.MaxTimestamp, maxCount); ; garbage, err = store.FindMoreGarbage(garbage) {
+		testkit.RequireNoError(b, err)
+		requireEqual(b, batch.Collect(garbage), true)
+		testkit.RequireNoError(b, batch.Commit())
+		if !garbage.IsPartial {
+			return
+		}
 	}
-	testkit.RequireNoError(b, err)
 }
 
 func BenchmarkCollectLongHistory(b *testing.B) {
