@@ -14,12 +14,12 @@ func TestShareIsBoundedByItselfAndItsParent(t *testing.T) {
 	}
 }
 
-func TestSoftLimitSparesALoneRequest(t *testing.T) {
+func TestSoftLimitExemptsASingleRequest(t *testing.T) {
 	parent := New(100)
 	parent.SetSoftLimit(10)
 	first, second := parent.NewShare(50), parent.NewShare(50)
 	if !first.Reserve(20) || !first.Extend(20, 30) || first.Extend(50, 1) {
-		t.Fatalf("a lone request holds %d bytes, expected its share of 50", first.GetUsedBytes())
+		t.Fatalf("a single request holds %d bytes, expected its share of 50", first.GetUsedBytes())
 	}
 	if second.Reserve(1) || parent.HasRoom(1) {
 		t.Fatal("a second request is admitted above the soft limit")

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestGateAdmitsHalfOfTheProcessors(t *testing.T) {
+func TestGateAdmitsAtMostHalfOfTheProcessors(t *testing.T) {
 	gate, maxCount := NewGate(), int64(runtime.GOMAXPROCS(0)+1)/2
 	var activeCount atomic.Int64
 	var group sync.WaitGroup

@@ -135,7 +135,7 @@ func TestExportOutlastsRetentionAndANodeFailure(t *testing.T) {
 	// Garbage collection has run up to the hold once an earlier timestamp is refused.
 	clustertest.WaitUntil(t, func() error {
 		if _, err := database.Get(ctx, writes[keyCount-1].Key, client.ReadOptions{Timestamp: collectedTimestamp}); !errors.Is(err, client.ErrHistoryCollected) {
-			return fmt.Errorf("a read before the hold did not fail with history_collected: %w", err)
+			return errors.Join(errors.New("a read before the hold did not fail with history_collected"), err)
 		}
 		return nil
 	})

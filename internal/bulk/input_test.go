@@ -131,16 +131,16 @@ func TestInvalidInputs(t *testing.T) {
 	}
 }
 
-// endlessReader returns the letter x forever.
-type endlessReader struct{}
+// infiniteReader returns the letter x forever.
+type infiniteReader struct{}
 
-func (endlessReader) Read(buffer []byte) (int, error) {
+func (infiniteReader) Read(buffer []byte) (int, error) {
 	return copy(buffer, bytes.Repeat([]byte("x"), len(buffer))), nil
 }
 
-func TestEndlessRecordFails(t *testing.T) {
+func TestUnterminatedRecordFails(t *testing.T) {
 	for _, start := range []string{"key,value\na,\"", "key,value\na,", "\n{\"key\":\""} {
-		_, err := readAll(io.MultiReader(strings.NewReader(start), endlessReader{}), InputOptions{})
+		_, err := readAll(io.MultiReader(strings.NewReader(start), infiniteReader{}), InputOptions{})
 		if err == nil || !strings.HasPrefix(err.Error(), "line 2: ") {
 			t.Errorf("input %q: error is %v, expected one for line 2", start, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -137,9 +138,8 @@ func TestLagCauses(t *testing.T) {
 		clustertest.WaitUntil(t, func() error {
 			output, err := exec.Command(clustertest.BuildBinary(t), "status", "--key", sampleKey, "--host", cluster.FindProcess(3).GetNode().Address).CombinedOutput()
 			if !regexp.MustCompile(`(?m)^3 .* ` + test.expectedCause + `$`).Match(output) {
-				return fmt.Errorf("status printed %s (error %w), expected cause %s for node 3", output, err, test.expectedCause)
+				return errors.Join(fmt.Errorf("status printed %s, expected cause %s for node 3", output, test.expectedCause), err)
 			}
-			t.Logf("%s", output)
 			return nil
 		})
 		cluster.setFaults(3, faults.Faults{})

@@ -75,7 +75,7 @@ func TestResolveIsNoValidRead(t *testing.T) {
 		t.Errorf("the resolve is also the read %+v", read)
 	}
 	if _, err := DecodeResolved(ParseFrame(AppendResolved(nil, 1, meta.NewSkippedResult(3))).Body, 2); err == nil {
-		t.Error("a reply may skip range 2 of 2")
+		t.Error("DecodeResolved accepted the skipped index 2 for 2 ranges")
 	}
 }
 

@@ -200,18 +200,18 @@ func TestLargeReadsOfAStuckClientWaitWithoutBuffers(t *testing.T) {
 	}
 }
 
-// slowStore answers a write when the test calls what it takes from pending.
-type slowStore struct {
+// manualStore sends the callback of each write to pending, for the test to call.
+type manualStore struct {
 	constantStore
 	pending chan func(hlc.Timestamp, *meta.Error)
 }
 
-func (s *slowStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+func (s *manualStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	s.pending <- done
 }
 
 func TestShutdownWaitsForRepliesAndRefusesNewClients(t *testing.T) {
-	store := &slowStore{pending: make(chan func(hlc.Timestamp, *meta.Error))}
+	store := &manualStore{pending: make(chan func(hlc.Timestamp, *meta.Error))}
 	service := newTestService(store, 0)
 	c := connectClient(t, dialTCP(t, service, authorizeWriter))
 	c.sendFrames(encodePut("k", 1))

@@ -17,7 +17,7 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// newLocalCall returns a call of node 1, whose fellow member 2 leads the system group and never answers.
+// newLocalCall returns a call of node 1, which is a system member. Node 2 leads the system group and never answers.
 func newLocalCall(t *testing.T, runLocally func() error) Call[tidemarkv1.DrainResponse] {
 	t.Helper()
 	view := &system.View{Nodes: []meta.NodeRecord{{ID: 1, IsSystemMember: true}, {ID: 2, IsSystemMember: true}}}

@@ -22,12 +22,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
-func newCachedStore(t reporter, storage engine.Engine, cacheBytes int64) *Store {
-	store, err := NewCachedStore(storage, cacheBytes, func(task func()) { task() })
-	testkit.RequireNoError(t, err)
-	return store
-}
-
 // checkCacheAccounting compares the cache's counters and run index with the records in its ring.
 func checkCacheAccounting(t reporter, c *cache) {
 	var rowCount, runCount, liveBytes int
@@ -164,14 +158,6 @@ func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 	}
 }
 
-func reinstallSpan(t testing.TB, store *Store, batch *Batch, span meta.Span) {
-	t.Helper()
-	exporter, err := store.NewExporter(span)
-	testkit.RequireNoError(t, err)
-	chunk, _, err := exporter.ReadChunk(1 << 30)
-	testkit.RequireNoError(t, cmp.Or(err, exporter.Close(), batch.ClearSpan(span), batch.Import(span, chunk)))
-}
-
 func compareRandomRead(t *testing.T, random *rand.Rand, cached, uncached *Store, keyCount int, at hlc.Timestamp) {
 	t.Helper()
 	var keys [][]byte
@@ -190,31 +176,6 @@ func compareRandomRead(t *testing.T, random *rand.Rand, cached, uncached *Store,
 	if !slices.Equal(results[0], results[1]) {
 		t.Errorf("at %d the cache returned %v, and the engine %v", at, results[0], results[1])
 	}
-}
-
-func putKeys(t testing.TB, store *Store, keyCount, valueBytes int, at hlc.Timestamp) {
-	t.Helper()
-	batch, value := store.NewBatch(), make([]byte, valueBytes)
-	source := rand.NewChaCha8([32]byte{})
-	for index := range keyCount {
-		_, _ = source.Read(value)
-		batch.Put(formatKey(index), value, at)
-		if index%1000 == 0 {
-			testkit.RequireNoError(t, batch.Commit())
-		}
-	}
-	testkit.RequireNoError(t, batch.Commit())
-}
-
-func getKey(t reporter, store *Store, key []byte, at hlc.Timestamp) (rows rowList) {
-	testkit.RequireNoError(t, store.Get([][]byte{key}, at, &rows))
-	return rows
-}
-
-func countEngineReads(store *Store, read func()) uint64 {
-	before := store.GetCacheStats().EngineReadCount
-	read()
-	return store.GetCacheStats().EngineReadCount - before
 }
 
 func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
@@ -369,8 +330,6 @@ func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
 	requireEqual(t, countEngineReads(store, func() { getKey(t, store, formatKey(1), 2) }), 0)
 	checkCacheAccounting(t, store.cache)
 }
-
-func encodePut(key byte) []byte { return []byte{1, key, 1, 0, 0} }
 
 func TestImportDuringAFillDiscardsIt(t *testing.T) {
 	for _, clearsCache := range []bool{false, true} {

@@ -5,77 +5,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
-	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"pgregory.net/rapid"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
-	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
-
-// reporter is what testing.TB and rapid.T have in common.
-type reporter interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-	Errorf(format string, arguments ...any)
-	Cleanup(func())
-}
-
-type row struct {
-	key, value string
-	timestamp  hlc.Timestamp
-}
-
-type rowList []row
-
-func (l *rowList) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
-	*l = append(*l, row{string(key), string(value), timestamp})
-}
-
-func requireEqual[T comparable](t reporter, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("got %#v, expected %#v", actual, expected)
-	}
-}
-
-func requireRows(t reporter, actual, expected rowList) {
-	t.Helper()
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("got rows %#v, expected %#v", actual, expected)
-	}
-}
-
-func openPebble(t reporter) engine.Engine {
-	return openPebbleIn(t, vfs.NewMem(), "/engine", pebbleengine.MinMemoryBytes)
-}
-
-func openPebbleIn(t reporter, fs vfs.FS, directory string, memoryBytes int64) engine.Engine {
-	storage, err := pebbleengine.Open(pebbleengine.Config{
-		FS: fs, Directory: directory, MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler),
-		OnFatalError: func(err error) { t.Errorf("fatal engine error: %v", err) },
-	})
-	testkit.RequireNoError(t, err)
-	t.Cleanup(func() { testkit.RequireNoError(t, storage.Close()) })
-	return storage
-}
-
-func formatKey(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", index) }
-
-func scanAll(t reporter, store *Store, at hlc.Timestamp) (rows rowList) {
-	t.Helper()
-	_, err := store.Scan(meta.Span{}, at, 1<<30, 0, &rows)
-	testkit.RequireNoError(t, err)
-	return rows
-}
 
 // countingEngine counts iterator moves and range deletions.
 type countingEngine struct {

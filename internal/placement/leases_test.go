@@ -66,9 +66,9 @@ func (c *testCluster) reportLoads(rates []float64, noise float64) float64 {
 
 func TestBalanceLoadSettlesDespiteNoise(t *testing.T) {
 	for name, test := range map[string]struct {
-		rangeCount   int
-		getRate      func(c *testCluster, rangeIndex int) float64
-		maxLoadRatio float64
+		rangeCount       int
+		getRate          func(c *testCluster, rangeIndex int) float64
+		expectedMaxRatio float64
 	}{
 		// Only seven of the nine nodes have replicas of these ranges, so the optimum is 1.22.
 		"one node has all hot leases": {3000, func(c *testCluster, i int) float64 {
@@ -114,8 +114,8 @@ func TestBalanceLoadSettlesDespiteNoise(t *testing.T) {
 			}
 			ratio := c.reportLoads(rates, 0)
 			t.Logf("highest load: %.2f of the mean, initially %.2f; %d late transfers", ratio, initialRatio, c.transferCount)
-			if ratio > test.maxLoadRatio {
-				t.Errorf("the highest load is %.2f of the mean, expected at most %.2f", ratio, test.maxLoadRatio)
+			if ratio > test.expectedMaxRatio {
+				t.Errorf("the highest load is %.2f of the mean, expected at most %.2f", ratio, test.expectedMaxRatio)
 			}
 		})
 	}

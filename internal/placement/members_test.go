@@ -14,15 +14,15 @@ func TestChooseSystemMembers(t *testing.T) {
 		regionSizes                      []int
 		stopped, dead, current, expected nodeIDs
 	}{
-		"one node":                 {regionSizes: []int{1}, expected: nodeIDs{1}},
-		"two nodes":                {regionSizes: []int{2}, current: nodeIDs{2}, expected: nodeIDs{2}},
-		"four nodes":               {regionSizes: []int{2, 1, 1}, expected: nodeIDs{1, 3, 4}},
-		"three regions":            {regionSizes: []int{3, 3, 3}, expected: nodeIDs{1, 2, 4, 5, 7}},
-		"valid members stay":       {regionSizes: []int{3, 3, 3}, current: nodeIDs{3, 5, 6, 8, 9}, expected: nodeIDs{3, 5, 6, 8, 9}},
-		"regions appear":           {regionSizes: []int{5, 2, 2}, current: nodeIDs{1, 2, 3, 4, 5}, expected: nodeIDs{1, 2, 6, 7, 8}},
-		"stopped member stays":     {regionSizes: []int{3, 3, 3}, stopped: nodeIDs{7}, current: nodeIDs{1, 2, 4, 5, 7}, expected: nodeIDs{1, 2, 4, 5, 7}},
-		"dead member is replaced":  {regionSizes: []int{3, 3, 3}, stopped: nodeIDs{8}, dead: nodeIDs{7}, current: nodeIDs{1, 2, 4, 5, 7}, expected: nodeIDs{1, 2, 4, 5, 9}},
-		"no replacement of a dead": {regionSizes: []int{1, 1, 1}, dead: nodeIDs{3}, current: nodeIDs{1, 2, 3}, expected: nodeIDs{1, 2, 3}},
+		"one node":                {regionSizes: []int{1}, expected: nodeIDs{1}},
+		"two nodes":               {regionSizes: []int{2}, current: nodeIDs{2}, expected: nodeIDs{2}},
+		"four nodes":              {regionSizes: []int{2, 1, 1}, expected: nodeIDs{1, 3, 4}},
+		"three regions":           {regionSizes: []int{3, 3, 3}, expected: nodeIDs{1, 2, 4, 5, 7}},
+		"valid members stay":      {regionSizes: []int{3, 3, 3}, current: nodeIDs{3, 5, 6, 8, 9}, expected: nodeIDs{3, 5, 6, 8, 9}},
+		"regions appear":          {regionSizes: []int{5, 2, 2}, current: nodeIDs{1, 2, 3, 4, 5}, expected: nodeIDs{1, 2, 6, 7, 8}},
+		"stopped member stays":    {regionSizes: []int{3, 3, 3}, stopped: nodeIDs{7}, current: nodeIDs{1, 2, 4, 5, 7}, expected: nodeIDs{1, 2, 4, 5, 7}},
+		"dead member is replaced": {regionSizes: []int{3, 3, 3}, stopped: nodeIDs{8}, dead: nodeIDs{7}, current: nodeIDs{1, 2, 4, 5, 7}, expected: nodeIDs{1, 2, 4, 5, 9}},
+		"no replacement exists":   {regionSizes: []int{1, 1, 1}, dead: nodeIDs{3}, current: nodeIDs{1, 2, 3}, expected: nodeIDs{1, 2, 3}},
 	} {
 		c := newEmptyCluster(t, test.regionSizes...)
 		for _, nodeID := range test.stopped {

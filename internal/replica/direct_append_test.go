@@ -110,11 +110,11 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 			actual.advanceReady(t)
 			expected.advanceReady(t)
 		}
-		describe := func(f *testFollower) []any {
+		getFinalState := func(f *testFollower) []any {
 			return []any{f.state.AppliedIndex, f.group.GetHardState(), f.group.Log.GetEntriesAfter(0), f.acknowledged, f.heartbeatReplyCount}
 		}
-		if !reflect.DeepEqual(describe(actual), describe(expected)) {
-			t.Fatalf("the follower ends with %v, and one that always uses Raft with %v", describe(actual), describe(expected))
+		if !reflect.DeepEqual(getFinalState(actual), getFinalState(expected)) {
+			t.Fatalf("the follower ends with %v, and one that always uses Raft with %v", getFinalState(actual), getFinalState(expected))
 		}
 	})
 	if directCount == 0 {

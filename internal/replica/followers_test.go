@@ -58,7 +58,7 @@ func TestEarlyCommitConditions(t *testing.T) {
 }
 
 func TestMajorityAppliedCountsOnlyVoters(t *testing.T) {
-	voter := func(applied meta.LogIndex) Follower { return Follower{Applied: applied} }
+	newVoter := func(applied meta.LogIndex) Follower { return Follower{Applied: applied} }
 	learner := Follower{Replica: meta.Replica{IsLearner: true}, Applied: 10}
 	for _, test := range []struct {
 		// The leader has ID 1, and the followers have the IDs from 2.
@@ -67,14 +67,14 @@ func TestMajorityAppliedCountsOnlyVoters(t *testing.T) {
 		expected           meta.LogIndex
 	}{
 		{expected: 10},
-		{followers: Followers{voter(4)}, expected: 4},
-		{followers: Followers{voter(4), voter(7)}, expected: 7},
-		{followers: Followers{voter(4), voter(5), learner}, expected: 5},
-		{followers: Followers{voter(4), voter(6), voter(9)}, expected: 6},
-		{followers: Followers{voter(12), voter(12)}, expected: 10},
-		{followers: Followers{voter(4), voter(6), voter(9)}, incoming: 2, outgoing: 3, expected: 9},
-		{followers: Followers{voter(4), voter(6), voter(9)}, incoming: 4, outgoing: 2, expected: 6},
-		{followers: Followers{voter(4), voter(6), voter(9)}, incoming: 2, outgoing: 1, expected: 6},
+		{followers: Followers{newVoter(4)}, expected: 4},
+		{followers: Followers{newVoter(4), newVoter(7)}, expected: 7},
+		{followers: Followers{newVoter(4), newVoter(5), learner}, expected: 5},
+		{followers: Followers{newVoter(4), newVoter(6), newVoter(9)}, expected: 6},
+		{followers: Followers{newVoter(12), newVoter(12)}, expected: 10},
+		{followers: Followers{newVoter(4), newVoter(6), newVoter(9)}, incoming: 2, outgoing: 3, expected: 9},
+		{followers: Followers{newVoter(4), newVoter(6), newVoter(9)}, incoming: 4, outgoing: 2, expected: 6},
+		{followers: Followers{newVoter(4), newVoter(6), newVoter(9)}, incoming: 2, outgoing: 1, expected: 6},
 	} {
 		descriptor := &meta.Descriptor{Replicas: []meta.Replica{{ID: 1}}, Incoming: test.incoming, Outgoing: test.outgoing}
 		for i := range test.followers {

@@ -248,9 +248,9 @@ func echoThroughTunnel(conn net.Conn, timeout time.Duration) error {
 }
 
 func TestBlockedTunnelIsSilentAndNeverResumes(t *testing.T) {
-	dialler, acceptor := startNode(t, 1), startNode(t, 2)
-	dialler.addPeer(acceptor)
-	conn, err := dialler.DialTunnel(t.Context(), 2)
+	dialer, acceptor := startNode(t, 1), startNode(t, 2)
+	dialer.addPeer(acceptor)
+	conn, err := dialer.DialTunnel(t.Context(), 2)
 	if err != nil {
 		t.Fatal(err)
 	}
