@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func startCluster(t *testing.T) settings {
@@ -23,13 +24,9 @@ func TestCoreWorkloads(t *testing.T) {
 	s := startCluster(t)
 	// With dataintegrity, go-ycsb verifies every field that it reads, and exits if one is wrong.
 	s.overrides = []string{"recordcount=200", "operationcount=200", "threadcount=4", "dataintegrity=true"}
-	if err := s.runPhases(clustertest.NewContext(t), []string{"load", "a", "b", "c", "f", "d", "e"}); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, s.runPhases(clustertest.NewContext(t), []string{"load", "a", "b", "c", "f", "d", "e"}))
 	database, err := s.openDriver(clustertest.NewContext(t), properties.NewProperties())
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	defer database.Close()
 	if rows, err := database.Scan(t.Context(), "usertable", "", 1000, nil); err != nil || len(rows) < 200 {
 		t.Errorf("the table has %d records (%v), expected at least 200", len(rows), err)
@@ -39,18 +36,14 @@ func TestCoreWorkloads(t *testing.T) {
 func TestConcurrentUpdatesKeepAllFields(t *testing.T) {
 	ctx := clustertest.NewContext(t)
 	database, err := startCluster(t).openDriver(ctx, properties.NewProperties())
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	defer database.Close()
 	expected := record{}
 	for i := range 5 {
 		expected[fmt.Sprint("field", i)] = fmt.Append(nil, "value", i)
 	}
 	for _, table := range []string{"users", "users2"} {
-		if err := database.Insert(ctx, table, "1", record{"field0": []byte("old")}); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, database.Insert(ctx, table, "1", record{"field0": []byte("old")}))
 	}
 	var group sync.WaitGroup
 	for field, value := range expected {

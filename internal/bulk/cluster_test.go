@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
@@ -26,9 +27,7 @@ func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Clust
 	}
 	cluster := clustertest.Start(t, config)
 	database, err := cluster.Dial(clustertest.NewContext(t), localcluster.RegionUSEast)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	t.Cleanup(database.Close)
 	return cluster, database
 }
@@ -38,9 +37,7 @@ func scanAll(t *testing.T, database *client.Client) []string {
 	t.Helper()
 	var rows []string
 	for item, err := range database.Scan(clustertest.NewContext(t), client.ScanRequest{}, client.ReadOptions{}) {
-		if err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, err)
 		rows = append(rows, string(item.Key)+"="+string(item.Value))
 	}
 	return rows
@@ -71,9 +68,7 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	directory := t.TempDir()
 	backupPath, inputPath := filepath.Join(directory, "backup.jsonl"), filepath.Join(directory, "input")
 	writeInput := func(content []byte) {
-		if err := os.WriteFile(inputPath, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, os.WriteFile(inputPath, content, 0o600))
 	}
 
 	writeInput([]byte("Report\r\nID;Status\r\n1;held\r\n2;held\r\n1;delivered\r\n"))
@@ -85,9 +80,7 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	checkCommand(t, source, 0, "Exported 3,004 rows", "export", backupPath)
 	checkCommand(t, source, 2, "pass --overwrite", "export", backupPath)
 	backup, err := os.ReadFile(backupPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 
 	checkCommand(t, source, 1, "timestamp_refused", "export", backupPath, "--overwrite", "--timestamp", "2200-01-01T00:00:00Z")
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 2 {
@@ -139,9 +132,7 @@ func TestExportOutlastsRetentionAndANodeFailure(t *testing.T) {
 		}
 		return nil
 	})
-	if err := cluster.FindProcess(cluster.GetManifest().Nodes[0].ID).Kill(); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, cluster.FindProcess(cluster.GetManifest().Nodes[0].ID).Kill())
 	if rows, err := readAll(io.MultiReader(bytes.NewReader(firstByte), reader), InputOptions{}); err != nil || !slices.Equal(rows, expected) {
 		t.Errorf("the export has %d rows with error %v, expected the %d from before the deletes", len(rows), err, len(expected))
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // fakeWriter applies writes after random delays. It needs the fake clock of synctest.
@@ -61,9 +62,7 @@ func (w *fakeWriter) applyWrite(write client.Write) error {
 func importText(t *testing.T, input string, options ImportOptions, chooseError func(client.Write) error) (map[string]string, ImportResult, error) {
 	t.Helper()
 	rows, err := NewReader(strings.NewReader(input), InputOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	writer := &fakeWriter{chooseError: chooseError, values: make(map[string]string)}
 	result, err := Import(t.Context(), writer, rows, options)
 	writer.delayedWrites.Wait()

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // readAll returns each row as "key=value".
@@ -30,9 +32,7 @@ func readAll(input io.Reader, options InputOptions) ([]string, error) {
 func encodeUTF16(t *testing.T, endianness unicode.Endianness, policy unicode.BOMPolicy, text string) string {
 	t.Helper()
 	encoded, err := unicode.UTF16(endianness, policy).NewEncoder().String(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	return encoded
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sample"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const (
@@ -80,18 +81,14 @@ func (s *script) finishHistory(t testing.TB) *History {
 		t.Fatal(err)
 	}
 	history, err := indexHistory(bytes.NewReader(s.file.Bytes()), int64(s.file.Len()))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	return history
 }
 
 func checkHistories(t testing.TB, options Options, histories ...*History) Result {
 	t.Helper()
 	result, err := Check(t.Context(), histories, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	return result
 }
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestEscapeText(t *testing.T) {
@@ -26,9 +28,7 @@ func FuzzOutputHasNoControlCharacters(f *testing.F) {
 	f.Add("\x9b")
 	f.Fuzz(func(t *testing.T, text string) {
 		var encoded strings.Builder
-		if err := printJSON(&encoded, text); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, printJSON(&encoded, text))
 		for _, output := range []string{escapeText(text), strings.TrimSuffix(encoded.String(), "\n")} {
 			if !utf8.ValidString(output) || strings.ContainsFunc(output, func(character rune) bool { return !strconv.IsGraphic(character) }) {
 				t.Errorf("%q is printed as %q", text, output)

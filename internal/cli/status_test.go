@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -41,9 +42,7 @@ func TestStatusOfALargeClusterIsShort(t *testing.T) {
 		{"region-2", true, 1050, 1070, nil},
 	} {
 		var output strings.Builder
-		if err := (statusPrinter{output: &output, isComplete: test.isComplete}).printCluster(newClusterView(buildLargeStatus(test.deadRegion))); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, (statusPrinter{output: &output, isComplete: test.isComplete}).printCluster(newClusterView(buildLargeStatus(test.deadRegion))))
 		text := output.String()
 		if lineCount := strings.Count(text, "\n"); lineCount < test.minLineCount || lineCount > test.maxLineCount || strings.Contains(text, "\x1b") {
 			t.Errorf("%+v: got %d lines:\n%.3000q", test, lineCount, text)

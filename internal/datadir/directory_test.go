@@ -9,13 +9,12 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/atomicfile"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func requireSuccess(t *testing.T, errs ...error) {
 	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, errors.Join(errs...))
 }
 
 func openDirectory(t *testing.T, path string) *Directory {

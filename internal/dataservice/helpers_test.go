@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const (
@@ -71,18 +72,12 @@ type testClient struct {
 func dialTCP(tb testing.TB, service *Service, authorize AuthorizeFunc) net.Conn {
 	tb.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testkit.RequireNoError(tb, err)
 	defer listener.Close()
 	stream, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testkit.RequireNoError(tb, err)
 	accepted, err := listener.Accept()
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testkit.RequireNoError(tb, err)
 	go service.ServeConnection(accepted, authorize)
 	return stream
 }

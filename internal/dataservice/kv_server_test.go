@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -25,9 +26,7 @@ func startKV(t *testing.T) (*fakecluster.Cluster, v1.KVClient) {
 	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}})
 	t.Cleanup(cluster.Close)
 	conn, err := grpc.NewClient(cluster.GetNode(3).GetAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return cluster, v1.NewKVClient(conn)
 }
@@ -36,9 +35,7 @@ func TestKVWritesAndReads(t *testing.T) {
 	_, kv := startKV(t)
 	ctx := t.Context()
 	put, err := kv.Put(ctx, &v1.PutRequest{Key: []byte("a"), Value: []byte("1")})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	batch, err := kv.Write(ctx, &v1.WriteRequest{Mutations: []*v1.Mutation{
 		{Operation: &v1.Mutation_Put{Put: &v1.PutRequest{Key: []byte("z"), Value: []byte("2")}}},
 		{Operation: &v1.Mutation_Delete{Delete: &v1.DeleteRequest{Key: []byte("a"), Options: &v1.WriteOptions{IfTimestamp: new(int64)}}}},
@@ -47,9 +44,7 @@ func TestKVWritesAndReads(t *testing.T) {
 		t.Fatalf("Write returned %v, %v", batch, err)
 	}
 	page, err := kv.Scan(ctx, &v1.ScanRequest{Limit: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	if _, err := kv.Delete(ctx, &v1.DeleteRequest{Key: []byte("z")}); err != nil {
 		t.Fatal(err)
 	}
@@ -102,9 +97,7 @@ func TestKVRefusesLargeRepliesWhileOthersAreNotTaken(t *testing.T) {
 	request := &v1.GetRequest{Keys: [][]byte{[]byte("large")}}
 	stuck, err := grpc.NewClient(cluster.GetNode(3).GetAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(64<<10))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	defer stuck.Close()
 	waitForCode := func(expected codes.Code, prepare func()) {
 		t.Helper()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func parseFaults(text string) (Faults, error) {
@@ -41,9 +42,7 @@ func TestStallBlocksSyncUntilCleared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var disk Disk
 		file, err := disk.WrapFS(vfs.NewMem()).Create("log", vfs.WriteCategoryUnspecified)
-		if err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, err)
 		disk.SetState(true, false)
 		results := make(chan error, 1)
 		go func() { results <- file.SyncData() }()

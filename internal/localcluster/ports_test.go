@@ -4,6 +4,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func newTestPool(t *testing.T) *portPool {
@@ -16,9 +18,7 @@ func newTestPool(t *testing.T) *portPool {
 func allocateLayout(t *testing.T, pool *portPool, nodes []nodeLayout) []nodeLayout {
 	t.Helper()
 	allocated := layout{Nodes: slices.Clone(nodes)}
-	if err := allocated.assignPorts(pool); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, allocated.assignPorts(pool))
 	return allocated.Nodes
 }
 
@@ -42,9 +42,7 @@ func TestReopenedLayoutKeepsItsFreePorts(t *testing.T) {
 	pool := newTestPool(t)
 	previous := allocateLayout(t, pool, make([]nodeLayout, 3))
 	listener, err := net.Listen("tcp", previous[0].Port.getHTTPAddress())
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	defer listener.Close()
 	pool.assigned = nil // The reservation stays, so that no concurrent test takes the block.
 	if reopened := allocateLayout(t, pool, previous); slices.Contains(previous, reopened[0]) || !slices.Equal(reopened[1:], previous[1:]) {

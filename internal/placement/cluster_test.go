@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // testCluster executes orders in steps, as leaseholders do: one change per range and round.
@@ -48,9 +49,7 @@ func newTestCluster(tb testing.TB, rangeCount int, regionSizes ...int) *testClus
 	tb.Helper()
 	c := newEmptyCluster(tb, regionSizes...)
 	ranges, err := PlaceRanges(c.listRecords(), makeSplitKeys(rangeCount))
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testkit.RequireNoError(tb, err)
 	c.addRanges(ranges)
 	return c
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // checkEvenPlacement returns nil if every range has one voter in each of three regions, all on nodes,
@@ -51,9 +52,7 @@ func TestNodeProcessesGrowRepairAndShrink(t *testing.T) {
 		NodeArguments: []string{"--dead-node-timeout", "10s"},
 	})
 	database, err := cluster.Dial(clustertest.NewContext(t), localcluster.RegionUSEast)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	defer database.Close()
 	nodes := make(map[meta.NodeID]meta.Region)
 	waitUntilEven := func(event string, start time.Time) {
@@ -71,17 +70,13 @@ func TestNodeProcessesGrowRepairAndShrink(t *testing.T) {
 	var joined []*localcluster.Process
 	for _, node := range initialNodes {
 		process, err := cluster.AddNode(clustertest.NewContext(t), node.Region)
-		if err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, err)
 		joined, nodes[node.ID], nodes[process.GetNode().ID] = append(joined, process), node.Region, node.Region
 	}
 	waitUntilEven("the first join", start)
 
 	start = time.Now()
-	if err := joined[0].Kill(); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, joined[0].Kill())
 	delete(nodes, joined[0].GetNode().ID)
 	waitUntilEven("a node was killed", start)
 
@@ -98,9 +93,7 @@ func TestNodeProcessesGrowRepairAndShrink(t *testing.T) {
 
 	rowCount := 0
 	for _, err := range database.Scan(clustertest.NewContext(t), client.ScanRequest{}, client.ReadOptions{}) {
-		if err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, err)
 		rowCount++
 	}
 	if rowCount != 10*rangeCount {

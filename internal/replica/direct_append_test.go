@@ -45,9 +45,7 @@ func (f *testFollower) advanceReady(t *rapid.T) {
 		if len(f.pending.Entries) > 0 && !f.pending.MustSync {
 			t.Fatalf("entries %v need no sync", f.pending.Entries)
 		}
-		if err := f.group.Append(f.pending.HardState, f.pending.Entries); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, f.group.Append(f.pending.HardState, f.pending.Entries))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestEarlyCommitConditions(t *testing.T) {
@@ -42,9 +43,7 @@ func TestEarlyCommitConditions(t *testing.T) {
 		}
 		var group Group
 		group.Init(1, &state, new(int64))
-		if err := group.Append(raftpb.HardState{}, test.synced); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, group.Append(raftpb.HardState{}, test.synced))
 		follower := Followers(nil).Update(state.Descriptor, 1).Find(2)
 		message := raftpb.Message{Type: raftpb.MsgApp, Term: test.messageTerm, Index: 1, Commit: 1, Entries: []raftpb.Entry{entry}}
 		if !group.PrepareAppend(&message, follower) || message.Commit != test.expectedCommit {
@@ -92,9 +91,7 @@ func TestCommitEntryDoesNotCommitAReplacement(t *testing.T) {
 		state := newTestState()
 		var group Group
 		group.Init(1, &state, new(int64))
-		if err := group.Append(raftpb.HardState{Term: 3}, []raftpb.Entry{{Index: 2, Term: 3}}); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, group.Append(raftpb.HardState{Term: 3}, []raftpb.Entry{{Index: 2, Term: 3}}))
 		if isReplaced {
 			group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 2, Term: 4, Index: 1, LogTerm: 1, Entries: []raftpb.Entry{{Index: 2, Term: 4}}})
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 // versionList is Data that keeps every version in log order.
@@ -51,12 +52,8 @@ func (m testMachine) applyCommand(command Command) Effect {
 	m.t.Helper()
 	var decoded Command
 	var effect Effect
-	if err := decoded.Decode(command.AppendTo(nil)); err != nil {
-		m.t.Fatal(err)
-	}
-	if err := m.Apply(2, &decoded, m.data, &effect); err != nil {
-		m.t.Fatal(err)
-	}
+	testkit.RequireNoError(m.t, decoded.Decode(command.AppendTo(nil)))
+	testkit.RequireNoError(m.t, m.Apply(2, &decoded, m.data, &effect))
 	return effect
 }
 

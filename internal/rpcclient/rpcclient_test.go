@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -40,17 +41,13 @@ func (failingNode) Delete(context.Context, *tidemarkv1.DeleteRequest) (*tidemark
 func connectToFailingNode(t *testing.T) (*Client, net.Listener) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	server := grpc.NewServer()
 	tidemarkv1.RegisterKVServer(server, failingNode{server: server})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	node, err := New(Config{Address: listener.Addr().String()})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = node.Close() })
 	return node, listener
 }
@@ -74,9 +71,7 @@ func TestOnlyAnUnansweredWriteHasAnUnknownOutcome(t *testing.T) {
 	requireCode(t, err, meta.CodeUnavailable)
 
 	node, listener := connectToFailingNode(t)
-	if err := listener.Close(); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, listener.Close())
 	_, err = node.Put(t.Context(), &tidemarkv1.PutRequest{})
 	requireCode(t, err, meta.CodeUnavailable)
 	if failure, isConnectError := errors.AsType[*ConnectError](err); !isConnectError || !failure.IsRefused() {

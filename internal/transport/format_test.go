@@ -5,13 +5,13 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestFrameDetectsEveryFlippedBit(t *testing.T) {
 	var frame bytes.Buffer
-	if err := writeFrame(&frame, []byte("closed timestamp")); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, writeFrame(&frame, []byte("closed timestamp")))
 	for bit := range 8 * frame.Len() {
 		corrupt := append(bytes.Clone(frame.Bytes()), make([]byte, maxHandshakeBytes)...)
 		corrupt[bit/8] ^= 1 << (bit % 8)

@@ -53,9 +53,7 @@ func newNode(t testing.TB, nodeID meta.NodeID, options ...func(*Config)) *testNo
 		option(&config)
 	}
 	listener, err := net.Listen("tcp", config.Address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	config.Address = listener.Addr().String()
 	node := &testNode{Transport: New(config), listener: listener, received: make(chan []byte, 1<<16)}
 	for channel := range meta.ChannelCount {
@@ -251,12 +249,8 @@ func TestBlockedTunnelIsSilentAndNeverResumes(t *testing.T) {
 	dialer, acceptor := startNode(t, 1), startNode(t, 2)
 	dialer.addPeer(acceptor)
 	conn, err := dialer.DialTunnel(t.Context(), 2)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := echoThroughTunnel(conn, testTimeout); err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, echoThroughTunnel(conn, testTimeout))
 	acceptor.SetBlockedNodes(nil, []meta.NodeID{1})
 	var timeoutErr net.Error
 	if err := echoThroughTunnel(conn, 100*time.Millisecond); !errors.As(err, &timeoutErr) || !timeoutErr.Timeout() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/sample"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestZipfMatchesItsDefinition(t *testing.T) {
@@ -58,9 +59,7 @@ func TestDefaultWorkloadWritesATenthOfTheRangesAndReadsThemMost(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	countRanges := func(request *RequestSpec) map[int]int {
 		sampler, err := newKeySampler(request, space, Shard{0, 1})
-		if err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, err)
 		counts := map[int]int{}
 		for range 10_000 {
 			keys, _ := sampler.drawKeys(nil, random, 0)

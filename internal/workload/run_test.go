@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checker"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sample"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const testKeyCount = 200
@@ -36,9 +37,7 @@ func newTestConfig(driver Driver) Config {
 func runTestLoad(t testing.TB, config Config) *Report {
 	t.Helper()
 	report, err := Run(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	return report
 }
 

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func TestBadWorkloadFilesNameTheField(t *testing.T) {
@@ -20,9 +22,7 @@ func TestBadWorkloadFilesNameTheField(t *testing.T) {
 		"reads_per_second: -1":               `rate "-1"`,
 	} {
 		path := filepath.Join(t.TempDir(), "workload.yaml")
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if _, err := ReadSpecFile(path); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: the error is %v, expected it to contain %q", content, err, expected)
 		}

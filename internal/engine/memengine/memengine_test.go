@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 func openIterator(t *testing.T, e *Engine) engine.Iterator {
 	t.Helper()
 	iterator, err := e.NewIterator(nil, []byte{0xff})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	return iterator
 }
 
@@ -36,9 +35,7 @@ func TestCrashKeepsFlushedCommitsAndTheChosenPrefix(t *testing.T) {
 		batch.Commit,
 		func() error { batch.DeleteRange([]byte("a"), []byte("c")); return batch.Commit() },
 	} {
-		if err := step(); err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, step())
 	}
 	if count := e.GetUnflushedCount(); count != 2 {
 		t.Fatalf("%d unflushed commits, expected 2", count)

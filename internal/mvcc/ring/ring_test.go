@@ -1,13 +1,15 @@
 package ring
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
+)
 
 func TestMemoryIsReusedOnlyAfterEarlierReadersRelease(t *testing.T) {
 	for _, capacityBytes := range []int{1 << 10, 8 << 20} {
 		r, err := New(capacityBytes, capacityBytes/2)
-		if err != nil {
-			t.Fatal(err)
-		}
+		testkit.RequireNoError(t, err)
 		checkAllocation := func(expected bool) Address {
 			t.Helper()
 			address, isAllocated := r.Allocate(capacityBytes / 2)
@@ -38,9 +40,7 @@ func TestMemoryIsReusedOnlyAfterEarlierReadersRelease(t *testing.T) {
 func TestPopulationStaysAheadOfTheFirstPassAndKeepsContent(t *testing.T) {
 	const capacityBytes, allocationBytes = minPopulatedBytes + 3*populationStepBytes + 1<<20, 1 << 20
 	r, err := New(capacityBytes, allocationBytes)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	taskCount := 0
 	for usedBytes := uint64(allocationBytes); usedBytes < 2*capacityBytes; usedBytes += allocationBytes {
 		r.FreeBefore(r.GetHead())

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
 const moduleRoot = "../../.."
@@ -12,9 +14,7 @@ const moduleRoot = "../../.."
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	text, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testkit.RequireNoError(t, err)
 	return string(text)
 }
 
@@ -26,9 +26,7 @@ func TestMutationsMatchTheSource(t *testing.T) {
 				t.Errorf("%s: %v", m.Defect, err)
 			}
 			paths, err := filepath.Glob(filepath.Join(moduleRoot, m.Test.Package, "*_test.go"))
-			if err != nil {
-				t.Fatal(err)
-			}
+			testkit.RequireNoError(t, err)
 			hasTest := false
 			for _, path := range paths {
 				hasTest = hasTest || strings.Contains(readFile(t, path), "func "+m.Test.Name+"(")
