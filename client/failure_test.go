@@ -16,7 +16,7 @@ import (
 )
 
 // failures lists the ways in which a node fails and recovers. A killed node returns on another port.
-var failures = map[string]struct{ fail, recover func(*fakecluster.Node) }{
+var failures = map[string]struct{ fail, restore func(*fakecluster.Node) }{
 	"killed": {(*fakecluster.Node).Kill, (*fakecluster.Node).Start},
 	"paused": {func(n *fakecluster.Node) { n.SetPaused(true) }, func(n *fakecluster.Node) { n.SetPaused(false) }},
 }
@@ -32,7 +32,7 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 			expectEqual(t, "next read avoids the node", getKey(t, db, "a", stale).ServedBy.IsFirstAttempt, true)
 			_, err := db.Get(newContext(t), []byte("a"), client.ReadOptions{Staleness: time.Second, Route: client.RouteNearestOnly})
 			expectError(t, err, client.ErrUnavailable)
-			failure.recover(cluster.GetNode(3))
+			failure.restore(cluster.GetNode(3))
 			testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
 		})
 	}
@@ -82,6 +82,7 @@ func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
 func TestCallsFindMovedReplicasAlthoughTheNearestDirectoryIsOutdated(t *testing.T) {
 	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, fakecluster.ThreeRegions)}
 	runOnBothClients(t, config, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
 		putKey(t, db, "a", "1")
 		cluster.FreezeDirectory(3)
 		cluster.MoveReplicas("", 4, 5, 6)

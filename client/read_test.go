@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -127,7 +128,7 @@ func TestStrongReadAcrossRangesTakesTheHighestTimestamp(t *testing.T) {
 		},
 	} {
 		for _, splitKeys := range [][]string{nil, {"c"}} {
-			t.Run(name, func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s/%d cached splits", name, len(splitKeys)), func(t *testing.T) {
 				cluster := startCluster(t, fakecluster.Config{SplitKeys: splitKeys})
 				reader := dialNode(t, cluster, 3)
 				cluster.Load("a", "old")

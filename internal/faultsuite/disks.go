@@ -49,6 +49,9 @@ func (s *session) loseDiskWithSecondReplicaDown(target *process, isOld bool) {
 	}
 	replicas := drawElement(s.random, shared).Replicas
 	others := filterNodes(subtractNodes(s.listMembers(), target), func(node *process) bool { return slices.Contains(replicas, node.GetNode().ID) })
+	if len(others) < 2 {
+		s.requireNoError(fmt.Errorf("the range on the nodes %v has %d replicas besides the target's, expected 2", replicas, len(others)))
+	}
 	second, third := others[0], others[1]
 
 	loseDisk := func() { s.eraseDisk(target) }
@@ -71,7 +74,7 @@ func (s *session) verifyNewIdentity(target *process) {
 	formerID := target.GetNode().ID
 	s.healFaults()
 	elapsed := s.waitForReplication()
-	s.expectFigure(target.GetNode().ID != formerID, "node %d returned as node %d; fully replicated %s later", formerID, target.GetNode().ID, elapsed)
+	s.expectMeasurement(target.GetNode().ID != formerID, "node %d returned as node %d; fully replicated %s later", formerID, target.GetNode().ID, elapsed)
 }
 
 func runCorruption(s *session) {
@@ -110,7 +113,7 @@ func (s *session) verifyCorruption(target *process, directory, suffix string) {
 		return errors.Join(errors.New("it still runs"), s.scanLocally(ctx, target))
 	})
 	message := target.ReadLogTail(1)
-	s.expectFigure(strings.Contains(message, "corrupt") && strings.Contains(message, filepath.Base(path)), "the node stopped after %s with: %s", elapsed, message)
+	s.expectMeasurement(strings.Contains(message, "corrupt") && strings.Contains(message, filepath.Base(path)), "the node stopped after %s with: %s", elapsed, message)
 
 	s.eraseDisk(target)
 	s.setRetired(target, false)

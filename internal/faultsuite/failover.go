@@ -40,7 +40,7 @@ func runSystemLeaderFaults(s *session) {
 			s.verifyFault(each, leader)
 			verifyEpochs()
 		})
-		s.expectFigure(report.FailedReadCount == 0, "%d failed reads", report.FailedReadCount)
+		s.expectMeasurement(report.FailedReadCount == 0, "%d failed reads", report.FailedReadCount)
 	}
 }
 
@@ -113,7 +113,7 @@ func runCutOffRegion(s *session) {
 				s.expectNoError(request.checkAnswer(s.ctx, node))
 				longestWait = max(longestWait, time.Since(start))
 			}
-			s.expectFigure(longestWait <= maxWait, "%s in the cut-off region: longest wait %s", request.name, longestWait.Round(time.Millisecond))
+			s.expectMeasurement(longestWait <= maxWait, "%s in the cut-off region: longest wait %s", request.name, longestWait.Round(time.Millisecond))
 		}
 		s.verifyTolerance()
 		s.healFaults()

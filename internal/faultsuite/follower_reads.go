@@ -23,7 +23,7 @@ func runIdleMessages(s *session) {
 	s.clusterConfig.Sample.RangeCount *= rangeFactor
 	s.startCluster()
 	many := s.measureIdleMessages()
-	s.expectFigure(math.Abs(many/few-1) <= maxDifference, "idle messages per second: %.0f at %d ranges, %.0f at %d",
+	s.expectMeasurement(math.Abs(many/few-1) <= maxDifference, "idle messages per second: %.0f at %d ranges, %.0f at %d",
 		few, s.config.Scale.RangeCount, many, s.clusterConfig.Sample.RangeCount)
 }
 
@@ -58,7 +58,7 @@ func runHeldWrite(s *session) {
 				}
 			}
 		}
-		s.expectFigure(checkCount > 0 && refusalCount == checkCount,
+		s.expectMeasurement(checkCount > 0 && refusalCount == checkCount,
 			"every replica of %d other ranges served every read; the held range refused %d of %d", len(others), refusalCount, checkCount)
 		s.healFaults()
 	})
@@ -73,7 +73,7 @@ func runTransfers(s *session) {
 		}
 		s.sleepFor(duration)
 		transferCount := s.sumMetric("tidemark_lease_transfers_total") - initialCount
-		s.expectFigure(transferCount > 0, "%.0f lease transfers in %s", transferCount, duration)
+		s.expectMeasurement(transferCount > 0, "%.0f lease transfers in %s", transferCount, duration)
 	}))
 	s.logger.Print(s.waitForProgress())
 }
@@ -101,7 +101,7 @@ func runDelayedApply(s *session) {
 		faultApplyDelay.inject(s, target)
 		s.verifyTolerance()
 		err := s.checkLocalReads(s.ctx, target)
-		s.expectFigure(errors.Is(err, client.ErrNotClosed), "a local read on the delayed follower returns: %v", err)
+		s.expectMeasurement(errors.Is(err, client.ErrNotClosed), "a local read on the delayed follower returns: %v", err)
 		s.healFaults()
 	}))
 }

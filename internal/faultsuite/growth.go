@@ -34,7 +34,7 @@ func runRetention(s *session) {
 	s.expectNoFailedRequests(report)
 	expectLevel := func(name string, samples []float64) {
 		earlier, later := slices.Max(samples[sampleCount/2:sampleCount*3/4]), slices.Max(samples[sampleCount*3/4:])
-		s.expectFigure(later <= maxGrowth*earlier, "peak %s: %.0f MiB in the third quarter, %.0f MiB in the fourth", name, earlier, later)
+		s.expectMeasurement(later <= maxGrowth*earlier, "peak %s: %.0f MiB in the third quarter, %.0f MiB in the fourth", name, earlier, later)
 	}
 	expectLevel("disk", diskMebibytes)
 	expectLevel("memory", residentMebibytes)
@@ -51,7 +51,7 @@ func runCollectedScan(s *session) {
 		for index := range pageCount {
 			page, err := connection.ScanPage(s.ctx, request, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
 			if errors.Is(err, client.ErrHistoryCollected) {
-				s.expectFigure(index > 0, "%d complete pages, then %v", index, err)
+				s.expectMeasurement(index > 0, "%d complete pages, then %v", index, err)
 				return
 			}
 			s.requireNoError(err)
@@ -59,7 +59,7 @@ func runCollectedScan(s *session) {
 			request.Cursor = page.Cursor
 			s.sleepFor(pageInterval)
 		}
-		s.expectFigure(false, "the scan ended after %s without history_collected", pageCount*pageInterval)
+		s.expectMeasurement(false, "the scan ended after %s without history_collected", pageCount*pageInterval)
 	})
 }
 
@@ -91,7 +91,7 @@ func runSplitBySize(s *session) {
 			largestBytes = max(largestBytes, replica.GetSizeBytes())
 		}
 	}
-	s.expectFigure(len(ranges) > s.config.Scale.RangeCount && largestBytes <= 2*smallSplitBytes,
+	s.expectMeasurement(len(ranges) > s.config.Scale.RangeCount && largestBytes <= 2*smallSplitBytes,
 		"%d ranges became %d, the largest with %.2f MiB at a split size of 1 MiB", s.config.Scale.RangeCount, len(ranges), float64(largestBytes)/mebibyte)
 	s.logger.Print(s.waitForProgress())
 }

@@ -105,5 +105,5 @@ func (s *session) checkReport(report *workload.Report) {
 }
 
 func (s *session) expectNoFailedRequests(report *workload.Report) {
-	s.expectFigure(report.FailedReadCount+report.FailedWriteCount == 0, "%d failed reads and %d failed writes", report.FailedReadCount, report.FailedWriteCount)
+	s.expectMeasurement(report.FailedReadCount+report.FailedWriteCount == 0, "%d failed reads and %d failed writes", report.FailedReadCount, report.FailedWriteCount)
 }

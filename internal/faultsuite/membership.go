@@ -87,7 +87,7 @@ func runRollingRestart(s *session) {
 		addCounts(1, s.listMembers()...)
 	})
 	s.expectNoFailedRequests(report)
-	s.expectFigure(hitCount/readCount >= minHitFraction, "running followers served %.3f%% of %.0f reads", 100*hitCount/readCount, readCount)
+	s.expectMeasurement(hitCount/readCount >= minHitFraction, "running followers served %.3f%% of %.0f reads", 100*hitCount/readCount, readCount)
 	s.logger.Print(s.waitForProgress())
 }
 

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"path/filepath"
 	"slices"
 
 	dto "github.com/prometheus/client_model/go"
@@ -15,32 +13,6 @@ import (
 )
 
 const mebibyte = 1 << 20
-
-func (s *session) measureDiskBytes() float64 {
-	totalBytes := 0.0
-	for _, node := range s.listMembers() {
-		for _, file := range listFiles(node.GetNode().DataDirectory) {
-			totalBytes += float64(file.sizeBytes)
-		}
-	}
-	return totalBytes
-}
-
-type dataFile struct {
-	path      string
-	sizeBytes int64
-}
-
-// listFiles omits the files that a running node deletes meanwhile.
-func listFiles(directory string) (files []dataFile) {
-	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
-			files = append(files, dataFile{path, info.Size()})
-		}
-		return nil
-	})
-	return files
-}
 
 // metricSample is one scrape of a node, by metric name.
 type metricSample map[string]*dto.MetricFamily
@@ -98,6 +70,6 @@ func (s *session) watchEpochs(nodes []*process) (verify func()) {
 	}
 	return func() {
 		changed := filterNodes(nodes, func(node *process) bool { return s.readMetric(node, "tidemark_epoch") != epochs[node] })
-		s.expectFigure(len(changed) == 0, "%d of %d nodes lost their epoch %s", len(changed), len(nodes), formatNodes(changed...))
+		s.expectMeasurement(len(changed) == 0, "%d of %d nodes lost their epoch %s", len(changed), len(nodes), formatNodes(changed...))
 	}
 }

@@ -3,13 +3,13 @@ package faultsuite
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -70,11 +70,11 @@ func (s *session) verifyOverload(name string, concurrency int, operation floodOp
 		offeredRate := f.sendAtRate(overloadFactor * capacity)
 		s.logger.Printf("%s per second: capacity %.0f, offered %.0f, served %.0f", name, capacity, offeredRate, float64(f.counts[""])/overloadDuration.Seconds())
 		delete(f.counts, "")
-		s.expectFigure(len(f.refusalWaits) > 0, "failures: %v", f.counts)
+		s.expectMeasurement(len(f.refusalWaits) > 0, "failures: %v", f.counts)
 		if len(f.refusalWaits) > 0 {
 			slices.Sort(f.refusalWaits)
 			median, tail := f.refusalWaits[len(f.refusalWaits)/2], f.refusalWaits[len(f.refusalWaits)*99/100]
-			s.expectFigure(tail <= maxRefusalWait, "time until overloaded: p50 %s, p99 %s", median.Round(time.Microsecond), tail.Round(time.Microsecond))
+			s.expectMeasurement(tail <= maxRefusalWait, "time until overloaded: p50 %s, p99 %s", median.Round(time.Microsecond), tail.Round(time.Microsecond))
 		}
 	})
 }
@@ -93,11 +93,11 @@ func (s *session) verifyResilience(stress func()) {
 		defer stop()
 		stress()
 		stop()
-		s.expectFigure(peakBytes <= overloadMemoryBytes, "peak memory of a node: %.0f MiB of %d MiB", peakBytes/mebibyte, overloadMemoryBytes/mebibyte)
+		s.expectMeasurement(peakBytes <= overloadMemoryBytes, "peak memory of a node: %.0f MiB of %d MiB", peakBytes/mebibyte, overloadMemoryBytes/mebibyte)
 		s.logger.Printf("afterwards, %s", s.waitForProgress())
 	})
 	lag := time.Duration(report.Server.LagP99Milliseconds) * time.Millisecond
-	s.expectFigure(lag <= localcluster.FollowerReadStaleness, "closed timestamp lag p99: at most %s", lag)
+	s.expectMeasurement(lag <= localcluster.FollowerReadStaleness, "closed timestamp lag p99: at most %s", lag)
 	verifyEpochs()
 	s.expectNoFailedRequests(s.runUnderLoad(s.newLoad(workload.Spec{}), func() { s.sleepFor(recoveryDuration) }))
 }
@@ -109,8 +109,8 @@ func (f *flood) sendRequest(sequence int, done func()) {
 		defer f.inFlight.Done()
 		defer done()
 		var code meta.Code
-		if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
-			code = refusal.Code
+		if err != nil {
+			code = apiconvert.ToUserError(err).Code
 		}
 		f.resultMutex.Lock()
 		defer f.resultMutex.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/placement"
 )
 
 // The bounds separate a slow machine from a cluster that is stuck. They are no speed targets.
@@ -25,7 +26,7 @@ const (
 )
 
 const (
-	replicationFactor = 3
+	replicationFactor = placement.ReplicationFactor
 	maxSystemMembers  = 5
 	probeBatchSize    = 1000
 )

@@ -125,8 +125,8 @@ func (s *session) requireNoError(err error) {
 	runtime.Goexit()
 }
 
-// expectFigure prints a figure, and fails the scenario unless isMet.
-func (s *session) expectFigure(isMet bool, format string, arguments ...any) {
+// expectMeasurement prints a measurement, and fails the scenario unless isMet.
+func (s *session) expectMeasurement(isMet bool, format string, arguments ...any) {
 	if isMet {
 		s.logger.Printf("ok: "+format, arguments...)
 	} else {

@@ -75,7 +75,7 @@ func TestBadAdminInput(t *testing.T) {
 		{"/v1/admin/split", fmt.Sprintf(`{"key": "%05000d"}`, 0), "5000 bytes"},
 		{"/v1/admin/split?encoding=base64", `{"key": "!"}`, "base64"},
 		{"/v1/admin/transfer-lease", `{"key": "a", "node_id": 9}`, "node_id 9"},
-		{"/v1/admin/decommission", `{"node_id": 9}`, "9"},
+		{"/v1/admin/decommission", `{"node_id": 9}`, "node 9 is not in the cluster"},
 		{"/v1/admin/lease-preference", `{"prefix": "a", "region": "mars"}`, "mars"},
 		{"/v1/ranges?limit=0", "", "limit"},
 		{"/v1/ranges?cursor=*", "", "cursor"},

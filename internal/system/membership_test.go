@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftlog/memlog"
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
@@ -80,7 +81,7 @@ func TestClusterRestartsFromDisk(t *testing.T) {
 	}
 }
 
-func TestDeadVoterIsReplacedAndRejoinsUsefully(t *testing.T) {
+func TestDeadVoterIsReplacedAndRejoins(t *testing.T) {
 	c := startTestCluster(t, 9, 90, useShortDeadTimeout)
 	c.enableRanges()
 	target := c.listFollowers()[0]
@@ -118,16 +119,16 @@ func TestThreeVotersKeepADeadOneThatHasNoReplacement(t *testing.T) {
 func TestNodeFindsTheGroupAfterAllItsMembersHaveChanged(t *testing.T) {
 	c := startTestCluster(t, 15, 10, nil)
 	c.enableRanges()
-	sleeper := c.listNonMembers()[0]
-	sleeper.killProcess()
+	absentNode := c.listNonMembers()[0]
+	absentNode.killProcess()
 	for _, node := range c.listVoters() {
 		_, err := c.setMembership(node, meta.MembershipDecommissioning)
 		testkit.RequireNoError(t, err)
 		c.waitUntilRemoved(node)
 	}
 	c.runFor(2 * time.Second)
-	sleeper.startProcess()
-	c.waitUntil("the node is live", 30*time.Second, sleeper.process.agent.IsLive)
+	absentNode.startProcess()
+	c.waitUntil("the node is live", 30*time.Second, absentNode.process.agent.IsLive)
 }
 
 func TestDecommissionOfTheLeader(t *testing.T) {
@@ -315,7 +316,7 @@ func TestDiskCopiedBeforeTheNodeBecameAMemberIsDetected(t *testing.T) {
 	node := c.listFollowers()[0]
 	node.killProcess()
 	// Only the system log is old, so that the heartbeat's counter does not reveal it.
-	node.disk.systemLog = c.addNode(node.identity).disk.systemLog
+	node.disk.systemLog = memlog.New()
 	node.startProcess()
 	c.runFor(2 * time.Second)
 	requireErrorIs(t, node.exitError, ErrStaleDisk)
