@@ -91,3 +91,14 @@ func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 		s.requireFailover()
 	})
 }
+
+func TestRemovedReplicaNamesItsReplacement(t *testing.T) {
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
+		spare := s.startReplicaMove()
+		s.requireEvent(availabilityTimeout, "the removal", func() bool { return !s.otherFollower.hasReplica(0) })
+		_, refusal := s.otherFollower.process.node.Store.Read(&meta.Read{RangeID: s.model.GetRange(0).Descriptor.RangeID, IsScan: true}, nil)
+		oracle.Require(refusal != nil && len(refusal.Ranges) == 1, "the refusal is %v, expected one with a location", refusal)
+		replacement, isMember := refusal.Ranges[0].Descriptor.FindNode(spare.disk.nodeID)
+		oracle.Require(isMember && !replacement.IsLearner, "the refusal names the replicas %v", refusal.Ranges[0].Descriptor.Replicas)
+	})
+}

@@ -9,7 +9,11 @@ func (s *Store) newNoReplicaError(rangeID meta.RangeID) *meta.Error {
 	if rangeID == 0 {
 		return meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of the key's range", s.config.NodeID)
 	}
-	return meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of range %d", s.config.NodeID, rangeID)
+	refusal := meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of range %d", s.config.NodeID, rangeID)
+	if info, isKnown := s.formerRanges.findRange(rangeID); isKnown {
+		refusal.Ranges = []meta.RangeInfo{info}
+	}
+	return refusal
 }
 
 // newMismatchError includes the following range, which after a split is usually the one that the caller needs.

@@ -50,6 +50,7 @@ func (r *localReplica) markRemoved() {
 func (r *localReplica) destroyReplica() {
 	s, descriptor := r.store, r.state.Descriptor
 	r.endLeadership()
+	s.formerRanges.addRange(r.state.GetInfo())
 	r.failWaiting(s.newNoReplicaError(descriptor.RangeID))
 	r.isRemoved, r.isDestroyed = true, true
 	r.announceLastIndex()

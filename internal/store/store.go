@@ -26,12 +26,13 @@ var ErrStaleDisk = errors.New("the data directory is an old copy")
 // unless they say that they are safe for concurrent use.
 type Store struct {
 	// Fields that any goroutine may use.
-	config    Config
-	deps      Dependencies
-	data      *mvcc.Store
-	replicas  replicaIndex
-	admission admission
-	inbox     writeInbox
+	config       Config
+	deps         Dependencies
+	data         *mvcc.Store
+	replicas     replicaIndex
+	formerRanges formerRanges
+	admission    admission
+	inbox        writeInbox
 
 	// err is the first fatal error. After it, nothing leaves the node.
 	err error
