@@ -86,6 +86,11 @@ Corrections on the way:
 
 The costs: a client that is cut off from every node finds that out after 3 s instead of 0.5 s. And a permanent packet limit shows as a sawtooth in the latency, with a p99 of 1.7 s in the first 70 s.
 
+## A replica that has moved
+
+A removed replica's refusal named no location, so each client's next read of that range went to the leaseholder, usually in another region. While two new nodes were filled,
+the audit counted 2.2% of such reads. A voter is demoted before it is removed, so it already knows its replacement. The node now keeps the last descriptors of up to 8,192 destroyed replicas in memory, and puts them in its refusals.
+
 ## Known costs
 
 A strong or bounded scan asks every range of its interval for a timestamp before its first page, because the cursor fixes the timestamp for all pages. Taking the clock plus the clock bound

@@ -129,6 +129,19 @@ The rows are single runs on different machines and commits, and capacity varied 
 the node still went 3 s without a heartbeat. Our explanation: each release puts the next waiter on the processor's local run queue, which therefore never empties,
 and Go then takes from the global queue, where goroutines woken by the network wait, once in 61 time slices. A `runtime.Gosched` after each wait ended the stalls.
 
+**An outdated directory.** A second hour-long run on e289b9f (seed 2002) **failed** a progress check after 56 minutes, with no wrong answer in 6.6 M reads. During a decommission one link was blocked,
+and for 30 s the node that had lost its leaseholder did not answer a get by redirect. Its log showed nothing, and I had kept only the start of the error, so the cause stayed unknown at first.
+
+Reading the client gave a hypothesis: that node was a system member, and its blocked link was the one to the system leader. Its replica and its directory then both stand still, and both still answer.
+When the third replica moves, the gateway knows three nodes: itself, one that it cannot reach, and one without a replica. The new scenario `outdated-directory` sets that up, and failed at its first run with the same error.
+That the hour-long run had these roles is an inference; its files are gone.
+
+| Option | Outcome |
+|---|---|
+| The member refuses to answer | Not built. A cut-off region needs its copy |
+| A client asks other members whenever a refresh brings nothing new | Not built. That holds in every failover, so every client would connect to all members during the loss of a region |
+| The member marks its answer as outdated after 2 s without an entry, and only a background refresh goes on to the others | Built (bfbc8ab). The scenario passes, 2.2 s into its check |
+
 ## Where the suite was wrong
 
 - Three random runs failed when a leaseholder reached only the system leader. If that leader is also one of the range's followers, the two are a majority, and rightly keep the lease.
@@ -144,9 +157,6 @@ and Go then takes from the global queue, where goroutines woken by the network w
 
 ## Not fixed
 
-- **A second hour-long run on e289b9f (seed 2002) failed a progress check after 56 minutes**, with no wrong answer in 6.6 M reads. Four seconds after a restart of all nodes, during a decommission,
-  one link was blocked. For 30 s, the node that had lost its leaseholder did not answer the check's HTTP get of one key in each of those 45 ranges, which it should have served by redirect.
-  Its log shows nothing. I kept only the start of the error, which is the request's URL, so the cause is not established.
 - A follower that has lost only its link to the leaseholder stops serving, although moving the lease to the third replica would help. Its reads go to another region instead:
   in three runs no request failed, and the longest read took 642 ms. The third replica could ask for the lease when it ignores that follower's pre-vote. That was not built,
   because the planner knows nothing of links and would move the lease back, so the range would change hands for as long as the fault lasts.

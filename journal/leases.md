@@ -87,3 +87,26 @@ That table predates the change to all members. The cost: until a dead node's epo
 The audit restarted all nodes and killed one 3 s later. Its ranges were taken over after 2.6 to 5.2 s. For 5 s after its start, a node left elections to the holder, which may be starting too,
 even if it had seen that holder live and then fail. When the period ended, the delays of both followers had passed at once, which probably split the vote.
 A holder that was seen to fail now gets no such period, and the followers' ranks count from its end.
+
+## A transfer across a failed link
+
+**Problem.** A link counts as failed after a second of silence, and a transfer can start within it. The third replica commits the new lease, and the target never hears of it.
+The old holder waited 1.2 s, won a new election, took the lease over, and asked a relay for the floor of a node that had never served. The audit saw the range stop for 2 to 3.5 s.
+
+| Option | Outcome |
+|---|---|
+| A round trip to the target before the transfer | Not built. It narrows the window and slows every transfer, and the wait inside the window stays |
+| Give up after 500 ms of silence, and skip the pre-vote | Not built. By arithmetic still 1.9 s with a round trip of 146 ms, and a forced campaign can depose a target that has won |
+| Take the lease back in the same term | Built (ec1afad) |
+
+The target serves only after applying an entry of its own term. If the reversal commits, no such entry precedes it, so the target has promised nothing, and the lease is settled at once.
+If the target has won meanwhile, the reversal cannot commit. This relaxes the rule that a leader never serves again in a term in which it proposed a transfer; it still never serves under the old lease.
+It must not apply when a new leader only offers its leadership to a holder of an earlier term. My first test of that could not fail: its writes to the old holder stopped that holder's closed timestamp.
+
+Eight minutes of the audit's link fault: 18 of 129,396 writes and strong reads took over 2 s before, and none of 258,380 in two runs after.
+
+## A leaseholder that has been replaced
+
+Requests wait at a leaseholder for up to a second, which hides a transfer or a split. An isolated or stalled node never learns of its successor, so it held every request with an old hint for that second,
+long after the failover. Three of eight audits of ff5f731 failed on that: a strong read of many ranges took 2.2 to 2.4 s. A node now refuses at once if its disk is stalled or the range's majority is unreachable,
+which is when the others replace it. It still waits while only the system group is down, because then no other replica would do better.
