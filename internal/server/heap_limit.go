@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/dataservice"
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/placement"
 )
@@ -105,6 +107,24 @@ func (l *heapLimiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
 
 // admitWrite reports whether there is memory for the records of one more write.
 func (l *heapLimiter) admitWrite() bool { return !l.isShort.Load() || l.writeAllowance.Add(-1) >= 0 }
+
+// limitedStore asks a heapLimiter about the writes that leave a request record.
+type limitedStore struct {
+	dataservice.Store
+	limiter *heapLimiter
+}
+
+func (l *heapLimiter) wrapStore(store dataservice.Store) dataservice.Store {
+	return &limitedStore{Store: store, limiter: l}
+}
+
+func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	if write.RequestID != (meta.RequestID{}) && !s.limiter.admitWrite() {
+		done(0, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
+		return
+	}
+	s.Store.Write(rangeID, write, done)
+}
 
 // startSecond is called about once a second.
 func (l *heapLimiter) startSecond() {

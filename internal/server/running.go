@@ -173,7 +173,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		DescribeProcess: r.monitor.describeProcess,
 	})
 	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(r.node.Store, p.limiter.admitWrite), Time: p.time,
+		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: p.time,
 		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
 	p.limiter.addRequestBudget(r.data.GetMemory())
