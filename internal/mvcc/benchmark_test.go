@@ -64,7 +64,7 @@ func loadBenchmarkEngine(b *testing.B) engine.Engine {
 // newWarmStore returns a store whose cache is twice the data, and holds it.
 func newWarmStore(b *testing.B, storage engine.Engine) *Store {
 	store := newCachedStore(b, storage, int64(*benchmarkKeyCount)*benchmarkRecordBytes*2)
-	for range 2 { // the table's expansion drops the first rows
+	for range 2 { // full buckets evict some rows before the table expands
 		for index := 0; index < *benchmarkKeyCount; index += 8 {
 			getKey(b, store, formatKey(index), 1)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/prefetch"
 )
 
 // MinCacheBytes is the lowest budget of a cache.
@@ -54,6 +55,8 @@ type cache struct {
 	runFills    []*runFill // in progress
 	rowCount    int
 	liveBytes   int // of the records that have flagLive
+	// hasExpansionTask is true once expandTable has been started.
+	hasExpansionTask bool
 }
 
 // CacheStats describes a store's cache.
@@ -175,10 +178,6 @@ func (c *cache) fillRowLocked(hash keyHash, key []byte, versions []version, view
 
 // addRowLocked adds the row of a key that has none, from its newest versions, newest first.
 func (c *cache) addRowLocked(hash keyHash, key []byte, versions []version) {
-	if c.table.needsExpansion(c.rowCount) {
-		c.clearLocked()
-		c.table.expandBuckets()
-	}
 	var address ring.Address // zero after a failure, which starts a shorter row
 	for _, v := range slices.Backward(versions) {
 		address, _ = c.appendVersionLocked(key, v, address)
@@ -259,9 +258,37 @@ func (c *cache) clearLocked() {
 func (c *cache) publishAndUnlock() {
 	c.runs.publishChanges()
 	populate := c.ring.TakePopulationTask()
+	startsExpansion := !c.hasExpansionTask && c.table.needsExpansion(c.rowCount)
+	c.hasExpansionTask = c.hasExpansionTask || startsExpansion
 	c.mutex.Unlock()
 	if populate != nil {
 		c.startTask(populate)
+	}
+	if startsExpansion {
+		c.startTask(c.expandTable)
+	}
+}
+
+// expandTable moves the rows into the whole table. That touches all its pages, whose faults
+// take far longer than the move, and must not block commits.
+func (c *cache) expandTable() {
+	c.ring.PopulateWords(c.table.words)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var hashes [prefetchCount]keyHash
+	for addresses := range slices.Chunk(c.table.expandBuckets(), prefetchCount) {
+		for _, address := range addresses {
+			prefetch.LoadObject(getRecord(c.ring, address))
+		}
+		for index, address := range addresses {
+			hashes[index] = hashKey(getRecord(c.ring, address).getKey())
+		}
+		c.table.prefetchBuckets(hashes[:len(addresses)])
+		for index, address := range addresses {
+			slot := c.table.findOldestSlot(hashes[index])
+			c.retireRecordLocked(slot.getAddress())
+			slot.setRow(hashes[index], address)
+		}
 	}
 }
 

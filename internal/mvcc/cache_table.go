@@ -48,6 +48,7 @@ func (s *slot) getMatch(hash keyHash) ring.Address {
 // rowTable is a set-associative hash table: a key has one bucket, and a full bucket evicts its oldest row.
 type rowTable struct {
 	ring            *ring.Ring
+	words           []uint64 // the memory of buckets
 	buckets         []bucket
 	usedBucketCount atomic.Uint64
 }
@@ -58,7 +59,7 @@ func (t *rowTable) initializeTable(memory *ring.Ring, sizeBytes int) error {
 	if err != nil {
 		return err
 	}
-	t.ring, t.buckets = memory, unsafe.Slice((*bucket)(unsafe.Pointer(&words[0])), bucketCount)
+	t.ring, t.words, t.buckets = memory, words, unsafe.Slice((*bucket)(unsafe.Pointer(&words[0])), bucketCount)
 	if sizeBytes >= minStagedTableBytes {
 		bucketCount = initialTableBytes / bucketBytes
 	}
@@ -72,8 +73,22 @@ func (t *rowTable) needsExpansion(rowCount int) bool {
 	return bucketCount < len(t.buckets) && rowCount > bucketCount*slotsPerBucket/2
 }
 
-// expandBuckets starts using all buckets. All rows must have been freed.
-func (t *rowTable) expandBuckets() { t.usedBucketCount.Store(uint64(len(t.buckets))) }
+// expandBuckets starts using all buckets. It empties the table, and returns the addresses of its rows.
+func (t *rowTable) expandBuckets() []ring.Address {
+	usedBuckets, tail := t.buckets[:t.usedBucketCount.Load()], t.ring.GetTail()
+	addresses := make([]ring.Address, 0, len(usedBuckets)*slotsPerBucket)
+	for bucketIndex := range usedBuckets {
+		for index := range slotsPerBucket {
+			slot := &usedBuckets[bucketIndex][index]
+			if address := slot.getAddress(); address >= tail {
+				addresses = append(addresses, address)
+			}
+			slot.setRow(0, 0)
+		}
+	}
+	t.usedBucketCount.Store(uint64(len(t.buckets)))
+	return addresses
+}
 
 func (t *rowTable) getBucket(hash keyHash) *bucket {
 	index, _ := bits.Mul64(uint64(hash), t.usedBucketCount.Load())

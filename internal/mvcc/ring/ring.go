@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -105,10 +106,16 @@ func (r *Ring) TakePopulationTask() func() {
 	}
 	end := min(start+populationStepBytes, r.capacityBytes)
 	r.populatedBytes = end
-	return func() {
-		populateWords(r.memory[start/Alignment : end/Alignment])
-		runtime.KeepAlive(r)
+	return func() { r.PopulateWords(r.memory[start/Alignment : end/Alignment]) }
+}
+
+// PopulateWords makes memory that the ring owns resident, in steps, because each blocks the process's calls of mmap.
+// words starts at a page. It is safe for concurrent use.
+func (r *Ring) PopulateWords(words []uint64) {
+	for step := range slices.Chunk(words, populationStepBytes/Alignment) {
+		populateWords(step)
 	}
+	runtime.KeepAlive(r)
 }
 
 // FreeBefore frees the memory below tail. Readers that pin later do not see it.
