@@ -87,6 +87,10 @@ func (ps *peerSet) isLive(id meta.NodeID) bool {
 	return p != nil && p.isLive
 }
 
+func (ps *peerSet) areAllLive(descriptor *meta.Descriptor) bool {
+	return !slices.ContainsFunc(descriptor.Replicas, func(member meta.Replica) bool { return !ps.isLive(member.NodeID) })
+}
+
 // countUnreachable returns the number of peers that share a range and are not live.
 func (ps *peerSet) countUnreachable() (count int) {
 	for _, p := range ps.all {

@@ -75,7 +75,10 @@ func (s *Store) runMaintenance() {
 func (r *localReplica) runMaintenanceVisit() {
 	r.group.DropFootprint()
 	if r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
-		r.group.Log.Compact(r.state.AppliedIndex)
+		// A node that is down would need a snapshot of the whole range instead of the few entries of a takeover.
+		if r.store.peers.areAllLive(r.state.Descriptor) {
+			r.group.Log.Compact(r.state.AppliedIndex)
+		}
 		if !r.machine.Requests.IsEmpty() {
 			r.machine.Requests = replica.Requests{}
 			r.resaveState()
