@@ -48,7 +48,9 @@ func (r *localReplica) expectsToServe() bool {
 	if r.leader != nil {
 		return r.leader.handover == nil || r.state.Lease.Holder.NodeID == s.config.NodeID
 	}
-	return r.state.Lease.Holder.NodeID == s.config.NodeID && s.health.isClockHealthy
+	// After a restart the applied lease can name this node long after another has taken over.
+	_, announcedIndex := r.findAnnouncer()
+	return r.state.Lease.Holder.NodeID == s.config.NodeID && s.health.isClockHealthy && announcedIndex <= r.state.AppliedIndex
 }
 
 // mayBeReplaced reports whether the other replicas take this node for failed. It cannot learn of their new lease,
