@@ -84,6 +84,7 @@ func (s *Store) handleBeacon(p *peer, payload []byte) error {
 		return err
 	}
 	s.checkObservedCounter(p.id, b.status.observedCounter)
+	s.checkBeaconDelay(p, b.status.wall)
 	p.receivedAt, p.status = s.now, b.status
 	p.clockLead = b.status.wall.Sub(s.deps.Time.ReadWall())
 	p.diskCounter = max(p.diskCounter, b.status.diskCounter)

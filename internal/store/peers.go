@@ -23,6 +23,8 @@ type peer struct {
 	// isLive means that beacons flow both ways and the peer takes part in Raft.
 	isLive    bool
 	liveSince hlc.Instant
+	// caughtUpAt is catchUpQuietPeriod after the peer's last late beacon, or the last snapshot for one of its voters.
+	caughtUpAt hlc.Instant
 	// isServing means that the peer is live and that its stream's epoch is not known to have ended.
 	isServing bool
 	// clockLead is the peer's wall clock at sending minus this node's at receipt.

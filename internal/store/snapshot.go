@@ -148,11 +148,11 @@ func (s *Store) handleSnapshotMessage(from meta.NodeID, payload []byte) error {
 		s.handleSnapshotReply(from, m)
 		return nil
 	}
-	reply := snapshotMessage{kind: snapshotRefuse, transferID: m.transferID, sequence: m.sequence}
 	isAccepted, err := s.receiveSnapshotMessage(from, m)
-	if isAccepted {
-		reply.kind = snapshotAccept
+	if isAccepted && m.kind == snapshotLastPiece {
+		s.acceptCompleteSnapshots()
+	} else {
+		s.sendSnapshotReply(from, m.transferID, m.sequence, isAccepted)
 	}
-	s.sendSnapshotMessage(from, &reply)
 	return err
 }

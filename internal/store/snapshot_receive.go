@@ -16,10 +16,16 @@ const (
 	maxIncomingSnapshots = 512
 	// maxSnapshotBytes keeps a snapshot within one log record.
 	maxSnapshotBytes = 1000 << 20
+	// The snapshots of one sync are installed in one pass, during which the thread sends no heartbeat.
+	// A sync takes no further snapshot once it has maxSnapshotsPerSync, or maxSnapshotBytesPerSync.
+	maxSnapshotsPerSync     = 16
+	maxSnapshotBytesPerSync = 1 << 20
 )
 
 type snapshotReceiver struct {
 	transfers []*incomingSnapshot
+	// installingCount and installingBytes cover the accepted snapshots that wait for a sync.
+	installingCount, installingBytes int
 }
 
 type incomingSnapshot struct {
@@ -29,6 +35,8 @@ type incomingSnapshot struct {
 	header   snapshotHeader
 	encoded  []byte
 	deadline hlc.Instant
+	// isComplete means that the last piece has arrived, and is not answered yet.
+	isComplete bool
 }
 
 func (in *snapshotReceiver) hasRoomFor(sizeBytes, limitBytes int64) bool {
@@ -52,19 +60,58 @@ func (s *Store) receiveSnapshotMessage(from meta.NodeID, m *snapshotMessage) (bo
 		return isAccepted, nil
 	}
 	transfer := in.transfers[i]
-	if m.sequence != transfer.sequence+1 {
+	if m.sequence != transfer.sequence+1 || transfer.isComplete {
 		return m.sequence <= transfer.sequence, nil
 	}
 	transfer.sequence, transfer.deadline = m.sequence, s.now.Add(snapshotTimeout)
-	transfer.encoded = append(transfer.encoded, m.piece...)
-	if m.kind == snapshotPiece && len(transfer.encoded) <= maxSnapshotBytes {
-		return true, nil
-	}
-	in.transfers = slices.Delete(in.transfers, i, i+1)
+	transfer.encoded, transfer.isComplete = append(transfer.encoded, m.piece...), m.kind == snapshotLastPiece
 	if len(transfer.encoded) > maxSnapshotBytes {
+		in.transfers = slices.Delete(in.transfers, i, i+1)
 		return false, errors.New("the snapshot exceeds the size limit")
 	}
-	return s.acceptSnapshot(transfer)
+	return true, nil
+}
+
+// acceptCompleteSnapshots accepts as many as one sync may take. The senders of the others
+// get no reply meanwhile, which slows them down to the rate at which this node installs.
+func (s *Store) acceptCompleteSnapshots() {
+	in := &s.incoming
+	for in.installingCount < maxSnapshotsPerSync && in.installingBytes < maxSnapshotBytesPerSync {
+		i := slices.IndexFunc(in.transfers, func(transfer *incomingSnapshot) bool { return transfer.isComplete })
+		if i < 0 {
+			return
+		}
+		transfer := in.transfers[i]
+		in.transfers = slices.Delete(in.transfers, i, i+1)
+		isAccepted, err := s.acceptSnapshot(transfer)
+		if err != nil {
+			s.deps.Logger.Warn("dropped a peer's snapshot", "node", transfer.sender, "error", err)
+		}
+		s.sendSnapshotReply(transfer.sender, transfer.id, transfer.sequence, isAccepted)
+		if isAccepted {
+			s.countInstallingSnapshot(len(transfer.encoded))
+		}
+	}
+}
+
+func (s *Store) countInstallingSnapshot(sizeBytes int) {
+	in := &s.incoming
+	if in.installingCount == 0 {
+		s.afterSync(func() {
+			in.installingCount, in.installingBytes = 0, 0
+			s.acceptCompleteSnapshots()
+		})
+	}
+	in.installingCount++
+	in.installingBytes += sizeBytes
+}
+
+func (s *Store) sendSnapshotReply(to meta.NodeID, id transferID, sequence int, isAccepted bool) {
+	reply := snapshotMessage{kind: snapshotRefuse, transferID: id, sequence: sequence}
+	if isAccepted {
+		reply.kind = snapshotAccept
+	}
+	s.sendSnapshotMessage(to, &reply)
 }
 
 // needsSnapshot refuses a snapshot that overlaps another local replica: that one has yet to apply

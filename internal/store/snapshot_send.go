@@ -183,6 +183,9 @@ func (s *Store) handleSnapshotReply(from meta.NodeID, m *snapshotMessage) {
 	for _, transfer := range s.outgoing.active {
 		if transfer.id == m.transferID && transfer.target.NodeID == from && transfer.sequence == m.sequence && transfer.replyDeadline != 0 {
 			transfer.replyDeadline = 0
+			if p := s.peers.getPeer(from); p != nil && !transfer.target.IsLearner {
+				p.extendCatchUp(s.now)
+			}
 			transfer.isFinished = transfer.isFinished || m.kind == snapshotRefuse || transfer.isAllSent()
 		}
 	}
