@@ -97,14 +97,16 @@ func (r *recorder) runFaults(ctx context.Context, random *rand.Rand, faults []fa
 	}
 }
 
-func (in *injection) runFault(f fault) error {
+func (in *injection) runFault(f fault) (err error) {
 	if f.previous != nil {
 		if err := in.runFault(*f.previous); err != nil {
 			return err
 		}
 	}
 	in.isProbing.Store(f.keepsProbes)
-	in.nodes = f.chooseNodes(in)
+	if in.nodes, err = waitForSelection(in.ctx, func() []history.NodeIndex { return f.chooseNodes(in) }); err != nil {
+		return err
+	}
 	phase := history.Phase{Name: f.name, Expectation: f.expectation, AffectedNodes: in.nodes, DisturbedFrom: in.getNow()}
 	if err := f.inject(in); err != nil {
 		return err

@@ -1,10 +1,27 @@
 package record
 
 import (
+	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/audit/history"
 )
+
+// systemVoterCount is the size of the system group in a cluster of five or more nodes.
+const systemVoterCount = 5
+
+// waitForSelection repeats chooseNodes until it returns a node. A selection that depends on the cluster's state
+// is empty while that state is missing, such as during an election.
+func waitForSelection(ctx context.Context, chooseNodes func() []history.NodeIndex) (nodes []history.NodeIndex, err error) {
+	err = waitUntil(ctx, func() error {
+		if nodes = chooseNodes(); len(nodes) == 0 {
+			return errors.New("no node matches the fault's selection")
+		}
+		return nil
+	})
+	return nodes, err
+}
 
 func (in *injection) chooseOneNode() []history.NodeIndex {
 	return []history.NodeIndex{in.chooseNode(in.random)}
@@ -25,8 +42,13 @@ func (in *injection) getStatus(index history.NodeIndex) response {
 	return reply
 }
 
+// chooseSystemLeader returns no node unless exactly one reports that it leads.
 func (in *injection) chooseSystemLeader() []history.NodeIndex {
-	return in.listNodes(func(index history.NodeIndex) bool { return in.getStatus(index).System != nil })
+	leaders := in.listNodes(func(index history.NodeIndex) bool { return in.getStatus(index).System != nil })
+	if len(leaders) != 1 {
+		return nil
+	}
+	return leaders
 }
 
 func (in *injection) listSystemMembers() []history.NodeIndex {
@@ -35,6 +57,9 @@ func (in *injection) listSystemMembers() []history.NodeIndex {
 
 func (in *injection) chooseSystemMajority() []history.NodeIndex {
 	members := in.listSystemMembers()
+	if len(members) != systemVoterCount { // Otherwise a member has not answered, or is a learner.
+		return nil
+	}
 	return members[len(members)/2:]
 }
 
@@ -55,9 +80,11 @@ func (in *injection) chooseNeighborOfSystemLeader() []history.NodeIndex {
 
 func (in *injection) chooseNeighborOfSystemFollower() []history.NodeIndex {
 	leaders := in.chooseSystemLeader()
-	return in.chooseNeighbor(slices.DeleteFunc(in.listSystemMembers(), func(member history.NodeIndex) bool {
-		return slices.ContainsFunc(leaders, func(leader history.NodeIndex) bool { return in.isSameRegion(leader, member) })
-	}))
+	if len(leaders) == 0 {
+		return nil
+	}
+	isInLeaderRegion := func(member history.NodeIndex) bool { return in.isSameRegion(leaders[0], member) }
+	return in.chooseNeighbor(slices.DeleteFunc(in.listSystemMembers(), isInLeaderRegion))
 }
 
 // chooseLink returns two nodes of different regions.
