@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"text/tabwriter"
 	"time"
@@ -28,16 +29,16 @@ const (
 )
 
 func main() {
-	config := record.Config{Progress: os.Stderr}
+	config := record.Config{Progress: os.Stderr, FaultFilter: regexp.MustCompile("")}
 	flag.StringVar(&config.Binary, "binary", "tidemark", "`path` of the tidemark binary")
-	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults start; one round of all faults takes about 5 minutes")
+	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults are repeated; the first round, of about 6 minutes, always completes")
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the faults and the load")
 	flag.IntVar(&config.NodeCount, "nodes", minNodeCount, "number of nodes")
 	flag.IntVar(&config.KeyCount, "keys", minKeyCount, "number of keys")
 	flag.IntVar(&config.RangeCount, "ranges", 12, "number of ranges at the start")
 	flag.StringVar(&config.Memory, "memory", "512MiB", "memory budget `size` of each node")
 	flag.IntVar(&config.OperationsPerSecond, "rate", 1000, "operations started per second; each sends one or more requests")
-	flag.StringVar(&config.FaultFilter, "faults", "", "inject only the faults whose names contain this `text`")
+	flag.TextVar(config.FaultFilter, "faults", config.FaultFilter, "inject only the faults whose names match this `regexp`")
 	flag.Parse()
 	if err := runAudit(config); err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)

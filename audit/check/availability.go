@@ -70,7 +70,8 @@ func checkReadAvailability(m *model, result *Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
 		phase, isPromised := m.findFailover(read.Call)
-		if isPromised && isFollowerRead(read) && (phase.IsLinkFailure || !isThroughAffectedNode(read.Call, phase)) {
+		isThroughLinkEnd := phase.IsLinkFailure && slices.Contains(phase.AffectedNodes[:2], read.Gateway)
+		if isPromised && isFollowerRead(read) && (isThroughLinkEnd || !isThroughAffectedNode(read.Call, phase)) {
 			result.addObservation(read.Code == history.CodeOK, phase, read)
 		}
 	}

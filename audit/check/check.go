@@ -56,6 +56,7 @@ var promises = []struct {
 	{"routes and served_by", checkRoutes},
 	{"error codes, and HTTP and gRPC statuses", checkErrorCodes},
 	{"versions stay readable for the retention period", checkRetention},
+	{"a held timestamp stays readable", checkHolds},
 	{"an export is a complete strong snapshot", checkExports},
 	{"3 s reads continue during a failure", checkReadAvailability},
 	{"writes and strong reads resume after a failure", checkResumption},

@@ -75,6 +75,7 @@ const (
 	secondAbsentRead
 	failoverRead
 	cutOffRead
+	heldRead
 )
 
 // createHistory returns a valid history with observations for every promise. Keys a and b share a range.
@@ -112,6 +113,7 @@ func createHistory() *history.History {
 			secondAbsentRead: createRead(createCall(12000, 12000), history.ModeStrong, leaseholder, "c"),
 			failoverRead:     createRead(createCall(21000, 18000), history.ModeStaleness, follower, "a", secondA),
 			cutOffRead:       createRead(createCall(31000, 29000), history.ModeMaxStaleness, follower, "a", secondA),
+			heldRead:         createRead(createCall(70000, 2000), history.ModeTimestamp, follower, "a", firstA),
 		},
 		Phases: []history.Phase{
 			{Expectation: history.Expectation{IsHealthy: true}, Start: newInstant(0), End: newInstant(15000)},
@@ -124,6 +126,7 @@ func createHistory() *history.History {
 	h.Reads[multiRangeRead].Keys, h.Reads[multiRangeRead].ServedBy = []string{"a", "c"}, []history.Server{follower, follower}
 	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = newTimestamp(7000), newTimestamp(7000), 1
 	h.Reads[export].ServedBy = nil
+	h.Reads[heldRead].Bound, h.Reads[heldRead].IsHeld = newTimestamp(2000), true
 	h.WrongClockSamples = []history.ClockSample{{Node: 1, At: newInstant(40000)}}
 	return h
 }
@@ -195,6 +198,7 @@ var defects = []struct {
 	{"error codes", "wrong status", func(h *record) { h.Writes[refusedPut].Calls[0].HTTPStatus = http.StatusInternalServerError }},
 	{"error codes", "ambiguous read", func(h *record) { h.Reads[strongRead].Call = createFailure(8000, history.CodeOutcomeUnknown) }},
 	{"versions stay", "collected early", func(h *record) { h.Reads[laterPage].Call = createFailure(8000, history.CodeHistoryCollected) }},
+	{"a held timestamp", "collected", func(h *record) { h.Reads[heldRead].Call = createFailure(70000, history.CodeHistoryCollected) }},
 	{"an export", "missing row", func(h *record) { h.Reads[export].Items = nil }},
 	{"an export", "old snapshot", func(h *record) { h.Reads[export].Timestamp, h.Reads[export].Items[0].Value = newTimestamp(5000), "a1" }},
 	{"3 s reads continue", "failure", func(h *record) { h.Reads[failoverRead].Call = createFailure(21000, history.CodeUnavailable) }},
@@ -219,7 +223,7 @@ var defects = []struct {
 	}},
 	{"3 s reads continue", "the Go client fails with the node that it dialed", func(h *record) { failAtAffectedNode(h, history.InterfaceGo) }},
 	{"3 s reads continue", "failure at the end of a failed link", func(h *record) {
-		h.Phases[1].IsLinkFailure = true
+		h.Phases[1].IsLinkFailure, h.Phases[1].AffectedNodes = true, []history.NodeIndex{1, 0}
 		failAtAffectedNode(h, history.InterfaceHTTP)
 	}},
 	{"a node with a wrong clock", "healthy clock", func(h *record) { h.WrongClockSamples[0].IsClockHealthy = true }},
@@ -258,6 +262,10 @@ func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 			h.Writes[refusedPut].Calls[0] = createGRPCFailure("Unavailable", "unavailable: failed")
 		},
 		"a failed node's gateway fails": func(h *record) { failAtAffectedNode(h, history.InterfaceGRPC) },
+		"a decommissioned gateway fails while a link is cut": func(h *record) {
+			failAtAffectedNode(h, history.InterfaceHTTP)
+			h.Phases[1].IsLinkFailure, h.Phases[1].AffectedNodes = true, []history.NodeIndex{2, 3, 1}
+		},
 		"an ambiguous put takes effect": func(h *record) {
 			h.Writes[refusedPut].Calls[0] = createFailure(500, history.CodeOutcomeUnknown)
 			h.Reads[staleRead].Timestamp, h.Reads[staleRead].Staleness = newTimestamp(600), 4400*time.Millisecond

@@ -167,11 +167,23 @@ func checkRoutes(m *model, result *Result) {
 	}
 }
 
+func (m *model) isRetained(read *history.Read) bool {
+	return read.Bound > history.Timestamp(read.End.Add(-m.Retention+maxClockOffset))
+}
+
 func checkRetention(m *model, result *Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
-		isRetained := read.Bound > history.Timestamp(read.End.Add(-m.Retention+maxClockOffset))
-		if (read.Mode == history.ModeTimestamp || read.Mode == history.ModeCursor) && isRetained {
+		if (read.Mode == history.ModeTimestamp || read.Mode == history.ModeCursor) && m.isRetained(read) {
+			result.addObservation(read.Code != history.CodeHistoryCollected, read)
+		}
+	}
+}
+
+// checkHolds observes only the reads that the retention period no longer protects.
+func checkHolds(m *model, result *Result) {
+	for i := range m.Reads {
+		if read := &m.Reads[i]; read.IsHeld && !m.isRetained(read) {
 			result.addObservation(read.Code != history.CodeHistoryCollected, read)
 		}
 	}

@@ -114,6 +114,7 @@ type Read struct {
 	Staleness time.Duration `json:",omitempty"`
 	Bound     Timestamp     `json:",omitempty"` // The timestamp or min_timestamp; with ModeCursor, the first page's timestamp.
 	Limit     int           `json:",omitempty"` // Nonzero only in a scan.
+	IsHeld    bool          `json:",omitempty"` // HoldHistory protected Bound throughout the call.
 	Keys      []string      // The keys that the reply covers, present or absent, in the order that it must have.
 	Items     []Item
 	ServedBy  []Server
@@ -144,7 +145,7 @@ type Expectation struct {
 	// ResumeTime, if nonzero, says that 3 s reads continue through the unaffected nodes, and that their writes and
 	// strong reads resume this long after the phase's start.
 	ResumeTime time.Duration
-	// IsLinkFailure says that the two affected nodes lack only the link between them, so their 3 s reads continue too.
+	// IsLinkFailure says that the first two affected nodes lack only the link between them, so their 3 s reads continue too.
 	IsLinkFailure bool
 	// IsCutOff says that the affected nodes are a region without a connection to the others.
 	IsCutOff bool

@@ -20,8 +20,10 @@ import (
 const responseTimeout = 7 * time.Second
 
 type rangeInfo struct {
-	Start    string           `json:"start"`
-	Replicas []history.NodeID `json:"replicas"`
+	Start       string           `json:"start"`
+	End         string           `json:"end"`
+	Leaseholder history.NodeID   `json:"leaseholder"`
+	Replicas    []history.NodeID `json:"replicas"`
 }
 
 type nodeInfo struct {

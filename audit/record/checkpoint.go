@@ -68,7 +68,5 @@ func (in *injection) killDuringCheckpoint() error {
 	}
 	fmt.Fprintf(in.config.Progress, "the node at index %d has %d log segments; more than 1 means that its checkpoint was interrupted\n",
 		index, len(in.listLogSegments()[index]))
-	others := *in
-	others.nodes = in.listNodes(func(other history.NodeIndex) bool { return other != index })
-	return others.killNodes()
+	return in.narrowTo(in.listNodes(func(other history.NodeIndex) bool { return other != index })...).killNodes()
 }

@@ -72,9 +72,13 @@ func stopProcess(process *os.Process, signal syscall.Signal) error {
 	if err := process.Signal(signal); err != nil {
 		return fmt.Errorf("sending %q to pid %d: %w", signal, process.Pid, err)
 	}
+	return waitForExit(process, signal.String())
+}
+
+func waitForExit(process *os.Process, cause string) error {
 	return waitUntil(context.Background(), func() error {
 		if process.Signal(syscall.Signal(0)) == nil {
-			return fmt.Errorf("pid %d is still running %s after %q", process.Pid, waitTimeout, signal)
+			return fmt.Errorf("pid %d is still running %s after %q", process.Pid, waitTimeout, cause)
 		}
 		return nil
 	})

@@ -38,12 +38,24 @@ type attempt struct {
 type target struct {
 	gateway history.NodeIndex
 	api     history.Interface
+	isAsync bool // Only with the Go client.
 }
 
-func selectHTTP(gateway history.NodeIndex) target { return target{gateway, history.InterfaceHTTP} }
+func selectHTTP(gateway history.NodeIndex) target {
+	return target{gateway: gateway, api: history.InterfaceHTTP}
+}
+
+func selectGo(gateway history.NodeIndex) target {
+	return target{gateway: gateway, api: history.InterfaceGo}
+}
 
 func (r *recorder) chooseTarget(random *rand.Rand) target {
-	return target{r.chooseNode(random), chooseElement(random, history.InterfaceHTTP, history.InterfaceGRPC, history.InterfaceGo)}
+	return chooseInterface(random, r.chooseNode(random))
+}
+
+func chooseInterface(random *rand.Rand, gateway history.NodeIndex) target {
+	api := chooseElement(random, history.InterfaceHTTP, history.InterfaceGRPC, history.InterfaceGo)
+	return target{gateway, api, api == history.InterfaceGo && random.IntN(2) == 0}
 }
 
 // connectEndpoints opens every interface of every node. The caller must call closeAll, also after an error.
@@ -63,13 +75,14 @@ func (r *recorder) connectEndpoints() (closeAll func(), err error) {
 			return closeAll, err
 		}
 		closers = append(closers, func() { _ = grpcAPI.connection.Close() })
-		r.endpoints[target{index, history.InterfaceGRPC}] = grpcAPI
+		r.endpoints[target{gateway: index, api: history.InterfaceGRPC}] = grpcAPI
 		goAPI, err := dialGoClient(address)
 		if err != nil {
 			return closeAll, err
 		}
 		closers = append(closers, goAPI.db.Close)
-		r.endpoints[target{index, history.InterfaceGo}] = goAPI
+		r.endpoints[selectGo(index)] = goAPI
+		r.endpoints[target{index, history.InterfaceGo, true}] = asyncEndpoint{goAPI, r, index}
 		r.goClients = append(r.goClients, goAPI)
 	}
 	return closeAll, nil

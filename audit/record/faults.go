@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/audit/history"
@@ -28,10 +28,18 @@ type fault struct {
 	name        string
 	chooseNodes func(*injection) []history.NodeIndex
 	inject      func(*injection) error
+	run         func(*injection) error // If not nil, it runs at the start of the phase, so expectation applies to it.
 	duration    time.Duration
 	expectation history.Expectation
 	keepsProbes bool   // It takes no applied write away from a replica.
 	previous    *fault // If not nil, it is injected first, with no healthy phase in between.
+}
+
+func createFailure(
+	name string, chooseNodes func(*injection) []history.NodeIndex, inject func(*injection) error,
+	duration time.Duration, expectation history.Expectation,
+) fault {
+	return fault{name: name, chooseNodes: chooseNodes, inject: inject, duration: duration, expectation: expectation}
 }
 
 func listFaults() []fault {
@@ -41,24 +49,30 @@ func listFaults() []fault {
 	regionFailure := history.Expectation{ResumeTime: regionResumeTime}
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
 	relayed := history.Expectation{ResumeTime: relayResumeTime}
+	linkFailure := history.Expectation{ResumeTime: linkResumeTime, IsLinkFailure: true}
 	clockStep := history.Expectation{HasClockStep: true}
 	killAll := fault{name: "kill all nodes", chooseNodes: (*in).listAllNodes, inject: (*in).killNodes}
 	return []fault{
-		{"kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure, false, nil},
-		{"pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure, false, nil},
-		{"stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure, false, nil},
-		{"isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure, false, nil},
-		{"terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure, false, nil},
-		{"kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure, false, nil},
-		{"stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure, false, nil},
-		{"kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime + short, regionFailure, false, nil},
-		{"cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime + short, cutOff, false, nil},
-		{"cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed, false, nil},
-		{"cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed, false, nil},
-		{"cut one link", (*in).chooseLink, (*in).cutLink, long, history.Expectation{ResumeTime: linkResumeTime, IsLinkFailure: true}, false, nil},
+		createFailure("kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure),
+		createFailure("pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure),
+		createFailure("stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure),
+		createFailure("isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure),
+		createFailure("terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure),
+		createFailure("kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure),
+		createFailure("stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure),
+		createFailure("kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime+short, regionFailure),
+		createFailure("cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime+short, cutOff),
+		createFailure("cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed),
+		createFailure("cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed),
+		createFailure("cut one link", (*in).chooseLink, (*in).cutLink, long, linkFailure),
+		createFailure("cut the link of lease transfers", (*in).chooseTransferLink, (*in).cutTransferLink, long, linkFailure),
+		createFailure("fail the target of lease transfers", (*in).chooseTransferTarget, (*in).failTransferTarget, long, nodeFailure),
+		{name: "interrupt lease transfers", chooseNodes: (*in).listAllNodes, inject: (*in).interruptTransfers},
+		{name: "decommission with a system link cut", chooseNodes: (*in).chooseSystemLinkAndRemovals, inject: (*in).cutLink, run: (*in).decommissionNodes, expectation: linkFailure},
 		{name: "step two clocks", chooseNodes: (*in).chooseTwoNodes, inject: (*in).stepTwoClocks, expectation: clockStep},
 		{name: "kill all nodes during a checkpoint", chooseNodes: (*in).listAllNodes, inject: (*in).killDuringCheckpoint},
 		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: clockStep},
+		{name: "step a region's clocks forward", chooseNodes: (*in).chooseRegion, inject: (*in).stepClocksForward, expectation: clockStep},
 		{name: "isolate a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).isolateWithSlowClock, duration: long, expectation: clockStep},
 		{name: "pause a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseWithSlowClock, duration: long, expectation: clockStep},
 		{name: "kill a node after a full restart", chooseNodes: (*in).chooseOneNode, inject: (*in).killNodes, duration: long, expectation: nodeFailure, previous: &killAll},
@@ -74,20 +88,20 @@ func listFaults() []fault {
 	}
 }
 
-func selectFaults(filter string) []fault {
-	return slices.DeleteFunc(listFaults(), func(f fault) bool { return !strings.Contains(f.name, filter) })
+func selectFaults(filter *regexp.Regexp) []fault {
+	return slices.DeleteFunc(listFaults(), func(f fault) bool { return !filter.MatchString(f.name) })
 }
 
-// runFaults injects every fault once per round, in random order, with a healthy phase before each.
+// runFaults injects every fault once per round, in random order, with a healthy phase before each. It always completes the first round.
 func (r *recorder) runFaults(ctx context.Context, random *rand.Rand, faults []fault) error {
-	for deadline := time.Now().Add(r.config.Duration); ; {
+	for round, deadline := 0, time.Now().Add(r.config.Duration); ; round++ {
 		for _, index := range random.Perm(len(faults)) {
 			r.isProbing.Store(true)
 			healthy := history.Phase{Name: "healthy", Expectation: history.Expectation{IsHealthy: true}, Start: r.getNow()}
 			sleepFor(ctx, healthyDuration)
 			healthy.End = r.getNow()
 			r.addPhase(healthy)
-			if ctx.Err() != nil || time.Now().After(deadline) {
+			if ctx.Err() != nil || round > 0 && time.Now().After(deadline) {
 				return ctx.Err()
 			}
 			if err := (&injection{recorder: r, ctx: ctx, random: random}).runFault(faults[index]); err != nil {
@@ -112,9 +126,14 @@ func (in *injection) runFault(f fault) (err error) {
 		return err
 	}
 	phase.Start = in.getNow()
+	if f.run != nil {
+		if err := f.run(in); err != nil {
+			return err
+		}
+	}
 	sleepFor(in.ctx, f.duration)
 	phase.End = in.getNow()
-	if err := in.healNodes(); err != nil {
+	if err := in.narrowTo(in.listAllNodes()...).healNodes(); err != nil { // Unaffected nodes may have skewed clocks.
 		return err
 	}
 	return in.recordRecovery(in.ctx, phase, in.verifyRecovered)

@@ -3,11 +3,8 @@ package record
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/tidemark-db/tidemark/audit/history"
 	"github.com/tidemark-db/tidemark/client"
@@ -83,13 +80,17 @@ func (e goEndpoint) scanPage(request scanRequest) page {
 	}, encodeGoReadOptions(&request.first)))
 }
 
+func encodeGoWrite(write attempt) client.Write {
+	return client.Write{Key: []byte(write.Key), Value: []byte(write.Value), IsDelete: write.IsDelete(), WriteOptions: client.WriteOptions{
+		IfTimestamp: (*client.Timestamp)(write.IfTimestamp), MinTimestamp: client.Timestamp(write.MinTimestamp),
+		MaxTimestamp: client.Timestamp(write.MaxTimestamp), RequestID: write.requestID,
+	}}
+}
+
 func (e goEndpoint) sendWrites(attempts []attempt) (calls []history.Call) {
 	var writes []client.Write
 	for _, write := range attempts {
-		writes = append(writes, client.Write{Key: []byte(write.Key), Value: []byte(write.Value), IsDelete: write.IsDelete(), WriteOptions: client.WriteOptions{
-			IfTimestamp: (*client.Timestamp)(write.IfTimestamp), MinTimestamp: client.Timestamp(write.MinTimestamp),
-			MaxTimestamp: client.Timestamp(write.MaxTimestamp), RequestID: write.requestID,
-		}})
+		writes = append(writes, encodeGoWrite(write))
 	}
 	ctx := context.Background()
 	if first := writes[0]; len(writes) == 1 && first.IsDelete {
@@ -107,30 +108,9 @@ func (e goEndpoint) sendWrites(attempts []attempt) (calls []history.Call) {
 	return calls
 }
 
-// getAsyncBatch records each key of batch as a read of its own. An index without exactly one callback is a malformed reply.
-func (r *recorder) getAsyncBatch(gateway history.NodeIndex, batch history.Read) {
-	to, start := target{gateway, history.InterfaceGo}, r.getNow()
-	recordKey := func(index int, result page) {
-		read := batch
-		read.Keys = batch.Keys[index : index+1]
-		r.recordRead(read, result, to, start)
-	}
-	callbackCounts := make([]atomic.Int32, len(batch.Keys))
-	r.goClients[gateway].db.GetAsyncBatch(convertKeys(batch.Keys), encodeGoReadOptions(&batch), func(index int, reply client.GetResult, err error) {
-		recordKey(index, decodeGoGet(reply, err))
-		callbackCounts[index].Add(1)
-	})
-	time.Sleep(responseTimeout)
-	for index := range callbackCounts {
-		if count := callbackCounts[index].Load(); count != 1 {
-			recordKey(index, page{Call: history.Call{Code: history.CodeMalformed, Message: fmt.Sprintf("%d callbacks for index %d", count, index)}})
-		}
-	}
-}
-
 // runSession writes key and reads it in one session. The read is recorded with the commit timestamp as its min_timestamp.
 func (r *recorder) runSession(random *rand.Rand, key string) {
-	to, write := target{r.chooseNode(random), history.InterfaceGo}, r.createPut(key)
+	to, write := selectGo(r.chooseNode(random)), r.createPut(key)
 	session, start := r.goClients[to.gateway].db.NewSession(), r.getNow()
 	call := r.completeCall(decodeGoResult(session.Put(context.Background(), []byte(key), []byte(write.Value), client.WriteOptions{})), to, start)
 	write.Calls = []history.Call{call}

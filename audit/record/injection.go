@@ -42,8 +42,8 @@ func (in *injection) setFaults(faults jsonObject) error {
 	})
 }
 
-func (in *injection) narrowTo(index history.NodeIndex) *injection {
-	return &injection{in.recorder, in.ctx, in.random, []history.NodeIndex{index}}
+func (in *injection) narrowTo(nodes ...history.NodeIndex) *injection {
+	return &injection{in.recorder, in.ctx, in.random, nodes}
 }
 
 // listNodeIDs returns every ID that the matching nodes have had.
@@ -54,6 +54,13 @@ func (in *injection) listNodeIDs(isMatch func(history.NodeIndex) bool) (ids []hi
 		ids = append(ids, in.history.Nodes[index].IDs...)
 	}
 	return ids
+}
+
+// findNode returns the index of the node that has or had id, or -1.
+func (in *injection) findNode(id history.NodeID) history.NodeIndex {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	return history.NodeIndex(slices.IndexFunc(in.history.Nodes, func(n history.Node) bool { return slices.Contains(n.IDs, id) }))
 }
 
 func (in *injection) killNodes() error {

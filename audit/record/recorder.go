@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,14 +29,14 @@ const (
 type Config struct {
 	Binary              string
 	OutputDirectory     string        // Receives the demo's data and logs.
-	Duration            time.Duration // No fault starts after it.
+	Duration            time.Duration // After it, only faults of the first round start.
 	Seed                uint64
 	NodeCount           int
 	KeyCount            int
 	RangeCount          int    // Before the first split.
 	Memory              string // The --memory of each node.
 	OperationsPerSecond int
-	FaultFilter         string // Only faults whose names contain it are injected.
+	FaultFilter         *regexp.Regexp // Only faults whose names match it are injected.
 	Progress            io.Writer
 }
 
@@ -53,6 +54,8 @@ type recorder struct {
 	isProbing atomic.Bool
 	// administrationMutex is held during each split and lease transfer.
 	administrationMutex sync.Mutex
+	// faultRequests has the requests that faults start. They may outlast their phase.
+	faultRequests sync.WaitGroup
 
 	mutex   sync.Mutex // Guards history.
 	history history.History
@@ -63,7 +66,7 @@ type recorder struct {
 func RunCluster(ctx context.Context, config Config) (_ *history.History, err error) {
 	schedule := selectFaults(config.FaultFilter)
 	if len(schedule) == 0 {
-		return nil, fmt.Errorf("no fault's name contains %q", config.FaultFilter)
+		return nil, fmt.Errorf("no fault's name matches %q", config.FaultFilter)
 	}
 	c, err := startCluster(ctx, config)
 	if err != nil {
@@ -86,12 +89,13 @@ func RunCluster(ctx context.Context, config Config) (_ *history.History, err err
 
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	for i, run := range []func(context.Context, *rand.Rand){r.runLoad, r.runAdministration, r.runExports} {
+	for i, run := range []func(context.Context, *rand.Rand){r.runLoad, r.runAdministration, r.runExports, r.runRetentionReads, r.runHolds} {
 		group.Go(func() { run(loadContext, rand.New(rand.NewPCG(config.Seed, uint64(i+1)))) })
 	}
 	err = r.runFaults(ctx, rand.New(rand.NewPCG(config.Seed, 0)), schedule)
 	stopLoad()
 	group.Wait()
+	r.faultRequests.Wait()
 	if err == nil {
 		err = r.verifyIdleCluster(ctx)
 	}

@@ -19,8 +19,8 @@ const (
 )
 
 // listRangeKeys returns the first key of each range, and records the boundaries that the audit did not request.
-func (r *recorder) listRangeKeys() (keys []string, err error) {
-	reply, err := r.sendControl(0, fmt.Sprintf("/v1/ranges?limit=%d", MaxKeyCount), nil)
+func (r *recorder) listRangeKeys(gateway history.NodeIndex) (keys []string, err error) {
+	reply, err := r.sendControl(gateway, fmt.Sprintf("/v1/ranges?limit=%d", MaxKeyCount), nil)
 	for _, info := range reply.Ranges {
 		r.addBoundary(info.Start, 0)
 		keys = append(keys, max(info.Start, r.keys[0]))
@@ -80,7 +80,7 @@ func (r *recorder) verifyRecovered() error {
 	if err := r.verifyNodesReady(); err != nil {
 		return err
 	}
-	keys, err := r.listRangeKeys()
+	keys, err := r.listRangeKeys(0)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (r *recorder) verifyIdleCluster(ctx context.Context) error {
 	}
 	phase = history.Phase{Name: "a write to every range", Start: r.getNow(), End: r.getNow()}
 	return r.recordRecovery(ctx, phase, func() error {
-		keys, err := r.listRangeKeys()
+		keys, err := r.listRangeKeys(0)
 		return errors.Join(err, forEachKey(keys, func(key string) error {
 			write := r.createPut(key)
 			call := r.sendWrite(selectHTTP(0), &write, "")

@@ -78,7 +78,7 @@ func (r *recorder) runWriteBatch(ctx context.Context, random *rand.Rand) {
 		write := r.chooseWrite(random, r.keys[heldKeyIndex+1+random.IntN(len(r.keys)/3-1)])
 		attempts[i] = attempt{&write, chooseRequestID(random, &write)}
 	}
-	to := target{r.chooseNode(random), chooseElement(random, history.InterfaceGRPC, history.InterfaceGo)}
+	to := target{gateway: r.chooseNode(random), api: chooseElement(random, history.InterfaceGRPC, history.InterfaceGo)}
 	var group sync.WaitGroup
 	for i, call := range r.sendAttempts(to, attempts...) {
 		attempts[i].Calls = []history.Call{call}
