@@ -3,7 +3,7 @@
 **Problem.** The simulation and `bench` were written together with the product, so one misunderstanding could be in all three.
 [audit](../audit) was written from the requirements and the documentation, by a separately instructed model that wrote none of the product and read neither of those checkers.
 The product's source was read afterwards, to plant defects and to explain findings.
-Another separately instructed model, which read no implementation at all, extended it for the [second check](#second-check).
+Another separately instructed model, which read no implementation at all, extended it for the [second check](#second-check), and a third one for the [third](#third-check).
 
 ## The promises, and how each is checked
 
@@ -25,12 +25,13 @@ linearization is needed. A put with an unknown outcome becomes a version when a 
 | `min_timestamp`, `max_timestamp`, read modes | The timestamp is within the bounds, with 500 ms for clocks in the staleness modes |
 | Routes, `served_by` | The node, region and role fit the route |
 | Errors | The request can cause the code, and the HTTP or gRPC status is the documented one |
-| Batches, sessions | Each key of a `GetAsyncBatch` gets one callback, and counts as a read. Each write of a batch counts as a write. A session's read is at or above its write |
-| Retention | No `history_collected` within the retention period less 500 ms |
+| Batches, asynchronous calls, sessions | Each `GetAsync`, `WriteAsync` and key of a `GetAsyncBatch` gets one callback, and counts as a request. Each write of a batch counts as a write. A session's read is at or above its write |
+| Retention | No `history_collected` within the retention period less 500 ms, also while clocks step forward, nor at a timestamp that `HoldHistory` holds |
 | Export | Its row count and checksum match, and it is a complete strong read |
 | A node or region fails | Through the other nodes, no 3 s read fails. Writes and strong reads that start after 3.5 s (6 s for a region) succeed, and none ends more than 2 s after that time or its own start |
 | A leaseholder loses only its followers | The same, after 3 s, whether it still reaches the system leader or only another member |
-| One link fails | The same, at once; 3 s reads also succeed through both its ends |
+| One link fails | The same, at once; 3 s reads also succeed through both its ends. Also while lease transfers cross it, and while it joins a system member to its leader and up to three nodes are decommissioned |
+| An end of a lease transfer fails | All checks of answers, on extra reads at both ends, with clocks equal or 450 ms apart. A target that stays down counts as a failed node |
 | Two wrong clocks | After 3 s, each node's metrics show an unhealthy clock and no writable lease, also while the other is corrected |
 | A cut-off region | Bounded reads succeed, no write does, and no strong read after 3 s |
 | Progress | Within a minute of healing, all nodes are ready and three replicas of each range serve 3 s reads; finally also without load, and every range takes a write |
@@ -41,11 +42,11 @@ key was overwritten; drain and decommission; roles and token revocation; a locke
 
 The load is divided evenly between HTTP, gRPC and the Go client.
 
-Not checked: power loss, `GetAsync` and `WriteAsync` by themselves, memory and overload limits, the 8.5 s failover without a relay, repair after `--dead-node-timeout`, and the README's figures.
+Not checked: power loss, the availability of bounded reads without a majority, `drain` and lease preferences under load, memory and overload limits, the 8.5 s failover without a relay, repair after `--dead-node-timeout`, and the README's figures.
 
 ## Does the audit detect defects?
 
-Its tests edit a valid record in 58 ways, at least one per check. Six defects were also planted in the product:
+Its tests edit a valid record in 59 ways, at least one per check. Six defects were also planted in the product:
 
 | Defect | Violations |
 |---|---|
