@@ -91,6 +91,9 @@ The costs: a client that is cut off from every node finds that out after 3 s ins
 A removed replica's refusal named no location, so each client's next read of that range went to the leaseholder, usually in another region. While two new nodes were filled,
 the audit counted 2.2% of such reads. A voter is demoted before it is removed, so it already knows its replacement. The node now keeps the last descriptors of up to 8,192 destroyed replicas in memory, and puts them in its refusals.
 
+That left 1%, and whole regions missed one range for 0.7 s. The cause was not in the client. When an order replaced several replicas, a new voter was swapped for any old one,
+so a region had two voters and another had none until the next swap; losing that region then would have stopped the range. A new voter now replaces the one of its own region.
+
 ## Known costs
 
 A strong or bounded scan asks every range of its interval for a timestamp before its first page, because the cursor fixes the timestamp for all pages. Taking the clock plus the clock bound

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -101,4 +102,31 @@ func TestRemovedReplicaNamesItsReplacement(t *testing.T) {
 		replacement, isMember := refusal.Ranges[0].Descriptor.FindNode(spare.disk.nodeID)
 		oracle.Require(isMember && !replacement.IsLearner, "the refusal names the replicas %v", refusal.Ranges[0].Descriptor.Replicas)
 	})
+}
+
+func TestMoveOfSeveralReplicasKeepsAVoterInEachRegion(t *testing.T) {
+	p := newManualMoveParameters()
+	p.machineCount = 6
+	for firstIndex := range 3 {
+		runScenario(t, p, func(s *scenario) {
+			var targets []meta.NodeID
+			for _, m := range s.machines {
+				if !m.hasReplica(0) {
+					targets = append(targets, m.disk.nodeID)
+				}
+			}
+			// The order of the targets decides which learner is promoted first.
+			s.holder.process.orderMove(0, slices.Concat(targets[firstIndex:], targets[:firstIndex])...)
+			s.requireEvent(availabilityTimeout, "the move", func() bool {
+				descriptor, regions := s.model.GetRange(0).Descriptor, map[meta.Region]bool{}
+				for _, member := range descriptor.Replicas {
+					if !member.IsLearner {
+						regions[s.machinesByNode[member.NodeID].region] = true
+					}
+				}
+				oracle.Require(len(regions) == 3, "the replicas %v have voters in %d regions", descriptor.Replicas, len(regions))
+				return !slices.ContainsFunc(descriptor.Replicas, func(member meta.Replica) bool { return !slices.Contains(targets, member.NodeID) })
+			})
+		})
+	}
 }

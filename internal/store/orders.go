@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
 const (
@@ -121,82 +120,4 @@ func (r *localReplica) passOrder(successor meta.Replica) {
 	r.sendToReplica(successor, &envelope{kind: envelopeOrder, order: r.order.Order})
 	r.order = nil
 	r.startTransfer(successor, nil)
-}
-
-// leaveJointConfiguration demotes the outgoing voter. If that one has won an election meanwhile, it passes the lease on.
-func (r *localReplica) leaveJointConfiguration() {
-	r.wakeAfter(retransmitTimeout)
-	if !r.canProposeControl() {
-		return
-	}
-	next := r.state.Descriptor.CloneNextGeneration()
-	if next.Outgoing == r.group.GetID() {
-		if successor := r.chooseSuccessor(func(meta.NodeID) bool { return true }); successor != nil {
-			r.startTransfer(successor.Replica, nil)
-		}
-		return
-	}
-	i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.ID == next.Outgoing })
-	next.Replicas[i].IsLearner, next.Incoming, next.Outgoing = true, 0, 0
-	r.proposeDescriptor(next)
-}
-
-// planReplicaChange returns the next descriptor on the way to having voters on exactly the target
-// nodes, this one aside. Without one, isBlocked says whether there is a step that must wait.
-//
-// A voter is demoted before it is removed. Raft changes its quorum only at apply, so others may still
-// need that vote; the entry that removes the learner tells a majority, durably, of the demotion.
-func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Descriptor, isBlocked bool) {
-	s, current := r.store, r.state.Descriptor
-	isSurplus := func(member meta.Replica) bool {
-		return !slices.Contains(targets, member.NodeID) && member.NodeID != s.config.NodeID
-	}
-	next = current.CloneNextGeneration()
-	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isSurplus(member) }); i >= 0 {
-		next.Replicas = slices.Delete(next.Replicas, i, i+1)
-		return next, false
-	}
-	if i := slices.IndexFunc(targets, func(nodeID meta.NodeID) bool { return !hasNode(current, nodeID) }); i >= 0 {
-		next.Replicas = append(next.Replicas, meta.Replica{NodeID: targets[i], ID: next.NextReplicaID, IsLearner: true})
-		next.NextReplicaID++
-		return next, false
-	}
-	for i, member := range current.Replicas {
-		if !member.IsLearner || !r.isCaughtUp(r.findFollower(member.ID)) {
-			continue
-		}
-		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
-		// and removing first would make it need both others if the old one is not.
-		next.Replicas[i].IsLearner = false
-		for _, voter := range current.Replicas {
-			if isSurplus(voter) && (next.Outgoing == 0 || !s.peers.isLive(voter.NodeID)) {
-				next.Incoming, next.Outgoing = member.ID, voter.ID
-			}
-		}
-		return next, false
-	}
-	if current.CountVoters() < len(current.Replicas) {
-		return nil, true
-	}
-	for i, member := range current.Replicas {
-		if isSurplus(member) {
-			if next.Replicas[i].IsLearner = true; s.hasLiveQuorum(next) {
-				return next, false
-			}
-			next.Replicas[i].IsLearner, isBlocked = false, true
-		}
-	}
-	return nil, isBlocked
-}
-
-// proposeDescriptor tells a removed replica so, because Raft sends it nothing more.
-func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
-	previous := r.state.Descriptor
-	r.proposeCommand(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
-		for _, member := range previous.Replicas {
-			if refusal == nil && next.HasRemoved(member.ID) && r.store.peers.isLive(member.NodeID) {
-				r.sendRemovalNotice(member)
-			}
-		}
-	}})
 }

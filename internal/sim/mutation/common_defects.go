@@ -144,6 +144,8 @@ var stallMutations = []Mutation{
 		newEdit("store/waiting.go", " || r.mayBeReplaced()", "")),
 	newMutation("A member with an outdated directory hides a moved replica", Test{"client", "TestCallsFindMovedReplicasAlthoughTheNearestDirectoryIsOutdated"},
 		Edit{"client/ranges.go", "{ return !isOutdated }", "{ return true }"}),
+	newMutation("A move of several replicas leaves a region without a voter", inPackage("sim", "TestMoveOfSeveralReplicasKeepsAVoterInEachRegion"),
+		newEdit("store/replica_change.go", "isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement)", "outgoing == 0 || isReplacement(voter)")),
 	newMutation("A slow peer blocks the sender, and so the updates to all peers", inPackage("transport", "TestSlowPeerOverflowsAlone"),
 		newEdit("transport/link.go", "\t\tl.transport.metrics.overflows[l.channel].Inc()\n\t} else", "\t\ttime.Sleep(100 * time.Millisecond)\n\t\treturn true\n\t} else")),
 	newMutation("The leaseholder refuses a fallback read as the follower did", randomSeeds,

@@ -66,7 +66,7 @@ var ruleMutations = []Mutation{
 
 	// Replica identity.
 	newMutation("A replica ID is used twice", randomSeeds,
-		newEdit("store/orders.go", "\t\tnext.NextReplicaID++\n", "")),
+		newEdit("store/replica_change.go", "\t\tnext.NextReplicaID++\n", "")),
 	newMutation("A destroyed replica is created again", inPackage("sim", "TestSnapshotDoesNotRecreateADestroyedReplica"),
 		newEdit("store/snapshot_receive.go", " && !s.wasDestroyed(descriptor.RangeID, header.to)", "")),
 	newMutation("A snapshot overlaps a replica that has yet to split, and the split resets its Raft state", randomSeeds,
