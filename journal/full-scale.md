@@ -41,10 +41,40 @@ Their processes were at 0.8 to 0.9 cores beside tunnels at 0.6, on machines with
 **A machine's return costs more than its loss.** The loss failed no request. After the restart, its three nodes took 21 to 25 s to report that they served, lost four epochs
 among them, and 326 reads and 4,788 writes timed out. The same happened in the earlier run. I repeated it with 27 nodes at the same density, after a minute and a half of load instead of a quarter of an hour:
 no request failed, the longest read took 2.8 s, and the nodes served after 5 s. For about 8 s the machine had no idle CPU, while it read 1 GB from a cold disk, and one node received 452 snapshots.
-So the likely cause is the same work on more history, on three cores for three nodes and a tunnel. That is an inference, and it is not fixed.
+So the likely cause is the same work on more history, on three cores for three nodes and a tunnel. That was an inference; the [next section](#a-starved-nodes-return) reproduces the symptoms.
 
 The system group's leader was killed during that recovery, so this run does not show its effect alone. No read failed after it, and the only other epochs that ended were the recovering machine's.
 In the earlier run that kill failed no request.
+
+## A starved node's return
+
+Nine nodes at the same density (5,000 ranges, 810,000 keys, 30,000 reads and 2,400 writes a second, simulated round trips) on four cores of a shared VM, with 1.9 M earlier writes and `--retention 3h`.
+One node is killed for 20 s, its files are evicted from the page cache, and it restarts on a fifth core beside 15 busy loops, which leave it about 0.2 cores.
+With 3 loops no request failed. With 7, up to 126 reads did, but no write. Two clusters ran at once, and the builds changed sides. Each row is the 64 s after the restart; no run had a violation.
+
+| Build | Failed reads | Failed writes | Longest read; write, s | Serving after, s | Epochs lost | Snapshots |
+|---|---|---|---|---|---|---|
+| Before (ff5f731) | 531, 332, 97, 81 | 24, 71, 0, 2 | 5.0 in all; 5.0, 5.0, 3.3, 5.0 | 27, 36, 25, 25 | 3, 3, 4, 1 | 498 to 679 |
+| With 1 to 3 | 0, 0, 0 | 156, 163, 504 | 2.7, 3.9, 2.5; 5.0 in all | 31, 28, 27 | 1, 0, 0 | 498 or 499 |
+| With 1 to 4 | 0, 0, 0 | 0, 0, 0 | 3.4, 1.9, 2.0; 1.6, 2.6, 2.9 | 22, 25, 31 | 0, 0, 0 | 498 |
+| With all five (bef9acc) | 0, 0, 0 | 0, 0, 0 | 2.0, 1.6, 1.6; 2.4, 1.4, 2.6 | 10, 8, 8 | 0, 0, 0 | 0 |
+
+1. **Snapshots were installed in one pass**, as many as had arrived during a sync: 166 to 325 between two samples. The thread sent no heartbeat for seconds, logged that its disk had stalled, and its peers aborted the transfers.
+   A sync now takes 16 snapshots or 1 MiB. The others wait unanswered in front of Raft, where the wait is no different from network delay. Slicing the apply stage instead would have broken the checkpoint's rule that a sync's callbacks follow its applies.
+2. **The node kept requests for leases that it had lost.** Its applied state still named it, and so did the clients' caches. Those requests waited on the blocked thread, while the connection's other replies kept it from looking silent.
+   That is why reads failed beside two healthy replicas. A replica now redirects as soon as a peer announces a later index.
+3. **The cache's table expanded under its mutex**, at 131,072 rows, and took the page faults of 70 MiB there: 0.36 s of CPU time, during which commits stopped for 2.5 s and an epoch ended. It also dropped the rows.
+   A task now populates the table and then moves the rows. I did not measure 1 to 3 apart.
+4. **Leases returned after a fixed 8 s**, to a node that was still installing snapshots. Changes 1 to 3 made this *worse*, as the second row shows, probably because the old node kept looking dead, which restarted the 8 s.
+   One further run of that build collapsed for good: 18,526 reads and 16,234 writes failed, with 4 epochs lost and 1,726 snapshots. A leaseholder now also waits for 3 s without a snapshot to that node or a late beacon from it.
+5. **The snapshots were needless.** I had assumed that the retained log had overflowed. In fact maintenance dropped the entries of any range without a write for a minute, the takeover's included,
+   so the node needed a snapshot of nearly every range that it had leased. They now stay while a member is down, within the same budget. A longer outage still needs snapshots, as in the third row.
+
+Two things were built and not kept. A flag in the beacon, by which the node itself said that it was catching up, did as well as 4 (no failure in four runs with snapshots), but older nodes would have dropped those beacons in a rolling upgrade.
+And the client extended its 5 s of warm-up while pings were 100 ms late. The longest read was 3.9 and 3.2 s with that, and 2.1 and 2.9 s without, so the fixed period stays.
+
+Not fixed: requests still wait up to 3.4 s at such a node, and 16 to 48 s pass before follower hits are back at 99.5%. Replaying 119 MiB of log took 32 to 39 s on that core, during which the node counts as down and no request failed.
+A drain still hands its leases to a node that is catching up. The run on 450 nodes was not repeated.
 
 ## A start that never finished
 

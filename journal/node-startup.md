@@ -54,7 +54,9 @@ Peak resident MiB of the largest of three nodes with `--max-procs 2` and 300,000
 | HTTP | 262, 121 | 371, 241 | 123, 26 |
 | gRPC | 263, 120 | 378, 241 | 141, 35 |
 
-The bold peaks still exceed the budget, on one or two of the nodes. I did not profile them; snapshots to a follower that has fallen behind are the likely cause.
+The bold peaks still exceed the budget, on one or two of the nodes. Later heap profiles showed why. In the flood, a follower falls behind and gets a snapshot of a range near the split size, which exists three times at once:
+assembled (12 to 18 MiB), as a log record (21 to 23) and as a Pebble batch (up to 24). The limit on snapshots being received is 4 MiB, but spares a lone one. In the bulk load, the writes in progress exist as requests, entries, a log record and a batch.
+On a shared VM (bef9acc), the largest node peaked at 127 to 131 MiB in the load, and at 181, 148 and 159 in the flood; with `--split-size 4MiB`, at 129 to 136, and at 140, 143 and 143. A real bound needs snapshots that stream to disk, which is not built.
 At 128 MiB, the records of the write flood also held the next minute's writes to about 1,460 a second, of 2,000 offered.
 
 Two attempts failed. With one soft limit for HTTP requests and responses, waiting requests filled it, no response fit, and scans fell from 54 a second to 1; responses now

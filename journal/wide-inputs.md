@@ -23,7 +23,7 @@ The load itself took 3.5 to 3.7 s without the last change, and 3.9 to 4.1 s with
 
 A row must start at its key's newest version, and a replayed write need not be that. The store therefore calls `PutNewest` only for entries above
 a replica's last index at recovery. A bound on the timestamps in the engine would have kept this inside `mvcc`, but must be stored with every commit.
-The hash table still drops its first 131,072 rows when it expands. Rehashing them would touch the whole new table at once, on the store's thread.
+The hash table still dropped its first 131,072 rows when it expanded, because rehashing them would touch the whole new table at once, on the store's thread. A background task [now does both](full-scale.md#a-starved-nodes-return).
 
 Short scans had a milder form of the same problem. Each loaded a run of only its own ten keys, inline, so warming took a fill per scan for a long time.
 They now read Pebble and queue a read-ahead (3e71725). Seconds 2 to 5 after the load, and then seconds 7 to 10:
