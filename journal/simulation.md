@@ -67,6 +67,7 @@ Frequencies are failing seeds out of those run when the bug was found. One bug g
 | 30 | Raft never sees a snapshot that creates a replica, so it sent that replica nothing until the next heartbeat. Meanwhile the replica was promoted and its entries were compacted, so it needed a second snapshot | Progress, 2 of 1,020,000 | The replica's report of its applied index resumes replication |
 | 31 | A successor committed its first entry and failed before it took the lease. The old holder's one heartbeat was lost, so it kept an idle range in its old term. Reads were right; its next write would have started an election | Progress, 1 of 1,000,000 | A follower that stays ahead of the announced index probes the announcer |
 | 32 | The one replica that had applied a split lost its disk. A second had the entry but not its commit, and the third had only the right half, from a snapshot. Each refused the other's snapshot as overlapping, forever | Progress, 1 of 1,000,000 | A snapshot offer of the right half commits the logged split that names its range ID |
+| 33 | System group: a leader whose samples of other clocks had expired took its own, 2 hours fast, for the median. It then accepted its own heartbeat, and writes stopped until true time would reach that expiration | Progress, 1 of 550,000 | Without a sample, only a sole voter updates its estimate |
 
 **Swapping a voter (7, 10).** Three orders were built. *Promote, then remove* goes through four voters; if the old one is dead, the quorum
 needs the new one, and a test on real processes that lost that one too stopped a range. *Remove a dead voter, then promote* goes through two, and is
@@ -98,6 +99,7 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 | e289b9f | 1,010,000 | 0 | 1: bug 31 |
 | 6cb58bb | 1,000,000 | 0 | 1: bug 32 |
 | e09e803 | 450,000 | 0 | 0 |
+| ec1afad | 550,000 | 0 | 1: bug 33 |
 
 **The price of a snapshot (28).** In seed 35626304 at 6e3a3ee, a follower advanced in steps 23 s apart. Logging each transfer and compaction showed a range with 126 bytes of data
 and 26,532 bytes of state and request records, so 134 round trips per snapshot. Fix 25 dropped 192 bytes of log because that seemed to cost more than another snapshot.

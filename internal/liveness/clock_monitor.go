@@ -50,8 +50,9 @@ func (m *ClockMonitor) RecordSample(nodeID meta.NodeID, wall hlc.Timestamp, now 
 	m.samples[nodeID] = clockSample{origin: getOrigin(wall, now), receivedAt: now}
 }
 
-// Update recomputes the median from the recent samples and the local wall clock.
-func (m *ClockMonitor) Update(wall hlc.Timestamp, now hlc.Instant) {
+// Update recomputes the median from the recent samples and the local wall clock. Unless isSoleVoter, it keeps
+// the previous estimate while there is no sample, because the local clock would confirm itself.
+func (m *ClockMonitor) Update(wall hlc.Timestamp, now hlc.Instant, isSoleVoter bool) {
 	localOrigin := getOrigin(wall, now)
 	m.origins = append(m.origins[:0], localOrigin)
 	for nodeID, sample := range m.samples {
@@ -60,6 +61,9 @@ func (m *ClockMonitor) Update(wall hlc.Timestamp, now hlc.Instant) {
 		} else {
 			m.origins = append(m.origins, sample.origin)
 		}
+	}
+	if len(m.samples) == 0 && !isSoleVoter {
+		return
 	}
 	slices.Sort(m.origins)
 	// A tie goes to the slower clock: a refusal is temporary, and a far expiration is permanent.

@@ -100,11 +100,11 @@ func TestClockMonitorFollowsTheMajority(t *testing.T) {
 		monitor := NewClockMonitor(500*time.Millisecond, 3*time.Second, time.Second)
 		now := hlc.Instant(time.Minute)
 		readWall := func(offset time.Duration) hlc.Timestamp { return origin.Add(now.Sub(0) + offset) }
-		monitor.Update(readWall(0), now)
+		monitor.Update(readWall(0), now, true)
 		now = now.Add(test.elapsed)
 		monitor.RecordSample(2, readWall(test.peerOffset), now)
 		monitor.RecordSample(3, readWall(test.peerOffset), now)
-		monitor.Update(readWall(test.localOffset), now)
+		monitor.Update(readWall(test.localOffset), now, false)
 		if monitor.IsTooFarAhead(readWall(test.acceptedOffset), now) || !monitor.IsTooFarAhead(readWall(test.acceptedOffset+time.Second), now) {
 			t.Errorf("%s: the limit is not within a second above offset %v", test.name, test.acceptedOffset)
 		}

@@ -52,7 +52,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 	now := r.Time.ReadMonotonic()
 	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
-	l.clocks.Update(r.Time.ReadWall(), now)
+	l.updateClusterTime(now)
 	l.Logger.Info("leading the system group", "term", term)
 	for _, node := range r.state.nodes {
 		if node.membership != meta.MembershipRemoved {
@@ -79,9 +79,13 @@ func (l *leader) getSession(nodeID meta.NodeID) *session {
 	return l.sessions[nodeID-1]
 }
 
+func (l *leader) updateClusterTime(now hlc.Instant) {
+	l.clocks.Update(l.Time.ReadWall(), now, len(l.voters.current) == 1 && !l.voters.isJoint())
+}
+
 // handleTick runs every TickInterval, and costs O(nodes).
 func (l *leader) handleTick(now hlc.Instant) {
-	l.clocks.Update(l.Time.ReadWall(), now)
+	l.updateClusterTime(now)
 	l.checkNodes(now)
 	l.expireHolds(now)
 	for _, session := range l.sessions {

@@ -115,6 +115,18 @@ func (c *testCluster) requireNoFarExpiration() {
 	}
 }
 
+// The leader resumes first, when its samples of the other clocks have expired.
+func TestLeaderWithoutSamplesDoesNotTrustItsOwnClock(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	for _, node := range c.listFollowers() {
+		node.pausedUntil = c.now.Add(5700 * time.Millisecond)
+	}
+	leader := c.getLeaderNode()
+	leader.pausedUntil, leader.clockOffset = c.now.Add(5*time.Second), time.Hour
+	c.runFor(15 * time.Second)
+	c.requireNoFarExpiration()
+}
+
 func TestLeaderFailureInterruptsNoOtherNode(t *testing.T) {
 	faults := map[string]func(*testCluster, *testNode){
 		"killed":       func(_ *testCluster, node *testNode) { node.killProcess() },

@@ -38,6 +38,8 @@ var regressionMutations = []Mutation{
 		newEdit("store/leadership.go", " || r.isBlockingElection()", "")),
 	newMutation("A rejected system candidate retries without a wider jitter", inPackage("system", "TestRejectedCandidateWidensItsJitter"),
 		newEdit("system/election.go", "e.wasCandidate || role ==", "role ==")),
+	newMutation("A system leader that hears nobody confirms its own wrong clock", inPackage("system", "TestLeaderWithoutSamplesDoesNotTrustItsOwnClock"),
+		newEdit("liveness/clock_monitor.go", "len(m.samples) == 0 && !isSoleVoter", "false")),
 	newMutation("The system group removes a voter without demoting it", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
 		newEdit("system/leader_membership.go", "ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode", "ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode")),
 	newMutation("A demoted system voter with the longest log blocks all elections", inPackage("system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
