@@ -18,6 +18,20 @@ func TestTransferAcrossAFailedLinkIsReversed(t *testing.T) {
 	})
 }
 
+func TestTargetOfAReversedTransferRefusesWithoutWaiting(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		s.runFor(5 * time.Millisecond)
+		s.cutOneWay(s.follower, s.holder, storeChannels, lastingFaultDuration)
+		s.requireEvent(time.Second, "the target's lease", func() bool { return s.follower.getReplicaStatus(0).Range.Leaseholder == s.follower.disk.nodeID })
+		s.cutOneWay(s.holder, s.follower, storeChannels, lastingFaultDuration)
+		s.runFor(700 * time.Millisecond)
+		start := s.now
+		s.requireRefusedStrongRead(s.follower)
+		oracle.Require(s.now-start < 100*time.Millisecond, "%v refuses a strong read only after %v", s.follower, s.now-start)
+	})
+}
+
 // The link fails at each point of the transfer, also after the target has begun to serve with a fast clock.
 func TestLinkFailsDuringATransfer(t *testing.T) {
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 10 * time.Millisecond {

@@ -53,10 +53,12 @@ func (r *localReplica) expectsToServe() bool {
 	return r.state.Lease.Holder.NodeID == s.config.NodeID && s.health.isClockHealthy && announcedIndex <= r.state.AppliedIndex
 }
 
-// mayBeReplaced reports whether the other replicas take this node for failed. It cannot learn of their new lease,
-// so a request that waited here would only be kept from finding it.
+// mayBeReplaced reports whether the other replicas take this node for failed, or the leader that was handing over to it does.
+// It cannot learn of their new lease, so a request that waited here would only be kept from finding it.
 func (r *localReplica) mayBeReplaced() bool {
-	return r.store.health.isDiskStalled || !r.store.hasLiveQuorum(r.state.Descriptor)
+	s, leaderNodeID := r.store, r.election.leader.NodeID
+	isLeaderSilent := r.leader == nil && leaderNodeID != 0 && s.now >= s.getSuspicionTime(leaderNodeID)
+	return isLeaderSilent || s.health.isDiskStalled || !s.hasLiveQuorum(r.state.Descriptor)
 }
 
 // serveWaiting starts the requests that can start, and fails those that have waited too long.
