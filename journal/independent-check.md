@@ -151,11 +151,57 @@ On each of the first two commits, four runs differed from the defaults: nine nod
 | 12 | As 10, for the right half of a split that the cut-off leaseholder had not applied | 7010 | Fixed by 889266b |
 | 13 | Without a clock fault, a Go client's clock fell up to 0.8 s behind for a moment, so 3 s reads were up to 3.74 s old | 7011, 7025 | Fixed by 7b5ae00 |
 | 14 | With a region down and two other nodes replaced earlier, a Go client failed a 3 s read at once, although two replicas were healthy | 7025 | Fixed by 03dc179 |
-| 15 | After a failover, up to nine strong reads of many ranges per run succeed, but up to 0.9 s after the audit's limit of 2 s. Such scans take up to 1.1 s when healthy. Those inspected took 1 to 1.7 s to get their timestamp, perhaps because of old leaseholder hints | 7011, 7016, 7018, 7024 to 7026 | Open. The 2 s are the audit's own allowance, not a documented figure |
-| 16 | After one link fails, a range's writes and strong reads sometimes wait 2 to 3.3 s | 7006, 7019, 7024 | In 7024 and 8033 a lease transfer crossed that link, which is documented since. Open for the others: in 9132 the audit had requested no such transfer |
-| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Open. The refusal is documented; its cause at this load is not established |
-| 18 | 0.3 s after a region's clocks stepped forward, its history was collected at an age of 18.99 s, with a retention of 20 s | 8014 | Open: the guarantees say "at least". Seen once |
-| 19 | With a node isolated and a lease transfer pending, 11 Go client requests succeeded only after 5.5 to 5.6 s; a gateway had read that range after 3.5 s. Steal was 11 to 16% | 9014 | Open; cause not established |
-| 20 | For 2 s after a disk's repair, with 2,000 ranges, 40 of the Go client's 3 s reads left their region, which is over 1%. In another run, one 3 s scan of a Go client in a cut-off region failed although it could reach other regions | 7011, 7010 | Open; probably old cached locations. Each seen once |
+| 15 | After a failover, up to nine strong reads of many ranges per run succeed, but up to 0.9 s after the audit's limit of 2 s. Such scans take up to 1.1 s when healthy. Those inspected took 1 to 1.7 s to get their timestamp, perhaps because of old leaseholder hints | 7011, 7016, 7018, 7024 to 7026 | Fixed by ec1afad: in none of the [third check](#third-check)'s runs. The 2 s are the audit's own allowance, not a documented figure |
+| 16 | After one link fails, a range's writes and strong reads sometimes wait 2 to 3.3 s | 7006, 7019, 7024 | Fixed by ec1afad, which reverses a lease transfer across that link, except for a remainder: finding 22 |
+| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Open. The refusal is documented; its cause at this load is not established. Seen again in the [third check](#third-check) |
+| 18 | 0.3 s after a region's clocks stepped forward, its history was collected at an age of 18.99 s, with a retention of 20 s | 8014 | Fixed by ec1afad: reproduced on ff5f731, and not seen since |
+| 19 | With a node isolated and a lease transfer pending, 11 Go client requests succeeded only after 5.5 to 5.6 s; a gateway had read that range after 3.5 s. Steal was 11 to 16% | 9014 | Not seen in the third check. Attributed to the cause of 15; not reproduced separately |
+| 20 | For 2 s after a disk's repair, with 2,000 ranges, 40 of the Go client's 3 s reads left their region, which is over 1%. In another run, one 3 s scan of a Go client in a cut-off region failed although it could reach other regions | 7011, 7010 | The first is finding 21. The second was not seen again; a similar failure was reproduced on ff5f731, and not since bfbc8ab |
 
-With 15 to 17 open, about one run in three exits with 1.
+At the end of this check, about one run in three exited with 1.
+
+## Third check
+
+The audit gained five faults, `GetAsync`, `WriteAsync`, `HoldHistory`, and 50 reads a second at the end of the retention period. No limit was raised.
+Two weaknesses were its own. A fault that selected the system leader or its neighbor could select no node, inject nothing and pass; it now repeats the selection, and fails after a minute.
+And a run could end before it had injected every fault; the first round now always completes.
+
+All runs were three at a time on a 32-core virtual machine that also ran other tests, with a load average of 26 to 60 during the final runs. No failed seed was repeated.
+Reads exclude exports. A wrong answer is a violation of any check of data or timestamps.
+
+### Do the new faults detect the old defects?
+
+A pass says little about a defect that was seen once. So the faults also ran alone, for four or five minutes, on ff5f731, which precedes the fixes.
+
+| Fault | Violations | ff5f731 | After bfbc8ab and ec1afad |
+|---|---|---|---|
+| A region's clocks step forward | Early `history_collected` (18) | 13 | 0 on a674aa9 |
+| Decommission with a system link cut, nine nodes | 3 s reads that timed out at the member without a leader (20) | 2 | 0 on a674aa9 and on 4d99613 |
+| The link of lease transfers is cut | Late requests (16) | 127 of 65,399 | 3 of 65,165 on 4d99613 (finding 22) |
+
+The first attempt, with the former clock faults and six nodes, passed on ff5f731. The first defect took repeated forward steps; the second showed with nine nodes, where all three replicas of a range can move.
+
+Measured separately by the model that led the product's development: on ff5f731, three of eight full runs (seeds 10011 to 10042) failed, all with finding 15. Eight minutes of only "cut one link" had 18 late requests
+of 129,396 on ff5f731, and none of 258,380 in two runs on ec1afad. Eight minutes each of only "isolate a node" and "stall" passed on ec1afad.
+
+### Runs
+
+| Commit | Runs | Successful reads | Commits | Wrong answers | Runs without a violation | The others: seed (finding) |
+|---|---|---|---|---|---|---|
+| 4ff141e to 4d99613, while the audit was extended; ten with only some faults | 16 | 5,962,114 | 680,289 | 0 | 13 | 11003, 11010 (21); 11023 (22) |
+| 867d160, seeds 12001 to 12006 | 6 | 2,506,275 | 277,939 | 0 | 5 | 12005 (22) |
+| 8bdba98, seeds 12007 to 12018 | 12 | 4,482,605 | 526,051 | 0 | 12 | |
+| 8bdba98, seeds 12019 to 12021 | 3 | 1,179,252 | 139,331 | 0 | 2 | 12019 (17) |
+
+Seeds 12002 to 12005 differed from the defaults: nine nodes; 1,000 ranges with 2,000 keys; 128 MiB; and only the faults that cut links or followers.
+Seed 12019 had nine nodes, and 12020 and 12021 only the fault that cuts the link of lease transfers.
+Three more runs, 11012 to 11014, are void: the checker deleted their data directories by mistake while they ran. They failed to recover, and had no wrong answer.
+
+| | Finding | Seeds | State |
+|---|---|---|---|
+| 21 | While replicas moved to new nodes, 125 of 5,731 healthy 3 s reads (2.2%) left their region, about one per client and range. None failed. It exceeded P4's 1% only with the decommission fault alone | 11003, 11010 | Fixed by fb99891 and 48a0afa. After the first, 100 of 10,147 still left, with nine nodes; after both, that fault passed with six nodes and with nine |
+| 22 | After a reversed transfer, the cut-off target held each request for 1 s before it refused it, until the link healed. The source served again after 0.6 to 0.8 s, but four strong scans of 29 or more ranges took 2.15 to 2.8 s. The load average was 47 to 58 | 11023, 12005 | Fixed by 8bdba98: two runs of only that fault had no late request among 161,361 |
+| 23 | The guarantees said that writes continue when one link fails. Through the gateways at its ends, those for a leaseholder at the other end fail until it heals. The audit had always exempted both gateways | 11023 | Documentation; stated since 8bdba98 |
+
+Finding 17 remains open. In 12019, at a load average of 47, two writes got `overloaded` at once, 5.4 s after the system leader was killed and 15 s after the restart that follows the filling of the logs.
+Seven more calls were refused in the same way within 30 s of that fault; the audit counts such a refusal only once writes must have resumed after a failure.
