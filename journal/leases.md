@@ -109,4 +109,4 @@ Eight minutes of the audit's link fault: 18 of 129,396 writes and strong reads t
 
 Requests wait at a leaseholder for up to a second, which hides a transfer or a split. An isolated or stalled node never learns of its successor, so it held every request with an old hint for that second,
 long after the failover. Three of eight audits of ff5f731 failed on that: a strong read of many ranges took 2.2 to 2.4 s. A node now refuses at once if its disk is stalled or the range's majority is unreachable,
-which is when the others replace it. It still waits while only the system group is down, because then no other replica would do better.
+which is when the others replace it. So does the target of a transfer once its leader is silent, or it would wait for a lease that was taken back. It still waits while only the system group is down, because then no other replica would do better.
