@@ -30,9 +30,12 @@ No run found a wrong answer. Everything below is about availability.
 | An hour, e289b9f | 784 | 6,029, 851 | 7.11 M, 1.49 M | 10.7 s, 11.2 s |
 | 38 minutes twice, 6cb58bb | 993 | 7,809, 1,050 | 9.03 M, 1.89 M | 9.8 s, 10.1 s |
 | 15 minutes twice, e09e803 | 399 | 3,045, 416 | 3.59 M, 749,000 | 7.7 s, 8.0 s |
+| 45 minutes, 9f4925a | 593 | 4,667, 632 | not summed | 8.0 s, 8.2 s |
+| An hour, seed 2002, 8bdba98 | 787 | 6,049, 834 | 7.09 M, 1.49 M | 9.7 s, 9.9 s |
+| An hour, seed 2701, 8bdba98 | 762 | 5,985, 839 | 7.14 M, 1.49 M | 9.6 s, 10.2 s |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
-Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
+The runs on 9f4925a and 8bdba98 shared a 32-core machine with the simulation and the audit. Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
 (1,032 faults, 9.52 M, 1.99 M), and 10 minutes on 3c2e244 with 7 on 6e3a3ee (234 faults, 2.04 M, 425,000).
 
 Six other runs failed a progress check: five [where the suite was wrong](#where-the-suite-was-wrong), and one on the replica swap below.
@@ -96,6 +99,10 @@ Lowering the limit as soon as the 32 MiB are full was tried on 9d07657, alternat
 
 Beside six busy threads the two did not differ either, so it was not kept. The burst is admitted in both; only a lower limit for an idle node would prevent it, and that would refuse large batches.
 The whole scenario passed twice on 28f0eea, with 1.5 and 2 s, and three more times on 03dc179.
+
+On 8bdba98, on 32 cores, one of seven runs **failed** on the lag, in the bucket up to 30 s; four runs of ff5f731 passed, which is too few to tell the two apart. One node exceeded its heap budget,
+and 4 s later logged a sync of 1.5 s, so its peers took it for failed. No epoch ended and no answer was wrong, but 4,254 flood writes had an unknown outcome, and every replica served again only 9.3 s after the flood.
+My inference, since no metrics were kept: the other two went on at full speed, so that node fell behind the retained log and needed a snapshot of most ranges, at 32 MiB/s.
 
 ## What the suite found
 
@@ -161,5 +168,5 @@ That the hour-long run had these roles is an inference; its files are gone.
   in three runs no request failed, and the longest read took 642 ms. The third replica could ask for the lease when it ignores that follower's pre-vote. That was not built,
   because the planner knows nothing of links and would move the lease back, so the range would change hands for as long as the fault lasts.
 - With one replica gone for good and a second restarting, a range or two can wait 5 s more, because both survivors give the former holder a head start.
-- On a slow machine, the first burst of a write flood can still exceed the `overload` scenario's bounds.
+- A write flood can still exceed the `overload` scenario's bound on the lag. Admission does not slow down for a follower that is behind.
 - The generator runs on the nodes' machine, `disk_full` fails no file write, and a kill keeps the page cache. Power loss needs separate machines.

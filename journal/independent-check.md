@@ -153,7 +153,7 @@ On each of the first two commits, four runs differed from the defaults: nine nod
 | 14 | With a region down and two other nodes replaced earlier, a Go client failed a 3 s read at once, although two replicas were healthy | 7025 | Fixed by 03dc179 |
 | 15 | After a failover, up to nine strong reads of many ranges per run succeed, but up to 0.9 s after the audit's limit of 2 s. Such scans take up to 1.1 s when healthy. Those inspected took 1 to 1.7 s to get their timestamp, perhaps because of old leaseholder hints | 7011, 7016, 7018, 7024 to 7026 | Fixed by ec1afad: in none of the [third check](#third-check)'s runs. The 2 s are the audit's own allowance, not a documented figure |
 | 16 | After one link fails, a range's writes and strong reads sometimes wait 2 to 3.3 s | 7006, 7019, 7024 | Fixed by ec1afad, which reverses a lease transfer across that link, except for a remainder: finding 22 |
-| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Open. The refusal is documented; its cause at this load is not established. Seen again in the [third check](#third-check) |
+| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Open. Seen again in the [third check](#third-check). A snapshot of a large range counts as unflushed memtables, of which 512 MiB allows 32 MiB: moving the padding's ranges on an idle cluster set the flag five times, for 10 to 50 ms each. It needs snapshots that stream to disk |
 | 18 | 0.3 s after a region's clocks stepped forward, its history was collected at an age of 18.99 s, with a retention of 20 s | 8014 | Fixed by ec1afad: reproduced on ff5f731, and not seen since |
 | 19 | With a node isolated and a lease transfer pending, 11 Go client requests succeeded only after 5.5 to 5.6 s; a gateway had read that range after 3.5 s. Steal was 11 to 16% | 9014 | Not seen in the third check. Attributed to the cause of 15; not reproduced separately |
 | 20 | For 2 s after a disk's repair, with 2,000 ranges, 40 of the Go client's 3 s reads left their region, which is over 1%. In another run, one 3 s scan of a Go client in a cut-off region failed although it could reach other regions | 7011, 7010 | The first is finding 21. The second was not seen again; a similar failure was reproduced on ff5f731, and not since bfbc8ab |
