@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,10 +35,24 @@ type testNode struct {
 	waitForExit func() error
 }
 
+var allocatedPortCount atomic.Int32
+
+// allocateAddress returns a free port below those of local clusters, and below the ephemeral range, from which
+// any other process could take the port of a node while it restarts.
+func allocateAddress() string {
+	const firstPort, portCount, portsPerProcess = 2000, 5000, 200
+	for {
+		address := fmt.Sprint("127.0.0.1:", firstPort+(os.Getpid()*portsPerProcess+int(allocatedPortCount.Add(1)))%portCount)
+		if listener, err := net.Listen("tcp", address); err == nil && listener.Close() == nil {
+			return address
+		}
+	}
+}
+
 func newTestNode(t *testing.T, options ...func(*Config)) *testNode {
 	t.Helper()
 	config := NewConfig()
-	config.DataDirectory, config.ListenAddress, config.HTTPAddress = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
+	config.DataDirectory, config.ListenAddress, config.HTTPAddress = t.TempDir(), allocateAddress(), allocateAddress()
 	config.HasFaultInjection = true
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	for _, option := range options {
@@ -55,7 +72,9 @@ func (n *testNode) startNode() *testNode {
 		markStarted()
 	}
 	go func() {
-		result <- Run(ctx, config)
+		err := Run(ctx, config)
+		n.t.Logf("Run returned %v", err)
+		result <- err
 		markStarted()
 	}()
 	waitForExit := sync.OnceValue(func() error { return <-result })
