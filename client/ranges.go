@@ -61,7 +61,7 @@ func (c *Client) WarmCache(ctx context.Context) error {
 
 func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, visit func([]meta.RangeInfo)) error {
 	for limit > 0 {
-		page, err := c.directory.fetchRanges(ctx, key, min(limit, listPageRanges))
+		page, err := c.directory.fetchRanges(ctx, key, min(limit, listPageRanges), acceptOutdated)
 		if err != nil {
 			return addContextError(ctx, err)
 		}
@@ -136,7 +136,7 @@ func (d *directory) fillGap(ctx context.Context, key []byte) *Error {
 	if d.client.ranges.Find(key).RangeID != 0 {
 		return nil
 	}
-	if _, err := d.fetchRanges(ctx, key, missPageRanges); err != nil {
+	if _, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated); err != nil {
 		return err
 	}
 	if d.client.ranges.Find(key).RangeID == 0 {
@@ -153,32 +153,33 @@ func (d *directory) refreshRange(key []byte, now hlc.Instant) {
 		go func() {
 			defer d.rangeRefresh.markFinished()
 			// On failure the calls that need the descriptor ask again.
-			_ = d.callForRanges(d.client.lifetime, key, refreshPageRanges, func(_ []meta.RangeInfo, isOutdated bool) bool { return !isOutdated })
+			_, _ = d.fetchRanges(d.client.lifetime, key, refreshPageRanges, skipOutdated)
 		}()
 	}
 }
 
-// fetchRanges returns one page of the directory, and caches it.
-func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int) (fetched []meta.RangeInfo, err *Error) {
-	err = d.callForRanges(ctx, startKey, limit, func(page []meta.RangeInfo, _ bool) bool {
-		fetched = page
-		return true
-	})
-	return fetched, err
-}
+// outdatedPolicy says what a fetch does after a member has marked its page as outdated.
+type outdatedPolicy bool
 
-// callForRanges caches the page of one member after another, until accept returns true.
-func (d *directory) callForRanges(ctx context.Context, startKey []byte, limit int, accept func(page []meta.RangeInfo, isOutdated bool) bool) *Error {
+const (
+	acceptOutdated outdatedPolicy = false
+	skipOutdated   outdatedPolicy = true
+)
+
+// fetchRanges returns one page of the directory. It caches every page that it receives.
+func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int, policy outdatedPolicy) ([]meta.RangeInfo, *Error) {
+	var page []meta.RangeInfo
 	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
 		response, err := service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
 		if err != nil {
 			return err
 		}
-		page := make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
+		page = make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
 		for i := range page {
 			page[i] = apiconvert.DecodeRange(response.GetRanges()[i])
 		}
-		if d.client.ranges.Update(page...); !accept(page, response.GetIsOutdated()) {
+		d.client.ranges.Update(page...)
+		if policy == skipOutdated && response.GetIsOutdated() {
 			return errAskNextMember
 		}
 		return nil
@@ -186,6 +187,7 @@ func (d *directory) callForRanges(ctx context.Context, startKey []byte, limit in
 	if err != nil {
 		// The system group's members may have changed.
 		d.refreshTopology(d.client.time.ReadMonotonic())
+		return nil, err
 	}
-	return err
+	return page, nil
 }

@@ -143,7 +143,7 @@ var stallMutations = []Mutation{
 	newMutation("A replaced leaseholder keeps requests waiting", inPackage("sim", "TestReplacedLeaseholderRefusesWithoutWaiting"),
 		newEdit("store/waiting.go", " || r.mayBeReplaced()", "")),
 	newMutation("A member with an outdated directory hides a moved replica", Test{"client", "TestCallsFindMovedReplicasAlthoughTheNearestDirectoryIsOutdated"},
-		Edit{"client/ranges.go", "{ return !isOutdated }", "{ return true }"}),
+		Edit{"client/ranges.go", "refreshPageRanges, skipOutdated)", "refreshPageRanges, acceptOutdated)"}),
 	newMutation("A move of several replicas leaves a region without a voter", inPackage("sim", "TestMoveOfSeveralReplicasKeepsAVoterInEachRegion"),
 		newEdit("store/replica_change.go", "isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement)", "outgoing == 0 || isReplacement(voter)")),
 	newMutation("A slow peer blocks the sender, and so the updates to all peers", inPackage("transport", "TestSlowPeerOverflowsAlone"),
