@@ -48,7 +48,7 @@ func (s *session) loseDiskWithSecondReplicaDown(target *process, isOld bool) {
 		s.requireNoError(fmt.Errorf("%s has no replica", formatNodes(target)))
 	}
 	replicas := drawElement(s.random, shared).Replicas
-	others := filterNodes(subtractNodes(s.listMembers(), target), func(node *process) bool { return slices.Contains(replicas, node.GetNode().ID) })
+	others := s.listOtherReplicas(replicas, target)
 	if len(others) < 2 {
 		s.requireNoError(fmt.Errorf("the range on the nodes %v has %d replicas besides the target's, expected 2", replicas, len(others)))
 	}

@@ -64,9 +64,7 @@ func runOutdatedDirectory(s *session) {
 	s.runUnderLoad(s.newLoad(mixedSpec), func() {
 		group := s.readSystemGroup()
 		for _, listed := range s.readRanges() {
-			followers := filterNodes(subtractNodes(s.listMembers(), group.leader), func(node *process) bool {
-				return slices.Contains(listed.Replicas, node.GetNode().ID)
-			})
+			followers := s.listOtherReplicas(listed.Replicas, group.leader)
 			index := slices.IndexFunc(followers, func(node *process) bool { return slices.Contains(group.members, node) })
 			if listed.Leaseholder != group.leader.GetNode().ID || index < 0 {
 				continue

@@ -38,6 +38,11 @@ func (s *session) listRegion(region meta.Region) []*process {
 	return filterNodes(s.listMembers(), func(node *process) bool { return node.GetNode().Region == region })
 }
 
+// listOtherReplicas returns the members whose IDs are in replicas, without excluded.
+func (s *session) listOtherReplicas(replicas []meta.NodeID, excluded *process) []*process {
+	return filterNodes(subtractNodes(s.listMembers(), excluded), func(node *process) bool { return slices.Contains(replicas, node.GetNode().ID) })
+}
+
 func (s *session) isRetired(node *process) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

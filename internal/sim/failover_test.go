@@ -82,9 +82,7 @@ func TestReplacedLeaseholderRefusesWithoutWaiting(t *testing.T) {
 		runScenario(t, newParameters(3), func(s *scenario) {
 			inject(s)
 			s.requireFailover()
-			start := s.now
-			s.requireRefusedStrongRead(s.holder)
-			oracle.Require(s.now-start < 100*time.Millisecond, "%v refuses a strong read only after %v", s.holder, s.now-start)
+			s.requireImmediateRefusal(s.holder)
 		})
 	}
 }

@@ -98,6 +98,13 @@ func (s *scenario) requireRefusedStrongRead(m *machine) {
 	oracle.Require(s.waitUntil(progressTimeout, func() bool { return isRefused }), "%v does not refuse a strong read", m)
 }
 
+// requireImmediateRefusal is requireRefusedStrongRead for a node that must not let the read wait.
+func (s *scenario) requireImmediateRefusal(m *machine) {
+	start := s.now
+	s.requireRefusedStrongRead(m)
+	oracle.Require(s.now-start < 100*time.Millisecond, "%v refuses a strong read only after %v", m, s.now-start)
+}
+
 func (s *scenario) requireFailover() {
 	s.runFor(s.parameters.node.System.LivenessTTL)
 	s.requireWritable(availabilityTimeout, s.listRanges())

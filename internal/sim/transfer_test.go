@@ -12,7 +12,7 @@ func TestTransferAcrossAFailedLinkIsReversed(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.cutBothWays(s.holder, s.follower, storeChannels, lastingFaultDuration)
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
-		oracle.Require(s.waitUntil(time.Second, func() bool { return s.getLeaseholder(0) == s.follower }), "the transfer does not commit")
+		s.requireEvent(time.Second, "the commit of the transfer", func() bool { return s.getLeaseholder(0) == s.follower })
 		s.requireWritable(time.Second, s.listRanges())
 		oracle.Require(s.getLeaseholder(0) == s.holder, "%v has not reclaimed its lease", s.holder)
 	})
@@ -26,9 +26,7 @@ func TestTargetOfAReversedTransferRefusesWithoutWaiting(t *testing.T) {
 		s.requireEvent(time.Second, "the target's lease", func() bool { return s.follower.getReplicaStatus(0).Range.Leaseholder == s.follower.disk.nodeID })
 		s.cutOneWay(s.holder, s.follower, storeChannels, lastingFaultDuration)
 		s.runFor(700 * time.Millisecond)
-		start := s.now
-		s.requireRefusedStrongRead(s.follower)
-		oracle.Require(s.now-start < 100*time.Millisecond, "%v refuses a strong read only after %v", s.follower, s.now-start)
+		s.requireImmediateRefusal(s.follower)
 	})
 }
 
@@ -68,7 +66,7 @@ func TestLeaseOfAnEarlierTermIsNotReclaimed(t *testing.T) {
 			m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 1500 * time.Millisecond})
 		}
 		before := s.follower.getReplicaStatus(0).AppliedIndex
-		oracle.Require(s.waitUntil(5*time.Second, func() bool { return s.follower.getReplicaStatus(0).AppliedIndex > before }), "no election")
+		s.requireEvent(5*time.Second, "an election", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex > before })
 		oracle.Require(s.getLeaseholder(0) == s.holder, "%v has lost its lease", s.holder)
 		for _, m := range []*machine{s.follower, s.otherFollower} {
 			m.process.node.Store.SetFaults(store.Faults{})
