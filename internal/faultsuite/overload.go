@@ -42,22 +42,44 @@ type flood struct {
 }
 
 func runOverload(s *session) {
-	value := sample.AppendValue(nil, nil, sample.WriteID{}, 1024)
-	getKey := func(sequence int) []byte { return getSampleKey(sequence * 7919 % s.config.Scale.KeyCount) }
 	s.verifyOverload("scans", 256, func(connection *client.Client, sequence int, done func(error)) {
 		go func() {
-			_, err := connection.ScanPage(s.ctx, client.ScanRequest{Start: getKey(sequence)}, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
+			_, err := connection.ScanPage(s.ctx, client.ScanRequest{Start: s.getFloodKey(sequence)}, client.ReadOptions{Staleness: localcluster.FollowerReadStaleness})
 			done(err)
 		}()
-	})
-	// These keys lie between those of the checked load, which has no scans.
-	s.verifyOverload("writes", 8192, func(connection *client.Client, sequence int, done func(error)) {
-		connection.WriteAsync(client.Write{Key: append(getKey(sequence), "/flood"...), Value: value}, func(result client.WriteResult) { done(result.Err) })
+	}, func() {})
+	s.verifyWriteOverload(func() {})
+}
+
+// runPauseUnderOverload puts one node behind by more than the others keep of their logs, at a time when none has capacity to spare.
+func runPauseUnderOverload(s *session) {
+	// The pause is long enough for the peers to take over, and too short to end the epoch.
+	const pauseDelay, pauseDuration = 3 * time.Second, 1500 * time.Millisecond
+	leader := s.readSystemGroup().leader
+	target := s.listOtherNodes(leader)[0]
+	s.verifyWriteOverload(func() {
+		s.sleepFor(pauseDelay)
+		s.logger.Printf("pause %s for %s", formatNodes(target), pauseDuration)
+		s.requireNoError(target.Pause())
+		s.sleepFor(pauseDuration)
+		s.requireNoError(target.Resume())
 	})
 }
 
-// verifyOverload measures the capacity with concurrency requests in flight, and then offers a multiple of it.
-func (s *session) verifyOverload(name string, concurrency int, operation floodOperation) {
+func (s *session) getFloodKey(sequence int) []byte {
+	return getSampleKey(sequence * 7919 % s.config.Scale.KeyCount)
+}
+
+func (s *session) verifyWriteOverload(disturb func()) {
+	value := sample.AppendValue(nil, nil, sample.WriteID{}, 1024)
+	// These keys lie between those of the checked load, which has no scans.
+	s.verifyOverload("writes", 8192, func(connection *client.Client, sequence int, done func(error)) {
+		connection.WriteAsync(client.Write{Key: append(s.getFloodKey(sequence), "/flood"...), Value: value}, func(result client.WriteResult) { done(result.Err) })
+	}, disturb)
+}
+
+// verifyOverload measures the capacity with concurrency requests in flight, and then offers a multiple of it while disturb runs.
+func (s *session) verifyOverload(name string, concurrency int, operation floodOperation, disturb func()) {
 	f := &flood{session: s, operation: operation, counts: map[meta.Code]int{}}
 	for _, node := range s.listMembers() {
 		connection, err := dialNode(s.ctx, node)
@@ -67,7 +89,10 @@ func (s *session) verifyOverload(name string, concurrency int, operation floodOp
 	}
 	capacity := f.measureCapacity(concurrency)
 	s.verifyResilience(func() {
+		var disturbance sync.WaitGroup
+		disturbance.Go(disturb)
 		offeredRate := f.sendAtRate(overloadFactor * capacity)
+		disturbance.Wait()
 		s.logger.Printf("%s per second: capacity %.0f, offered %.0f, served %.0f", name, capacity, offeredRate, float64(f.counts[""])/overloadDuration.Seconds())
 		delete(f.counts, "")
 		s.expectMeasurement(len(f.refusalWaits) > 0, "failures: %v", f.counts)

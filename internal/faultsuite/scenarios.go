@@ -78,6 +78,10 @@ var Scenarios = []Scenario{
 		scale: Scale{NodeCount: 3}, nodeArguments: overloadArguments, run: runOverload,
 	},
 	{
+		Name: "overload-pause", Summary: "the same bounds hold if a node pauses for 1.5 s during the writes",
+		scale: Scale{NodeCount: 3}, nodeArguments: overloadArguments, run: runPauseUnderOverload,
+	},
+	{
 		Name: "stuck-clients", Summary: "clients that read no replies cost bounded memory and no epoch",
 		scale: Scale{NodeCount: 3, RangeCount: 10, KeyCount: 100_000}, nodeArguments: overloadArguments, run: runStuckClients,
 	},

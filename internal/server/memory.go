@@ -15,6 +15,7 @@ type memoryPlan struct {
 	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
 	goHeapBytes      int64
 	pendingBytes     int64
+	minWindowBytes   int64
 	retainedLogBytes int64
 	// intakeBytes bounds the entries that arrive between two syncs, and separately the snapshots being received.
 	intakeBytes int64
@@ -52,6 +53,7 @@ func planMemory(totalBytes int64) memoryPlan {
 		cacheBytes:       cacheBytes,
 		goHeapBytes:      goHeapBytes,
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
+		minWindowBytes:   max(totalBytes/256, minBacklogBytes/2),
 		retainedLogBytes: totalBytes / 32,
 		intakeBytes:      totalBytes / 32,
 		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),

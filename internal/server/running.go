@@ -145,7 +145,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.MaxClockOffset = p.config.MaxClockOffset
 	config.Store.Retention = p.config.Retention
 	config.Store.SplitBytes = min(p.config.SplitBytes, maxSplitBytes)
-	config.Store.PendingBytes = p.memory.pendingBytes
+	config.Store.PendingBytes, config.Store.MinWindowBytes = p.memory.pendingBytes, p.memory.minWindowBytes
 	config.Store.CacheBytes = p.memory.cacheBytes
 	config.Store.RetainedLogBytes = p.memory.retainedLogBytes
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes

@@ -80,3 +80,18 @@ func TestLeaseReturnsOnlyToANodeThatHasCaughtUp(t *testing.T) {
 		oracle.Require(s.waitUntil(5*time.Second, func() bool { return s.getLeaseholder(0) == s.holder }), "the lease does not return to %v", s.holder)
 	})
 }
+
+// The holder returns while the others elect a leader. Giving it the leadership would stop closing until it has read its backlog.
+func TestLeaderThatReplacesAPausedHolderTakesItsLease(t *testing.T) {
+	for pause := time.Second; pause < 2*time.Second; pause += 50 * time.Millisecond {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			injectPause(s.simulation, s.holder.process, pause)
+			hasOtherLeader := func() bool {
+				return s.follower.getReplicaStatus(0).IsLeader || s.otherFollower.getReplicaStatus(0).IsLeader
+			}
+			if s.waitUntil(2*pause, hasOtherLeader) {
+				s.requireTakeover()
+			}
+		})
+	}
+}

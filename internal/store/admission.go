@@ -11,9 +11,6 @@ import (
 const (
 	// requestOverheadBytes is the memory of a pending request apart from its keys and values.
 	requestOverheadBytes = 512
-	// maxStandingLatency is the write latency that counts as a queue if even the fastest write of an interval has it.
-	// It is well above the longest round trip between regions.
-	maxStandingLatency = 400 * time.Millisecond
 	// limitHoldTime bridges the intervals in which an overloaded node reads no requests, and so refuses none.
 	limitHoldTime = 2 * time.Second
 	// minPendingLimitBytes keeps enough requests in progress for throughput to recover.
@@ -27,13 +24,11 @@ type admission struct {
 	hasRefused               atomic.Bool
 
 	// The writes acknowledged in this interval. Only the store's thread uses these.
-	acknowledgedBytes int64
-	lowestLatency     time.Duration
-	// standingLatency is the lowestLatency of the last interval that had writes, if that was a queue, and otherwise zero.
+	acknowledged  throughputMeter
+	lowestLatency time.Duration
+	// standingLatency is the lowestLatency of the last interval that had writes, if that exceeded maxStandingLatency, and otherwise zero.
 	standingLatency time.Duration
-	// servedBytes is a moving average of what the node acknowledges in maxStandingLatency.
-	servedBytes             int64
-	updatedAt, limitedUntil hlc.Instant
+	limitedUntil    hlc.Instant
 }
 
 // reserveBytes reserves memory for a request until releaseBytes. It is safe for concurrent use.
@@ -49,21 +44,21 @@ func (a *admission) reserveBytes(sizeBytes int64) bool {
 func (a *admission) releaseBytes(sizeBytes int64) { a.pendingBytes.Add(-sizeBytes) }
 
 func (a *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration) {
-	if a.acknowledgedBytes == 0 || latency < a.lowestLatency {
+	if a.acknowledged.intervalBytes == 0 || latency < a.lowestLatency {
 		a.lowestLatency = latency
 	}
-	a.acknowledgedBytes += sizeBytes
+	a.acknowledged.intervalBytes += sizeBytes
 }
 
-// updateLimit runs once per interval, which an overloaded node stretches. From the time that a queue grows until
+// updateLimit runs once per interval. From the time that a queue grows until
 // limitHoldTime after the last refusal, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
 // A queue that shrinks is what a pause has left, and needs no refusal.
 func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
-	elapsedMilliseconds := max(now.Sub(a.updatedAt).Milliseconds(), 1)
-	a.servedBytes += (a.acknowledgedBytes*maxStandingLatency.Milliseconds()/elapsedMilliseconds - a.servedBytes) / 2
+	hasAcknowledged := a.acknowledged.intervalBytes > 0
+	a.acknowledged.finishInterval(now)
 	isRefusing := a.hasRefused.Swap(false) && now < a.limitedUntil
-	isGrowing := a.acknowledgedBytes > 0 && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
-	if a.acknowledgedBytes > 0 {
+	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
+	if hasAcknowledged {
 		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
 			a.standingLatency = a.lowestLatency
 		}
@@ -73,10 +68,9 @@ func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
 	}
 	limitBytes := maxBytes
 	if now < a.limitedUntil {
-		limitBytes = min(max(a.servedBytes, minPendingLimitBytes), maxBytes)
+		limitBytes = min(max(a.acknowledged.averageBytes, minPendingLimitBytes), maxBytes)
 	}
 	a.limitBytes.Store(limitBytes)
-	a.acknowledgedBytes, a.updatedAt = 0, now
 }
 
 func (s *Store) newOverloadedError() *meta.Error {

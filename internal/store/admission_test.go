@@ -21,7 +21,7 @@ func TestAdmissionFollowsThroughputOnlyAfterAQueueGrows(t *testing.T) {
 			t.Fatalf("after latencies %v the limit is %d, expected %d", latencies, a.limitBytes.Load(), expected)
 		}
 	}
-	a.servedBytes = 2 * acknowledgedBytes
+	a.acknowledged.averageBytes = 2 * acknowledgedBytes
 	expectLimit(maxBytes, interval, 10*time.Second, 70*time.Millisecond)
 	// The queue that a pause has left shrinks.
 	expectLimit(maxBytes, interval, 900*time.Millisecond)

@@ -31,6 +31,8 @@ type Config struct {
 	RetainedLogBytes int64
 	// PendingBytes bounds the requests that are accepted and not yet answered.
 	PendingBytes int64
+	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet applied by every follower.
+	MinWindowBytes int64
 	// CacheBytes is the memory of the read cache, which is outside the Go heap.
 	CacheBytes int64
 	// IncomingSnapshotBytes bounds the snapshots being assembled in memory. A larger one is accepted when it is the only one.
@@ -56,6 +58,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		CheckpointBytes:        128 << 20,
 		RetainedLogBytes:       64 << 20,
 		PendingBytes:           64 << 20,
+		MinWindowBytes:         8 << 20,
 		CacheBytes:             1 << 20,
 		IncomingSnapshotBytes:  128 << 20,
 		SnapshotChunkBytes:     1 << 20,

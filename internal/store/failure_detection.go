@@ -58,6 +58,8 @@ func (s *Store) refreshPeer(p *peer) {
 	}
 	if isLive && !p.isLive {
 		p.liveSince = s.now
+	} else if !isLive && p.isLive {
+		p.failedAt = s.now
 	}
 	p.isLive, p.isServing = isLive, isServing
 	for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {

@@ -8,17 +8,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-const (
-	// orderTimeout is how long an order stays in force without being repeated.
-	orderTimeout = 20 * time.Second
-	// A node that has returned gets no lease for minWarmUpDuration, in which reads fill its caches, nor while it is
-	// catching up. After maxWarmUpDuration it is merely busy, which must not suspend lease preferences for good.
-	minWarmUpDuration = 8 * time.Second
-	maxWarmUpDuration = 2 * time.Minute
-	// A node has caught up after catchUpQuietPeriod without a snapshot, and without a beacon that is maxBeaconDelay late.
-	catchUpQuietPeriod = 3 * time.Second
-	maxBeaconDelay     = 100 * time.Millisecond
-)
+// orderTimeout is how long an order stays in force without being repeated.
+const orderTimeout = 20 * time.Second
 
 type activeOrder struct {
 	meta.Order
@@ -98,22 +89,6 @@ func (r *localReplica) executeOrder() {
 		r.passOrder(successor.Replica)
 	}
 }
-
-// isWarmingUp reports whether a live peer should get only the leases that cannot stay where they are.
-func (s *Store) isWarmingUp(nodeID meta.NodeID) bool {
-	p := s.peers.getPeer(nodeID)
-	liveDuration := s.now.Sub(p.liveSince)
-	return liveDuration < minWarmUpDuration || s.now < p.caughtUpAt && liveDuration < maxWarmUpDuration
-}
-
-// checkBeaconDelay notices a peer that is short of CPU or disk time. sentAt is on the peer's clock, so network delay has no effect.
-func (s *Store) checkBeaconDelay(p *peer, sentAt hlc.Timestamp) {
-	if sentAt.Sub(p.status.wall) > s.config.CloseInterval+maxBeaconDelay {
-		p.extendCatchUp(s.now)
-	}
-}
-
-func (p *peer) extendCatchUp(now hlc.Instant) { p.caughtUpAt = now.Add(catchUpQuietPeriod) }
 
 // passOrder gives the lease, and the rest of the order, to successor.
 func (r *localReplica) passOrder(successor meta.Replica) {

@@ -21,8 +21,9 @@ type peer struct {
 	receivedAt hlc.Instant
 	status     beaconStatus
 	// isLive means that beacons flow both ways and the peer takes part in Raft.
-	isLive    bool
-	liveSince hlc.Instant
+	isLive bool
+	// liveSince and failedAt are when isLive last became true and false.
+	liveSince, failedAt hlc.Instant
 	// caughtUpAt is catchUpQuietPeriod after the peer's last late beacon, or the last snapshot for one of its voters.
 	caughtUpAt hlc.Instant
 	// isServing means that the peer is live and that its stream's epoch is not known to have ended.

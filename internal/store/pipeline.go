@@ -95,6 +95,7 @@ func (s *Store) runPipeline() {
 	s.releaseDelayedApplies()
 	for budget := maxReplicasPerPass; s.err == nil; {
 		s.finishDurable()
+		s.resumeWrites()
 		count := min(len(p.queue), budget)
 		if count == 0 {
 			break

@@ -78,7 +78,7 @@ func (r *localReplica) acknowledgeProposals() {
 		leader.proposals[0] = proposal{}
 		leader.proposals, leader.appliedCount = leader.proposals[1:], leader.appliedCount-1
 		for i := range p.writes {
-			r.answerWrite(&p.writes[i])
+			r.answerWrite(&p.writes[i], r.store.now.Sub(p.writes[0].admittedAt))
 		}
 		if p.done != nil && p.isRejected {
 			p.done(meta.NewError(meta.CodeUnavailable, "range %d changed while the request was in progress", r.getRangeID()))

@@ -46,7 +46,7 @@ type localReplica struct {
 	wakeTick         tick
 
 	// Membership of the store's work lists, which hold each replica at most once.
-	isQueued, isChanged, isDirty, isRetaining, isMaintained bool
+	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool
 
 	needsReconcile bool
 	// isSplitOff marks the right half of a split until a member first reports it missing.

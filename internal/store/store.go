@@ -46,6 +46,7 @@ type Store struct {
 
 	peers       peerSet
 	closing     closer
+	flow        flowControl
 	pipeline    pipeline
 	timers      timerWheel
 	checkpoints checkpointer
@@ -104,6 +105,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.detectFailures()
 		s.updateSyncPause()
 		s.admission.updateLimit(s.now, s.config.PendingBytes)
+		s.flow.replicated.finishInterval(s.now)
 		s.runMaintenance()
 		s.rollLoadWindow()
 		s.expireSnapshots()

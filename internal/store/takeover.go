@@ -36,8 +36,7 @@ type floorReport struct {
 // end: it may then close timestamps, which keeps follower reads going, and writes once it has settled.
 func (r *localReplica) acquireLease() {
 	s, current := r.store, r.state.Lease
-	if holder := r.findEligibleFollower(current.Holder.NodeID); holder != nil &&
-		s.peers.getPeer(holder.NodeID).stream.GetEpoch() == current.Holder.Epoch && r.election.failedHandover != current.Sequence {
+	if holder := r.findEligibleFollower(current.Holder.NodeID); holder != nil && r.canResumeLease(s.peers.getPeer(holder.NodeID)) {
 		r.leader.handover = &handover{target: holder.Replica, deadline: s.now.Add(handoverTimeout)}
 		r.continueHandover()
 		return
@@ -48,6 +47,13 @@ func (r *localReplica) acquireLease() {
 	}
 	s.counts.TakeoverCount++
 	r.proposeLease(current.TakeOver(s.getHolder(), r.getFloor), nil)
+}
+
+// canResumeLease reports whether holder could soon serve under the applied lease. One that has just returned from a pause
+// first reads all the messages that it has missed, and nothing would be closed meanwhile.
+func (r *localReplica) canResumeLease(holder *peer) bool {
+	current := r.state.Lease
+	return holder.stream.GetEpoch() == current.Holder.Epoch && r.election.failedHandover != current.Sequence && !holder.hasFailedRecently(r.store.now)
 }
 
 func (r *localReplica) proposeLease(next lease.Lease, done func(*meta.Error)) {

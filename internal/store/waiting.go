@@ -16,6 +16,8 @@ const waitTimeout = time.Second
 type waitingRequests struct {
 	writes     []pendingWrite
 	operations []operation
+	// throttledAt is the last time that the writes waited for flow control. Until then, waitTimeout does not run.
+	throttledAt hlc.Instant
 }
 
 // operation is any request to the leaseholder other than a write.
@@ -82,10 +84,12 @@ func (r *localReplica) serveWaiting() {
 		return isDone
 	})
 	// While a Ready is in the pipeline, writes collect into one entry.
-	if !r.isPersisting && now >= r.heldUntil {
+	if len(waiting.writes) > 0 && r.throttleWrites() {
+		waiting.throttledAt = now
+	} else if !r.isPersisting && now >= r.heldUntil {
 		waiting.writes = r.proposeWrites(waiting.writes)
 	}
-	for len(waiting.writes) > 0 && isExpired(waiting.writes[0].admittedAt) {
+	for len(waiting.writes) > 0 && isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt)) {
 		waiting.writes[0].finishWrite(r.store, 0, r.newUnavailableError())
 		waiting.writes = waiting.writes[1:]
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -56,6 +57,7 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 	command := &s.pipeline.command
 	*command = replica.Command{Kind: replica.CommandWrite, Writes: command.Writes[:0]}
 	stampedCount, consumedCount, entryBytes := 0, 0, 0
+	var admittedBytes int64
 	for ; consumedCount < len(writes) && entryBytes < maxEntryBytes; consumedCount++ {
 		pending := writes[consumedCount]
 		timestamp, refusal := r.stampWrite(pending.write)
@@ -68,6 +70,7 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		}
 		command.Writes = append(command.Writes, replica.StampedWrite{Write: *pending.write, Timestamp: timestamp})
 		entryBytes += len(pending.write.Key) + len(pending.write.Value) + encodedWriteOverheadBytes
+		admittedBytes += getAdmissionSize(pending.write)
 		writes[stampedCount] = pending
 		stampedCount++
 		r.countLeaseholderRequest()
@@ -78,6 +81,7 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 	}
 	if stampedCount > 0 {
 		r.proposeCommand(command, entryBytes, proposal{writes: writes[:stampedCount:stampedCount]})
+		r.recordInflightEntry(admittedBytes)
 	}
 	return writes[consumedCount:]
 }
@@ -112,7 +116,7 @@ func (r *localReplica) stampWrite(write *meta.Write) (hlc.Timestamp, *meta.Error
 // checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
 func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 	s := r.store
-	if s.deps.Engine.IsOverloaded() {
+	if s.isEngineBehind() {
 		return meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", s.config.NodeID)
 	}
 	if write.IsDelete {
@@ -132,10 +136,11 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 	return nil
 }
 
-// answerWrite translates the result of an applied write.
-func (r *localReplica) answerWrite(pending *pendingWrite) {
+// answerWrite translates the result of an applied write. latency is that of the oldest write of its entry,
+// because the newest may have arrived just before its range's turn, and would hide a queue.
+func (r *localReplica) answerWrite(pending *pendingWrite, latency time.Duration) {
 	s, result := r.store, pending.result
-	s.admission.recordAcknowledgement(getAdmissionSize(pending.write), s.now.Sub(pending.admittedAt))
+	s.admission.recordAcknowledgement(getAdmissionSize(pending.write), latency)
 	var refusal *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:
