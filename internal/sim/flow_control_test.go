@@ -5,52 +5,41 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// newNarrowWindowParameters lets a node have one entry in flight while a follower does not answer.
-func newNarrowWindowParameters() parameters {
+// The window holds one entry, and the followers report none for 3 s. So entries leave the window only by age.
+func TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut(t *testing.T) {
+	const rangeCount = 15
 	p := newParameters(3)
-	p.node.Store.MinWindowBytes = 1
-	return p
-}
-
-// startPacedPuts sends the holder a write every 20 ms. Without flow control, each becomes an entry of its own.
-func (s *scenario) startPacedPuts(duration time.Duration) (writers []*writer) {
-	for end := s.now + duration; s.now < end; s.runFor(20 * time.Millisecond) {
-		writers = append(writers, s.startPut(s.holder, 0))
-	}
-	return writers
-}
-
-// countEntriesDuring returns the number of entries that the holder applies for startPacedPuts, all of whose writes must succeed.
-func (s *scenario) countEntriesDuring(duration time.Duration) int {
-	before := s.holder.getReplicaStatus(0).AppliedIndex
-	writers := s.startPacedPuts(duration)
-	entryCount := int(s.holder.getReplicaStatus(0).AppliedIndex - before)
-	s.requireEvent(2*time.Second, "the acknowledgement of every write", func() bool {
-		return !slices.ContainsFunc(writers, func(w *writer) bool { return w.acknowledgedAt == 0 })
-	})
-	return entryCount
-}
-
-func TestFollowerThatIsBehindSlowsProposalsButDoesNotStopThem(t *testing.T) {
-	runScenario(t, newNarrowWindowParameters(), func(s *scenario) {
-		s.isolateMachine(s.follower, raftChannel, lastingFaultDuration)
-		entryCount := s.countEntriesDuring(4500 * time.Millisecond)
-		oracle.Require(entryCount == 5, "the holder has applied %d entries in 4.5 s, expected one a second", entryCount)
-	})
-}
-
-func TestFailedFollowerSlowsProposalsOnlyAtFirst(t *testing.T) {
-	runScenario(t, newNarrowWindowParameters(), func(s *scenario) {
-		s.isolateMachine(s.follower, storeChannels, lastingFaultDuration)
-		entryCount := s.countEntriesDuring(3500 * time.Millisecond)
-		oracle.Require(entryCount == 4, "the holder has applied %d entries in the first 3.5 s, expected one a second", entryCount)
-		s.runFor(time.Second)
-		// One entry per round trip would be fewer, so the window has also grown.
-		entryCount = s.countEntriesDuring(3 * time.Second)
-		oracle.Require(entryCount > 100, "the holder has applied %d entries for 150 later writes, expected over 100", entryCount)
+	p.initialRangeCount, p.keyCount, p.node.System.PlanInterval, p.node.Store.MinWindowBytes = rangeCount, rangeCount, time.Hour, 1
+	runScenario(t, p, func(s *scenario) {
+		s.runFor(3 * time.Second) // The window shrinks to its minimum.
+		for _, m := range []*machine{s.follower, s.otherFollower} {
+			m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 3 * time.Second})
+		}
+		var writers []*writer
+		indexesBefore := map[oracle.KeyIndex]meta.LogIndex{}
+		for key := range oracle.KeyIndex(rangeCount) {
+			if s.getLeaseholder(key) == s.holder {
+				indexesBefore[key], writers = s.holder.getReplicaStatus(key).AppliedIndex, append(writers, s.startPut(s.holder, key))
+				s.runFor(time.Millisecond)
+			}
+		}
+		oracle.Require(len(writers) > 3, "the holder has %d leases, too few for a write to become overdue", len(writers))
+		s.runFor(500 * time.Millisecond)
+		for _, proposedCount := range []int{1, 2, len(writers)} {
+			for i, w := range writers {
+				isProposed := s.holder.getReplicaStatus(w.key).AppliedIndex > indexesBefore[w.key]
+				oracle.Require(isProposed == (i < proposedCount), "write %d is proposed: %t, expected only the first %d", i, isProposed, proposedCount)
+			}
+			s.runFor(time.Second)
+		}
+		s.requireEvent(3*time.Second, "the acknowledgement of every write", func() bool {
+			return !slices.ContainsFunc(writers, func(w *writer) bool { return w.acknowledgedAt == 0 })
+		})
 	})
 }
 

@@ -50,13 +50,16 @@ func (a *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration
 	a.acknowledged.intervalBytes += sizeBytes
 }
 
+// isLimiting reports whether the node is overloaded, and so admits less than its memory would hold.
+func (a *admission) isLimiting(now hlc.Instant) bool { return now < a.limitedUntil }
+
 // updateLimit runs once per interval. From the time that a queue grows until
 // limitHoldTime after the last refusal, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
 // A queue that shrinks is what a pause has left, and needs no refusal.
 func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
 	hasAcknowledged := a.acknowledged.intervalBytes > 0
 	a.acknowledged.finishInterval(now)
-	isRefusing := a.hasRefused.Swap(false) && now < a.limitedUntil
+	isRefusing := a.hasRefused.Swap(false) && a.isLimiting(now)
 	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
 	if hasAcknowledged {
 		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
@@ -67,7 +70,7 @@ func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
 		a.limitedUntil = now.Add(limitHoldTime)
 	}
 	limitBytes := maxBytes
-	if now < a.limitedUntil {
+	if a.isLimiting(now) {
 		limitBytes = min(max(a.acknowledged.averageBytes, minPendingLimitBytes), maxBytes)
 	}
 	a.limitBytes.Store(limitBytes)

@@ -31,7 +31,7 @@ type Config struct {
 	RetainedLogBytes int64
 	// PendingBytes bounds the requests that are accepted and not yet answered.
 	PendingBytes int64
-	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet applied by every follower.
+	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet replicated.
 	MinWindowBytes int64
 	// CacheBytes is the memory of the read cache, which is outside the Go heap.
 	CacheBytes int64

@@ -10,24 +10,28 @@ import (
 )
 
 const (
-	// maxInflightAge is when an entry leaves the window although a follower lacks it.
+	// maxInflightAge is when an entry leaves the window although it is not replicated.
 	// However slow a follower is, a node therefore proposes Config.MinWindowBytes in this time.
 	maxInflightAge = time.Second
+	// maxThrottleDelay is when a write is proposed although the window is full, so that it is answered before its client times out.
+	maxThrottleDelay = 2 * time.Second
 	// engineGracePeriod is how long writes wait for an overloaded engine before they are refused.
 	// It covers the flush of one large commit, such as a snapshot's.
 	engineGracePeriod = time.Second
 )
 
-// flowControl keeps a node from proposing writes faster than the slowest of its followers applies them.
+// flowControl keeps a node from proposing writes faster than its followers apply them.
 //
 // A write that has a timestamp holds back the closed timestamp of every replica that has yet to apply it, and takes
 // their memory. So a burst waits here, without timestamps, and enters the logs through a window (journal/overload.md).
 type flowControl struct {
-	// inflight holds the window's entries, oldest first. They leave in that order, and inflightBytes is their sum.
+	// inflight holds the window's entries, oldest first, and inflightBytes is their sum.
 	inflight      []inflightEntry
 	inflightBytes int64
 	// replicated measures the entries that leave before maxInflightAge.
 	replicated throughputMeter
+	// releasedTick is the last in which releaseReplicatedEntries examined them.
+	releasedTick tick
 	// throttled lists the replicas whose writes wait for the window, in the order of their turns.
 	throttled []*localReplica
 	// engineReadyAt is the last time that the engine was not overloaded.
@@ -48,10 +52,11 @@ func (r *localReplica) recordInflightEntry(sizeBytes int64) {
 	f.inflightBytes += sizeBytes
 }
 
-// throttleWrites reports whether the replica's writes must wait, and if so queues it for resumeWrites.
+// throttleWrites reports whether the replica's waiting writes must go on waiting, and if so queues it for resumeWrites.
 func (r *localReplica) throttleWrites() bool {
 	s := r.store
-	if !r.isWritable() || !s.isThrottling() {
+	isOverdue := s.now.Sub(r.waiting.writes[0].admittedAt) >= maxThrottleDelay
+	if mustWait := s.isEngineBusy() || s.isWindowFull() && !isOverdue; !mustWait || !r.isWritable() {
 		return false
 	}
 	if !r.isThrottled {
@@ -61,27 +66,27 @@ func (r *localReplica) throttleWrites() bool {
 	return true
 }
 
-// getWindowBytes grows while entries take less than maxStandingLatency to reach every follower, and shrinks while they take longer.
+// getWindowBytes grows while entries take less than maxStandingLatency to replicate, and shrinks while they take longer.
 func (s *Store) getWindowBytes() int64 {
 	return max(s.flow.replicated.averageBytes, s.config.MinWindowBytes)
 }
 
-func (s *Store) isThrottling() bool {
-	return s.flow.inflightBytes >= s.getWindowBytes() || s.deps.Engine.IsOverloaded() && !s.isEngineBehind()
-}
+func (s *Store) isWindowFull() bool { return s.flow.inflightBytes >= s.getWindowBytes() }
 
-// isEngineBehind reports whether the engine has been overloaded for engineGracePeriod.
+// isEngineBusy reports whether the engine is overloaded, and isEngineBehind whether it has been for engineGracePeriod.
+func (s *Store) isEngineBusy() bool   { return s.deps.Engine.IsOverloaded() && !s.isEngineBehind() }
 func (s *Store) isEngineBehind() bool { return s.now.Sub(s.flow.engineReadyAt) >= engineGracePeriod }
 
-// resumeWrites advances the window, and gives its room to the replicas that have waited longest.
+// resumeWrites makes room in the window, and gives it to the replicas that have waited longest.
 // Nothing else makes room, so no other replica can take it first.
 func (s *Store) resumeWrites() {
 	f := &s.flow
 	if !s.deps.Engine.IsOverloaded() {
 		f.engineReadyAt = s.now
 	}
-	s.advanceWindow()
-	for len(f.throttled) > 0 && !s.isThrottling() {
+	s.releaseExpiredEntries()
+	s.releaseReplicatedEntries()
+	for len(f.throttled) > 0 && !s.isWindowFull() && !s.isEngineBusy() {
 		r := f.throttled[0]
 		f.throttled[0], f.throttled = nil, f.throttled[1:]
 		r.isThrottled = false
@@ -90,28 +95,46 @@ func (s *Store) resumeWrites() {
 	}
 }
 
-// advanceWindow reads no replica while the window is at most half full, so that an ordinary load pays no cache misses for it.
-func (s *Store) advanceWindow() {
+func (s *Store) releaseExpiredEntries() {
 	f := &s.flow
-	for len(f.inflight) > 0 {
-		oldest := &f.inflight[0]
-		if s.now.Sub(oldest.proposedAt) < maxInflightAge {
-			if 2*f.inflightBytes <= s.getWindowBytes() || oldest.isAwaited() {
-				return
-			}
-			f.replicated.intervalBytes += oldest.sizeBytes
-		}
-		f.inflightBytes -= oldest.sizeBytes
+	for len(f.inflight) > 0 && s.now.Sub(f.inflight[0].proposedAt) >= maxInflightAge {
+		f.inflightBytes -= f.inflight[0].sizeBytes
 		f.inflight[0], f.inflight = inflightEntry{}, f.inflight[1:]
 	}
 }
 
-// isAwaited reports whether this node or a voting follower has yet to apply the entry. A follower that has just failed
-// still counts: if it has only paused, it then catches up from the log, and not from a snapshot of every written range.
-func (e *inflightEntry) isAwaited() bool {
-	r, s := e.replica, e.replica.store
-	return r.leader != nil && (r.state.AppliedIndex < e.index || slices.ContainsFunc(r.leader.followers, func(follower replica.Follower) bool {
+// releaseReplicatedEntries costs a cache miss per entry. So it runs once per tick at most, and only
+// when the window is over half full, which an ordinary load does not reach.
+func (s *Store) releaseReplicatedEntries() {
+	f := &s.flow
+	if 2*f.inflightBytes <= s.getWindowBytes() || f.releasedTick == getTick(s.now) {
+		return
+	}
+	f.releasedTick = getTick(s.now)
+	f.inflight = slices.DeleteFunc(f.inflight, func(entry inflightEntry) bool {
+		if !entry.isReplicated() {
+			return false
+		}
+		f.inflightBytes -= entry.sizeBytes
+		f.replicated.intervalBytes += entry.sizeBytes
+		return true
+	})
+}
+
+// isReplicated reports whether a majority has applied the entry, or under overload every voter.
+//
+// A slow follower thus costs no write at a load that the others can serve. Under overload it would never catch up, and
+// writes are being refused anyway. One that has just failed counts too, so that after a pause it needs no snapshots.
+func (e inflightEntry) isReplicated() bool {
+	leader, s := e.replica.leader, e.replica.store
+	if leader == nil {
+		return true
+	}
+	if len(leader.proposals) > 0 && leader.proposals[0].index <= e.index {
+		return false
+	}
+	return !s.admission.isLimiting(s.now) || !slices.ContainsFunc(leader.followers, func(follower replica.Follower) bool {
 		p := s.peers.getPeer(follower.NodeID)
 		return follower.Applied < e.index && !follower.IsLearner && (p.isLive || p.hasFailedRecently(s.now))
-	}))
+	})
 }
