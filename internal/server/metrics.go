@@ -55,7 +55,7 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("tidemark_disk_available_bytes", "Free space of the data directory's file system.", int64(space.AvailableBytes))
 	output.addGauge("tidemark_disk_total_bytes", "Size of the data directory's file system.", int64(space.TotalBytes))
 	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(c.engine.GetDiskBytes()))
-	output.addFlag("tidemark_engine_overloaded", "1 while writes are refused because compactions are behind.", c.engine.IsOverloaded())
+	output.addFlag("tidemark_engine_overloaded", "1 while writes wait or are refused because flushes or compactions are behind.", c.engine.IsOverloaded())
 
 	isLeader := running.node.Member.GetLeader() == running.id
 	output.addFlag("tidemark_system_leader", "1 if this node leads the system group.", isLeader)

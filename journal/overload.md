@@ -1,0 +1,67 @@
+# Flow control of writes
+
+## The problem
+
+The `overload` scenario [failed](fault-tests.md) one run in seven on 8bdba98: a sync stalled for 1.5 s during a flood of writes, and every replica served again only 9.3 s after the flood.
+Fourteen more floods all passed, with a lag p99 of 1.5 to 2 s against a bound of 3 s. So the margin was small, and the failure needed a stall.
+
+The new scenario `overload-pause` supplies one: it stops a node for 1.5 s during the flood, under the same bounds. On 8bdba98 it failed four of five runs, one of them with a lost epoch.
+Metrics sampled twice a second showed three separate causes.
+
+1. **The burst.** An idle node admits 32 MiB and stamped all of it at once. For three nodes that is 3 s of work, and a follower's closed timestamp cannot pass a write that it has not applied.
+2. **The retained log.** The other two nodes filled its 32 MiB in about a second. The paused node then needed up to 62 snapshots.
+3. **The hand-back.** If the holder returned just as another replica had won the election, the winner gave it the leadership. The holder first read its backlog, and nothing was closed for about 1.5 s more.
+
+## Options
+
+Admitting less was [tried before](fault-tests.md), and would refuse large batches. But a write harms nobody until it has a timestamp, so the queue can stay, in front of the stamping.
+
+All runs have three nodes with one thread and 1 GiB, at five times capacity, two to four clusters at a time on a 32-core virtual machine. Lag is the upper bound of the p99's bucket.
+Rows are cumulative, and were not run alternately. The machine was busier during the last two.
+
+| Design | Flood: lag | Served per second | With the pause: failed runs | Lag | Snapshots |
+|---|---|---|---|---|---|
+| 8bdba98 | 1.5 to 2 s | 26,000 to 34,000 | 4 of 5 | 3 to 10 s | 13 to 62 |
+| A fixed window of 8 MiB, which waits for every voter | 0.75 to 1 s | 26,000 to 28,000 | 1 of 8 | 2 to 5 s | 0 to 10 |
+| No hand-back to a holder that has just failed | | | 0 of 12 | 1.5 to 3 s | 0 to 9 |
+| A window of 4 MiB | 0.4 to 0.75 s | 25,000 to 26,000 | 0 of 8 | 1.5 to 2 s | 0 to 3 |
+| A window of 400 ms of throughput, at least 4 MiB | 0.75 to 1 s | 30,000 to 33,000 | 0 of 8 | 2 to 3 s | 0 to 2 |
+| Expired entries do not count as throughput (323de4f) | 0.75 to 1 s | 19,000 to 26,000 | 0 of 10 | 1.5 to 3 s | 0 to 3 |
+| Every voter only under overload (a27515c, **chosen**) | 0.75 to 1 s | 25,000 to 28,000 | 0 of 12 | 2 to 3 s | 0 to 2 |
+
+**A fixed window** limits a healthy cluster to one window per round trip. An import of 2 M small rows into three nodes with 512 MiB took 12.5 s on 8bdba98, 26 s with 4 MiB, and 42 s with 2 MiB.
+With the window that follows the throughput it took 12.5 s again.
+
+**Always waiting for every voter** (323de4f) passed the scenarios. A review by a model that had not written it found the price, in the simulation, with the limits of 1 GiB:
+
+| Case | 8213c3f | 323de4f | a27515c |
+|---|---|---|---|
+| 8 MB/s, one follower isolated: refused of 2,000 writes | 0 | 399 | 0 |
+| The same with a follower that applies 1.5 s late | 0 | 810 | 0 |
+| A burst of 30 MiB with that follower: the longest write | 78 ms | 6.1 s | 399 ms |
+| 16 MB/s, and one held write: the longest write to other ranges | 76 ms | 758 ms | 76 ms |
+
+One failed node must not cost writes that the other two can serve. So a27515c waits for the slowest voter only while admission is limiting anyway, releases entries in any order, and lets a write through after 2 s.
+Refusing it then would also be correct, but a burst's tail would get its `overloaded` after 2 s instead of at once.
+
+What remains: once a node is overloaded, a slow follower's rate can itself keep it so, until the follower has caught up or the load is below that rate. A pause under a flood still gives 20,000 to 45,000 writes an unknown outcome, as before.
+
+**Not built:** snapshots of only the versions that a follower lacks. They would shorten any catch-up, but under a flood the follower has no spare capacity to install them, so the window is needed anyway.
+
+## Refusals after a snapshot
+
+The audit's [finding 17](independent-check.md): a large snapshot is one commit, which counts as full memtables for the 10 to 50 ms of its flush, and writes were refused meanwhile.
+I had concluded that snapshots must stream to disk. That would lower their memory, but the refusal was the defect: a queue for writes now exists, so they wait in it for up to a second.
+
+## Memory outside the Go heap
+
+The import also showed nodes above their budget, on old and new code alike, while the Go heap kept its limit. Peak resident memory at `--memory 512MiB`, for 2 M small rows and then 100,000 of 8 KiB, one run each:
+
+| Build | MiB |
+|---|---|
+| With cgo | 591 to 701 in three runs |
+| Without cgo, as in a release | 481 to 482 |
+| With cgo and a fixed mmap threshold | 562 to 625 |
+| With cgo and one malloc arena (**chosen**) | 485 to 492 |
+
+glibc reuses a freed block only within its arena, and has up to eight per core. At 128 MiB the peak fell from 216–302 MiB to 136–163, which is what the build without cgo has (140 to 169).
