@@ -78,6 +78,7 @@ func listFaults() []fault {
 		{name: "kill a node after a full restart", chooseNodes: (*in).chooseOneNode, inject: (*in).killNodes, duration: long, expectation: nodeFailure, previous: &killAll},
 		killAll,
 		{name: "pause a system majority", chooseNodes: (*in).chooseSystemMajority, inject: (*in).pauseNodes, duration: long},
+		{name: "pause a node during a flood of writes", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseDuringFlood},
 		{name: "block random links", chooseNodes: (*in).listAllNodes, inject: (*in).blockRandomLinks},
 		{name: "fill a disk", chooseNodes: (*in).chooseOneNode, inject: (*in).fillDisks, duration: short, keepsProbes: true},
 		{name: "delay applying", chooseNodes: (*in).chooseTwoRegions, inject: (*in).delayApplying, duration: short, keepsProbes: true},
