@@ -158,6 +158,17 @@ func TestGatewayWithoutLivenessDoesNotWaitForTheDeadline(t *testing.T) {
 	expectEqual(t, "node of a closed timestamp", getKey(t, gateway, "a", stale).ServedBy.NodeID, 3)
 }
 
+// The cached entry leads to other regions only, which may be cut off.
+func TestGatewayFindsAReplicaThatItsNodeHasGained(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{Regions: slices.Repeat(fakecluster.ThreeRegions, 2)})
+	cluster.MoveReplicas("", 1, 2, 3)
+	gateway := cluster.GetNode(6).GetGateway()
+	expectEqual(t, "node before the repair", getKey(t, gateway, "a", stale).ServedBy.NodeID, 3)
+	cluster.GetNode(3).Kill()
+	cluster.MoveReplicas("", 1, 2, 6)
+	expectEqual(t, "node after the repair", getKey(t, gateway, "a", stale).ServedBy.NodeID, 6)
+}
+
 func TestReadOutlastsALeaseholderWithASlowClock(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db := dialNode(t, cluster, 3)

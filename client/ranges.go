@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
@@ -80,9 +81,10 @@ func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, vis
 }
 
 // findRange returns what is known about the range of key. Its RangeID is zero if nothing is.
+// A gateway also asks its own node, which may have gained a replica since the entry was cached.
 func (c *Client) findRange(key []byte, route Route) *rangecache.Entry {
 	entry := c.ranges.Find(key)
-	if c.gateway == nil || entry.RangeID != 0 && route != RouteLocal {
+	if c.gateway == nil || route != RouteLocal && slices.Contains(entry.GetVoters(), c.homeNodeID) {
 		return entry
 	}
 	info, isLocal := c.gateway.Local.FindRange(key)
@@ -93,7 +95,7 @@ func (c *Client) findRange(key []byte, route Route) *rangecache.Entry {
 		return &own
 	case route == RouteLocal:
 		return &rangecache.Entry{}
-	case isLocal && c.GetTopology() != nil:
+	case isLocal && (entry.RangeID == 0 || info.Descriptor.Generation > entry.Generation) && c.GetTopology() != nil:
 		c.ranges.Update(info)
 		return c.ranges.Find(key)
 	}

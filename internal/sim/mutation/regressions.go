@@ -63,4 +63,6 @@ var regressionMutations = []Mutation{
 		newEdit("store/flow_control.go", "engineGracePeriod = time.Second", "engineGracePeriod = time.Nanosecond")),
 	newMutation("A new leader gives the leadership to a holder that is reading its backlog", inPackage("sim", "TestLeaderThatReplacesAPausedHolderTakesItsLease"),
 		newEdit("store/takeover.go", " && !holder.hasFailedRecently(r.store.now)", "")),
+	newMutation("A gateway ignores a replica that its node has gained", Test{"client", "TestGatewayFindsAReplicaThatItsNodeHasGained"},
+		Edit{"client/ranges.go", "info.Descriptor.Generation > entry.Generation", "false"}),
 }
