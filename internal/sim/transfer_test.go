@@ -61,12 +61,12 @@ func TestLeaseOfAnEarlierTermIsNotReclaimed(t *testing.T) {
 		s.setClockOffset(s.holder, 450*time.Millisecond)
 		s.isolateMachine(s.holder, raftChannel, lastingFaultDuration)
 		s.isolateMachine(s.holder, storeChannels, 2*time.Second)
-		// The new leader applies its first entry only once it hears the holder again, and so offers it the leadership.
+		// The new leader applies its first entry only once the holder's failure is no longer recent, and so offers it the leadership.
 		for _, m := range []*machine{s.follower, s.otherFollower} {
-			m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 1500 * time.Millisecond})
+			m.process.node.Store.SetFaults(store.Faults{ApplyDelay: 3500 * time.Millisecond})
 		}
 		before := s.follower.getReplicaStatus(0).AppliedIndex
-		s.requireEvent(5*time.Second, "an election", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex > before })
+		s.requireEvent(7*time.Second, "an election", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex > before })
 		oracle.Require(s.getLeaseholder(0) == s.holder, "%v has lost its lease", s.holder)
 		for _, m := range []*machine{s.follower, s.otherFollower} {
 			m.process.node.Store.SetFaults(store.Faults{})
