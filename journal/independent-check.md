@@ -153,7 +153,7 @@ On each of the first two commits, four runs differed from the defaults: nine nod
 | 14 | With a region down and two other nodes replaced earlier, a Go client failed a 3 s read at once, although two replicas were healthy | 7025 | Fixed by 03dc179 |
 | 15 | After a failover, up to nine strong reads of many ranges per run succeed, but up to 0.9 s after the audit's limit of 2 s. Such scans take up to 1.1 s when healthy. Those inspected took 1 to 1.7 s to get their timestamp, perhaps because of old leaseholder hints | 7011, 7016, 7018, 7024 to 7026 | Fixed by ec1afad: in none of the [third check](#third-check)'s runs. The 2 s are the audit's own allowance, not a documented figure |
 | 16 | After one link fails, a range's writes and strong reads sometimes wait 2 to 3.3 s | 7006, 7019, 7024 | Fixed by ec1afad, which reverses a lease transfer across that link, except for a remainder: finding 22 |
-| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Open. Seen again in the [third check](#third-check). A snapshot of a large range counts as unflushed memtables, of which 512 MiB allows 32 MiB: moving the padding's ranges on an idle cluster set the flag five times, for 10 to 50 ms each. It needs snapshots that stream to disk |
+| 17 | At 1,000 operations a second, up to four writes per run got `overloaded` ("behind on compactions"), after the audit had filled the logs with 128 MiB | 7010 | Seen again in the [third check](#third-check). A snapshot of a large range counts as unflushed memtables for 10 to 50 ms. [Fixed](overload.md#refusals-after-a-snapshot) by 323de4f |
 | 18 | 0.3 s after a region's clocks stepped forward, its history was collected at an age of 18.99 s, with a retention of 20 s | 8014 | Fixed by ec1afad: reproduced on ff5f731, and not seen since |
 | 19 | With a node isolated and a lease transfer pending, 11 Go client requests succeeded only after 5.5 to 5.6 s; a gateway had read that range after 3.5 s. Steal was 11 to 16% | 9014 | Not seen in the third check. Attributed to the cause of 15; not reproduced separately |
 | 20 | For 2 s after a disk's repair, with 2,000 ranges, 40 of the Go client's 3 s reads left their region, which is over 1%. In another run, one 3 s scan of a Go client in a cut-off region failed although it could reach other regions | 7011, 7010 | The first is finding 21. The second was not seen again; a similar failure was reproduced on ff5f731, and not since bfbc8ab |
@@ -203,5 +203,5 @@ Three more runs, 11012 to 11014, are void: the checker deleted their data direct
 | 22 | After a reversed transfer, the cut-off target held each request for 1 s before it refused it, until the link healed. The source served again after 0.6 to 0.8 s, but four strong scans of 29 or more ranges took 2.15 to 2.8 s. The load average was 47 to 58 | 11023, 12005 | Fixed by 8bdba98: two runs of only that fault had no late request among 161,361 |
 | 23 | The guarantees said that writes continue when one link fails. Through the gateways at its ends, those for a leaseholder at the other end fail until it heals. The audit had always exempted both gateways | 11023 | Documentation; stated since 8bdba98 |
 
-Finding 17 remains open. In 12019, at a load average of 47, two writes got `overloaded` at once, 5.4 s after the system leader was killed and 15 s after the restart that follows the filling of the logs.
+Finding 17 recurred. In 12019, at a load average of 47, two writes got `overloaded` at once, 5.4 s after the system leader was killed and 15 s after the restart that follows the filling of the logs.
 Seven more calls were refused in the same way within 30 s of that fault; the audit counts such a refusal only once writes must have resumed after a failure.

@@ -46,12 +46,30 @@ Refusing it then would also be correct, but a burst's tail would get its `overlo
 
 What remains: once a node is overloaded, a slow follower's rate can itself keep it so, until the follower has caught up or the load is below that rate. A pause under a flood still gives 20,000 to 45,000 writes an unknown outcome, as before.
 
+The change to the hand-back left the test of another defence without effect: its leader no longer offered the leadership. The mutation run noticed, and the test now waits until the holder's failure is no longer recent.
+
+**The cost**, 8213c3f against a27515c or e965d22, three alternating runs each on an otherwise idle machine:
+
+| | Before | After |
+|---|---|---|
+| `slice`: reads per CPU-second | 10,560, 11,694, 11,686 | 10,992, 11,520, 13,680 |
+| `slice`: point read p99, ms | 6.5, 2.4, 2.3 | 8.3, 3.2, 1.8 |
+| The most CPU steal in those runs | 33, 2, 8% | 27, 10, 0% |
+| `slice`: longest write after a leaseholder's kill, s | 3.3, 3.0, 3.0 | 3.2, 3.3, 3.4 |
+| `slice`: longest write after a region's loss, s | 4.8, 3.8, 3.6 | 5.2, 5.0, 5.0 |
+| Closed loop, writes per second | 91,499, 88,589, 80,379 | 88,480, 91,234, 88,791 |
+| Writes per CPU-second, relative to etcd | 2.3, 2.8, 3.7 | 4.1, 3.1, 2.6 |
+| Reads per CPU-second with writes, relative to etcd | 13.2, 30.1, and 2.4 at 31% of steal | 13.9, 18.7, 27.7 |
+
+The loss of a region was slower in all three pairs. Earlier runs of the old code ranged from 3.6 to 5.0 s, and I know of no path from these changes to a killed node, but three runs do not rule one out.
+
 **Not built:** snapshots of only the versions that a follower lacks. They would shorten any catch-up, but under a flood the follower has no spare capacity to install them, so the window is needed anyway.
 
 ## Refusals after a snapshot
 
 The audit's [finding 17](independent-check.md): a large snapshot is one commit, which counts as full memtables for the 10 to 50 ms of its flush, and writes were refused meanwhile.
 I had concluded that snapshots must stream to disk. That would lower their memory, but the refusal was the defect: a queue for writes now exists, so they wait in it for up to a second.
+With the same seed, the audit's histories had 50 such refusals in 15 fillings of the logs on 8bdba98, and none in 14 on 323de4f.
 
 ## Memory outside the Go heap
 
@@ -65,3 +83,4 @@ The import also showed nodes above their budget, on old and new code alike, whil
 | With cgo and one malloc arena (**chosen**) | 485 to 492 |
 
 glibc reuses a freed block only within its arena, and has up to eight per core. At 128 MiB the peak fell from 216–302 MiB to 136–163, which is what the build without cgo has (140 to 169).
+Reads of ten times the memory cost the same with one arena (82 to 89 µs against 83 to 89, three alternating runs), and left the node at 102 to 115 MiB instead of 171 to 187.
