@@ -54,6 +54,8 @@ type call struct {
 	startedAt, deadline hlc.Instant
 	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
 	hasValidTimestamp bool
+	// mayReloadRange is true for a bounded read until it has asked the directory. See shouldReloadRange.
+	mayReloadRange bool
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
@@ -70,14 +72,20 @@ type call struct {
 
 // dispatchAttempt starts the next attempt, or the pause before the next round, or ends the call.
 func (c *call) dispatchAttempt(now hlc.Instant) {
-	if gateway := c.client.gateway; gateway != nil && !gateway.IsLive() {
+	isCutOff := c.client.gateway != nil && !c.client.gateway.IsLive()
+	if isCutOff {
 		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
 	}
 	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
 		c.resolveGap(now)
 		return
 	}
-	if c.target = c.chooseTarget(now); c.target == nil || c.isRetry() && !c.client.congestion.tryRetry() {
+	target := c.chooseTarget(now)
+	if c.mayReloadRange && c.shouldReloadRange(target, isCutOff) {
+		c.reloadRange(now)
+		return
+	}
+	if c.target = target; target == nil || c.isRetry() && !c.client.congestion.tryRetry() {
 		c.endRound(now)
 		return
 	}
@@ -243,16 +251,34 @@ func (c *call) endRound(now hlc.Instant) {
 	})
 }
 
-// resolveGap fetches the descriptor of a key that the cache does not know, on another goroutine.
+// resolveGap fetches the descriptor of a key that the cache does not know.
 func (c *call) resolveGap(now hlc.Instant) {
+	c.retryAfterFetch(c.deadline.Sub(now), func(ctx context.Context) *Error {
+		_, err := c.client.loadRange(ctx, c.key, c.route)
+		return err
+	})
+}
+
+// reloadRange fetches the descriptor again from the nearest system member, and starts a new round.
+func (c *call) reloadRange(now hlc.Instant) {
+	c.mayReloadRange, c.round = false, round{}
+	c.retryAfterFetch(min(probeTimeout, c.deadline.Sub(now)), func(ctx context.Context) *Error {
+		// On failure the call continues with the cached entry.
+		_ = c.client.directory.replaceEntry(ctx, c.key, c.entry)
+		return nil
+	})
+}
+
+// retryAfterFetch runs fetch on another goroutine. Its error ends the call.
+func (c *call) retryAfterFetch(timeout time.Duration, fetch func(context.Context) *Error) {
 	const goroutineBytes = 8 << 10
 	if err := c.client.reserveMemory(goroutineBytes); err != nil {
 		c.operation.failCall(err)
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(c.client.lifetime, c.deadline.Sub(now))
-		_, err := c.client.loadRange(ctx, c.key, c.route)
+		ctx, cancel := context.WithTimeout(c.client.lifetime, timeout)
+		err := fetch(ctx)
 		cancel()
 		c.client.memory.Release(goroutineBytes)
 		if err != nil {

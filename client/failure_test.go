@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,6 +143,39 @@ func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 
 		cluster.GetNode(1).SetPaused(false)
 		putKey(t, db, "a", "healed")
+	})
+}
+
+// The cached entries name one replica in the region, on a node that is gone.
+func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
+	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, []meta.Region{"eu-west", "eu-west"})}
+	for index := range 1200 {
+		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("%04d", index))
+	}
+	runOnBothClients(t, config, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
+		moveAllReplicas := func(nodeIDs ...client.NodeID) {
+			for _, key := range append([]string{""}, config.SplitKeys...) {
+				cluster.MoveReplicas(key, nodeIDs...)
+			}
+		}
+		cluster.Load("1100", "1")
+		moveAllReplicas(1, 2, 4)
+		expectEqual(t, "error of WarmCache", db.WarmCache(newContext(t)), nil)
+		cluster.GetNode(4).Kill()
+		moveAllReplicas(1, 2, 5)
+		cluster.GetNode(1).SetPaused(true)
+		cluster.GetNode(2).SetPaused(true)
+		cluster.FreezeDirectory(3)
+		cluster.GetNode(3).LoseLiveness()
+
+		bounded := client.ReadOptions{MaxStaleness: 10 * time.Minute}
+		for _, key := range []string{"0900", "0000"} {
+			expectEqual(t, "node of key "+key, getKey(t, db, key, bounded).ServedBy.NodeID, 5)
+		}
+		page, err := db.ScanPage(newContext(t), client.ScanRequest{}, bounded)
+		expectEqual(t, "error", err, nil)
+		expectEqual(t, "items", formatItems(page.Items), "[1100=1]")
 	})
 }
 

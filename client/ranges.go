@@ -105,13 +105,14 @@ func (c *Client) findRange(key []byte, route Route) *rangecache.Entry {
 // loadRange is findRange that asks the directory if need be, until ctx ends.
 func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*rangecache.Entry, *Error) {
 	for {
-		if entry := c.findRange(key, route); entry.RangeID != 0 {
+		entry := c.findRange(key, route)
+		if entry.RangeID != 0 {
 			return entry, nil
 		}
 		if route == RouteLocal && c.gateway != nil {
 			return nil, meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of the range of key %.64q", c.homeNodeID, key)
 		}
-		err := c.directory.fillGap(ctx, key)
+		err := c.directory.replaceEntry(ctx, key, entry)
 		if err == nil {
 			continue
 		}
@@ -124,8 +125,9 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 	}
 }
 
-// fillGap makes the cache know key. Concurrent misses mostly find that an earlier one's page has covered them.
-func (d *directory) fillGap(ctx context.Context, key []byte) *Error {
+// replaceEntry fetches the descriptor of key, for which the cache had the empty or doubtful entry cached.
+// Concurrent calls mostly find that an earlier one's page has replaced theirs.
+func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangecache.Entry) *Error {
 	select {
 	case d.loadTokens <- struct{}{}:
 		defer func() { <-d.loadTokens }()
@@ -135,7 +137,7 @@ func (d *directory) fillGap(ctx context.Context, key []byte) *Error {
 	if d.client.GetTopology() == nil {
 		return d.loadTopology(ctx)
 	}
-	if d.client.ranges.Find(key).RangeID != 0 {
+	if current := d.client.ranges.Find(key); current.RangeID != cached.RangeID || current.Generation != cached.Generation {
 		return nil
 	}
 	if _, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated); err != nil {

@@ -47,6 +47,7 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 		prefersLeaseholder: p.isFresh || p.route == RouteLeaseholder,
 		startedAt:          now, deadline: p.deadline, canceled: canceled,
 		hasValidTimestamp: p.isFresh || p.timestamp <= client.getClockAt(now),
+		mayReloadRange:    p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
 	}
 }
 

@@ -43,18 +43,18 @@ func (m *multiRead) mergeTimestamp(timestamp Timestamp) {
 }
 
 // resolveByRange sends a read without rows to each range of spans.
+// It keeps their order, so that the directory page that one of them fetches also covers the following ones.
 func (m *multiRead) resolveByRange(spans []meta.Span) *Error {
 	for len(spans) > 0 {
 		var batchSpans []meta.Span
 		for len(spans) > 0 && len(batchSpans) < maxResolveParts {
-			last := &spans[len(spans)-1]
-			pieces, restStart, err := m.splitSpan(*last, maxResolveParts-len(batchSpans))
+			pieces, restStart, err := m.splitSpan(spans[0], maxResolveParts-len(batchSpans))
 			if err != nil {
 				return err
 			}
 			batchSpans = append(batchSpans, pieces...)
-			if last.Start = restStart; restStart == nil {
-				spans = spans[:len(spans)-1]
+			if spans[0].Start = restStart; restStart == nil {
+				spans = spans[1:]
 			}
 		}
 		parts := newScanParts(batchSpans, 0, 0)

@@ -120,6 +120,16 @@ func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 	return candidate
 }
 
+// shouldReloadRange reports whether a bounded read has found no replica in its region, and has reason to doubt that
+// target, its next choice, is reachable. In a cut-off region, only the directory knows of a replica that has moved.
+func (c *call) shouldReloadRange(target *node, isCutOff bool) bool {
+	if c.round.isShedding || c.lastError != nil && c.lastError.Code == meta.CodeNotClosed {
+		return false
+	}
+	isRemote := func(n *node) bool { return n != nil && !n.location.Load().isInRegion }
+	return target == nil || isRemote(target) && (isCutOff || isRemote(c.target))
+}
+
 // getAttemptExpiry ends a fallback early, because the leaseholder may be silent while the nearest replica catches up.
 func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {
 	if c.round.triedCount == 1 || c.lastError == nil || c.lastError.Code != meta.CodeNotClosed {

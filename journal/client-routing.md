@@ -94,6 +94,16 @@ the audit counted 2.2% of such reads. A voter is demoted before it is removed, s
 That left 1%, and whole regions missed one range for 0.7 s. The cause was not in the client. When an order replaced several replicas, a new voter was swapped for any old one,
 so a region had two voters and another had none until the next swap; losing that region then would have stopped the range. A new voter now replaces the one of its own region.
 
+## A replaced replica in a cut-off region
+
+The audit found a gateway that sent a bounded read to another region during a cut, although its own node had gained the replica. The first fix asked only that node,
+and the documentation said that other such reads "can time out once". That was a guess, and too kind. With 1,200 ranges whose cached replica is on a dead node, the first read failed through both a gateway and a Go client.
+The only refresh ran in the background after a whole round of silent nodes, one at a time, for 32 ranges; and it went on to the unreachable members, for 2 s each, because the local one marks its pages as outdated.
+
+A bounded read now asks the nearest member once, and waits at most 500 ms for it. It does so when no replica is left to try, before its second attempt in another region, or before the first if its gateway has lost its liveness.
+A scan then still failed in two of five runs under the race detector: it resolved its ranges in descending order, so each fetched its own page of 512. They now ascend.
+Asking before every read that leaves the region was rejected without a measurement: while one node is down, all of its bounded reads would go through the directory.
+
 ## Known costs
 
 A strong or bounded scan asks every range of its interval for a timestamp before its first page, because the cursor fixes the timestamp for all pages. Taking the clock plus the clock bound

@@ -65,4 +65,6 @@ var regressionMutations = []Mutation{
 		newEdit("store/takeover.go", " && !holder.hasFailedRecently(r.store.now)", "")),
 	newMutation("A gateway ignores a replica that its node has gained", Test{"client", "TestGatewayFindsAReplicaThatItsNodeHasGained"},
 		Edit{"client/ranges.go", "info.Descriptor.Generation > entry.Generation", "false"}),
+	newMutation("A bounded read in a cut-off region trusts an outdated entry", Test{"client", "TestCutOffRegionFindsItsReplacedReplicas"},
+		Edit{"client/call.go", "if c.mayReloadRange && ", "if false && "}),
 }
