@@ -81,7 +81,7 @@ func drawParameters(r random) parameters {
 	storeConfig.CacheBytes = drawElement[int64](r, 4<<10, 16<<10, 64<<10)
 	storeConfig.SnapshotChunkBytes = drawElement(r, 200, 2000, 1<<20)
 	if p.faultPhase > maxShortFaultPhase {
-		// A chunk takes a round trip, and a long run's snapshot must still arrive within progressTimeout.
+		// Four chunks take a round trip, and a long run's snapshot must still arrive within progressTimeout.
 		storeConfig.SnapshotChunkBytes *= 10
 	}
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)

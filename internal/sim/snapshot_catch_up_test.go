@@ -57,6 +57,24 @@ func TestNewReplicaNeedsOneSnapshot(t *testing.T) {
 	})
 }
 
+func TestSnapshotSendsSeveralPiecesPerRoundTrip(t *testing.T) {
+	p := newCompactingParameters()
+	p.node.Store.SnapshotChunkBytes = 100
+	runScenario(t, p, func(s *scenario) {
+		s.isolateMachine(s.follower, raftChannel, 20*time.Second)
+		healedAt := s.now + 20*time.Second
+		for range 200 {
+			s.requirePut(s.holder)
+		}
+		s.runFor(healedAt - s.now)
+		expected, messageCount := s.holder.getReplicaStatus(0), s.rangeMessageCount
+		s.requireEvent(progressTimeout, "the snapshot", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex >= expected.AppliedIndex })
+		// Each piece is two messages, with its reply.
+		pieceCount, roundTripCount := int(s.rangeMessageCount-messageCount)/2, int((s.now-healedAt)/(2*p.regionLatency))
+		oracle.Require(pieceCount > 2*roundTripCount, "%d pieces took %d round trips, expected less than half as many", pieceCount, roundTripCount)
+	})
+}
+
 func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		s.cutOneWay(s.holder, s.follower, raftChannel|snapshotChannel, lastingFaultDuration)

@@ -74,7 +74,7 @@ func (r *localReplica) installSnapshot(sn *snapshot) {
 
 type snapshotMessageKind uint8
 
-// A transfer is an offer and then pieces of the encoded snapshot, each sent when the previous message is accepted.
+// A transfer is an offer and, once that is accepted, the pieces of the encoded snapshot. Every message is accepted or refused.
 const (
 	snapshotOffer snapshotMessageKind = iota
 	snapshotPiece

@@ -46,6 +46,11 @@ func (in *snapshotReceiver) hasRoomFor(sizeBytes, limitBytes int64) bool {
 	return len(in.transfers) == 0 || len(in.transfers) < maxIncomingSnapshots && sizeBytes <= limitBytes
 }
 
+// abandonTransfers frees the room of a failed sender's transfers at once, because its ranges may need this node for their majority.
+func (in *snapshotReceiver) abandonTransfers(sender meta.NodeID) {
+	in.transfers = slices.DeleteFunc(in.transfers, func(transfer *incomingSnapshot) bool { return transfer.sender == sender && !transfer.isComplete })
+}
+
 // receiveSnapshotMessage reports whether the transfer may go on.
 func (s *Store) receiveSnapshotMessage(from meta.NodeID, m *snapshotMessage) (bool, error) {
 	in := &s.incoming
@@ -60,8 +65,13 @@ func (s *Store) receiveSnapshotMessage(from meta.NodeID, m *snapshotMessage) (bo
 		return isAccepted, nil
 	}
 	transfer := in.transfers[i]
-	if m.sequence != transfer.sequence+1 || transfer.isComplete {
+	if m.sequence <= transfer.sequence || transfer.isComplete {
 		return m.sequence <= transfer.sequence, nil
+	}
+	if m.sequence > transfer.sequence+1 {
+		// A piece was lost, and none is sent twice.
+		in.transfers = slices.Delete(in.transfers, i, i+1)
+		return false, nil
 	}
 	transfer.sequence, transfer.deadline = m.sequence, s.now.Add(snapshotTimeout)
 	transfer.encoded, transfer.isComplete = append(transfer.encoded, m.piece...), m.kind == snapshotLastPiece

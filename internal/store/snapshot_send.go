@@ -17,6 +17,8 @@ const (
 	snapshotTimeout = 5 * time.Second
 	// maxSnapshotBurst is how much unused rate a sender may catch up on.
 	maxSnapshotBurst = 100 * time.Millisecond
+	// maxInflightPieces lets one transfer approach the rate limit between distant regions. Large ones run one at a time.
+	maxInflightPieces = 4
 )
 
 // snapshotSender streams snapshots, within one rate limit for the node.
@@ -37,8 +39,9 @@ type snapshotRequest struct {
 
 type outgoingSnapshot struct {
 	snapshotRequest
-	id       transferID
-	sequence int
+	id transferID
+	// sentCount and acceptedCount count messages, of which the offer is the first.
+	sentCount, acceptedCount int
 	// unsent is encoded, and waits to be cut into pieces. After it comes what exporter has not yet read.
 	unsent     []byte
 	exporter   *mvcc.Exporter
@@ -97,13 +100,12 @@ func (s *Store) sendSnapshots() hlc.Instant {
 		s.offerSnapshot(request)
 	}
 	for _, transfer := range o.active {
-		if transfer.isFinished || transfer.isReading || transfer.replyDeadline != 0 {
-			continue
+		for transfer.canContinue() {
+			if s.now < o.nextPieceAt {
+				return o.nextPieceAt
+			}
+			s.continueSnapshot(transfer)
 		}
-		if s.now < o.nextPieceAt {
-			return o.nextPieceAt
-		}
-		s.continueSnapshot(transfer)
 	}
 	return hlc.Never
 }
@@ -139,6 +141,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 		id:              transferID(s.health.liveness.Epoch)<<32 | transferID(o.transferCount),
 		unsent:          wire.AppendBytes(r.state.AppendTo(nil), r.machine.Requests.Encode(0)),
 		exporter:        exporter,
+		sentCount:       1,
 		replyDeadline:   s.now.Add(snapshotTimeout),
 	}
 	o.active = append(o.active, transfer)
@@ -164,8 +167,8 @@ func (s *Store) continueSnapshot(transfer *outgoingSnapshot) {
 		})
 		return
 	}
-	transfer.sequence++
-	m := snapshotMessage{kind: snapshotPiece, transferID: transfer.id, sequence: transfer.sequence}
+	m := snapshotMessage{kind: snapshotPiece, transferID: transfer.id, sequence: transfer.sentCount}
+	transfer.sentCount++
 	size := min(len(transfer.unsent), pieceBytes)
 	m.piece, transfer.unsent = transfer.unsent[:size], transfer.unsent[size:]
 	if transfer.isAllSent() {
@@ -179,14 +182,24 @@ func (s *Store) continueSnapshot(transfer *outgoingSnapshot) {
 
 func (t *outgoingSnapshot) isAllSent() bool { return t.isExported && len(t.unsent) == 0 }
 
+func (t *outgoingSnapshot) canContinue() bool {
+	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && t.sentCount-t.acceptedCount < maxInflightPieces
+}
+
+// handleSnapshotReply takes an accept for all messages up to its own, since the receiver accepts them in order.
 func (s *Store) handleSnapshotReply(from meta.NodeID, m *snapshotMessage) {
 	for _, transfer := range s.outgoing.active {
-		if transfer.id == m.transferID && transfer.target.NodeID == from && transfer.sequence == m.sequence && transfer.replyDeadline != 0 {
+		if transfer.id != m.transferID || transfer.target.NodeID != from || m.sequence < transfer.acceptedCount || m.sequence >= transfer.sentCount {
+			continue
+		}
+		transfer.acceptedCount = m.sequence + 1
+		if p := s.peers.getPeer(from); p != nil && !transfer.target.IsLearner {
+			p.extendCatchUp(s.now)
+		}
+		isAllAccepted := transfer.acceptedCount == transfer.sentCount
+		transfer.isFinished = transfer.isFinished || m.kind == snapshotRefuse || isAllAccepted && transfer.isAllSent()
+		if transfer.replyDeadline = s.now.Add(snapshotTimeout); isAllAccepted {
 			transfer.replyDeadline = 0
-			if p := s.peers.getPeer(from); p != nil && !transfer.target.IsLearner {
-				p.extendCatchUp(s.now)
-			}
-			transfer.isFinished = transfer.isFinished || m.kind == snapshotRefuse || transfer.isAllSent()
 		}
 	}
 }
