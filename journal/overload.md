@@ -84,3 +84,19 @@ The import also showed nodes above their budget, on old and new code alike, whil
 
 glibc reuses a freed block only within its arena, and has up to eight per core. At 128 MiB the peak fell from 216–302 MiB to 136–163, which is what the build without cgo has (140 to 169).
 Reads of ten times the memory cost the same with one arena (82 to 89 µs against 83 to 89, three alternating runs), and left the node at 102 to 115 MiB instead of 171 to 187.
+
+## Catching up after a flood
+
+Audit seed 15004, at `--memory 128MiB`, paused a node during a flood of large writes, and killed a region 4 s after the flood. One range then took no write for 10 s, and 46 of its 3 s reads timed out.
+The paused node lacked about 130 MB in a dozen ranges that had split off, and the ranges needed it for their majority. A log of its snapshots showed three causes:
+
+| Cause | Cost | Change |
+|---|---|---|
+| A snapshot above the receiver's budget runs alone, and sent one piece of 1 MiB per round trip | 7 MB/s from the far region, a fifth of the rate limit | Four pieces in flight |
+| The transfer of a killed sender kept that room until its timeout | 6.4 s without a snapshot | It ends when the peer fails, or a piece is lost |
+| The audit took three serving replicas for a recovery, although a move had put two of them in one region | It injected the second fault too early | See [the fourth check](independent-check.md#fourth-check) |
+
+With the audit unchanged, the start of that seed failed in two of three runs before the first two changes, and in none of nine after them. They were not measured separately.
+A longer flood would still outlast the 6 s: a replica that needs a snapshot counts as a failed one, which the guarantees now say.
+
+**Not built:** a larger budget for incoming snapshots, which would break `--memory`; and giving ranges without a majority the first turn, since here all of them lacked one.
