@@ -37,31 +37,35 @@ func (in *injection) chooseSystemLinkAndRemovals() []history.NodeIndex {
 	return nodes
 }
 
-// decommissionNodes removes the affected nodes after the link's ends, and erases their disks so that they restart as new nodes.
-// The system member's directory then names replicas that no longer exist.
+// decommissionNodes removes the affected nodes after the link's ends. The system member's directory then names replicas that no longer exist.
 func (in *injection) decommissionNodes() error {
-	member, leader, removed := in.nodes[0], in.nodes[1], in.narrowTo(in.nodes[linkEndCount:]...)
-	if err := removed.forEachNode(func(index history.NodeIndex, _ *node) error {
-		reply, err := in.sendControl(index, "/v1/status/node", nil)
-		if err == nil {
-			_, err = in.sendControl(leader, "/v1/admin/decommission", jsonObject{"node_id": reply.Status.Node.ID})
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	if err := removed.forEachNode(func(_ history.NodeIndex, n *node) error {
-		if err := waitForExit(n.process, "decommission"); err != nil {
-			return err
-		}
-		n.process = nil
-		return os.RemoveAll(n.DataDirectory)
-	}); err != nil {
+	member, leader := in.nodes[0], in.nodes[1]
+	if err := in.narrowTo(in.nodes[linkEndCount:]...).removeNodes(leader); err != nil {
 		return err
 	}
 	err := in.readWithNewClient(member)
 	sleepFor(in.ctx, 2*time.Second)
 	return err
+}
+
+// removeNodes decommissions the affected nodes through gateway, and erases their disks so that they restart as new nodes.
+func (in *injection) removeNodes(gateway history.NodeIndex) error {
+	if err := in.forEachNode(func(index history.NodeIndex, _ *node) error {
+		reply, err := in.sendControl(index, "/v1/status/node", nil)
+		if err == nil {
+			_, err = in.sendControl(gateway, "/v1/admin/decommission", jsonObject{"node_id": reply.Status.Node.ID})
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return in.forEachNode(func(_ history.NodeIndex, n *node) error {
+		if err := waitForExit(n.process, "decommission"); err != nil {
+			return err
+		}
+		n.process = nil
+		return os.RemoveAll(n.DataDirectory)
+	})
 }
 
 // readWithNewClient reads every range through a Go client that has no cached location.

@@ -62,6 +62,10 @@ func listFaults() []fault {
 		createFailure("stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure),
 		createFailure("kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime+short, regionFailure),
 		createFailure("cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime+short, cutOff),
+		{
+			name: "cut off a region after a replacement", chooseNodes: (*in).chooseRegionWithReplica, inject: (*in).replaceNodeAndIsolate,
+			run: (*in).readThroughIdleGateway, duration: regionResumeTime + short, expectation: cutOff,
+		},
 		createFailure("cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed),
 		createFailure("cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed),
 		createFailure("cut one link", (*in).chooseLink, (*in).cutLink, long, linkFailure),

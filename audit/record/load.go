@@ -27,8 +27,13 @@ func chooseDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
 
+// chooseNode returns any node but idleGateway.
 func (r *recorder) chooseNode(random *rand.Rand) history.NodeIndex {
-	return history.NodeIndex(random.IntN(len(r.cluster.Nodes)))
+	for {
+		if index := random.IntN(len(r.cluster.Nodes)); r.cluster.Nodes[index] != r.idleGateway.Load() {
+			return history.NodeIndex(index)
+		}
+	}
 }
 
 // chooseKeyIndex draws popularity ranks with Zipf exponent 1, and scatters them over the ranges. It never returns heldKeyIndex.

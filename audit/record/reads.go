@@ -47,14 +47,18 @@ func (r *recorder) chooseRead(random *rand.Rand, keys ...string) history.Read {
 
 // scanKeys reads the keys at the indexes [start, end) in pages of limit items. Each page goes to a random target.
 func (r *recorder) scanKeys(ctx context.Context, random *rand.Rand, start, end, limit int) {
+	r.scanPages(ctx, random, r.chooseRead(random), start, end, limit, r.chooseTarget)
+}
+
+// scanPages is scanKeys with the mode and route of read, and with each page's target from chooseTarget.
+func (r *recorder) scanPages(ctx context.Context, random *rand.Rand, read history.Read, start, end, limit int, chooseTarget func(*rand.Rand) target) {
 	if end = min(end, len(r.keys)-1); start == end {
 		return
 	}
-	read := r.chooseRead(random)
 	read.Limit = limit
 	request := scanRequest{first: read, start: r.keys[start], end: r.keys[end]}
 	for remainingKeys := r.keys[start:end]; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, time.Second)) {
-		to, startedAt := r.chooseTarget(random), r.getNow()
+		to, startedAt := chooseTarget(random), r.getNow()
 		result := r.endpoints[to].scanPage(request)
 		coveredCount := len(remainingKeys)
 		if result.cursor != "" {

@@ -52,6 +52,8 @@ type recorder struct {
 	writeCount atomic.Int64
 	// isProbing is set while no fault can take an applied write away from a replica.
 	isProbing atomic.Bool
+	// idleGateway, if not nil, is a node whose HTTP and gRPC services get no load, so that its cached locations become outdated.
+	idleGateway atomic.Pointer[node]
 	// administrationMutex is held during each split and lease transfer.
 	administrationMutex sync.Mutex
 	// faultRequests has the requests that faults start. They may outlast their phase.
