@@ -146,7 +146,7 @@ func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 	})
 }
 
-// The cached entries name one replica in the region, on a node that is gone.
+// The cached entries name one replica in the region, on a node that is gone. The cached topology lacks its successor.
 func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
 	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, []meta.Region{"eu-west", "eu-west"})}
 	for index := range 1200 {
@@ -161,8 +161,10 @@ func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
 		}
 		cluster.Load("1100", "1")
 		moveAllReplicas(1, 2, 4)
+		cluster.GetNode(5).SetListed(false)
 		expectEqual(t, "error of WarmCache", db.WarmCache(newContext(t)), nil)
 		cluster.GetNode(4).Kill()
+		cluster.GetNode(5).SetListed(true)
 		moveAllReplicas(1, 2, 5)
 		cluster.GetNode(1).SetPaused(true)
 		cluster.GetNode(2).SetPaused(true)

@@ -125,7 +125,7 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 	}
 }
 
-// replaceEntry fetches the descriptor of key, for which the cache had the empty or doubtful entry cached.
+// replaceEntry fetches the descriptor of key, and the topology if it names a new node. cached is the empty or doubtful entry.
 // Concurrent calls mostly find that an earlier one's page has replaced theirs.
 func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangecache.Entry) *Error {
 	select {
@@ -137,14 +137,17 @@ func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangec
 	if d.client.GetTopology() == nil {
 		return d.loadTopology(ctx)
 	}
-	if current := d.client.ranges.Find(key); current.RangeID != cached.RangeID || current.Generation != cached.Generation {
-		return nil
+	if current := d.client.ranges.Find(key); current.RangeID == cached.RangeID && current.Generation == cached.Generation {
+		if _, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated); err != nil {
+			return err
+		}
 	}
-	if _, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated); err != nil {
-		return err
-	}
-	if d.client.ranges.Find(key).RangeID == 0 {
+	entry := d.client.ranges.Find(key)
+	if entry.RangeID == 0 {
 		return meta.NewError(meta.CodeUnavailable, "the directory has no entry for it")
+	}
+	if slices.ContainsFunc(entry.GetVoters(), func(nodeID NodeID) bool { return d.client.nodes.findNode(nodeID) == nil }) {
+		return d.loadTopology(ctx)
 	}
 	return nil
 }

@@ -102,6 +102,7 @@ The only refresh ran in the background after a whole round of silent nodes, one 
 
 A bounded read now asks the nearest member once, and waits at most 500 ms for it. It does so when no replica is left to try, before its second attempt in another region, or before the first if its gateway has lost its liveness.
 A scan then still failed in two of five runs under the race detector: it resolved its ranges in descending order, so each fetched its own page of 512. They now ascend.
+The audit's new fault for this case then still failed 20 reads, each after 750 ms: the replacement had joined since the gateway fetched its topology, and the read passed over the unknown node. The reload now fetches the topology too.
 Asking before every read that leaves the region was rejected without a measurement: while one node is down, all of its bounded reads would go through the directory.
 
 ## Known costs

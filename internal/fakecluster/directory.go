@@ -23,6 +23,9 @@ func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) 
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(d.node.cluster.config.RoundTrips),
 	}
 	for _, node := range d.node.cluster.nodes {
+		if node.isUnlisted.Load() {
+			continue
+		}
 		record := meta.NodeRecord{ID: node.id, Region: node.region, Address: node.GetAddress(), IsSystemMember: node.id <= 3}
 		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
 	}

@@ -43,6 +43,7 @@ type Node struct {
 	hasLostLiveness atomic.Bool
 	isTokenRevoked  atomic.Bool
 	lacksResolve    atomic.Bool
+	isUnlisted      atomic.Bool
 }
 
 // process is a node from one Start to the next Kill.
@@ -101,6 +102,9 @@ func (n *Node) Kill() { n.process.Load().kill() }
 
 // SetPaused makes the node stop reading and writing its connections, which stay open.
 func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
+
+// SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
+func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }
 
 // LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
 func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }

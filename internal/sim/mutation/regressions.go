@@ -67,6 +67,8 @@ var regressionMutations = []Mutation{
 		Edit{"client/ranges.go", "info.Descriptor.Generation > entry.Generation", "false"}),
 	newMutation("A bounded read in a cut-off region trusts an outdated entry", Test{"client", "TestCutOffRegionFindsItsReplacedReplicas"},
 		Edit{"client/call.go", "if c.mayReloadRange && ", "if false && "}),
+	newMutation("A bounded read in a cut-off region passes over a new node", Test{"client", "TestCutOffRegionFindsItsReplacedReplicas"},
+		Edit{"client/ranges.go", "d.client.nodes.findNode(nodeID) == nil", "false"}),
 	newMutation("A snapshot takes a round trip per piece", inPackage("sim", "TestSnapshotSendsSeveralPiecesPerRoundTrip"),
 		newEdit("store/snapshot_send.go", "maxInflightPieces = 4", "maxInflightPieces = 1")),
 	newMutation("A failed sender's snapshot blocks the others", inPackage("store", "TestBrokenTransferFreesItsRoomAtOnce"),
