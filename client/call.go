@@ -76,9 +76,14 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 	if isCutOff {
 		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
 	}
+	previous := c.entry
 	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
 		c.resolveGap(now)
 		return
+	}
+	if previous != nil && c.entry.Generation > previous.Generation {
+		// The earlier attempts named an outdated range, so the nearest replica is worth asking again.
+		c.round = round{}
 	}
 	target := c.chooseTarget(now)
 	if c.mayReloadRange && c.shouldReloadRange(target, isCutOff) {
@@ -186,11 +191,6 @@ func (c *call) handleRefusal(refusal *Error) {
 	switch refusal.Code {
 	case meta.CodeOutcomeUnknown:
 		c.isAmbiguous = true
-	case meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
-		if c.client.findRange(c.key, c.route).Generation > c.entry.Generation {
-			// The request named an outdated range, so the same replicas are worth asking again.
-			c.round = round{}
-		}
 	case meta.CodeRetryDeadline:
 		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
@@ -207,7 +207,7 @@ func (c *call) handleRefusal(refusal *Error) {
 			c.operation.failCall(refusal)
 			return
 		}
-	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable:
+	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable, meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
 	default:
 		c.operation.failCall(refusal)
 		return

@@ -130,7 +130,8 @@ func (d *directory) refreshTopology(now hlc.Instant) {
 
 // callNearest runs request on one node after another, until one succeeds or refuses it permanently.
 func (d *directory) callNearest(ctx context.Context, request func(context.Context, tidemarkv1.DirectoryClient) error) *Error {
-	if d.client.GetTopology() == nil && d.client.gateway != nil {
+	// A gateway's own node knows the current members.
+	if d.client.gateway != nil {
 		if err := d.loadTopology(ctx); err != nil {
 			return err
 		}
@@ -169,10 +170,10 @@ func (d *directory) callTarget(ctx context.Context, target directoryTarget, requ
 	return request(ctx, tidemarkv1.NewDirectoryClient(conn))
 }
 
-// listTargets returns the system members, nearest first, and then the configured addresses.
-// Within that order, those that failed recently come last.
+// listTargets returns the system members, nearest first, and then the configured addresses. Those in the client's region
+// precede the members in others, because they forward to its current member. Targets that failed recently come last.
 func (d *directory) listTargets() []directoryTarget {
-	const seedRank, penaltyRank = time.Minute, time.Hour
+	const regionSeedRank, seedRank, penaltyRank = 2, time.Minute, time.Hour
 	var targets []directoryTarget
 	for _, member := range d.client.nodes.getAll() {
 		if target := member.location.Load(); target.isSystemMember {
@@ -184,9 +185,14 @@ func (d *directory) listTargets() []directoryTarget {
 		}
 	}
 	for _, address := range d.client.config.Addresses {
-		if !slices.ContainsFunc(targets, func(t directoryTarget) bool { return t.location.address == address }) {
-			targets = append(targets, directoryTarget{0, &location{address: address}, seedRank})
+		if slices.ContainsFunc(targets, func(t directoryTarget) bool { return t.location.address == address }) {
+			continue
 		}
+		rank := seedRank
+		if slices.ContainsFunc(d.client.nodes.getRegions()[d.client.config.Region], func(n *node) bool { return n.location.Load().address == address }) {
+			rank = regionSeedRank
+		}
+		targets = append(targets, directoryTarget{0, &location{address: address}, rank})
 	}
 	now := d.client.time.ReadMonotonic()
 	d.mutex.Lock()

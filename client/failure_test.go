@@ -146,13 +146,13 @@ func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 	})
 }
 
-// The cached entries name one replica in the region, on a node that is gone. The cached topology lacks its successor.
+// The region's cached replicas and system member are on a node that is gone, and the cached topology lacks its successor.
 func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
 	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, []meta.Region{"eu-west", "eu-west"})}
 	for index := range 1200 {
 		config.SplitKeys = append(config.SplitKeys, fmt.Sprintf("%04d", index))
 	}
-	runOnBothClients(t, config, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *client.Client) {
 		t.Helper()
 		moveAllReplicas := func(nodeIDs ...client.NodeID) {
 			for _, key := range append([]string{""}, config.SplitKeys...) {
@@ -162,13 +162,18 @@ func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
 		cluster.Load("1100", "1")
 		moveAllReplicas(1, 2, 4)
 		cluster.GetNode(5).SetListed(false)
+		cluster.GetNode(3).SetSystemMember(false)
+		cluster.GetNode(4).SetSystemMember(true)
+		db := connect()
 		expectEqual(t, "error of WarmCache", db.WarmCache(newContext(t)), nil)
 		cluster.GetNode(4).Kill()
+		cluster.GetNode(4).SetSystemMember(false)
 		cluster.GetNode(5).SetListed(true)
+		cluster.GetNode(5).SetSystemMember(true)
 		moveAllReplicas(1, 2, 5)
 		cluster.GetNode(1).SetPaused(true)
 		cluster.GetNode(2).SetPaused(true)
-		cluster.FreezeDirectory(3)
+		cluster.FreezeDirectory(3, 5)
 		cluster.GetNode(3).LoseLiveness()
 
 		bounded := client.ReadOptions{MaxStaleness: 10 * time.Minute}

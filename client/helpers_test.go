@@ -50,14 +50,23 @@ func dialNode(t *testing.T, cluster *fakecluster.Cluster, nodeID client.NodeID) 
 // runOnBothClients runs a test in the region of node 3, through a remote client and through that node's gateway.
 func runOnBothClients(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, *client.Client)) {
 	t.Helper()
+	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *client.Client) {
+		t.Helper()
+		test(t, cluster, connect())
+	})
+}
+
+// runWithBothConnectors is runOnBothClients for a test that changes the topology before the client first sees it.
+func runWithBothConnectors(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, func() *client.Client)) {
+	t.Helper()
 	t.Parallel()
 	t.Run("remote", func(t *testing.T) {
 		cluster := startCluster(t, config)
-		test(t, cluster, dialNode(t, cluster, 3))
+		test(t, cluster, func() *client.Client { return dialNode(t, cluster, 3) })
 	})
 	t.Run("gateway", func(t *testing.T) {
 		cluster := startCluster(t, config)
-		test(t, cluster, cluster.GetNode(3).GetGateway())
+		test(t, cluster, cluster.GetNode(3).GetGateway)
 	})
 }
 

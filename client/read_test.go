@@ -194,6 +194,15 @@ func TestRangeThatLeftAllCachedNodesIsFound(t *testing.T) {
 	expectEqual(t, "node", getKey(t, db, "k", stale).ServedBy.NodeID, 6)
 }
 
+func TestFirstReadReachesANodeThatJoinedAfterDial(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"a", "b", "c", "c"}})
+	cluster.GetNode(4).SetListed(false)
+	db := dialNode(t, cluster, 3)
+	cluster.GetNode(4).SetListed(true)
+	cluster.MoveReplicas("", 1, 2, 4)
+	expectEqual(t, "node", getKey(t, db, "k", stale).ServedBy.NodeID, 4)
+}
+
 func TestWarmCacheAndListRangesUseTheNearestMember(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{SplitKeys: formatKeys(1, 5000)})
 	db, ctx := dialNode(t, cluster, 3), newContext(t)

@@ -103,6 +103,8 @@ The only refresh ran in the background after a whole round of silent nodes, one 
 A bounded read now asks the nearest member once, and waits at most 500 ms for it. It does so when no replica is left to try, before its second attempt in another region, or before the first if its gateway has lost its liveness.
 A scan then still failed in two of five runs under the race detector: it resolved its ranges in descending order, so each fetched its own page of 512. They now ascend.
 The audit's new fault for this case then still failed 20 reads, each after 750 ms: the replacement had joined since the gateway fetched its topology, and the read passed over the unknown node. The reload now fetches the topology too.
+One of three runs still failed, and its 128 first reads had all waited exactly 500 ms: the region's system member had been replaced as well, and the cached member list led the reload out of the region. I had seen those
+ 500 ms, and explained them wrongly as the time to find a node silent. A gateway now takes the members from its own node before each directory request, and a Go client asks its configured addresses in the region, which forward, before other regions.
 Asking before every read that leaves the region was rejected without a measurement: while one node is down, all of its bounded reads would go through the directory.
 
 ## Known costs

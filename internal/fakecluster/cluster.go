@@ -60,6 +60,7 @@ func Start(config Config) *Cluster {
 	for i, region := range config.Regions {
 		c.nodes = append(c.nodes, newNode(c, meta.NodeID(i+1), region))
 		if i < 3 {
+			c.nodes[i].SetSystemMember(true)
 			first.Replicas = append(first.Replicas, meta.Replica{NodeID: meta.NodeID(i + 1)})
 		}
 	}

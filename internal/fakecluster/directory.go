@@ -26,7 +26,7 @@ func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) 
 		if node.isUnlisted.Load() {
 			continue
 		}
-		record := meta.NodeRecord{ID: node.id, Region: node.region, Address: node.GetAddress(), IsSystemMember: node.id <= 3}
+		record := meta.NodeRecord{ID: node.id, Region: node.region, Address: node.GetAddress(), IsSystemMember: node.isSystemMember.Load()}
 		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
 	}
 	return &tidemarkv1.GetTopologyResponse{Topology: topology}, nil

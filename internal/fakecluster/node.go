@@ -44,6 +44,7 @@ type Node struct {
 	isTokenRevoked  atomic.Bool
 	lacksResolve    atomic.Bool
 	isUnlisted      atomic.Bool
+	isSystemMember  atomic.Bool
 }
 
 // process is a node from one Start to the next Kill.
@@ -105,6 +106,9 @@ func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
 
 // SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
 func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }
+
+// SetSystemMember sets what the topology says of the node. Every node answers for the directory, as a real one does by forwarding.
+func (n *Node) SetSystemMember(isMember bool) { n.isSystemMember.Store(isMember) }
 
 // LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
 func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
