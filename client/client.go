@@ -24,6 +24,7 @@ const (
 // Config holds a client's settings. Only Addresses is required.
 type Config struct {
 	// Addresses lists host:port of any nodes of the cluster. They are tried in order.
+	// Include one in the client's region: while that is cut off, it leads to the region's current system member.
 	Addresses []string
 	// Region is where the caller runs. The default is the region of the first node that answers.
 	Region Region

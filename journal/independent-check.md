@@ -3,7 +3,7 @@
 **Problem.** The simulation and `bench` were written together with the product, so one misunderstanding could be in all three.
 [audit](../audit) was written from the requirements and the documentation, by a separately instructed model that wrote none of the product and read neither of those checkers.
 The product's source was read afterwards, to plant defects and to explain findings.
-Another separately instructed model, which read no implementation at all, extended it for the [second check](#second-check), and a third one for the [third](#third-check).
+Another separately instructed model, which read no implementation at all, extended it for the [second check](#second-check), and further ones for the [third](#third-check) and the [fourth](#fourth-check).
 
 ## The promises, and how each is checked
 
@@ -205,3 +205,32 @@ Three more runs, 11012 to 11014, are void: the checker deleted their data direct
 
 Finding 17 recurred. In 12019, at a load average of 47, two writes got `overloaded` at once, 5.4 s after the system leader was killed and 15 s after the restart that follows the filling of the logs.
 Seven more calls were refused in the same way within 30 s of that fault; the audit counts such a refusal only once writes must have resumed after a failure.
+
+## Fourth check
+
+It followed flow control. The audit gained a pause during a flood of writes, and a region that is cut off after one of its nodes was replaced. No limit was raised. The machine was shared as in the third check.
+
+| Commit | Runs | Successful reads | Commits | Wrong answers | Runs without a violation | The others: seed (finding) |
+|---|---|---|---|---|---|---|
+| 323de4f | 12 | 4,969,123 | 548,200 | 0 | 11 | 13003 (24) |
+
+The results of six runs on a27515c and nine on e965d22 were lost with their machine before they were read, except that seed 15004 had failed. That seed was repeated on e965d22 to recover the evidence, and failed again.
+
+| | Finding | Seeds | State |
+|---|---|---|---|
+| 24 | In a cut-off region a bounded read timed out, because its gateway had cached a replica that was since replaced | 13003 | [Fixed](client-routing.md#a-replaced-replica-in-a-cut-off-region) in four steps, the last 29656e1 |
+| 25 | At 128 MiB, a region was killed while a node still caught up after a flood. One range took no write for 10 s, and 46 reads timed out | 15004 | [Fixed](overload.md#catching-up-after-a-flood) by 1130726 |
+
+The fault for finding 24 was written without reading the fix, and showed twice that it was incomplete. Runs of only that fault:
+
+| Commit | Runs | Failed runs | Failed bounded reads |
+|---|---|---|---|
+| e965d22 | 3 | 3 | 704 of 22,042 |
+| 4193fa0 | 4 | 2 | 20 of 30,849 |
+| f83ee8d | 3 | 1 | 7 of 28,006 |
+| 29656e1 | 4 | 0 | 0 of 42,921 |
+
+The model that led the product's development made the last two rows, and repeated a failed seed in each. The fault covers gateways only, since fault injection cannot cut a Go client off; a test of the client covers both.
+
+**A changed test.** 0c87be4 lengthened a delay and a timeout of the reclaim test by 2 s each, because flow control had kept it from reaching its defence. A separately instructed model accepted it:
+with the defence removed, the old test fails in none of 100 seeds and the new one in all. Neither asserts that the leadership was offered, so only the mutation run would notice a recurrence.

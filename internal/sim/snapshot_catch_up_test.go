@@ -70,7 +70,7 @@ func TestSnapshotSendsSeveralPiecesPerRoundTrip(t *testing.T) {
 		expected, messageCount := s.holder.getReplicaStatus(0), s.rangeMessageCount
 		s.requireEvent(progressTimeout, "the snapshot", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex >= expected.AppliedIndex })
 		// Each piece is two messages, with its reply.
-		pieceCount, roundTripCount := int(s.rangeMessageCount-messageCount)/2, int((s.now-healedAt)/(2*p.regionLatency))
+		pieceCount, roundTripCount := (s.rangeMessageCount-messageCount)/2, int((s.now-healedAt)/(2*p.regionLatency))
 		oracle.Require(pieceCount > 2*roundTripCount, "%d pieces took %d round trips, expected less than half as many", pieceCount, roundTripCount)
 	})
 }
