@@ -62,6 +62,7 @@ The change to the hand-back left the test of another defence without effect: its
 | Reads per CPU-second with writes, relative to etcd | 13.2, 30.1, and 2.4 at 31% of steal | 13.9, 18.7, 27.7 |
 
 The loss of a region was slower in all three pairs. Earlier runs of the old code ranged from 3.6 to 5.0 s, and I know of no path from these changes to a killed node, but three runs do not rule one out.
+Three more pairs, against 29656e1, showed none: 3.9, 4.9 and 4.9 s before, and 4.0, 5.2 and 3.9 s after. Point read p99 was 1.95, 1.96 and 2.13 ms before, and 2.00, 2.23 and 1.82 ms after.
 
 **Not built:** snapshots of only the versions that a follower lacks. They would shorten any catch-up, but under a flood the follower has no spare capacity to install them, so the window is needed anyway.
 
