@@ -38,7 +38,10 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 }
 
 func TestSnapshotDoesNotRecreateADestroyedReplica(t *testing.T) {
-	runScenario(t, newManualMoveParameters(), func(s *scenario) {
+	p := newManualMoveParameters()
+	// The sender's beacons end with the removal. If it counted as failed before its piece arrives, the transfer would be abandoned.
+	p.node.Store.PeerTimeout = 4 * time.Second
+	runScenario(t, p, func(s *scenario) {
 		spare := s.findNonMember()
 		hasReplica := func() bool { return spare.hasReplica(0) }
 
