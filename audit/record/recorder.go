@@ -151,6 +151,13 @@ func (r *recorder) addNodeID(index history.NodeIndex, id history.NodeID) {
 	}
 }
 
+// findCurrentNode returns the index of the node whose latest ID is id, or -1.
+func (r *recorder) findCurrentNode(id history.NodeID) history.NodeIndex {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return history.NodeIndex(slices.IndexFunc(r.history.Nodes, func(n history.Node) bool { return len(n.IDs) > 0 && n.IDs[len(n.IDs)-1] == id }))
+}
+
 func (r *recorder) addPhase(phase history.Phase) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

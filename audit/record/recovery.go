@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,11 +19,19 @@ const (
 	followerStaleness = 3 * time.Second
 )
 
-// listRangeKeys returns the first key of each range, and records the boundaries that the audit did not request.
-func (r *recorder) listRangeKeys(gateway history.NodeIndex) (keys []string, err error) {
+// listRanges returns every range, and records the boundaries that the audit did not request.
+func (r *recorder) listRanges(gateway history.NodeIndex) ([]rangeInfo, error) {
 	reply, err := r.sendControl(gateway, fmt.Sprintf("/v1/ranges?limit=%d", MaxKeyCount), nil)
 	for _, info := range reply.Ranges {
 		r.addBoundary(info.Start, 0)
+	}
+	return reply.Ranges, err
+}
+
+// listRangeKeys returns the first history key at or after the start of each range.
+func (r *recorder) listRangeKeys(gateway history.NodeIndex) (keys []string, err error) {
+	ranges, err := r.listRanges(gateway)
+	for _, info := range ranges {
 		keys = append(keys, max(info.Start, r.keys[0]))
 	}
 	return keys, err
@@ -66,25 +75,55 @@ func forEachKey(keys []string, action func(key string) error) error {
 	return cmp.Or(errs...)
 }
 
-func (r *recorder) verifyReplicasServe(key string) error {
-	read := history.Read{Keys: []string{key}, Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
-	servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.getKeys(selectHTTP(index), read).Code == history.CodeOK })
-	if len(servingNodes) < replicaCount {
-		return fmt.Errorf("only the nodes at the indexes %v serve a 3 s read of %s", servingNodes, key)
+// chooseProbeKey returns a key of the range. In a range of padding keys, it is an absent one, because their values are large.
+func (r *recorder) chooseProbeKey(info rangeInfo) string {
+	if info.End != "" && info.End <= r.keys[0] {
+		return info.Start + "\x00"
 	}
-	return nil
+	return max(info.Start, r.keys[0])
 }
 
-// verifyRecovered succeeds if all nodes are ready, and every range serves a strong read and, on all replicas, a 3 s read.
+// probeKey sends read for key over HTTP. It records the read unless key is outside the history.
+func (r *recorder) probeKey(gateway history.NodeIndex, key string, read history.Read) history.Call {
+	read.Keys = []string{key}
+	if key < r.keys[0] {
+		return r.endpoints[selectHTTP(gateway)].getKeys(&read).Call
+	}
+	return r.getKeys(selectHTTP(gateway), read).Call
+}
+
+// verifyRangeServes requires that each of voters serves a 3 s read of key. A learner or a removed replica may serve it too,
+// but does not count toward a majority. The strong read of all history keys in verifyRecovered omits the padding ranges, so they get one here.
+func (r *recorder) verifyRangeServes(key string, voters []history.NodeID) error {
+	read := history.Read{Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
+	servingNodes := r.listNodes(func(index history.NodeIndex) bool { return r.probeKey(index, key, read).Code == history.CodeOK })
+	isMissing := func(id history.NodeID) bool { return !slices.Contains(servingNodes, r.findCurrentNode(id)) }
+	if len(voters) < replicaCount || slices.ContainsFunc(voters, isMissing) {
+		return fmt.Errorf("the nodes at the indexes %v serve a 3 s read of %q; expected at least %d voters and all of the node IDs %v",
+			servingNodes, key, replicaCount, voters)
+	}
+	if key >= r.keys[0] {
+		return nil
+	}
+	call := r.probeKey(0, key, history.Read{Route: history.RouteNearest, Mode: history.ModeStrong})
+	return convertToError(call, fmt.Sprintf("a strong read of %q", key))
+}
+
+// verifyRecovered succeeds if all nodes are ready, and every range serves a strong read and, on all voters, a 3 s read.
 func (r *recorder) verifyRecovered() error {
 	if err := r.verifyNodesReady(); err != nil {
 		return err
 	}
-	keys, err := r.listRangeKeys(0)
+	ranges, err := r.listRanges(0)
 	if err != nil {
 		return err
 	}
-	if err := forEachKey(keys, r.verifyReplicasServe); err != nil {
+	keys, voters := make([]string, len(ranges)), map[string][]history.NodeID{}
+	for i, info := range ranges {
+		keys[i] = r.chooseProbeKey(info)
+		voters[keys[i]] = info.Replicas
+	}
+	if err := forEachKey(keys, func(key string) error { return r.verifyRangeServes(key, voters[key]) }); err != nil {
 		return err
 	}
 	read := r.getKeys(selectHTTP(0), history.Read{Keys: r.keys, Route: history.RouteNearest, Mode: history.ModeStrong})
