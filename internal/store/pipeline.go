@@ -122,7 +122,10 @@ func (r *localReplica) processQueued() {
 		r.destroyReplica()
 	}
 	if r.isRemoved || !r.isInstalled() {
-		r.needsReconcile = false
+		// A removed replica is destroyed only after its sync, which on a stalled disk outlasts the requests' timeouts.
+		if r.needsReconcile = false; r.waiting != nil {
+			r.failWaiting(r.newNotLeaseholderError())
+		}
 		return
 	}
 	if r.needsReconcile {

@@ -59,6 +59,18 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 	}
 }
 
+func TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds(t *testing.T) {
+	r := openFollowerStore(t).replicas.getReplica(1)
+	r.isPersisting = true
+	r.markRemoved()
+	var refusal *meta.Error
+	r.addOperation(func() bool { return false }, func(err *meta.Error) { refusal = err })
+	r.processQueued()
+	if refusal == nil || refusal.Code != meta.CodeNotLeaseholder || r.isDestroyed {
+		t.Errorf("refusal is %v and isDestroyed is %t, expected %v and false", refusal, r.isDestroyed, meta.CodeNotLeaseholder)
+	}
+}
+
 func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 	s := openFollowerStore(t)
 	failed := s.peers.getPeer(4)

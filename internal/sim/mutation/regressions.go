@@ -77,4 +77,6 @@ var regressionMutations = []Mutation{
 		newEdit("store/snapshot_send.go", "maxInflightPieces = 4", "maxInflightPieces = 1")),
 	newMutation("A failed sender's snapshot blocks the others", inPackage("store", "TestBrokenTransferFreesItsRoomAtOnce"),
 		newEdit("store/failure_detection.go", "s.incoming.abandonTransfers(p.id)", "")),
+	newMutation("A removed replica holds requests while its disk is stalled", inPackage("store", "TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds"),
+		newEdit("store/pipeline.go", "r.failWaiting(r.newNotLeaseholderError())", "")),
 }
