@@ -87,6 +87,23 @@ func TestReplacedLeaseholderRefusesWithoutWaiting(t *testing.T) {
 	}
 }
 
+// The transfer ends the holder's announcements at once, but it counts as failed only when it has noticed the stall.
+func TestOneFollowerCampaignsAfterAHolderStallsInATransfer(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		countElections := func() uint64 {
+			return s.follower.process.node.Store.GetStatus().ElectionCount + s.otherFollower.process.node.Store.GetStatus().ElectionCount
+		}
+		// Both followers have just started, so neither campaigns against a live holder.
+		s.follower.restartAfter(0)
+		s.otherFollower.restartAfter(0)
+		s.runFor(2 * time.Second)
+		injectDiskStall(s.simulation, s.holder.process, lastingFaultDuration)
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		s.requireTakeover()
+		oracle.Require(countElections() == 1, "the followers have started %d campaigns, expected 1", countElections())
+	})
+}
+
 func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)

@@ -213,8 +213,11 @@ func (r *localReplica) getHolderPriorityEnd(dueAt hlc.Instant) hlc.Instant {
 	s, holder := r.store, r.state.Lease.Holder
 	p := s.peers.getPeer(holder.NodeID)
 	switch {
-	case p == s.peers.self || p != nil && p.liveSince != 0 && !p.isLive:
+	case p == s.peers.self:
 		return dueAt
+	case p != nil && p.liveSince != 0 && !p.isLive:
+		// The range may have been unserved for a while. Counted from then, every rank would be due at once, and split the vote.
+		return max(dueAt, p.failedAt)
 	case s.isAcceptingLeases(holder.NodeID) && p.stream.GetEpoch() != holder.Epoch:
 		return dueAt.Add(holderPriorityPeriod + time.Duration(s.replicas.getCount())*holderPriorityPerReplica)
 	}

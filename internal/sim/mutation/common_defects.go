@@ -108,7 +108,7 @@ var stallMutations = []Mutation{
 	newMutation("Nothing touches the idle ranges of a dead leaseholder", inPackage("sim", "TestFollowersKeepServingWhenTheLeaseholderDies"),
 		newEdit("store/failure_detection.go", "p.replicas[rangeID].requestReconcile()", "_ = rangeID")),
 	newMutation("A node that has just started waits for a leaseholder that it saw fail", inPackage("sim", "TestFollowersKeepServingWhenTheLeaseholderDiesJustAfterARestart"),
-		newEdit("store/election.go", " || p != nil && p.liveSince != 0 && !p.isLive", "")),
+		newEdit("store/election.go", "case p != nil && p.liveSince != 0 && !p.isLive:", "case false:")),
 	newMutation("An idle range is not announced when its new leader starts to serve", randomSeeds,
 		newEdit("store/leadership.go", "isServing != (r.announced != nil)", "false")),
 	newMutation("A timestamp that was readable stops being so", randomSeeds,

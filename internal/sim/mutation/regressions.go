@@ -79,4 +79,6 @@ var regressionMutations = []Mutation{
 		newEdit("store/failure_detection.go", "s.incoming.abandonTransfers(p.id)", "")),
 	newMutation("A removed replica holds requests while its disk is stalled", inPackage("store", "TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds"),
 		newEdit("store/pipeline.go", "r.failWaiting(r.newNotLeaseholderError())", "")),
+	newMutation("Both followers campaign at once when a silent holder fails", inPackage("sim", "TestOneFollowerCampaignsAfterAHolderStallsInATransfer"),
+		newEdit("store/election.go", "return max(dueAt, p.failedAt)", "return dueAt")),
 }
