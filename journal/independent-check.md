@@ -213,6 +213,8 @@ It followed flow control. The audit gained a pause during a flood of writes, and
 | Commit | Runs | Successful reads | Commits | Wrong answers | Runs without a violation | The others: seed (finding) |
 |---|---|---|---|---|---|---|
 | 323de4f | 12 | 4,969,123 | 548,200 | 0 | 11 | 13003 (24) |
+| 29656e1 | 17 | 7,536,114 | 845,947 | 0 | 16 | 19009 (26) |
+| 29656e1, only some faults | 6 | 1,846,916 | 171,455 | 0 | 4 | 19022 (27), 19020 (28) |
 
 The results of six runs on a27515c and nine on e965d22 were lost with their machine before they were read, except that seed 15004 had failed. That seed was repeated on e965d22 to recover the evidence, and failed again.
 
@@ -220,6 +222,10 @@ The results of six runs on a27515c and nine on e965d22 were lost with their mach
 |---|---|---|---|
 | 24 | In a cut-off region a bounded read timed out, because its gateway had cached a replica that was since replaced | 13003 | [Fixed](client-routing.md#a-replaced-replica-in-a-cut-off-region) in four steps, the last 29656e1 |
 | 25 | At 128 MiB, a region was killed while a node still caught up after a flood. One range took no write for 10 s, and 46 reads timed out | 15004 | [Fixed](overload.md#catching-up-after-a-flood) by 1130726 |
+| 26 | The system leader's disk stalled while replicas moved, and a few ranges failed over after 5 to 7 s instead of 3.5 s | 19009, 20001 | [Fixed](leases.md#split-votes-after-a-stall) by c5f1206 |
+| 27 | A node with a stalled disk held requests until their timeout, for ranges that had moved away and were served elsewhere. A removed replica waited for its sync before it answered them | 19022 | Fixed by d437d83 |
+| 28 | At 128 MiB, after a flood, two 3 s reads got `overloaded` at one end of a cut link. 69 HTTP requests that waited for their timeout had filled the least budget, 2 MiB | 19020 | Not changed: the node was above `--memory`. The guarantees now name this exception |
+| 29 | While two nodes were decommissioned and a system link was cut, one strong read of a Go client succeeded only after 2.7 s; the limit is 2 s. Its range served others meanwhile. The load average was 50 | 20002 | Open. Perhaps the client's one background refresh was waiting for a removed member |
 
 The fault for finding 24 was written without reading the fix, and showed twice that it was incomplete. Runs of only that fault:
 
@@ -231,6 +237,12 @@ The fault for finding 24 was written without reading the fix, and showed twice t
 | 29656e1 | 4 | 0 | 0 of 42,921 |
 
 The model that led the product's development made the last two rows, and repeated a failed seed in each. The fault covers gateways only, since fault injection cannot cut a Go client off; a test of the client covers both.
+
+**The audit's recovery check was wrong.** It took any three serving nodes for a recovery, and probed the flood's ranges through a key outside them. A separately instructed model made it require every voter of every range (ffe0438).
+So the next fault no longer starts during a catch-up, which takes up to 17 s after a flood. Finding 25 was fixed, and measured, before that change.
+
+**Still weaker than the guarantees:** the audit allows 2 s beyond each documented time, lets every range pause when the system leader fails, exempts all writes through both ends of a failed link,
+and does not check that 3 s reads fail in a cut-off region. Its last step, 128 puts at once, took 37 of its 60 s at 128 MiB.
 
 **A changed test.** 0c87be4 lengthened a delay and a timeout of the reclaim test by 2 s each, because flow control had kept it from reaching its defence. A separately instructed model accepted it:
 with the defence removed, the old test fails in none of 100 seeds and the new one in all. Neither asserts that the leadership was offered, so only the mutation run would notice a recurrence.

@@ -110,3 +110,14 @@ Eight minutes of the audit's link fault: 18 of 129,396 writes and strong reads t
 Requests wait at a leaseholder for up to a second, which hides a transfer or a split. An isolated or stalled node never learns of its successor, so it held every request with an old hint for that second,
 long after the failover. Three of eight audits of ff5f731 failed on that: a strong read of many ranges took 2.2 to 2.4 s. A node now refuses at once if its disk is stalled or the range's majority is unreachable,
 which is when the others replace it. So does the target of a transfer once its leader is silent, or it would wait for a lease that was taken back. It still waits while only the system group is down, because then no other replica would do better.
+
+## Split votes after a stall
+
+With 1,000 ranges, the audit stalled a disk while replicas moved. Most ranges failed over in 3 s, a few in 5.3 s, and one only after 7 s, when the stall had already ended. That last time suggested a range that waited for the stalled node; the simulation pointed to something else.
+
+A sweep of the stall's time through a replica move, with equal latencies, found nothing above 4 s in 800 runs. With unequal latencies, the holder's own replica moving, and a node that had just started, 7 of 1,560 runs took 6 s.
+The trace showed two split votes in a row. A holder that begins a transfer stops announcing its range, but counts as live until it notices the stall, 1.5 s later. The followers' stagger counted from the end of the announcements.
+When the holder failed, each moved up a rank, both were overdue, and both campaigned. Retries are separated only by a random half of their backoff, which is little more than an election.
+
+The stagger now counts from the holder's failure. In the same sweep, 6 runs took 4 s and none longer; before, 19 took 4 s and 7 took 6 s. That the audit's ranges had split votes is an inference from their times, which match the third and fourth attempt.
+Separating retries by rank was not built: it would delay the second rank whenever the first has the shorter log.
