@@ -226,6 +226,8 @@ The results of six runs on a27515c and nine on e965d22 were lost with their mach
 | 27 | A node with a stalled disk held requests until their timeout, for ranges that had moved away and were served elsewhere. A removed replica waited for its sync before it answered them | 19022 | Fixed by d437d83 |
 | 28 | At 128 MiB, after a flood, two 3 s reads got `overloaded` at one end of a cut link. 69 HTTP requests that waited for their timeout had filled the least budget, 2 MiB | 19020 | Not changed: the node was above `--memory`. The guarantees now name this exception |
 | 29 | While two nodes were decommissioned and a system link was cut, one strong read of a Go client succeeded only after 2.7 s; the limit is 2 s. Its range served others meanwhile. The load average was 50 | 20002 | Open. Perhaps the client's one background refresh was waiting for a removed member |
+| 30 | With 1,000 ranges and repeated decommissions, 22 healthy 3 s reads of Go clients left their region, above P4's 1%. None failed, and no client missed a range twice in one phase | 20004 | Open. Probably an entry that names a removed node is corrected only by the read that it misroutes. A read that meets one could fetch a page of the directory |
+| 31 | A strong scan of 272 keys took 2.02 s, of the limit's 2 s, after a stall. The load average was 60 | 20003 | Open; cause not established |
 
 The fault for finding 24 was written without reading the fix, and showed twice that it was incomplete. Runs of only that fault:
 
@@ -237,6 +239,9 @@ The fault for finding 24 was written without reading the fix, and showed twice t
 | 29656e1 | 4 | 0 | 0 of 42,921 |
 
 The model that led the product's development made the last two rows, and repeated a failed seed in each. The fault covers gateways only, since fault injection cannot cut a Go client off; a test of the client covers both.
+
+For findings 26 and 27, the same model ran only stalls and decommissions, with 1,000 ranges, at a load average of 50 to 60. On d437d83, seeds 19022, 20001 and 20002 showed finding 27 no more, but 26 and 29.
+On c5f1206, seeds 20001 to 20004 showed neither, but 30 and 31.
 
 **The audit's recovery check was wrong.** It took any three serving nodes for a recovery, and probed the flood's ranges through a key outside them. A separately instructed model made it require every voter of every range (ffe0438).
 So the next fault no longer starts during a catch-up, which takes up to 17 s after a flood. Finding 25 was fixed, and measured, before that change.
