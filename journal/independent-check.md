@@ -215,6 +215,7 @@ It followed flow control. The audit gained a pause during a flood of writes, and
 | 323de4f | 12 | 4,969,123 | 548,200 | 0 | 11 | 13003 (24) |
 | 29656e1 | 17 | 7,536,114 | 845,947 | 0 | 16 | 19009 (26) |
 | 29656e1, only some faults | 6 | 1,846,916 | 171,455 | 0 | 4 | 19022 (27), 19020 (28) |
+| d437d83 | 15 | 7,297,651 | 773,250 | 0 | 14 | 21001 (32) |
 
 The results of six runs on a27515c and nine on e965d22 were lost with their machine before they were read, except that seed 15004 had failed. That seed was repeated on e965d22 to recover the evidence, and failed again.
 
@@ -228,6 +229,7 @@ The results of six runs on a27515c and nine on e965d22 were lost with their mach
 | 29 | While two nodes were decommissioned and a system link was cut, one strong read of a Go client succeeded only after 2.7 s; the limit is 2 s. Its range served others meanwhile. The load average was 50 | 20002 | Open. Perhaps the client's one background refresh was waiting for a removed member |
 | 30 | With 1,000 ranges and repeated decommissions, 22 healthy 3 s reads of Go clients left their region, above P4's 1%. None failed, and no client missed a range twice in one phase | 20004 | Open. Probably an entry that names a removed node is corrected only by the read that it misroutes. A read that meets one could fetch a page of the directory |
 | 31 | A strong scan of 272 keys took 2.02 s, of the limit's 2 s, after a stall. The load average was 60 | 20003 | Open; cause not established |
+| 32 | A strong scan took 2.03 s. For 1.4 s of that the audit recorded nothing at all, from the moment that its slice of 900,744 reads was reallocated | 21001 | Open, in the audit, which should record into chunks. The histories of 29 and 31 have no such gap |
 
 The fault for finding 24 was written without reading the fix, and showed twice that it was incomplete. Runs of only that fault:
 
@@ -249,5 +251,6 @@ So the next fault no longer starts during a catch-up, which takes up to 17 s aft
 **Still weaker than the guarantees:** the audit allows 2 s beyond each documented time, lets every range pause when the system leader fails, exempts all writes through both ends of a failed link,
 and does not check that 3 s reads fail in a cut-off region. Its last step, 128 puts at once, took 37 of its 60 s at 128 MiB.
 
-**A changed test.** 0c87be4 lengthened a delay and a timeout of the reclaim test by 2 s each, because flow control had kept it from reaching its defence. A separately instructed model accepted it:
+**Changed tests.** 0c87be4 lengthened a delay and a timeout of the reclaim test by 2 s each, because flow control had kept it from reaching its defence. A separately instructed model accepted it:
 with the defence removed, the old test fails in none of 100 seeds and the new one in all. Neither asserts that the leadership was offered, so only the mutation run would notice a recurrence.
+a393bc0 raised the peer timeout in the test of a destroyed replica's delayed snapshot, because a failed sender's transfer now ends before it reaches that defence. Another such model accepted it, with the same figures and the same reservation.
