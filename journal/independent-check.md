@@ -243,7 +243,7 @@ The fault for finding 24 was written without reading the fix, and showed twice t
 The model that led the product's development made the last two rows, and repeated a failed seed in each. The fault covers gateways only, since fault injection cannot cut a Go client off; a test of the client covers both.
 
 For findings 26 and 27, the same model ran only stalls and decommissions, with 1,000 ranges, at a load average of 50 to 60. On d437d83, seeds 19022, 20001 and 20002 showed finding 27 no more, but 26 and 29.
-On c5f1206, seeds 20001 to 20004 showed neither, but 30 and 31.
+On c5f1206, seeds 20001 to 20004 showed neither, but 30 and 31. Its three full runs on c5f1206, seeds 22001 to 22003, had no violation.
 
 **The audit's recovery check was wrong.** It took any three serving nodes for a recovery, and probed the flood's ranges through a key outside them. A separately instructed model made it require every voter of every range (ffe0438).
 So the next fault no longer starts during a catch-up, which takes up to 17 s after a flood. Finding 25 was fixed, and measured, before that change.

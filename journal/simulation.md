@@ -103,6 +103,7 @@ After fixes 20 to 22, 370,000 new seeds (2,690 simulated hours) passed. At 2 fai
 | 8bdba98 | 1,000,000 | 0 | 0 |
 | a27515c, whose simulated code is that of e965d22 | 1,000,000 | 0 | 0 |
 | 1130726, whose simulated code is that of 29656e1 | 1,000,000 | 0 | 0 |
+| c5f1206 | 1,000,000 | 0 | 0 |
 
 **The price of a snapshot (28).** In seed 35626304 at 6e3a3ee, a follower advanced in steps 23 s apart. Logging each transfer and compaction showed a range with 126 bytes of data
 and 26,532 bytes of state and request records, so 134 round trips per snapshot. Fix 25 dropped 192 bytes of log because that seemed to cost more than another snapshot.
