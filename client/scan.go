@@ -99,9 +99,14 @@ type pageRead struct {
 	// rangeCount counts the ranges that were read to their end.
 	rangeCount int
 	isComplete bool
-	// maxPartRowCount is the most rows in a part of the last batch, and isWithinRange is true if one stopped early.
-	maxPartRowCount int
-	isWithinRange   bool
+	lastBatch  batchSample
+}
+
+// batchSample describes the parts of a batch that a page has collected.
+type batchSample struct {
+	partCount, rowCount, maxPartRowCount int
+	// isWithinRange is true if the last part stopped early.
+	isWithinRange bool
 }
 
 func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *ReadOptions) (*pageRead, *Error) {
@@ -186,28 +191,36 @@ func (p *pageRead) readRanges() *Error {
 // estimateWidth returns how many ranges probably complete the page. The width grows by at most a constant factor
 // per batch, because the rows so far may be a poor sample: a page can start at the last key of a large range.
 func (p *pageRead) estimateWidth() int {
-	if p.isWithinRange {
+	sample := p.lastBatch
+	if sample.isWithinRange {
 		return 1
 	}
 	rowCount, maxWidth := len(p.result.Items), min(max(4*p.rangeCount-2, 1), maxBatchRanges)
-	if p.maxPartRowCount == 0 {
+	if sample.rowCount == 0 {
 		return maxWidth
 	}
-	missingRows := min(p.limit+1-rowCount, (maxPageBytes-p.byteCount)*rowCount/p.byteCount+1)
-	return min((missingRows+p.maxPartRowCount-1)/p.maxPartRowCount, maxWidth)
+	// The mean part sets the width for the row limit, since each underestimate costs a round trip.
+	// The largest sets that for the byte limit, since a part that exceeds its share of the bytes stops early.
+	widthForRows := (p.limit-rowCount)*sample.partCount/sample.rowCount + 1
+	widthForBytes := (maxPageBytes-p.byteCount)*rowCount/p.byteCount/sample.maxPartRowCount + 1
+	return min(widthForRows, widthForBytes, maxWidth)
 }
 
 // collectParts takes the rows of parts up to the first part that stopped early.
 func (p *pageRead) collectParts(parts []readPart) *Error {
-	p.maxPartRowCount = 0
+	sample := &p.lastBatch
+	*sample = batchSample{}
 	for i := range parts {
 		part, previousRowCount := &parts[i], len(p.result.Items)
 		p.addServedBy(&p.result, part)
 		if err := p.collectItems(part); err != nil || p.isComplete {
 			return err
 		}
-		p.maxPartRowCount = max(p.maxPartRowCount, len(p.result.Items)-previousRowCount)
-		if p.isWithinRange = part.resumeKey != nil; p.isWithinRange {
+		partRowCount := len(p.result.Items) - previousRowCount
+		sample.partCount++
+		sample.rowCount += partRowCount
+		sample.maxPartRowCount = max(sample.maxPartRowCount, partRowCount)
+		if sample.isWithinRange = part.resumeKey != nil; sample.isWithinRange {
 			p.span.Start = part.resumeKey
 			break
 		}
