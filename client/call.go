@@ -54,8 +54,8 @@ type call struct {
 	startedAt, deadline hlc.Instant
 	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
 	hasValidTimestamp bool
-	// mayReloadRange is true for a bounded read until it has asked the directory. See shouldReloadRange.
-	mayReloadRange bool
+	// isServedWhenCutOff is true for a bounded read from the nearest replica, which a cut-off region still serves.
+	isServedWhenCutOff bool
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
@@ -64,6 +64,8 @@ type call struct {
 	attemptCount int
 	roundCount   int
 	round        round
+	// hasReloadedRange is true once the call has waited for the directory to correct its entry.
+	hasReloadedRange bool
 	// lastError is the most informative failure so far.
 	lastError *Error
 	// isAmbiguous is true once an attempt of a write may have taken effect.
@@ -86,7 +88,7 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		c.round = round{}
 	}
 	target := c.chooseTarget(now)
-	if c.mayReloadRange && c.shouldReloadRange(target, isCutOff) {
+	if !c.hasReloadedRange && (c.isMisrouted(target) || c.mayBeCutOffFrom(target, isCutOff)) {
 		c.reloadRange(now)
 		return
 	}
@@ -222,7 +224,7 @@ func (c *call) handleRefusal(refusal *Error) {
 
 // recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.
 func (c *call) recordError(cause *Error) {
-	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && c.target.getDistance() <= 1 {
+	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && c.target.getDistance() <= regionDistance {
 		c.lastError = cause
 	}
 }
@@ -261,7 +263,7 @@ func (c *call) resolveGap(now hlc.Instant) {
 
 // reloadRange fetches the descriptor again from the nearest system member, and starts a new round.
 func (c *call) reloadRange(now hlc.Instant) {
-	c.mayReloadRange, c.round = false, round{}
+	c.hasReloadedRange, c.round = true, round{}
 	c.retryAfterFetch(min(probeTimeout, c.deadline.Sub(now)), func(ctx context.Context) *Error {
 		// On failure the call continues with the cached entry.
 		_ = c.client.directory.replaceEntry(ctx, c.key, c.entry)

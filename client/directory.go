@@ -173,7 +173,7 @@ func (d *directory) callTarget(ctx context.Context, target directoryTarget, requ
 // listTargets returns the system members, nearest first, and then the configured addresses. Those in the client's region
 // precede the members in others, because they forward to its current member. Targets that failed recently come last.
 func (d *directory) listTargets() []directoryTarget {
-	const regionSeedRank, seedRank, penaltyRank = 2, time.Minute, time.Hour
+	const regionSeedRank, seedRank, penaltyRank = regionDistance + 1, time.Minute, time.Hour
 	var targets []directoryTarget
 	for _, member := range d.client.nodes.getAll() {
 		if target := member.location.Load(); target.isSystemMember {

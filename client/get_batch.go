@@ -108,7 +108,7 @@ func (r *batchedGet) trySend() bool {
 		return false
 	}
 	router.round, router.lastError = round{}, nil
-	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.prepareAttempt() != nil {
+	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.prepareAttempt() != nil {
 		return false
 	}
 	r.target, r.rangeID = router.target, router.entry.RangeID

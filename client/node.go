@@ -24,6 +24,8 @@ const (
 	// many reads as it answers with warmUpReadCount in flight, unless no other replica can take them.
 	warmUpDuration  = 5 * time.Second
 	warmUpReadCount = 128
+	// regionDistance ranks the nodes of the client's region, before any round trip.
+	regionDistance = time.Nanosecond
 	// assumedRoundTrip ranks a node of another region that has not been measured.
 	assumedRoundTrip = 50 * time.Millisecond
 )
@@ -82,7 +84,7 @@ func (n *node) getDistance() time.Duration {
 	case n.isInProcess:
 		return 0
 	case n.location.Load().isInRegion:
-		return 1
+		return regionDistance
 	}
 	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
 }

@@ -46,8 +46,8 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 		client: client, operation: read, key: key, route: p.route, isRepeatable: true,
 		prefersLeaseholder: p.isFresh || p.route == RouteLeaseholder,
 		startedAt:          now, deadline: p.deadline, canceled: canceled,
-		hasValidTimestamp: p.isFresh || p.timestamp <= client.getClockAt(now),
-		mayReloadRange:    p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
+		hasValidTimestamp:  p.isFresh || p.timestamp <= client.getClockAt(now),
+		isServedWhenCutOff: p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
 	}
 }
 
@@ -70,7 +70,7 @@ func (r *readCall) prepareAttempt() *Error {
 	}
 	request.RangeID = entry.RangeID
 	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
-	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || !r.target.location.Load().isInRegion
+	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target)
 	request.Generation, request.LeaseSequence = entry.Generation, entry.LeaseSequence
 	return nil
 }

@@ -120,15 +120,30 @@ func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 	return candidate
 }
 
-// shouldReloadRange reports whether a bounded read has found no replica in its region, and has reason to doubt that
-// target, its next choice, is reachable. In a cut-off region, only the directory knows of a replica that has moved.
-func (c *call) shouldReloadRange(target *node, isCutOff bool) bool {
-	if c.round.isShedding || c.lastError != nil && c.lastError.Code == meta.CodeNotClosed {
+// isMisrouted reports whether an outdated entry or topology explains why the call has no target left, or why a follower
+// read would leave its region. A node is removed only once the directory lists no replica on it.
+func (c *call) isMisrouted(target *node) bool {
+	if target != nil && (c.prefersLeaseholder || !isRemote(target)) || c.route == RouteLocal || c.hasFoundReplica() {
 		return false
 	}
-	isRemote := func(n *node) bool { return n != nil && !n.location.Load().isInRegion }
-	return target == nil || isRemote(target) && (isCutOff || isRemote(c.target))
+	return slices.ContainsFunc(c.entry.GetVoters(), func(nodeID NodeID) bool {
+		voter := c.client.nodes.findNode(nodeID)
+		return voter == nil || voter.location.Load().isRemoved
+	})
 }
+
+// mayBeCutOffFrom reports whether a bounded read has found no replica in its region, and has reason to doubt that
+// target, its next choice, is reachable. In a cut-off region, only the directory knows of a replica that has moved.
+func (c *call) mayBeCutOffFrom(target *node, isCutOff bool) bool {
+	return c.isServedWhenCutOff && !c.hasFoundReplica() && (target == nil || isRemote(target) && (isCutOff || isRemote(c.target)))
+}
+
+// hasFoundReplica reports whether a replica has refused the call as overloaded or not closed, which no other entry would change.
+func (c *call) hasFoundReplica() bool {
+	return c.round.isShedding || c.lastError != nil && c.lastError.Code == meta.CodeNotClosed
+}
+
+func isRemote(n *node) bool { return n != nil && !n.location.Load().isInRegion }
 
 // getAttemptExpiry ends a fallback early, because the leaseholder may be silent while the nearest replica catches up.
 func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {

@@ -27,6 +27,9 @@ func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) 
 			continue
 		}
 		record := meta.NodeRecord{ID: node.id, Region: node.region, Address: node.GetAddress(), IsSystemMember: node.isSystemMember.Load()}
+		if node.isRemoved.Load() {
+			record.Membership = meta.MembershipRemoved
+		}
 		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
 	}
 	return &tidemarkv1.GetTopologyResponse{Topology: topology}, nil

@@ -44,6 +44,7 @@ type Node struct {
 	isTokenRevoked  atomic.Bool
 	lacksResolve    atomic.Bool
 	isUnlisted      atomic.Bool
+	isRemoved       atomic.Bool
 	isSystemMember  atomic.Bool
 }
 
@@ -106,6 +107,13 @@ func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
 
 // SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
 func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }
+
+// Remove kills the node, and marks it as removed in the topology.
+func (n *Node) Remove() {
+	n.isRemoved.Store(true)
+	n.isSystemMember.Store(false)
+	n.Kill()
+}
 
 // SetSystemMember sets what the topology says of the node. Every node answers for the directory, as a real one does by forwarding.
 func (n *Node) SetSystemMember(isMember bool) { n.isSystemMember.Store(isMember) }
