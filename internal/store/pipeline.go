@@ -123,9 +123,8 @@ func (r *localReplica) processQueued() {
 	}
 	if r.isRemoved || !r.isInstalled() {
 		// A removed replica is destroyed only after its sync, which on a stalled disk outlasts the requests' timeouts.
-		if r.needsReconcile = false; r.waiting != nil {
-			r.failWaiting(r.newNotLeaseholderError())
-		}
+		r.needsReconcile = false
+		r.serveWaiting()
 		return
 	}
 	if r.needsReconcile {

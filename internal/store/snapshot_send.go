@@ -47,7 +47,7 @@ type outgoingSnapshot struct {
 	exporter   *mvcc.Exporter
 	isExported bool
 	isReading  bool
-	// replyDeadline is zero unless a message is waiting for its reply.
+	// replyDeadline applies while acceptedCount is below sentCount.
 	replyDeadline hlc.Instant
 	isFinished    bool
 }
@@ -182,6 +182,8 @@ func (s *Store) continueSnapshot(transfer *outgoingSnapshot) {
 
 func (t *outgoingSnapshot) isAllSent() bool { return t.isExported && len(t.unsent) == 0 }
 
+func (t *outgoingSnapshot) isAllAccepted() bool { return t.acceptedCount == t.sentCount }
+
 func (t *outgoingSnapshot) canContinue() bool {
 	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && t.sentCount-t.acceptedCount < maxInflightPieces
 }
@@ -196,18 +198,15 @@ func (s *Store) handleSnapshotReply(from meta.NodeID, m *snapshotMessage) {
 		if p := s.peers.getPeer(from); p != nil && !transfer.target.IsLearner {
 			p.extendCatchUp(s.now)
 		}
-		isAllAccepted := transfer.acceptedCount == transfer.sentCount
-		transfer.isFinished = transfer.isFinished || m.kind == snapshotRefuse || isAllAccepted && transfer.isAllSent()
-		if transfer.replyDeadline = s.now.Add(snapshotTimeout); isAllAccepted {
-			transfer.replyDeadline = 0
-		}
+		transfer.isFinished = transfer.isFinished || m.kind == snapshotRefuse || transfer.isAllAccepted() && transfer.isAllSent()
+		transfer.replyDeadline = s.now.Add(snapshotTimeout)
 	}
 }
 
 // expireSnapshots abandons the transfers, in both directions, whose other side has gone silent.
 func (s *Store) expireSnapshots() {
 	for _, transfer := range s.outgoing.active {
-		if transfer.replyDeadline != 0 && s.now > transfer.replyDeadline || !s.peers.isLive(transfer.target.NodeID) {
+		if !transfer.isAllAccepted() && s.now > transfer.replyDeadline || !s.peers.isLive(transfer.target.NodeID) {
 			transfer.isFinished = true
 		}
 	}

@@ -47,6 +47,9 @@ func (r *localReplica) addOperation(try func() bool, fail func(*meta.Error)) {
 // expectsToServe reports whether this node serves the range, or soon will.
 func (r *localReplica) expectsToServe() bool {
 	s := r.store
+	if r.isRemoved || !r.isInstalled() {
+		return false
+	}
 	if r.leader != nil {
 		return r.leader.handover == nil || r.state.Lease.Holder.NodeID == s.config.NodeID
 	}
