@@ -20,9 +20,10 @@ import (
 
 const (
 	// MaxKeyCount is the API's limit on one get or page.
-	MaxKeyCount = 10000
-	keyPrefix   = "shipment/"
-	retention   = 20 * time.Second
+	MaxKeyCount     = 10000
+	keyPrefix       = "shipment/"
+	retention       = 20 * time.Second
+	readChunkLength = 4096
 )
 
 // Config describes a run.
@@ -59,8 +60,10 @@ type recorder struct {
 	// faultRequests has the requests that faults start. They may outlast their phase.
 	faultRequests sync.WaitGroup
 
-	mutex   sync.Mutex // Guards history.
+	mutex   sync.Mutex // Guards history and fullReadChunks.
 	history history.History
+	// fullReadChunks precede history.Reads until the run ends. Reallocating one slice of all reads would stall every client.
+	fullReadChunks [][]history.Read
 }
 
 // RunCluster starts a cluster, runs the load and the faults, and stops the cluster.
@@ -101,7 +104,7 @@ func RunCluster(ctx context.Context, config Config) (_ *history.History, err err
 	if err == nil {
 		err = r.verifyIdleCluster(ctx)
 	}
-	return &r.history, err
+	return r.finishHistory(), err
 }
 
 func (r *recorder) recordInitialState(ctx context.Context) error {
@@ -125,7 +128,16 @@ func (r *recorder) recordInitialState(ctx context.Context) error {
 func (r *recorder) addRead(read history.Read) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(r.history.Reads) == readChunkLength {
+		r.fullReadChunks, r.history.Reads = append(r.fullReadChunks, r.history.Reads), nil
+	}
 	r.history.Reads = append(r.history.Reads, read)
+}
+
+// finishHistory returns the history with all its reads. No request may be in flight.
+func (r *recorder) finishHistory() *history.History {
+	r.history.Reads, r.fullReadChunks = slices.Concat(append(r.fullReadChunks, r.history.Reads)...), nil
+	return &r.history
 }
 
 func (r *recorder) addWrite(write history.Write) {

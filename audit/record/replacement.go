@@ -1,7 +1,6 @@
 package record
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -32,10 +31,11 @@ func (in *injection) replaceNodeAndIsolate() error {
 	replacedID, gatewayID := in.getStatus(in.nodes[0]).Status.Node.ID, in.getStatus(gateway).Status.Node.ID
 	in.idleGateway.Store(in.cluster.Nodes[gateway])
 	in.getKeys(selectHTTP(gateway), history.Read{Keys: in.keys, Route: history.RouteNearest, Mode: history.ModeStaleness, Staleness: followerStaleness})
-	cachedStarts, err := in.listRangeStarts(func(info rangeInfo) bool { return slices.Contains(info.Replicas, replacedID) })
+	ranges, err := in.listRanges(in.nodes[0])
 	if err != nil {
 		return err
 	}
+	cachedStarts := selectRangeStarts(ranges, func(info rangeInfo) bool { return slices.Contains(info.Replicas, replacedID) })
 	if err := chooseElement(in.random, replaced.eraseDisk, func() error { return replaced.removeNodes(gateway) })(); err != nil {
 		return err
 	}
@@ -49,30 +49,33 @@ func (in *injection) replaceNodeAndIsolate() error {
 	return in.isolateNodes()
 }
 
-// listRangeStarts returns the start keys of the ranges that match, according to the first affected node.
-func (in *injection) listRangeStarts(isMatch func(rangeInfo) bool) (starts []string, err error) {
-	reply, err := in.sendControl(in.nodes[0], fmt.Sprintf("/v1/ranges?limit=%d", MaxKeyCount), nil)
-	for _, info := range reply.Ranges {
+// selectRangeStarts returns the start keys of the ranges that match.
+func selectRangeStarts(ranges []rangeInfo, isMatch func(rangeInfo) bool) (starts []string) {
+	for _, info := range ranges {
 		if isMatch(info) {
 			starts = append(starts, info.Start)
 		}
 	}
-	return starts, err
+	return starts
 }
 
 // verifyReplaced succeeds once replacedID has no replica, the system group is complete, and a range of cachedStarts has
 // no replica on gatewayID. Unlike verifyRecovered, it reads no key, which would refresh the idle gateway's cache.
 func (in *injection) verifyReplaced(replacedID, gatewayID history.NodeID, cachedStarts []string) error {
-	remaining, remainingError := in.listRangeStarts(func(info rangeInfo) bool { return slices.Contains(info.Replicas, replacedID) })
-	remote, remoteError := in.listRangeStarts(func(info rangeInfo) bool {
+	ranges, err := in.listRanges(in.nodes[0])
+	if err != nil {
+		return err
+	}
+	remaining := selectRangeStarts(ranges, func(info rangeInfo) bool { return slices.Contains(info.Replicas, replacedID) })
+	remote := selectRangeStarts(ranges, func(info rangeInfo) bool {
 		return slices.Contains(cachedStarts, info.Start) && !slices.Contains(info.Replicas, gatewayID)
 	})
 	if memberCount := len(in.listSystemMembers()); len(remaining) > 0 || len(remote) == 0 || memberCount != systemVoterCount {
-		return errors.Join(remainingError, remoteError, fmt.Errorf(
+		return fmt.Errorf(
 			"node %d has %d replicas, %d have moved to a node other than %d, and the system group has %d members; expected 0, at least 1 and %d",
-			replacedID, len(remaining), len(remote), gatewayID, memberCount, systemVoterCount))
+			replacedID, len(remaining), len(remote), gatewayID, memberCount, systemVoterCount)
 	}
-	return errors.Join(remainingError, in.verifyNodesReady())
+	return in.verifyNodesReady()
 }
 
 // readThroughIdleGateway sends bounded reads of every range once the region's directory is outdated, and then returns the
