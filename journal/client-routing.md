@@ -107,6 +107,19 @@ One of three runs still failed, and its 128 first reads had all waited exactly 5
  500 ms, and explained them wrongly as the time to find a node silent. A gateway now takes the members from its own node before each directory request, and a Go client asks its configured addresses in the region, which forward, before other regions.
 Asking before every read that leaves the region was rejected without a measurement: while one node is down, all of its bounded reads would go through the directory.
 
+## An entry that names a removed node
+
+A removed node cannot refuse a read, so nothing told a client about its replacement: the first read of each such range left the region, and only its reply corrected the entry.
+With 1,000 ranges and a decommission every 20 s, that was more than 1% of the audit's healthy reads. In another run a strong read took 2.7 s. Its entry was 42 s old, and the same client's reads with route `local`
+were failing in a loop because their node was gone. I infer that they kept the one background refresh busy; the client logs nothing that would prove it.
+
+A node is removed only once the directory lists no replica on it, so such an entry is certainly outdated. A call that is about to leave its region for a follower read, or that has no replica left to ask,
+now reloads it once, with the 511 ranges after it (03e86b7). The same holds for an entry that names an unknown node. A node that is merely down causes no reload, for the reason above.
+A client's first read after a removal can still leave the region, because only a failed connection makes it fetch the topology.
+
+The background refresh stays. It serves the case with no evidence, where every cached replica is down or has moved, and there a fetch per call would send a failover's whole backlog to the system members.
+A gateway's topology load before each directory request takes 0.27 ms with 450 nodes (one run of a temporary benchmark).
+
 ## Known costs
 
 A strong or bounded scan asks every range of its interval for a timestamp before its first page, because the cursor fixes the timestamp for all pages. Taking the clock plus the clock bound

@@ -42,6 +42,9 @@ No run found a wrong answer. Everything below is about availability.
 The runs from 9f4925a on shared a 32-core machine with the simulation and the audit. Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2
 (1,032 faults, 9.52 M, 1.99 M), and 10 minutes on 3c2e244 with 7 on 6e3a3ee (234 faults, 2.04 M, 425,000).
 
+The 14.3 s of seed 3601 followed an erased disk during a region's partition; that run's other erased disks took at most 1.9 s. It fits one `Join` call that was lost in the partition and ran into its timeout of 15 s,
+since the old ID is replaced only after the join. The nodes' logs were not kept, so this is an inference. The timeout stays, because the reply can carry all of a node's initial ranges.
+
 Six other runs failed a progress check: five [where the suite was wrong](#where-the-suite-was-wrong), and one on the replica swap below.
 A run meant to last an hour, on 17794e6, failed after ten minutes with the same pattern, before the swap was fixed: a region was cut off just after a node had joined it.
 

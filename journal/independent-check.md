@@ -226,10 +226,10 @@ The results of six runs on a27515c and nine on e965d22 were lost with their mach
 | 26 | The system leader's disk stalled while replicas moved, and a few ranges failed over after 5 to 7 s instead of 3.5 s | 19009, 20001 | [Fixed](leases.md#split-votes-after-a-stall) by c5f1206 |
 | 27 | A node with a stalled disk held requests until their timeout, for ranges that had moved away and were served elsewhere. A removed replica waited for its sync before it answered them | 19022 | Fixed by d437d83 |
 | 28 | At 128 MiB, after a flood, two 3 s reads got `overloaded` at one end of a cut link. 69 HTTP requests that waited for their timeout had filled the least budget, 2 MiB | 19020 | Not changed: the node was above `--memory`. The guarantees now name this exception |
-| 29 | While two nodes were decommissioned and a system link was cut, one strong read of a Go client succeeded only after 2.7 s; the limit is 2 s. Its range served others meanwhile. The load average was 50 | 20002 | Open. Perhaps the client's one background refresh was waiting for a removed member |
-| 30 | With 1,000 ranges and repeated decommissions, 22 healthy 3 s reads of Go clients left their region, above P4's 1%. None failed, and no client missed a range twice in one phase | 20004 | Open. Probably an entry that names a removed node is corrected only by the read that it misroutes. A read that meets one could fetch a page of the directory |
-| 31 | A strong scan of 272 keys took 2.02 s, of the limit's 2 s, after a stall. The load average was 60 | 20003 | Open; cause not established |
-| 32 | A strong scan took 2.03 s. For 1.4 s of that the audit recorded nothing at all, from the moment that its slice of 900,744 reads was reallocated | 21001 | Open, in the audit, which should record into chunks. The histories of 29 and 31 have no such gap |
+| 29 | While two nodes were decommissioned and a system link was cut, one strong read of a Go client succeeded only after 2.7 s; the limit is 2 s. Its range served others meanwhile. The load average was 50 | 20002 | The probable cause is [fixed](client-routing.md#an-entry-that-names-a-removed-node) by 03e86b7 |
+| 30 | With 1,000 ranges and repeated decommissions, 22 healthy 3 s reads of Go clients left their region, above P4's 1%. None failed, and no client missed a range twice in one phase | 20004 | [Fixed](client-routing.md#an-entry-that-names-a-removed-node) by 03e86b7 |
+| 31 | A strong scan of 272 keys took 2.02 s, of the limit's 2 s, after a stall. The load average was 60 | 20003 | Such scans took [more round trips than needed](wide-inputs.md#long-scans); 257edbb saves one or two. The rest of that scan's time is not explained |
+| 32 | A strong scan took 2.03 s. For 1.4 s of that the audit recorded nothing at all, from the moment that its slice of 900,744 reads was reallocated | 21001 | Fixed in the audit by 5db52ee, which records into chunks. The histories of 29 and 31 have no such gap |
 
 The fault for finding 24 was written without reading the fix, and showed twice that it was incomplete. Runs of only that fault:
 

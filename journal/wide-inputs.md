@@ -47,6 +47,15 @@ Now the width grows by at most four times per wave, follows the fullest range of
 
 The price is one more round trip for a page that spans more than three ranges. These are the runs of the first two rows above; the cache was warm by then.
 
+Following the fullest range underestimates the width whenever ranges differ, so a page ended in a series of ever smaller waves. At a leaseholder each takes a round trip to the farthest region, and
+the audit saw a strong scan of 140 ranges take 2.02 s. The row limit now follows the mean range, and only the byte limit the fullest (257edbb).
+Strong scans through HTTP in eu-west, on a demo of six nodes with 1,200 ranges and 2,000 keys; the median of five start keys. Three alternating runs agreed within 0.01 s.
+
+| Limit | 30 | 232 | 1,000 |
+|---|---|---|---|
+| Before | 0.66 s | 0.96 s | 1.26 s |
+| After | 0.60 s | 0.73 s | 1.05 s |
+
 ## Histories, queues and snapshots
 
 `go test ./internal/mvcc -run '^$' -bench 'LongHistory|AfterCollection|Queue|ReplaceLargeSpan'`. The first three commits were timed together; each benchmark exercises one.
