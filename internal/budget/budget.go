@@ -11,6 +11,8 @@ type Budget struct {
 	usedBytes      atomic.Int64
 	// parent, if not nil, is charged too.
 	parent *Budget
+	// followsParent makes the soft limit three quarters of the parent's.
+	followsParent bool
 }
 
 // New returns a budget of limitBytes.
@@ -25,6 +27,12 @@ func (b *Budget) NewShare(limitBytes int) *Budget {
 	share := New(limitBytes)
 	share.parent = b
 	return share
+}
+
+// NewMajorShare returns a budget that is refused while it holds more than three quarters of b's soft limit.
+// The rest stays available to b's other requests.
+func (b *Budget) NewMajorShare() *Budget {
+	return &Budget{limitBytes: b.limitBytes, parent: b, followsParent: true}
 }
 
 // SetSoftLimit refuses further requests while those in progress hold more than byteCount.
@@ -44,7 +52,14 @@ func (b *Budget) Extend(heldBytes, byteCount int) bool {
 }
 
 func (b *Budget) isWithinLimits(usedBytes int64, requestBytes int) bool {
-	return usedBytes <= b.limitBytes && usedBytes-int64(requestBytes) <= b.softLimitBytes.Load()
+	return usedBytes <= b.limitBytes && usedBytes-int64(requestBytes) <= b.getSoftLimit()
+}
+
+func (b *Budget) getSoftLimit() int64 {
+	if b.followsParent {
+		return b.parent.getSoftLimit() / 4 * 3
+	}
+	return b.softLimitBytes.Load()
 }
 
 // Charge takes bytes that are already in use, even beyond the limit.

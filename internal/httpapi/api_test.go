@@ -26,17 +26,19 @@ type testReply struct {
 }
 
 type testAPI struct {
-	t       *testing.T
-	cluster *fakecluster.Cluster
-	mux     *http.ServeMux
+	t             *testing.T
+	cluster       *fakecluster.Cluster
+	mux           *http.ServeMux
+	requestMemory *budget.Budget
 }
 
 // startAPI serves through node 3, which follows two ranges that meet at "m".
 func startAPI(t *testing.T) *testAPI {
 	t.Helper()
-	api := &testAPI{t, fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}}), http.NewServeMux()}
+	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}})
+	api := &testAPI{t, cluster, http.NewServeMux(), budget.New(512 << 20)}
 	t.Cleanup(api.cluster.Close)
-	Register(api.mux, api.cluster.GetNode(3).GetGateway(), budget.New(512<<20), budget.New(512<<20))
+	Register(api.mux, api.cluster.GetNode(3).GetGateway(), api.requestMemory, budget.New(512<<20))
 	return api
 }
 

@@ -20,6 +20,8 @@ type handler struct {
 	gateway *client.Client
 	// Responses have a budget of their own, so that waiting requests cannot keep all of them from finishing.
 	requestMemory, responseMemory *budget.Budget
+	// leaseholderMemory is a share of requestMemory. Requests that wait for an unreachable leaseholder must leave room for follower reads.
+	leaseholderMemory *budget.Budget
 	// encodingGate leaves processor time for the rest of the node while large responses wait to be encoded.
 	encodingGate budget.Gate
 }
@@ -27,7 +29,10 @@ type handler struct {
 // Register adds /v1/get, /v1/scan, /v1/put and /v1/delete to mux. The caller authorizes the requests.
 // The budgets bound the bodies and the large responses of requests in progress.
 func Register(mux *http.ServeMux, gateway *client.Client, requestMemory, responseMemory *budget.Budget) {
-	h := &handler{gateway: gateway, requestMemory: requestMemory, responseMemory: responseMemory, encodingGate: budget.NewGate()}
+	h := &handler{
+		gateway: gateway, requestMemory: requestMemory, responseMemory: responseMemory,
+		leaseholderMemory: requestMemory.NewMajorShare(), encodingGate: budget.NewGate(),
+	}
 	mux.Handle("GET /v1/get", h.admitRequests(h.serveGet))
 	mux.Handle("GET /v1/scan", h.admitRequests(h.serveScan))
 	mux.Handle("POST /v1/put", h.admitRequests(h.servePut))
@@ -43,9 +48,13 @@ func (h *handler) admitRequests(serve func(http.ResponseWriter, *http.Request) e
 		}
 		// A body or query is held as text, as decoded strings and as bytes.
 		size := requestOverheadBytes + 3*(bodyBytes+len(r.URL.RawQuery))
-		err := reserveMemory(h.requestMemory, size)
+		memory := h.leaseholderMemory
+		if isFollowerRead(r) {
+			memory = h.requestMemory
+		}
+		err := reserveMemory(memory, size)
 		if err == nil {
-			defer h.requestMemory.Release(size)
+			defer memory.Release(size)
 			err = serve(w, r)
 		}
 		if err != nil {

@@ -60,6 +60,19 @@ func parseQuery(r *http.Request, known []string) *query {
 	return q
 }
 
+// isFollowerRead reports whether r is a read that any replica may answer. It runs before r is admitted, so it decodes nothing.
+func isFollowerRead(r *http.Request) bool {
+	hasTime := false
+	for pair := range strings.SplitSeq(r.URL.RawQuery, "&") {
+		name, value, _ := strings.Cut(pair, "=")
+		if name == "route" && client.Route(value) == client.RouteLeaseholder {
+			return false
+		}
+		hasTime = hasTime || name == "cursor" || slices.Contains(timeParameters, name)
+	}
+	return hasTime
+}
+
 func (q *query) parseCommonParameters() {
 	var err error
 	q.encoding, err = ParseEncoding(q.values.Get("encoding"))
