@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,8 +106,11 @@ func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
 // getRecordReserveBytes returns the room that the records of the writes admitted while isShort can fill.
 func (l *heapLimiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
 
-// admitWrite reports whether there is memory for the records of one more write.
-func (l *heapLimiter) admitWrite() bool { return !l.isShort.Load() || l.writeAllowance.Add(-1) >= 0 }
+// codesWithoutRecord are the refusals that do not count towards the rate of writes. During a failover, each waiting
+// write gets several a second.
+var codesWithoutRecord = []meta.Code{
+	meta.CodeNotLeaseholder, meta.CodeNoLocalReplica, meta.CodeRangeMismatch, meta.CodeUnavailable, meta.CodeOverloaded,
+}
 
 // limitedStore asks a heapLimiter about the writes that leave a request record.
 type limitedStore struct {
@@ -119,11 +123,22 @@ func (l *heapLimiter) wrapStore(store dataservice.Store) dataservice.Store {
 }
 
 func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if write.RequestID != (meta.RequestID{}) && !s.limiter.admitWrite() {
-		done(0, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
+	if !s.limiter.isShort.Load() || write.RequestID == (meta.RequestID{}) {
+		s.Store.Write(rangeID, write, done)
 		return
 	}
-	s.Store.Write(rangeID, write, done)
+	allowance := &s.limiter.writeAllowance
+	finish := func(timestamp hlc.Timestamp, err *meta.Error) {
+		if err != nil && slices.Contains(codesWithoutRecord, err.Code) {
+			allowance.Add(1)
+		}
+		done(timestamp, err)
+	}
+	if allowance.Add(-1) < 0 {
+		finish(0, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
+		return
+	}
+	s.Store.Write(rangeID, write, finish)
 }
 
 // startSecond is called about once a second.

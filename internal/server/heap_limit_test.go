@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {
@@ -22,6 +25,40 @@ func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {
 		}
 	}
 	runtime.KeepAlive(live)
+}
+
+// fixedResultStore ends every write with result.
+type fixedResultStore struct {
+	dataservice.Store
+	result     *meta.Error
+	writeCount int
+}
+
+func (s *fixedResultStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	s.writeCount++
+	done(0, s.result)
+}
+
+// countAdmittedWrites returns how many of 1,000 writes with a request ID reach a store that ends them with result.
+func countAdmittedWrites(limiter *heapLimiter, result *meta.Error) int {
+	store := &fixedResultStore{result: result}
+	for range 1000 {
+		limiter.wrapStore(store).Write(1, &meta.Write{RequestID: meta.RequestID{1}}, func(hlc.Timestamp, *meta.Error) {})
+	}
+	return store.writeCount
+}
+
+func TestOnlyWritesThatLeaveARecordCountTowardsTheRate(t *testing.T) {
+	limiter := &heapLimiter{budgetBytes: 100 << 20}
+	limiter.limitRequestsLocked(95 << 20)
+	for code, expectedCount := range map[meta.Code]int{
+		meta.CodeNotLeaseholder: 1000, meta.CodeUnavailable: 1000, meta.CodeConditionFailed: 568, meta.CodeOutcomeUnknown: 568,
+	} {
+		limiter.startSecond()
+		if writeCount := countAdmittedWrites(limiter, &meta.Error{Code: code}); writeCount != expectedCount {
+			t.Errorf("%d writes that end with %s are admitted, expected %d", writeCount, code, expectedCount)
+		}
+	}
 }
 
 func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
@@ -39,14 +76,12 @@ func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 	} {
 		limiter.limitRequestsLocked(test.neededBytes)
 		limiter.startSecond()
-		requestMebibytes, writeCount := 0, 0
+		requestMebibytes := 0
 		for requests.Reserve(1 << 20) {
 			requestMebibytes++
 		}
 		requests.Release(requestMebibytes << 20)
-		for writeCount < 1000 && limiter.admitWrite() {
-			writeCount++
-		}
+		writeCount := countAdmittedWrites(limiter, nil)
 		if requestMebibytes != test.expectedRequestMebibytes || writeCount != test.expectedWriteCount {
 			t.Errorf("%d MiB of requests and %d writes are admitted, expected %+v", requestMebibytes, writeCount, test)
 		}
