@@ -134,8 +134,10 @@ func (r *recorder) addRead(read history.Read) {
 	r.history.Reads = append(r.history.Reads, read)
 }
 
-// finishHistory returns the history with all its reads. No request may be in flight.
+// finishHistory returns the history with all its reads. A late or repeated callback of a Go client may still call addRead.
 func (r *recorder) finishHistory() *history.History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.history.Reads, r.fullReadChunks = slices.Concat(append(r.fullReadChunks, r.history.Reads)...), nil
 	return &r.history
 }
