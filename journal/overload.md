@@ -101,3 +101,19 @@ With the audit unchanged, the start of that seed failed in two of three runs bef
 A longer flood would still outlast the 6 s: a replica that needs a snapshot counts as a failed one, which the guarantees now say.
 
 **Not built:** a larger budget for incoming snapshots, which would break `--memory`; and giving ranges without a majority the first turn, since here all of them lacked one.
+
+## A failure on a node that is short of memory
+
+At 128 MiB, the audit's flood leaves a node near its budget for a minute. I had documented the refusals that followed as the price of bounded memory. They recurred, and both kinds had a cause that could be removed.
+
+- **Follower reads.** At one end of a cut link, some 60 HTTP writes and leaseholder reads waited for their timeout and filled the budget of 2 MiB; at most two follower reads were among them.
+  Such requests now get three quarters of the budget (7928293). A budget of their own would have raised the node's worst case. The gateway's calls still share one budget: each is charged 768 bytes per range, not 32 KiB, and no run has filled it.
+- **Writes.** The rate limit charged every attempt, and during a failover each waiting write is refused several times a second. So a node reached its 400 a second while the whole cluster got 300 to 390 calls.
+  Attempts that leave no record are now refunded (0b9e1ac).
+
+The audit with `--memory 128MiB --rate 1500 --faults 'flood|link of lease|cut followers' --duration 3m`, old and new side by side. The changes were measured together; each column concerns one of them.
+
+| Seed | Failed 3 s reads, before and after | Failed writes and strong reads, before and after |
+|---|---|---|
+| 24001 | 23, 0 | 68, 0 |
+| 24002 | 38, 0 | 0, 0 |
