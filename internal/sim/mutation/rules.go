@@ -89,7 +89,7 @@ var ruleMutations = []Mutation{
 	// Appends that bypass the Raft node.
 	newMutation("A follower appends after an entry of another term", inPackage("replica", "TestAppendAfterAnEntryOfAnotherTermIsRejected"),
 		newEdit("replica/direct_append.go", "previous != last ||", "previous.Index != last.Index ||")),
-	newMutation("A follower commits beyond the entries of an append", inPackage("replica", "TestDirectAppendsAgreeWithRaft"),
+	newMutation("A follower commits beyond the entries of an append", inPackage("replica", "TestDirectAppendCommitsNoFurtherThanItsEntries"),
 		newEdit("replica/direct_append.go", "last.Index+meta.LogIndex(len(message.Entries))", "1<<62")),
 
 	// Early takeover.
