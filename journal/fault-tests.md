@@ -37,6 +37,7 @@ No run found a wrong answer. Everything below is about availability.
 | An hour, seed 3301, 1130726 | 785 | 6,217, 863 | 7.07 M, 1.49 M | 9.3 s, 9.6 s |
 | An hour, seed 3401, 29656e1 | 775 | 5,876, 850 | 7.09 M, 1.49 M | 10.1 s, 10.4 s |
 | 50 minutes, seed 3601, c5f1206, at a load average of up to 68 | 655 | 5,057, 694 | 5.95 M, 1.24 M | 13.8 s, 14.3 s |
+| An hour, seed 3801, 0b9e1ac | 760 | 6,121, 839 | 7.07 M, 1.49 M | 10.0 s, 10.3 s |
 | 3 minutes, race detector, two cores, a tenth of the reads | 41 | 235, 39 | 36,000, 12,000 | 3.7 s, 4.2 s |
 
 The runs from 9f4925a on shared a 32-core machine with the simulation and the audit. Of five more runs that passed, only the totals were kept: an hour on b9e89fe (774 faults, 7.16 M reads, 1.49 M writes), 40 minutes twice on ccee5d2

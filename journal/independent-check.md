@@ -225,7 +225,7 @@ The results of six runs on a27515c and nine on e965d22 were lost with their mach
 | 25 | At 128 MiB, a region was killed while a node still caught up after a flood. One range took no write for 10 s, and 46 reads timed out | 15004 | [Fixed](overload.md#catching-up-after-a-flood) by 1130726 |
 | 26 | The system leader's disk stalled while replicas moved, and a few ranges failed over after 5 to 7 s instead of 3.5 s | 19009, 20001 | [Fixed](leases.md#split-votes-after-a-stall) by c5f1206 |
 | 27 | A node with a stalled disk held requests until their timeout, for ranges that had moved away and were served elsewhere. A removed replica waited for its sync before it answered them | 19022 | Fixed by d437d83 |
-| 28 | At 128 MiB, after a flood, two 3 s reads got `overloaded` at one end of a cut link. 69 HTTP requests that waited for their timeout had filled the least budget, 2 MiB | 19020 | Not changed: the node was above `--memory`. The guarantees now name this exception |
+| 28 | At 128 MiB, after a flood, two 3 s reads got `overloaded` at one end of a cut link. 69 HTTP requests that waited for their timeout had filled the least budget, 2 MiB | 19020 | At first only documented, since the node was above `--memory`. See 33 |
 | 29 | While two nodes were decommissioned and a system link was cut, one strong read of a Go client succeeded only after 2.7 s; the limit is 2 s. Its range served others meanwhile. The load average was 50 | 20002 | The probable cause is [fixed](client-routing.md#an-entry-that-names-a-removed-node) by 03e86b7 |
 | 30 | With 1,000 ranges and repeated decommissions, 22 healthy 3 s reads of Go clients left their region, above P4's 1%. None failed, and no client missed a range twice in one phase | 20004 | [Fixed](client-routing.md#an-entry-that-names-a-removed-node) by 03e86b7 |
 | 31 | A strong scan of 272 keys took 2.02 s, of the limit's 2 s, after a stall. The load average was 60 | 20003 | Such scans took [more round trips than needed](wide-inputs.md#long-scans); 257edbb saves one or two. The rest of that scan's time is not explained |
@@ -254,3 +254,37 @@ and does not check that 3 s reads fail in a cut-off region. Its last step, 128 p
 **Changed tests.** 0c87be4 lengthened a delay and a timeout of the reclaim test by 2 s each, because flow control had kept it from reaching its defence. A separately instructed model accepted it:
 with the defence removed, the old test fails in none of 100 seeds and the new one in all. Neither asserts that the leadership was offered, so only the mutation run would notice a recurrence.
 a393bc0 raised the peer timeout in the test of a destroyed replica's delayed snapshot, because a failed sender's transfer now ends before it reaches that defence. Another such model accepted it, with the same figures and the same reservation.
+
+## Fifth check
+
+Two separately instructed models ran it, one before and one after the last fixes. No limit was raised. The load average was 14 to 62. The last commit that changes the product is 0b9e1ac.
+
+| Commit | Runs | Successful reads | Commits | Wrong answers | Runs without a violation | The others: seed (finding) |
+|---|---|---|---|---|---|---|
+| 5db52ee | 18 | 8,821,788 | 926,952 | 0 | 16 | 23007 (33, 34), 23015 (33) |
+| 5db52ee, while the machine was suspended | 3 | 1,136,347 | 128,219 | See 35 | 0 | 23016 to 23018 (35) |
+| c71034c | 18 | 11,510,085 | 1,259,928 | 0 | 18 | |
+
+The first row has three runs of only the faults of findings 29 to 31, none of which recurred. The last has seeds 23007 and 23015 again, seven runs at 128 MiB, and one build without cgo, as released.
+
+| | Finding | State |
+|---|---|---|
+| 33 | Finding 28 again: 19 and 2 follower reads got `overloaded` at 128 MiB | [Fixed](overload.md#a-failure-on-a-node-that-is-short-of-memory) by 7928293 |
+| 34 | A write got `overloaded` after a failover, below the documented rate | Fixed by 0b9e1ac, in the same entry |
+| 35 | The virtual machine was suspended for 10, 4 and 64 s. Callers' repeats under one `request_id` spanned that, and 303 took effect twice; 2 more got `condition_failed` although their first attempt had taken effect | The repeats were over a minute apart in real time, which the audit's monotonic clock missed. A jump of most clocks would do the same, since records expire by log time; the guarantees now say so |
+| 36 | The audit joined its chunks without its lock, so a late callback could have dropped reads | Fixed by 7b15ff7, and checked by the second model. No run's counts show a loss |
+| 37 | A get of 48 MiB from one node is always refused at `--memory 1GiB`, below the documented 64 MiB. A certificate of another CA makes the CLI exit with 4, not 6 | Documented. By calculation the default memory admits 64 MiB |
+
+In the three runs of finding 35, no single call took effect twice. With the repeats counted as new writes, a separate script explained all 2,803,836 key reads; it did not recheck exports or conditions.
+The fault suite ran through the same suspensions without a violation.
+
+I "corrected" the documented write rate from the first model's arithmetic, which held only for a build with cgo. The second printed the real values, and the page now has both.
+
+The second model also made about 190 manual checks of promises that the audit lacks: limits, invalid input, binary keys, timeouts, the end of a request ID's minute, export and import, drain, lease preferences, repair, roles and exit statuses.
+All but finding 37 matched the documentation. It found none of the changed tests less strict.
+
+**Not covered by the audit:** lost unsynced writes, corruption and clock rates, which the simulation and the fault suite have; availability without a majority; and more than nine nodes.
+The weaknesses listed under the fourth check remain.
+
+**The project's own checks.** The simulation passed 1,000,000 seeds from 46,000,000 on 5db52ee, and imports nothing that changed later. The mutation run caught 149 of 150. The one that it missed,
+a follower's commit index, had only a randomized test, which passed without the defence in 5 of 3,000 further runs. It now has a fixed case (5aa1d08), which catches it.
