@@ -265,7 +265,7 @@ Two separately instructed models ran it, one before and one after the last fixes
 | 5db52ee, while the machine was suspended | 3 | 1,136,347 | 128,219 | See 35 | 0 | 23016 to 23018 (35) |
 | c71034c | 18 | 11,510,085 | 1,259,928 | 0 | 18 | |
 
-The first row has three runs of only the faults of findings 29 to 31, none of which recurred. The last has seeds 23007 and 23015 again, seven runs at 128 MiB, and one build without cgo, as released.
+The first row has three runs of only the faults of findings 29 to 31, none of which recurred. The last has seeds 23007 and 23015 again, eight runs at 128 MiB, and one build without cgo, as released.
 
 | | Finding | State |
 |---|---|---|

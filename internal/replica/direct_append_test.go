@@ -88,7 +88,7 @@ func TestDirectAppendCommitsNoFurtherThanItsEntries(t *testing.T) {
 	group := &newTestFollower().group
 	testkit.RequireNoError(t, group.Append(raftpb.HardState{Term: 3, Commit: 1}, []raftpb.Entry{{Index: 2, Term: 3}}))
 	group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 1, Term: 3, Index: 2, LogTerm: 3, Commit: 5, Entries: []raftpb.Entry{{Index: 3, Term: 3}}})
-	if ready := group.TakeReady(); group.node != nil || ready.HardState.Commit != 3 {
+	if ready := group.TakeReady(); group.node != nil || ready.Commit != 3 {
 		t.Errorf("the follower answers with %+v, expected a direct append with commit index 3", ready)
 	}
 }
