@@ -288,3 +288,5 @@ The weaknesses listed under the fourth check remain.
 
 **The project's own checks.** The simulation passed 1,000,000 seeds from 46,000,000 on 5db52ee, and imports nothing that changed later. The mutation run caught 149 of 150. The one that it missed,
 a follower's commit index, had only a randomized test, which passed without the defence in 5 of 3,000 further runs. It now has a fixed case (5aa1d08), which catches it.
+On 0b9e1ac the [hour of faults](fault-tests.md#results) passed, as did eight minutes on a build without cgo, and 27 of the 28 scenarios at `--duration 2m`. `retention` failed at that duration: its first
+collection came after 100 s, so disk and memory were still growing. At its default of five minutes, with the same seed, it passed.
