@@ -41,6 +41,10 @@ The floors are estimates from those unit costs, not measurements.
 Two of three ten-minute runs refused a few thousand writes in second 514, about when the loaded data reached the retention period and all ranges began their first collection.
 A third of the profile on 14 cores had one write pause of 0.8 s at that stage, with collection in its CPU profile but too little of it to explain the pause. The cause is not established.
 
+On 0b9e1ac, three more ten-minute runs were worse: a read p99 of 61, 14 and 14 ms, and 206,120, 0 and 3,358 refused writes. So flow control did not end the refusals. The first run's came mostly in its first 16 s,
+after a data load of 90 s instead of 73 to 80; the third's in second 555. To tell a regression from a slower machine, I alternated 30 s runs with e09e803, the build of the former figures, on a separate machine.
+The p99 was 10.7, 8.9 and 9.0 ms before, and 10.3, 8.4 and 11.2 ms after, at the same CPU time and with no refusal. That shows no regression in the first 30 s, and says nothing about later collections.
+
 **Writes** were at 2.4 to 3.1 times etcd in four runs, not 4. In a closed loop, flushes and compactions are 32% of a node, the memtable's skip list 17% and the read cache 11%.
 Pebble's options [gave under a tenth](storage-engine.md). Reaching the target would take a write buffer of our own that is sorted and ingested, and values kept out of compactions.
 
