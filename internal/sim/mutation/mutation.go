@@ -45,7 +45,7 @@ func ListGroups() []Group {
 	}
 }
 
-// FormatTables returns the mutations as Markdown, as docs/testing.md lists them.
+// FormatTables returns the mutations as Markdown, one table per group.
 func FormatTables() string {
 	var text strings.Builder
 	for _, group := range ListGroups() {

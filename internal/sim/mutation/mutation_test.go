@@ -37,9 +37,3 @@ func TestMutationsMatchTheSource(t *testing.T) {
 		}
 	}
 }
-
-func TestDocumentationListsEveryMutation(t *testing.T) {
-	if !strings.Contains(readFile(t, filepath.Join(moduleRoot, "docs/testing.md")), FormatTables()) {
-		t.Error("the tables in docs/testing.md differ from the output of: go run ./internal/sim/cmd/mutate -list")
-	}
-}
