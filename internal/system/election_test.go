@@ -43,3 +43,34 @@ func TestRejectedCandidateWidensItsJitter(t *testing.T) {
 		t.Fatalf("the timeouts %v differ by %v, expected at least %v", timeouts, spread, r.config.ElectionStagger)
 	}
 }
+
+// A replica that led a term before that term was on its disk could lose power, and win the same term again.
+func TestReplicaLeadsOnlyADurableTerm(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	former, candidate := c.getLeaderNode(), c.listFollowers()[0]
+	getStatus := func() raft.BasicStatus { return candidate.getReplica().raft.BasicStatus() }
+	runUntilRole := func(role raft.StateType, timeout time.Duration) bool {
+		for start := c.now; getStatus().RaftState != role && c.now.Sub(start) < timeout; {
+			c.runFor(time.Millisecond)
+		}
+		return getStatus().RaftState == role
+	}
+	candidate.disk.systemLog.OnSync = func() {
+		if getStatus().RaftState == raft.StateFollower { // The sync of the new term never completes.
+			candidate.process.runAfterSync(func() { candidate.disk.systemLog.CompleteSync() })
+		}
+	}
+	former.process.systemLoop.runTask(func() { former.getReplica().raft.TransferLeader(uint64(candidate.getReplica().id)) })
+	requireEqual(t, "whether the transfer has started an election", runUntilRole(raft.StateCandidate, time.Second), true)
+	electionTerm := getStatus().Term
+	hasLed := runUntilRole(raft.StateLeader, 300*time.Millisecond)
+
+	candidate.process = nil
+	candidate.disk.systemLog.Crash(0)
+	candidate.startProcess()
+	requireEqual(t, "whether the restarted replica has lost the term", getStatus().Term < electionTerm, true)
+	if hasLed {
+		t.Fatalf("node %d led term %d, and restarts in term %d", candidate.id, electionTerm, getStatus().Term)
+	}
+	c.waitUntilHealthy()
+}

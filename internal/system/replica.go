@@ -168,20 +168,27 @@ func (r *replica) handleReady() {
 		if len(ready.Entries) > 0 && !isNewLeader || !raft.IsEmptySnap(ready.Snapshot) {
 			r.logChangedAt = r.Time.ReadMonotonic()
 		}
+		var afterSync []raftpb.Message
 		for i := range ready.Messages {
 			switch message := &ready.Messages[i]; message.Type {
 			case raftpb.MsgStorageAppend:
-				r.saveReady(&ready, message.Responses)
+				r.saveReady(&ready)
+				afterSync = append(afterSync, message.Responses...)
 			case raftpb.MsgStorageApply:
 				r.applyEntries(message.Entries, &status)
 				r.deliverMessages(message.Responses)
 			case raftpb.MsgSnap:
 				r.startTransfer(message)
 			default:
-				if !r.skipEmptyAppend(message) {
+				if !canPrecedeSync(message.Type) {
+					afterSync = append(afterSync, *message)
+				} else if !r.skipEmptyAppend(message) {
 					r.deliverMessages(ready.Messages[i : i+1])
 				}
 			}
+		}
+		if len(afterSync) > 0 {
+			r.writer.runWhenDurable(func() { r.deliverMessages(afterSync) })
 		}
 		// A leader is announced only once it accepts requests.
 		var leaderID memberID
@@ -189,6 +196,21 @@ func (r *replica) handleReady() {
 			leaderID = memberID(status.Lead)
 		}
 		r.publishedLeader.Store(uint32(leaderID.getNodeID()))
+	}
+}
+
+// canPrecedeSync reports whether a message stays true if its sender loses all unsynced records.
+//
+// etcd/raft would also send MsgVote at once, and elect a candidate on the votes of the others alone.
+// That candidate could lose its term in a crash, win the term again, and append other entries in it.
+func canPrecedeSync(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow:
+		return true // A leader's term is durable, and its own entries count toward a commit only once they are.
+	case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:
+		return true // Neither counts toward an election or a commit.
+	default:
+		return false
 	}
 }
 
@@ -210,7 +232,7 @@ func (r *replica) skipEmptyAppend(message *raftpb.Message) bool {
 	return false
 }
 
-func (r *replica) saveReady(ready *raft.Ready, responses []raftpb.Message) {
+func (r *replica) saveReady(ready *raft.Ready) {
 	use, isVoteChanged := snapshotUnused, false
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		use = snapshotInstall
@@ -230,9 +252,6 @@ func (r *replica) saveReady(ready *raft.Ready, responses []raftpb.Message) {
 	}
 	if use == snapshotInstall {
 		r.finishSnapshot()
-	}
-	if len(responses) > 0 {
-		r.writer.runWhenDurable(func() { r.deliverMessages(responses) })
 	}
 }
 
