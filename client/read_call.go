@@ -53,7 +53,7 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 
 func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
 	r.call = plan.newCall(client, r, r.request.GetFirstKey(), now, canceled)
-	r.request.Mode, r.request.Timestamp = plan.mode, plan.timestamp
+	r.request.Mode, r.request.Timestamp, r.request.TrustsLease = plan.mode, plan.timestamp, plan.trustsLease
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
 	r.spanEnd = r.request.Span.End

@@ -48,6 +48,9 @@ type ReadOptions struct {
 	MaxStaleness time.Duration
 	MinTimestamp Timestamp
 	Route        Route
+	// TrustLease saves a strong read the round trip in which a majority confirms its leaseholder. The read can then
+	// miss acknowledged writes if the leaseholder's monotonic clock has stopped, as in a paused virtual machine.
+	TrustLease bool
 }
 
 // Role is what a replica was to its range when it answered.
@@ -86,9 +89,10 @@ type ReadResult struct {
 
 // readPlan is a validated ReadOptions, with durations converted to a timestamp.
 type readPlan struct {
-	mode      meta.ReadMode
-	timestamp Timestamp
-	route     Route
+	mode        meta.ReadMode
+	timestamp   Timestamp
+	route       Route
+	trustsLease bool
 	// isFresh is true if followers are unlikely to have closed timestamp, so the leaseholder is asked first.
 	isFresh  bool
 	deadline hlc.Instant
@@ -103,6 +107,8 @@ func (o *ReadOptions) validateOptions() *Error {
 		return meta.NewError(meta.CodeInvalidArgument, "timestamp %s and min_timestamp %s must not be negative", o.Timestamp, o.MinTimestamp)
 	case o.Staleness != 0 && o.Timestamp != 0 || (o.Staleness != 0 || o.Timestamp != 0) && isBounded:
 		return meta.NewError(meta.CodeInvalidArgument, "staleness and timestamp exclude each other, max_staleness and min_timestamp")
+	case o.TrustLease && (o.Staleness != 0 || o.Timestamp != 0 || isBounded):
+		return meta.NewError(meta.CodeInvalidArgument, "trust_lease applies only to a strong read, which has no staleness, timestamp or bound")
 	}
 	switch o.Route {
 	case "", RouteNearest, RouteNearestOnly, RouteLeaseholder, RouteLocal:
@@ -115,7 +121,7 @@ func (c *Client) planRead(options *ReadOptions, now, deadline hlc.Instant) (read
 	if err := options.validateOptions(); err != nil {
 		return readPlan{}, err
 	}
-	plan := readPlan{mode: meta.ReadExact, timestamp: options.Timestamp, route: options.Route, deadline: deadline}
+	plan := readPlan{mode: meta.ReadExact, timestamp: options.Timestamp, route: options.Route, trustsLease: options.TrustLease, deadline: deadline}
 	if plan.route == "" {
 		plan.route = RouteNearest
 	}

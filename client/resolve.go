@@ -117,7 +117,7 @@ func (m *multiRead) groupRanges(spans []meta.Span) (calls []*resolveCall, rangeC
 			target := router.chooseTarget(now)
 			resolve := openCalls[target]
 			if resolve == nil || len(resolve.pieces) == meta.MaxResolveRanges {
-				resolve = &resolveCall{request: meta.Resolve{Mode: m.plan.mode, Timestamp: m.plan.timestamp}}
+				resolve = &resolveCall{request: meta.Resolve{Mode: m.plan.mode, Timestamp: m.plan.timestamp, TrustsLease: m.plan.trustsLease}}
 				openCalls[target], calls = resolve, append(calls, resolve)
 			}
 			resolve.addRange(router.entry, &spans[i])
@@ -178,12 +178,4 @@ func (r *resolveCall) handleSuccess(frame dataprotocol.Frame) (err error) {
 	return err
 }
 
-// failCall skips all ranges if the node does not support the request.
-func (r *resolveCall) failCall(cause *Error) {
-	if cause.Code != meta.CodeInvalidArgument {
-		r.batch.finishBatch(cause)
-		return
-	}
-	r.result = meta.NewSkippedResult(len(r.pieces))
-	r.batch.finishPart()
-}
+func (r *resolveCall) failCall(cause *Error) { r.batch.finishBatch(cause) }

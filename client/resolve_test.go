@@ -25,7 +25,6 @@ func TestStrongScanOfManyRangesCoversEveryLeaseholder(t *testing.T) {
 	for name, change := range map[string]func(*fakecluster.Cluster){
 		"moved lease": func(*fakecluster.Cluster) {},
 		"split":       func(cluster *fakecluster.Cluster) { cluster.Split(key) },
-		"no support":  func(cluster *fakecluster.Cluster) { cluster.GetNode(1).DisableResolve() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothClients(t, fakecluster.Config{SplitKeys: formatKeys(1, manyRangeCount)}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {

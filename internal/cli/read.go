@@ -25,6 +25,7 @@ type readFlags struct {
 	staleness, maxStaleness time.Duration
 	timestamp, minTimestamp timestampValue
 	route                   client.Route
+	trustsLease             bool
 }
 
 func (f *readFlags) registerFlags(command *cobra.Command) {
@@ -33,7 +34,8 @@ func (f *readFlags) registerFlags(command *cobra.Command) {
 	flags.Var(&f.timestamp, "timestamp", "read at exactly this time, in Unix nanoseconds or RFC 3339")
 	flags.DurationVar(&f.maxStaleness, "max-staleness", 0, "read the newest data that the nearest replicas have, at most this old")
 	flags.Var(&f.minTimestamp, "min-timestamp", "read the newest data that the nearest replicas have, at or after this time")
-	command.MarkFlagsMutuallyExclusive("staleness", "timestamp", "max-staleness", "min-timestamp")
+	flags.BoolVar(&f.trustsLease, "trust-lease", false, "save a strong read one round trip; it can then miss writes after a pause of the leaseholder's machine")
+	command.MarkFlagsMutuallyExclusive("staleness", "timestamp", "max-staleness", "min-timestamp", "trust-lease")
 	addChoiceFlag(command, &f.route, "route", "which replica answers, as seen from --host",
 		client.RouteNearest, client.RouteNearestOnly, client.RouteLeaseholder, client.RouteLocal)
 	f.outputFlags.registerFlags(command)
@@ -41,6 +43,7 @@ func (f *readFlags) registerFlags(command *cobra.Command) {
 
 func (f *readFlags) buildOptions(command *cobra.Command) *tidemarkv1.ReadOptions {
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
+	options.TrustLease = f.trustsLease
 	switch {
 	case command.Flags().Changed("staleness"):
 		options.Time = &tidemarkv1.ReadOptions_Staleness{Staleness: durationpb.New(f.staleness)}

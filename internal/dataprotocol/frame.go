@@ -28,6 +28,7 @@ const (
 	KindPing
 	KindRead
 	KindWrite
+	KindResolve
 	// KindPong answers a hello or a ping with the node's clock.
 	KindPong
 	KindRows

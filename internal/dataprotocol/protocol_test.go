@@ -67,13 +67,10 @@ func TestRowsRoundTrip(t *testing.T) {
 
 var sampleResolve = meta.Resolve{Mode: meta.ReadBounded, Timestamp: 5, Ranges: []meta.RangeGeneration{{RangeID: 7, Generation: 2}, {RangeID: 300}}}
 
-func TestResolveIsNoValidRead(t *testing.T) {
+func TestResolveRoundTrip(t *testing.T) {
 	body := ParseFrame(AppendResolve(nil, 1, &sampleResolve)).Body
 	resolve, err := DecodeResolve(body)
-	expectSameText(t, []any{IsResolve(body), resolve, err}, []any{true, sampleResolve, nil})
-	if read := new(ReadRequest); read.Decode(body) == nil && read.Validate() == nil {
-		t.Errorf("the resolve is also the read %+v", read)
-	}
+	expectSameText(t, []any{resolve, err}, []any{sampleResolve, nil})
 	if _, err := DecodeResolved(ParseFrame(AppendResolved(nil, 1, meta.NewSkippedResult(3))).Body, 2); err == nil {
 		t.Error("DecodeResolved accepted the skipped index 2 for 2 ranges")
 	}
@@ -123,12 +120,10 @@ func reencodeFrame(frame Frame) (encoded []byte) {
 	case KindHello:
 		hello, decodeErr := DecodeHello(frame.Body)
 		encoded, err = hello.AppendTo(nil), decodeErr
+	case KindResolve:
+		resolve, decodeErr := DecodeResolve(frame.Body)
+		encoded, err = AppendResolve(nil, frame.CallID, &resolve), decodeErr
 	case KindRead:
-		if IsResolve(frame.Body) {
-			resolve, decodeErr := DecodeResolve(frame.Body)
-			encoded, err = AppendResolve(nil, frame.CallID, &resolve), decodeErr
-			break
-		}
 		var read ReadRequest
 		err = read.Decode(frame.Body)
 		encoded = read.AppendTo(nil, frame.CallID)

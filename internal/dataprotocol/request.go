@@ -11,7 +11,7 @@ import (
 )
 
 // Version changes with every incompatible change of the protocol.
-const Version = 1
+const Version = 2
 
 // Hello names the node that the client expects at the address, and authenticates the client.
 type Hello struct {
@@ -80,7 +80,7 @@ func (r *ReadRequest) AppendTo(buffer []byte, callID CallID) []byte {
 	start := len(buffer)
 	buffer = wire.AppendInt(beginFrame(buffer, KindRead, callID), r.RangeID)
 	buffer = appendTimestamp(append(buffer, byte(r.Mode)), r.Timestamp)
-	buffer = append(buffer, packFlags(r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange))
+	buffer = append(buffer, packFlags(r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange, r.TrustsLease))
 	if r.ChecksRange {
 		buffer = wire.AppendInt(wire.AppendInt(buffer, r.Generation), r.LeaseSequence)
 	}
@@ -104,6 +104,7 @@ func (r *ReadRequest) Decode(body []byte) error {
 	r.Timestamp = readTimestamp(decoder)
 	flags := wire.ReadInt[uint8](decoder)
 	r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	r.TrustsLease = flags&16 != 0
 	if r.ChecksRange {
 		r.Generation, r.LeaseSequence = wire.ReadInt[meta.Generation](decoder), wire.ReadInt[meta.LeaseSequence](decoder)
 	}

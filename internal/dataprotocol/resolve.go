@@ -1,23 +1,14 @@
 package dataprotocol
 
 import (
-	"bytes"
-
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// resolvePrefix starts a KindRead frame that holds a meta.Resolve. As a ReadRequest it has an invalid mode,
-// so a node without support for it answers CodeInvalidArgument and keeps the connection.
-var resolvePrefix = []byte{0, 0x7f}
-
-// IsResolve reports whether the body of a KindRead frame is a meta.Resolve.
-func IsResolve(body []byte) bool { return bytes.HasPrefix(body, resolvePrefix) }
-
 // AppendResolve appends the frame of request, whose reply is a KindResolved frame.
 func AppendResolve(buffer []byte, callID CallID, request *meta.Resolve) []byte {
 	start := len(buffer)
-	buffer = append(beginFrame(buffer, KindRead, callID), resolvePrefix...)
+	buffer = wire.AppendBool(beginFrame(buffer, KindResolve, callID), request.TrustsLease)
 	buffer = appendTimestamp(wire.AppendBool(buffer, request.Mode == meta.ReadBounded), request.Timestamp)
 	buffer = wire.AppendInt(buffer, len(request.Ranges))
 	for _, named := range request.Ranges {
@@ -26,9 +17,10 @@ func AppendResolve(buffer []byte, callID CallID, request *meta.Resolve) []byte {
 	return endFrame(buffer, start)
 }
 
-// DecodeResolve decodes a body for which IsResolve is true. The result does not alias it.
+// DecodeResolve decodes the body of a KindResolve frame. The result does not alias it.
 func DecodeResolve(body []byte) (meta.Resolve, error) {
-	decoder, request := wire.NewDecoder(body[len(resolvePrefix):]), meta.Resolve{Mode: meta.ReadStrong}
+	decoder := wire.NewDecoder(body)
+	request := meta.Resolve{Mode: meta.ReadStrong, TrustsLease: decoder.ReadBool()}
 	if decoder.ReadBool() {
 		request.Mode = meta.ReadBounded
 	}

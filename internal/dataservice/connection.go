@@ -182,6 +182,8 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 	switch frame.Kind {
 	case dataprotocol.KindRead:
 		c.handleRead(frame)
+	case dataprotocol.KindResolve:
+		c.startResolve(frame)
 	case dataprotocol.KindWrite:
 		c.startWrite(frame)
 	case dataprotocol.KindPing:
@@ -193,9 +195,7 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 }
 
 func (c *connection) handleRead(frame dataprotocol.Frame) {
-	if dataprotocol.IsResolve(frame.Body) {
-		c.startResolve(frame)
-	} else if err := c.request.Decode(frame.Body); err != nil {
+	if err := c.request.Decode(frame.Body); err != nil {
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
 	} else if refusal := c.request.Validate(); refusal != nil {
 		c.sendRefusal(frame.CallID, refusal)

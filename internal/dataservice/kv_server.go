@@ -133,7 +133,7 @@ func decodeReadOptions(encoded *tidemarkv1.ReadOptions) (client.ReadOptions, err
 	if route < 0 || int(route) >= len(routes) {
 		return client.ReadOptions{}, meta.NewError(meta.CodeInvalidArgument, "route is %d, expected 0 to %d", route, len(routes)-1)
 	}
-	options := client.ReadOptions{Route: routes[route]}
+	options := client.ReadOptions{Route: routes[route], TrustLease: encoded.GetTrustLease()}
 	switch selected := encoded.GetTime().(type) {
 	case *tidemarkv1.ReadOptions_Staleness:
 		options.Staleness = decodeStaleness(selected.Staleness)

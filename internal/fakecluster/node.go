@@ -42,7 +42,6 @@ type Node struct {
 
 	hasLostLiveness atomic.Bool
 	isTokenRevoked  atomic.Bool
-	lacksResolve    atomic.Bool
 	isUnlisted      atomic.Bool
 	isRemoved       atomic.Bool
 	isSystemMember  atomic.Bool
@@ -120,9 +119,6 @@ func (n *Node) SetSystemMember(isMember bool) { n.isSystemMember.Store(isMember)
 
 // LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
 func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
-
-// DisableResolve makes the node refuse a meta.Resolve, as builds without that request do.
-func (n *Node) DisableResolve() { n.lacksResolve.Store(true) }
 
 // RevokeToken makes the node refuse every remote client, on open connections too.
 func (n *Node) RevokeToken() { n.isTokenRevoked.Store(true) }

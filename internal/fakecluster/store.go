@@ -154,10 +154,6 @@ func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {
 
 // ResolveTimestamp merges what Read or CloseTimestamp answer for each range.
 func (s store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error)) {
-	if s.lacksResolve.Load() {
-		done(meta.ResolveResult{}, meta.NewError(meta.CodeInvalidArgument, "read request: malformed encoding"))
-		return
-	}
 	var result meta.ResolveResult
 	for index, named := range request.Ranges {
 		read := &meta.Read{RangeID: named.RangeID, Mode: request.Mode, Timestamp: request.Timestamp}

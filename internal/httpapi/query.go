@@ -20,7 +20,7 @@ var timeParameters = []string{"staleness", "timestamp", "max_staleness", "min_ti
 // The parameters of each endpoint.
 var (
 	writeParameters = []string{"encoding", "timeout"}
-	readParameters  = slices.Concat(timeParameters, []string{"route"}, writeParameters)
+	readParameters  = slices.Concat(timeParameters, []string{"route", "trust_lease"}, writeParameters)
 	getParameters   = slices.Concat([]string{"key"}, readParameters)
 	scanParameters  = slices.Concat([]string{"prefix", "start", "end", "limit", "cursor"}, readParameters)
 )
@@ -113,6 +113,14 @@ func (q *query) getDuration(name string) time.Duration {
 	return duration
 }
 
+func (q *query) getBool(name string) bool {
+	value, err := strconv.ParseBool(cmp.Or(q.values.Get(name), "false"))
+	if err != nil {
+		q.recordError(newArgumentError("%s is %.64q, expected true or false", name, q.values.Get(name)))
+	}
+	return value
+}
+
 func (q *query) parseTimestamp(name, text string) client.Timestamp {
 	// The "+" of a time zone arrives as a space unless it is escaped.
 	timestamp, err := hlc.ParseTimestamp(strings.Replace(text, " ", "+", 1))
@@ -124,7 +132,7 @@ func (q *query) parseTimestamp(name, text string) client.Timestamp {
 
 // getReadOptions raises a zero to one nanosecond where the Go client would take it for absent.
 func (q *query) getReadOptions() client.ReadOptions {
-	options := client.ReadOptions{Route: client.Route(q.values.Get("route"))}
+	options := client.ReadOptions{Route: client.Route(q.values.Get("route")), TrustLease: q.getBool("trust_lease")}
 	selected := ""
 	for _, name := range timeParameters {
 		if !q.values.Has(name) {

@@ -56,9 +56,11 @@ type Read struct {
 	RangeID   RangeID
 	Mode      ReadMode
 	Timestamp hlc.Timestamp
-	Keys      [][]byte
-	IsScan    bool
-	Span      Span
+	// TrustsLease makes a ReadStrong rely on the lease and the monotonic clock, instead of asking a majority.
+	TrustsLease bool
+	Keys        [][]byte
+	IsScan      bool
+	Span        Span
 	// A scan stops after RowLimit rows, or after the row with which keys and values reach ByteLimit.
 	RowLimit, ByteLimit int
 }

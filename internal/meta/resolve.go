@@ -16,7 +16,9 @@ type Resolve struct {
 	// Mode is ReadStrong or ReadBounded, and Timestamp is the bound of the latter.
 	Mode      ReadMode
 	Timestamp hlc.Timestamp
-	Ranges    []RangeGeneration
+	// TrustsLease is that of Read.
+	TrustsLease bool
+	Ranges      []RangeGeneration
 }
 
 // ResolveResult answers a Resolve.

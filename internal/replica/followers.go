@@ -7,6 +7,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
+// ConfirmationRound numbers the requests with which a leader, within one term, asks its voters for their term.
+type ConfirmationRound uint64
+
 // Follower is what a leader knows of another replica, beyond Raft's own progress.
 type Follower struct {
 	meta.Replica
@@ -16,6 +19,8 @@ type Follower struct {
 	WaitingSince hlc.Instant
 	// CatchUpIndex is the leader's applied index at the end of the last snapshot transfer to the follower, or zero.
 	CatchUpIndex meta.LogIndex
+	// ConfirmedRound is the last round in which the follower had seen no term above the leader's.
+	ConfirmedRound ConfirmationRound
 	// sentCommit is the highest commit index that the appends sent so far let the follower reach.
 	sentCommit meta.LogIndex
 }
@@ -50,13 +55,23 @@ func (f Followers) Find(id meta.ReplicaID) *Follower {
 	return nil
 }
 
+// hasQuorum reports whether the leader and the followers for which isCounted is true are a quorum of descriptor.
+func (f Followers) hasQuorum(descriptor *meta.Descriptor, isCounted func(*Follower) bool) bool {
+	return descriptor.HasQuorum(func(member meta.Replica) bool {
+		follower := f.Find(member.ID)
+		return follower == nil || isCounted(follower) // The one member that is no follower is the leader.
+	})
+}
+
+// HasConfirmed reports whether a quorum of descriptor has confirmed round, or a later one.
+func (f Followers) HasConfirmed(descriptor *meta.Descriptor, round ConfirmationRound) bool {
+	return f.hasQuorum(descriptor, func(follower *Follower) bool { return follower.ConfirmedRound >= round })
+}
+
 // GetMajorityApplied returns the highest index that the leader and a quorum of descriptor have applied.
 func (f Followers) GetMajorityApplied(descriptor *meta.Descriptor, leaderApplied meta.LogIndex) meta.LogIndex {
 	isAppliedOnQuorum := func(index meta.LogIndex) bool {
-		return descriptor.HasQuorum(func(member meta.Replica) bool {
-			follower := f.Find(member.ID)
-			return follower == nil || follower.Applied >= index // The one member that is no follower is the leader.
-		})
+		return f.hasQuorum(descriptor, func(follower *Follower) bool { return follower.Applied >= index })
 	}
 	if isAppliedOnQuorum(leaderApplied) {
 		return leaderApplied

@@ -22,12 +22,14 @@ type clock struct {
 	// origin is the monotonic clock at the start of the run. It differs between processes.
 	origin       hlc.Instant
 	rateErrorPPM time.Duration
+	// stoppedDuration is the total time for which the monotonic clock has stood still.
+	stoppedDuration time.Duration
 }
 
 func (c *clock) ReadWall() hlc.Timestamp { return startTimestamp.Add(c.scheduler.now + c.offset) }
 
 func (c *clock) ReadMonotonic() hlc.Instant {
-	return c.origin.Add(c.scheduler.now * (million + c.rateErrorPPM) / million)
+	return c.origin.Add((c.scheduler.now - c.stoppedDuration) * (million + c.rateErrorPPM) / million)
 }
 
 // getDelay returns the true time until the monotonic clock reaches instant, at most one minute.

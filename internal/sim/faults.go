@@ -15,7 +15,7 @@ type fault func(s *simulation, p *process, duration time.Duration)
 func listFaults() []fault {
 	return []fault{
 		injectIsolation, injectIsolation, injectOneWayIsolation, injectPartialIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
-		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause,
+		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause, injectSuspension,
 		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk,
 		injectClockStep, injectClockStep, injectClusterClockStep, injectSlowStore,
 	}
@@ -201,7 +201,7 @@ func injectGracefulRestart(s *simulation, p *process, duration time.Duration) {
 
 func injectPause(s *simulation, p *process, duration time.Duration) {
 	s.tracef("%v: pauses for %v", p.machine, duration)
-	p.machine.pausedUntil = s.now + duration
+	p.machine.pausedUntil = max(p.machine.pausedUntil, s.now+duration)
 }
 
 func injectSlowDisk(s *simulation, p *process, duration time.Duration) {

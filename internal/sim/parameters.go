@@ -29,6 +29,8 @@ type parameters struct {
 	changeFaultPercent int
 	// hasOneBadClock limits clock steps to one machine, which the others outvote.
 	hasOneBadClock bool
+	// hasSuspensions allows pauses that stop a monotonic clock.
+	hasSuspensions bool
 }
 
 // newParameters returns a three-region cluster with one range and the production settings.
@@ -69,6 +71,7 @@ func drawParameters(r random) parameters {
 	p.writeInterval = drawElement(r, 30*ms, 100*ms, 100*ms, 500*ms)
 	p.readInterval = drawElement(r, 30*ms, 100*ms)
 	p.hasOneBadClock = p.machineCount >= 3 && r.drawChance(40)
+	p.hasSuspensions = r.drawChance(50)
 
 	storeConfig, systemConfig := &p.node.Store, &p.node.System
 	storeConfig.CloseInterval = drawElement(r, 100*ms, 200*ms, 200*ms, 200*ms)

@@ -27,7 +27,9 @@ func (s *simulation) startRandomRead() {
 func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
 	r := s.random
 	read := meta.Read{Mode: drawElement(r, meta.ReadStrong, meta.ReadExact, meta.ReadExact, meta.ReadBounded)}
-	if read.Mode != meta.ReadStrong {
+	if read.Mode == meta.ReadStrong {
+		read.TrustsLease = s.drawLeaseTrust()
+	} else {
 		// Timestamps gather at the edges: around the collection threshold, the closed timestamp and the clock bound.
 		age := drawElement(r, s.parameters.node.Store.Retention, 3*time.Second, 300*time.Millisecond, 0, -300*time.Millisecond, -2*time.Second)
 		read.Timestamp = s.readClusterTime().Add(r.drawDuration(-200*time.Millisecond, 200*time.Millisecond) - age)

@@ -12,8 +12,8 @@ import (
 
 // startResolve sends p a resolve of ranges, which may be outdated, and calls done with the number that p did not skip.
 // A strong timestamp must cover the writes committed so far. A bounded one must be readable on p.
-func (p *process) startResolve(mode meta.ReadMode, ranges []rangeState, done func(resolvedCount int)) {
-	s, request := p.machine.simulation, &meta.Resolve{Mode: mode, Timestamp: 1}
+func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []rangeState, done func(resolvedCount int)) {
+	s, request := p.machine.simulation, &meta.Resolve{Mode: mode, Timestamp: 1, TrustsLease: trustsLease}
 	lastWrites := make([]hlc.Timestamp, len(ranges))
 	for i, named := range ranges {
 		request.Ranges = append(request.Ranges, meta.RangeGeneration{RangeID: named.Descriptor.RangeID, Generation: named.Descriptor.Generation})
@@ -54,7 +54,7 @@ func TestResolveUnderRandomFaults(t *testing.T) {
 			}
 			for _, m := range s.machines {
 				if p, mode := m.getRunningProcess(), drawElement(r, meta.ReadStrong, meta.ReadBounded); p != nil {
-					p.startResolve(mode, ranges, func(count int) { resolvedCounts[mode] += count })
+					p.startResolve(mode, s.drawLeaseTrust(), ranges, func(count int) { resolvedCounts[mode] += count })
 				}
 			}
 			s.scheduleEvent(interval, resolveEverywhere)
@@ -69,10 +69,12 @@ func TestResolveUnderRandomFaults(t *testing.T) {
 }
 
 func (s *scenario) requireStrongResolve(m *machine, ranges []rangeState, expectedCount int) {
-	resolvedCount := -1
-	m.process.startResolve(meta.ReadStrong, ranges, func(count int) { resolvedCount = count })
-	s.waitUntil(progressTimeout, func() bool { return resolvedCount >= 0 })
-	oracle.Require(resolvedCount == expectedCount, "%v resolves %d ranges, expected %d", m, resolvedCount, expectedCount)
+	for _, trustsLease := range s.listLeaseTrustOptions() {
+		resolvedCount := -1
+		m.process.startResolve(meta.ReadStrong, trustsLease, ranges, func(count int) { resolvedCount = count })
+		s.waitUntil(progressTimeout, func() bool { return resolvedCount >= 0 })
+		oracle.Require(resolvedCount == expectedCount, "%v resolves %d ranges, expected %d", m, resolvedCount, expectedCount)
+	}
 }
 
 func TestReplacedLeaseholderResolvesNothing(t *testing.T) {

@@ -36,6 +36,9 @@ const (
 	// envelopeRelayedFloorRequest and envelopeRelayedFloor pass through a third node; see floor_relay.go.
 	envelopeRelayedFloorRequest
 	envelopeRelayedFloor
+	// envelopeTermRequest and envelopeTerm confirm a leadership for strong reads; see confirmation.go.
+	envelopeTermRequest
+	envelopeTerm
 	envelopeKindCount
 )
 
@@ -58,6 +61,11 @@ type envelope struct {
 	floor               hlc.Timestamp      // envelopeFloor and the relayed kinds
 	origin, destination meta.NodeID        // the relayed kinds
 
+	// term is the leader's, in the request and in its reply.
+	term          meta.Term                 // envelopeTermRequest and envelopeTerm
+	round         replica.ConfirmationRound // envelopeTermRequest and envelopeTerm
+	hasHigherTerm bool                      // envelopeTerm
+
 	order        meta.Order        // envelopeOrder
 	splitKey     []byte            // envelopeSplitRequest
 	recentSplits []replica.EntryID // envelopeRemoved
@@ -79,6 +87,8 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 		for _, nodeID := range e.order.Replicas {
 			buffer = wire.AppendInt(buffer, nodeID)
 		}
+	case envelopeTermRequest, envelopeTerm:
+		buffer = wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, e.term), e.round), e.hasHigherTerm)
 	case envelopeSplitRequest:
 		buffer = wire.AppendBytes(buffer, e.splitKey)
 	case envelopeRemoved:
@@ -112,6 +122,8 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 		for range decoder.ReadCount() {
 			e.order.Replicas = append(e.order.Replicas, wire.ReadInt[meta.NodeID](decoder))
 		}
+	case envelopeTermRequest, envelopeTerm:
+		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[replica.ConfirmationRound](decoder), decoder.ReadBool()
 	case envelopeSplitRequest:
 		e.splitKey = bytes.Clone(decoder.ReadBytes())
 	case envelopeRemoved:

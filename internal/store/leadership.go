@@ -13,8 +13,9 @@ type leadership struct {
 	term      meta.Term
 	followers replica.Followers
 	// proposals are in log order, and the first appliedCount of them are applied.
-	proposals    []proposal
-	appliedCount int
+	proposals     []proposal
+	appliedCount  int
+	confirmations confirmations
 	// controlIndex is the last lease, split or replica change proposed. One is in flight at a time.
 	controlIndex meta.LogIndex
 	// handover, once set, lasts to the end of the term, unless the lease is reclaimed.
@@ -51,6 +52,7 @@ func (r *localReplica) observeRole() {
 func (r *localReplica) endLeadership() {
 	if r.leader != nil {
 		r.abandonProposals("leadership changed before a majority applied the request")
+		r.abandonConfirmations()
 		r.countLease(false, false)
 		r.leader = nil
 		r.markChanged()

@@ -147,6 +147,10 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 		r.reportFloor()
 	case envelopeFloor:
 		r.handleFloor(sender, e)
+	case envelopeTermRequest:
+		r.reportTerm(sender, e)
+	case envelopeTerm:
+		r.handleTermReport(sender, e)
 	case envelopeOrder:
 		r.acceptOrder(e.order)
 	case envelopeSplitRequest:

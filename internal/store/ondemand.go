@@ -35,10 +35,16 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	s.postToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
 		request.replica = r
 		r.countLeaseholderRequest()
-		if !request.tryClose() {
-			r.addOperation(request.tryClose, request.failRequest)
-		}
+		request.continueRequest(nil)
 	})
+}
+
+func (c *closeRequest) continueRequest(refusal *meta.Error) {
+	if refusal != nil {
+		c.failRequest(refusal)
+	} else if !c.tryClose() {
+		c.replica.addOperation(c.tryClose, c.failRequest)
+	}
 }
 
 func (c *closeRequest) failRequest(refusal *meta.Error) { c.done(0, refusal) }
@@ -48,6 +54,11 @@ func (c *closeRequest) tryClose() bool {
 	if c.index == 0 {
 		if refusal := c.makePromise(); refusal != nil {
 			c.failRequest(refusal)
+			return true
+		}
+		// The promise's index usually applies during the same round trip.
+		if c.index != 0 && c.read.Mode == meta.ReadStrong && !c.read.TrustsLease {
+			r.confirmLeadership(c.continueRequest)
 			return true
 		}
 	}
@@ -78,8 +89,7 @@ func (c *closeRequest) makePromise() *meta.Error {
 		if timestamp, isStamped = s.clock.Next(r.state.GetWriteFloor(), expiration); !isStamped {
 			return nil
 		}
-		// Checked last: a node that was paused before this point may have been replaced, and have missed writes.
-		if !r.state.Lease.IsSettled() || s.deps.Time.ReadMonotonic() >= s.health.liveness.ValidUntil {
+		if !r.state.Lease.IsSettled() || c.read.TrustsLease && !s.isLeaseValid() {
 			return nil
 		}
 	case timestamp <= closed:

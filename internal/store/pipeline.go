@@ -131,6 +131,7 @@ func (r *localReplica) processQueued() {
 		r.reconcileState()
 	}
 	r.serveWaiting()
+	r.serveConfirmations()
 	if s.now < r.heldUntil {
 		s.timers.scheduleWake(r, r.heldUntil)
 	} else if !r.isPersisting && r.group.HasReady() {

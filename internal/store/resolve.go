@@ -11,7 +11,7 @@ import (
 // resolveRangeBytes is what a queued resolve is charged for each range.
 const resolveRangeBytes = 16
 
-// ResolveTimestamp chooses one timestamp for many ranges, and skips those for which it would have to wait or refuse.
+// ResolveTimestamp chooses one timestamp for many ranges, and skips those that it cannot serve now.
 // Unlike CloseTimestamp it makes no promise: the reads that follow have the timestamp closed.
 // It is safe for concurrent use. done must not block, and request must not change until done is called.
 func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error)) {
@@ -25,8 +25,10 @@ func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRe
 		return
 	}
 	s.postTask(func() {
-		s.admission.releaseBytes(sizeBytes)
-		done(s.resolveStrong(request), nil)
+		s.resolveStrong(request, func(result meta.ResolveResult) {
+			s.admission.releaseBytes(sizeBytes)
+			done(result, nil)
+		})
 	})
 }
 
@@ -45,26 +47,41 @@ func (s *Store) resolveBounded(request *meta.Resolve) meta.ResolveResult {
 	return result
 }
 
-// resolveStrong makes the checks of a strong read's promise for all ranges in one step.
-func (s *Store) resolveStrong(request *meta.Resolve) (result meta.ResolveResult) {
+// resolveStrong makes the checks of a strong read's promise for all ranges in one step, and has their leaderships confirmed.
+func (s *Store) resolveStrong(request *meta.Resolve, done func(meta.ResolveResult)) {
+	var result meta.ResolveResult
+	pendingCount := 1 // one for each confirmation, and one for this call
+	finishPart := func() {
+		if pendingCount--; pendingCount == 0 {
+			slices.Sort(result.SkippedIndexes)
+			done(result)
+		}
+	}
 	var floor hlc.Timestamp
 	s.visitNamedReplicas(request.Ranges, func(index int, r *localReplica) {
-		if r != nil && r.holdsAllAcknowledgedWrites(request.Ranges[index].Generation) {
-			floor = max(floor, r.state.GetWriteFloor())
-		} else {
+		if r == nil || !r.holdsAllAcknowledgedWrites(request.Ranges[index].Generation) {
 			result.SkippedIndexes = append(result.SkippedIndexes, index)
+			return
+		}
+		if floor = max(floor, r.state.GetWriteFloor()); !request.TrustsLease {
+			pendingCount++
+			r.confirmLeadership(func(refusal *meta.Error) {
+				if refusal != nil && result.Timestamp != 0 {
+					result.SkippedIndexes = append(result.SkippedIndexes, index)
+				}
+				finishPart()
+			})
 		}
 	})
-	timestamp, isStamped := s.clock.Next(floor, s.health.liveness.Expiration)
-	// Checked last: a node that was paused before this point may have been replaced, and have missed writes.
-	if !isStamped || s.deps.Time.ReadMonotonic() >= s.health.liveness.ValidUntil {
-		return meta.NewSkippedResult(len(request.Ranges))
+	if timestamp, isStamped := s.clock.Next(floor, s.health.liveness.Expiration); isStamped && (!request.TrustsLease || s.isLeaseValid()) {
+		result.Timestamp = timestamp
+	} else {
+		result = meta.NewSkippedResult(len(request.Ranges))
 	}
-	result.Timestamp = timestamp
-	return result
+	finishPart()
 }
 
-// holdsAllAcknowledgedWrites reports whether, while the node's epoch lasts, no other replica can have acknowledged
+// holdsAllAcknowledgedWrites reports whether, unless this leader has been replaced, no other replica can have acknowledged
 // a write to the span of generation. The right half of a split that is only appended here may already run elsewhere.
 func (r *localReplica) holdsAllAcknowledgedWrites(generation meta.Generation) bool {
 	return r.isInstalled() && r.isServing() && r.state.Lease.IsSettled() &&

@@ -91,8 +91,11 @@ type ReadOptions struct {
 	//	*ReadOptions_Timestamp
 	//	*ReadOptions_MaxStaleness
 	//	*ReadOptions_MinTimestamp
-	Time          isReadOptions_Time `protobuf_oneof:"time"`
-	Route         Route              `protobuf:"varint,5,opt,name=route,proto3,enum=tidemark.v1.Route" json:"route,omitempty"`
+	Time  isReadOptions_Time `protobuf_oneof:"time"`
+	Route Route              `protobuf:"varint,5,opt,name=route,proto3,enum=tidemark.v1.Route" json:"route,omitempty"`
+	// Saves a strong read the round trip in which a majority confirms its leaseholder. The read can then miss
+	// acknowledged writes if the leaseholder's monotonic clock has stopped, as in a paused virtual machine.
+	TrustLease    bool `protobuf:"varint,6,opt,name=trust_lease,json=trustLease,proto3" json:"trust_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +178,13 @@ func (x *ReadOptions) GetRoute() Route {
 		return x.Route
 	}
 	return Route_ROUTE_UNSPECIFIED
+}
+
+func (x *ReadOptions) GetTrustLease() bool {
+	if x != nil {
+		return x.TrustLease
+	}
+	return false
 }
 
 type isReadOptions_Time interface {
@@ -1123,13 +1133,15 @@ var File_tidemark_v1_kv_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x14tidemark/v1/kv.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"\x83\x02\n" +
+	"\x14tidemark/v1/kv.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"\xa4\x02\n" +
 	"\vReadOptions\x129\n" +
 	"\tstaleness\x18\x01 \x01(\v2\x19.google.protobuf.DurationH\x00R\tstaleness\x12\x1e\n" +
 	"\ttimestamp\x18\x02 \x01(\x03H\x00R\ttimestamp\x12@\n" +
 	"\rmax_staleness\x18\x03 \x01(\v2\x19.google.protobuf.DurationH\x00R\fmaxStaleness\x12%\n" +
 	"\rmin_timestamp\x18\x04 \x01(\x03H\x00R\fminTimestamp\x12(\n" +
-	"\x05route\x18\x05 \x01(\x0e2\x12.tidemark.v1.RouteR\x05routeB\x06\n" +
+	"\x05route\x18\x05 \x01(\x0e2\x12.tidemark.v1.RouteR\x05route\x12\x1f\n" +
+	"\vtrust_lease\x18\x06 \x01(\bR\n" +
+	"trustLeaseB\x06\n" +
 	"\x04time\"L\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

@@ -59,6 +59,16 @@ func (m *ReadOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.TrustLease {
+		i--
+		if m.TrustLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Route != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Route))
 		i--
@@ -975,6 +985,9 @@ func (m *ReadOptions) SizeVT() (n int) {
 	if m.Route != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Route))
 	}
+	if m.TrustLease {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1521,6 +1534,26 @@ func (m *ReadOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrustLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
