@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/system"
 )
@@ -46,6 +47,8 @@ type Dependencies struct {
 	// StoreExecutor runs ProcessStore, and SystemExecutor runs ProcessSystem.
 	StoreExecutor, SystemExecutor eventloop.Executor
 	Logger                        *slog.Logger
+	// RaftObserver is nil outside the simulation.
+	RaftObserver raftutil.Observer
 	// View comes from the JoinResult, or is the last one that was persisted.
 	View *system.View
 	// OnViewChange, if set, is called on the store's thread and must not block. mustPersist is true
@@ -76,25 +79,27 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		OnViewChange: dependencies.OnViewChange,
 	})
 	member, err := system.OpenMember(config.System, system.MemberDependencies{
-		Time:     dependencies.Time,
-		Log:      dependencies.SystemLog,
-		Network:  dependencies.Network,
-		Executor: dependencies.SystemExecutor,
-		Logger:   dependencies.Logger,
-		GetView:  agent.GetView,
+		Time:         dependencies.Time,
+		Log:          dependencies.SystemLog,
+		Network:      dependencies.Network,
+		Executor:     dependencies.SystemExecutor,
+		Logger:       dependencies.Logger,
+		GetView:      agent.GetView,
+		RaftObserver: dependencies.RaftObserver,
 	})
 	if err != nil {
 		return nil, err
 	}
 	intake := &intakeLog{Log: dependencies.StoreLog, limitBytes: config.IntakeBytes}
 	localStore, err := store.Open(config.Store, store.Dependencies{
-		Time:     dependencies.Time,
-		Engine:   dependencies.Engine,
-		Log:      intake,
-		Network:  dependencies.Network,
-		Cluster:  agent,
-		Executor: dependencies.StoreExecutor,
-		Logger:   dependencies.Logger,
+		Time:         dependencies.Time,
+		Engine:       dependencies.Engine,
+		Log:          intake,
+		Network:      dependencies.Network,
+		Cluster:      agent,
+		Executor:     dependencies.StoreExecutor,
+		RaftObserver: dependencies.RaftObserver,
+		Logger:       dependencies.Logger,
 	})
 	if err != nil {
 		return nil, err

@@ -73,6 +73,9 @@ func (r *localReplica) applyThrough(index meta.LogIndex) {
 
 func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 	p := &r.store.pipeline
+	if observer := r.store.deps.RaftObserver; observer != nil {
+		observer.ObserveApply(r.getRangeID(), entry)
+	}
 	command, effect := &p.command, &p.effect
 	if err := replica.DecodeEntry(entry, command); err != nil {
 		return err

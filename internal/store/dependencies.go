@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
 
 // Dependencies are all of a store's connections to time, disk, network and threads.
@@ -19,6 +20,8 @@ type Dependencies struct {
 	Cluster  Cluster
 	Executor eventloop.Executor
 	Logger   *slog.Logger
+	// RaftObserver may be nil.
+	RaftObserver raftutil.Observer
 }
 
 // Log is the append-only record log that all replicas of a node share. It is read only at start.

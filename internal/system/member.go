@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
 
 // idleWakeInterval is the timer of a member that has nothing to wait for.
@@ -29,6 +30,8 @@ type MemberDependencies struct {
 	Logger   *slog.Logger
 	// GetView returns the view of the node's Agent. It is safe for concurrent use.
 	GetView func() *View
+	// RaftObserver may be nil.
+	RaftObserver raftutil.Observer
 }
 
 // host is what all parts of a member share. It outlives the replicas.

@@ -256,18 +256,22 @@ func (r *replica) saveReady(ready *raft.Ready) {
 }
 
 func (r *replica) deliverMessages(messages []raftpb.Message) {
-	for _, message := range messages {
+	for i := range messages {
+		message := &messages[i]
 		if memberID(message.To) == r.id {
-			r.stepMessage(message)
+			r.stepMessage(*message)
 			continue
 		}
 		if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
-			raftutil.AttachApplied(&message, r.state.appliedIndex, r.state.appliedTerm)
+			raftutil.AttachApplied(message, r.state.appliedIndex, r.state.appliedTerm)
 		}
 		if message.Type == raftpb.MsgVoteResp && !message.Reject {
 			r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
 		}
-		r.sendToMember(memberID(message.To).getNodeID(), &memberMessage{kind: messageRaft, raft: message})
+		if r.RaftObserver != nil {
+			r.RaftObserver.ObserveSend(raftutil.SystemGroupID, message)
+		}
+		r.sendToMember(memberID(message.To).getNodeID(), &memberMessage{kind: messageRaft, raft: *message})
 	}
 }
 
@@ -285,8 +289,12 @@ func (r *replica) publishDirectory() {
 }
 
 func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus) {
-	for _, entry := range entries {
-		if err := r.applyEntry(&entry); err != nil {
+	for i := range entries {
+		entry := &entries[i]
+		if r.RaftObserver != nil {
+			r.RaftObserver.ObserveApply(raftutil.SystemGroupID, entry)
+		}
+		if err := r.applyEntry(entry); err != nil {
 			r.recordFatalError(fmt.Errorf("apply entry %d of the system log: %w", entry.Index, err))
 			return
 		}
