@@ -133,6 +133,7 @@ func (m *machine) startProcess() {
 	opened, err := node.Open(config, node.Dependencies{
 		Time: &m.clock, Engine: &p.engine, StoreLog: d.storeLog, SystemLog: d.systemLog, Network: p,
 		StoreExecutor: &p.storeThread, SystemExecutor: &p.systemThread, Logger: s.newLogger(m), View: d.view,
+		RaftObserver: p.newRaftObserver(),
 		OnViewChange: func(view *system.View, mustPersist bool) {
 			if mustPersist {
 				d.view = view

@@ -27,6 +27,8 @@ type parameters struct {
 	faultInterval, operationInterval, writeInterval, readInterval time.Duration
 	// changeFaultPercent is the share of lease and descriptor changes that a fault follows at once.
 	changeFaultPercent int
+	// syncWindowPercent is the share of Raft transitions that open a sync window; see raftObserver.
+	syncWindowPercent int
 	// hasOneBadClock limits clock steps to one machine, which the others outvote.
 	hasOneBadClock bool
 	// hasSuspensions allows pauses that stop a monotonic clock.
@@ -61,6 +63,7 @@ func drawParameters(r random) parameters {
 		p.roundCount = 4
 	}
 	p.changeFaultPercent = drawElement(r, 0, 10, 30)
+	p.syncWindowPercent = drawElement(r, 0, 0, 5, 25)
 	if r.drawChance(60) {
 		p.noise = networkNoise{drawElement(r, 0, 1, 5, 15), drawElement(r, 0, 2, 10), drawElement(r, 0, 2, 20)}
 	}

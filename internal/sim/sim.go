@@ -33,6 +33,7 @@ type simulation struct {
 	random     random
 	parameters parameters
 	model      *oracle.Model
+	raftModel  *oracle.RaftModel
 	// trace is nil unless the run is traced.
 	trace       io.Writer
 	counts      Counts
@@ -83,6 +84,7 @@ func Run(seed Seed, trace io.Writer) Result {
 func newSimulation(r random, p parameters, trace io.Writer) *simulation {
 	s := &simulation{random: r, parameters: p, trace: trace, counts: Counts{}, machinesByNode: map[meta.NodeID]*machine{}}
 	s.model = oracle.NewModel(p.keyCount, p.node.Store.Retention, s.getClockLimit)
+	s.raftModel = oracle.NewRaftModel()
 	s.tracef("parameters: %+v", p)
 	return s
 }

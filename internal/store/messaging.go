@@ -64,6 +64,9 @@ func (r *localReplica) sendRaftMessage(message *raftpb.Message) bool {
 		raftutil.AttachApplied(message, uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm))
 	default:
 	}
+	if observer := r.store.deps.RaftObserver; observer != nil {
+		observer.ObserveSend(r.getRangeID(), message)
+	}
 	e.message = *message
 	r.sendToReplica(to, &e)
 	return true
