@@ -23,7 +23,7 @@ type link struct {
 
 func newLink(t *testing.T, applied meta.LogIndex) *link {
 	t.Helper()
-	return &link{t: t, stream: NewStream(1), applied: applied}
+	return &link{t: t, stream: NewStream(StreamID{Sender: 1, Epoch: 1}), applied: applied}
 }
 
 func (l *link) buildUpdate(closed hlc.Timestamp) *Update {

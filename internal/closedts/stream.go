@@ -9,23 +9,32 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
+// StreamID names one epoch of one node.
+type StreamID struct {
+	Sender meta.NodeID
+	Epoch  meta.Epoch
+}
+
 // Stream is what a node has received from one epoch of one peer. For each range in indexes,
 // (closed, index) is a promise. Only GetClosed is safe for concurrent use.
 type Stream struct {
 	closed   atomic.Int64
-	epoch    meta.Epoch
+	id       StreamID
 	sequence Sequence
 	indexes  map[meta.RangeID]meta.LogIndex
 	hasGap   bool
 }
 
 // NewStream returns an empty stream, which waits for a full update.
-func NewStream(epoch meta.Epoch) *Stream {
-	return &Stream{epoch: epoch, indexes: map[meta.RangeID]meta.LogIndex{}}
+func NewStream(id StreamID) *Stream {
+	return &Stream{id: id, indexes: map[meta.RangeID]meta.LogIndex{}}
 }
 
+// GetID returns the sender and its epoch.
+func (s *Stream) GetID() StreamID { return s.id }
+
 // GetEpoch returns the sender's epoch.
-func (s *Stream) GetEpoch() meta.Epoch { return s.epoch }
+func (s *Stream) GetEpoch() meta.Epoch { return s.id.Epoch }
 
 // GetClosed returns the timestamp that all ranges on the stream share.
 func (s *Stream) GetClosed() hlc.Timestamp { return hlc.Timestamp(s.closed.Load()) }

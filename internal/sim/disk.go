@@ -21,6 +21,8 @@ type disk struct {
 	view                *system.View
 	engine              *memengine.Engine
 	storeLog, systemLog *memlog.Log
+	// savedClosed is not stored. It is what a process on this disk must restore.
+	savedClosed closedSample
 }
 
 func newDisk() *disk {
@@ -28,7 +30,9 @@ func newDisk() *disk {
 }
 
 func (d *disk) cloneDisk() *disk {
-	return &disk{nodeID: d.nodeID, view: d.view, engine: d.engine.Clone(), storeLog: d.storeLog.Clone(), systemLog: d.systemLog.Clone()}
+	clone := *d
+	clone.engine, clone.storeLog, clone.systemLog = d.engine.Clone(), d.storeLog.Clone(), d.systemLog.Clone()
+	return &clone
 }
 
 // losePower keeps an independent prefix of what the engine and each log have not made durable.
@@ -61,6 +65,9 @@ func (p *process) attachLog(log *memlog.Log, owner *thread) {
 			latency = 400 * time.Millisecond
 		}
 		p.scheduleTask(s.random.drawDuration(latency/4, latency), completeSync)
+	}
+	if owner == &p.storeThread {
+		p.watchClosedTimestamps(log)
 	}
 }
 

@@ -26,7 +26,7 @@ func (r *localReplica) markDirty() {
 	}
 }
 
-// startCheckpoint starts a new segment, and copies into it the entries that are not yet applied.
+// startCheckpoint starts a new segment, and copies into it the entries that are not yet applied and the streams' timestamps.
 func (s *Store) startCheckpoint() {
 	c := &s.checkpoints
 	if c.isRunning || c.logBytes < s.config.CheckpointBytes || !s.health.isVerified() {
@@ -40,6 +40,7 @@ func (s *Store) startCheckpoint() {
 			s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
 		}
 	}
+	s.logWatermarks(true)
 	c.logBytes = 0
 	s.afterSync(func() { s.saveReplicas(segment, replicas, len(replicas)/maxCheckpointSteps+1) })
 }
@@ -50,6 +51,7 @@ func (s *Store) saveReplicas(segment uint64, replicas []*localReplica, replicasP
 	for r := range visitReplicasPrefetched(replicas[:count], depthState) {
 		if !r.isDestroyed {
 			r.saveState()
+			r.saveWatermark()
 		}
 	}
 	if count == len(replicas) {

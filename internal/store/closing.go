@@ -12,6 +12,7 @@ type closer struct {
 	sequence closedts.Sequence
 	// changed lists the replicas that have appended, or started or ceased to serve, since the last interval.
 	changed []*localReplica
+	saver   watermarkSaver
 }
 
 // markChanged puts the replica in the next update.
@@ -82,7 +83,7 @@ func (s *Store) receiveUpdate(p *peer, update *closedts.Update) {
 	}
 	if p.stream == nil || update.Epoch > p.stream.GetEpoch() {
 		ended := p.stream
-		p.stream = closedts.NewStream(update.Epoch)
+		p.stream = closedts.NewStream(closedts.StreamID{Sender: p.id, Epoch: update.Epoch})
 		if ended != nil {
 			for _, rangeID := range ended.ListRanges() {
 				s.handleAnnouncement(rangeID)

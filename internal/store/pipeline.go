@@ -159,9 +159,12 @@ func (r *localReplica) persistReady(ready *replica.Ready) {
 	}
 }
 
-// SyncDisk calls done, on the store's thread, after a synced write that begins after this call.
+// SyncDisk calls done, on the store's thread, after a synced write that begins after this call, and that saves the closed timestamps.
 func (s *Store) SyncDisk(done func(meta.DiskCounter)) {
-	s.deps.Executor.Expedite(func() { s.afterSync(func() { done(s.health.diskCounter) }) })
+	s.deps.Executor.Expedite(func() {
+		s.logWatermarks(false)
+		s.afterSync(func() { done(s.health.diskCounter) })
+	})
 }
 
 // afterSync calls done once everything appended so far is durable and applied.

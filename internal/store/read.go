@@ -29,6 +29,7 @@ func (r *localReplica) publishView() {
 	if old := r.view.Load(); old == nil || *old != next {
 		published := next
 		r.view.Store(&published)
+		r.markWatermarkChanged()
 	}
 }
 

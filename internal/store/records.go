@@ -3,6 +3,7 @@ package store
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/closedts"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -18,6 +19,8 @@ const (
 	recordSnapshot
 	// recordDestroy deletes the replica.
 	recordDestroy
+	// recordWatermarks saves closed timestamps. It belongs to no replica.
+	recordWatermarks
 )
 
 // maxRetainedRecordBytes bounds the encoding buffer that is kept between records.
@@ -30,9 +33,10 @@ type logRecord struct {
 	rangeID   meta.RangeID
 	replicaID meta.ReplicaID
 
-	hardState raftpb.HardState // recordAppend
-	entries   []raftpb.Entry   // recordAppend
-	snapshot  []byte           // recordSnapshot
+	hardState  raftpb.HardState // recordAppend
+	entries    []raftpb.Entry   // recordAppend
+	snapshot   []byte           // recordSnapshot
+	watermarks closedts.Record  // recordWatermarks
 }
 
 func (l *logRecord) appendTo(buffer []byte) []byte {
@@ -42,6 +46,8 @@ func (l *logRecord) appendTo(buffer []byte) []byte {
 		buffer = raftutil.AppendEntries(raftutil.AppendHardState(buffer, l.hardState), l.entries)
 	case recordSnapshot:
 		buffer = wire.AppendBytes(buffer, l.snapshot)
+	case recordWatermarks:
+		buffer = l.watermarks.AppendTo(buffer)
 	case recordDestroy:
 	}
 	return buffer
@@ -60,6 +66,8 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 		l.hardState, l.entries = raftutil.DecodeHardState(decoder), raftutil.DecodeEntries(decoder)
 	case recordSnapshot:
 		l.snapshot = decoder.ReadBytes()
+	case recordWatermarks:
+		l.watermarks = closedts.DecodeRecord(decoder)
 	case recordDestroy:
 	default:
 		decoder.Fail()
@@ -70,11 +78,15 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 // appendRecord adds a record of r to the log. It becomes durable with the next sync.
 func (s *Store) appendRecord(r *localReplica, record *logRecord) {
 	record.rangeID, record.replicaID = r.getRangeID(), r.group.GetID()
+	s.appendNodeRecord(record)
+	r.markDirty()
+}
+
+func (s *Store) appendNodeRecord(record *logRecord) {
 	encoded := record.appendTo(s.pipeline.record[:0])
 	s.deps.Log.Append(encoded)
 	if cap(encoded) <= maxRetainedRecordBytes {
 		s.pipeline.record = encoded
 	}
 	s.checkpoints.logBytes += int64(len(encoded))
-	r.markDirty()
 }

@@ -16,8 +16,7 @@ import (
 // replayBatchBytes is how much log is replayed into one batch.
 const replayBatchBytes = 256 << 10
 
-// recoverReplicas loads the saved replicas, then replays the log over them. Promises are not stored:
-// a replica starts with only its last write closed.
+// recoverReplicas loads the saved replicas, then replays the log over them.
 func (s *Store) recoverReplicas() error {
 	if exists, err := checkIdentity(s.data, s.config.NodeID); err != nil {
 		return err
@@ -30,6 +29,9 @@ func (s *Store) recoverReplicas() error {
 	if err := s.data.ScanLocal([]byte{keyRequests}, s.loadRequests); err != nil {
 		return fmt.Errorf("loading request records: %w", err)
 	}
+	if err := s.data.ScanLocal([]byte{keyWatermark}, s.loadWatermark); err != nil {
+		return fmt.Errorf("loading a closed timestamp: %w", err)
+	}
 	var firstSegment uint64
 	if _, err := readLocal(s.data, []byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
 		return err
@@ -40,6 +42,7 @@ func (s *Store) recoverReplicas() error {
 	s.commitBatch()
 	s.replicas.visitAll(func(r *localReplica) {
 		r.lastRecoveredIndex = r.group.Log.GetLastIndex()
+		r.restoreWatermark()
 		r.publishView()
 		r.resumeMaintenance()
 	})
@@ -82,6 +85,10 @@ func (s *Store) replayRecord(encoded []byte) error {
 	if s.checkpoints.logBytes += int64(len(encoded)); before/replayBatchBytes != s.checkpoints.logBytes/replayBatchBytes {
 		s.commitBatch()
 	}
+	if record.kind == recordWatermarks {
+		s.replayWatermarks(&record.watermarks)
+		return s.err
+	}
 	r := s.replicas.getReplica(record.rangeID)
 	if r == nil || r.group.GetID() != record.replicaID {
 		if s.wasDestroyed(record.rangeID, record.replicaID) {
@@ -103,6 +110,7 @@ func (s *Store) replayRecord(encoded []byte) error {
 		s.recordFatalError(s.replaySnapshot(r, &record))
 	case recordDestroy:
 		r.destroyReplica()
+	case recordWatermarks:
 	}
 	return s.err
 }

@@ -15,11 +15,12 @@ type localReplica struct {
 	view      atomic.Pointer[view]
 	loadUnits atomic.Uint32
 
-	store   *Store
-	machine replica.Machine
-	state   *replica.State // &machine.State
-	group   replica.Group
-	history closedts.History
+	store           *Store
+	machine         replica.Machine
+	state           *replica.State // &machine.State
+	group           replica.Group
+	history         closedts.History
+	loggedWatermark loggedWatermark
 
 	// leader is not nil while the replica leads its group.
 	leader   *leadership

@@ -105,10 +105,11 @@ func (r *localReplica) finishMaintenance() {
 // getCollectableThreshold counts retention back from the closed timestamp, or from the last clock reading that the system
 // group has checked, because a leaseholder whose clock jumps forward closes up to its expiration. That reading
 // can lead true time by the median clock's error, plus the clock bound.
-// It collects nothing while the node may have missed a history hold.
+// It collects nothing while the node may have missed a history hold, or without a majority of the range: other
+// ranges have then stopped closing timestamps, and the survivors can export only a snapshot that all of them still hold.
 func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
 	s := r.store
-	if s.now >= s.health.liveness.ValidUntil {
+	if s.now >= s.health.liveness.ValidUntil || !s.hasLiveQuorum(r.state.Descriptor) {
 		return 0
 	}
 	present := min(r.getClosed(), s.health.liveness.CheckedClock)

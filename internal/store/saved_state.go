@@ -20,6 +20,7 @@ const formatVersion = 1
 
 // The store's local keys in the engine start with one of these bytes.
 const (
+	keyWatermark    = 'c' // + range ID: closedts.SavedWatermark
 	keyIdentity     = 'i' // format version, node ID
 	keyFirstSegment = 'l' // the log segment at which replay starts
 	keyReplica      = 'r' // + range ID: replica ID, hard state, replica.State
@@ -127,6 +128,7 @@ func (r *localReplica) deleteSavedState() {
 	batch := &r.store.pipeline.batch
 	r.deleteSavedRequests(hlc.MaxTimestamp)
 	batch.DeleteLocal(makeRangeKey(keyReplica, r.getRangeID()))
+	batch.DeleteLocal(makeRangeKey(keyWatermark, r.getRangeID()))
 	batch.SetLocal(makeRangeKey(keyTombstone, r.getRangeID()), wire.AppendInt(nil, r.group.GetID()))
 }
 

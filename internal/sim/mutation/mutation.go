@@ -42,6 +42,7 @@ func ListGroups() []Group {
 		{"Common defects: wrong answers", wrongAnswerMutations},
 		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},
+		{"Survivors of a lost majority", survivorMutations},
 	}
 }
 

@@ -1,0 +1,26 @@
+package mutation
+
+var lastSurvivor = inPackage("sim", "TestLastSurvivorKeepsItsClosedTimestampsAcrossRestarts")
+
+// survivorMutations removes what lets a minority give its data back.
+var survivorMutations = []Mutation{
+	newMutation("A heartbeat saves no closed timestamps", randomSeeds,
+		newEdit("store/pipeline.go", "s.logWatermarks(false)", "")),
+	newMutation("A restarted replica has only its last write closed", lastSurvivor,
+		newEdit("store/recovery.go", "r.restoreWatermark()", "")),
+	newMutation("An idle replica's saved closed timestamp does not rise with its stream", lastSurvivor,
+		newEdit("closedts/saved.go", "return max(s.floor, stream.Closed)", "return s.floor")),
+	newMutation("A checkpoint drops the saved closed timestamps of idle replicas", lastSurvivor,
+		newEdit("store/checkpoint.go", "r.saveWatermark()", "")),
+	newMutation("A checkpoint drops the saved timestamps of the streams", randomSeeds,
+		newEdit("store/checkpoint.go", "s.logWatermarks(true)", "")),
+	newMutation("A replica that has left a stream restarts with that stream's timestamp", inPackage("sim", "TestRestartDoesNotJoinALaterTimestampToALaggingReplica"),
+		newEdit("closedts/saved.go", "w.Save().stream == saved.stream && ", "(w.stream == nil || w.Save().stream == saved.stream) && "),
+		newEdit("closedts/saved.go", "w.floor <= restored.Get()", "(w.stream == nil || w.floor <= restored.Get())")),
+	newMutation("A saved closed timestamp rises with any stream", randomSeeds,
+		newEdit("closedts/saved.go", "stream.ID == s.stream", "true")),
+	newMutation("A replica inherits the saved closed timestamp of an earlier replica of its range", inPackage("store", "TestSavedWatermarkBelongsToOneReplica"),
+		newEdit("store/saved_watermarks.go", " && r.group.GetID() == logged.ReplicaID", "")),
+	newMutation("A range without a majority collects the survivors' last common snapshot", inPackage("sim", "TestRangeWithoutAMajorityCollectsNothing"),
+		newEdit("store/retention.go", " || !s.hasLiveQuorum(r.state.Descriptor)", "")),
+}
