@@ -1,0 +1,142 @@
+package hlc
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// estimateDelay is how long a process waits for the cluster time before it relies on its wall clock.
+const estimateDelay = 3 * time.Second
+
+// ClusterClock is one process's copy of the cluster time, from which all timestamps come. It advances with the
+// monotonic clock. The system group's leader sets it, and every other process follows through round trips.
+// The local wall clock matters only until the first of those. It is safe for concurrent use.
+type ClusterClock struct {
+	source    Source
+	maxOffset time.Duration
+	startedAt Instant
+	// savedTime is a cluster time from before startedAt, or zero.
+	savedTime Timestamp
+	// state is nil until the first sample. Readers take no lock.
+	state atomic.Pointer[clockState]
+
+	// mutex serializes changes of state, and guards shortestRoundTrip.
+	mutex             sync.Mutex
+	shortestRoundTrip time.Duration
+}
+
+// clockState is immutable once it is published.
+type clockState struct {
+	// origin is the cluster time at Instant zero.
+	origin Timestamp
+	// floor turns a small backward correction into a short standstill.
+	floor   Timestamp
+	quality Quality
+	era     Era
+	// steadyUntil is the instant before which the cluster time is known not to step.
+	steadyUntil Instant
+}
+
+func (s *clockState) getTime(now Instant) Timestamp { return max(s.origin.Add(now.Sub(0)), s.floor) }
+
+// NewClusterClock returns a clock that is not synchronized. maxOffset is the clock bound.
+// savedTime is the last cluster time that an earlier process has saved, or zero.
+func NewClusterClock(source Source, maxOffset time.Duration, savedTime Timestamp) *ClusterClock {
+	return &ClusterClock{source: source, maxOffset: maxOffset, startedAt: source.ReadMonotonic(), savedTime: savedTime, shortestRoundTrip: maxOffset}
+}
+
+// ReadMonotonic implements ClusterSource.
+func (c *ClusterClock) ReadMonotonic() Instant { return c.source.ReadMonotonic() }
+
+// GetReading implements ClusterSource.
+func (c *ClusterClock) GetReading(now Instant) Reading {
+	state := c.state.Load()
+	if state == nil {
+		return c.getEstimate(now)
+	}
+	reading := Reading{Time: state.getTime(now), Quality: state.quality}
+	if state.quality == QualitySynchronized {
+		reading.Era, reading.Notice = state.era, state.steadyUntil.Sub(now)
+	}
+	return reading
+}
+
+func (c *ClusterClock) getEstimate(now Instant) Reading {
+	uptime := now.Sub(c.startedAt)
+	reading := Reading{Time: max(c.source.ReadWall(), c.savedTime.Add(uptime))}
+	if uptime >= estimateDelay {
+		reading.Quality = QualityEstimated
+	}
+	return reading
+}
+
+// GetOneWayDelay returns half of the shortest round trip of a sample, or zero before the first.
+func (c *ClusterClock) GetOneWayDelay() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.shortestRoundTrip == c.maxOffset {
+		return 0
+	}
+	return c.shortestRoundTrip / 2
+}
+
+// Synchronize takes a sample that has arrived at now, unless the clock knows better.
+//
+// A slow round trip may have been delayed in either direction. So a sample only bounds the
+// cluster time, and corrects the clock no further than to those bounds.
+func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	roundTrip := max(now.Sub(sample.SentAt)-sample.Held, 0)
+	c.shortestRoundTrip = min(c.shortestRoundTrip, roundTrip)
+	earliest, latest := sample.Time.Add(c.shortestRoundTrip/2), sample.Time.Add(roundTrip-c.shortestRoundTrip/2)
+	previous, steadyUntil := c.state.Load(), sample.SentAt.Add(sample.Notice)
+
+	next := clockState{origin: earliest.Add(-now.Sub(0)), quality: sample.Quality, steadyUntil: -Never / 2}
+	if previous != nil && previous.quality == QualitySynchronized {
+		if sample.Quality != QualitySynchronized || steadyUntil <= previous.steadyUntil {
+			return
+		}
+		next = c.correctState(previous, min(max(previous.origin.Add(now.Sub(0)), earliest), latest), now)
+	} else if previous != nil && sample.Quality < previous.quality {
+		return
+	}
+	// A step can hide in a long round trip, unless the sample says that there was none.
+	if sample.Era == next.era || latest.Sub(next.getTime(now)) <= c.maxOffset {
+		next.era, next.steadyUntil = sample.Era, steadyUntil
+	}
+	c.state.Store(&next)
+}
+
+// Confirm takes a sample of this clock itself, which the system group's leader gets in answer to its own heartbeat.
+func (c *ClusterClock) Confirm(sample Sample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.state.Load()
+	next.steadyUntil = max(next.steadyUntil, sample.SentAt.Add(sample.Notice))
+	c.state.Store(&next)
+}
+
+// SetTime makes target the cluster time at now. Only the system group's leader calls it.
+func (c *ClusterClock) SetTime(target Timestamp, now Instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := clockState{origin: target.Add(-now.Sub(0)), quality: QualitySynchronized, era: Era(target), steadyUntil: -Never / 2}
+	if previous := c.state.Load(); previous != nil && previous.era != 0 && target.Sub(previous.getTime(now)).Abs() <= c.maxOffset {
+		next = c.correctState(previous, target, now)
+	} else if previous != nil {
+		next.steadyUntil = previous.steadyUntil
+	}
+	c.state.Store(&next)
+}
+
+// correctState returns previous with the time target at now.
+func (c *ClusterClock) correctState(previous *clockState, target Timestamp, now Instant) clockState {
+	next := *previous
+	next.origin, next.floor = target.Add(-now.Sub(0)), previous.getTime(now)
+	if next.floor.Sub(target) > c.maxOffset {
+		next.floor = 0
+	}
+	return next
+}
