@@ -137,9 +137,11 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 	right := &Machine{State: m.State}
 	right.State.Descriptor = rightDescriptor
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm
-	right.State.RecentSplits = nil
-	kept := m.State.RecentSplits[max(len(m.State.RecentSplits)+1-maxRecentSplits, 0):]
-	m.State.RecentSplits = slices.Concat(kept, []EntryID{{Index: m.State.AppliedIndex, Term: m.State.AppliedTerm}})
+	right.State.UnconfirmedSplits = nil
+	m.State.UnconfirmedSplits = append(slices.Clip(m.State.UnconfirmedSplits), SplitRecord{
+		Entry:   EntryID{Index: m.State.AppliedIndex, Term: m.State.AppliedTerm},
+		RightID: split.RightID, Generation: rightDescriptor.Generation, LeaseSequence: m.State.Lease.Sequence,
+	})
 
 	records := m.Requests.Encode(0)
 	m.Requests = Requests{}

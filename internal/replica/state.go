@@ -15,9 +15,6 @@ const (
 	InitialTerm  meta.Term     = 1
 )
 
-// maxRecentSplits bounds State.RecentSplits. A right half has a majority of its own within seconds of its split.
-const maxRecentSplits = 32
-
 // EntryID identifies a log entry, and with it all entries before it.
 type EntryID struct {
 	Index meta.LogIndex
@@ -33,12 +30,13 @@ type State struct {
 	// LastWrite is the timestamp of the last applied write or split. Timestamps follow the log,
 	// so (LastWrite, AppliedIndex) is a promise.
 	LastWrite hlc.Timestamp
-	// RecentSplits lists the last entries that shortened the span, oldest first. The slice is immutable.
-	RecentSplits []EntryID
 
 	// The remaining fields describe this replica's copy of the data. They differ between replicas,
 	// travel with snapshots, and never affect the result of a command.
 
+	// UnconfirmedSplits lists the applied splits whose right half is not known to have committed an entry,
+	// oldest first. The slice is immutable.
+	UnconfirmedSplits []SplitRecord
 	// CollectionThreshold is the lowest timestamp whose versions are all present.
 	CollectionThreshold hlc.Timestamp
 	// SizeBytes estimates the size of all versions.
@@ -70,7 +68,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, s.AppliedIndex)
 	buffer = wire.AppendInt(buffer, s.AppliedTerm)
 	buffer = wire.AppendInt(buffer, s.LastWrite)
-	buffer = AppendEntryIDs(buffer, s.RecentSplits)
+	buffer = appendSplitRecords(buffer, s.UnconfirmedSplits)
 	buffer = wire.AppendInt(buffer, s.CollectionThreshold)
 	return wire.AppendInt(buffer, s.SizeBytes)
 }
@@ -83,7 +81,7 @@ func DecodeState(decoder *wire.Decoder) State {
 		AppliedIndex:        wire.ReadInt[meta.LogIndex](decoder),
 		AppliedTerm:         wire.ReadInt[meta.Term](decoder),
 		LastWrite:           wire.ReadInt[hlc.Timestamp](decoder),
-		RecentSplits:        DecodeEntryIDs(decoder),
+		UnconfirmedSplits:   decodeSplitRecords(decoder),
 		CollectionThreshold: wire.ReadInt[hlc.Timestamp](decoder),
 		SizeBytes:           wire.ReadInt[int64](decoder),
 	}

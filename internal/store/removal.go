@@ -5,8 +5,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
-// HandleDirectoryEntry destroys the local replica of the range if the directory shows that it was removed.
+// HandleDirectoryEntry takes the answer to Cluster.LookUpRange. It destroys the local replica of the range
+// if the directory shows that it was removed.
 func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
+	s.finishSplitLookup(info)
 	if r := s.replicas.getReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
 		r.handleInferredRemoval(info.Descriptor.Replicas...)
 	}
@@ -27,15 +29,15 @@ func (r *localReplica) handleInferredRemoval(members ...meta.Replica) {
 }
 
 func (r *localReplica) sendRemovalNotice(to meta.Replica) {
-	r.sendToReplica(to, &envelope{kind: envelopeRemoved, recentSplits: r.state.RecentSplits})
+	r.sendToReplica(to, &envelope{kind: envelopeRemoved, recentSplits: r.state.ListSplitEntries()})
 }
 
 // handleRemovalNotice keeps a replica that has a split to apply. It gets another notice when it next seeks a leader.
-func (r *localReplica) handleRemovalNotice(sender meta.Replica, recentSplits []replica.EntryID) {
+func (r *localReplica) handleRemovalNotice(sender meta.Replica, splits []replica.EntryID) {
 	if r.leader != nil {
 		r.stepDown()
 	}
-	if !r.applyLoggedSplit(recentSplits, sender.ID) {
+	if !r.applyLoggedSplit(splits, sender.ID) {
 		r.markRemoved()
 	}
 }

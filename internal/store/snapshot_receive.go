@@ -162,7 +162,7 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	} else {
 		r.recordSender(sender)
 		// Raft adopts the snapshot's configuration at once, so an older change must not be on its way to apply.
-		if r.isPersisting && r.group.HasPendingConfigChange() || r.applyLoggedSplit(header.state.RecentSplits, header.from) {
+		if r.isPersisting && r.group.HasPendingConfigChange() || r.applyLoggedSplit(header.state.ListSplitEntries(), header.from) {
 			return false, nil
 		}
 		r.stepMessage(&raftpb.Message{

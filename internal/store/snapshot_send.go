@@ -135,6 +135,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 		s.recordFatalError(err)
 		return
 	}
+	r.pruneSplitRecords()
 	o.transferCount++
 	transfer := &outgoingSnapshot{
 		snapshotRequest: request,

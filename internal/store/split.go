@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -57,6 +56,7 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 		return
 	}
 	right := s.addReplica(r.group.GetID(), rightMachine)
+	r.pruneSplitRecords()
 	r.resaveState()
 	right.saveState()
 	s.commitBatch()
@@ -88,35 +88,6 @@ func (r *localReplica) discardRightHalf(previous *meta.Descriptor, rightSpan met
 	r.handleDescriptorChange(previous)
 	r.sampler = nil
 	r.publishToDirectory(r.state.GetInfo())
-}
-
-// applySplitOf commits the logged split that has created the range of right, if this node has yet to apply it.
-// A RangeID is proposed once, so the range's existence proves that the entry is committed. Without that, two nodes
-// that each hold one half could refuse each other's snapshots forever, because the unsplit half overlaps the other.
-func (s *Store) applySplitOf(right *meta.Descriptor, informer meta.ReplicaID) {
-	r := s.replicas.findPreceding(right.Span.Start)
-	if r == nil || r.getRangeID() == right.RangeID || !r.isInstalled() || r.isRemoved {
-		return
-	}
-	var command replica.Command
-	for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
-		if replica.DecodeEntry(&entry, &command) == nil && command.Kind == replica.CommandSplit && command.Split.RightID == right.RangeID {
-			r.applyLoggedSplit([]replica.EntryID{{Index: meta.LogIndex(entry.Index), Term: meta.Term(entry.Term)}}, informer)
-			return
-		}
-	}
-}
-
-// applyLoggedSplit reports whether the log holds one of the splits, which informer has applied, unapplied, and if so commits it.
-// A snapshot or a removal would erase the entry, and with it one of the majority's copies of the right half.
-func (r *localReplica) applyLoggedSplit(splits []replica.EntryID, informer meta.ReplicaID) bool {
-	for _, split := range slices.Backward(splits) {
-		if r.group.CommitEntry(split, informer) {
-			r.store.pipeline.enqueueReplica(r)
-			return true
-		}
-	}
-	return false
 }
 
 // checkSize splits a range that has grown past the limit. Its size is only an estimate, so it is measured first.

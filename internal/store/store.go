@@ -54,6 +54,8 @@ type Store struct {
 	outgoing    snapshotSender
 	incoming    snapshotReceiver
 	load        loadMeter
+	// splitLookups maps the right halves that pruneSplitRecords has asked the directory about to their left halves.
+	splitLookups map[meta.RangeID]meta.RangeID
 }
 
 // Open recovers a store from its engine and log.
@@ -70,6 +72,8 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 		data:   data,
 		clock:  hlc.NewClock(deps.Time, config.MaxClockOffset),
 		random: rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
+
+		splitLookups: map[meta.RangeID]meta.RangeID{},
 	}
 	s.readClock()
 	s.admission.limitBytes.Store(config.PendingBytes)
