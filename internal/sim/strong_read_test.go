@@ -18,7 +18,7 @@ func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 		for _, isIsolated := range []bool{false, true} {
 			runScenario(t, p, func(s *scenario) {
 				ranges := s.listRanges()[:1]
-				injectSuspension(s.simulation, s.holder.process, availabilityTimeout)
+				s.suspendMachine(s.holder, availabilityTimeout)
 				s.setClockOffset(s.holder, -availabilityTimeout)
 				// Without isolation, the followers' reports of their terms are the first news of the takeover.
 				if s.isolateMachine(s.holder, allChannels, availabilityTimeout); isIsolated {

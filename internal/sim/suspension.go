@@ -1,6 +1,11 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/sim/oracle"
+)
 
 // injectSuspension pauses a machine as a hypervisor does: its monotonic clock stands still too.
 // Its wall clock is either set forward when it resumes, or corrected later.
@@ -9,14 +14,31 @@ func injectSuspension(s *simulation, p *process, duration time.Duration) {
 	if !s.parameters.hasSuspensions || s.now < m.pausedUntil {
 		return
 	}
-	s.tracef("%v: is suspended for %v", m, duration)
-	m.pausedUntil = s.now + duration
-	m.clock.stoppedDuration += duration
-	if !s.parameters.hasOneBadClock && s.random.drawChance(50) {
+	duration += drawElement(s.random, 0, s.parameters.node.System.LivenessTTL, s.parameters.node.System.LivenessTTL)
+	s.recordFault(duration)
+	s.suspendMachine(m, duration)
+	// Strong reads that arrived during the suspension race with the peers' messages, whose connections may have broken.
+	if s.random.drawChance(70) {
+		s.isolateMachine(m, allChannels, duration)
+	}
+	s.scheduleEvent(duration, func() {
+		for key := range oracle.KeyIndex(s.parameters.keyCount) {
+			if m.process == p {
+				p.startLeaseholderRead(meta.Read{Keys: [][]byte{key.GetKey()}}, func(*meta.Error) {})
+			}
+		}
+	})
+	if !s.parameters.hasOneBadClock && s.random.drawChance(80) {
 		s.setClockOffset(m, m.clock.offset-duration)
 		s.scheduleEvent(2*duration, func() { s.correctClock(m) })
 		s.recordFault(2 * duration)
 	}
+}
+
+func (s *simulation) suspendMachine(m *machine, duration time.Duration) {
+	s.tracef("%v: is suspended for %v", m, duration)
+	m.pausedUntil = s.now + duration
+	m.clock.stoppedDuration += duration
 }
 
 // drawLeaseTrust chooses whether a strong read trusts the lease. That option assumes running monotonic clocks,
