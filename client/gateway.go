@@ -78,6 +78,12 @@ func (d inProcessDirectory) ListRanges(
 	return d.server.ListRanges(ctx, request)
 }
 
+func (d inProcessDirectory) ListReplicas(
+	ctx context.Context, request *tidemarkv1.ListReplicasRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.ListReplicasResponse, error) {
+	return d.server.ListReplicas(ctx, request)
+}
+
 func (d inProcessDirectory) HoldHistory(
 	ctx context.Context, request *tidemarkv1.HoldHistoryRequest, _ ...grpc.CallOption,
 ) (*tidemarkv1.HoldHistoryResponse, error) {

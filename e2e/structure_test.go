@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"client", "rpcclient"},
 	{"node"},
 	{"store", "system"},
-	{"replica", "closedts", "lease", "liveness", "directory", "placement"},
+	{"replica", "closedts", "coverage", "lease", "liveness", "directory", "placement"},
 	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
 	{"atomicfile", "budget", "cputime", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
 }

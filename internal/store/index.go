@@ -85,6 +85,18 @@ func (x *replicaIndex) findPreceding(key []byte) (found *localReplica) {
 	return found
 }
 
+// visitFrom visits the replicas in key order, from the one that findPreceding returns, until visit returns false.
+func (x *replicaIndex) visitFrom(key []byte, visit func(indexEntry) bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	first := indexEntry{start: key}
+	x.byStart.DescendLessOrEqual(first, func(entry indexEntry) bool {
+		first = entry
+		return false
+	})
+	x.byStart.AscendGreaterOrEqual(first, visit)
+}
+
 // The remaining methods run on the store's thread, the only writer, and so need no lock.
 
 // overlapsOther reports whether the descriptor's span overlaps the replica of another range.

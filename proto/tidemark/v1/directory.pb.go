@@ -210,6 +210,173 @@ func (x *ListRangesResponse) GetIsOutdated() bool {
 	return false
 }
 
+// ListReplicasRequest selects the replicas that overlap [start, end). An empty end is the end of the keyspace.
+type ListReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReplicasRequest) Reset() {
+	*x = ListReplicasRequest{}
+	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReplicasRequest) ProtoMessage() {}
+
+func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
+func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListReplicasRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ListReplicasRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type ListReplicasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order. The next page starts at the end of the last one. An empty page ends the list.
+	Replicas      []*ReadableReplica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReplicasResponse) Reset() {
+	*x = ListReplicasResponse{}
+	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReplicasResponse) ProtoMessage() {}
+
+func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
+func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListReplicasResponse) GetReplicas() []*ReadableReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// ReadableReplica answers reads of [start, end) with ROUTE_LOCAL, from oldest_timestamp to closed_timestamp.
+type ReadableReplica struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Start           []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End             []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	OldestTimestamp int64                  `protobuf:"varint,3,opt,name=oldest_timestamp,json=oldestTimestamp,proto3" json:"oldest_timestamp,omitempty"`
+	ClosedTimestamp int64                  `protobuf:"varint,4,opt,name=closed_timestamp,json=closedTimestamp,proto3" json:"closed_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReadableReplica) Reset() {
+	*x = ReadableReplica{}
+	mi := &file_tidemark_v1_directory_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadableReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadableReplica) ProtoMessage() {}
+
+func (x *ReadableReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_directory_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadableReplica.ProtoReflect.Descriptor instead.
+func (*ReadableReplica) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadableReplica) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ReadableReplica) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *ReadableReplica) GetOldestTimestamp() int64 {
+	if x != nil {
+		return x.OldestTimestamp
+	}
+	return 0
+}
+
+func (x *ReadableReplica) GetClosedTimestamp() int64 {
+	if x != nil {
+		return x.ClosedTimestamp
+	}
+	return 0
+}
+
 type HoldHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A nonzero random number chosen by the caller.
@@ -223,7 +390,7 @@ type HoldHistoryRequest struct {
 
 func (x *HoldHistoryRequest) Reset() {
 	*x = HoldHistoryRequest{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +402,7 @@ func (x *HoldHistoryRequest) String() string {
 func (*HoldHistoryRequest) ProtoMessage() {}
 
 func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[4]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +415,7 @@ func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryRequest.ProtoReflect.Descriptor instead.
 func (*HoldHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldHistoryRequest) GetHoldId() uint64 {
@@ -280,7 +447,7 @@ type HoldHistoryResponse struct {
 
 func (x *HoldHistoryResponse) Reset() {
 	*x = HoldHistoryResponse{}
-	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +459,7 @@ func (x *HoldHistoryResponse) String() string {
 func (*HoldHistoryResponse) ProtoMessage() {}
 
 func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_directory_proto_msgTypes[5]
+	mi := &file_tidemark_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +472,7 @@ func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryResponse.ProtoReflect.Descriptor instead.
 func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_tidemark_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 var File_tidemark_v1_directory_proto protoreflect.FileDescriptor
@@ -322,16 +489,27 @@ const file_tidemark_v1_directory_proto_rawDesc = "" +
 	"\x12ListRangesResponse\x12*\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x12.tidemark.v1.RangeR\x06ranges\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
-	"isOutdated\"x\n" +
+	"isOutdated\"=\n" +
+	"\x13ListReplicasRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"P\n" +
+	"\x14ListReplicasResponse\x128\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1c.tidemark.v1.ReadableReplicaR\breplicas\"\x8f\x01\n" +
+	"\x0fReadableReplica\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
+	"\x10oldest_timestamp\x18\x03 \x01(\x03R\x0foldestTimestamp\x12)\n" +
+	"\x10closed_timestamp\x18\x04 \x01(\x03R\x0fclosedTimestamp\"x\n" +
 	"\x12HoldHistoryRequest\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12+\n" +
 	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\x15\n" +
-	"\x13HoldHistoryResponse2\xfe\x01\n" +
+	"\x13HoldHistoryResponse2\xd3\x02\n" +
 	"\tDirectory\x12P\n" +
 	"\vGetTopology\x12\x1f.tidemark.v1.GetTopologyRequest\x1a .tidemark.v1.GetTopologyResponse\x12M\n" +
 	"\n" +
-	"ListRanges\x12\x1e.tidemark.v1.ListRangesRequest\x1a\x1f.tidemark.v1.ListRangesResponse\x12P\n" +
+	"ListRanges\x12\x1e.tidemark.v1.ListRangesRequest\x1a\x1f.tidemark.v1.ListRangesResponse\x12S\n" +
+	"\fListReplicas\x12 .tidemark.v1.ListReplicasRequest\x1a!.tidemark.v1.ListReplicasResponse\x12P\n" +
 	"\vHoldHistory\x12\x1f.tidemark.v1.HoldHistoryRequest\x1a .tidemark.v1.HoldHistoryResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
 
 var (
@@ -346,33 +524,39 @@ func file_tidemark_v1_directory_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_directory_proto_rawDescData
 }
 
-var file_tidemark_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tidemark_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tidemark_v1_directory_proto_goTypes = []any{
-	(*GetTopologyRequest)(nil),  // 0: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil), // 1: tidemark.v1.GetTopologyResponse
-	(*ListRangesRequest)(nil),   // 2: tidemark.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),  // 3: tidemark.v1.ListRangesResponse
-	(*HoldHistoryRequest)(nil),  // 4: tidemark.v1.HoldHistoryRequest
-	(*HoldHistoryResponse)(nil), // 5: tidemark.v1.HoldHistoryResponse
-	(*Topology)(nil),            // 6: tidemark.v1.Topology
-	(*Range)(nil),               // 7: tidemark.v1.Range
-	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
+	(*GetTopologyRequest)(nil),   // 0: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),  // 1: tidemark.v1.GetTopologyResponse
+	(*ListRangesRequest)(nil),    // 2: tidemark.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),   // 3: tidemark.v1.ListRangesResponse
+	(*ListReplicasRequest)(nil),  // 4: tidemark.v1.ListReplicasRequest
+	(*ListReplicasResponse)(nil), // 5: tidemark.v1.ListReplicasResponse
+	(*ReadableReplica)(nil),      // 6: tidemark.v1.ReadableReplica
+	(*HoldHistoryRequest)(nil),   // 7: tidemark.v1.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil),  // 8: tidemark.v1.HoldHistoryResponse
+	(*Topology)(nil),             // 9: tidemark.v1.Topology
+	(*Range)(nil),                // 10: tidemark.v1.Range
+	(*durationpb.Duration)(nil),  // 11: google.protobuf.Duration
 }
 var file_tidemark_v1_directory_proto_depIdxs = []int32{
-	6, // 0: tidemark.v1.GetTopologyResponse.topology:type_name -> tidemark.v1.Topology
-	7, // 1: tidemark.v1.ListRangesResponse.ranges:type_name -> tidemark.v1.Range
-	8, // 2: tidemark.v1.HoldHistoryRequest.ttl:type_name -> google.protobuf.Duration
-	0, // 3: tidemark.v1.Directory.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	2, // 4: tidemark.v1.Directory.ListRanges:input_type -> tidemark.v1.ListRangesRequest
-	4, // 5: tidemark.v1.Directory.HoldHistory:input_type -> tidemark.v1.HoldHistoryRequest
-	1, // 6: tidemark.v1.Directory.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	3, // 7: tidemark.v1.Directory.ListRanges:output_type -> tidemark.v1.ListRangesResponse
-	5, // 8: tidemark.v1.Directory.HoldHistory:output_type -> tidemark.v1.HoldHistoryResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9,  // 0: tidemark.v1.GetTopologyResponse.topology:type_name -> tidemark.v1.Topology
+	10, // 1: tidemark.v1.ListRangesResponse.ranges:type_name -> tidemark.v1.Range
+	6,  // 2: tidemark.v1.ListReplicasResponse.replicas:type_name -> tidemark.v1.ReadableReplica
+	11, // 3: tidemark.v1.HoldHistoryRequest.ttl:type_name -> google.protobuf.Duration
+	0,  // 4: tidemark.v1.Directory.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	2,  // 5: tidemark.v1.Directory.ListRanges:input_type -> tidemark.v1.ListRangesRequest
+	4,  // 6: tidemark.v1.Directory.ListReplicas:input_type -> tidemark.v1.ListReplicasRequest
+	7,  // 7: tidemark.v1.Directory.HoldHistory:input_type -> tidemark.v1.HoldHistoryRequest
+	1,  // 8: tidemark.v1.Directory.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	3,  // 9: tidemark.v1.Directory.ListRanges:output_type -> tidemark.v1.ListRangesResponse
+	5,  // 10: tidemark.v1.Directory.ListReplicas:output_type -> tidemark.v1.ListReplicasResponse
+	8,  // 11: tidemark.v1.Directory.HoldHistory:output_type -> tidemark.v1.HoldHistoryResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_directory_proto_init() }
@@ -387,7 +571,7 @@ func file_tidemark_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_directory_proto_rawDesc), len(file_tidemark_v1_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Directory_GetTopology_FullMethodName = "/tidemark.v1.Directory/GetTopology"
-	Directory_ListRanges_FullMethodName  = "/tidemark.v1.Directory/ListRanges"
-	Directory_HoldHistory_FullMethodName = "/tidemark.v1.Directory/HoldHistory"
+	Directory_GetTopology_FullMethodName  = "/tidemark.v1.Directory/GetTopology"
+	Directory_ListRanges_FullMethodName   = "/tidemark.v1.Directory/ListRanges"
+	Directory_ListReplicas_FullMethodName = "/tidemark.v1.Directory/ListReplicas"
+	Directory_HoldHistory_FullMethodName  = "/tidemark.v1.Directory/HoldHistory"
 )
 
 // DirectoryClient is the client API for Directory service.
@@ -35,6 +36,8 @@ type DirectoryClient interface {
 	// ListRanges returns a page of the range directory. A system member answers from its own state,
 	// without a quorum. Any other node fails with unavailable.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
+	// ListReplicas returns a page of the node's own replicas. It needs no other node.
+	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
 	// HoldHistory creates, renews or releases a hold that keeps a timestamp readable beyond the retention period.
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 }
@@ -67,6 +70,16 @@ func (c *directoryClient) ListRanges(ctx context.Context, in *ListRangesRequest,
 	return out, nil
 }
 
+func (c *directoryClient) ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReplicasResponse)
+	err := c.cc.Invoke(ctx, Directory_ListReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *directoryClient) HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldHistoryResponse)
@@ -88,6 +101,8 @@ type DirectoryServer interface {
 	// ListRanges returns a page of the range directory. A system member answers from its own state,
 	// without a quorum. Any other node fails with unavailable.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
+	// ListReplicas returns a page of the node's own replicas. It needs no other node.
+	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
 	// HoldHistory creates, renews or releases a hold that keeps a timestamp readable beyond the retention period.
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	mustEmbedUnimplementedDirectoryServer()
@@ -105,6 +120,9 @@ func (UnimplementedDirectoryServer) GetTopology(context.Context, *GetTopologyReq
 }
 func (UnimplementedDirectoryServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
+}
+func (UnimplementedDirectoryServer) ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
 }
 func (UnimplementedDirectoryServer) HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldHistory not implemented")
@@ -166,6 +184,24 @@ func _Directory_ListRanges_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Directory_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DirectoryServer).ListReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Directory_ListReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DirectoryServer).ListReplicas(ctx, req.(*ListReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Directory_HoldHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HoldHistoryRequest)
 	if err := dec(in); err != nil {
@@ -198,6 +234,10 @@ var Directory_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRanges",
 			Handler:    _Directory_ListRanges_Handler,
+		},
+		{
+			MethodName: "ListReplicas",
+			Handler:    _Directory_ListReplicas_Handler,
 		},
 		{
 			MethodName: "HoldHistory",
