@@ -9,13 +9,28 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
+// commitSplitOnTwoReplicas returns when follower has committed a split early, and holder has the entry without knowing that.
+// otherFollower misses the entry, and has no disk space for a new replica, so the right half needs the copy in holder's log.
+func (s *scenario) commitSplitOnTwoReplicas(key oracle.KeyIndex) {
+	s.cutOneWay(s.holder, s.otherFollower, raftChannel, time.Second)
+	s.otherFollower.process.node.Store.SetDiskLow(true)
+	s.holder.startSplit(key)
+	s.requireEvent(time.Second, "the commit of the split", func() bool { return s.model.GetRange(key).Descriptor.Generation > 1 })
+}
+
+// requireSkippedSplit waits until the left half has failed over, and otherFollower has got it by snapshot.
+func (s *scenario) requireSkippedSplit() {
+	s.requireTakeover()
+	s.runFor(2 * s.parameters.node.System.LivenessTTL)
+	isSplit := s.otherFollower.getReplicaStatus(0).Range.Descriptor.Generation > 1
+	oracle.Require(isSplit && !s.otherFollower.hasReplica(oracle.KeyIndex(s.parameters.keyCount-1)), "%v has not skipped the split", s.otherFollower)
+}
+
 func TestSnapshotDoesNotEraseALoggedSplit(t *testing.T) {
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
-		s.holder.startSplit(splitKey)
-		// The followers commit early. The leader has the entry, and never learns that it is committed.
-		s.requireEvent(time.Second, "the commit of the split", func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
+		s.commitSplitOnTwoReplicas(splitKey)
 		s.holder.crashProcess()
-		s.requireFailover()
+		s.requireSkippedSplit()
 		s.getLeaseholder(0).startSplit(splitKey / 2)
 		s.runFor(time.Second)
 		s.holder.startProcess()
@@ -40,16 +55,16 @@ func TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf(t *testing.T) {
 
 func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
-		runScenario(t, newParameters(4), func(s *scenario) {
+		p := newParameters(4)
+		p.node.Store.RetainedLogBytes = 0
+		runScenario(t, p, func(s *scenario) {
 			spare := s.findNonMember()
-			s.holder.startSplit(splitKey)
-			// The followers commit early. The leader has the entry, and never learns that it is committed.
-			s.requireEvent(time.Second, "the commit of the split", func() bool { return s.model.GetRange(splitKey).Descriptor.Generation > 1 })
+			s.commitSplitOnTwoReplicas(splitKey)
 			s.isolateMachine(s.holder, storeChannels, 30*time.Second)
 			if isRestarted {
 				s.holder.restartAfter(0)
 			}
-			s.requireFailover()
+			s.requireSkippedSplit()
 			s.requireWithin(availabilityTimeout, func() error {
 				if _, isMember := s.model.GetRange(0).Descriptor.FindNode(s.holder.disk.nodeID); !isMember {
 					return nil
