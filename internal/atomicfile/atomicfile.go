@@ -1,5 +1,5 @@
 // Package atomicfile replaces files so that readers and crashes see the old content or the new,
-// and locks directories against other processes.
+// creates directories durably, and locks them against other processes.
 package atomicfile
 
 import (
@@ -39,9 +39,5 @@ func replaceFrom(path, temporaryPattern string, mode fs.FileMode, write func(io.
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return SyncDirectory(filepath.Dir(path))
 }

@@ -43,7 +43,7 @@ type Directory struct {
 
 // Open creates or locks the directory at path, and checks that it is complete and belongs to region.
 func Open(path string, region meta.Region) (*Directory, error) {
-	if err := os.MkdirAll(path, directoryMode); err != nil {
+	if err := atomicfile.CreateDirectory(path, directoryMode); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := atomicfile.LockDirectory(path)
@@ -123,11 +123,7 @@ func (d *Directory) GetSystemLogPath() string { return filepath.Join(d.path, sto
 
 // CommitJoin records the node's ID. The caller has made the engine and both logs durable, and has called WriteNodes.
 func (d *Directory) CommitJoin(clusterID string, nodeID meta.NodeID, region meta.Region) error {
-	store, err := os.Open(filepath.Join(d.path, storeName))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(store.Sync(), store.Close()); err != nil {
+	if err := atomicfile.SyncDirectory(filepath.Join(d.path, storeName)); err != nil {
 		return err
 	}
 	return d.setIdentity(Identity{ClusterID: clusterID, NodeID: nodeID, StoreID: d.identity.StoreID, Region: region})

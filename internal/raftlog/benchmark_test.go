@@ -36,12 +36,19 @@ func BenchmarkSync(b *testing.B) {
 		b.Run(fmt.Sprint(recordCount, "records"), func(b *testing.B) {
 			log, err := Open(vfs.Default, b.TempDir())
 			testkit.RequireNoError(b, err)
-			runSyncs(b, log, recordCount)
+			runSyncs(b, log, recordCount, 0)
 		})
 	}
 }
 
-func runSyncs(b *testing.B, log *Log, recordCount int) {
+// BenchmarkPacedSync idles between syncs, as a node does, so that each pays for waking its threads.
+func BenchmarkPacedSync(b *testing.B) {
+	log, err := Open(vfs.Default, b.TempDir())
+	testkit.RequireNoError(b, err)
+	runSyncs(b, log, 4, 2*time.Millisecond)
+}
+
+func runSyncs(b *testing.B, log *Log, recordCount int, pause time.Duration) {
 	testkit.RequireNoError(b, log.Replay(0, nil))
 	records, result := make([]byte, recordCount*benchmarkRecordBytes), make(chan error, 1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(records)
@@ -49,6 +56,7 @@ func runSyncs(b *testing.B, log *Log, recordCount int) {
 	var removals sync.WaitGroup
 	startCPU, startBytes := cputime.ReadTotal(), countWrittenBytes(b)
 	for segmentBytes := 0; b.Loop(); segmentBytes += len(records) {
+		time.Sleep(pause)
 		start, segment := time.Now(), uint64(0)
 		if segmentBytes >= benchmarkSegmentBytes {
 			segment, segmentBytes = log.Rotate(), 0

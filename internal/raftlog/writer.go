@@ -56,7 +56,7 @@ func (w *segmentWriter) createSegment(number uint64) error {
 		return err
 	}
 	if enableDirectIO(file) {
-		w.async = newAsyncWriter()
+		w.async = newAsyncWriter(file.Fd())
 	}
 	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, 0, w.tail[:0]
 	if err := w.writeSynced(0, firstBlockStart, header.encodeHeader()); err != nil {

@@ -143,7 +143,7 @@ func issueCertificate(issuer *Authority, baseName string, template *x509.Certifi
 }
 
 func writeKeyPair(baseName string, certificatePEM, keyPEM []byte, options IssueOptions) error {
-	if err := os.MkdirAll(options.Directory, directoryMode); err != nil {
+	if err := atomicfile.CreateDirectory(options.Directory, directoryMode); err != nil {
 		return err
 	}
 	lock, err := atomicfile.LockDirectory(options.Directory)
