@@ -48,11 +48,19 @@ type ExportResult struct {
 	SHA256    string
 	// FollowerFraction is the fraction of the reads of ranges that followers served.
 	FollowerFraction float64
+	// UnreachableNodes lists the nodes that ExportReachable has done without.
+	UnreachableNodes []client.NodeID
 }
 
-// partition is an interval of keys that one goroutine reads.
+// scanPart is an interval of keys, and the source of its pages at the export's timestamp.
+type scanPart struct {
+	span     meta.Span
+	readPage func(context.Context, client.ScanRequest) (client.ReadResult, error)
+}
+
+// partition is consecutive parts that one goroutine reads.
 type partition struct {
-	span meta.Span
+	parts []scanPart
 	// pages is closed after the last page, and only then.
 	pages chan exportPage
 }
@@ -75,12 +83,7 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) { hold, err = database.HoldHistory(ctx, timestamp); return err }); err != nil {
 		return ExportResult{}, fmt.Errorf("holding timestamp %s: %w", timestamp, err)
 	}
-	defer func() {
-		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-		defer cancel()
-		// A hold that is not released expires.
-		_ = hold.Release(releaseContext)
-	}()
+	defer releaseHold(ctx, hold)
 	spans, err := listPartitionSpans(ctx, database, meta.NewPrefixSpan(options.Prefix))
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("listing ranges: %w", err)
@@ -89,25 +92,43 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 		return ExportResult{}, err
 	}
 	options.Timestamp = timestamp
+	readPage := func(ctx context.Context, request client.ScanRequest) (client.ReadResult, error) {
+		return database.ScanPage(ctx, request, client.ReadOptions{Timestamp: timestamp})
+	}
+	partitions := make([][]scanPart, len(spans))
+	for i, span := range spans {
+		partitions[i] = []scanPart{{span: span, readPage: readPage}}
+	}
+	return writeExport(ctx, output, partitions, options)
+}
 
+func releaseHold(ctx context.Context, hold *client.Hold) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	// A hold that is not released expires.
+	_ = hold.Release(ctx)
+}
+
+// writeExport reads the partitions concurrently, and writes them in order.
+func writeExport(ctx context.Context, output io.Writer, partsByPartition [][]scanPart, options ExportOptions) (ExportResult, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	partitions := make(chan partition, scanConcurrency-1)
 	group.Go(func() error {
-		for _, span := range spans {
-			next := partition{span: span, pages: make(chan exportPage, pagesPerPartition)}
+		for _, parts := range partsByPartition {
+			next := partition{parts: parts, pages: make(chan exportPage, pagesPerPartition)}
 			if err := sendItem(groupContext, partitions, next); err != nil {
 				return err
 			}
-			group.Go(func() error { return scanPartition(groupContext, database, next, timestamp) })
+			group.Go(func() error { return scanPartition(groupContext, next) })
 		}
 		return nil
 	})
 	var result ExportResult
 	group.Go(func() (err error) {
-		result, err = writePartitions(groupContext, output, partitions, len(spans), options)
+		result, err = writePartitions(groupContext, output, partitions, len(partsByPartition), options)
 		return err
 	})
-	err = group.Wait()
+	err := group.Wait()
 	return result, err
 }
 
@@ -148,7 +169,7 @@ func listPartitionSpans(ctx context.Context, database *client.Client, span meta.
 		isComplete = len(starts) == previousCount
 	}
 	var spans []meta.Span
-	for chunk := range slices.Chunk(starts, min(maxPartitionRanges, 1+len(starts)/minPartitionCount)) {
+	for chunk := range slices.Chunk(starts, getPartitionSize(len(starts))) {
 		if len(spans) > 0 {
 			spans[len(spans)-1].End = chunk[0]
 		}
@@ -157,21 +178,35 @@ func listPartitionSpans(ctx context.Context, database *client.Client, span meta.
 	return spans, nil
 }
 
-func scanPartition(ctx context.Context, database *client.Client, source partition, timestamp client.Timestamp) error {
-	request := client.ScanRequest{Start: source.span.Start, End: source.span.End, Limit: client.MaxScanLimit}
+// getPartitionSize returns the number of ranges in a partition.
+func getPartitionSize(rangeCount int) int {
+	return min(maxPartitionRanges, 1+rangeCount/minPartitionCount)
+}
+
+func scanPartition(ctx context.Context, source partition) error {
+	for _, part := range source.parts {
+		if err := part.scanPages(ctx, source.pages); err != nil {
+			return err
+		}
+	}
+	close(source.pages)
+	return nil
+}
+
+func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage) error {
+	request := client.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: client.MaxScanLimit}
 	for {
 		var result client.ReadResult
 		if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
-			result, err = database.ScanPage(ctx, request, client.ReadOptions{Timestamp: timestamp})
+			result, err = p.readPage(ctx, request)
 			return err
 		}); err != nil {
 			return fmt.Errorf("reading from key %.64q: %w", request.Start, err)
 		}
-		if err := sendItem(ctx, source.pages, encodePage(result)); err != nil {
+		if err := sendItem(ctx, pages, encodePage(result)); err != nil {
 			return err
 		}
 		if request.Cursor = result.Cursor; result.Cursor == "" {
-			close(source.pages)
 			return nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/atomicfile"
 	"github.com/tidemark-db/tidemark/internal/bulk"
 )
@@ -23,17 +24,19 @@ type exportRun struct {
 	prefixText   string
 	timestamp    timestampValue
 	staleness    time.Duration
+	maxStaleness time.Duration
 	canOverwrite bool
 
 	command *cobra.Command
 }
 
 type exportView struct {
-	Timestamp        string  `json:"timestamp"`
-	RowCount         int64   `json:"rows"`
-	SHA256           string  `json:"sha256"`
-	FollowerFraction float64 `json:"follower_fraction"`
-	Seconds          float64 `json:"seconds"`
+	Timestamp        string          `json:"timestamp"`
+	RowCount         int64           `json:"rows"`
+	SHA256           string          `json:"sha256"`
+	FollowerFraction float64         `json:"follower_fraction"`
+	Seconds          float64         `json:"seconds"`
+	UnreachableNodes []client.NodeID `json:"unreachable_nodes,omitempty"`
 }
 
 func newExportCommand() *cobra.Command {
@@ -44,10 +47,15 @@ func newExportCommand() *cobra.Command {
 		Long: `Write all keys and values at one timestamp as JSON Lines, from the nearest replicas. FILE may be - for standard output.
 
 By default the snapshot has every write that was acknowledged before the command started. It may run for longer than
-the retention period. FILE appears only once it is complete, and ends with a row count and checksum that import verifies.`,
-		Example: "  tidemark export backup.jsonl\n  tidemark export - --prefix shipment/ | gzip > shipments.jsonl.gz",
-		Args:    requireArguments("FILE"),
-		RunE:    func(_ *cobra.Command, arguments []string) error { return r.exportPath(arguments[0]) },
+the retention period. FILE appears only once it is complete, and ends with a row count and checksum that import verifies.
+
+With --max-staleness it is the newest snapshot that the reachable replicas can all serve. That needs no majority,
+so it works in the last surviving region.`,
+		Example: `  tidemark export backup.jsonl
+  tidemark export - --prefix shipment/ | gzip > shipments.jsonl.gz
+  tidemark export rescued.jsonl --max-staleness 24h`,
+		Args: requireArguments("FILE"),
+		RunE: func(_ *cobra.Command, arguments []string) error { return r.exportPath(arguments[0]) },
 	}
 	r.connection.registerFlags(r.command)
 	r.output.registerFlags(r.command)
@@ -56,8 +64,9 @@ the retention period. FILE appears only once it is complete, and ends with a row
 	flags.StringVar(&r.prefixText, "prefix", "", "export only the keys with this `prefix`")
 	flags.Var(&r.timestamp, "timestamp", "export the data as of this time, in Unix nanoseconds or RFC 3339")
 	flags.DurationVar(&r.staleness, "staleness", 0, "export the data as of this long ago")
+	flags.DurationVar(&r.maxStaleness, "max-staleness", 0, "export the newest snapshot of the reachable replicas, if it is at most this old")
 	flags.BoolVar(&r.canOverwrite, "overwrite", false, "replace FILE if it exists, once the export is complete")
-	r.command.MarkFlagsMutuallyExclusive("timestamp", "staleness")
+	r.command.MarkFlagsMutuallyExclusive("timestamp", "staleness", "max-staleness")
 	return r.command
 }
 
@@ -84,7 +93,7 @@ func (r *exportRun) exportPath(path string) error {
 	}
 	var result bulk.ExportResult
 	writeExport := func(output io.Writer) (err error) {
-		result, err = bulk.Export(r.command.Context(), cluster, output, options)
+		result, err = r.writeSnapshot(cluster, output, options)
 		return err
 	}
 	startedAt, summaryOutput := time.Now(), r.command.OutOrStdout()
@@ -94,14 +103,32 @@ func (r *exportRun) exportPath(path string) error {
 		err = atomicfile.ReplaceStream(path, 0o600, writeExport)
 	}
 	progress.eraseLine()
+	if errors.Is(err, client.ErrUnavailable) && r.maxStaleness == 0 {
+		err = fmt.Errorf("%w\nIf a majority is lost, --max-staleness exports what the reachable replicas hold", err)
+	}
 	if err != nil {
 		return fmt.Errorf("the export to %s is incomplete: %w", path, err)
 	}
 	return r.printResult(summaryOutput, result, time.Since(startedAt))
 }
 
+func (r *exportRun) writeSnapshot(cluster *client.Client, output io.Writer, options bulk.ExportOptions) (bulk.ExportResult, error) {
+	if r.maxStaleness == 0 {
+		return bulk.Export(r.command.Context(), cluster, output, options)
+	}
+	node, err := r.connection.loadConfig()
+	if err != nil {
+		return bulk.ExportResult{}, err
+	}
+	return bulk.ExportReachable(r.command.Context(), cluster, output, bulk.ReachableOptions{
+		Prefix: options.Prefix, ReportProgress: options.ReportProgress, MaxStaleness: r.maxStaleness, Node: node,
+	})
+}
+
 func (r *exportRun) checkArguments(path string) error {
 	switch {
+	case r.command.Flags().Changed("max-staleness") && r.maxStaleness <= 0:
+		return newUsageError("--max-staleness %s must be positive", r.maxStaleness)
 	case r.staleness < 0:
 		return newUsageError("--staleness %s must not be negative", r.staleness)
 	case r.timestamp.isSet && r.timestamp.timestamp == 0:
@@ -131,8 +158,13 @@ func (r *exportRun) printResult(output io.Writer, result bulk.ExportResult, dura
 	if r.output.isJSON {
 		return printJSON(output, exportView{
 			Timestamp: result.Timestamp.String(), RowCount: result.RowCount, SHA256: result.SHA256,
-			FollowerFraction: result.FollowerFraction, Seconds: duration.Seconds(),
+			FollowerFraction: result.FollowerFraction, Seconds: duration.Seconds(), UnreachableNodes: result.UnreachableNodes,
 		})
+	}
+	if len(result.UnreachableNodes) > 0 {
+		if err := printLine(r.command.ErrOrStderr(), "Nodes %v are unreachable, and may hold later writes.", result.UnreachableNodes); err != nil {
+			return err
+		}
 	}
 	return printLine(output, "Exported %s at timestamp %s in %s.",
 		formatQuantity(int(result.RowCount), "row"), formatTimestamp(int64(result.Timestamp)), formatDuration(duration))
