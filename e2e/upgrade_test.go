@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"bytes"
+	"maps"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/testkit"
+)
+
+// releasedFillerBytes is the size of the values that forced the first release to write a checkpoint.
+const releasedFillerBytes = 140 * 1_000_000
+
+// releasedWrite is a write that the first release acknowledged; see testdata/release1/generate.py.
+type releasedWrite struct {
+	Key       string
+	Value     *string          // nil for a deletion
+	Timestamp client.Timestamp `json:",string"`
+}
+
+type releasedVersion struct {
+	value     string
+	timestamp client.Timestamp
+}
+
+func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	for _, name := range []string{"killed", "stopped"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			archive, err := filepath.Abs(filepath.Join("testdata", "release1", name+".tar.gz"))
+			testkit.RequireNoError(t, err)
+			tar := newProgram(t, clustertest.FindProgram(t, "tar"))
+			tar.requireSuccess("-xzf", archive)
+			writes := decodeJSON[[]releasedWrite](t, readFile(t, tar.directory, "writes.json"))
+			requireMatches(t, "writes", len(writes))
+			config := localcluster.Config{Directory: tar.directory, NodeCount: 3, NodeArguments: []string{"--retention=876000h"}}
+			// The second start opens what the first has migrated, after a SIGKILL.
+			for range 2 {
+				cluster := clustertest.Start(t, config)
+				checkReleasedHistory(t, cluster, writes)
+				cli := newCLI(t, cluster.GetManifest().Nodes[0])
+				requireContains(t, cli.requireSuccess("lease-preference", "list"), "order/1", "us-west")
+				cli.requireSuccess("put", "upgraded", name)
+				testkit.RequireNoError(t, cluster.Close())
+			}
+		})
+	}
+}
+
+// checkReleasedHistory compares every replica with the acknowledged writes, at the timestamp of each.
+func checkReleasedHistory(t *testing.T, cluster *localcluster.Cluster, writes []releasedWrite) {
+	t.Helper()
+	ctx := clustertest.NewContext(t)
+	for _, node := range cluster.GetManifest().Nodes {
+		db, err := cluster.Dial(ctx, node.Region)
+		testkit.RequireNoError(t, err)
+		defer db.Close()
+		expected := map[string]releasedVersion{}
+		for i, write := range writes {
+			if delete(expected, write.Key); write.Value != nil {
+				expected[write.Key] = releasedVersion{*write.Value, write.Timestamp}
+			}
+			if i+1 < len(writes) && writes[i+1].Timestamp == write.Timestamp {
+				continue
+			}
+			actual := map[string]releasedVersion{}
+			options := client.ReadOptions{Timestamp: write.Timestamp, Route: client.RouteNearestOnly}
+			for item, err := range db.Scan(ctx, client.ScanRequest{Prefix: []byte("order/")}, options) {
+				testkit.RequireNoError(t, err)
+				actual[string(item.Key)] = releasedVersion{string(item.Value), item.Timestamp}
+			}
+			if !maps.Equal(actual, expected) {
+				t.Fatalf("node %d at %d has %v, expected %v", node.ID, write.Timestamp, actual, expected)
+			}
+		}
+		fillerBytes := 0
+		for item, err := range db.Scan(ctx, client.ScanRequest{Prefix: []byte("filler/")}, client.ReadOptions{Timestamp: writes[len(writes)-1].Timestamp}) {
+			testkit.RequireNoError(t, err)
+			fillerBytes += bytes.Count(item.Value, []byte("x"))
+		}
+		if fillerBytes != releasedFillerBytes {
+			t.Fatalf("node %d has %d bytes of filler, expected %d", node.ID, fillerBytes, releasedFillerBytes)
+		}
+	}
+}
