@@ -25,10 +25,18 @@ type HealthCounts struct {
 	UnavailableCount int
 }
 
+// RedundancyCounts classifies ranges by their number of voters, live or not.
+type RedundancyCounts struct {
+	// NonRedundantCount is the number of ranges that would not survive the loss of a voter.
+	// SoleVoterCount is the part of it with one voter.
+	NonRedundantCount, SoleVoterCount int
+}
+
 // Counts aggregates a directory incrementally, so that no query visits the ranges.
 type Counts struct {
-	byNode   map[meta.NodeID]NodeCounts
-	byVoters map[voterSet]int
+	byNode     map[meta.NodeID]NodeCounts
+	byVoters   map[voterSet]int
+	redundancy RedundancyCounts
 }
 
 // NewCounts returns the counts of an empty directory.
@@ -69,6 +77,12 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 			voterCount++
 		}
 	}
+	if !descriptor.ToleratesVoterLoss() {
+		c.redundancy.NonRedundantCount += delta
+	}
+	if voterCount == 1 {
+		c.redundancy.SoleVoterCount += delta
+	}
 	slices.Sort(voters[:voterCount])
 	if c.byVoters[voters] += delta; c.byVoters[voters] == 0 {
 		delete(c.byVoters, voters)
@@ -77,6 +91,9 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 
 // GetNodeCounts returns the counts of one node.
 func (c *Counts) GetNodeCounts(nodeID meta.NodeID) NodeCounts { return c.byNode[nodeID] }
+
+// GetRedundancyCounts costs O(1).
+func (c *Counts) GetRedundancyCounts() RedundancyCounts { return c.redundancy }
 
 // CountUnhealthy costs O(distinct voter sets).
 func (c *Counts) CountUnhealthy(expectedVoterCount int, isLive func(meta.NodeID) bool) HealthCounts {

@@ -21,13 +21,44 @@ type Descriptor struct {
 	Span          Span
 	Replicas      []Replica
 	NextReplicaID ReplicaID
-	// Incoming and Outgoing are zero unless one voter is replacing another. During such a joint
-	// configuration both vote, and a quorum is a majority without the one and a majority without the other.
+	// Incoming and Outgoing are zero unless the configuration is joint, in which a quorum is a majority of the old voters
+	// and a majority of the new ones. If they differ, Incoming replaces Outgoing. If they are equal, that replica
+	// was the sole voter, and all the other voters join it.
 	Incoming, Outgoing ReplicaID
 }
 
-// IsJoint reports whether one voter is replacing another.
+// MinRedundantVoterCount is the least number of voters that keeps a quorum after the loss of one.
+const MinRedundantVoterCount = 3
+
+// IsJoint reports whether the old voters differ from the new ones.
 func (d *Descriptor) IsJoint() bool { return d.Incoming != 0 }
+
+// IsOldVoter reports whether replica voted before the joint configuration, or votes if there is none.
+func (d *Descriptor) IsOldVoter(replica Replica) bool {
+	if d.IsJoint() && d.Incoming == d.Outgoing {
+		return replica.ID == d.Outgoing
+	}
+	return !replica.IsLearner && replica.ID != d.Incoming
+}
+
+// IsNewVoter reports whether replica votes after the joint configuration, or votes if there is none.
+func (d *Descriptor) IsNewVoter(replica Replica) bool {
+	return !replica.IsLearner && (replica.ID != d.Outgoing || d.Incoming == d.Outgoing)
+}
+
+// CountOldVoters returns the number of replicas for which IsOldVoter is true. There are at least as many new voters.
+func (d *Descriptor) CountOldVoters() int {
+	voterCount := 0
+	for _, replica := range d.Replicas {
+		if d.IsOldVoter(replica) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// ToleratesVoterLoss reports whether a quorum remains after the loss of any one voter.
+func (d *Descriptor) ToleratesVoterLoss() bool { return d.CountOldVoters() >= MinRedundantVoterCount }
 
 // HasQuorum reports whether the voters for which isIncluded returns true are a quorum.
 func (d *Descriptor) HasQuorum(isIncluded func(Replica) bool) bool {
@@ -40,10 +71,10 @@ func (d *Descriptor) HasQuorum(isIncluded func(Replica) bool) bool {
 		if isIncluded(replica) {
 			vote = 1
 		}
-		if replica.ID != d.Incoming {
+		if d.IsOldVoter(replica) {
 			oldBalance += vote
 		}
-		if replica.ID != d.Outgoing {
+		if d.IsNewVoter(replica) {
 			newBalance += vote
 		}
 	}

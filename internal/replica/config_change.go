@@ -11,6 +11,11 @@ func (g *Group) HasPendingConfigChange() bool {
 	return min(g.configIndex, g.lastIndex) > g.state.AppliedIndex
 }
 
+// isGrowing reports whether a range that would not survive the loss of a voter has a pending replica change.
+func (g *Group) isGrowing() bool {
+	return g.HasPendingConfigChange() && !g.state.Descriptor.ToleratesVoterLoss()
+}
+
 // ApplyDescriptor tells Raft that the applied descriptor has replaced previous, by a replica change.
 func (g *Group) ApplyDescriptor(previous *meta.Descriptor) {
 	if g.node != nil {
@@ -41,6 +46,8 @@ func describeChange(previous, next *meta.Descriptor) raftpb.ConfChangeV2 {
 	}
 	if next.IsJoint() {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit
+	}
+	if next.Outgoing != next.Incoming {
 		addChange(raftpb.ConfChangeAddLearnerNode, next.Outgoing)
 	}
 	return change
@@ -54,12 +61,12 @@ func DescribeSnapshot(state *State) raftpb.SnapshotMetadata {
 		switch id := uint64(member.ID); {
 		case member.IsLearner:
 			config.Learners = append(config.Learners, id)
-		case member.ID == descriptor.Outgoing:
+		case !descriptor.IsNewVoter(member):
 			config.LearnersNext = append(config.LearnersNext, id)
 		default:
 			config.Voters = append(config.Voters, id)
 		}
-		if descriptor.IsJoint() && !member.IsLearner && member.ID != descriptor.Incoming {
+		if descriptor.IsJoint() && descriptor.IsOldVoter(member) {
 			config.VotersOutgoing = append(config.VotersOutgoing, uint64(member.ID))
 		}
 	}

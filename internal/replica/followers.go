@@ -107,6 +107,9 @@ func (g *Group) PrepareAppend(message *raftpb.Message, follower *Follower) bool 
 	if len(message.Entries) > 0 && g.canCommitEarly(lastIndex, meta.Term(message.Term), follower) {
 		message.Commit = max(message.Commit, uint64(lastIndex))
 	}
+	if g.configIndex <= lastIndex && g.canCommitGrowthEarly(meta.Term(message.Term), follower) {
+		message.Commit = max(message.Commit, uint64(g.configIndex))
+	}
 	commit := min(meta.LogIndex(message.Commit), lastIndex)
 	hasNewContent := len(message.Entries) > 0 || commit > follower.sentCommit
 	follower.sentCommit = max(follower.sentCommit, commit)
@@ -119,4 +122,15 @@ func (g *Group) canCommitEarly(index meta.LogIndex, term meta.Term, follower *Fo
 	descriptor := g.state.Descriptor
 	return err == nil && syncedTerm == term &&
 		!follower.IsLearner && descriptor.CountVoters() == 3 && !descriptor.IsJoint() && !g.HasPendingConfigChange()
+}
+
+// canCommitGrowthEarly reports whether follower's sync commits the pending replica change of a range that depends on one disk.
+// The follower then never holds the change without knowing that it is committed, which would leave it waiting for a lost leader's vote.
+func (g *Group) canCommitGrowthEarly(term meta.Term, follower *Follower) bool {
+	if !g.isGrowing() {
+		return false
+	}
+	changeTerm, err := g.Log.getTerm(g.configIndex)
+	return err == nil && changeTerm == term &&
+		g.state.Descriptor.HasQuorum(func(member meta.Replica) bool { return member.ID == g.id || member.ID == follower.ID })
 }

@@ -101,3 +101,23 @@ func TestCommitEntryDoesNotCommitAReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowthCommitsEarlyOnlyWithAQuorum(t *testing.T) {
+	change := raftpb.Entry{Index: 2, Term: 3, Type: raftpb.EntryConfChangeV2}
+	for _, test := range []struct {
+		follower                    meta.ReplicaID
+		messageTerm, expectedCommit uint64
+	}{{2, 3, 2}, {2, 4, 1}, {3, 3, 1}} {
+		state := newTestState()
+		state.Descriptor.Replicas[2].IsLearner = true
+		var group Group
+		group.Init(1, &state, new(int64))
+		entries := []raftpb.Entry{change, {Index: 3, Term: 3}}
+		testkit.RequireNoError(t, group.Append(raftpb.HardState{}, entries))
+		message := raftpb.Message{Type: raftpb.MsgApp, Term: test.messageTerm, Index: 1, Commit: 1, Entries: entries}
+		group.PrepareAppend(&message, Followers(nil).Update(state.Descriptor, 1).Find(test.follower))
+		if message.Commit != test.expectedCommit {
+			t.Errorf("replica %d gets commit index %d in term %d, expected %d", test.follower, message.Commit, test.messageTerm, test.expectedCommit)
+		}
+	}
+}

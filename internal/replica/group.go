@@ -160,6 +160,8 @@ func (g *Group) TakeReady() Ready {
 	ready := Ready{Ready: g.node.Ready()}
 	if count := len(ready.CommittedEntries); count > 0 {
 		ready.CommitIndex = meta.LogIndex(ready.CommittedEntries[count-1].Index)
+		// A replica that forgot the commit of its range's growth would wait for the vote of a lost disk.
+		ready.MustSync = ready.MustSync || g.isGrowing()
 	}
 	return ready
 }

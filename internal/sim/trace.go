@@ -80,9 +80,9 @@ func describeRange(descriptor *meta.Descriptor) string {
 		switch {
 		case member.IsLearner:
 			text += "L"
-		case member.ID == descriptor.Incoming:
+		case !descriptor.IsOldVoter(member):
 			text += "+"
-		case member.ID == descriptor.Outgoing:
+		case !descriptor.IsNewVoter(member):
 			text += "-"
 		}
 		members = append(members, text)

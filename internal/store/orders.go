@@ -16,6 +16,11 @@ type activeOrder struct {
 	expiresAt hlc.Instant
 }
 
+// reducesRedundancy is true for a delayed order from when the cluster had fewer than three nodes.
+func (o *activeOrder) reducesRedundancy(descriptor *meta.Descriptor) bool {
+	return len(o.Replicas) > 0 && len(o.Replicas) < min(descriptor.CountVoters(), meta.MinRedundantVoterCount)
+}
+
 // HandleOrder starts moving a range, if this node is, or is about to be, its leaseholder.
 func (s *Store) HandleOrder(order meta.Order) {
 	s.readClock()
@@ -43,7 +48,7 @@ func (r *localReplica) executeOrder() {
 		r.leaveJointConfiguration()
 		return
 	}
-	if r.order == nil || r.store.now >= r.order.expiresAt {
+	if r.order == nil || r.store.now >= r.order.expiresAt || r.order.reducesRedundancy(r.state.Descriptor) {
 		r.order = nil
 		return
 	}

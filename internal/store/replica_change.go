@@ -7,21 +7,23 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
-// leaveJointConfiguration demotes the outgoing voter. If that one has won an election meanwhile, it passes the lease on.
+// leaveJointConfiguration demotes the outgoing voter, if any. If that one has won an election meanwhile, it passes the lease on.
 func (r *localReplica) leaveJointConfiguration() {
 	r.wakeAfter(retransmitTimeout)
 	if !r.canProposeControl() {
 		return
 	}
 	next := r.state.Descriptor.CloneNextGeneration()
-	if next.Outgoing == r.group.GetID() {
+	if self, _ := next.FindReplica(r.group.GetID()); !next.IsNewVoter(self) {
 		if successor := r.chooseSuccessor(func(meta.NodeID) bool { return true }); successor != nil {
 			r.startTransfer(successor.Replica, nil)
 		}
 		return
 	}
-	i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.ID == next.Outgoing })
-	next.Replicas[i].IsLearner, next.Incoming, next.Outgoing = true, 0, 0
+	for i, member := range next.Replicas {
+		next.Replicas[i].IsLearner = !next.IsNewVoter(member)
+	}
+	next.Incoming, next.Outgoing = 0, 0
 	r.proposeDescriptor(next)
 }
 
@@ -44,6 +46,12 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 		next.Replicas = append(next.Replicas, meta.Replica{NodeID: targets[i], ID: next.NextReplicaID, IsLearner: true})
 		next.NextReplicaID++
 		return next, false
+	}
+	if !current.ToleratesVoterLoss() && len(current.Replicas) >= meta.MinRedundantVoterCount {
+		if r.planGrowth(next) {
+			return next, false
+		}
+		return nil, true
 	}
 	for i, member := range current.Replicas {
 		if !member.IsLearner || !r.isCaughtUp(r.findFollower(member.ID)) {
@@ -108,4 +116,28 @@ func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
 			}
 		}
 	}})
+}
+
+// planGrowth promotes learners of next, which has too few voters to survive a loss and enough replicas to do so.
+// It reports whether it could.
+//
+// Two copies of the data suffice, so the third voter is promoted before it has its snapshot: the other two were both
+// needed anyway, and the survivor of a loss sends the snapshot as a candidate. A sole voter is joined by two in
+// one joint configuration, because two voters would stop for good at the loss of the new one.
+func (r *localReplica) planGrowth(next *meta.Descriptor) bool {
+	promoteLearner := func(isEligible func(meta.Replica) bool) bool {
+		i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isEligible(member) })
+		if i >= 0 {
+			next.Replicas[i].IsLearner = false
+		}
+		return i >= 0
+	}
+	isCaughtUp := func(member meta.Replica) bool { return r.isCaughtUp(r.findFollower(member.ID)) }
+	if next.CountVoters() == 1 {
+		if !promoteLearner(isCaughtUp) {
+			return false
+		}
+		next.Incoming, next.Outgoing = r.group.GetID(), r.group.GetID()
+	}
+	return promoteLearner(isCaughtUp) || promoteLearner(func(meta.Replica) bool { return true })
 }
