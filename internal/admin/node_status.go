@@ -84,7 +84,7 @@ func listWarnings(status store.Status, isLive bool) (warnings []string) {
 	}
 	warnIf(!isLive, "The system group is not acknowledging this node's heartbeats.")
 	warnIf(!status.IsVerified, "The node has not yet verified that its disk is current.")
-	warnIf(!status.IsClockHealthy, "The clock disagrees with most peers by more than --max-clock-offset, so the node holds no leases.")
+	warnIf(!status.IsClockHealthy, "The wall clock differs from the cluster time by %v.", status.WallClockOffset.Round(time.Millisecond))
 	warnIf(status.IsDiskLow, "The disk is nearly full, so puts are refused.")
 	warnIf(status.IsDiskStalled, "A disk sync is stalled.")
 	warnIf(status.LivePeerCount < status.PeerCount, "%d of %d peers are silent.", status.PeerCount-status.LivePeerCount, status.PeerCount)

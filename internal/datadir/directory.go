@@ -30,6 +30,7 @@ import (
 const (
 	identityName  = "identity"
 	nodesName     = "nodes"
+	agesName      = "ages"
 	storeName     = "store"
 	directoryMode = 0o700
 )
@@ -165,6 +166,16 @@ func (d *Directory) WriteNodes(encoded []byte) error {
 // ReadNodes returns what WriteNodes wrote last. The error matches fs.ErrNotExist if it was never called.
 func (d *Directory) ReadNodes() ([]byte, error) {
 	return readChecksummed(filepath.Join(d.path, nodesName))
+}
+
+// WriteAges durably replaces the encoded hlc.AgeLog.
+func (d *Directory) WriteAges(encoded []byte) error {
+	return writeChecksummed(filepath.Join(d.path, storeName, agesName), encoded)
+}
+
+// ReadAges returns what WriteAges wrote last. The error matches fs.ErrNotExist if it was never called.
+func (d *Directory) ReadAges() ([]byte, error) {
+	return readChecksummed(filepath.Join(d.path, storeName, agesName))
 }
 
 // Space describes the file system that holds a data directory.

@@ -2,19 +2,19 @@ package hlc
 
 import "time"
 
-// Clock is a node's hybrid clock: the wall clock, but never at or below anything that the node has
+// Clock is a node's hybrid clock: the cluster time, but never at or below anything that the node has
 // written or closed in its current epoch. It is not safe for concurrent use.
 //
 // Every method that moves the clock takes the node's liveness expiration and stays below it,
-// so a wall clock that jumps forward can carry the clock no further than one heartbeat.
+// which bounds all that the node can have promised when its epoch ends.
 type Clock struct {
-	source    Source
+	source    ClusterSource
 	maxOffset time.Duration
 	highWater Timestamp
 }
 
 // NewClock returns a clock with the given clock bound.
-func NewClock(source Source, maxOffset time.Duration) *Clock {
+func NewClock(source ClusterSource, maxOffset time.Duration) *Clock {
 	return &Clock{source: source, maxOffset: maxOffset}
 }
 
@@ -26,7 +26,7 @@ func (c *Clock) Reset() { c.highWater = 0 }
 
 // IsBeyondBound reports whether timestamp is too far in the future to move the clock to.
 func (c *Clock) IsBeyondBound(timestamp Timestamp) bool {
-	return timestamp > c.highWater && timestamp > c.source.ReadWall().Add(c.maxOffset)
+	return timestamp > c.highWater && timestamp > ReadTime(c.source).Add(c.maxOffset)
 }
 
 // Next returns a new timestamp above floor and below expiration. It returns false, and leaves the
@@ -35,7 +35,7 @@ func (c *Clock) Next(floor, expiration Timestamp) (Timestamp, bool) {
 	if c.IsBeyondBound(floor) {
 		return 0, false
 	}
-	next := max(c.source.ReadWall(), c.highWater+1, floor+1)
+	next := max(ReadTime(c.source), c.highWater+1, floor+1)
 	return next, c.Advance(next, expiration)
 }
 
@@ -50,6 +50,6 @@ func (c *Clock) Advance(timestamp, expiration Timestamp) bool {
 
 // Close closes the present, or as much of it as expiration allows, and returns that timestamp.
 func (c *Clock) Close(expiration Timestamp) Timestamp {
-	c.Advance(min(c.source.ReadWall(), expiration-1), expiration)
+	c.Advance(min(ReadTime(c.source), expiration-1), expiration)
 	return c.highWater
 }

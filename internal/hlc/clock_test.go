@@ -5,23 +5,23 @@ import (
 	"time"
 )
 
-type fixedSource struct{ wall Timestamp }
+type fixedSource struct{ present Timestamp }
 
-func (s *fixedSource) ReadWall() Timestamp    { return s.wall }
-func (s *fixedSource) ReadMonotonic() Instant { return 1 }
+func (s *fixedSource) GetReading(Instant) Reading { return Reading{Time: s.present} }
+func (s *fixedSource) ReadMonotonic() Instant     { return 1 }
 
 func TestNextIsAboveEverythingClosedAfterABackwardStep(t *testing.T) {
-	source := &fixedSource{wall: 5000}
+	source := &fixedSource{present: 5000}
 	clock := NewClock(source, 100)
 	closed := clock.Close(9000)
-	source.wall = 1000
+	source.present = 1000
 	if next, ok := clock.Next(0, 9000); !ok || next != closed+1 {
 		t.Fatalf("Next = %d, %t; expected %d", next, ok, closed+1)
 	}
 }
 
 func TestForwardStepStopsBelowTheExpiration(t *testing.T) {
-	source := &fixedSource{wall: 1_000_000}
+	source := &fixedSource{present: 1_000_000}
 	clock := NewClock(source, 100)
 	if closed := clock.Close(9000); closed != 8999 {
 		t.Fatalf("Close = %d, expected 8999", closed)
@@ -32,7 +32,7 @@ func TestForwardStepStopsBelowTheExpiration(t *testing.T) {
 }
 
 func TestNextWaitsForAFloorBeyondTheBound(t *testing.T) {
-	source := &fixedSource{wall: 5000}
+	source := &fixedSource{present: 5000}
 	clock := NewClock(source, 100)
 	if _, ok := clock.Next(5101, 9000); ok || clock.GetHighWater() != 0 {
 		t.Fatalf("a floor beyond the bound moved the clock to %d", clock.GetHighWater())

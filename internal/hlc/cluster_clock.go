@@ -140,3 +140,9 @@ func (c *ClusterClock) correctState(previous *clockState, target Timestamp, now 
 	}
 	return next
 }
+
+// MeasureWallOffset returns the local wall clock minus the cluster time, and whether that is within the clock bound.
+func (c *ClusterClock) MeasureWallOffset() (offset time.Duration, isWithinBound bool) {
+	offset = c.source.ReadWall().Sub(ReadTime(c))
+	return offset, offset.Abs() <= c.maxOffset
+}

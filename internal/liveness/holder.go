@@ -13,9 +13,9 @@ const maxUnacknowledged = 32
 
 // Holder is one process's side of its node's liveness.
 type Holder struct {
-	incarnation   Incarnation
-	ttl, validity time.Duration
-	liveness      meta.Liveness
+	incarnation Incarnation
+	validity    time.Duration
+	liveness    meta.Liveness
 	// unacknowledged is in ascending order of counter.
 	unacknowledged []sentHeartbeat
 }
@@ -27,7 +27,7 @@ type sentHeartbeat struct {
 
 // NewHolder returns a holder with no epoch. It relies on each heartbeat for ttl minus clockRateMargin.
 func NewHolder(incarnation Incarnation, ttl, clockRateMargin time.Duration) *Holder {
-	return &Holder{incarnation: incarnation, ttl: ttl, validity: ttl - clockRateMargin}
+	return &Holder{incarnation: incarnation, validity: ttl - clockRateMargin}
 }
 
 // GetLiveness returns the acknowledged state.
@@ -35,12 +35,12 @@ func (h *Holder) GetLiveness() meta.Liveness { return h.liveness }
 
 // CreateHeartbeat returns the heartbeat that follows the synced write with the given counter.
 // Validity counts from now, however often the heartbeat is sent.
-func (h *Holder) CreateHeartbeat(bootCounter, counter meta.DiskCounter, now hlc.Instant, wall hlc.Timestamp) Heartbeat {
+func (h *Holder) CreateHeartbeat(bootCounter, counter meta.DiskCounter, now hlc.Instant) Heartbeat {
 	if len(h.unacknowledged) == maxUnacknowledged {
 		h.unacknowledged = slices.Delete(h.unacknowledged, 0, 1)
 	}
 	h.unacknowledged = append(h.unacknowledged, sentHeartbeat{counter: counter, sentAt: now})
-	return Heartbeat{Incarnation: h.incarnation, BootCounter: bootCounter, Counter: counter, Expiration: wall.Add(h.ttl)}
+	return Heartbeat{Incarnation: h.incarnation, BootCounter: bootCounter, Counter: counter}
 }
 
 // Acknowledge takes a committed value of the node's record. It ignores one that is not live,
@@ -54,10 +54,9 @@ func (h *Holder) Acknowledge(record Record) {
 		return
 	}
 	h.liveness = meta.Liveness{
-		Epoch:        record.Epoch,
-		Expiration:   record.Expiration,
-		CheckedClock: record.Expiration.Add(-h.ttl),
-		ValidUntil:   h.unacknowledged[index].sentAt.Add(h.validity),
+		Epoch:      record.Epoch,
+		Expiration: record.Expiration,
+		ValidUntil: h.unacknowledged[index].sentAt.Add(h.validity),
 	}
 	h.unacknowledged = slices.Delete(h.unacknowledged, 0, index+1)
 }

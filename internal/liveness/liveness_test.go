@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -60,10 +59,14 @@ func TestEndEpoch(t *testing.T) {
 
 func TestHolderCountsValidityFromSending(t *testing.T) {
 	holder, record := NewHolder(7, 1000, 100), NewRecord()
-	record.ApplyHeartbeat(holder.CreateHeartbeat(0, 1, 10_000, 50_000))
+	applyHeartbeat := func(heartbeat Heartbeat, expiration hlc.Timestamp) {
+		heartbeat.Expiration = expiration
+		record.ApplyHeartbeat(heartbeat)
+	}
+	applyHeartbeat(holder.CreateHeartbeat(0, 1, 10_000), 51_000)
 	older := record
-	record.ApplyHeartbeat(holder.CreateHeartbeat(0, 2, 10_500, 50_500))
-	holder.CreateHeartbeat(0, 3, 11_000, 51_000)
+	applyHeartbeat(holder.CreateHeartbeat(0, 2, 10_500), 51_500)
+	holder.CreateHeartbeat(0, 3, 11_000)
 
 	ended, foreign := record, record
 	ended.EndEpoch(1, 2)
@@ -75,42 +78,8 @@ func TestHolderCountsValidityFromSending(t *testing.T) {
 	}
 	holder.Acknowledge(record)
 	holder.Acknowledge(older)
-	if actual, expected := holder.GetLiveness(), (meta.Liveness{Epoch: 1, Expiration: 51_500, CheckedClock: 50_500, ValidUntil: 11_400}); actual != expected {
+	if actual, expected := holder.GetLiveness(), (meta.Liveness{Epoch: 1, Expiration: 51_500, ValidUntil: 11_400}); actual != expected {
 		t.Fatalf("the liveness is %+v, expected %+v", actual, expected)
-	}
-}
-
-func TestClockMonitorFollowsTheMajority(t *testing.T) {
-	const origin = hlc.Timestamp(1000 * time.Hour)
-	for _, test := range []struct {
-		name                      string
-		localOffset, peerOffset   time.Duration
-		elapsed                   time.Duration
-		acceptedOffset            time.Duration // the highest, within a second
-		isLocalClockExpectedWrong bool
-	}{
-		{"agreement", 0, 0, 2 * time.Second, 0, false},
-		{"local clock just stepped ahead", time.Hour, 0, 0, 0, false},
-		{"local clock ahead", time.Hour, 0, 2 * time.Second, 0, true},
-		{"local clock behind", -time.Hour, 0, 2 * time.Second, 0, true},
-		{"messages delayed by overload", 0, -5 * time.Second, 30 * time.Second, 0, false},
-		{"other clocks behind for longer than an overload", 0, -time.Hour, 2 * time.Minute, -time.Hour, true},
-		{"all clocks stepped back", -time.Hour, -time.Hour, 0, -time.Hour, false},
-	} {
-		monitor := NewClockMonitor(500*time.Millisecond, 3*time.Second, time.Second)
-		now := hlc.Instant(time.Minute)
-		readWall := func(offset time.Duration) hlc.Timestamp { return origin.Add(now.Sub(0) + offset) }
-		monitor.Update(readWall(0), now, true)
-		now = now.Add(test.elapsed)
-		monitor.RecordSample(2, readWall(test.peerOffset), now)
-		monitor.RecordSample(3, readWall(test.peerOffset), now)
-		monitor.Update(readWall(test.localOffset), now, false)
-		if monitor.IsTooFarAhead(readWall(test.acceptedOffset), now) || !monitor.IsTooFarAhead(readWall(test.acceptedOffset+time.Second), now) {
-			t.Errorf("%s: the limit is not within a second above offset %v", test.name, test.acceptedOffset)
-		}
-		if isWrong := monitor.IsLocalClockWrong(now); isWrong != test.isLocalClockExpectedWrong {
-			t.Errorf("%s: IsLocalClockWrong is %t, expected %t", test.name, isWrong, test.isLocalClockExpectedWrong)
-		}
 	}
 }
 

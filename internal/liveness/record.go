@@ -1,5 +1,5 @@
 // Package liveness holds the rules of node epochs: the replicated Record, the Holder with which a node
-// computes how long its epoch lasts, and the ClockMonitor with which the leader refuses far expirations.
+// computes how long its epoch lasts, and the Timekeeper with which the leader sets the cluster time.
 //
 // Two guarantees follow from them. An epoch ends only after its holder's ValidUntil, or after its
 // process has exited. Record.EndedExpiration is at least every expiration acknowledged in an ended epoch.
@@ -21,7 +21,8 @@ type Heartbeat struct {
 	BootCounter meta.DiskCounter
 	// Counter is the disk counter of the synced write that preceded the heartbeat.
 	// It orders all heartbeats of a node, across processes.
-	Counter    meta.DiskCounter
+	Counter meta.DiskCounter
+	// Expiration is set by the leader.
 	Expiration hlc.Timestamp
 }
 

@@ -40,8 +40,6 @@ type Liveness struct {
 	Epoch Epoch
 	// Expiration is above every timestamp that the node may write or close in Epoch.
 	Expiration hlc.Timestamp
-	// CheckedClock is the node's clock at that heartbeat, which the system group found not to be ahead beyond the bound.
-	CheckedClock hlc.Timestamp
 	// ValidUntil is the instant before which the system group does not end Epoch.
 	ValidUntil hlc.Instant
 }

@@ -37,6 +37,8 @@ func NewConfig(nodeID meta.NodeID) Config {
 // Dependencies are all of a node's connections to time, disk, network and threads.
 type Dependencies struct {
 	Time hlc.Source
+	// Ages continues the log of Node.EncodeAgeLog. It may be empty or outdated, which delays collection.
+	Ages hlc.AgeLog
 	// Engine has been through store.Bootstrap.
 	Engine engine.Engine
 	// StoreLog and SystemLog are separate logs that have not been replayed. SystemLog stays empty
@@ -60,6 +62,7 @@ type Dependencies struct {
 type Node struct {
 	Store  *store.Store
 	Member *system.Member
+	Clock  *hlc.ClusterClock
 
 	id                            meta.NodeID
 	agent                         *system.Agent
@@ -71,7 +74,10 @@ type Node struct {
 
 // Open recovers a node from its engine and logs.
 func Open(config Config, dependencies Dependencies) (*Node, error) {
+	clock := hlc.NewClusterClock(dependencies.Time, config.System.MaxClockOffset, dependencies.Ages.GetLastTime())
 	agent := system.NewAgent(config.System, system.AgentDependencies{
+		Clock:        clock,
+		Ages:         dependencies.Ages,
 		Time:         dependencies.Time,
 		Network:      dependencies.Network,
 		Logger:       dependencies.Logger,
@@ -79,6 +85,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		OnViewChange: dependencies.OnViewChange,
 	})
 	member, err := system.OpenMember(config.System, system.MemberDependencies{
+		Clock:        clock,
 		Time:         dependencies.Time,
 		Log:          dependencies.SystemLog,
 		Network:      dependencies.Network,
@@ -92,7 +99,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 	}
 	intake := &intakeLog{Log: dependencies.StoreLog, limitBytes: config.IntakeBytes}
 	localStore, err := store.Open(config.Store, store.Dependencies{
-		Time:         dependencies.Time,
+		Time:         clock,
 		Engine:       dependencies.Engine,
 		Log:          intake,
 		Network:      dependencies.Network,
@@ -108,6 +115,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 	return &Node{
 		Store:          localStore,
 		Member:         member,
+		Clock:          clock,
 		id:             config.Store.NodeID,
 		agent:          agent,
 		storeExecutor:  dependencies.StoreExecutor,
@@ -185,6 +193,9 @@ func (n *Node) GetExecutor(channel meta.Channel) eventloop.Executor {
 
 // GetView returns the latest node records. It is safe for concurrent use.
 func (n *Node) GetView() *system.View { return n.agent.GetView() }
+
+// EncodeAgeLog returns what hlc.DecodeAgeLog turns into the next process's Dependencies.Ages. It is called on the store's thread.
+func (n *Node) EncodeAgeLog() []byte { return n.agent.EncodeAgeLog() }
 
 // IsLive reports whether the node's epoch is valid now. It is safe for concurrent use.
 func (n *Node) IsLive() bool { return n.agent.IsLive() }

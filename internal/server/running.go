@@ -70,6 +70,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		})
 	})
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
+	tasks.Go(func() { p.saveAgeLogPeriodically(nodeCtx, r) })
 	if p.config.ScalesProcessors {
 		tasks.Go(func() { p.scaler.followLoad(nodeCtx) })
 	}
@@ -91,6 +92,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	p.disk.SetState(false, false)
 	p.time.SetOffset(p.config.ClockOffset)
 	tasks.Wait()
+	p.saveAgeLog(r.node.EncodeAgeLog())
 	return errors.Join(err, r.node.Store.Close())
 }
 
@@ -114,6 +116,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View) (
 	r.addresses.handleViewChange(view, true)
 	var err error
 	r.node, err = node.Open(p.newNodeConfig(r.id), node.Dependencies{
+		Ages:           p.loadAgeLog(),
 		Time:           p.time,
 		Engine:         disks.engine,
 		StoreLog:       disks.storeLog,
@@ -159,6 +162,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 
 func (p *process) createServices(r *runningNode, front *frontend) {
 	clusterID := p.directory.GetIdentity().ClusterID
+	clusterTime := clusterTimeSource{r.node.Clock}
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 	})
@@ -168,12 +172,12 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Node:            r.node,
 		StoreExecutor:   r.storeLoop,
 		Forwarder:       r.forwarder,
-		Time:            p.time,
+		Time:            clusterTime,
 		RoundTrips:      p.config.RoundTrips,
 		DescribeProcess: r.monitor.describeProcess,
 	})
 	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: p.time,
+		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: clusterTime,
 		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
 	p.limiter.addRequestBudget(r.data.GetMemory())
@@ -181,7 +185,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	r.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID:          r.id,
 		Region:          p.config.Region,
-		Time:            p.time,
+		Time:            clusterTime,
 		Local:           r.data,
 		IsLive:          r.node.IsLive,
 		Directory:       r.admin,

@@ -44,18 +44,47 @@ func (s *simulation) setClockOffset(m *machine, offset time.Duration) {
 	m.clock.offset, s.highestClockOffset = offset, max(s.highestClockOffset, offset)
 }
 
+// skewClusterTime keeps a machine's copy of the cluster time off by offset for duration, as asymmetric delays would.
+func (s *simulation) skewClusterTime(m *machine, offset, duration time.Duration) {
+	s.tracef("%v: cluster time offset %v for %v", m, offset, duration)
+	p, start := m.process, s.now
+	skewed := p.readClock().Time.Add(offset)
+	s.highestClockOffset = max(s.highestClockOffset, skewed.Sub(startTimestamp.Add(s.now)))
+	var apply func()
+	apply = func() {
+		if s.now-start <= duration {
+			p.node.Clock.SetTime(skewed.Add(s.now-start), m.clock.ReadMonotonic())
+			p.scheduleTask(20*time.Millisecond, apply)
+		}
+	}
+	apply()
+}
+
 // correctClock gives a machine the cluster's time, with an ordinary skew.
 func (s *simulation) correctClock(m *machine) {
 	skew := s.parameters.clockSkew
 	s.setClockOffset(m, s.clusterClockOffset+s.random.drawDuration(-skew, skew))
 }
 
-// readClusterTime returns the time of a client whose clock is correct.
+// readClusterTime returns the time of a client, which follows the node with the most recent knowledge.
 func (s *simulation) readClusterTime() hlc.Timestamp {
-	return startTimestamp.Add(s.now + s.clusterClockOffset)
+	best := hlc.Reading{Time: startTimestamp.Add(s.now + s.clusterClockOffset)}
+	for _, m := range s.machines {
+		if p := m.getRunningProcess(); p != nil && p.node != nil {
+			if reading := p.readClock(); reading.Era != 0 && (best.Era == 0 || reading.Notice > best.Notice) {
+				best = reading
+			}
+		}
+	}
+	return best.Time
+}
+
+func (p *process) readClock() hlc.Reading {
+	return p.node.Clock.GetReading(p.machine.clock.ReadMonotonic())
 }
 
 // getClockLimit returns a timestamp that no node may have written or closed yet.
 func (s *simulation) getClockLimit() hlc.Timestamp {
-	return startTimestamp.Add(s.now + s.highestClockOffset + s.parameters.node.Store.MaxClockOffset + time.Millisecond)
+	s.highestClockOffset = max(s.highestClockOffset, s.readClusterTime().Sub(startTimestamp.Add(s.now)))
+	return startTimestamp.Add(s.now + s.highestClockOffset + 2*s.parameters.node.Store.MaxClockOffset)
 }

@@ -8,27 +8,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/sim/oracle"
 )
 
-// After a step, a peer's next beacon still carries the offset that it measured with its former clock.
-func TestWrongClockStaysWrongWhenAnotherIsCorrected(t *testing.T) {
-	runScenario(t, newParameters(3), func(s *scenario) {
-		isClockHealthy := s.follower.process.node.Store.IsClockHealthy
-		s.setClockOffset(s.follower, time.Hour)
-		// The steps cover all phases of the two nodes' beacons.
-		for range 20 {
-			s.setClockOffset(s.otherFollower, 2*time.Hour)
-			s.runFor(2*time.Second + 10*time.Millisecond)
-			s.correctClock(s.otherFollower)
-			oracle.Require(!s.waitUntil(2*time.Second, isClockHealthy), "%v judges a clock correct that is an hour fast", s.follower)
-		}
-		s.correctClock(s.follower)
-		oracle.Require(s.waitUntil(2*time.Second, isClockHealthy), "%v judges its corrected clock wrong", s.follower)
-	})
-}
-
 func TestForwardClockStepLeavesNoTrace(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.setClockOffset(s.holder, 5*time.Hour)
-		s.requireFailover()
+		s.runFor(5 * time.Second)
 		s.correctClock(s.holder)
 		s.requireProgress()
 	})

@@ -68,8 +68,8 @@ func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 		injectPause(s.simulation, s.holder.process, availabilityTimeout)
 		s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 		s.requireFailover()
-		// Its wall clock says that its lease has not expired.
-		s.setClockOffset(s.holder, -time.Hour)
+		// Its clock says that its lease has not expired.
+		s.skewClusterTime(s.holder, -time.Hour, lastingFaultDuration)
 		s.requireRefusedStrongRead(s.holder)
 	})
 }

@@ -84,7 +84,7 @@ func TestReplacedLeaseholderResolvesNothing(t *testing.T) {
 		injectPause(s.simulation, s.holder.process, availabilityTimeout)
 		s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 		s.requireFailover()
-		s.setClockOffset(s.holder, -time.Hour)
+		s.skewClusterTime(s.holder, -time.Hour, lastingFaultDuration)
 		s.requireStrongResolve(s.holder, ranges, 0)
 	})
 }

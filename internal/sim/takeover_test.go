@@ -43,7 +43,7 @@ func TestAnySystemMemberRelays(t *testing.T) {
 
 func TestRelaySettlesTheRightHalfOfAnUnappliedSplit(t *testing.T) {
 	runScenario(t, newParameters(5), func(s *scenario) {
-		s.setClockOffset(s.holder, 400*time.Millisecond)
+		s.skewClusterTime(s.holder, 400*time.Millisecond, relayCutDuration)
 		s.holder.startSplit(splitKey)
 		// The followers commit early. The leader has the entry, and never learns that it is committed.
 		s.cutOneWay(s.follower, s.holder, allChannels, relayCutDuration)
@@ -70,13 +70,12 @@ func runRelayScenario(t *testing.T, cutLinks func(s *scenario, holder *machine, 
 			holder := s.getLeaseholder(r.key)
 			epoch := holder.getEpoch()
 			// It closes timestamps ahead of the next holder's clock, so only its floor keeps the next write above them.
-			s.setClockOffset(holder, 400*time.Millisecond)
+			s.skewClusterTime(holder, 400*time.Millisecond, relayCutDuration)
 			cutLinks(s, holder, r)
 			oracle.Require(s.waitUntil(2*time.Second, func() bool { return s.getLeaseholder(r.key) != holder }), "%v keeps its lease", holder)
 			s.requireWritable(time.Second, []rangeState{r})
 			s.runFor(relayCutDuration - 2*time.Second)
 			oracle.Require(holder.getEpoch() == epoch, "the epoch of %v has ended", holder)
-			s.correctClock(holder)
 			s.requireProgress()
 		}
 	})
@@ -87,7 +86,7 @@ func runRelayScenario(t *testing.T, cutLinks func(s *scenario, holder *machine, 
 func runTakeoverScenario(t *testing.T, isolationDuration time.Duration) {
 	t.Helper()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.setClockOffset(s.holder, 450*time.Millisecond)
+		s.skewClusterTime(s.holder, 450*time.Millisecond, lastingFaultDuration)
 		s.runFor(time.Second)
 		s.isolateMachine(s.holder, allChannels, isolationDuration)
 		s.requireTakeover()
@@ -110,7 +109,8 @@ func TestSuccessorWritesAboveTheReportedFloor(t *testing.T) { runTakeoverScenari
 // A write that is stamped an hour ahead would be a floor for every later write to its range.
 func TestHolderWithAFastClockWritesBelowItsExpiration(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.setClockOffset(s.holder, time.Hour)
+		s.isolateMachine(s.holder, systemChannels, lastingFaultDuration)
+		s.skewClusterTime(s.holder, time.Hour, lastingFaultDuration)
 		s.startPut(s.holder, 0)
 		s.requireFailover()
 	})

@@ -34,7 +34,7 @@ func TestTargetOfAReversedTransferRefusesWithoutWaiting(t *testing.T) {
 func TestLinkFailsDuringATransfer(t *testing.T) {
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 10 * time.Millisecond {
 		runScenario(t, newParameters(3), func(s *scenario) {
-			s.setClockOffset(s.follower, 400*time.Millisecond)
+			s.skewClusterTime(s.follower, 400*time.Millisecond, lastingFaultDuration)
 			s.holder.process.transferLease(0, s.follower.disk.nodeID)
 			s.runFor(delay)
 			s.cutBothWays(s.holder, s.follower, storeChannels, lastingFaultDuration)
@@ -58,7 +58,7 @@ func TestLeaseDoesNotMoveToASilentNode(t *testing.T) {
 func TestLeaseOfAnEarlierTermIsNotReclaimed(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		// The holder misses an election, and goes on closing timestamps ahead of the other clocks.
-		s.setClockOffset(s.holder, 450*time.Millisecond)
+		s.skewClusterTime(s.holder, 450*time.Millisecond, lastingFaultDuration)
 		s.isolateMachine(s.holder, raftChannel, lastingFaultDuration)
 		s.isolateMachine(s.holder, storeChannels, 2*time.Second)
 		// The new leader applies its first entry only once the holder's failure is no longer recent, and so offers it the leadership.

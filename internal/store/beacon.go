@@ -26,7 +26,8 @@ type beaconStatus struct {
 	sharesRanges bool
 	// needsFullUpdate reports a gap in the receiver's updates.
 	needsFullUpdate bool
-	wall            hlc.Timestamp
+	// sentAt is on the sender's monotonic clock.
+	sentAt hlc.Instant
 	// clockLead is the sender's measurement of the receiver's clock; see peer.clockLead.
 	clockLead time.Duration
 	// diskCounter is the sender's own, and observedCounter the highest that it has seen from the receiver.
@@ -39,7 +40,7 @@ func (b *beacon) encodeBeacon() []byte {
 	for _, flag := range []bool{status.isAvailable, status.acceptsLeases, status.isDiskLow, status.sharesRanges, status.needsFullUpdate} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
-	buffer = wire.AppendInt(wire.AppendInt(buffer, status.wall), status.clockLead)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, status.sentAt), status.clockLead)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, status.diskCounter), status.observedCounter)
 	return b.update.AppendTo(buffer)
 }
@@ -53,7 +54,7 @@ func decodeBeacon(payload []byte) (beacon, error) {
 			isDiskLow:       decoder.ReadBool(),
 			sharesRanges:    decoder.ReadBool(),
 			needsFullUpdate: decoder.ReadBool(),
-			wall:            wire.ReadInt[hlc.Timestamp](decoder),
+			sentAt:          wire.ReadInt[hlc.Instant](decoder),
 			clockLead:       wire.ReadInt[time.Duration](decoder),
 			diskCounter:     wire.ReadInt[meta.DiskCounter](decoder),
 			observedCounter: wire.ReadInt[meta.DiskCounter](decoder),
@@ -70,7 +71,7 @@ func (s *Store) sendBeacon(p *peer, update closedts.Update) {
 		isDiskLow:       s.health.isDiskLow,
 		sharesRanges:    len(p.replicas) > 0,
 		needsFullUpdate: p.stream != nil && p.stream.HasGap(),
-		wall:            s.deps.Time.ReadWall(),
+		sentAt:          s.deps.Time.ReadMonotonic(),
 		clockLead:       p.clockLead,
 		diskCounter:     s.health.diskCounter,
 		observedCounter: p.diskCounter,
@@ -84,9 +85,9 @@ func (s *Store) handleBeacon(p *peer, payload []byte) error {
 		return err
 	}
 	s.checkObservedCounter(p.id, b.status.observedCounter)
-	s.checkBeaconDelay(p, b.status.wall)
+	s.checkBeaconDelay(p, b.status.sentAt)
 	p.receivedAt, p.status = s.now, b.status
-	p.clockLead = b.status.wall.Sub(s.deps.Time.ReadWall())
+	p.clockLead = b.status.sentAt.Sub(s.now)
 	p.diskCounter = max(p.diskCounter, b.status.diskCounter)
 	if b.status.needsFullUpdate {
 		p.sender.RequestFull()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
@@ -13,7 +14,7 @@ import (
 // Dependencies are all of a store's connections to time, disk, network and threads.
 // A server passes real ones and the simulation passes simulated ones.
 type Dependencies struct {
-	Time     hlc.Source
+	Time     *hlc.ClusterClock
 	Engine   engine.Engine
 	Log      Log
 	Network  meta.Network
@@ -51,6 +52,8 @@ type Cluster interface {
 	GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool)
 	// GetHistoryHold returns the lowest timestamp that must stay readable, or hlc.MaxTimestamp.
 	GetHistoryHold() hlc.Timestamp
+	// GetAgedTimestamp returns a timestamp that all nodes had passed at least age of elapsed time ago, or zero.
+	GetAgedTimestamp(age time.Duration) hlc.Timestamp
 	// RequestEpochEnd asks that an epoch not be extended. It may be called once per range; requests are coalesced.
 	RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch)
 	// ListSystemMembers returns the nodes of the system group. Every node that keeps its epoch reaches one of them.

@@ -22,7 +22,8 @@ func (s *Store) GetStatus() Status {
 	s.readClock()
 	status := s.counts
 	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.admission.pendingBytes.Load()
-	status.IsVerified, status.IsClockHealthy = s.health.isVerified(), s.health.isClockHealthy
+	status.IsVerified = s.health.isVerified()
+	status.WallClockOffset, status.IsClockHealthy = s.deps.Time.MeasureWallOffset()
 	status.Cache = s.data.GetCacheStats()
 	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled
 
@@ -69,7 +70,7 @@ func (s *Store) measureLag(closed hlc.Timestamp) time.Duration {
 	if closed == 0 {
 		return s.now.Sub(s.health.openedAt)
 	}
-	return max(s.deps.Time.ReadWall().Sub(closed), 0)
+	return max(hlc.ReadTime(s.deps.Time).Sub(closed), 0)
 }
 
 // listActiveReplicas returns the readable replicas that have a timer or are in the pipeline's queue.
@@ -133,8 +134,8 @@ func (r *localReplica) getStatus() ReplicaStatus {
 	return status
 }
 
-// explainLag checks the clock first, because a clock that is behind hides any lag. While a live peer announces
-// an unapplied index, the state of the applied lease's holder is no cause: that lease may have been replaced.
+// explainLag names the cause of a lag. While a live peer announces an unapplied index,
+// the state of the applied lease's holder is no cause: that lease may have been replaced.
 func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
 	s, holder := r.store, r.state.Lease.Holder
 	p := s.peers.getPeer(holder.NodeID)
@@ -143,10 +144,10 @@ func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
 		announcedIndex = index
 	}
 	isCatchingUp := announcer != nil && announcedIndex > r.state.AppliedIndex
-	switch {
-	case !s.health.isClockHealthy:
-		return LagClock, fmt.Sprintf("The clock of node %d differs from most peers' by more than %v, and its lag is measured with that clock.",
-			s.config.NodeID, s.config.MaxClockOffset)
+	switch wallOffset, isClockHealthy := s.deps.Time.MeasureWallOffset(); {
+	case lag <= healthyLag && !isClockHealthy:
+		return LagClock, fmt.Sprintf("The replica is up to date, but the wall clock of node %d differs from the cluster time by %v.",
+			s.config.NodeID, wallOffset.Round(time.Millisecond))
 	case lag <= healthyLag:
 		return LagNone, "The replica is up to date."
 	case !isCatchingUp && s.hasEpochEnded(holder.NodeID, holder.Epoch):
@@ -159,8 +160,6 @@ func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
 		return LagUnappliedIndex, fmt.Sprintf("The leaseholder has announced index %d, and the replica has applied %d.", announcedIndex, r.state.AppliedIndex)
 	case r.followed == nil:
 		return LagNoLease, fmt.Sprintf("No node serves the range. Its last lease was held by node %d in epoch %d.", holder.NodeID, holder.Epoch)
-	case p != s.peers.self && p.getProvenClockOffset() < -s.config.MaxClockOffset:
-		return LagClock, fmt.Sprintf("The clock of the leaseholder, node %d, is at least %v behind.", p.id, -p.getProvenClockOffset().Round(time.Millisecond))
 	}
 	return LagNoLease, fmt.Sprintf("The leaseholder, node %d, cannot renew its liveness with the system group, so it closes nothing new.", p.id)
 }

@@ -59,7 +59,7 @@ func FuzzEnvelope(f *testing.F) {
 
 func FuzzBeacon(f *testing.F) {
 	seed := beacon{
-		status: beaconStatus{isAvailable: true, needsFullUpdate: true, wall: 77, clockLead: 5, diskCounter: 8, observedCounter: 9},
+		status: beaconStatus{isAvailable: true, needsFullUpdate: true, sentAt: 77, clockLead: 5, diskCounter: 8, observedCounter: 9},
 		update: closedts.Update{Epoch: 1, Sequence: 2, Closed: 70, Indexes: []closedts.RangeIndex{{RangeID: 3, Index: 4}}},
 	}
 	fuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {

@@ -42,7 +42,7 @@ func (r *localReplica) newNotLeaseholderError() *meta.Error {
 
 func (s *Store) newBeyondBoundError(name string, timestamp hlc.Timestamp) *meta.Error {
 	return meta.NewError(meta.CodeTimestampRefused, "%s %d is %v ahead of the leaseholder's clock; the clock bound is %v",
-		name, timestamp, timestamp.Sub(s.deps.Time.ReadWall()), s.config.MaxClockOffset)
+		name, timestamp, timestamp.Sub(hlc.ReadTime(s.deps.Time)), s.config.MaxClockOffset)
 }
 
 // newUnavailableError says why a request cannot start or finish.
@@ -56,8 +56,6 @@ func (r *localReplica) newUnavailableError() *meta.Error {
 		reason = "a majority of its replicas is unreachable"
 	case s.now >= s.health.liveness.ValidUntil:
 		reason = "the node cannot reach the system group"
-	case !s.health.isClockHealthy:
-		reason = "the node's clock disagrees with its peers"
 	case !r.isServing():
 		reason = "its lease is changing hands"
 	case !r.state.Lease.IsSettled():

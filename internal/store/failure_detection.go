@@ -30,7 +30,6 @@ func (s *Store) detectFailures() {
 		}
 		return isUnused
 	})
-	s.checkClock()
 	s.checkDiskStall()
 	s.checkCutOff()
 	s.resumeElections()

@@ -29,14 +29,10 @@ type health struct {
 	cutOffSince hlc.Instant
 	isCutOff    bool
 
-	// clockDisagreedAt is the last check at which the clock disagreed with most peers.
-	clockDisagreedAt hlc.Instant
-
 	// couldLead is canLead as of the last interval.
-	couldLead      bool
-	isClockHealthy bool
-	isDiskStalled  bool
-	isDiskLow      bool
+	couldLead     bool
+	isDiskStalled bool
+	isDiskLow     bool
 	// isShuttingDown is set by the node itself, and isRetiring by its record in the system group.
 	isShuttingDown, isRetiring bool
 }
@@ -48,7 +44,7 @@ func (h *health) isDraining() bool { return h.isShuttingDown || h.isRetiring }
 
 // canLead reports whether the node could use a lease now.
 func (s *Store) canLead() bool {
-	return s.now < s.health.liveness.ValidUntil && s.health.isClockHealthy && !s.health.isDiskStalled
+	return s.now < s.health.liveness.ValidUntil && !s.health.isDiskStalled
 }
 
 // acceptsLeases reports whether peers should give this node leases, or leave elections to it.
@@ -99,9 +95,6 @@ func (s *Store) SetDraining(isDraining bool) { s.setHealthFlag(&s.health.isShutt
 // SetDiskLow makes the node, and the leaseholders that replicate to it, refuse puts.
 func (s *Store) SetDiskLow(isLow bool) { s.health.isDiskLow = isLow }
 
-// IsClockHealthy reports whether the clock agrees with most peers, within the clock bound.
-func (s *Store) IsClockHealthy() bool { return s.health.isClockHealthy }
-
 // setHealthFlag sets a flag that decides whether leaders may go on leading.
 func (s *Store) setHealthFlag(flag *bool, value bool) {
 	if *flag == value {
@@ -113,36 +106,6 @@ func (s *Store) setHealthFlag(flag *bool, value bool) {
 			r.requestReconcile()
 		}
 	})
-}
-
-// checkClock requires that at least half of the live nodes, this one included, are within MaxClockOffset.
-// A wrong clock must then pass for PeerTimeout, because a peer whose own clock has just stepped reports an outdated offset.
-func (s *Store) checkClock() {
-	nodeCount, disagreeingCount := 0, 0
-	var excessiveOffset time.Duration
-	for _, p := range s.peers.all {
-		if !p.isLive {
-			continue
-		}
-		nodeCount++
-		if offset := p.getProvenClockOffset(); offset.Abs() > s.config.MaxClockOffset {
-			disagreeingCount++
-			excessiveOffset = offset
-		}
-	}
-	isHealthy := 2*disagreeingCount <= nodeCount
-	if !isHealthy {
-		s.health.clockDisagreedAt = s.now
-	} else if !s.health.isClockHealthy && s.now.Sub(s.health.clockDisagreedAt) < s.config.PeerTimeout {
-		return
-	}
-	if isHealthy && !s.health.isClockHealthy {
-		s.deps.Logger.Info("the clock agrees with the peers again")
-	} else if !isHealthy && s.health.isClockHealthy {
-		s.deps.Logger.Error("giving up all leases until the clock is corrected: it disagrees with most peers",
-			"offset", -excessiveOffset, "bound", s.config.MaxClockOffset, "disagreeing_peers", disagreeingCount)
-	}
-	s.setHealthFlag(&s.health.isClockHealthy, isHealthy)
 }
 
 func (s *Store) checkDiskStall() {

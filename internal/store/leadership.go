@@ -98,7 +98,7 @@ func getDelta(before, after bool) int {
 
 func (r *localReplica) reconcileLeader() {
 	s, leader := r.store, r.leader
-	if !s.health.isClockHealthy || s.health.isCutOff || r.isBlockingElection() {
+	if s.health.isCutOff || r.isBlockingElection() {
 		r.stepDown()
 		return
 	}

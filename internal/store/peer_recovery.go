@@ -32,8 +32,8 @@ func (s *Store) isWarmingUp(nodeID meta.NodeID) bool {
 }
 
 // checkBeaconDelay notices a peer that is short of CPU or disk time. sentAt is on the peer's clock, so network delay has no effect.
-func (s *Store) checkBeaconDelay(p *peer, sentAt hlc.Timestamp) {
-	if sentAt.Sub(p.status.wall) > s.config.CloseInterval+maxBeaconDelay {
+func (s *Store) checkBeaconDelay(p *peer, sentAt hlc.Instant) {
+	if sentAt.Sub(p.status.sentAt) > s.config.CloseInterval+maxBeaconDelay {
 		p.extendCatchUp(s.now)
 	}
 }

@@ -28,7 +28,7 @@ type peer struct {
 	caughtUpAt hlc.Instant
 	// isServing means that the peer is live and that its stream's epoch is not known to have ended.
 	isServing bool
-	// clockLead is the peer's wall clock at sending minus this node's at receipt.
+	// clockLead is the peer's monotonic clock at sending minus this node's at receipt.
 	clockLead time.Duration
 	// diskCounter is the highest count of synced writes that the peer has reported.
 	diskCounter meta.DiskCounter
@@ -43,15 +43,6 @@ type peer struct {
 	outbox []byte
 	// outboxBytes is a moving average of the size of those messages, which sizes the next.
 	outboxBytes int
-}
-
-// getProvenClockOffset returns how far the peer's clock is certain to be ahead (positive) or behind.
-// Network delay only lowers a measured lead, so it cannot cause a false alarm.
-func (p *peer) getProvenClockOffset() time.Duration {
-	if p.clockLead > 0 {
-		return p.clockLead
-	}
-	return -max(p.status.clockLead, 0)
 }
 
 // getRoundTrip adds the two one-way measurements, whose clock offsets cancel.

@@ -33,7 +33,7 @@ func BenchmarkReadManyReplicas(b *testing.B) {
 		b.Fatal(err)
 	}
 	s, err := Open(config, Dependencies{
-		Time: hlc.NewSystemSource(), Engine: storage, Log: memlog.New(), Executor: stoppedExecutor{}, Logger: slog.New(slog.DiscardHandler),
+		Time: hlc.NewClusterClock(hlc.NewSystemSource(), 0, 0), Engine: storage, Log: memlog.New(), Executor: stoppedExecutor{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		b.Fatal(err)

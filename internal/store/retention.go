@@ -102,9 +102,8 @@ func (r *localReplica) finishMaintenance() {
 	}
 }
 
-// getCollectableThreshold counts retention back from the closed timestamp, or from the last clock reading that the system
-// group has checked, because a leaseholder whose clock jumps forward closes up to its expiration. That reading
-// can lead true time by the median clock's error, plus the clock bound.
+// getCollectableThreshold counts retention both in elapsed time, so that a step of the cluster time expires nothing,
+// and back from the closed timestamp, so that a lagging replica keeps something to read.
 // It collects nothing while the node may have missed a history hold, or without a majority of the range: other
 // ranges have then stopped closing timestamps, and the survivors can export only a snapshot that all of them still hold.
 func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
@@ -112,8 +111,8 @@ func (r *localReplica) getCollectableThreshold() hlc.Timestamp {
 	if s.now >= s.health.liveness.ValidUntil || !s.hasLiveQuorum(r.state.Descriptor) {
 		return 0
 	}
-	present := min(r.getClosed(), s.health.liveness.CheckedClock)
-	return min(present.Add(-s.config.Retention-2*s.config.MaxClockOffset), s.deps.Cluster.GetHistoryHold())
+	retention, cluster := s.config.Retention, s.deps.Cluster
+	return min(r.getClosed().Add(-retention), cluster.GetAgedTimestamp(retention), cluster.GetHistoryHold())
 }
 
 func (r *localReplica) collectGarbage(threshold hlc.Timestamp) {

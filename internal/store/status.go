@@ -18,15 +18,17 @@ type Status struct {
 	// ActiveCount is the number of replicas with unfinished work.
 	ActiveCount int
 	// UnservedCount is the number of replicas that no live leaseholder covers.
-	UnservedCount  int
-	PeerCount      int
-	LivePeerCount  int
-	PendingBytes   int64
-	IsVerified     bool
-	IsClockHealthy bool
-	IsDiskLow      bool
-	IsDiskStalled  bool
-	Cache          mvcc.CacheStats
+	UnservedCount int
+	PeerCount     int
+	LivePeerCount int
+	PendingBytes  int64
+	IsVerified    bool
+	// WallClockOffset is the wall clock minus the cluster time, and IsClockHealthy is true if that is within the clock bound.
+	WallClockOffset time.Duration
+	IsClockHealthy  bool
+	IsDiskLow       bool
+	IsDiskStalled   bool
+	Cache           mvcc.CacheStats
 	// FollowerLags covers every follower replica, idle ones included.
 	FollowerLags []LagSample
 	// LaggingRanges lists some of the replicas that are furthest behind, worst first.

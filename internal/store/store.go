@@ -85,7 +85,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 		return nil, fmt.Errorf("recovering the replicas of node %d: %w", config.NodeID, err)
 	}
 	s.readClock()
-	s.health = health{isClockHealthy: true, openedAt: s.now, bootCounter: deps.Log.GetCounter(), diskCounter: deps.Log.GetCounter()}
+	s.health = health{openedAt: s.now, bootCounter: deps.Log.GetCounter(), diskCounter: deps.Log.GetCounter()}
 	return s, nil
 }
 

@@ -24,7 +24,8 @@ func openFollowerStore(t *testing.T) *Store {
 	if err := Bootstrap(storage, 1, nil); err != nil {
 		t.Fatal(err)
 	}
-	s, err := Open(NewConfig(1), Dependencies{Time: hlc.NewSystemSource(), Engine: storage, Log: memlog.New(), Logger: slog.New(slog.DiscardHandler)})
+	clock := hlc.NewClusterClock(hlc.NewSystemSource(), time.Second, 0)
+	s, err := Open(NewConfig(1), Dependencies{Time: clock, Engine: storage, Log: memlog.New(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -55,7 +55,7 @@ func (r *localReplica) expectsToServe() bool {
 	}
 	// After a restart the applied lease can name this node long after another has taken over.
 	_, announcedIndex := r.findAnnouncer()
-	return r.state.Lease.Holder.NodeID == s.config.NodeID && s.health.isClockHealthy && announcedIndex <= r.state.AppliedIndex
+	return r.state.Lease.Holder.NodeID == s.config.NodeID && announcedIndex <= r.state.AppliedIndex
 }
 
 // mayBeReplaced reports whether the other replicas take this node for failed, or the leader that was handing over to it does.

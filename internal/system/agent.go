@@ -25,14 +25,16 @@ type LocalStore interface {
 	IsDiskCheckedByPeers() bool
 	SyncDisk(done func(meta.DiskCounter))
 	GetLoad() meta.NodeLoad
-	IsClockHealthy() bool
 }
 
 // AgentDependencies are an Agent's connections to time, network and the rest of the node.
 type AgentDependencies struct {
 	Time    hlc.Source
+	Clock   *hlc.ClusterClock
 	Network meta.Network
 	Logger  *slog.Logger
+	// Ages is what the previous process saved, or empty.
+	Ages hlc.AgeLog
 	// View is the last one that the node knows.
 	View *View
 	// OnViewChange may be nil. mustPersist is true if an address or the group's membership has changed.
@@ -48,6 +50,7 @@ type Agent struct {
 	store        LocalStore
 	route        route
 	publisher    publisher
+	time         timeFollower
 	view         atomic.Pointer[View]
 	err          error
 
@@ -72,6 +75,7 @@ func NewAgent(config Config, dependencies AgentDependencies) *Agent {
 	a := &Agent{dependencies: dependencies, config: config, random: newRandom(config, dependencies.Time)}
 	a.incarnation = liveness.Incarnation(a.random.Uint64() | 1)
 	a.holder = liveness.NewHolder(a.incarnation, config.LivenessTTL, config.ClockRateMargin)
+	a.time = newTimeFollower(config, dependencies)
 	a.view.Store(dependencies.View)
 	return a
 }
@@ -132,7 +136,6 @@ func (a *Agent) StartHeartbeat() {
 	a.nextHeartbeat = now.Add(a.config.HeartbeatInterval)
 	if a.heartbeat.nodeID != 0 && !a.isDiskAccepted {
 		// Further syncs would raise an old disk's counter until, after a restart, it passed for current.
-		a.heartbeat.heartbeat.Expiration = a.dependencies.Time.ReadWall().Add(a.config.LivenessTTL)
 		a.sendHeartbeat(now)
 		return
 	}
@@ -166,10 +169,10 @@ func (a *Agent) createHeartbeat(counter meta.DiskCounter) {
 	a.isSyncing = false
 	a.heartbeat = heartbeatCommand{
 		nodeID:     a.config.NodeID,
-		heartbeat:  a.holder.CreateHeartbeat(a.store.GetBootCounter(), counter, now, a.dependencies.Time.ReadWall()),
+		heartbeat:  a.holder.CreateHeartbeat(a.store.GetBootCounter(), counter, now),
 		heldEpoch:  a.GetLiveness().Epoch,
 		isDraining: a.isDraining,
-		report:     nodeReport{load: a.store.GetLoad(), isClockWrong: !a.store.IsClockHealthy()},
+		report:     nodeReport{load: a.store.GetLoad()},
 	}
 	a.hotRanges = slices.Clone(a.heartbeat.report.load.HotRanges)
 	if a.heartbeat.heldEpoch == 0 {
@@ -185,8 +188,9 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	if a.route.deadline == 0 {
 		a.route.deadline = now.Add(a.config.RequestTimeout)
 	}
+	clocks := a.time.createReport(now)
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
-		a.sendRequest(to, &request{isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds})
+		a.sendRequest(to, &request{isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds, sentAt: now, clocks: clocks})
 	}
 	a.epochEnds = nil
 }
@@ -236,6 +240,7 @@ func (a *Agent) handleOutcome(r *reply) {
 	switch r.outcome {
 	case outcomeApplied:
 		a.isDiskAccepted = true
+		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
 	case outcomeStaleDisk:
@@ -245,11 +250,6 @@ func (a *Agent) handleOutcome(r *reply) {
 		a.err = ErrNodeReplaced
 	case outcomeDecommissioned:
 		a.err = ErrDecommissioned
-	case outcomeClockAhead:
-		if a.lastOutcome != r.outcome {
-			a.dependencies.Logger.Warn("heartbeats are refused: this node's clock is ahead of the cluster's by more than the bound",
-				"max_clock_offset", a.config.MaxClockOffset)
-		}
 	case outcomeEpochEnding:
 		if a.lastOutcome != r.outcome {
 			a.dependencies.Logger.Warn("this node's epoch is not extended, because its peers cannot reach it", "epoch", r.record.Epoch)

@@ -80,8 +80,7 @@ func (s *state) updateNode(nodeID meta.NodeID, update func(node *nodeState) erro
 
 // nodeReport is what a heartbeat says of a node's condition.
 type nodeReport struct {
-	load         meta.NodeLoad // without HotRanges, which only the leader needs
-	isClockWrong bool
+	load meta.NodeLoad // without HotRanges, which only the leader needs
 }
 
 type heartbeatCommand struct {
@@ -143,11 +142,11 @@ func (c heartbeatCommand) appendFields(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, c.report.load.LeaseCount)
 	buffer = wire.AppendInt(buffer, c.report.load.RequestsPerSecond)
 	buffer = wire.AppendBool(buffer, c.report.load.IsDiskLow)
-	return wire.AppendBool(buffer, c.report.isClockWrong)
+	return wire.AppendBool(buffer, false) // Reserved.
 }
 
 func decodeHeartbeatFields(decoder *wire.Decoder) heartbeatCommand {
-	return heartbeatCommand{
+	c := heartbeatCommand{
 		nodeID:      decodeNodeID(decoder),
 		heartbeat:   liveness.DecodeHeartbeat(decoder),
 		heldEpoch:   wire.ReadInt[meta.Epoch](decoder),
@@ -161,9 +160,10 @@ func decodeHeartbeatFields(decoder *wire.Decoder) heartbeatCommand {
 				RequestsPerSecond: wire.ReadInt[uint32](decoder),
 				IsDiskLow:         decoder.ReadBool(),
 			},
-			isClockWrong: decoder.ReadBool(),
 		},
 	}
+	decoder.ReadBool() // Reserved: stored logs have a flag here.
+	return c
 }
 
 type endEpochCommand struct {

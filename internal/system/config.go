@@ -23,6 +23,8 @@ type Config struct {
 	ClockRateMargin time.Duration
 	// MaxClockOffset is the clock bound.
 	MaxClockOffset time.Duration
+	// ClockStepDelay is how long a step of the wall clock must last before the node reports it to the leader.
+	ClockStepDelay time.Duration
 	// RequestTimeout is how long an agent waits for a reply before it tries other members.
 	RequestTimeout time.Duration
 	// DeadNodeTimeout is how long a node is not live before its replicas are replaced. The leader's value applies.
@@ -33,7 +35,7 @@ type Config struct {
 	// ElectionTimeout is the shortest silence of the leader after which a voter campaigns.
 	// Each further voter waits ElectionStagger longer, which avoids split votes.
 	ElectionTimeout, ElectionStagger time.Duration
-	// StallTimeout is how long a leader tolerates an unfinished sync, a missing quorum or a disagreeing clock.
+	// StallTimeout is how long a leader tolerates an unfinished sync or a missing quorum.
 	StallTimeout time.Duration
 	// DiskCheckTimeout is how long a starting member waits for all other voters to compare disk counters,
 	// before a majority suffices.
@@ -62,6 +64,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		LivenessTTL:         3 * time.Second,
 		ClockRateMargin:     100 * time.Millisecond,
 		MaxClockOffset:      500 * time.Millisecond,
+		ClockStepDelay:      time.Minute,
 		RequestTimeout:      600 * time.Millisecond,
 		DeadNodeTimeout:     5 * time.Minute,
 		TickInterval:        100 * time.Millisecond,

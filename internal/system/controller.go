@@ -101,8 +101,6 @@ func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 func (c *controller) describeNode(node *nodeState) placement.Node {
 	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, Load: node.report.load}
 	described.Load.HotRanges = c.leader.getSession(node.id).hotRanges
-	// A node with a wrong clock gives its leases away, so it keeps its replicas and gets nothing new.
-	described.Record.IsLive = described.Record.IsLive && !node.report.isClockWrong
 	return described
 }
 

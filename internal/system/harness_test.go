@@ -80,6 +80,7 @@ type testDisk struct {
 
 type testProcess struct {
 	node                  *testNode
+	clock                 *hlc.ClusterClock
 	agent                 *Agent
 	member                *Member
 	store                 *testStore
@@ -332,7 +333,8 @@ func (n *testNode) startProcess() {
 	logger := slog.New(slog.DiscardHandler)
 	p := &testProcess{node: n}
 	p.store = &testStore{process: p, bootCounter: n.disk.storeCounter}
-	p.agent = NewAgent(config, AgentDependencies{Time: n, Network: n, Logger: logger, View: n.disk.view, OnViewChange: n.saveView})
+	p.clock = hlc.NewClusterClock(n, config.MaxClockOffset, 0)
+	p.agent = NewAgent(config, AgentDependencies{Time: n, Clock: p.clock, Network: n, Logger: logger, View: n.disk.view, OnViewChange: n.saveView})
 	p.agent.SetStore(p.store)
 	p.storeLoop = &testLoop{process: p, run: func() (hlc.Instant, error) {
 		p.agent.StartHeartbeat()
@@ -341,7 +343,7 @@ func (n *testNode) startProcess() {
 	p.systemLoop = &testLoop{process: p}
 	var err error
 	p.member, err = OpenMember(config, MemberDependencies{
-		Time: n, Log: n.disk.systemLog, Network: n, Executor: p.systemLoop, Logger: logger, GetView: p.agent.GetView,
+		Time: n, Clock: p.clock, Log: n.disk.systemLog, Network: n, Executor: p.systemLoop, Logger: logger, GetView: p.agent.GetView,
 	})
 	testkit.RequireNoError(c.t, err)
 	p.systemLoop.run = p.member.Process

@@ -2,6 +2,7 @@ package system
 
 import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -12,6 +13,7 @@ type leader struct {
 	startedAt  hlc.Instant
 	proposals  proposals
 	controller controller
+	timekeeper *liveness.Timekeeper
 	sessions   []*session // sessions[i] belongs to node i+1
 	// nextExpiry is no later than the first instant at which an epoch is due to end.
 	nextExpiry    hlc.Instant
@@ -52,7 +54,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 	now := r.Time.ReadMonotonic()
 	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
-	l.updateClusterTime(now)
+	l.timekeeper = newTimekeeper(r)
 	l.Logger.Info("leading the system group", "term", term)
 	for _, node := range r.state.nodes {
 		if node.membership != meta.MembershipRemoved {
@@ -77,10 +79,6 @@ func (l *leader) getSession(nodeID meta.NodeID) *session {
 		l.sessions = append(l.sessions, &session{route: meta.NodeID(len(l.sessions) + 1), renewedAt: l.Time.ReadMonotonic()})
 	}
 	return l.sessions[nodeID-1]
-}
-
-func (l *leader) updateClusterTime(now hlc.Instant) {
-	l.clocks.Update(l.Time.ReadWall(), now, len(l.voters.current) == 1 && !l.voters.isJoint())
 }
 
 // handleTick runs every TickInterval, and costs O(nodes).

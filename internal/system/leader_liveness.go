@@ -13,26 +13,22 @@ type receivedHeartbeat struct {
 	// from is the node itself, or a relay.
 	from        meta.NodeID
 	viewVersion ViewVersion
-	receivedAt  hlc.Instant
+	// sentAt is on the node's monotonic clock.
+	sentAt, receivedAt hlc.Instant
 }
 
 func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) {
 	now := l.Time.ReadMonotonic()
 	session, heartbeat := l.getSession(node.id), r.heartbeat.heartbeat
-	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, receivedAt: now}
+	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, sentAt: r.sentAt, receivedAt: now}
 	session.route, session.hotRanges, session.isStoreEmpty = from, r.hotRanges, r.heartbeat.report.load.ReplicaCount == 0
-	wall := heartbeat.Expiration.Add(-l.config.LivenessTTL)
-	if node.id != l.config.NodeID {
-		l.clocks.RecordSample(node.id, wall, now)
-	}
+	l.timekeeper.RecordReport(node.id, r.clocks, now)
 	// A process that has not passed the disk check says nothing about other nodes.
 	isRegistered := heartbeat.Incarnation == node.liveness.Incarnation
 	if isRegistered {
 		l.handleEpochEndRequests(r.epochEnds)
 	}
 	switch {
-	case l.clocks.IsTooFarAhead(wall, now):
-		l.answerHeartbeat(received, outcomeClockAhead)
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
 		l.answerHeartbeat(received, outcomeEpochEnding)
 	case from == node.id:
@@ -51,10 +47,14 @@ func chooseNewer(waiting, received *receivedHeartbeat) *receivedHeartbeat {
 	return received
 }
 
-// enqueueHeartbeats moves the session's waiting heartbeats to the proposals.
+// enqueueHeartbeats moves the session's waiting heartbeats to the proposals, with an expiration from the cluster time.
 func (l *leader) enqueueHeartbeats(session *session) {
+	if !l.timekeeper.IsRunning() {
+		return
+	}
 	for _, received := range []*receivedHeartbeat{session.directHeartbeat, session.relayedHeartbeat} {
 		if received != nil {
+			received.command.heartbeat.Expiration = l.Clock.GetReading(received.receivedAt).Time.Add(l.config.LivenessTTL)
 			l.proposals.enqueueCommand(&received.command, func(err error) { l.finishHeartbeat(received, err) })
 		}
 	}
@@ -80,6 +80,10 @@ func (l *leader) finishHeartbeat(received *receivedHeartbeat, err error) {
 func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatOutcome) {
 	node := l.state.getNode(received.command.nodeID)
 	answer := reply{destination: node.id, outcome: outcome, incarnation: received.command.heartbeat.Incarnation, record: node.liveness}
+	if outcome == outcomeApplied {
+		now := l.Time.ReadMonotonic()
+		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
+	}
 	l.sendReply(received.from, &answer, received.viewVersion)
 	l.getSession(node.id).sentVersion = l.state.viewVersion
 }

@@ -127,8 +127,6 @@ func (l *leader) considerTransfer(now hlc.Instant) {
 		return
 	case isStalled:
 		reason = "the disk is stalled"
-	case l.clocks.IsLocalClockWrong(now):
-		reason = "the clock disagrees with most nodes"
 	case l.isDraining || l.isSurplus || l.state.getNode(l.config.NodeID).membership > meta.MembershipDraining:
 		reason = "the node is leaving"
 	default:

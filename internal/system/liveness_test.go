@@ -87,7 +87,6 @@ func TestNodeLosesItsEpochAndStartsAnother(t *testing.T) {
 		"paused":       func(c *testCluster, node *testNode) { node.pausedUntil = c.now.Add(5 * time.Second) },
 		"stalled disk": func(c *testCluster, node *testNode) { node.stalledUntil = c.now.Add(5 * time.Second) },
 		"isolated":     func(c *testCluster, node *testNode) { c.isolateNodes(node) },
-		"clock ahead":  func(_ *testCluster, node *testNode) { node.clockOffset = time.Hour },
 	}
 	for name, inject := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -97,7 +96,7 @@ func TestNodeLosesItsEpochAndStartsAnother(t *testing.T) {
 			c.requireContinuousLiveness(4*time.Second, node)
 			requireEqual(t, "the recorded epoch", node.getEpoch(), 2)
 			requireEqual(t, "IsLive", node.process.agent.IsLive(), false)
-			c.isBlocked, node.clockOffset = nil, 0
+			c.isBlocked = nil
 			c.waitUntilHealthy()
 			requireEqual(t, "the held epoch", node.process.agent.GetLiveness().Epoch, 2)
 			c.requireNoFarExpiration()
@@ -115,11 +114,24 @@ func (c *testCluster) requireNoFarExpiration() {
 	}
 }
 
+func TestClockStepsCostNoEpochAndNoLeadership(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	leader := c.getLeaderNode()
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		for _, node := range c.listNodes(func(node *nodeState) bool { return node.identity.Region == leader.identity.Region }) {
+			node.clockOffset = offset
+		}
+		c.requireContinuousLiveness(70 * time.Second)
+		c.requireNoFarExpiration()
+		requireEqual(t, "the leader", c.getLeaderNode().id, leader.id)
+	}
+}
+
 // The leader resumes first, when its samples of the other clocks have expired.
 func TestLeaderWithoutSamplesDoesNotTrustItsOwnClock(t *testing.T) {
-	c := startTestCluster(t, 3, 10, nil)
+	c := startTestCluster(t, 3, 10, func(config *Config) { config.ClockStepDelay = 0 })
 	for _, node := range c.listFollowers() {
-		node.pausedUntil = c.now.Add(5700 * time.Millisecond)
+		node.pausedUntil = c.now.Add(10 * time.Second)
 	}
 	leader := c.getLeaderNode()
 	leader.pausedUntil, leader.clockOffset = c.now.Add(5*time.Second), time.Hour
@@ -133,8 +145,6 @@ func TestLeaderFailureInterruptsNoOtherNode(t *testing.T) {
 		"paused":       func(c *testCluster, node *testNode) { node.pausedUntil = c.now.Add(5 * time.Second) },
 		"stalled disk": func(c *testCluster, node *testNode) { node.stalledUntil = c.now.Add(time.Minute) },
 		"isolated":     func(c *testCluster, node *testNode) { c.isolateNodes(node) },
-		"clock ahead":  func(_ *testCluster, node *testNode) { node.clockOffset = time.Hour },
-		"clock behind": func(_ *testCluster, node *testNode) { node.clockOffset = -time.Hour },
 		"draining":     func(_ *testCluster, node *testNode) { node.process.systemLoop.Post(node.process.member.StartDraining) },
 		"receives nothing": func(c *testCluster, node *testNode) {
 			c.isBlocked = func(_, to meta.NodeID) bool { return to == node.id }

@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/directory"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
@@ -24,6 +23,7 @@ const idleWakeInterval = time.Hour
 // MemberDependencies are a Member's connections to time, disk, network and threads.
 type MemberDependencies struct {
 	Time     hlc.Source
+	Clock    *hlc.ClusterClock
 	Log      Log
 	Network  meta.Network
 	Executor eventloop.Executor
@@ -41,7 +41,6 @@ type host struct {
 	random     *rand.Rand
 	writer     *logWriter
 	counters   counterTable
-	clocks     *liveness.ClockMonitor
 	isDraining bool
 	// err is the first fatal error. After it, the member sends nothing.
 	err error
@@ -79,7 +78,6 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 		config:             config,
 		random:             newRandom(config, dependencies.Time),
 		counters:           recovered.counters,
-		clocks:             liveness.NewClockMonitor(config.MaxClockOffset, config.LivenessTTL, config.StallTimeout),
 	}
 	h.writer = &logWriter{host: h, counter: dependencies.Log.GetCounter()}
 	m := &Member{host: h, lastMemberID: recovered.memberID}
@@ -175,7 +173,6 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		return
 	}
 	m.pruneCounters()
-	m.clocks.RecordSample(from, message.wall, m.Time.ReadMonotonic())
 	if message.kind == messageProbe {
 		if m.hasState() {
 			m.sendToMember(from, &memberMessage{
@@ -235,7 +232,7 @@ func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
 		return
 	}
 	h.counters.raiseCounter(memberCounter{nodeID: h.config.NodeID, counter: h.writer.counter})
-	message.wall, message.counters = h.Time.ReadWall(), h.counters
+	message.counters = h.counters
 	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
 }
 

@@ -3,7 +3,6 @@ package system
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -25,8 +24,7 @@ const (
 // memberMessage goes from one member to another.
 type memberMessage struct {
 	kind memberMessageKind
-	// wall is the sender's clock, and counters is what it knows of the members' disks.
-	wall     hlc.Timestamp
+	// counters is what the sender knows of the members' disks.
 	counters []memberCounter
 
 	// raft has only From, To and Term, unless kind is messageRaft.
@@ -40,7 +38,6 @@ type memberMessage struct {
 
 func (m *memberMessage) encodeMessage() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 128+m.raft.Size()+len(m.chunk)), m.kind)
-	buffer = wire.AppendInt(buffer, m.wall)
 	buffer = appendList(buffer, m.counters, memberCounter.appendTo)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, m.raft.From), m.raft.To)
 	if m.kind == messageRaft {
@@ -57,7 +54,6 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 	decoder := wire.NewDecoder(payload)
 	m := &memberMessage{
 		kind:     decodeEnum(decoder, messageProbeReply),
-		wall:     wire.ReadInt[hlc.Timestamp](decoder),
 		counters: decodeList(decoder, decodeMemberCounter),
 	}
 	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)

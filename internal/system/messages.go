@@ -1,6 +1,9 @@
 package system
 
 import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -16,6 +19,9 @@ type request struct {
 	heartbeat   heartbeatCommand
 	hotRanges   []meta.RangeLoad
 	epochEnds   []epochEndRequest
+	// sentAt, on the origin's monotonic clock, returns in the reply.
+	sentAt hlc.Instant
+	clocks liveness.ClockReport
 
 	batch directoryBatch
 }
@@ -44,7 +50,6 @@ const (
 	outcomeNone heartbeatOutcome = iota
 	outcomeApplied
 	outcomeEpochEnding
-	outcomeClockAhead
 	outcomeStaleDisk
 	outcomeReplaced
 	outcomeDecommissioned
@@ -63,6 +68,8 @@ type reply struct {
 	// incarnation is that of the heartbeat. record is the node's committed record.
 	incarnation liveness.Incarnation
 	record      liveness.Record
+	// time is zero unless the heartbeat has applied.
+	time hlc.Sample
 
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
@@ -72,11 +79,12 @@ type reply struct {
 }
 
 func (r *request) encodeRequest() []byte {
-	buffer := wire.AppendInt(make([]byte, 0, 64), r.origin)
+	buffer := wire.AppendInt(make([]byte, 0, 96), r.origin)
 	buffer = wire.AppendInt(buffer, r.viewVersion)
 	buffer = wire.AppendBool(buffer, r.isHeartbeat)
 	if r.isHeartbeat {
 		buffer = r.heartbeat.appendFields(buffer)
+		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
 		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
@@ -100,6 +108,7 @@ func decodeRequest(payload []byte) (*request, error) {
 	r := decodeRequestHeader(decoder)
 	if r.isHeartbeat {
 		r.heartbeat = decodeHeartbeatFields(decoder)
+		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
 		r.hotRanges = decodeList(decoder, decodeRangeLoad)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {
@@ -116,13 +125,14 @@ func decodeRequest(payload []byte) (*request, error) {
 }
 
 func (r *reply) encodeReply() []byte {
-	buffer := wire.AppendInt(make([]byte, 0, 80), r.destination)
+	buffer := wire.AppendInt(make([]byte, 0, 128), r.destination)
 	buffer = wire.AppendInt(buffer, r.leader)
 	buffer = wire.AppendInt(buffer, r.term)
 	buffer = r.view.appendTo(buffer)
 	buffer = wire.AppendInt(buffer, r.outcome)
 	buffer = wire.AppendInt(buffer, r.incarnation)
 	buffer = r.record.AppendTo(buffer)
+	buffer = wire.AppendInt(wire.AppendInt(meta.AppendReading(buffer, r.time.Reading), r.time.SentAt), r.time.Held)
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
@@ -139,6 +149,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		outcome:      decodeEnum(decoder, outcomeDecommissioned),
 		incarnation:  wire.ReadInt[liveness.Incarnation](decoder),
 		record:       liveness.DecodeRecord(decoder),
+		time:         hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),

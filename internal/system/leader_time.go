@@ -1,0 +1,27 @@
+package system
+
+import (
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/liveness"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+func newTimekeeper(r *replica) *liveness.Timekeeper {
+	var highestExpiration hlc.Timestamp
+	for _, node := range r.state.nodes {
+		highestExpiration = max(highestExpiration, node.liveness.Expiration, node.liveness.EndedExpiration)
+	}
+	return liveness.NewTimekeeper(r.Clock, r.config.MaxClockOffset, r.config.LivenessTTL, highestExpiration)
+}
+
+func (l *leader) updateClusterTime(now hlc.Instant) {
+	nodeCount := 0
+	for _, node := range l.state.nodes {
+		if node.membership != meta.MembershipRemoved && !node.isDead {
+			nodeCount++
+		}
+	}
+	if step := l.timekeeper.Update(now, nodeCount); step != 0 {
+		l.Logger.Warn("stepped the cluster time forward, to the clocks of the other nodes", "step", step)
+	}
+}
