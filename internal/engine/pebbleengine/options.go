@@ -24,6 +24,9 @@ const (
 	overloadMemTableCount = 4
 	stallSublevelCount    = 200
 	overloadSublevelCount = 30
+	// maxLevelZeroFileCount starts compactions of files that barely overlap, as those of ascending keys do.
+	// Each can add a sublevel, which every read has to visit.
+	maxLevelZeroFileCount = 128
 	bloomBitsPerKey       = 10
 )
 
@@ -80,6 +83,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		MemTableSize:                e.config.getMemTableBytes(),
 		MemTableStopWritesThreshold: stallMemTableCount,
 		L0CompactionThreshold:       12,
+		L0CompactionFileThreshold:   maxLevelZeroFileCount,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               256 << 20,
 		MaxOpenFiles:                4096,
@@ -91,6 +95,7 @@ func (e *Engine) newOptions() *pebble.Options {
 				e.recordFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
 			},
 			FlushEnd:        func(pebble.FlushInfo) { e.requestLoadCheck() },
+			CompactionBegin: func(pebble.CompactionInfo) { e.requestLoadCheck() },
 			CompactionEnd:   func(pebble.CompactionInfo) { e.requestLoadCheck() },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.requestLoadCheck() },
 		},

@@ -6,11 +6,16 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 )
+
+// overloadCheckInterval is the period of load checks during an overload. No commit requests one then,
+// and Pebble reports the end of its work before all metrics show it.
+const overloadCheckInterval = 50 * time.Millisecond
 
 // Engine is one Pebble database. Its first I/O error or corruption is final.
 type Engine struct {
@@ -106,15 +111,25 @@ func (e *Engine) Close() error {
 // mutex that Metrics needs.
 func (e *Engine) monitorLoad() {
 	for {
+		var nextCheck <-chan time.Time
+		if e.isOverloaded.Load() {
+			nextCheck = time.After(overloadCheckInterval)
+		}
 		select {
 		case <-e.closing:
 			return
 		case <-e.checkRequests:
-			metrics := e.db.Metrics()
-			e.isOverloaded.Store(metrics.Levels[0].Sublevels >= overloadSublevelCount ||
-				metrics.MemTable.Size >= overloadMemTableCount*e.config.getMemTableBytes())
+		case <-nextCheck:
 		}
+		e.isOverloaded.Store(e.isBehind(e.db.Metrics()))
 	}
+}
+
+// isBehind counts a backlog only while Pebble works on it. Pebble picks compactions by measures of its own,
+// and may leave any number of sublevels alone until further commits arrive.
+func (e *Engine) isBehind(metrics *pebble.Metrics) bool {
+	return metrics.Compact.NumInProgress > 0 && metrics.Levels[0].Sublevels >= overloadSublevelCount ||
+		metrics.Flush.NumInProgress > 0 && metrics.MemTable.Size >= overloadMemTableCount*e.config.getMemTableBytes()
 }
 
 func (e *Engine) requestLoadCheck() {

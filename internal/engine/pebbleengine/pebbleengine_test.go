@@ -201,3 +201,45 @@ func TestDirectoryInUseIsRefused(t *testing.T) {
 	}
 	testkit.RequireNoError(t, e.Close())
 }
+
+// Flushes of ascending keys that each overlap only the previous one add a sublevel each.
+// Pebble sees a depth of 2, and finds no need to compact.
+func TestOverloadEndsAfterAscendingKeys(t *testing.T) {
+	const flushCount, keysPerFlush = 3 * maxLevelZeroFileCount / 2, 10
+	e, _ := openEngine(t, vfs.NewMem())
+	var highestSublevelCount int32
+	for flushIndex := range flushCount {
+		testkit.RequireNoError(t, cmp.Or(writeKeys(e, flushIndex*keysPerFlush, (flushIndex+1)*keysPerFlush+1), e.Flush()))
+		testkit.WaitUntil(t, testTimeout, "the engine accepts writes", func() bool { return !e.IsOverloaded() })
+		highestSublevelCount = max(highestSublevelCount, e.db.Metrics().Levels[0].Sublevels)
+	}
+	if highestSublevelCount < overloadSublevelCount || highestSublevelCount >= flushCount {
+		t.Errorf("level 0 had up to %d sublevels, expected at least %d and fewer than %d", highestSublevelCount, overloadSublevelCount, flushCount)
+	}
+	testkit.RequireNoError(t, e.Close())
+}
+
+func TestOverloadLastsWhileCompactionsAreBehind(t *testing.T) {
+	released := make(chan struct{})
+	e, _ := openEngine(t, blockingFS{FS: vfs.NewMem(), released: released})
+	for range overloadSublevelCount {
+		testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 10), e.Flush()))
+	}
+	testkit.WaitUntil(t, testTimeout, "the engine is overloaded", e.IsOverloaded)
+	close(released)
+	testkit.WaitUntil(t, testTimeout, "the overload ends", func() bool { return !e.IsOverloaded() })
+	testkit.RequireNoError(t, e.Close())
+}
+
+// blockingFS blocks compactions, but not flushes, until released is closed.
+type blockingFS struct {
+	vfs.FS
+	released <-chan struct{}
+}
+
+func (fs blockingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-fs.released
+	}
+	return fs.FS.Create(name, category)
+}
