@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime"
@@ -10,17 +11,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// asyncWriter makes a direct write and a sync with Linux AIO, and waits for them in Go's network poller.
+// asyncWriter makes a direct, synced write with Linux AIO, and waits for it in Go's network poller.
 // A blocking pwrite and fdatasync would each park a thread and hand its processor to another,
 // which costs more than the writes themselves (journal/wake-ups.md).
 type asyncWriter struct {
 	context uintptr
+	// descriptor is the file, opened with O_DIRECT and O_DSYNC.
+	descriptor int
 	// completions is an eventfd that the kernel signals. It is never read, because the poller is edge-triggered.
-	completions     *os.File
-	eventDescriptor uint32
-	poller          syscall.RawConn
-	request         aioRequest
-	event           aioEvent
+	completions *os.File
+	poller      syscall.RawConn
+	request     aioRequest
+	event       aioEvent
 }
 
 // aioRequest is struct iocb, for a little-endian machine.
@@ -43,62 +45,52 @@ type aioEvent struct {
 
 const (
 	aioOpcodeWrite     = 1 // IOCB_CMD_PWRITE
-	aioOpcodeSyncData  = 3 // IOCB_CMD_FDSYNC
 	aioFlagSignalEvent = 1 // IOCB_FLAG_RESFD
 )
 
-// newAsyncWriter returns nil where the kernel or its configuration does not offer AIO, or cannot sync the empty file with it.
-func newAsyncWriter(file uintptr) *asyncWriter {
-	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+// isSyncFlagReliable reports whether the file system of path is known to complete an asynchronous write under O_DSYNC
+// only once it is durable. A write that succeeds proves nothing: gVisor accepts the flag RWF_DSYNC and ignores it,
+// and a FUSE server may do the same with O_DSYNC.
+func isSyncFlagReliable(path string) bool {
+	var stat unix.Statfs_t
+	return unix.Statfs(path, &stat) == nil && (stat.Type == unix.EXT4_SUPER_MAGIC || stat.Type == unix.XFS_SUPER_MAGIC)
+}
+
+// newAsyncWriter returns a writer for the file at path, or nil where AIO is unavailable or not known to be durable.
+func newAsyncWriter(path string) *asyncWriter {
+	if !isSyncFlagReliable(path) {
+		return nil
+	}
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
-	w := &asyncWriter{completions: os.NewFile(uintptr(descriptor), "log completions"), eventDescriptor: uint32(descriptor)}
-	w.poller, _ = w.completions.SyscallConn() // It fails only for a nil file.
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {
-		_ = w.completions.Close()
+	eventDescriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		_ = unix.Close(descriptor)
 		return nil
 	}
-	// Linux has had this request since version 4.18.
-	if _, err := w.runRequest(aioRequest{opcode: aioOpcodeSyncData, descriptor: uint32(file)}); err != nil {
-		_ = w.closeContext()
+	w := &asyncWriter{descriptor: descriptor, completions: os.NewFile(uintptr(eventDescriptor), "log completions")}
+	w.request = aioRequest{opcode: aioOpcodeWrite, descriptor: uint32(descriptor), flags: aioFlagSignalEvent, eventDescriptor: uint32(eventDescriptor)}
+	w.poller, _ = w.completions.SyscallConn() // It fails only for a nil file.
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {
+		_ = w.closeFiles()
 		return nil
 	}
 	return w
 }
 
-// writeSynced writes aligned pages over allocated space of a file in direct mode, and returns when they are durable.
-//
-// The sync is a request of its own. The flag RWF_DSYNC would save it, but gVisor accepts that flag and ignores it.
-// AIO does not order requests, so the sync is submitted only after the write has completed.
-func (w *asyncWriter) writeSynced(descriptor uintptr, pages []byte, offset int64) error {
+// writeSynced writes aligned pages over allocated space of the file, and returns when they are durable.
+func (w *asyncWriter) writeSynced(pages []byte, offset int64) error {
 	var pinner runtime.Pinner
 	pinner.Pin(&pages[0])
 	defer pinner.Unpin()
-	writtenBytes, err := w.runRequest(aioRequest{
-		opcode: aioOpcodeWrite, descriptor: uint32(descriptor),
-		buffer: uint64(uintptr(unsafe.Pointer(&pages[0]))), length: uint64(len(pages)), offset: uint64(offset),
-	})
-	if err != nil {
-		return fmt.Errorf("asynchronous write: %w", err)
-	}
-	if writtenBytes != int64(len(pages)) {
-		return fmt.Errorf("asynchronous write: %d of %d bytes were written", writtenBytes, len(pages))
-	}
-	if _, err := w.runRequest(aioRequest{opcode: aioOpcodeSyncData, descriptor: uint32(descriptor)}); err != nil {
-		return fmt.Errorf("asynchronous sync: %w", err)
-	}
-	return nil
-}
-
-// runRequest submits request, and returns its result once it has completed.
-func (w *asyncWriter) runRequest(request aioRequest) (int64, error) {
-	w.request = request
-	w.request.flags, w.request.eventDescriptor = aioFlagSignalEvent, w.eventDescriptor
-	requests := [...]*aioRequest{&w.request}
+	request := &w.request
+	request.offset = uint64(offset)
+	request.buffer, request.length = uint64(uintptr(unsafe.Pointer(&pages[0]))), uint64(len(pages))
 	// A frozen file system or a full request queue blocks this call, so the scheduler must be able to take its processor.
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&requests))); errno != 0 {
-		return 0, os.NewSyscallError("io_submit", errno)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return os.NewSyscallError("io_submit", errno)
 	}
 	var errno syscall.Errno
 	err := w.poller.Read(func(uintptr) bool {
@@ -111,16 +103,20 @@ func (w *asyncWriter) runRequest(request aioRequest) (int64, error) {
 	})
 	switch {
 	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, os.NewSyscallError("io_getevents", errno)
-	case w.event.result < 0:
-		return 0, syscall.Errno(-w.event.result)
+		return err
+	case errno != 0 || w.event.result < 0:
+		return os.NewSyscallError("asynchronous write", cmp.Or(errno, syscall.Errno(-w.event.result)))
+	case w.event.result != int64(len(pages)):
+		return fmt.Errorf("asynchronous write: %d of %d bytes were written", w.event.result, len(pages))
 	}
-	return w.event.result, nil
+	return nil
 }
 
 func (w *asyncWriter) closeContext() error {
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0) // It fails only for an invalid context.
-	return w.completions.Close()
+	return w.closeFiles()
+}
+
+func (w *asyncWriter) closeFiles() error {
+	return cmp.Or(unix.Close(w.descriptor), w.completions.Close())
 }

@@ -1,33 +1,53 @@
 package raftlog
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
-// The null device accepts any write and ignores its flags, as gVisor does with RWF_DSYNC. Only a request to sync it fails.
-func TestAsyncWriteNeedsAnExplicitSync(t *testing.T) {
-	file, createErr := os.Create(filepath.Join(t.TempDir(), "segment"))
-	device, openErr := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
-	testkit.RequireNoError(t, errors.Join(createErr, openErr))
-	defer file.Close()
-	defer device.Close()
-	writer := newAsyncWriter(file.Fd())
+func TestAsyncWriterOpensItsFileForSyncedWrites(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "segment")
+	testkit.RequireNoError(t, os.WriteFile(path, nil, 0o600))
+	writer := newAsyncWriter(path)
 	if writer == nil {
-		t.Skip("the kernel offers no asynchronous sync")
+		t.Skip("the temporary directory's file system gets no asynchronous writes")
 	}
-	defer func() { testkit.RequireNoError(t, writer.closeContext()) }()
-	page := make([]byte, pageBytes)
-	testkit.RequireNoError(t, writer.writeSynced(file.Fd(), page, 0))
-	if err := writer.writeSynced(device.Fd(), page, 0); !errors.Is(err, syscall.EINVAL) {
-		t.Errorf("a write to a device that cannot sync returned %v, expected EINVAL", err)
+	flags, err := unix.FcntlInt(uintptr(writer.request.descriptor), unix.F_GETFL, 0)
+	testkit.RequireNoError(t, err)
+	if flags&unix.O_DSYNC == 0 {
+		t.Errorf("the file has the flags %#o, expected O_DSYNC", flags)
 	}
-	if newAsyncWriter(device.Fd()) != nil {
-		t.Error("a file that cannot be synced asynchronously got an asynchronous writer")
+	testkit.RequireNoError(t, writer.closeContext())
+}
+
+// tmpfs stands for a file system that accepts direct I/O, AIO and O_DSYNC, and is not known to honor them.
+func TestOtherFileSystemGetsAnExplicitSyncPerWrite(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "tidemark-log-") //nolint:usetesting // t.TempDir is on another file system.
+	if err != nil {
+		t.Skipf("no tmpfs is available: %v", err)
+	}
+	t.Cleanup(func() { testkit.RequireNoError(t, os.RemoveAll(directory)) })
+	var syncCount atomic.Int64
+	log, _, err := replayLog(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			syncCount.Add(1)
+		}
+		return nil
+	})), directory, 0)
+	testkit.RequireNoError(t, err)
+	for index := range 10 {
+		syncCount.Store(0)
+		testkit.RequireNoError(t, syncRecords(log, "record"))
+		if syncCount.Load() == 0 {
+			t.Fatalf("write %d completed without an fdatasync", index)
+		}
 	}
 }

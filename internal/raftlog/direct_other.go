@@ -14,6 +14,6 @@ func enableDirectIO(vfs.File) bool { return false }
 // asyncWriter needs direct I/O, so none is ever created here.
 type asyncWriter struct{}
 
-func newAsyncWriter(uintptr) *asyncWriter                     { return nil }
-func (*asyncWriter) writeSynced(uintptr, []byte, int64) error { return errors.ErrUnsupported }
-func (*asyncWriter) closeContext() error                      { return nil }
+func newAsyncWriter(string) *asyncWriter             { return nil }
+func (*asyncWriter) writeSynced([]byte, int64) error { return errors.ErrUnsupported }
+func (*asyncWriter) closeContext() error             { return nil }

@@ -36,7 +36,7 @@ type segmentWriter struct {
 	end     int64            // of the newest segment's blocks
 
 	file      vfs.File     // nil until createSegment
-	async     *asyncWriter // nil unless file is in direct mode
+	async     *asyncWriter // nil where every write needs an fdatasync
 	marker    uint64
 	fileBytes int64
 	nextSlot  int64
@@ -56,7 +56,7 @@ func (w *segmentWriter) createSegment(number uint64) error {
 		return err
 	}
 	if enableDirectIO(file) {
-		w.async = newAsyncWriter(file.Fd())
+		w.async = newAsyncWriter(temporaryPath)
 	}
 	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, 0, w.tail[:0]
 	if err := w.writeSynced(0, firstBlockStart, header.encodeHeader()); err != nil {
@@ -126,7 +126,7 @@ func (w *segmentWriter) writeSynced(start, end int64, parts ...[]byte) error {
 			if gate, isGated := w.fs.(syncGate); isGated {
 				gate.WaitUntilResumed()
 			}
-			return w.async.writeSynced(w.file.Fd(), pages, start)
+			return w.async.writeSynced(pages, start)
 		}
 		if _, err := w.file.WriteAt(pages, start); err != nil {
 			return err
