@@ -21,6 +21,7 @@ const (
 	CounterTakeover           Counter = "lease takeover"
 	CounterTransfer           Counter = "lease transfer"
 	CounterSplit              Counter = "split"
+	CounterMissedSplit        Counter = "split missed in a run of splits"
 	CounterSnapshot           Counter = "snapshot"
 	CounterFullUpdate         Counter = "full update"
 	CounterDeletion           Counter = "commit deleting versions"

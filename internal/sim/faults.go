@@ -42,6 +42,9 @@ func (s *simulation) injectFaults() {
 	}
 	s.repeatAtRandom(p.writeInterval, s.startRandomWrite)
 	s.repeatAtRandom(p.readInterval, s.startRandomRead)
+	if p.missedSplitCount > 0 {
+		s.injectMissedSplits(p.missedSplitCount)
+	}
 	s.runFor(p.faultPhase)
 	s.isInjectingFaults, s.noise = false, networkNoise{}
 }
@@ -253,16 +256,6 @@ func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
 	s.clusterClockOffset += step
 	for _, m := range s.machines {
 		s.setClockOffset(m, m.clock.offset+step)
-	}
-}
-
-func injectEmptyDisk(s *simulation, p *process, duration time.Duration) {
-	if s.canLoseNode && p.machine != s.soleVoter {
-		s.tracef("%v: loses its disk", p.machine)
-		s.canLoseNode = false
-		s.counts[CounterEmptyDisk]++
-		p.machine.restartAfter(duration)
-		p.machine.disk = newDisk()
 	}
 }
 

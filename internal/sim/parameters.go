@@ -29,6 +29,8 @@ type parameters struct {
 	changeFaultPercent int
 	// syncWindowPercent is the share of Raft transitions that open a sync window; see raftObserver.
 	syncWindowPercent int
+	// missedSplitCount, unless zero, begins each fault phase with injectMissedSplits.
+	missedSplitCount int
 	// hasOneBadClock limits clock steps to one machine, which the others outvote.
 	hasOneBadClock bool
 	// hasSuspensions allows pauses that stop a monotonic clock.
@@ -89,6 +91,12 @@ func drawParameters(r random) parameters {
 	if p.faultPhase > maxShortFaultPhase {
 		// Four chunks take a round trip, and a long run's snapshot must still arrive within progressTimeout.
 		storeConfig.SnapshotChunkBytes *= 10
+	}
+	if p.machineCount >= 3 && r.drawChance(1) {
+		p.keyCount, p.initialRangeCount, p.missedSplitCount = missedSplitsKeyCount, 1, 1+r.IntN(missedSplitsKeyCount)
+		// The run of splits needs its keys, and makes the phase long.
+		p.operationInterval, p.faultInterval, p.writeInterval, p.readInterval = 10*time.Second, 4*time.Second, 500*ms, 500*ms
+		storeConfig.SplitBytes, storeConfig.SnapshotChunkBytes = 1<<20, 1<<20
 	}
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)
 	systemConfig.CheckpointBytes = drawElement(r, 300, 3000, 1<<20)

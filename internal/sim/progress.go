@@ -206,3 +206,9 @@ func (s *simulation) listSystemVoters(member *process) []meta.NodeID {
 	member.systemThread.runIteration()
 	return voters
 }
+
+// getReplicaStatus returns the zero status unless the running machine has a replica of key.
+func (m *machine) getReplicaStatus(key oracle.KeyIndex) store.ReplicaStatus {
+	status, _ := m.process.node.Store.GetReplicaStatus(key.GetKey())
+	return status
+}

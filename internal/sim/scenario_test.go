@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // scenarioSeedCount varies the latencies of each scenario, and so the order of its events.
@@ -120,11 +119,6 @@ func (s *scenario) requireFailover() {
 	s.runFor(s.parameters.node.System.LivenessTTL)
 	s.requireWritable(availabilityTimeout, s.listRanges())
 	oracle.Require(s.getLeaseholder(0) != s.holder, "%v keeps its lease", s.holder)
-}
-
-func (m *machine) getReplicaStatus(key oracle.KeyIndex) store.ReplicaStatus {
-	status, _ := m.process.node.Store.GetReplicaStatus(key.GetKey())
-	return status
 }
 
 // findNonMember returns a machine that holds no replica of the first range.

@@ -43,6 +43,7 @@ func ListGroups() []Group {
 		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},
 		{"Survivors of a lost majority", survivorMutations},
+		{"One lost disk", redundancyMutations},
 	}
 }
 
