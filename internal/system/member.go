@@ -1,6 +1,7 @@
 package system
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -68,7 +69,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 	var recovered recovery
 	err := dependencies.Log.Replay(dependencies.Log.GetOldestSegment(), recovered.replayRecord)
 	if err == nil {
-		err = recovered.checkConsistency()
+		err = errors.Join(recovered.checkOwner(config.NodeID), recovered.checkConsistency())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("replay the system log: %w", err)

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -83,6 +84,15 @@ func (r *recovery) appendEntries(entries []raftpb.Entry) error {
 			return fmt.Errorf("entry %d follows entry %d", entry.Index, r.entries[len(r.entries)-1].Index)
 		}
 		r.entries = append(r.entries, entry)
+	}
+	return nil
+}
+
+// checkOwner refuses a log that was written under another node ID, such as this node's former one.
+// The node's own log is then lost, and with it any votes that it held.
+func (r *recovery) checkOwner(nodeID meta.NodeID) error {
+	if owner := r.memberID.getNodeID(); owner != 0 && owner != nodeID {
+		return fmt.Errorf("%w: the system log is that of node %d, expected node %d", ErrStaleDisk, owner, nodeID)
 	}
 	return nil
 }
