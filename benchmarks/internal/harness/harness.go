@@ -106,7 +106,7 @@ func (e *Environment) RunLoad(ctx context.Context, label string, config workload
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	e.Table.countChecks(report)
+	e.Table.CountChecks(report)
 	log.Printf("%s: %.0f reads/s (p50 %.2f, p99 %.2f ms), %.0f writes/s (p99 %.1f ms), %d failed; cores: %.2f server, %.2f generator; steal %.0f%%",
 		label, report.ReadsPerSecond, report.ReadLatency.P50, report.ReadP99Milliseconds, report.WritesPerSecond, report.WriteP99Milliseconds,
 		report.FailedReadCount+report.FailedWriteCount,

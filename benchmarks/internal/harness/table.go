@@ -52,7 +52,8 @@ func (t *Table) AddCells(cells ...string) {
 	t.lines = append(t.lines, strings.Join(cells, "\t")+"\t")
 }
 
-func (t *Table) countChecks(report *workload.Report) {
+// CountChecks adds the checked requests and the violations of a run to the totals.
+func (t *Table) CountChecks(report *workload.Report) {
 	t.checkedReadCount += report.CheckedReadCount
 	t.violationCount += report.ViolationCount
 	t.maxStealFraction = max(t.maxStealFraction, report.StealFraction)
