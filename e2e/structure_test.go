@@ -28,6 +28,7 @@ var layers = [][]string{
 	{"server"},
 	{"admin", "console", "dataservice", "discovery", "httpapi", "forward"},
 	{"client", "rpcclient"},
+	{"recovery"},
 	{"node"},
 	{"store", "system"},
 	{"replica", "closedts", "coverage", "lease", "liveness", "directory", "placement"},
@@ -36,7 +37,7 @@ var layers = [][]string{
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
-var protocolComponents = []string{"node", "store", "system", "replica", "closedts", "lease", "liveness", "directory", "placement", "mvcc"}
+var protocolComponents = []string{"recovery", "node", "store", "system", "replica", "closedts", "lease", "liveness", "directory", "placement", "mvcc"}
 
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}

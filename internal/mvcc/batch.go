@@ -76,6 +76,13 @@ func (b *Batch) deleteVersion(key []byte, timestamp hlc.Timestamp) {
 	b.inner.Delete(b.keyBuffer)
 }
 
+// RemoveVersion removes the committed version of key at the given timestamp, if there is one.
+func (b *Batch) RemoveVersion(key []byte, at hlc.Timestamp) {
+	b.deleteVersion(key, at)
+	b.addReplacedKey(key)
+	b.addReplacedSpan(meta.Span{Start: key, End: append(slices.Clip(key), 0)})
+}
+
 // ClearSpan removes all versions in span: the committed ones, and those added earlier to this batch.
 // No other batch may commit a version in span before this one commits.
 func (b *Batch) ClearSpan(span meta.Span) error {

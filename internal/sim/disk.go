@@ -21,6 +21,9 @@ type disk struct {
 	view                *system.View
 	engine              *memengine.Engine
 	storeLog, systemLog *memlog.Log
+	generation          meta.ClusterGeneration
+	// plan is an encoded recovery.NodePlan, or nil.
+	plan []byte
 	// savedClosed is not stored. It is what a process on this disk must restore.
 	savedClosed closedSample
 }

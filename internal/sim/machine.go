@@ -42,6 +42,7 @@ type machine struct {
 type process struct {
 	machine                   *machine
 	nodeID                    meta.NodeID
+	generation                meta.ClusterGeneration
 	node                      *node.Node
 	engine                    observedEngine
 	checker                   *oracle.ProcessChecker
@@ -83,14 +84,15 @@ func (m *machine) joinCluster(request system.JoinRequest) {
 	s, emptyDisk := m.simulation, m.disk
 	var attempt func()
 	attempt = func() {
-		if emptyDisk.nodeID != 0 {
+		if emptyDisk.nodeID != 0 || m.disk != emptyDisk || m.isRetired {
 			return
 		}
 		s.scheduleEvent(joinRetryInterval, attempt)
 		if leader := s.findSystemLeader(); leader != nil {
 			leader.node.Member.Join(request, func(result system.JoinResult, err error) {
 				s.scheduleEvent(0, func() {
-					if err == nil && emptyDisk.nodeID == 0 {
+					if err == nil && emptyDisk.nodeID == 0 && m.disk == emptyDisk {
+						emptyDisk.generation = leader.generation
 						m.bootstrapDisk(result)
 					}
 				})
@@ -114,13 +116,16 @@ func (m *machine) bootstrapDisk(result system.JoinResult) {
 // startProcess runs a new process on the machine's disk.
 func (m *machine) startProcess() {
 	s, d := m.simulation, m.disk
+	if m.isRetired {
+		return
+	}
 	if d.nodeID == 0 {
 		m.joinCluster(m.makeJoinRequest())
 		return
 	}
 	s.tracef("%v: starts on %s", m, m.getAddress())
 	m.clock.origin = hlc.Instant(s.random.drawDuration(time.Hour, 2*time.Hour))
-	p := &process{machine: m, nodeID: d.nodeID, checker: s.model.NewProcessChecker(d.nodeID, d.engine)}
+	p := &process{machine: m, nodeID: d.nodeID, generation: d.generation, checker: s.model.NewProcessChecker(d.nodeID, d.engine)}
 	p.engine = observedEngine{Engine: d.engine, owner: p}
 	p.storeThread.owner, p.systemThread.owner, m.process = p, p, p
 	p.attachLog(d.storeLog, &p.storeThread)

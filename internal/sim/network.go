@@ -33,7 +33,8 @@ type networkNoise struct {
 	lossPercent, duplicatePercent, reorderPercent int
 }
 
-// Send implements meta.Network. The message reaches whichever process runs as the node on its arrival.
+// Send implements meta.Network. The message reaches whichever process runs as the node on its arrival,
+// in the same cluster generation.
 func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	s, source := p.machine.simulation, p.machine
 	s.fingerprint = crc32.Update(s.fingerprint^uint32(s.now), crc32.IEEETable, payload)
@@ -46,7 +47,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 	deliver := func(payload []byte, delay time.Duration) {
 		s.scheduleEvent(delay, func() {
-			if receiver := s.findProcess(to); receiver != nil {
+			if receiver := s.findProcess(to); receiver != nil && receiver.generation == p.generation {
 				receiver.node.Deliver(p.nodeID, channel, payload)
 			}
 		})

@@ -3,6 +3,7 @@
 //
 // A run boots a cluster, injects faults under load, heals, and demands progress. Some runs repeat
 // that, and some then impose one lasting fault and demand that the ranges stay available.
+// Others lose any number of nodes for good, and recover from the rest.
 package sim
 
 import (
@@ -76,6 +77,8 @@ func Run(seed Seed, trace io.Writer) Result {
 			systemVoters := s.listSystemVoters(leader)
 			s.imposeLastingFault()
 			s.requireAvailability(systemVoters)
+		} else if s.random.drawChance(disasterPercent) {
+			s.runDisaster()
 		}
 	})
 	return Result{Seed: seed, Err: err, Counts: s.counts, SimulatedTime: s.now, Fingerprint: s.fingerprint}

@@ -67,14 +67,7 @@ func Initialize(log Log, request InitRequest, done func(JoinResult, error)) {
 		done(JoinResult{}, fmt.Errorf("initialize the system log: %w", err))
 		return
 	}
-	log.Append(encodeMemberRecord(s.getNode(request.FirstMember).memberID, true))
-	encoder, chunkBytes := newSnapshotEncoder(s), NewConfig(request.FirstMember).ChunkBytes
-	for chunkIndex, isLast := 0, false; !isLast; chunkIndex++ {
-		var chunk []byte
-		chunk, isLast = encoder.encodeChunk(chunkBytes)
-		log.Append(encodeChunkRecord(chunkIndex, chunk))
-	}
-	log.Append(encodeRaftRecord(snapshotInstall, raftpb.HardState{Term: s.appliedTerm, Commit: s.appliedIndex}, nil))
+	appendFirstState(log, s, request.FirstMember)
 	result := JoinResult{
 		ClusterID:     s.clusterID,
 		NodeID:        request.FirstMember,
@@ -82,6 +75,18 @@ func Initialize(log Log, request InitRequest, done func(JoinResult, error)) {
 		EncodedRanges: s.initialRanges.encodeForNode(request.FirstMember),
 	}
 	log.Sync(func(_ meta.DiskCounter, err error) { done(result, err) })
+}
+
+// appendFirstState appends the records of a replica that starts a group with s.
+func appendFirstState(log Log, s *state, firstMember meta.NodeID) {
+	log.Append(encodeMemberRecord(s.getNode(firstMember).memberID, true))
+	encoder, chunkBytes := newSnapshotEncoder(s), NewConfig(firstMember).ChunkBytes
+	for chunkIndex, isLast := 0, false; !isLast; chunkIndex++ {
+		var chunk []byte
+		chunk, isLast = encoder.encodeChunk(chunkBytes)
+		log.Append(encodeChunkRecord(chunkIndex, chunk))
+	}
+	log.Append(encodeRaftRecord(snapshotInstall, raftpb.HardState{Term: s.appliedTerm, Commit: s.appliedIndex}, nil))
 }
 
 // newInitialState leaves the directory empty: decoding a snapshot fills it from the initial ranges.

@@ -65,6 +65,10 @@ type keyHistory struct {
 	// closed is the highest timestamp that any replica has ever been ready to serve, and closedByNode the same per node.
 	closed       hlc.Timestamp
 	closedByNode map[meta.NodeID]hlc.Timestamp
+	// emptiedAt is the collection threshold with which a recovery has restarted the key without its data, or zero.
+	emptiedAt hlc.Timestamp
+	// dropped holds the timestamps of the versions that recoveries have given up.
+	dropped []hlc.Timestamp
 	// valuelessCall is the last delete or put of an empty value.
 	valuelessCall *WriteCall
 	// newest is the range with the highest generation and lease sequence that has been seen to hold the key.

@@ -28,7 +28,8 @@ type ProcessChecker struct {
 	// ranges holds the replicas of the last check, in key order.
 	ranges []checkedRange
 	// readable is the set of keys that had a replica at the last check.
-	readable KeySet
+	readable  KeySet
+	isStopped bool
 
 	// The state of the check in progress.
 	visitView    func(info meta.RangeInfo, closed, threshold hlc.Timestamp)
@@ -73,8 +74,9 @@ func GetKeySet(engineKey []byte) KeySet {
 // ObserveSet checks an entry that the process adds to a batch.
 func (c *ProcessChecker) ObserveSet(engineKey, engineValue []byte) {
 	if engineKey[0] == engine.PrefixVersion {
-		key, v := decodeVersion(engineKey, engineValue)
-		c.model.observeVersion(c.nodeID, key, v)
+		if key, v := decodeVersion(engineKey, engineValue); !c.isReplayOfDropped(key, v) {
+			c.model.observeVersion(c.nodeID, key, v)
+		}
 	}
 }
 
@@ -131,7 +133,7 @@ func (c *ProcessChecker) checkTimestamps(key KeyIndex, closed, threshold hlc.Tim
 		Fail("the closed timestamp of key %s on node %d falls from %d to %d", key, c.nodeID, state.closed, closed)
 	case closed > c.model.getClockLimit():
 		Fail("node %d closes %d for key %s, beyond the clock bound of every node", c.nodeID, closed, key)
-	case threshold != 0 && threshold.Add(c.model.retention) > history.closed:
+	case threshold > history.emptiedAt && threshold.Add(c.model.retention) > history.closed:
 		Fail("node %d collects key %s up to %d, within the retention period before %d", c.nodeID, key, threshold, history.closed)
 	}
 	state.closed, state.threshold = closed, threshold

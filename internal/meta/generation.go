@@ -1,0 +1,5 @@
+package meta
+
+// ClusterGeneration is zero in a new cluster, and grows with each recovery from a minority.
+// Nodes of different generations exchange no messages.
+type ClusterGeneration uint32

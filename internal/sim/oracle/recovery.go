@@ -1,0 +1,45 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+)
+
+// RecoverSpan drops the writes above completeThrough, which a recovery from a minority has given up, and returns their number.
+// The other checks then demand that all earlier writes are present, that no dropped or refused write appears,
+// and that new writes are above every timestamp that a lost node has closed.
+func (m *Model) RecoverSpan(span meta.Span, completeThrough hlc.Timestamp) (droppedCount int) {
+	for key, end := m.ListKeys(span); key < end; key++ {
+		history := &m.keys[key]
+		keptCount := history.findVersion(completeThrough) + 1
+		for _, v := range history.versions[keptCount:] {
+			history.dropped, droppedCount = append(history.dropped, v.timestamp), droppedCount+1
+		}
+		history.versions = history.versions[:keptCount]
+	}
+	return droppedCount
+}
+
+// NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.
+func (m *Model) NewStoppedChecker(nodeID meta.NodeID, storage engine.Engine) *ProcessChecker {
+	c := m.NewProcessChecker(nodeID, storage)
+	c.isStopped = true
+	return c
+}
+
+func (c *ProcessChecker) isReplayOfDropped(key KeyIndex, v version) bool {
+	return c.isStopped && slices.Contains(c.model.keys[key].dropped, v.timestamp)
+}
+
+// EmptySpan drops all writes of a span that has no surviving replica, which refuses reads below threshold from now on.
+func (m *Model) EmptySpan(span meta.Span, threshold hlc.Timestamp) {
+	m.RecoverSpan(span, 0)
+	for key, end := m.ListKeys(span); key < end; key++ {
+		history := &m.keys[key]
+		Require(threshold > history.closed, "key %s restarts empty at %d, where it has been served up to %d", key, threshold, history.closed)
+		history.emptiedAt = threshold
+	}
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Inventory is what a store holds, as input to a recovery from a minority.
+type Inventory struct {
+	// Replicas is in key order.
+	Replicas []ReplicaInventory
+	// Destroyed has, for each range, the highest replica ID that this node has destroyed.
+	Destroyed map[meta.RangeID]meta.ReplicaID
+	// HighestTimestamp is at or above the node's expiration, and all that its replicas have closed, logged or promised.
+	HighestTimestamp hlc.Timestamp
+}
+
+// ReplicaInventory describes one replica.
+type ReplicaInventory struct {
+	ID        meta.ReplicaID
+	LastEntry replica.EntryID
+	Applied   RangeCopy
+	// Logged is what the replica would become by applying its whole log: the range itself, and then those that split off it.
+	Logged []RangeCopy
+}
+
+// RangeCopy is a range's data as of one log index.
+type RangeCopy struct {
+	Info  meta.RangeInfo
+	Index meta.LogIndex
+	// Closed is the timestamp through which the copy has every write.
+	Closed hlc.Timestamp
+}
+
+// TakeInventory describes the store. It changes nothing.
+func (s *Store) TakeInventory() (Inventory, error) {
+	inventory := Inventory{Destroyed: map[meta.RangeID]meta.ReplicaID{}, HighestTimestamp: s.health.liveness.Expiration}
+	err := s.data.ScanLocal([]byte{keyTombstone}, func(key, value []byte) error {
+		decoder := wire.NewDecoder(value)
+		inventory.Destroyed[meta.RangeID(binary.BigEndian.Uint64(key[1:]))] = wire.ReadInt[meta.ReplicaID](decoder)
+		return decoder.Finish()
+	})
+	s.replicas.visitAll(func(r *localReplica) {
+		if err == nil && r.isInstalled() {
+			err = inventory.addReplica(r)
+		}
+	})
+	return inventory, err
+}
+
+func (i *Inventory) addReplica(r *localReplica) error {
+	closed := max(r.getClosed(), r.state.CollectionThreshold)
+	machine := replica.Machine{State: *r.state}
+	var rightHalves []RangeCopy
+	var effect replica.Effect
+	err := r.visitUnapplied(func(term meta.Term, command *replica.Command) error {
+		err := machine.Apply(term, command, discardedData{}, &effect)
+		if right := effect.Right; right != nil && i.Destroyed[right.State.Descriptor.RangeID] < r.group.GetID() {
+			rightHalves = append(rightHalves, describeCopy(&right.State, 0))
+		}
+		return err
+	})
+	i.HighestTimestamp = max(i.HighestTimestamp, closed, machine.State.GetWriteFloor())
+	i.Replicas = append(i.Replicas, ReplicaInventory{
+		ID:        r.group.GetID(),
+		LastEntry: replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
+		Applied:   describeCopy(r.state, closed),
+		Logged:    append([]RangeCopy{describeCopy(&machine.State, closed)}, rightHalves...),
+	})
+	return err
+}
+
+func describeCopy(state *replica.State, closed hlc.Timestamp) RangeCopy {
+	return RangeCopy{Info: state.GetInfo(), Index: state.AppliedIndex, Closed: max(closed, state.LastWrite)}
+}
+
+// visitUnapplied visits the commands of the entries above the applied index. A command is valid only during its visit.
+func (r *localReplica) visitUnapplied(visit func(meta.Term, *replica.Command) error) error {
+	var command replica.Command
+	for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
+		err := replica.DecodeEntry(&entry, &command)
+		if err == nil {
+			err = visit(meta.Term(entry.Term), &command)
+		}
+		if err != nil {
+			return fmt.Errorf("entry %d of range %d: %w", entry.Index, r.getRangeID(), err)
+		}
+	}
+	return nil
+}
+
+// discardedData is the replica.Data of a dry run. Descriptors, leases and LastWrite do not depend on data.
+type discardedData struct{}
+
+func (discardedData) WriteVersion(*replica.StampedWrite) int64 { return 0 }
+
+func (discardedData) GetVersionTimestamp([]byte, hlc.Timestamp) (hlc.Timestamp, error) { return 0, nil }
