@@ -44,6 +44,7 @@ func ListGroups() []Group {
 		{"Bugs that the simulation found", regressionMutations},
 		{"Survivors of a lost majority", survivorMutations},
 		{"One lost disk", redundancyMutations},
+		{"Durability and storage", durabilityMutations},
 	}
 }
 
