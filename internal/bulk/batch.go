@@ -1,7 +1,7 @@
 package bulk
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,17 +12,17 @@ import (
 	"github.com/tidemark-db/tidemark/internal/retry"
 )
 
-// attemptTimeout bounds one attempt to write a batch, both on the client and in commit timestamps.
-const attemptTimeout = 10 * time.Second
+const (
+	// attemptTimeout bounds one attempt to write a batch, both on the client and in commit timestamps.
+	attemptTimeout = 10 * time.Second
+	// clockMargin is how far the clock of a leaseholder may be behind that of the client.
+	clockMargin = time.Second
+)
 
 // batch is consecutive rows of the input, with distinct keys.
 type batch struct {
-	rows []Row
-	// hashes is parallel to rows.
-	hashes    []keyHash
+	rows      []pendingRow
 	byteCount int
-	// predecessors must be written first.
-	predecessors []*batch
 
 	// done is closed after result and err are final.
 	done   chan struct{}
@@ -30,55 +30,33 @@ type batch struct {
 	err    error
 }
 
+type pendingRow struct {
+	Row
+	// ambiguousFrom is just before the first attempt whose outcome is unknown, or zero.
+	ambiguousFrom client.Timestamp
+}
+
 func newBatch() *batch {
-	return &batch{rows: make([]Row, 0, maxBatchRows), hashes: make([]keyHash, 0, maxBatchRows), done: make(chan struct{})}
+	return &batch{rows: make([]pendingRow, 0, maxBatchRows), done: make(chan struct{})}
 }
 
-// addRow copies a row. predecessor is the last earlier batch with the row's key, or nil.
-func (b *batch) addRow(row Row, hash keyHash, predecessor *batch) {
+func (b *batch) isFull() bool { return len(b.rows) == maxBatchRows || b.byteCount >= maxBatchBytes }
+
+// addRow copies a row.
+func (b *batch) addRow(row Row) {
 	storage := slices.Concat(row.Key, row.Value)
-	b.rows = append(b.rows, Row{Key: storage[:len(row.Key)], Value: storage[len(row.Key):], Line: row.Line})
-	b.hashes = append(b.hashes, hash)
+	b.rows = append(b.rows, pendingRow{Row: Row{Key: storage[:len(row.Key)], Value: storage[len(row.Key):], Line: row.Line}})
 	b.byteCount += len(storage)
-	b.result.RowCount++
 	b.result.LastLine = row.Line
-	if predecessor != nil && !slices.Contains(b.predecessors, predecessor) {
-		b.predecessors = append(b.predecessors, predecessor)
-	}
 }
 
-// mergeDuplicate folds row into the batch's row with the same hash. It returns false if their keys
-// differ, or if the batch is full.
-func (b *batch) mergeDuplicate(row Row, hash keyHash, options ImportOptions) bool {
-	existing := &b.rows[slices.Index(b.hashes, hash)]
-	if !bytes.Equal(existing.Key, row.Key) || b.byteCount >= maxBatchBytes {
-		return false
-	}
-	if options.SkipExisting {
-		b.result.SkippedCount++
-	} else {
-		existing.Value, existing.Line = bytes.Clone(row.Value), row.Line
-		b.byteCount += len(row.Value)
-	}
-	b.result.RowCount++
-	b.result.LastLine = row.Line
-	return true
-}
-
-// writeRows writes the rows after those of the predecessors, and closes done.
+// writeRows writes the rows, and closes done.
 //
-// The writes carry no request IDs, which the replicas would keep in memory for a minute. Instead, each
-// attempt has a MaxTimestamp, and after an attempt with an unknown outcome the next one commits above it.
-// So a delayed attempt can never overwrite a later row with the same key.
+// The writes carry no request IDs, which the replicas would keep in memory. Instead, each attempt has
+// a MaxTimestamp, and after an attempt with an unknown outcome the next one commits above it.
+// So a delayed attempt can never overwrite a write that follows the import.
 func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions) {
 	defer close(b.done)
-	for _, predecessor := range b.predecessors {
-		if <-predecessor.done; predecessor.err != nil {
-			b.err = predecessor.err
-			return
-		}
-	}
-	b.predecessors = nil
 	writeOptions := client.WriteOptions{SkipRequestID: true}
 	if options.SkipExisting {
 		writeOptions.IfTimestamp = new(client.Timestamp)
@@ -110,20 +88,31 @@ func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options c
 	if err != nil {
 		return false, err
 	}
-	var failedRows []Row
+	var failedRows []pendingRow
 	for i, result := range results {
+		row := b.rows[i]
 		switch {
-		case result.Err == nil:
+		case result.Err == nil || row.isOwnVersion(result.Err):
+			b.result.WrittenCount++
 		case errors.Is(result.Err, client.ErrConditionFailed):
 			b.result.SkippedCount++
 		default:
-			failedRows = append(failedRows, b.rows[i])
-			isAmbiguous = isAmbiguous || errors.Is(result.Err, client.ErrOutcomeUnknown)
+			if errors.Is(result.Err, client.ErrOutcomeUnknown) {
+				isAmbiguous, row.ambiguousFrom = true, cmp.Or(row.ambiguousFrom, options.MaxTimestamp.Add(-attemptTimeout-clockMargin))
+			}
+			failedRows = append(failedRows, row)
 			if err == nil || isTransient(err) && !isTransient(result.Err) {
-				err = newLineError(b.rows[i].Line, fmt.Errorf("writing key %.64q: %w", b.rows[i].Key, result.Err))
+				err = newLineError(row.Line, fmt.Errorf("writing key %.64q: %w", row.Key, result.Err))
 			}
 		}
 	}
 	b.rows = failedRows
 	return isAmbiguous, err
+}
+
+// isOwnVersion reports whether the key exists because of an earlier attempt. It cannot tell that from
+// another writer who has created the key during that attempt.
+func (r *pendingRow) isOwnVersion(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	return isRefusal && errors.Is(err, client.ErrConditionFailed) && r.ambiguousFrom != 0 && refusal.Timestamp >= r.ambiguousFrom
 }

@@ -72,8 +72,11 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	}
 
 	writeInput([]byte("Report\r\nID;Status\r\n1;held\r\n2;held\r\n1;delivered\r\n"))
-	checkCommand(t, source, 0, "Imported 3 rows", "import", inputPath, "--key-column", "id", "--key-prefix", "order/")
-	checkCommand(t, source, 0, "skipped 3", "import", inputPath, "--key-column", "id", "--key-prefix", "order/", "--skip-existing")
+	importOrders := []string{"import", inputPath, "--key-column", "id", "--key-prefix", "order/"}
+	checkCommand(t, source, 1, `line 5: key "order/1" is also on line 3`, importOrders...)
+	checkCommand(t, source, 0, "Exported 0 rows", "export", "-", "--prefix", "order/")
+	checkCommand(t, source, 0, "--keep-last drops 1 row", append(importOrders, "--keep-last")...)
+	checkCommand(t, source, 0, "skipped 2 whose", append(importOrders, "--keep-last", "--skip-existing")...)
 	checkCommand(t, source, 0, `{"key":"order/1","value":"{\"ID\":\"1\",\"Status\":\"delivered\"}"}`, "export", "-", "--prefix", "order/")
 	putRow(t, sourceDatabase, []byte{0}, nil)
 	putRow(t, sourceDatabase, bytes.Repeat([]byte{0xff}, meta.MaxKeyBytes), bytes.Repeat([]byte{0xfe, 0}, meta.MaxValueBytes/2))
@@ -94,6 +97,29 @@ func TestBackupAndRestoreCommands(t *testing.T) {
 	checkCommand(t, target, 0, "Imported 3,004 rows", "import", backupPath)
 	if actual, expected := scanAll(t, targetDatabase), scanAll(t, sourceDatabase); !slices.Equal(actual, expected) {
 		t.Errorf("the restored cluster has %d rows, which differ from the %d of the source", len(actual), len(expected))
+	}
+}
+
+func TestImportChecksAPipeBeforeItWrites(t *testing.T) {
+	t.Parallel()
+	cluster, database := startCluster(t, localcluster.Config{NodeCount: 1})
+	input := []byte("route,stop,value\n")
+	for i := range 3 * maxBatchRows {
+		input = fmt.Appendf(input, "r,%04d,first\n", i)
+	}
+	importPipe := func(arguments ...string) string {
+		arguments = append(arguments, "-", "--key-column", "route", "--key-column", "stop", "--host", cluster.GetManifest().Nodes[0].Address)
+		command := exec.CommandContext(clustertest.NewContext(t), clustertest.BuildBinary(t), arguments...)
+		command.Stdin = strings.NewReader(string(input) + "r,0000,last\n")
+		output, err := command.CombinedOutput()
+		return fmt.Sprint(string(output), err)
+	}
+	if output := importPipe("import"); !strings.Contains(output, `line 3002: key "r/0000" is also on line 2`) || len(scanAll(t, database)) > 0 {
+		t.Errorf("the output is %q, expected a refusal before the first write", output)
+	}
+	output, rows := importPipe("import", "--keep-last"), scanAll(t, database)
+	if !strings.Contains(output, "Imported 3,000 rows") || len(rows) != 3000 || rows[0] != "r/0000=last" {
+		t.Errorf("the output is %q with %d rows stored, expected 3000 with the last row of r/0000", output, len(rows))
 	}
 }
 

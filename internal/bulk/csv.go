@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -30,7 +31,12 @@ type csvSource struct {
 	schema  *schema
 	// quotedNames holds each column's name as a JSON member name, followed by a colon.
 	quotedNames [][]byte
-	key, value  []byte
+	value       []byte
+	// repeatedHeaderCount counts the rows that were skipped because they equal the header.
+	repeatedHeaderCount int
+	// With LazyQuotes, unparsed is the text from unparsedOffset, where the next record starts.
+	unparsed       bytes.Buffer
+	unparsedOffset int64
 }
 
 // newCSVSource reads the header from text, whose first bytes are start.
@@ -43,6 +49,9 @@ func newCSVSource(text *bufio.Reader, start []byte, options InputOptions) (*csvS
 		return nil, err
 	}
 	s := &csvSource{options: options, layout: layout, limiter: &io.LimitedReader{R: text}}
+	if options.LazyQuotes {
+		s.limiter.R = io.TeeReader(text, &s.unparsed)
+	}
 	s.parser = csv.NewReader(s.limiter)
 	s.parser.Comma, s.parser.LazyQuotes, s.parser.TrimLeadingSpace = layout.delimiter, options.LazyQuotes, layout.hasPaddedCells()
 	s.parser.FieldsPerRecord, s.parser.ReuseRecord = -1, true
@@ -90,6 +99,9 @@ func (s *csvSource) readRecord() (cells []string, line int, err error) {
 		}
 		return nil, 0, newLineError(s.layout.lineOffset+parseError.StartLine, fmt.Errorf("%w; %s", parseError.Err, hint))
 	}
+	if errors.Is(err, io.EOF) && s.limiter.N == 0 {
+		return nil, 0, fmt.Errorf("the input has more than %d bytes of consecutive empty lines", maxRecordBytes)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -98,7 +110,21 @@ func (s *csvSource) readRecord() (cells []string, line int, err error) {
 	if s.limiter.N == 0 {
 		return nil, 0, newLineError(line, fmt.Errorf("the row is longer than %d bytes", maxRecordBytes))
 	}
+	if s.options.LazyQuotes && !s.hasClosedQuotes(cells) {
+		return nil, 0, newLineError(line, errors.New("a cell starts with a quote that does not end, and would swallow the following rows; "+
+			"quote the cell, and double the quotes inside it"))
+	}
 	return cells, line, nil
+}
+
+// hasClosedQuotes consumes the text of the record, and reports whether each cell of several lines is quoted by the strict rules.
+func (s *csvSource) hasClosedQuotes(cells []string) bool {
+	text := s.unparsed.Next(int(s.parser.InputOffset() - s.unparsedOffset))
+	s.unparsedOffset = s.parser.InputOffset()
+	return !slices.ContainsFunc(cells, func(cell string) bool {
+		return strings.Contains(cell, "\n") &&
+			!strings.Contains(strings.ReplaceAll(string(text), "\r\n", "\n"), `"`+strings.ReplaceAll(cell, `"`, `""`)+`"`)
+	})
 }
 
 func (s *csvSource) readRow() (Row, error) {
@@ -112,8 +138,12 @@ func (s *csvSource) readRow() (Row, error) {
 				cells[i] = strings.TrimSpace(cells[i])
 			}
 		}
+		if countNonBlank(cells) == 0 {
+			continue
+		}
 		// Files that were concatenated repeat their header.
-		if countNonBlank(cells) == 0 || len(s.options.Columns) == 0 && slices.EqualFunc(cells, s.schema.names, isSameName) {
+		if len(s.options.Columns) == 0 && slices.EqualFunc(cells, s.schema.names, isSameName) {
+			s.repeatedHeaderCount++
 			continue
 		}
 		row, err := s.buildRow(cells)
@@ -133,10 +163,12 @@ func (s *csvSource) buildRow(cells []string) (Row, error) {
 	if err := s.checkCells(cells); err != nil {
 		return Row{}, err
 	}
-	if err := s.checkKey(cells); err != nil {
-		return Row{}, err
+	for i, index := range s.schema.keyIndexes {
+		if err := s.checkKeyCell(cells, index); err != nil {
+			return Row{}, err
+		}
+		s.schema.keyParts[i] = append(s.schema.keyParts[i][:0], cells[index]...)
 	}
-	s.key = append(s.key[:0], cells[s.schema.keyIndex]...)
 	if s.schema.valueIndex == noColumn {
 		s.value = s.appendObject(s.value[:0], cells)
 	} else {
@@ -146,7 +178,7 @@ func (s *csvSource) buildRow(cells []string) (Row, error) {
 	if s.schema.encodingIndex != noColumn {
 		encoding = []byte(cells[s.schema.encodingIndex])
 	}
-	return s.schema.decodeRow(Row{Key: s.key, Value: s.value}, encoding)
+	return s.schema.buildRow(s.value, encoding)
 }
 
 // checkCells checks that every named column has a cell, and that no other cell has content.
@@ -170,15 +202,16 @@ func (s *csvSource) checkCells(cells []string) error {
 	return nil
 }
 
-// checkKey rejects the keys that spreadsheets produce by accident, and that no reader would ask for.
-func (s *csvSource) checkKey(cells []string) error {
-	key := cells[s.schema.keyIndex]
-	switch {
+// checkKeyCell rejects the keys that spreadsheets produce by accident, and that no reader would ask for.
+func (s *csvSource) checkKeyCell(cells []string, index int) error {
+	switch key := cells[index]; {
+	case key == "":
+		return fmt.Errorf("the key is empty in column %q", s.schema.names[index])
 	case strings.TrimSpace(key) != key:
 		return fmt.Errorf("key %.64q starts or ends with white space; pass --trim-spaces to remove it", key)
 	case strings.Contains(key, "E+") && roundedNumber.MatchString(key):
 		return fmt.Errorf("key %q is a number that a spreadsheet has rounded; format the column as text", key)
-	case s.schema.valueIndex == noColumn && len(key) <= len("grand totals:") && totalLabel.MatchString(key):
+	case s.schema.valueIndex == noColumn && index == s.schema.keyIndexes[0] && len(key) <= len("grand totals:") && totalLabel.MatchString(key):
 		return fmt.Errorf("key %q marks a summary row; remove the row", key)
 	}
 	return nil
@@ -198,5 +231,9 @@ func (s *csvSource) appendObject(buffer []byte, cells []string) []byte {
 }
 
 func (s *csvSource) describeInput() string {
-	return fmt.Sprintf("CSV delimited by %q from line %d, %s", s.layout.delimiter, s.layout.lineOffset+1, s.schema.describeColumns())
+	description := fmt.Sprintf("CSV delimited by %q from line %d, %s", s.layout.delimiter, s.layout.lineOffset+1, s.schema.describeColumns())
+	if s.repeatedHeaderCount > 0 {
+		description += fmt.Sprintf(" (skipped copies of the header: %d)", s.repeatedHeaderCount)
+	}
+	return description
 }

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -23,9 +22,9 @@ type csvLayout struct {
 }
 
 // findLayout finds the header: the first line that some delimiter splits into several cells, one of
-// which names the key column. With options.Columns, it is the first line, split into as many cells.
+// which names the first key column. With options.Columns, it is the first line, split into as many cells.
 func findLayout(start []byte, options InputOptions) (csvLayout, error) {
-	keyName := cmp.Or(options.KeyColumn, columnKey)
+	keyName := options.listKeyColumns()[0]
 	isFirstRow := func(cells []string) bool {
 		if len(options.Columns) > 0 {
 			return len(cells) == len(options.Columns)
@@ -50,7 +49,7 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 			}
 		}
 		if len(matches) == 1 {
-			return matches[0], nil
+			return matches[0], matches[0].checkTitles(start)
 		}
 		if len(matches) > 1 {
 			return csvLayout{}, newLineError(position.lineOffset+1, fmt.Errorf("both %q and %q could be the delimiter; quote the cells that contain the other",
@@ -66,6 +65,19 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 	}
 	return csvLayout{}, fmt.Errorf("found no header with a column %q and at least one other; line %d has %.40q; "+
 		"name the key's column with --key-column, or pass --columns if there is no header", keyName, widest.lineOffset+1, widest.cells)
+}
+
+// checkTitles refuses to skip a line that has the shape of a row, as in a file that was sorted with its header.
+func (l csvLayout) checkTitles(start []byte) error {
+	lineNumber := 0
+	for line := range bytes.Lines(start[:l.byteOffset]) {
+		lineNumber++
+		if cells := splitLine(line, l.delimiter); len(cells) == len(l.cells) && 2*countNonBlank(cells) > countNonBlank(l.cells)+1 {
+			return newLineError(lineNumber, fmt.Errorf("%.40q looks like a row, but is above the header on line %d; "+
+				"move it below the header, remove it if it is a title, or pass --columns if there is no header", cells, l.lineOffset+1))
+		}
+	}
+	return nil
 }
 
 func splitLine(line []byte, delimiter rune) []string {

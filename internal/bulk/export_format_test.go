@@ -35,7 +35,7 @@ func FuzzExportRoundTrip(f *testing.F) {
 			t.Skip("the store cannot hold this row")
 		}
 		// The options for other inputs do not apply to an export.
-		rows, err := readAll(strings.NewReader(buildExport(t, client.Item{Key: key, Value: value})), InputOptions{KeyColumn: "id", IsBase64: true})
+		rows, err := readAll(strings.NewReader(buildExport(t, client.Item{Key: key, Value: value})), InputOptions{KeyColumns: []string{"id"}, IsBase64: true})
 		if expected := []string{string(key) + "=" + string(value)}; err != nil || !slices.Equal(rows, expected) {
 			t.Errorf("rows are %.100q with error %v, expected %.100q", rows, err, expected)
 		}

@@ -2,9 +2,7 @@ package bulk
 
 import (
 	"context"
-	"errors"
-	"hash/maphash"
-	"io"
+	"iter"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/client"
@@ -30,19 +28,15 @@ type ImportOptions struct {
 	SkipExisting bool
 }
 
-// ImportResult counts the rows of the input that have been handled.
+// ImportResult counts the rows that have been handled.
 type ImportResult struct {
-	RowCount int64
-	// SkippedCount is how many of them SkipExisting has not written.
-	SkippedCount int64
+	// SkippedCount counts the rows that SkipExisting has not written.
+	WrittenCount, SkippedCount int64
 	// LastLine is the line of the last of them. After an error, some later rows may be written too.
 	LastLine int
 }
 
-// keyHash stands for a key. A collision only makes two batches wait for each other.
-type keyHash uint64
-
-// importer writes batches concurrently, except that a batch waits for the earlier ones that share a key with it.
+// importer writes batches concurrently. Their order does not matter, because a plan has each key once.
 type importer struct {
 	writer  BatchWriter
 	options ImportOptions
@@ -51,17 +45,14 @@ type importer struct {
 	filling *batch
 	// inFlight is in input order.
 	inFlight []*batch
-	// latestBatches maps each key of filling and inFlight to the last batch that has it.
-	latestBatches map[keyHash]*batch
-	hashSeed      maphash.Seed
 }
 
-// Import writes all rows. The result is as if they were written one by one in order: of several rows with
-// one key the last remains, or with SkipExisting the first. An import can therefore be repeated after a failure.
-func Import(ctx context.Context, writer BatchWriter, rows *Reader, options ImportOptions) (ImportResult, error) {
+// Import writes the rows that plan selects. rows is a second pass over the input of plan.
+// An import can be repeated after a failure.
+func Import(ctx context.Context, writer BatchWriter, rows *Reader, plan *Plan, options ImportOptions) (ImportResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	m := &importer{writer: writer, options: options, filling: newBatch(), latestBatches: make(map[keyHash]*batch), hashSeed: maphash.MakeSeed()}
-	err := m.writeRows(ctx, rows)
+	m := &importer{writer: writer, options: options, filling: newBatch()}
+	err := m.writeRows(ctx, plan.selectRows(rows))
 	cancel()
 	for _, pending := range m.inFlight {
 		<-pending.done
@@ -69,37 +60,17 @@ func Import(ctx context.Context, writer BatchWriter, rows *Reader, options Impor
 	return m.result, err
 }
 
-func (m *importer) writeRows(ctx context.Context, rows *Reader) error {
-	for {
-		row, readErr := rows.ReadRow()
-		if readErr == nil {
-			if err := m.addRow(ctx, row); err != nil {
-				return err
-			}
-			continue
+func (m *importer) writeRows(ctx context.Context, rows iter.Seq2[Row, error]) error {
+	for row, err := range rows {
+		if err == nil && m.filling.isFull() {
+			err = m.sendBatch(ctx, maxBatchesInFlight-1)
 		}
-		// The rows before an invalid one are written too, so that the result says where the import stopped.
-		if err := m.sendBatch(ctx, 0); err != nil || errors.Is(readErr, io.EOF) {
+		if err != nil {
 			return err
 		}
-		return readErr
+		m.filling.addRow(row)
 	}
-}
-
-func (m *importer) addRow(ctx context.Context, row Row) error {
-	hash := keyHash(maphash.Bytes(m.hashSeed, row.Key))
-	previous := m.latestBatches[hash]
-	if previous == m.filling && m.filling.mergeDuplicate(row, hash, m.options) {
-		return nil
-	}
-	if previous == m.filling || len(m.filling.rows) == maxBatchRows || m.filling.byteCount >= maxBatchBytes {
-		if err := m.sendBatch(ctx, maxBatchesInFlight-1); err != nil {
-			return err
-		}
-	}
-	m.filling.addRow(row, hash, previous)
-	m.latestBatches[hash] = m.filling
-	return nil
+	return m.sendBatch(ctx, 0)
 }
 
 // sendBatch starts to write the filling batch, and waits until at most maxCount batches are in flight.
@@ -111,12 +82,7 @@ func (m *importer) sendBatch(ctx context.Context, maxCount int) error {
 		if <-oldest.done; oldest.err != nil {
 			return oldest.err
 		}
-		for _, hash := range oldest.hashes {
-			if m.latestBatches[hash] == oldest {
-				delete(m.latestBatches, hash)
-			}
-		}
-		m.result.RowCount += oldest.result.RowCount
+		m.result.WrittenCount += oldest.result.WrittenCount
 		m.result.SkippedCount += oldest.result.SkippedCount
 		m.result.LastLine = max(m.result.LastLine, oldest.result.LastLine)
 		m.inFlight = slices.Delete(m.inFlight, 0, 1)

@@ -40,8 +40,10 @@ type InputOptions struct {
 	Format Format
 	// Charset is a WHATWG encoding name, such as windows-1252. A byte order mark overrides it.
 	Charset string
-	// KeyColumn and ValueColumn match names whatever their case, spaces and punctuation.
-	KeyColumn, ValueColumn string
+	// KeyColumns and ValueColumn match names whatever their case, spaces and punctuation.
+	// The cells of several KeyColumns are joined with slashes; see appendKey.
+	KeyColumns  []string
+	ValueColumn string
 	// IsWholeRow makes the value a JSON object of all columns, even if one is named "value".
 	IsWholeRow bool
 	// KeyPrefix is prepended to every key.
@@ -55,6 +57,13 @@ type InputOptions struct {
 	TrimSpaces bool
 	// LazyQuotes accepts a quote inside an unquoted CSV cell.
 	LazyQuotes bool
+}
+
+func (o *InputOptions) listKeyColumns() []string {
+	if len(o.KeyColumns) == 0 {
+		return []string{columnKey}
+	}
+	return o.KeyColumns
 }
 
 // recordSource is the part of a Reader that depends on the format.
@@ -139,5 +148,5 @@ func (r *Reader) ReadRow() (Row, error) {
 	return row, nil
 }
 
-// DescribeInput says how the input has been interpreted. It is complete after the first row.
+// DescribeInput says how the input has been interpreted. It is complete after the last row.
 func (r *Reader) DescribeInput() string { return r.source.describeInput() }

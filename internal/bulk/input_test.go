@@ -57,7 +57,7 @@ func TestEquivalentInputs(t *testing.T) {
 		"trimmed cells":      {"key,value\n a ,Zürich \nb,\"x, y\"\n", InputOptions{TrimSpaces: true}},
 		"concatenated":       {input: "\ufeffkey,value\na,Zürich\n\ufeffkey,value\nb,\"x, y\"\n"},
 		"no header":          {"\na;Zürich\nb;x, y\n", InputOptions{Columns: []string{"key", "value"}}},
-		"named columns":      {"Shipment ID,City,Notes\na,Zürich,\nb,\"x, y\",late\n", InputOptions{KeyColumn: "shipment_id", ValueColumn: "city"}},
+		"named columns":      {"Shipment ID,City,Notes\na,Zürich,\nb,\"x, y\",late\n", InputOptions{KeyColumns: []string{"shipment_id"}, ValueColumn: "city"}},
 		"base64":             {"key,value\nYQ==,WsO8cmljaA==\nYg==,eCwgeQ==\n", InputOptions{IsBase64: true}},
 		"JSON Lines": {input: "\ufeff" + `{"key":"a","value":"Z\u00fcrich","timestamp":"1"}` + "\r\n\n" +
 			` {"Value": "eCwgeQ==", "Key": "Yg==", "encoding": "base64"}`},
@@ -78,10 +78,17 @@ func TestValues(t *testing.T) {
 		{"key,value\na,\n", InputOptions{}, "a="},
 		{"key,value\na,\" two\nlines \"\n", InputOptions{}, "a= two\nlines "},
 		{"key\tvalue\na\t{\"size\":5}\n", InputOptions{LazyQuotes: true}, `a={"size":5}`},
-		{"ID;Weight;\n007;1.204,5;\n", InputOptions{KeyColumn: "id", KeyPrefix: "shipment/"}, `shipment/007={"ID":"007","Weight":"1.204,5"}`},
+		{"ID;Weight;\n007;1.204,5;\n", InputOptions{KeyColumns: []string{"id"}, KeyPrefix: "shipment/"}, `shipment/007={"ID":"007","Weight":"1.204,5"}`},
 		{"key,value,currency\na,10,EUR\n", InputOptions{IsWholeRow: true}, `a={"key":"a","value":"10","currency":"EUR"}`},
 		{`{"key": "a", "value": {"weight": 1.50, "id": 12345678901234567890}}`, InputOptions{}, `a={"weight":1.50,"id":12345678901234567890}`},
-		{`{"id": 12345678901234567890, "legs": [1, null]}`, InputOptions{KeyColumn: "id"}, `12345678901234567890={"id":12345678901234567890,"legs":[1,null]}`},
+		{"key,value\r\na,\"5\"\" pipe\r\nbent\"\r\n", InputOptions{LazyQuotes: true}, "a=5\" pipe\nbent"},
+		{"#,€\n1,5\n", InputOptions{KeyColumns: []string{"#"}}, `1={"#":"1","€":"5"}`},
+		{"stop,route,value\n3,I-10/E,held\n", InputOptions{KeyColumns: []string{"route", "stop"}, KeyPrefix: "stop/"}, "stop/I-10%2FE/3=held"},
+		{"id,metric,n\n7,total,1\n", InputOptions{KeyColumns: []string{"id", "metric"}}, `7/total={"id":"7","metric":"total","n":"1"}`},
+		{"file,encoding,value\na,gzip,b\n", InputOptions{KeyColumns: []string{"file", "encoding"}}, "a/gzip=b"},
+		{"a,b,value\nLw==,JQ==,eA==\n", InputOptions{KeyColumns: []string{"a", "b"}, IsBase64: true}, "%2F/%25=x"},
+		{`{"stop": 3, "route": "50%", "value": "held"}`, InputOptions{KeyColumns: []string{"route", "stop"}}, "50%25/3=held"},
+		{`{"id": 12345678901234567890, "legs": [1, null]}`, InputOptions{KeyColumns: []string{"id"}}, `12345678901234567890={"id":12345678901234567890,"legs":[1,null]}`},
 	} {
 		if rows, err := readAll(strings.NewReader(test.input), test.options); err != nil || !slices.Equal(rows, []string{test.expected}) {
 			t.Errorf("input %q: rows are %q with error %v, expected %q", test.input, rows, err, test.expected)
@@ -97,6 +104,12 @@ func TestInvalidInputs(t *testing.T) {
 		{"id,status\n1,held\n", `line 1 has ["id" "status"]; name the key's column with --key-column`},
 		{"key,value\ra,b\r", "line 1: lines end with CR alone"},
 		{"key,value,notes\n", "line 1: there is a column \"value\", and also [\"notes\"]"},
+		{"key,value,#\n", `there is a column "value", and also ["#"]`},
+		{"key,value,value\n", `columns "value" and "value" both match`},
+		{"a,1\nb,2\nkey,value\nz,3\n", `line 1: ["a" "1"] looks like a row, but is above the header on line 3`},
+		{"key,value\n" + strings.Repeat("\n", 2*maxRecordBytes) + "a,b\n", "consecutive empty lines"},
+		{validLine + `{"key":"a","Key":"b","value":""}`, `line 2: columns "key" and "Key" both match`},
+		{validLine + `{"key":"a","value":{"n":1,"n":2}}`, "line 2: invalid JSON at byte 27: duplicate"},
 		{"key,Key,value\n", `columns "key" and "Key" both match`},
 		{"key,city,city\n", `column "city" appears twice`},
 		{"title\n\nkey,value\na,\"1\n2\"\nb,x,y\n", "line 6: the row has 3 cells, expected 2"},
@@ -128,6 +141,42 @@ func TestInvalidInputs(t *testing.T) {
 		if _, err := readAll(strings.NewReader(test.input), InputOptions{}); err == nil || !strings.Contains(err.Error(), test.expectedMessage) {
 			t.Errorf("input %.60q: error is %v, expected %q", test.input, err, test.expectedMessage)
 		}
+	}
+}
+
+func TestInputsThatTheirOptionsMakeInvalid(t *testing.T) {
+	composite, lazy := InputOptions{KeyColumns: []string{"a", "b"}}, InputOptions{LazyQuotes: true}
+	for _, test := range []struct {
+		input           string
+		options         InputOptions
+		expectedMessage string
+	}{
+		{"a,c,value\n", composite, `there is no column "b"`},
+		{"a,b,value\n", InputOptions{KeyColumns: []string{"a", "A"}}, `--key-column names column "a" twice`},
+		{"a,b,value\n1,1,x\n,2,x\n", composite, `line 3: the key is empty in column "a"`},
+		{`{"a":"","b":"","n":1}`, composite, "line 1: the key is empty"},
+		{"a,b,n\n1,2,3\nTotal,2,3\n", composite, `line 3: key "Total" marks a summary row`},
+		{"a,b,n\n1,2 ,3\n", composite, `line 2: key "2 " starts or ends with white space`},
+		{`{"a":1,"b":null,"n":1}`, composite, "line 1: key is null"},
+		{"key,value\na,\"5 inch\nb,c\n", lazy, "line 2: a cell starts with a quote that does not end"},
+		{"key,value\nz,5\" pipe\na,\"5 inch\nb,\"c\"\nd,e\n", lazy, "line 3: a cell starts with a quote that does not end"},
+	} {
+		if _, err := readAll(strings.NewReader(test.input), test.options); err == nil || !strings.Contains(err.Error(), test.expectedMessage) {
+			t.Errorf("input %q: error is %v, expected %q", test.input, err, test.expectedMessage)
+		}
+	}
+}
+
+func TestDifferentTuplesGiveDifferentKeys(t *testing.T) {
+	parts := []string{"", "a", "/", "a/", "/a", "%", "%2F", "%25", "2F", "%252F"}
+	tuplesByKey := map[string][3]string{}
+	for i := range len(parts) * len(parts) * len(parts) {
+		tuple := [3]string{parts[i%len(parts)], parts[i/len(parts)%len(parts)], parts[i/len(parts)/len(parts)]}
+		key := string(appendKey(nil, [][]byte{[]byte(tuple[0]), []byte(tuple[1]), []byte(tuple[2])}))
+		if other, exists := tuplesByKey[key]; exists {
+			t.Fatalf("%q and %q both give the key %q", other, tuple, key)
+		}
+		tuplesByKey[key] = tuple
 	}
 }
 

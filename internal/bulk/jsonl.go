@@ -24,9 +24,9 @@ type jsonSource struct {
 
 	decoder *jsontext.Decoder
 	// names and values hold the members of the current line. values alias the line.
-	names                []string
-	values               []jsontext.Value
-	key, value, encoding []byte
+	names           []string
+	values          []jsontext.Value
+	value, encoding []byte
 }
 
 func newJSONSource(text io.Reader, options InputOptions) *jsonSource {
@@ -144,9 +144,14 @@ func (s *jsonSource) buildRow(text []byte) (row Row, err error) {
 	if err := s.updateSchema(); err != nil {
 		return Row{}, err
 	}
-	key := s.values[s.schema.keyIndex]
-	if key.Kind() != '"' && len(bytes.Trim(key, "-0123456789")) > 0 {
-		return Row{}, fmt.Errorf("key is %.40s, expected a string or an integer", key)
+	for i, index := range s.schema.keyIndexes {
+		part := s.values[index]
+		if part.Kind() != '"' && len(bytes.Trim(part, "-0123456789")) > 0 {
+			return Row{}, fmt.Errorf("key is %.40s, expected a string or an integer", part)
+		}
+		if s.schema.keyParts[i], err = appendText(s.schema.keyParts[i][:0], part); err != nil {
+			return Row{}, err
+		}
 	}
 	value := jsontext.Value(text)
 	if s.schema.valueIndex != noColumn {
@@ -154,16 +159,15 @@ func (s *jsonSource) buildRow(text []byte) (row Row, err error) {
 			return Row{}, errors.New(`value is null; write "" for an empty value, or remove the line`)
 		}
 	}
-	var keyErr, valueErr, encodingErr error
-	s.key, keyErr = appendText(s.key[:0], key)
+	var valueErr, encodingErr error
 	s.value, valueErr = appendText(s.value[:0], value)
 	if s.encoding = s.encoding[:0]; s.schema.encodingIndex != noColumn {
 		s.encoding, encodingErr = appendText(s.encoding, s.values[s.schema.encodingIndex])
 	}
-	if err := errors.Join(keyErr, valueErr, encodingErr); err != nil {
+	if err := errors.Join(valueErr, encodingErr); err != nil {
 		return Row{}, err
 	}
-	return s.schema.decodeRow(Row{Key: s.key, Value: s.value}, s.encoding)
+	return s.schema.buildRow(s.value, s.encoding)
 }
 
 // updateSchema adapts the schema to the members of the current line. The first row decides for all

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -22,25 +23,27 @@ const noColumn = -1
 
 // schema says which of an input's columns make up a row.
 type schema struct {
-	names    []string
-	keyIndex int
+	names      []string
+	keyIndexes []int
 	// valueIndex is noColumn if the value is a JSON object of the whole row.
 	valueIndex int
 	// encodingIndex is the column that may mark a row as base64, or noColumn.
 	encodingIndex int
 	isBase64      bool
 
-	decodedKey, decodedValue []byte
+	// keyParts receives the cells of keyIndexes before each call of buildRow.
+	keyParts          [][]byte
+	key, decodedValue []byte
 }
 
-// normalizeName makes "Shipment ID", "shipment_id" and "shipmentId" equal.
+// normalizeName makes "Shipment ID", "shipment_id" and "shipmentId" equal. A name such as "#" stays as it is.
 func normalizeName(name string) string {
-	return strings.Map(func(character rune) rune {
+	return cmp.Or(strings.Map(func(character rune) rune {
 		if unicode.IsLetter(character) || unicode.IsDigit(character) {
 			return unicode.ToLower(character)
 		}
 		return -1
-	}, name)
+	}, name), strings.TrimSpace(name))
 }
 
 // findColumn returns the index of the only one of names that matches name, or noColumn.
@@ -61,13 +64,17 @@ func findColumn(names []string, name string) (int, error) {
 // newSchema chooses the columns. An empty name stands for a column without content.
 func newSchema(names []string, options InputOptions) (*schema, error) {
 	s := &schema{names: names, valueIndex: noColumn, encodingIndex: noColumn, isBase64: options.IsBase64}
-	keyName := cmp.Or(options.KeyColumn, columnKey)
-	var err error
-	if s.keyIndex, err = findColumn(names, keyName); err != nil {
-		return nil, err
-	}
-	if s.keyIndex == noColumn {
-		return nil, fmt.Errorf("there is no column %q among %.40q; name the key's column with --key-column", keyName, names)
+	for _, keyName := range options.listKeyColumns() {
+		index, err := findColumn(names, keyName)
+		switch {
+		case err != nil:
+			return nil, err
+		case index == noColumn:
+			return nil, fmt.Errorf("there is no column %q among %.40q; name the key's column with --key-column", keyName, names)
+		case slices.Contains(s.keyIndexes, index):
+			return nil, fmt.Errorf("--key-column names column %q twice", names[index])
+		}
+		s.keyIndexes, s.keyParts = append(s.keyIndexes, index), append(s.keyParts, nil)
 	}
 	if !options.IsWholeRow {
 		if err := s.chooseValueColumn(options); err != nil {
@@ -88,14 +95,16 @@ func (s *schema) chooseValueColumn(options InputOptions) error {
 	}
 	var otherNames []string
 	for i, name := range s.names {
-		if i != s.keyIndex && i != valueIndex && !slices.Contains([]string{"", columnEncoding, columnTimestamp}, normalizeName(name)) {
+		if !slices.Contains(s.keyIndexes, i) && i != valueIndex && !slices.Contains([]string{"", columnEncoding, columnTimestamp}, normalizeName(name)) {
 			otherNames = append(otherNames, name)
 		}
 	}
 	switch {
 	case valueIndex != noColumn && len(otherNames) == 0:
 		s.valueIndex = valueIndex
-		s.encodingIndex, err = findColumn(s.names, columnEncoding)
+		if s.encodingIndex, err = findColumn(s.names, columnEncoding); slices.Contains(s.keyIndexes, s.encodingIndex) {
+			s.encodingIndex = noColumn
+		}
 		return err
 	case valueIndex != noColumn && options.ValueColumn != "":
 		s.valueIndex = valueIndex
@@ -108,29 +117,36 @@ func (s *schema) chooseValueColumn(options InputOptions) error {
 	return nil
 }
 
-// decodeRow returns row with its key and value decoded, if the options or its encoding cell say base64.
-func (s *schema) decodeRow(row Row, encoding []byte) (Row, error) {
+// buildRow returns the row of keyParts and value. It decodes them if the options or the row's encoding cell say base64.
+func (s *schema) buildRow(value, encoding []byte) (row Row, err error) {
 	isBase64 := strings.EqualFold(string(encoding), "base64")
 	if !isBase64 && len(encoding) > 0 {
-		return row, fmt.Errorf("encoding is %.40q, expected base64 or nothing", encoding)
+		return Row{}, fmt.Errorf("encoding is %.40q, expected base64 or nothing", encoding)
 	}
-	if !isBase64 && !s.isBase64 {
-		return row, nil
+	if isBase64 || s.isBase64 {
+		for i, part := range s.keyParts {
+			if s.key, err = base64.StdEncoding.AppendDecode(s.key[:0], part); err != nil {
+				return Row{}, fmt.Errorf("key %.40q: %w", part, err)
+			}
+			s.keyParts[i] = append(part[:0], s.key...)
+		}
+		if s.decodedValue, err = base64.StdEncoding.AppendDecode(s.decodedValue[:0], value); err != nil {
+			return Row{}, fmt.Errorf("value %.40q: %w", value, err)
+		}
+		value = s.decodedValue
 	}
-	var err error
-	if s.decodedKey, err = base64.StdEncoding.AppendDecode(s.decodedKey[:0], row.Key); err != nil {
-		return row, fmt.Errorf("key %.40q: %w", row.Key, err)
-	}
-	if s.decodedValue, err = base64.StdEncoding.AppendDecode(s.decodedValue[:0], row.Value); err != nil {
-		return row, fmt.Errorf("value %.40q: %w", row.Value, err)
-	}
-	row.Key, row.Value = s.decodedKey, s.decodedValue
-	return row, nil
+	s.key = appendKey(s.key[:0], s.keyParts)
+	return Row{Key: s.key, Value: value}, nil
 }
 
 func (s *schema) describeColumns() string {
-	if s.valueIndex == noColumn {
-		return fmt.Sprintf("key from %q, value as a JSON object of the whole row", s.names[s.keyIndex])
+	keyNames := make([]string, len(s.keyIndexes))
+	for i, index := range s.keyIndexes {
+		keyNames[i] = strconv.Quote(s.names[index])
 	}
-	return fmt.Sprintf("key from %q, value from %q", s.names[s.keyIndex], s.names[s.valueIndex])
+	valueSource := "as a JSON object of the whole row"
+	if s.valueIndex != noColumn {
+		valueSource = "from " + strconv.Quote(s.names[s.valueIndex])
+	}
+	return fmt.Sprintf("key from %s, value %s", strings.Join(keyNames, " and "), valueSource)
 }

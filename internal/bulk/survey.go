@@ -48,11 +48,12 @@ type survey struct {
 // The caller closes the result.
 func surveyNodes(ctx context.Context, first rpcclient.Config, clusterID string, span meta.Span) *survey {
 	s := &survey{nodes: map[meta.NodeID]*surveyedNode{}, records: map[meta.NodeID]*tidemarkv1.Node{}, asked: map[string]*surveyedNode{}}
-	answers := make(chan *surveyedNode)
+	answers, pendingCount := make(chan *surveyedNode), 0
 	askNode := func(address string) {
 		if s.asked[address] == nil {
 			node, config := &surveyedNode{address: address}, first
 			s.asked[address], config.Address = node, address
+			pendingCount++
 			go func() {
 				node.err = node.listReplicas(ctx, config, clusterID, span)
 				answers <- node
@@ -60,7 +61,7 @@ func surveyNodes(ctx context.Context, first rpcclient.Config, clusterID string, 
 		}
 	}
 	askNode(first.Address)
-	for answerCount := 0; answerCount < len(s.asked); answerCount++ {
+	for ; pendingCount > 0; pendingCount-- {
 		node := <-answers
 		if nodeID := meta.NodeID(node.topology.GetNodeId()); node.err == nil && s.nodes[nodeID] == nil {
 			s.nodes[nodeID] = node

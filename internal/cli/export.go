@@ -66,6 +66,7 @@ so it works in the last surviving region.`,
 	flags.DurationVar(&r.staleness, "staleness", 0, "export the data as of this long ago")
 	flags.DurationVar(&r.maxStaleness, "max-staleness", 0, "export the newest snapshot of the reachable replicas, if it is at most this old")
 	flags.BoolVar(&r.canOverwrite, "overwrite", false, "replace FILE if it exists, once the export is complete")
+	refuseRepeatedFlags(flags, "prefix", "timestamp", "staleness", "max-staleness")
 	r.command.MarkFlagsMutuallyExclusive("timestamp", "staleness", "max-staleness")
 	return r.command
 }

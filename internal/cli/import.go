@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,22 +22,24 @@ type importRun struct {
 	inputOptions bulk.InputOptions
 	options      bulk.ImportOptions
 	output       outputFlags
+	keepsLast    bool
 	isDryRun     bool
 
 	command  *cobra.Command
 	progress *progressLine
 	input    io.Reader
-	// inputBytes is the size of an input that can be read twice, and otherwise zero.
-	inputBytes int64
-	view       importView
+	view     importView
 }
 
 type importView struct {
-	Input        string  `json:"input"`
-	RowCount     int64   `json:"rows"`
-	SkippedCount int64   `json:"skipped_rows"`
-	Seconds      float64 `json:"seconds"`
-	IsDryRun     bool    `json:"dry_run"`
+	Input string `json:"input"`
+	// RowCount is the sum of the next three counts, except in a dry run, which writes and skips nothing.
+	RowCount      int64   `json:"rows"`
+	WrittenCount  int64   `json:"written_rows"`
+	SkippedCount  int64   `json:"skipped_rows"`
+	ReplacedCount int64   `json:"replaced_rows"`
+	Seconds       float64 `json:"seconds"`
+	IsDryRun      bool    `json:"dry_run"`
 }
 
 func newImportCommand() *cobra.Command {
@@ -49,10 +50,11 @@ func newImportCommand() *cobra.Command {
 		Long: `Write the rows of a CSV or JSON Lines file, or restore an export. FILE may be - for standard input.
 
 A file with the columns key and value is stored as it is. In a table with other columns, --key-column names the key,
-and the value is a JSON object of the row. A file is checked completely before anything is written.
-Of several rows with one key, the last remains. An import can be repeated safely.`,
+and the value is a JSON object of the row. The input is checked completely before anything is written,
+and refused if two rows have one key. A pipe is copied to a temporary file for that. An import can be repeated safely.`,
 		Example: `  tidemark import backup.jsonl
-  tidemark import shipments.csv --key-column "Shipment ID" --key-prefix shipment/ --dry-run`,
+  tidemark import shipments.csv --key-column "Shipment ID" --key-prefix shipment/ --dry-run
+  tidemark import stops.csv --key-column route --key-column stop`,
 		Args: requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error { return r.importPath(arguments[0]) },
 	}
@@ -61,15 +63,17 @@ Of several rows with one key, the last remains. An import can be repeated safely
 	flags, input := r.command.Flags(), &r.inputOptions
 	addChoiceFlag(r.command, &input.Format, "format", "syntax of the input", bulk.FormatAuto, bulk.FormatCSV, bulk.FormatJSONLines)
 	flags.StringVar(&input.Charset, "charset", "", "character `set` of an input without a byte order mark, such as windows-1252 (default UTF-8)")
-	flags.StringVar(&input.KeyColumn, "key-column", "key", "`name` of the column or member that holds the key")
+	flags.StringArrayVar(&input.KeyColumns, "key-column", []string{"key"}, "`name` of the column or member that holds the key; repeat it to join several with /")
 	flags.StringVar(&input.ValueColumn, "value-column", "", "store only the column or member with this `name` as the value")
 	flags.BoolVar(&input.IsWholeRow, "whole-row", false, `store each row as a JSON object, even if it has a column "value"`)
 	flags.StringVar(&input.KeyPrefix, "key-prefix", "", "`text` to put before every key")
 	flags.StringSliceVar(&input.Columns, "columns", nil, "`names` of the columns of a CSV input that has no header")
 	flags.BoolVar(&input.TrimSpaces, "trim-spaces", false, "remove the white space around CSV cells")
 	flags.BoolVar(&input.LazyQuotes, "lazy-quotes", false, "accept quotes inside unquoted CSV cells")
+	flags.BoolVar(&r.keepsLast, "keep-last", false, "of several rows with one key, write the last instead of refusing the input")
 	flags.BoolVar(&r.options.SkipExisting, "skip-existing", false, "write only the keys that are absent")
 	flags.BoolVar(&r.isDryRun, "dry-run", false, "check the input and show its first rows, without a cluster")
+	refuseRepeatedFlags(flags, "value-column", "key-prefix", "format", "charset", "encoding")
 	r.command.MarkFlagsMutuallyExclusive("value-column", "whole-row")
 	return r.command
 }
@@ -89,7 +93,7 @@ func (r *importRun) importPath(path string) error {
 	startedAt := time.Now()
 	var err error
 	if r.isDryRun {
-		err = r.checkInput()
+		err = r.previewInput()
 	} else {
 		err = r.checkAndWriteInput()
 	}
@@ -107,83 +111,103 @@ func (r *importRun) checkAndWriteInput() error {
 		return err
 	}
 	defer cluster.Close()
-	// A pipe cannot seek, so it is checked as it is written.
-	if seeker, isSeeker := r.input.(io.Seeker); isSeeker {
-		if start, err := seeker.Seek(0, io.SeekCurrent); err == nil {
-			if err := r.checkInput(); err != nil {
-				return fmt.Errorf("%w\nNothing was written", err)
-			}
-			if _, err := seeker.Seek(start, io.SeekStart); err != nil {
-				return err
-			}
+	secondPass, start, _ := findRegularFile(r.input)
+	if secondPass == nil {
+		if secondPass, err = bulk.CreateTemporaryFile(); err != nil {
+			return err
+		}
+		defer secondPass.Close()
+		r.input = io.TeeReader(r.input, secondPass)
+	}
+	plan, err := r.checkInput(nil)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was written", err)
+	}
+	defer plan.Close()
+	if _, err := secondPass.Seek(start, io.SeekStart); err != nil {
+		return err
+	}
+	r.input = secondPass
+	return r.writeInput(cluster, plan)
+}
+
+// findRegularFile returns nil unless input is a file that can be read twice.
+func findRegularFile(input io.Reader) (file *os.File, position, sizeBytes int64) {
+	if file, isFile := input.(*os.File); isFile {
+		info, statErr := file.Stat()
+		position, seekErr := file.Seek(0, io.SeekCurrent)
+		if statErr == nil && seekErr == nil && info.Mode().IsRegular() {
+			return file, position, info.Size()
 		}
 	}
-	return r.writeInput(cluster)
+	return nil, 0, 0
 }
 
 // openRows starts a pass over the input, and shows its progress as stage.
 func (r *importRun) openRows(stage string) (*bulk.Reader, error) {
-	if file, isFile := r.input.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			r.inputBytes = info.Size()
-		}
-	}
-	return bulk.NewReader(&progressReader{run: r, stage: stage}, r.inputOptions)
+	_, _, sizeBytes := findRegularFile(r.input)
+	return bulk.NewReader(&progressReader{run: r, stage: stage, totalBytes: sizeBytes}, r.inputOptions)
 }
 
-func (r *importRun) checkInput() error {
+func (r *importRun) checkInput(visitRow func(bulk.Row) error) (*bulk.Plan, error) {
 	rows, err := r.openRows("Checking")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for ; ; r.view.RowCount++ {
-		row, err := rows.ReadRow()
-		if errors.Is(err, io.EOF) {
-			r.view.Input = rows.DescribeInput()
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if r.isDryRun && !r.output.isJSON && r.view.RowCount < previewRowCount {
-			r.progress.eraseLine()
-			if err := printLine(r.command.OutOrStdout(), "%s = %.500s", r.output.encoding.formatText(row.Key), r.output.encoding.formatText(row.Value)); err != nil {
-				return err
-			}
-		}
+	plan, err := bulk.PlanImport(r.command.Context(), rows, bulk.PlanOptions{KeepsLast: r.keepsLast, VisitRow: visitRow})
+	if err == nil {
+		r.view = importView{Input: rows.DescribeInput(), RowCount: plan.RowCount, ReplacedCount: plan.ReplacedCount}
 	}
+	return plan, err
 }
 
-func (r *importRun) writeInput(cluster *client.Client) error {
+func (r *importRun) previewInput() error {
+	shownCount := 0
+	plan, err := r.checkInput(func(row bulk.Row) error {
+		if shownCount++; r.output.isJSON || shownCount > previewRowCount {
+			return nil
+		}
+		r.progress.eraseLine()
+		return printLine(r.command.OutOrStdout(), "%s = %.500s", r.output.encoding.formatText(row.Key), r.output.encoding.formatText(row.Value))
+	})
+	if err == nil {
+		plan.Close()
+	}
+	return err
+}
+
+func (r *importRun) writeInput(cluster *client.Client, plan *bulk.Plan) error {
 	rows, err := r.openRows("Writing")
 	if err != nil {
 		return err
 	}
-	result, err := bulk.Import(r.command.Context(), cluster, rows, r.options)
+	result, err := bulk.Import(r.command.Context(), cluster, rows, plan, r.options)
 	if err != nil {
 		return fmt.Errorf("%w\nThe import is incomplete: it stopped after %s, at line %d. It is safe to run it again",
-			err, formatQuantity(int(result.RowCount), "row"), result.LastLine)
+			err, formatQuantity(int(result.WrittenCount+result.SkippedCount), "row"), result.LastLine)
 	}
-	r.view = importView{Input: rows.DescribeInput(), RowCount: result.RowCount, SkippedCount: result.SkippedCount}
+	r.view.WrittenCount, r.view.SkippedCount = result.WrittenCount, result.SkippedCount
 	return nil
 }
 
 func (r *importRun) printResult(duration time.Duration) error {
-	output, rowCount := r.command.OutOrStdout(), formatQuantity(int(r.view.RowCount-r.view.SkippedCount), "row")
 	if r.output.isJSON {
-		return printJSON(output, r.view)
+		return printJSON(r.command.OutOrStdout(), r.view)
 	}
 	if err := printLine(r.command.ErrOrStderr(), "The input is %s.", r.view.Input); err != nil {
 		return err
 	}
+	summary := fmt.Sprintf("Imported %s in %s", formatQuantity(int(r.view.WrittenCount), "row"), formatDuration(duration))
 	switch {
 	case r.isDryRun:
-		return printLine(output, "Checked %s, and wrote nothing.", rowCount)
+		summary = fmt.Sprintf("Checked %s, and wrote nothing", formatQuantity(int(r.view.RowCount), "row"))
 	case r.options.SkipExisting:
-		return printLine(output, "Imported %s in %s, and skipped %s whose keys exist.", rowCount, formatDuration(duration), formatCount(int(r.view.SkippedCount)))
-	default:
-		return printLine(output, "Imported %s in %s.", rowCount, formatDuration(duration))
+		summary += fmt.Sprintf(", and skipped %s whose keys exist", formatCount(int(r.view.SkippedCount)))
 	}
+	if r.view.ReplacedCount > 0 {
+		summary += fmt.Sprintf(". --keep-last drops %s whose key a later row repeats", formatQuantity(int(r.view.ReplacedCount), "row"))
+	}
+	return printLine(r.command.OutOrStdout(), "%s.", summary)
 }
 
 // progressReader shows how much of the input has been read, and fails once the command is interrupted.
@@ -192,6 +216,8 @@ type progressReader struct {
 	stage     string
 	byteCount int64
 	shownAt   int64
+	// totalBytes is zero for a pipe.
+	totalBytes int64
 }
 
 func (p *progressReader) Read(buffer []byte) (int, error) {
@@ -203,8 +229,8 @@ func (p *progressReader) Read(buffer []byte) (int, error) {
 	if p.byteCount += int64(byteCount); p.byteCount-p.shownAt >= bytesPerUpdate {
 		p.shownAt = p.byteCount
 		details := humanize.IBytes(uint64(p.byteCount))
-		if p.run.inputBytes > 0 {
-			details = formatProgressBar(p.byteCount, p.run.inputBytes) + " " + details
+		if p.totalBytes > 0 {
+			details = formatProgressBar(p.byteCount, p.totalBytes) + " " + details
 		}
 		p.run.progress.showProgress(p.stage, details)
 	}

@@ -23,4 +23,10 @@ var survivorMutations = []Mutation{
 		newEdit("store/saved_watermarks.go", " && r.group.GetID() == logged.ReplicaID", "")),
 	newMutation("A range without a majority collects the survivors' last common snapshot", inPackage("sim", "TestRangeWithoutAMajorityCollectsNothing"),
 		newEdit("store/retention.go", " || !s.hasLiveQuorum(r.state.Descriptor)", "")),
+	newMutation("An export omits the keys that have no reachable replica", inPackage("bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),
+		newEdit("bulk/reachable.go", "len(covered.Gaps) > 0", "false")),
+	newMutation("An export of the reachable replicas ignores its staleness bound", inPackage("bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),
+		newEdit("bulk/reachable.go", "age > maxStaleness", "false")),
+	newMutation("An export chooses a timestamp that a range has collected", inPackage("coverage", "TestCompute"),
+		newEdit("coverage/coverage.go", "timestamp >= replica.Threshold", "true")),
 }
