@@ -200,6 +200,9 @@ func (n *Node) EncodeAgeLog() []byte { return n.agent.EncodeAgeLog() }
 // IsLive reports whether the node's epoch is valid now. It is safe for concurrent use.
 func (n *Node) IsLive() bool { return n.agent.IsLive() }
 
+// GetRedundancy returns the last report of which groups survive a lost disk. It is safe for concurrent use.
+func (n *Node) GetRedundancy() meta.Redundancy { return n.agent.GetRedundancy() }
+
 // StartDraining prepares a shutdown: the node hands over its leases and the system group's leadership,
 // and its record becomes MembershipDraining until it restarts. It is safe for concurrent use. The handover
 // is complete when the store has no leases and Member.CanHandOverLeadership is false.

@@ -79,12 +79,24 @@ func (m *monitor) runChecks(ctx context.Context) {
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
 			lastNotLiveTime = time.Now()
-		case status.UnservedCount == 0 && !m.running.node.Member.IsGroupForming() || time.Since(lastNotLiveTime) > startupTimeout:
+		case m.isAwaitingRedundancy():
+		case status.UnservedCount == 0 && m.hasClusterFormed() || time.Since(lastNotLiveTime) > startupTimeout:
 			m.hasStarted.Store(true)
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
 		}
 		m.setServing(m.checkReady() == nil)
 	}
+}
+
+func (m *monitor) hasClusterFormed() bool {
+	return m.running.node.GetRedundancy().IsSettled() && !m.running.node.Member.IsGroupForming()
+}
+
+// isAwaitingRedundancy reports whether startupTimeout must not make the node ready, because one disk's loss would stop
+// the cluster or a range. A restarted node has data to serve, so it waits indefinitely only for the system group.
+func (m *monitor) isAwaitingRedundancy() bool {
+	redundancy, isNew := m.running.node.GetRedundancy(), m.running.node.Store.GetBootCounter() == 0
+	return redundancy == meta.RedundancyPending || isNew && !redundancy.IsSettled()
 }
 
 // sampleStatus returns the previous status if ctx ends before the store answers.
@@ -103,6 +115,8 @@ func (m *monitor) checkReady() *meta.Error {
 		reason = "is stopping"
 	case !m.running.node.IsLive():
 		reason = "has no acknowledged heartbeat"
+	case !m.hasStarted.Load() && m.isAwaitingRedundancy():
+		reason = "is waiting for the system group and all ranges to have three voters"
 	case !m.hasStarted.Load():
 		reason = "is starting"
 	default:

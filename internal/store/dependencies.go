@@ -54,6 +54,10 @@ type Cluster interface {
 	GetHistoryHold() hlc.Timestamp
 	// GetAgedTimestamp returns a timestamp that all nodes had passed at least age of elapsed time ago, or zero.
 	GetAgedTimestamp(age time.Duration) hlc.Timestamp
+	// GetRedundancy returns the last report of which groups survive a lost disk.
+	GetRedundancy() meta.Redundancy
+	// CompleteCopyset returns the nodes of the range's voters, and others up to the replication factor.
+	CompleteCopyset(descriptor *meta.Descriptor) []meta.NodeID
 	// RequestEpochEnd asks that an epoch not be extended. It may be called once per range; requests are coalesced.
 	RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch)
 	// ListSystemMembers returns the nodes of the system group. Every node that keeps its epoch reaches one of them.

@@ -62,6 +62,8 @@ func (r *localReplica) newUnavailableError() *meta.Error {
 		reason = "the previous leaseholder's epoch has not ended"
 	case s.clock.IsBeyondBound(r.state.GetWriteFloor()):
 		reason = "the clock has not reached the start of its lease or its last write"
+	case !r.isRedundantEnough():
+		reason = "it or the system group is still growing to three voters, and a write would not survive a lost disk"
 	}
 	refusal := meta.NewError(meta.CodeUnavailable, "range %d is unavailable on node %d: %s", r.getRangeID(), s.config.NodeID, reason)
 	refusal.Ranges = []meta.RangeInfo{r.state.GetInfo()}

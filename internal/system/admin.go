@@ -115,7 +115,7 @@ func (m *Member) GetLeader() meta.NodeID { return meta.NodeID(m.publishedLeader.
 func (m *Member) CanHandOverLeadership() bool { return m.hasSuccessor.Load() }
 
 // IsGroupForming reports whether this node leads a group that still waits for initial nodes or changes its
-// membership. Until then, a new cluster may not survive the loss of this node. It is safe for concurrent use.
+// membership. It is safe for concurrent use.
 func (m *Member) IsGroupForming() bool { return m.isForming.Load() }
 
 func (m *Member) runOnLeader(refuse func(error), task func(*leader)) {

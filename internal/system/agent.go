@@ -68,6 +68,9 @@ type Agent struct {
 	lastOutcome    heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
+
+	redundancy      redundancyReport
+	redundancyLevel atomic.Uint32 // a copy for other goroutines
 }
 
 // NewAgent returns an agent that needs SetStore before any other call but those of store.Cluster.
@@ -190,7 +193,10 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	}
 	clocks := a.time.createReport(now)
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
-		a.sendRequest(to, &request{isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds, sentAt: now, clocks: clocks})
+		a.sendRequest(to, &request{
+			isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds,
+			sentAt: now, clocks: clocks, redundancy: a.redundancy,
+		})
 	}
 	a.epochEnds = nil
 }
@@ -222,6 +228,7 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 		a.route.recordAnswer(from)
 		a.handleOutcome(r)
 	}
+	a.updateRedundancy(r.redundancy)
 	a.updateView(r.view)
 	if a.GetLiveness().Epoch != previousEpoch {
 		a.store.HandleNodeChange(a.config.NodeID)

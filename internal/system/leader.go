@@ -14,6 +14,7 @@ type leader struct {
 	proposals  proposals
 	controller controller
 	timekeeper *liveness.Timekeeper
+	growth     growth
 	sessions   []*session // sessions[i] belongs to node i+1
 	// nextExpiry is no later than the first instant at which an epoch is due to end.
 	nextExpiry    hlc.Instant
@@ -55,6 +56,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
 	l.timekeeper = newTimekeeper(r)
+	l.startGrowth(now)
 	l.Logger.Info("leading the system group", "term", term)
 	for _, node := range r.state.nodes {
 		if node.membership != meta.MembershipRemoved {
@@ -91,6 +93,7 @@ func (l *leader) handleTick(now hlc.Instant) {
 	}
 	l.proposals.proposeQueued(l.raft)
 	l.repairMembership(now)
+	l.updateRedundancy(now)
 	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges.countRanges() > 0)
 	l.considerTransfer(now)
 	l.controller.handleTick(now)
@@ -138,9 +141,10 @@ func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
 	})
 }
 
-// sendReply completes answer with the leader's identity and the records that changed after baseVersion.
+// sendReply completes answer with the leader's identity, the cluster's redundancy and the records that changed after baseVersion.
 func (l *leader) sendReply(route meta.NodeID, answer *reply, baseVersion ViewVersion) {
 	answer.leader, answer.term, answer.view = l.config.NodeID, l.term, l.state.getViewUpdate(baseVersion)
+	answer.redundancy = l.growth.report
 	l.Network.Send(route, meta.ChannelSystemReply, answer.encodeReply())
 }
 

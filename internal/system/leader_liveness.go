@@ -27,6 +27,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	isRegistered := heartbeat.Incarnation == node.liveness.Incarnation
 	if isRegistered {
 		l.handleEpochEndRequests(r.epochEnds)
+		l.growth.recordReport(node.id, r.redundancy)
 	}
 	switch {
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:

@@ -22,6 +22,8 @@ type request struct {
 	// sentAt, on the origin's monotonic clock, returns in the reply.
 	sentAt hlc.Instant
 	clocks liveness.ClockReport
+	// redundancy is the last report that the agent has received.
+	redundancy redundancyReport
 
 	batch directoryBatch
 }
@@ -63,6 +65,8 @@ type reply struct {
 	leader meta.NodeID
 	term   meta.Term
 	view   viewUpdate
+	// redundancy is set in all replies of the leader.
+	redundancy redundancyReport
 
 	outcome heartbeatOutcome
 	// incarnation is that of the heartbeat. record is the node's committed record.
@@ -86,6 +90,7 @@ func (r *request) encodeRequest() []byte {
 		buffer = r.heartbeat.appendFields(buffer)
 		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
 		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
+		buffer = r.redundancy.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
 	buffer = wire.AppendInt(buffer, r.batch.id)
@@ -110,6 +115,7 @@ func decodeRequest(payload []byte) (*request, error) {
 		r.heartbeat = decodeHeartbeatFields(decoder)
 		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
 		r.hotRanges = decodeList(decoder, decodeRangeLoad)
+		r.redundancy = decodeRedundancyReport(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {
 			decoder.Fail()
@@ -129,6 +135,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(buffer, r.leader)
 	buffer = wire.AppendInt(buffer, r.term)
 	buffer = r.view.appendTo(buffer)
+	buffer = r.redundancy.appendTo(buffer)
 	buffer = wire.AppendInt(buffer, r.outcome)
 	buffer = wire.AppendInt(buffer, r.incarnation)
 	buffer = r.record.AppendTo(buffer)
@@ -146,6 +153,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		leader:       wire.ReadInt[meta.NodeID](decoder),
 		term:         wire.ReadInt[meta.Term](decoder),
 		view:         decodeViewUpdate(decoder),
+		redundancy:   decodeRedundancyReport(decoder),
 		outcome:      decodeEnum(decoder, outcomeDecommissioned),
 		incarnation:  wire.ReadInt[liveness.Incarnation](decoder),
 		record:       liveness.DecodeRecord(decoder),

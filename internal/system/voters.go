@@ -35,6 +35,11 @@ func newVoterConfig(confState *raftpb.ConfState) (c voterConfig) {
 
 func (c voterConfig) isJoint() bool { return len(c.previous) > 0 }
 
+// toleratesVoterLoss reports whether a quorum remains after the loss of any one voter.
+func (c voterConfig) toleratesVoterLoss() bool {
+	return len(c.current) >= minVoterCount && (!c.isJoint() || len(c.previous) >= minVoterCount)
+}
+
 // listAll returns the voters of both halves, in ascending order.
 func (c voterConfig) listAll() []memberID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.current, c.previous))))
