@@ -121,19 +121,21 @@ func newInitialState(request InitRequest) (*state, error) {
 
 // Join assigns a NodeID, and is idempotent by StoreID. Other nodes at the same Address are treated
 // as dead. The error is ErrStaleDisk if a node with this StoreID has already sent a heartbeat.
-// It follows the calling convention of SetMembership.
+// A third node may be told to try again; see checkAdmission. It follows the calling convention of SetMembership.
 func (m *Member) Join(request JoinRequest, done func(JoinResult, error)) {
 	if err := request.validateFields(); err != nil {
 		done(JoinResult{}, meta.NewError(meta.CodeInvalidArgument, "%v", err))
 		return
 	}
-	m.proposeCommand(joinCommand{request}, func(s *state, err error) {
-		if err != nil {
-			done(JoinResult{}, err)
-			return
-		}
-		nodeID := s.findStore(request.StoreID).id
-		done(JoinResult{ClusterID: s.clusterID, NodeID: nodeID, View: s.getView(), EncodedRanges: s.initialRanges.encodeForNode(nodeID)}, nil)
+	m.runOnLeader(func(err error) { done(JoinResult{}, err) }, func(l *leader) {
+		l.admitNode(request, func(err error) {
+			if err != nil {
+				done(JoinResult{}, err)
+				return
+			}
+			s, nodeID := l.state, l.state.findStore(request.StoreID).id
+			done(JoinResult{ClusterID: s.clusterID, NodeID: nodeID, View: s.getView(), EncodedRanges: s.initialRanges.encodeForNode(nodeID)}, nil)
+		})
 	})
 }
 
