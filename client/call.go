@@ -193,7 +193,7 @@ func (c *call) handleRefusal(refusal *Error) {
 	switch refusal.Code {
 	case meta.CodeOutcomeUnknown:
 		c.isAmbiguous = true
-	case meta.CodeRetryDeadline:
+	case meta.CodeWriteExpired:
 		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet,

@@ -58,6 +58,8 @@ type Client struct {
 	memory     *budget.Budget
 	// clockOffset is the cluster's wall clock minus the local monotonic clock.
 	clockOffset atomic.Int64
+	// lastCommit covers the acknowledged writes. Later writes commit above it.
+	lastCommit highestTimestamp
 
 	// lifetime ends at Close.
 	lifetime    context.Context

@@ -6,6 +6,17 @@ import (
 	"sync/atomic"
 )
 
+// highestTimestamp is a running maximum. It is safe for concurrent use.
+type highestTimestamp struct{ value atomic.Int64 }
+
+func (h *highestTimestamp) Load() Timestamp { return Timestamp(h.value.Load()) }
+
+func (h *highestTimestamp) Raise(timestamp Timestamp) {
+	for seen := h.value.Load(); seen < int64(timestamp) && !h.value.CompareAndSwap(seen, int64(timestamp)); {
+		seen = h.value.Load()
+	}
+}
+
 // Session reads its own writes, from followers once they have caught up. It is safe for concurrent use.
 //
 // A session remembers the highest timestamp of its writes. A bounded read takes that as a further bound.
@@ -13,22 +24,18 @@ import (
 // a Timestamp or a cursor, are unchanged.
 type Session struct {
 	client    *Client
-	timestamp atomic.Int64
+	timestamp highestTimestamp
 }
 
 // NewSession returns a session that has written nothing.
 func (c *Client) NewSession() *Session { return &Session{client: c} }
 
 // GetTimestamp returns the highest timestamp that the session has written or observed.
-func (s *Session) GetTimestamp() Timestamp { return Timestamp(s.timestamp.Load()) }
+func (s *Session) GetTimestamp() Timestamp { return s.timestamp.Load() }
 
 // ObserveTimestamp makes later reads see everything up to timestamp. It carries a session to another process,
 // and with each ReadTimestamp it makes reads monotonic, at the cost of more reads from leaseholders.
-func (s *Session) ObserveTimestamp(timestamp Timestamp) {
-	for seen := s.timestamp.Load(); seen < int64(timestamp) && !s.timestamp.CompareAndSwap(seen, int64(timestamp)); {
-		seen = s.timestamp.Load()
-	}
-}
+func (s *Session) ObserveTimestamp(timestamp Timestamp) { s.timestamp.Raise(timestamp) }
 
 func (s *Session) raiseOptions(options ReadOptions) ReadOptions {
 	seen := s.GetTimestamp()

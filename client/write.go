@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -14,9 +12,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// retryClockMargin is how far the leaseholder's clock may be behind the estimate on which a RetryDeadline is based.
-// The rest of meta.RetryWindow is the time in which a write can be retried.
-const retryClockMargin = 10 * time.Second
+// expirationMargin keeps a write valid to its caller's deadline at a leaseholder whose clock leads the client's estimate.
+const expirationMargin = time.Second
 
 // WriteOptions holds a write's conditions.
 type WriteOptions struct {
@@ -27,8 +24,9 @@ type WriteOptions struct {
 	MinTimestamp Timestamp
 	// MaxTimestamp makes the write fail with ErrTimestampRefused rather than commit above it.
 	MaxTimestamp Timestamp
-	// RequestID makes separate calls idempotent: for one minute, a repeat with the same key and RequestID
-	// returns the first result. Without it, the retries within one call still take effect at most once.
+	// RequestID makes separate calls idempotent: for at least 24 hours, a repeat with the same key and RequestID
+	// returns the first result. After that, a UUIDv7 fails with ErrOutcomeUnknown, and any other ID is a new write.
+	// It costs each replica a record on disk. Without it, the retries within one call still take effect at most once.
 	RequestID string
 	// SkipRequestID saves the replicas from recording the result, which suits bulk loads that can repeat a write.
 	// The call then fails with ErrOutcomeUnknown at the first attempt that has no definite answer.
@@ -51,6 +49,7 @@ type WriteResult struct {
 }
 
 // Put sets a key, and returns the commit timestamp once the write is durable and applied on a majority.
+// That timestamp is above those of all writes that this client has acknowledged before the call.
 func (c *Client) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
 	return c.writeOne(ctx, Write{Key: key, Value: value, WriteOptions: options})
 }
@@ -154,6 +153,7 @@ func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.In
 func (w *writeCall) buildRequest(write *Write) *Error {
 	w.request.Write = meta.Write{
 		Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, MinTimestamp: write.MinTimestamp, MaxTimestamp: write.MaxTimestamp,
+		PreviousCommit: w.client.lastCommit.Load(),
 	}
 	if write.IfTimestamp != nil {
 		w.request.HasCondition, w.request.IfTimestamp = true, *write.IfTimestamp
@@ -165,12 +165,9 @@ func (w *writeCall) buildRequest(write *Write) *Error {
 	case write.SkipRequestID && write.RequestID != "":
 		return meta.NewError(meta.CodeInvalidArgument, "RequestID %.64q is set together with SkipRequestID", write.RequestID)
 	case write.RequestID != "":
-		// Records are kept per range. With the key in the hash, reuse for another key behaves the same in every range layout.
-		digest := sha256.Sum256(append(wire.AppendBytes(nil, write.Key), write.RequestID...))
-		w.request.RequestID = meta.RequestID(digest[:])
+		w.request.RequestID = meta.NewRequestID(write.Key, write.RequestID)
 	case !write.SkipRequestID:
-		binary.LittleEndian.PutUint64(w.request.RequestID[:], rand.Uint64())
-		binary.LittleEndian.PutUint64(w.request.RequestID[8:], rand.Uint64())
+		w.request.Nonce = meta.Nonce(max(rand.Uint64(), 1))
 	}
 	size := callOverheadBytes + len(write.Key) + len(write.Value)
 	if err := w.client.reserveMemory(size); err != nil {
@@ -183,6 +180,9 @@ func (w *writeCall) buildRequest(write *Write) *Error {
 }
 
 func (w *writeCall) prepareAttempt() *Error {
+	if last := w.lastError; w.isAmbiguous && last.Code == meta.CodeWriteExpired && last.Timestamp > w.request.Expiration {
+		return last
+	}
 	w.request.RangeID = w.entry.RangeID
 	return nil
 }
@@ -190,16 +190,28 @@ func (w *writeCall) prepareAttempt() *Error {
 func (w *writeCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
 
 // appendRequest runs on an established connection, so the target's clock is known. All attempts that may
-// have an effect carry the same RetryDeadline: it is chosen anew only while every earlier attempt is known to have none.
+// have an effect carry the same Expiration: it is chosen anew only while every earlier attempt is known to have none.
 func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
-	if w.isRepeatable && !w.isAmbiguous {
-		now := w.startedAt
-		if w.attemptCount > 1 {
-			now = w.client.time.ReadMonotonic()
-		}
-		w.request.RetryDeadline = w.target.clock.Load().getClockAt(now).Add(meta.RetryWindow - retryClockMargin)
+	if w.request.IsRetry = w.isAmbiguous; !w.isAmbiguous {
+		w.request.Expiration = w.chooseExpiration()
 	}
 	return w.request.AppendTo(buffer, callID)
+}
+
+// chooseExpiration translates the caller's deadline to the target's clock.
+func (w *writeCall) chooseExpiration() Timestamp {
+	select {
+	case <-w.canceled:
+		// The caller has gone while the request waited for its connection, so the leaseholder must refuse it.
+		return 1
+	default:
+	}
+	now := w.startedAt
+	if w.attemptCount > 1 {
+		now = w.client.time.ReadMonotonic()
+	}
+	clock := max(w.target.clock.Load().getClockAt(now), w.request.GetOrderFloor())
+	return clock.Add(min(w.deadline.Sub(now), w.request.GetMaxLifetime()) + expirationMargin)
 }
 
 func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
@@ -207,15 +219,17 @@ func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
 	if err != nil || frame.Kind != dataprotocol.KindCommitted {
 		return wire.ErrMalformed
 	}
+	w.client.lastCommit.Raise(timestamp)
 	w.deliverResult(WriteResult{Timestamp: timestamp, NodeID: w.target.id, Region: w.target.location.Load().region})
 	return nil
 }
 
 // failCall reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
-// The exceptions are the refusals that are decided at apply, and recorded under the RequestID like a success.
+// The exceptions are the refusals that are decided at apply, and recorded like a success. An expired
+// RequestID is ambiguous by itself, because an earlier call may have used it.
 func (w *writeCall) failCall(cause *Error) {
 	isRecorded := cause.Code == meta.CodeConditionFailed || cause.Code == meta.CodeTimestampRefused && cause.Timestamp != 0
-	if w.isAmbiguous && !isRecorded && cause.Code != meta.CodeOutcomeUnknown {
+	if (w.isAmbiguous && !isRecorded || cause.Code == meta.CodeRequestIDExpired) && cause.Code != meta.CodeOutcomeUnknown {
 		cause = meta.NewError(meta.CodeOutcomeUnknown, "the write may or may not take effect: %s", cause.Message)
 	}
 	w.deliverResult(WriteResult{Err: exportError(cause)})

@@ -87,13 +87,14 @@ func TestAmbiguousWriteIsRetriedWithTheSameIdentity(t *testing.T) {
 	expectEqual(t, "timestamp", timestamp, getKey(t, db, "a", strong).Timestamp)
 	expectEqual(t, "versions", cluster.CountVersions("a"), 1)
 	first, second := <-attempts, <-attempts
-	expectEqual(t, "RequestID", second.RequestID, first.RequestID)
-	expectEqual(t, "RetryDeadline", second.RetryDeadline, first.RetryDeadline)
+	expectEqual(t, "Nonce", second.Nonce, first.Nonce)
+	expectEqual(t, "Expiration", second.Expiration, first.Expiration)
+	expectEqual(t, "IsRetry", [2]bool{first.IsRetry, second.IsRetry}, [2]bool{false, true})
 }
 
 func TestRefusalAfterAnAmbiguousAttemptIsAnUnknownOutcome(t *testing.T) {
 	for _, code := range []meta.Code{
-		meta.CodeOverloaded, meta.CodeUnavailable, meta.CodeTimestampRefused, meta.CodeRetryDeadline, meta.CodePermissionDenied,
+		meta.CodeOverloaded, meta.CodeUnavailable, meta.CodeTimestampRefused, meta.CodeWriteExpired, meta.CodePermissionDenied,
 	} {
 		t.Run(string(code), func(t *testing.T) {
 			cluster := startCluster(t, fakecluster.Config{})
@@ -132,7 +133,7 @@ func TestWriteWithoutRequestIDIsNotRepeated(t *testing.T) {
 	db, options := dialNode(t, cluster, 3), client.WriteOptions{SkipRequestID: true}
 	_, err := db.Put(newContext(t), []byte("a"), nil, options)
 	expectError(t, err, client.ErrOutcomeUnknown)
-	expectEqual(t, "RequestID", (<-attempts).RequestID, meta.RequestID{})
+	expectEqual(t, "Nonce", (<-attempts).Nonce, 0)
 	expectEqual(t, "versions", cluster.CountVersions("a"), 1)
 }
 
@@ -146,7 +147,7 @@ func TestWriteThatWasNeverSentIsRedirected(t *testing.T) {
 	expectEqual(t, "error", err, nil)
 }
 
-func TestRetryDeadlineFollowsTheLeaseholdersClock(t *testing.T) {
+func TestExpirationFollowsTheLeaseholdersClock(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	leaseholder := cluster.GetNode(1)
 	leaseholder.SetClockOffset(time.Hour)
@@ -160,6 +161,56 @@ func TestRetryDeadlineFollowsTheLeaseholdersClock(t *testing.T) {
 	expectEqual(t, "attempts", attemptCount.Load(), 1)
 	leaseholder.SetClockOffset(2 * time.Hour)
 	putKey(t, db, "a", "2")
+}
+
+func TestWriteExpiresWithItsCaller(t *testing.T) {
+	for name, options := range map[string]client.WriteOptions{"nonce": {}, "request ID": {RequestID: "order-7"}, "no ID": {SkipRequestID: true}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			db, leaseholder := dialNode(t, cluster, 3), cluster.GetNode(1)
+			putKey(t, db, "connect", "")
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			refusals := make(chan error, 1)
+			leaseholder.InterceptWrites(func(_ *meta.Write, apply applyFunc) (client.Timestamp, *meta.Error) {
+				// The attempt reaches the leaseholder's log 15 s after it was sent.
+				cancel()
+				leaseholder.SetClockOffset(15 * time.Second)
+				timestamp, refusal := apply()
+				refusals <- refusal
+				return timestamp, refusal
+			})
+			_, err := db.Put(ctx, []byte("a"), nil, options)
+			expectEqual(t, "has failed", err != nil, true)
+			expectError(t, <-refusals, &meta.Error{Code: meta.CodeWriteExpired})
+			expectEqual(t, "versions", cluster.CountVersions("a"), 0)
+		})
+	}
+}
+
+func TestExpiredRequestIDIsAnUnknownOutcome(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	var attemptCount atomic.Int32
+	cluster.GetNode(1).InterceptWrites(func(*meta.Write, applyFunc) (client.Timestamp, *meta.Error) {
+		attemptCount.Add(1)
+		return 0, meta.NewError(meta.CodeRequestIDExpired, "injected")
+	})
+	_, err := dialNode(t, cluster, 3).Put(newContext(t), []byte("a"), nil, client.WriteOptions{RequestID: "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"})
+	expectError(t, err, client.ErrOutcomeUnknown)
+	expectEqual(t, "attempts", attemptCount.Load(), 1)
+}
+
+func TestWritesOfOneClientHaveRisingTimestamps(t *testing.T) {
+	runOnBothClients(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster, db *client.Client) {
+		t.Helper()
+		cluster.MoveLease("m", 2)
+		cluster.GetNode(1).SetClockOffset(time.Hour)
+		first := putKey(t, db, "a", "")
+		// An explicit bound below the previous commit overrides the order, and does not fail.
+		_, err := db.Put(newContext(t), []byte("y"), nil, client.WriteOptions{MaxTimestamp: first})
+		expectEqual(t, "error with MaxTimestamp", err, nil)
+		expectEqual(t, "second is above first", putKey(t, db, "z", "") > first, true)
+	})
 }
 
 func TestWriteInFlightEndsWithItsContext(t *testing.T) {

@@ -25,7 +25,8 @@ var (
 		NeedsLeaseholder: true,
 	}
 	sampleWrite = WriteRequest{RangeID: 3, Write: meta.Write{
-		Key: []byte("k"), Value: []byte("v"), HasCondition: true, IfTimestamp: 1, MinTimestamp: 2, MaxTimestamp: 3, RetryDeadline: 4, RequestID: meta.RequestID{5},
+		Key: []byte("k"), Value: []byte("v"), HasCondition: true, IfTimestamp: 1, MinTimestamp: 2, MaxTimestamp: 3,
+		PreviousCommit: 4, Expiration: 5, Nonce: 6, IsRetry: true, RequestID: meta.RequestID{Digest: meta.RequestDigest{7}, IssuedAt: 8},
 	}}
 )
 

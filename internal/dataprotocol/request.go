@@ -148,11 +148,14 @@ type WriteRequest struct {
 func (w *WriteRequest) AppendTo(buffer []byte, callID CallID) []byte {
 	start := len(buffer)
 	buffer = wire.AppendInt(beginFrame(buffer, KindWrite, callID), w.RangeID)
-	buffer = append(buffer, packFlags(w.IsDelete, w.HasCondition))
-	for _, timestamp := range [...]hlc.Timestamp{w.IfTimestamp, w.MinTimestamp, w.MaxTimestamp, w.RetryDeadline} {
+	buffer = append(buffer, packFlags(w.IsDelete, w.HasCondition, w.IsRetry, w.HasRequestID()))
+	for _, timestamp := range [...]hlc.Timestamp{w.IfTimestamp, w.MinTimestamp, w.MaxTimestamp} {
 		buffer = wire.AppendInt(buffer, timestamp)
 	}
-	buffer = append(buffer, w.RequestID[:]...)
+	buffer = w.Nonce.AppendTo(appendTimestamp(appendTimestamp(buffer, w.PreviousCommit), w.Expiration))
+	if w.HasRequestID() {
+		buffer = w.RequestID.AppendTo(buffer)
+	}
 	return endFrame(wire.AppendBytes(wire.AppendBytes(buffer, w.Key), w.Value), start)
 }
 
@@ -161,11 +164,14 @@ func (w *WriteRequest) Decode(body []byte) error {
 	decoder := wire.NewDecoder(body)
 	w.RangeID = wire.ReadInt[meta.RangeID](decoder)
 	flags := wire.ReadInt[uint8](decoder)
-	w.IsDelete, w.HasCondition = flags&1 != 0, flags&2 != 0
-	for _, timestamp := range [...]*hlc.Timestamp{&w.IfTimestamp, &w.MinTimestamp, &w.MaxTimestamp, &w.RetryDeadline} {
+	w.IsDelete, w.HasCondition, w.IsRetry = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	for _, timestamp := range [...]*hlc.Timestamp{&w.IfTimestamp, &w.MinTimestamp, &w.MaxTimestamp} {
 		*timestamp = wire.ReadInt[hlc.Timestamp](decoder)
 	}
-	copy(w.RequestID[:], decoder.ReadFixed(len(w.RequestID)))
+	w.PreviousCommit, w.Expiration, w.Nonce = readTimestamp(decoder), readTimestamp(decoder), meta.DecodeNonce(decoder)
+	if w.RequestID = (meta.RequestID{}); flags&8 != 0 {
+		w.RequestID = meta.DecodeRequestID(decoder)
+	}
 	w.Key, w.Value = decoder.ReadBytes(), decoder.ReadBytes()
 	return decoder.Finish()
 }

@@ -10,6 +10,8 @@ const (
 	PrefixLocal byte = 1
 	// PrefixVersion keys hold versions of user keys, in package mvcc's encoding.
 	PrefixVersion byte = 2
+	// PrefixRequest keys hold the records of callers' request IDs, in package requeststore's encoding.
+	PrefixRequest byte = 3
 )
 
 // A version key ends in KeyTerminator, which occurs nowhere before, and a suffix of VersionSuffixBytes.

@@ -46,7 +46,7 @@ type Cluster struct {
 	// keys is sorted, and lists the keys of versions.
 	keys     []string
 	versions map[string][]version
-	results  map[meta.RequestID]writeResult
+	results  map[writeIdentity]writeResult
 	holds    map[uint64]hlc.Timestamp
 }
 
@@ -54,7 +54,7 @@ type Cluster struct {
 func Start(config Config) *Cluster {
 	c := &Cluster{
 		config: config, floors: map[meta.RangeID]hlc.Timestamp{}, versions: map[string][]version{},
-		results: map[meta.RequestID]writeResult{}, holds: map[uint64]hlc.Timestamp{}, startKeys: map[meta.RangeID][]byte{},
+		results: map[writeIdentity]writeResult{}, holds: map[uint64]hlc.Timestamp{}, startKeys: map[meta.RangeID][]byte{},
 	}
 	first := &meta.Descriptor{RangeID: 1, Generation: 1}
 	for i, region := range config.Regions {

@@ -17,6 +17,11 @@ type version struct {
 	timestamp hlc.Timestamp
 }
 
+type writeIdentity struct {
+	nonce     meta.Nonce
+	requestID meta.RequestID
+}
+
 type writeResult struct {
 	timestamp hlc.Timestamp
 	refusal   *meta.Error
@@ -193,11 +198,12 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 	if refusal := s.checkLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); refusal != nil {
 		return 0, refusal
 	}
-	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp)
-	if deadline := write.RetryDeadline; deadline != 0 && (timestamp > deadline || timestamp < deadline.Add(-meta.RetryWindow)) {
-		return 0, &meta.Error{Code: meta.CodeRetryDeadline, Message: "the retry deadline does not fit the clock", Timestamp: timestamp}
+	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp, write.GetOrderFloor()+1)
+	if refusal := write.CheckExpiration(timestamp); refusal != nil {
+		return 0, refusal
 	}
-	result, isRepeat := c.results[write.RequestID]
+	identity := writeIdentity{write.Nonce, write.RequestID}
+	result, isRepeat := c.results[identity]
 	current := c.findVersionLocked(string(write.Key), hlc.MaxTimestamp).timestamp
 	switch {
 	case isRepeat:
@@ -209,8 +215,8 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 		result.timestamp, c.floors[rangeID] = timestamp, timestamp
 		c.addVersionLocked(string(write.Key), version{bytes.Clone(write.Value), write.IsDelete, timestamp})
 	}
-	if write.RequestID != (meta.RequestID{}) {
-		c.results[write.RequestID] = result
+	if identity != (writeIdentity{}) {
+		c.results[identity] = result
 	}
 	return result.timestamp, result.refusal
 }

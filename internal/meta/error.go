@@ -30,17 +30,21 @@ const (
 	CodeNotLeaseholder Code = "not_leaseholder"
 	// CodeRangeMismatch means that a key is outside the range.
 	CodeRangeMismatch Code = "range_mismatch"
-	// CodeRetryDeadline means that Write.RetryDeadline does not fit the leaseholder's clock.
-	CodeRetryDeadline Code = "retry_deadline"
+	// CodeWriteExpired means that Write.Expiration is below the leaseholder's clock, or too far above it.
+	CodeWriteExpired Code = "write_expired"
 )
+
+// CodeRequestIDExpired means that the range may have deleted the record of the write's RequestID.
+// The attempt has no effect, and a router reports CodeOutcomeUnknown without a retry.
+const CodeRequestIDExpired Code = "request_id_expired"
 
 // Error is an expected refusal or failure of a request.
 type Error struct {
 	Code    Code
 	Message string
 	// Timestamp is the closed timestamp for CodeNotClosed, the key's current version for
-	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeRetryDeadline.
-	// For CodeTimestampRefused it is nonzero only if the refusal is recorded under the write's RequestID.
+	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeWriteExpired.
+	// For CodeTimestampRefused it is nonzero only if the refusal is recorded under the write's Nonce or RequestID.
 	Timestamp hlc.Timestamp
 	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
 	Ranges []RangeInfo

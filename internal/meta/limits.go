@@ -57,11 +57,13 @@ func (w *Write) Validate() *Error {
 		return NewError(CodeInvalidArgument, "value has %d bytes, expected at most %d", len(w.Value), MaxValueBytes)
 	case w.IsDelete && len(w.Value) > 0:
 		return NewError(CodeInvalidArgument, "delete has a value of %d bytes, expected none", len(w.Value))
-	case min(w.IfTimestamp, w.MinTimestamp, w.MaxTimestamp, w.RetryDeadline) < 0:
+	case min(w.IfTimestamp, w.MinTimestamp, w.MaxTimestamp, w.PreviousCommit, w.Expiration) < 0:
 		return NewError(CodeInvalidArgument, "if_timestamp %s, min_timestamp %s and max_timestamp %s must not be negative",
 			w.IfTimestamp, w.MinTimestamp, w.MaxTimestamp)
 	case w.MaxTimestamp != 0 && w.MinTimestamp > w.MaxTimestamp:
 		return NewError(CodeInvalidArgument, "min_timestamp %s is above max_timestamp %s", w.MinTimestamp, w.MaxTimestamp)
+	case w.Nonce != 0 && (w.Expiration == 0 || w.HasRequestID()):
+		return NewError(CodeInvalidArgument, "a write with a nonce needs an expiration, and must have no request ID")
 	}
 	return ValidateKey(w.Key)
 }

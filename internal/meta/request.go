@@ -1,10 +1,6 @@
 package meta
 
-import (
-	"time"
-
-	"github.com/tidemark-db/tidemark/internal/hlc"
-)
+import "github.com/tidemark-db/tidemark/internal/hlc"
 
 // Limits on requests.
 const (
@@ -13,13 +9,6 @@ const (
 	MaxRequestKeys  = 10_000
 	MaxRequestBytes = 16 << 20
 )
-
-// RetryWindow is how long a range remembers the result of a write with a RequestID,
-// measured in log timestamps. It is part of the replicated state machine's definition.
-const RetryWindow = time.Minute
-
-// RequestID makes a write idempotent within RetryWindow. The zero value disables that.
-type RequestID [16]byte
 
 // Write is a put or delete of one key.
 type Write struct {
@@ -30,11 +19,18 @@ type Write struct {
 	IfTimestamp  hlc.Timestamp
 	// MinTimestamp and MaxTimestamp bound the commit timestamp, inclusively. Zero means no bound.
 	MinTimestamp, MaxTimestamp hlc.Timestamp
-	RequestID                  RequestID
-	// RetryDeadline is the same in all attempts of one call. The leaseholder proposes an attempt only
-	// at a timestamp in [RetryDeadline-RetryWindow, RetryDeadline], so the record of any attempt
-	// outlives all the others, whatever the clocks and delays. Zero disables the check.
-	RetryDeadline hlc.Timestamp
+	// PreviousCommit is the highest commit timestamp that the sender had been told when the call began.
+	// The write commits above it, unless MaxTimestamp forbids that.
+	PreviousCommit hlc.Timestamp
+
+	// Expiration is the highest timestamp at which the leaseholder may propose the write, shortly after its caller
+	// stops waiting. All attempts that may have an effect carry the same one. It may be zero only without a Nonce.
+	Expiration hlc.Timestamp
+	// Nonce or RequestID, but not both, makes the attempts take effect at most once.
+	Nonce     Nonce
+	RequestID RequestID
+	// IsRetry is true if an earlier attempt with the same Nonce may have taken effect, or may yet.
+	IsRetry bool
 }
 
 // ReadMode says how a read's timestamp is chosen.

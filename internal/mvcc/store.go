@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-// Store is the versioned view of one engine. All writes to the engine must go through one Store.
+// Store is the versioned view of one engine. All writes of versions must go through one Store.
 type Store struct {
 	storage      engine.Engine
 	cache        *cache // nil if there is none
@@ -62,6 +62,9 @@ func (s *Store) ScanLocal(prefix []byte, visit func(key, value []byte) error) er
 	}
 	return cmp.Or(iterator.Close(), err)
 }
+
+// GetEngineBatch returns the batch that Commit commits, for keys that have none of this package's prefixes.
+func (b *Batch) GetEngineBatch() engine.Batch { return b.inner }
 
 func appendLocalKey(buffer, key []byte) []byte {
 	return append(append(buffer, engine.PrefixLocal), key...)

@@ -17,6 +17,7 @@ const (
 	CommandLease
 	CommandSplit
 	CommandChangeReplicas
+	CommandExpireRequests
 )
 
 // Command is the content of one log entry.
@@ -32,6 +33,7 @@ type Command struct {
 	// Descriptor replaces the descriptor of the previous generation. It changes one replica,
 	// or enters or leaves a joint configuration.
 	Descriptor *meta.Descriptor
+	Expiry     *RequestExpiry
 }
 
 // StampedWrite is a write with the timestamp that it got when it was appended.
@@ -52,6 +54,10 @@ type Split struct {
 const (
 	flagDelete uint8 = 1 << iota
 	flagCondition
+	// flagVersion1ID is only decoded. See convertVersion1ID.
+	flagVersion1ID
+	flagNonce
+	flagRetry
 	flagRequestID
 )
 
@@ -71,6 +77,8 @@ func (c *Command) AppendTo(buffer []byte) []byte {
 		buffer = wire.AppendInt(wire.AppendInt(buffer, c.Split.RightID), c.Split.Timestamp)
 	case CommandChangeReplicas:
 		buffer = c.Descriptor.AppendTo(buffer)
+	case CommandExpireRequests:
+		buffer = c.Expiry.appendTo(buffer)
 	case CommandNone:
 	}
 	return buffer
@@ -99,6 +107,8 @@ func (c *Command) Decode(data []byte) error {
 		}
 	case CommandChangeReplicas:
 		c.Descriptor = meta.DecodeDescriptor(decoder)
+	case CommandExpireRequests:
+		c.Expiry = decodeRequestExpiry(decoder)
 	default:
 		decoder.Fail()
 	}
@@ -113,7 +123,7 @@ func (c *Command) GetFirstTimestamp() (hlc.Timestamp, bool) {
 	return c.Split.Timestamp, c.Kind == CommandSplit
 }
 
-// appendTo omits MinTimestamp and RetryDeadline, which only affect the choice of Timestamp.
+// appendTo omits the fields that only affect the choice of Timestamp.
 func (w *StampedWrite) appendTo(buffer []byte) []byte {
 	var flags uint8
 	if w.IsDelete {
@@ -122,14 +132,21 @@ func (w *StampedWrite) appendTo(buffer []byte) []byte {
 	if w.HasCondition {
 		flags |= flagCondition
 	}
-	if w.RequestID != (meta.RequestID{}) {
+	switch {
+	case w.Nonce != 0 && w.IsRetry:
+		flags |= flagNonce | flagRetry
+	case w.Nonce != 0:
+		flags |= flagNonce
+	case w.HasRequestID():
 		flags |= flagRequestID
 	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, flags), w.Timestamp)
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, w.Key), w.Value)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, w.IfTimestamp), w.MaxTimestamp)
-	if flags&flagRequestID != 0 {
-		buffer = append(buffer, w.RequestID[:]...)
+	if flags&flagNonce != 0 {
+		buffer = wire.AppendInt(w.Nonce.AppendTo(buffer), w.Expiration-w.Timestamp)
+	} else if flags&flagRequestID != 0 {
+		buffer = w.RequestID.AppendTo(buffer)
 	}
 	return buffer
 }
@@ -140,8 +157,16 @@ func decodeWrite(decoder *wire.Decoder) (w StampedWrite) {
 	w.Timestamp = wire.ReadInt[hlc.Timestamp](decoder)
 	w.Key, w.Value = decoder.ReadBytes(), decoder.ReadBytes()
 	w.IfTimestamp, w.MaxTimestamp = wire.ReadInt[hlc.Timestamp](decoder), wire.ReadInt[hlc.Timestamp](decoder)
-	if flags&flagRequestID != 0 {
-		copy(w.RequestID[:], decoder.ReadFixed(len(w.RequestID)))
+	switch {
+	case flags&flagNonce != 0:
+		w.Nonce, w.IsRetry = meta.DecodeNonce(decoder), flags&flagRetry != 0
+		if w.Expiration = w.Timestamp + wire.ReadInt[hlc.Timestamp](decoder); w.Nonce == 0 {
+			decoder.Fail()
+		}
+	case flags&flagRequestID != 0:
+		w.RequestID = meta.DecodeRequestID(decoder)
+	case flags&flagVersion1ID != 0:
+		w.Nonce, w.Expiration, w.IsRetry = convertVersion1ID(meta.DecodeRequestDigest(decoder)), w.Timestamp.Add(version1Lifetime), true
 	}
 	return w
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -15,6 +14,7 @@ import (
 // It may be ahead of the machine, because State is saved less often than data: recovery replays
 // writes that are already there. They rewrite the same versions and meet the same conditions.
 type Data interface {
+	RequestRecords
 	// WriteVersion stores a version and returns its size.
 	WriteVersion(write *StampedWrite) int64
 	// GetVersionTimestamp returns the key's version as of the given timestamp, or zero if it is absent.
@@ -24,7 +24,29 @@ type Data interface {
 // Machine is a range's replicated state machine.
 type Machine struct {
 	State    State
-	Requests Requests
+	Retries  RetryRecords
+	Requests RequestState
+}
+
+// Outcome is what applying a write did.
+type Outcome uint8
+
+// Only OutcomeCommitted changes data. The first three are final, and recorded under the write's Nonce or RequestID.
+const (
+	OutcomeCommitted Outcome = iota
+	OutcomeConditionFailed
+	OutcomeAboveMaxTimestamp
+	OutcomeOutsideRange
+	OutcomeLeaseChanged
+	OutcomeRequestIDExpired
+)
+
+// Result is the outcome of a write.
+type Result struct {
+	Outcome Outcome
+	// Timestamp is the key's version for OutcomeConditionFailed, and RequestState.Floor for OutcomeRequestIDExpired.
+	// For the other final outcomes it is the one that the write was given.
+	Timestamp hlc.Timestamp
 }
 
 // Effect is what applying a command did.
@@ -57,7 +79,7 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 			result, err = m.applyWrite(&command.Writes[i], data)
 			effect.Results = append(effect.Results, result)
 		}
-		m.Requests.expireRecords(m.State.LastWrite)
+		m.Retries.ReleaseExpired(m.State.LastWrite)
 	case CommandLease:
 		effect.IsRejected = !isVoter(m.State.Descriptor, command.Lease.Holder.NodeID)
 		if !effect.IsRejected {
@@ -68,6 +90,8 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 		effect.IsRejected = effect.Right == nil
 	case CommandChangeReplicas:
 		effect.IsRejected = !m.applyDescriptor(command.Descriptor)
+	case CommandExpireRequests:
+		m.applyExpiry(command.Expiry, data)
 	case CommandNone:
 	}
 	return err
@@ -93,14 +117,17 @@ func (m *Machine) applyWrite(write *StampedWrite, data Data) (Result, error) {
 	if !m.State.Descriptor.Span.ContainsKey(write.Key) {
 		return Result{Outcome: OutcomeOutsideRange}, nil
 	}
-	if write.RequestID == (meta.RequestID{}) {
+	if write.HasRequestID() {
+		return m.applyRequest(write, data)
+	}
+	if write.Nonce == 0 {
 		return m.evaluateWrite(write, data)
 	}
-	if result, isRepeat := m.Requests.findResult(write.RequestID, write.Timestamp); isRepeat {
+	if result, isRepeat := m.Retries.findResult(write.Nonce, write.Timestamp, write.IsRetry); isRepeat {
 		return result, nil
 	}
 	result, err := m.evaluateWrite(write, data)
-	m.Requests.addRecord(&requestRecord{id: write.RequestID, key: write.Key, result: result})
+	m.Retries.addRecord(retryRecord{nonce: write.Nonce, expiration: write.Expiration, result: result, isRetry: write.IsRetry})
 	return result, err
 }
 
@@ -111,7 +138,7 @@ func (m *Machine) evaluateWrite(write *StampedWrite, data Data) (Result, error) 
 	if write.HasCondition {
 		version, err := data.GetVersionTimestamp(write.Key, write.Timestamp-1)
 		if err != nil || version != write.IfTimestamp {
-			return Result{Outcome: OutcomeConditionFailed, Timestamp: write.Timestamp, Version: version}, err
+			return Result{Outcome: OutcomeConditionFailed, Timestamp: version}, err
 		}
 	}
 	m.State.SizeBytes += data.WriteVersion(write)
@@ -134,7 +161,7 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 
 	m.State.Descriptor = leftDescriptor
 	m.State.SizeBytes /= 2
-	right := &Machine{State: m.State}
+	right := &Machine{State: m.State, Retries: m.Retries.cloneRecords(), Requests: m.Requests}
 	right.State.Descriptor = rightDescriptor
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm
 	right.State.UnconfirmedSplits = nil
@@ -142,10 +169,7 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 		Entry:   EntryID{Index: m.State.AppliedIndex, Term: m.State.AppliedTerm},
 		RightID: split.RightID, Generation: rightDescriptor.Generation, LeaseSequence: m.State.Lease.Sequence,
 	})
-
-	records := m.Requests.Encode(0)
-	m.Requests = Requests{}
-	return right, errors.Join(m.Requests.Load(records, leftDescriptor.Span), right.Requests.Load(records, rightDescriptor.Span))
+	return right, nil
 }
 
 // applyDescriptor refuses a descriptor that is not the next generation or that demotes or removes the leaseholder.

@@ -10,16 +10,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
-// versionList is Data that keeps every version in log order.
-type versionList []StampedWrite
+// testData is Data that keeps every version in log order.
+type testData struct {
+	versions []StampedWrite
+	requests map[meta.RequestDigest]RequestRecord
+}
 
-func (v *versionList) WriteVersion(write *StampedWrite) int64 {
-	*v = append(*v, *write)
+func (d *testData) WriteVersion(write *StampedWrite) int64 {
+	d.versions = append(d.versions, *write)
 	return 10
 }
 
-func (v *versionList) GetVersionTimestamp(key []byte, at hlc.Timestamp) (version hlc.Timestamp, _ error) {
-	for _, write := range *v {
+func (d *testData) GetVersionTimestamp(key []byte, at hlc.Timestamp) (version hlc.Timestamp, _ error) {
+	for _, write := range d.versions {
 		if string(write.Key) == string(key) && write.Timestamp <= at {
 			if version = write.Timestamp; write.IsDelete {
 				version = 0
@@ -28,6 +31,17 @@ func (v *versionList) GetVersionTimestamp(key []byte, at hlc.Timestamp) (version
 	}
 	return version, nil
 }
+
+func (d *testData) FindRequest(key RequestKey) (RequestRecord, bool, error) {
+	record, isFound := d.requests[key.Digest]
+	return record, isFound, nil
+}
+
+func (d *testData) WriteRequest(key RequestKey, record RequestRecord) {
+	d.requests[key.Digest] = record
+}
+
+func (d *testData) DeleteRequest(key RequestKey) { delete(d.requests, key.Digest) }
 
 func newTestState() State {
 	return NewState(meta.RangeInfo{Leaseholder: 1, LeaseSequence: 1, Descriptor: &meta.Descriptor{
@@ -39,12 +53,12 @@ func newTestState() State {
 type testMachine struct {
 	*Machine
 	t    *testing.T
-	data *versionList
+	data *testData
 }
 
 func newTestMachine(t *testing.T) testMachine {
 	t.Helper()
-	return testMachine{Machine: &Machine{State: newTestState()}, t: t, data: &versionList{}}
+	return testMachine{Machine: &Machine{State: newTestState()}, t: t, data: &testData{requests: map[meta.RequestDigest]RequestRecord{}}}
 }
 
 // applyCommand passes the command through its encoding, as the log does.
@@ -68,38 +82,20 @@ func (m testMachine) expectWrite(write meta.Write, at hlc.Timestamp, expected Re
 func TestConditionsAreEvaluatedAtApply(t *testing.T) {
 	m, key := newTestMachine(t), []byte("k")
 	m.expectWrite(meta.Write{Key: key, HasCondition: true}, 10, Result{Timestamp: 10})
-	m.expectWrite(meta.Write{Key: key, HasCondition: true}, 20, Result{Outcome: OutcomeConditionFailed, Timestamp: 20, Version: 10})
+	m.expectWrite(meta.Write{Key: key, HasCondition: true}, 20, Result{Outcome: OutcomeConditionFailed, Timestamp: 10})
 	m.expectWrite(meta.Write{Key: key, IsDelete: true, HasCondition: true, IfTimestamp: 10}, 30, Result{Timestamp: 30})
 	m.expectWrite(meta.Write{Key: key, MaxTimestamp: 39}, 40, Result{Outcome: OutcomeAboveMaxTimestamp, Timestamp: 40})
 	m.expectWrite(meta.Write{Key: key, HasCondition: true, MaxTimestamp: 50}, 50, Result{Timestamp: 50})
-	if len(*m.data) != 3 {
-		t.Fatalf("%d versions were written, expected 3", len(*m.data))
+	if len(m.data.versions) != 3 {
+		t.Fatalf("%d versions were written, expected 3", len(m.data.versions))
 	}
 }
 
-func TestRetryReturnsTheRecordedResultWithinTheWindow(t *testing.T) {
-	m, write := newTestMachine(t), meta.Write{Key: []byte("k"), RequestID: meta.RequestID{1}, MaxTimestamp: 10}
-	lastRepeat := hlc.Timestamp(10).Add(meta.RetryWindow)
-	m.expectWrite(write, 10, Result{Timestamp: 10})
-	m.expectWrite(write, lastRepeat, Result{Timestamp: 10})
-	write.MaxTimestamp = 0
-	m.expectWrite(write, lastRepeat+1, Result{Timestamp: lastRepeat + 1})
-	m.expectWrite(write, lastRepeat+2, Result{Timestamp: lastRepeat + 1})
-}
-
-func TestRequestRecordsStayBounded(t *testing.T) {
-	m, step := newTestMachine(t), hlc.Timestamp(meta.RetryWindow/10)
-	for i := range hlc.Timestamp(200) {
-		m.expectWrite(meta.Write{RequestID: meta.RequestID{byte(i), 1}}, (i+1)*step, Result{Timestamp: (i + 1) * step})
-	}
-	if count, slotCount := countRecords(&m.Requests), len(m.Requests.index.slots); count != 11 || slotCount > 4*count {
-		t.Fatalf("%d records remain in %d slots, expected the 11 of the last window in at most 44", count, slotCount)
-	}
-}
-
-func TestSplitDividesKeysAndRequestRecords(t *testing.T) {
+func TestSplitDividesKeysAndKeepsRecords(t *testing.T) {
 	left := newTestMachine(t)
-	lowWrite, highWrite := meta.Write{Key: []byte("a"), RequestID: meta.RequestID{1}}, meta.Write{Key: []byte("m"), RequestID: meta.RequestID{2}}
+	left.Requests = RequestState{Floor: 1, Oldest: 2}
+	lowWrite := meta.Write{Key: []byte("a"), Nonce: 1, Expiration: 100, IsRetry: true}
+	highWrite := meta.Write{Key: []byte("m"), Nonce: 2, Expiration: 100, IsRetry: true}
 	left.expectWrite(lowWrite, 10, Result{Timestamp: 10})
 	left.expectWrite(highWrite, 20, Result{Timestamp: 20})
 	right := left
@@ -111,8 +107,8 @@ func TestSplitDividesKeysAndRequestRecords(t *testing.T) {
 	left.expectWrite(lowWrite, 40, Result{Timestamp: 10})
 	left.expectWrite(highWrite, 50, Result{Outcome: OutcomeOutsideRange})
 	right.expectWrite(highWrite, 40, Result{Timestamp: 20})
-	if count := countRecords(&right.Requests); count != 1 {
-		t.Fatalf("the right half has %d request records, expected 1", count)
+	if right.Requests != left.Requests {
+		t.Fatalf("the right half has the request state %+v, expected %+v", right.Requests, left.Requests)
 	}
 }
 
@@ -120,8 +116,8 @@ func TestCommandOfAnotherLeaseHasNoEffect(t *testing.T) {
 	m := newTestMachine(t)
 	m.applyCommand(Command{Kind: CommandLease, LeaseSequence: 1, Lease: lease.Lease{Holder: lease.Holder{NodeID: 2, Epoch: 1}, Start: 5, Sequence: 2}})
 	m.expectWrite(meta.Write{Key: []byte("k")}, 10, Result{Outcome: OutcomeLeaseChanged})
-	if len(*m.data) != 0 || m.State.LastWrite != 0 || m.State.AppliedIndex != InitialIndex+2 {
-		t.Fatalf("the write left data %v and state %+v", *m.data, m.State)
+	if len(m.data.versions) != 0 || m.State.LastWrite != 0 || m.State.AppliedIndex != InitialIndex+2 {
+		t.Fatalf("the write left data %v and state %+v", m.data.versions, m.State)
 	}
 }
 
@@ -144,7 +140,9 @@ func TestWriteBelowThePreviousOneIsAnError(t *testing.T) {
 
 func FuzzDecodeCommand(f *testing.F) {
 	for _, seed := range []Command{
-		{Kind: CommandWrite, Writes: []StampedWrite{{Write: meta.Write{Key: []byte("k"), Value: []byte("v"), RequestID: meta.RequestID{3}}, Timestamp: 4}}},
+		{Kind: CommandWrite, Writes: []StampedWrite{{Write: meta.Write{Key: []byte("k"), Value: []byte("v"), Nonce: 3, Expiration: 9}, Timestamp: 4}}},
+		{Kind: CommandWrite, Writes: []StampedWrite{{Write: newNamedWrite(1, 2), Timestamp: 4}}},
+		{Kind: CommandExpireRequests, Expiry: &RequestExpiry{Keys: []RequestKey{{Key: []byte("k")}}, Floor: 1, ScannedThrough: 2, Oldest: 3}},
 		{Kind: CommandLease, Lease: lease.Lease{Predecessors: []lease.Holder{{NodeID: 1, Epoch: 2}}}},
 		{Kind: CommandSplit, Split: Split{Key: []byte("m"), RightID: 2, Timestamp: 3}},
 		{Kind: CommandChangeReplicas, Descriptor: newTestState().Descriptor},

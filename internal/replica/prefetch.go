@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/prefetch"
-)
+import "github.com/tidemark-db/tidemark/internal/prefetch"
 
 // TraceFootprint records where a leader's Raft node has its objects, unless that is known. It suits a range that takes writes.
 func (g *Group) TraceFootprint() {
@@ -32,12 +29,10 @@ func (g *Group) GetNextEntryData() []byte {
 	return nil
 }
 
-// PrefetchRecords prefetches what applying an entry touches of the records. It guesses that the entry
-// is the usual one, a single write whose encoding ends in its request ID.
-func (r *Requests) PrefetchRecords(entryData []byte) {
-	if start := len(entryData) - len(meta.RequestID{}); start >= 0 && !r.IsEmpty() {
+// PrefetchRecords prefetches the two ends of the records, which is all that a first attempt touches.
+func (r *RetryRecords) PrefetchRecords() {
+	if !r.IsEmpty() {
 		prefetch.LoadObject(&r.encoded[0])
-		prefetch.LoadSlice(r.encoded[len(r.encoded):min(len(r.encoded)+64, cap(r.encoded))])
-		prefetch.LoadObject(&r.index.slots[r.index.getFirstIndex(hashRequestID(meta.RequestID(entryData[start:])))])
+		prefetch.LoadSlice(r.encoded[len(r.encoded):min(len(r.encoded)+retryRecordBytes, cap(r.encoded))])
 	}
 }

@@ -1,138 +1,128 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Outcome is what applying a write did.
-type Outcome uint8
-
-// Only OutcomeCommitted changes data. The first three are final, and recorded under the request ID.
-const (
-	OutcomeCommitted Outcome = iota
-	OutcomeConditionFailed
-	OutcomeAboveMaxTimestamp
-	OutcomeOutsideRange
-	OutcomeLeaseChanged
-)
-
-// Result is the outcome of a write.
-type Result struct {
-	Outcome Outcome
-	// Timestamp is the one that the write was given.
-	Timestamp hlc.Timestamp
-	// Version is the key's version that failed the condition.
-	Version hlc.Timestamp
+// RequestKey names the record of a caller's request ID. The record belongs to the range that holds Key.
+type RequestKey struct {
+	Key    []byte
+	Digest meta.RequestDigest
 }
 
-// Requests holds the results of a range's recent writes by request ID. The zero value is empty.
-//
-// A record counts for meta.RetryWindow of log time. Lookups check that themselves,
-// so the moment at which a replica releases an expired record changes no result.
-type Requests struct {
-	// encoded holds the records in log order. Bytes are appended and dropped, but never modified.
-	encoded []byte
-	// index locates the newest record of each ID, by its offset from the first byte ever appended.
-	index        requestIndex
-	droppedBytes int
+// GetSizeBytes returns what the record adds to State.SizeBytes.
+func (k RequestKey) GetSizeBytes() int64 {
+	const overheadBytes = 48
+	return int64(len(k.Key) + overheadBytes)
 }
 
-type requestRecord struct {
-	id     meta.RequestID
-	key    []byte
-	result Result
+// RequestRecord is the first result of a request ID.
+type RequestRecord struct {
+	Result Result
+	// RecordedAt is the timestamp of the write that made the record.
+	RecordedAt hlc.Timestamp
+	// IssuedAt is as in meta.RequestID.
+	IssuedAt hlc.Timestamp
 }
 
-func (r *requestRecord) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendInt(wire.AppendInt(buffer, r.result.Timestamp), r.result.Outcome)
-	buffer = append(wire.AppendInt(buffer, r.result.Version), r.id[:]...)
-	return wire.AppendBytes(buffer, r.key)
+// GetRetentionStart returns the timestamp from which the record's age counts. An ID from a fast clock is kept longer,
+// since deleting its record raises the floor to its IssuedAt, which must not reject other callers' new IDs.
+func (r *RequestRecord) GetRetentionStart() hlc.Timestamp { return max(r.RecordedAt, r.IssuedAt) }
+
+// RequestRecords is the storage of RequestRecords under a Machine. Like the rest of Data, it may be ahead of the machine,
+// but not by a CommandExpireRequests: the caller must save the machine atomically with that command's deletions.
+type RequestRecords interface {
+	FindRequest(key RequestKey) (record RequestRecord, isFound bool, err error)
+	WriteRequest(key RequestKey, record RequestRecord)
+	DeleteRequest(key RequestKey)
 }
 
-func decodeRequestRecord(decoder *wire.Decoder) (record requestRecord) {
-	record.result = Result{
-		Timestamp: wire.ReadInt[hlc.Timestamp](decoder),
-		Outcome:   wire.ReadInt[Outcome](decoder),
-		Version:   wire.ReadInt[hlc.Timestamp](decoder),
+// RequestState is the replicated summary of a range's RequestRecords.
+type RequestState struct {
+	// Floor is the highest IssuedAt of any deleted record. An ID that was issued at or below it, and has no record, is rejected.
+	Floor hlc.Timestamp
+	// Oldest is at or below the retention start of every record. It is zero only if there is none.
+	Oldest hlc.Timestamp
+}
+
+// RequestExpiry deletes records that the leaseholder has found to be older than the retention.
+// Deleting through the log keeps the records of all replicas identical, and spares the followers the search.
+type RequestExpiry struct {
+	Keys []RequestKey
+	// Floor is the highest IssuedAt of the deleted records.
+	Floor hlc.Timestamp
+	// ScannedThrough is zero unless the command ends a scan of the whole range. Then that scan has seen all records
+	// up to this timestamp, and Oldest is the lowest retention start of those that remain, or zero.
+	ScannedThrough, Oldest hlc.Timestamp
+}
+
+// applyRequest applies a write that has a request ID.
+func (m *Machine) applyRequest(write *StampedWrite, data Data) (Result, error) {
+	id := write.RequestID
+	if result, isRepeat := m.Retries.findResult(convertVersion1ID(id.Digest), write.Timestamp, false); isRepeat {
+		return result, nil
 	}
-	copy(record.id[:], decoder.ReadFixed(len(record.id)))
-	record.key = decoder.ReadBytes()
-	return record
-}
-
-func isExpired(result Result, at hlc.Timestamp) bool {
-	return result.Timestamp.Add(meta.RetryWindow) < at
-}
-
-// findSlot returns the slot of id's record, with its result, or else the unused slot in which id belongs.
-func (r *Requests) findSlot(id meta.RequestID) (found *requestSlot, result Result) {
-	for found = range r.index.probeSlots(hashRequestID(id)) {
-		if position := found.getPosition(r.droppedBytes); *found != 0 && position < len(r.encoded) {
-			if record := decodeRequestRecord(wire.NewDecoder(r.encoded[position:])); record.id == id {
-				return found, record.result
-			}
-		}
+	key := RequestKey{Key: write.Key, Digest: id.Digest}
+	record, isFound, err := data.FindRequest(key)
+	// A replay finds the record that this very write has made.
+	if err != nil || isFound && record.RecordedAt < write.Timestamp {
+		return record.Result, err
 	}
-	return found, Result{}
-}
-
-// findResult returns the result that a write with the given ID and timestamp repeats.
-func (r *Requests) findResult(id meta.RequestID, at hlc.Timestamp) (Result, bool) {
-	if r.IsEmpty() {
-		return Result{}, false
+	if id.IssuedAt != 0 && id.IssuedAt <= m.Requests.Floor {
+		return Result{Outcome: OutcomeRequestIDExpired, Timestamp: m.Requests.Floor}, nil
 	}
-	slot, result := r.findSlot(id)
-	return result, *slot != 0 && !isExpired(result, at)
-}
-
-func (r *Requests) addRecord(record *requestRecord) {
-	r.index.reserveSlot(r.droppedBytes, len(r.encoded))
-	slot, _ := r.findSlot(record.id)
-	if *slot == 0 {
-		r.index.usedCount++
+	result, err := m.evaluateWrite(write, data)
+	if err != nil {
+		return result, err
 	}
-	*slot = hashRequestID(record.id) | requestSlot(r.GetEndOffset())&offsetMask
-	r.encoded = record.appendTo(r.encoded)
+	data.WriteRequest(key, RequestRecord{Result: result, RecordedAt: write.Timestamp, IssuedAt: id.IssuedAt})
+	m.State.SizeBytes += key.GetSizeBytes()
+	m.Requests.Oldest = GetEarlier(m.Requests.Oldest, write.Timestamp)
+	return result, nil
 }
 
-// expireRecords releases the records that no write above lastWrite can repeat.
-func (r *Requests) expireRecords(lastWrite hlc.Timestamp) {
-	for len(r.encoded) > 0 {
-		decoder := wire.NewDecoder(r.encoded)
-		if !isExpired(decodeRequestRecord(decoder).result, lastWrite) {
-			return
-		}
-		size := len(r.encoded) - decoder.GetRemainingSize()
-		r.encoded, r.droppedBytes = r.encoded[size:], r.droppedBytes+size
+func (m *Machine) applyExpiry(expiry *RequestExpiry, data Data) {
+	for _, key := range expiry.Keys {
+		data.DeleteRequest(key)
+		m.State.SizeBytes = max(m.State.SizeBytes-key.GetSizeBytes(), 0)
 	}
-	r.encoded, r.index = nil, requestIndex{}
-}
-
-// IsEmpty reports whether all records have been released.
-func (r *Requests) IsEmpty() bool { return len(r.encoded) == 0 }
-
-// GetSizeBytes returns what the records add to a snapshot.
-func (r *Requests) GetSizeBytes() int { return len(r.encoded) }
-
-// GetEndOffset returns the position after the last record, for a later call of Encode.
-func (r *Requests) GetEndOffset() int { return r.droppedBytes + len(r.encoded) }
-
-// Encode returns the records from offset on, without copying. The result never changes.
-func (r *Requests) Encode(offset int) []byte {
-	return slices.Clip(r.encoded[max(offset-r.droppedBytes, 0):])
-}
-
-// Load adds the encoded records whose keys are in span.
-func (r *Requests) Load(encoded []byte, span meta.Span) error {
-	decoder := wire.NewDecoder(encoded)
-	for decoder.HasMore() {
-		if record := decodeRequestRecord(decoder); decoder.Err() == nil && span.ContainsKey(record.key) {
-			r.addRecord(&record)
-		}
+	m.Requests.Floor = max(m.Requests.Floor, expiry.Floor)
+	if expiry.ScannedThrough == 0 {
+		return
 	}
-	return decoder.Err()
+	m.Requests.Oldest = expiry.Oldest
+	if m.State.LastWrite > expiry.ScannedThrough {
+		m.Requests.Oldest = GetEarlier(expiry.Oldest, expiry.ScannedThrough+1)
+	}
+}
+
+// GetEarlier returns the lower of oldest and timestamp, where an oldest of zero means none.
+func GetEarlier(oldest, timestamp hlc.Timestamp) hlc.Timestamp {
+	if oldest == 0 {
+		return timestamp
+	}
+	return min(oldest, timestamp)
+}
+
+func (e *RequestExpiry) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.Floor), e.ScannedThrough), e.Oldest)
+	buffer = wire.AppendInt(buffer, len(e.Keys))
+	for _, key := range e.Keys {
+		buffer = append(wire.AppendBytes(buffer, key.Key), key.Digest[:]...)
+	}
+	return buffer
+}
+
+func decodeRequestExpiry(decoder *wire.Decoder) *RequestExpiry {
+	expiry := &RequestExpiry{
+		Floor:          wire.ReadInt[hlc.Timestamp](decoder),
+		ScannedThrough: wire.ReadInt[hlc.Timestamp](decoder),
+		Oldest:         wire.ReadInt[hlc.Timestamp](decoder),
+	}
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		expiry.Keys = append(expiry.Keys, RequestKey{Key: decoder.ReadBytes(), Digest: meta.DecodeRequestDigest(decoder)})
+	}
+	return expiry
 }

@@ -2,44 +2,46 @@ package replica
 
 import (
 	"testing"
-	"time"
-
-	"pgregory.net/rapid"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-func countRecords(requests *Requests) (count int) {
-	for decoder := wire.NewDecoder(requests.Encode(0)); decoder.HasMore(); count++ {
-		decodeRequestRecord(decoder)
-	}
-	return count
+func newNamedWrite(name byte, issuedAt hlc.Timestamp) meta.Write {
+	return meta.Write{Key: []byte("k"), RequestID: meta.RequestID{Digest: meta.RequestDigest{name}, IssuedAt: issuedAt}}
 }
 
-func TestRequestsAgreeWithAMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		// The second start makes the offsets in the slots wrap around.
-		requests := Requests{droppedBytes: rapid.SampledFrom([]int{0, offsetMask - 500}).Draw(t, "firstOffset")}
-		recorded, now := map[meta.RequestID]hlc.Timestamp{}, hlc.Timestamp(0)
-		maxStep := rapid.Int64Range(1, int64(20*time.Second)).Draw(t, "maxStep")
-		for range 500 {
-			now += hlc.Timestamp(rapid.Int64Range(1, maxStep).Draw(t, "step"))
-			id := meta.RequestID{1, rapid.Byte().Draw(t, "id")}
-			expected, isRecorded := recorded[id]
-			isExpected := isRecorded && now.Sub(expected) <= meta.RetryWindow
-			result, isRepeat := requests.findResult(id, now)
-			if isRepeat != isExpected || isRepeat && result.Timestamp != expected {
-				t.Fatalf("ID %x at %d: found %t with %+v, expected %t with timestamp %d", id, now, isRepeat, result, isExpected, expected)
-			}
-			if !isRepeat {
-				requests.addRecord(&requestRecord{id: id, result: Result{Timestamp: now}})
-				recorded[id] = now
-			}
-			if rapid.Bool().Draw(t, "expires") {
-				requests.expireRecords(now)
-			}
-		}
-	})
+func TestRepeatReturnsTheFirstResultAtAnyTimestamp(t *testing.T) {
+	m, write := newTestMachine(t), newNamedWrite(1, 0)
+	write.HasCondition = true
+	m.expectWrite(write, 10, Result{Timestamp: 10})
+	m.expectWrite(write, hlc.MaxTimestamp, Result{Timestamp: 10})
+}
+
+func TestReplayRewritesAVersionWhoseRecordIsInTheData(t *testing.T) {
+	m, write := newTestMachine(t), newNamedWrite(1, 0)
+	m.expectWrite(write, 10, Result{Timestamp: 10})
+	expected := *m.Machine
+	*m.Machine = Machine{State: newTestState()}
+	m.expectWrite(write, 10, Result{Timestamp: 10})
+	if m.State.SizeBytes != expected.State.SizeBytes || m.Requests != expected.Requests {
+		t.Fatalf("the replay ends in %+v, expected %+v", *m.Machine, expected)
+	}
+}
+
+func TestFloorRejectsOnlyTimedIDsWithoutARecord(t *testing.T) {
+	m, deleted, deletedOpaque, kept := newTestMachine(t), newNamedWrite(1, 5), newNamedWrite(2, 0), newNamedWrite(3, 4)
+	m.expectWrite(deleted, 10, Result{Timestamp: 10})
+	m.expectWrite(deletedOpaque, 11, Result{Timestamp: 11})
+	m.expectWrite(kept, 20, Result{Timestamp: 20})
+	m.applyCommand(Command{Kind: CommandExpireRequests, LeaseSequence: 1, Expiry: &RequestExpiry{
+		Keys: []RequestKey{{Digest: deleted.RequestID.Digest}, {Digest: deletedOpaque.RequestID.Digest}}, Floor: 5, ScannedThrough: 11,
+	}})
+	if expected := (RequestState{Floor: 5, Oldest: 12}); m.Requests != expected {
+		t.Fatalf("the request state is %+v, expected %+v", m.Requests, expected)
+	}
+	m.expectWrite(deleted, 30, Result{Outcome: OutcomeRequestIDExpired, Timestamp: 5})
+	m.expectWrite(kept, 31, Result{Timestamp: 20})
+	m.expectWrite(deletedOpaque, 32, Result{Timestamp: 32})
+	m.expectWrite(newNamedWrite(4, 6), 33, Result{Timestamp: 33})
 }

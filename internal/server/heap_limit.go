@@ -25,7 +25,7 @@ const (
 	requestCopyCount = 4
 	// minRequestBytes of requests are admitted however short memory is.
 	minRequestBytes = 2 << 20
-	// requestRecordBytes is what a write leaves on each replica for meta.RetryWindow.
+	// requestRecordBytes bounds what a write with a nonce leaves on each replica for meta.MaxNonceLifetime, an index entry included.
 	requestRecordBytes = 128
 	// staleSampleAge is when a node that is short of memory collects, to learn whether it still is.
 	staleSampleAge = 10 * time.Second
@@ -123,7 +123,7 @@ func (l *heapLimiter) wrapStore(store dataservice.Store) dataservice.Store {
 }
 
 func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if !s.limiter.isShort.Load() || write.RequestID == (meta.RequestID{}) {
+	if !s.limiter.isShort.Load() || write.Nonce == 0 {
 		s.Store.Write(rangeID, write, done)
 		return
 	}
@@ -144,7 +144,7 @@ func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(
 // startSecond is called about once a second.
 func (l *heapLimiter) startSecond() {
 	// A node also follows the writes that its peers admit.
-	const bytesPerWriteRate = placement.ReplicationFactor * requestRecordBytes * int64(meta.RetryWindow/time.Second)
+	const bytesPerWriteRate = placement.ReplicationFactor * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	l.writeAllowance.Store(l.getRecordReserveBytes() / bytesPerWriteRate)
 	l.mutex.Lock()
 	isStale := l.isShort.Load() && time.Since(l.adjustedAt) > staleSampleAge

@@ -43,7 +43,7 @@ func (s *fixedResultStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Ti
 func countAdmittedWrites(limiter *heapLimiter, result *meta.Error) int {
 	store := &fixedResultStore{result: result}
 	for range 1000 {
-		limiter.wrapStore(store).Write(1, &meta.Write{RequestID: meta.RequestID{1}}, func(hlc.Timestamp, *meta.Error) {})
+		limiter.wrapStore(store).Write(1, &meta.Write{Nonce: 1}, func(hlc.Timestamp, *meta.Error) {})
 	}
 	return store.writeCount
 }

@@ -81,6 +81,8 @@ func drawParameters(r random) parameters {
 	storeConfig, systemConfig := &p.node.Store, &p.node.System
 	storeConfig.CloseInterval = drawElement(r, 100*ms, 200*ms, 200*ms, 200*ms)
 	storeConfig.Retention = drawElement(r, 200*ms, time.Second, 5*time.Second, 10*time.Minute)
+	storeConfig.RequestRetention = drawElement(r, 200*ms, 2*time.Second, storeConfig.RequestRetention)
+	storeConfig.ExpiryPageBytes = drawElement[int64](r, 100, 1<<20)
 	storeConfig.SplitBytes = drawElement[int64](r, 300, 1500, 1<<20, 1<<20)
 	storeConfig.CheckpointBytes = drawElement[int64](r, 200, 2000, 1<<20)
 	storeConfig.RetainedLogBytes = drawElement[int64](r, 0, 500, 1<<20)

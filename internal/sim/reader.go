@@ -30,8 +30,10 @@ func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
 	if read.Mode == meta.ReadStrong {
 		read.TrustsLease = s.drawLeaseTrust()
 	} else {
-		// Timestamps gather at the edges: around the collection threshold, the closed timestamp and the clock bound.
-		age := drawElement(r, s.parameters.node.Store.Retention, 3*time.Second, 300*time.Millisecond, 0, -300*time.Millisecond, -2*time.Second)
+		// Timestamps gather at the edges: around the retention, the collection threshold that trails it,
+		// the closed timestamp and the clock bound.
+		retention := s.parameters.node.Store.Retention
+		age := drawElement(r, retention, retention+5*time.Second, 3*time.Second, 300*time.Millisecond, 0, -300*time.Millisecond, -2*time.Second)
 		read.Timestamp = s.readClusterTime().Add(r.drawDuration(-200*time.Millisecond, 200*time.Millisecond) - age)
 	}
 	if r.drawChance(50) {

@@ -54,7 +54,7 @@ func TestReturningNodeNeedsNoSnapshotOfAnIdleRange(t *testing.T) {
 		s.runFor(time.Second)
 		s.holder.crashProcess()
 		s.requireFailover()
-		s.runFor(2 * meta.RetryWindow)
+		s.runFor(2 * time.Minute)
 		s.holder.startProcess()
 		expectedIndex := s.follower.getReplicaStatus(0).AppliedIndex
 		hasCaughtUp := s.waitUntil(progressTimeout, func() bool { return s.holder.getReplicaStatus(0).AppliedIndex >= expectedIndex })

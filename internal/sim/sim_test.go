@@ -29,7 +29,8 @@ func TestRandomSeeds(t *testing.T) {
 	}
 	for _, code := range []meta.Code{
 		meta.CodeConditionFailed, meta.CodeTimestampRefused, meta.CodeNotClosed, meta.CodeNoLocalReplica, meta.CodeHistoryCollected,
-		meta.CodeUnavailable, meta.CodeOverloaded, meta.CodeOutcomeUnknown, meta.CodeNotLeaseholder, meta.CodeRangeMismatch, meta.CodeRetryDeadline,
+		meta.CodeUnavailable, meta.CodeOverloaded, meta.CodeOutcomeUnknown, meta.CodeNotLeaseholder, meta.CodeRangeMismatch,
+		meta.CodeWriteExpired, meta.CodeRequestIDExpired,
 	} {
 		expected = append(expected, getErrorCounter(code))
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -27,18 +26,29 @@ type writer struct {
 	// isDecided is true once the client knows the outcome, and acknowledgedAt is not zero if that was success.
 	isDecided      bool
 	acknowledgedAt hlc.Timestamp
+	// isAbandoned is true if the client has ended the call without any attempt having been evaluated.
+	isAbandoned bool
+	// recoveryCount is that of the simulation when the call began.
+	recoveryCount uint64
 }
 
-// makePut returns an unconditional put of a unique value, with a unique request ID.
+// makePut returns an unconditional put of a unique value, with a unique nonce.
 func (s *simulation) makePut(key oracle.KeyIndex) meta.Write {
 	s.writeCount++
-	write := meta.Write{Key: key.GetKey(), Value: strconv.AppendUint([]byte("v"), s.writeCount, 10)}
-	binary.BigEndian.PutUint64(write.RequestID[:], s.writeCount)
-	return write
+	return meta.Write{
+		Key: key.GetKey(), Value: strconv.AppendUint([]byte("v"), s.writeCount, 10),
+		Nonce: meta.Nonce(s.writeCount), Expiration: s.readClusterTime().Add(meta.MaxNonceLifetime),
+	}
+}
+
+// replaceNonce gives a write from makePut a caller's request ID instead, which is opaque if issuedAt is zero.
+func replaceNonce(write *meta.Write, issuedAt hlc.Timestamp) {
+	write.RequestID = meta.NewRequestID(write.Key, strconv.FormatUint(uint64(write.Nonce), 10))
+	write.RequestID.IssuedAt, write.Nonce, write.Expiration = issuedAt, 0, 0
 }
 
 func (s *simulation) newWriter(key oracle.KeyIndex, write meta.Write) *writer {
-	return &writer{simulation: s, key: key, write: write, call: s.model.BeginWrite(write)}
+	return &writer{simulation: s, key: key, write: write, call: s.model.BeginWrite(write), recoveryCount: s.counts[CounterRecovery]}
 }
 
 // startPut sends a single attempt to one machine.
@@ -64,18 +74,48 @@ func (s *simulation) startRandomWrite() {
 	case 1:
 		write.MaxTimestamp = now.Add(r.drawDuration(-100*time.Millisecond, 500*time.Millisecond))
 	}
-	if r.drawChance(15) {
-		write.RequestID = meta.RequestID{}
-	} else {
-		write.RetryDeadline = now.Add(r.drawDuration(time.Second, meta.RetryWindow-time.Second))
+	if r.drawChance(50) {
+		write.PreviousCommit = s.model.GetLastCommit()
 	}
-	s.newWriter(key, write).retryWrite()
+	s.drawIdentity(&write, now)
+	w := s.newWriter(key, write)
+	w.retryWrite()
+	if write.HasRequestID() || write.Nonce != 0 && r.drawChance(30) {
+		s.scheduleEvent(r.drawDuration(0, s.parameters.faultPhase), w.repeatWrite)
+	}
 }
 
-// retryWrite makes the next attempt. A write without a request ID is never repeated after an ambiguous attempt.
+// drawIdentity chooses how a write from makePut is recognized. Its sender's clock may be wrong by any amount.
+func (s *simulation) drawIdentity(write *meta.Write, now hlc.Timestamp) {
+	r := s.random
+	senderClock := now.Add(drawElement(r, 0, 0, 0, 0, 0, -48*time.Hour, -3*time.Second, 3*time.Second, 48*time.Hour))
+	switch kind := r.IntN(8); {
+	case kind == 0:
+		write.Nonce, write.Expiration = 0, 0
+	case kind == 1 && s.parameters.node.Store.RequestRetention >= 24*time.Hour:
+		// With a shorter retention, a late repeat would rightly be a new write.
+		replaceNonce(write, 0)
+	case kind <= 2:
+		replaceNonce(write, senderClock)
+	default:
+		write.Expiration = senderClock.Add(drawElement(r, 300*time.Millisecond, 2*time.Second, 6*time.Second, meta.MaxNonceLifetime))
+	}
+}
+
+// repeatWrite sends an attempt whatever the client knows, like a gateway that resumes after a pause.
+// A recovery from a minority can give up a write together with its record, which makes a repeat a new write.
+func (w *writer) repeatWrite() {
+	s := w.simulation
+	hasRecord := w.recoveryCount == s.counts[CounterRecovery] || w.call.IsInHistory()
+	if s.isInjectingFaults && !w.isAbandoned && hasRecord {
+		w.sendAttempt(s.drawRoute(w.key), time.Millisecond, func() {})
+	}
+}
+
+// retryWrite makes the next attempt. A write without a nonce or request ID is never repeated after an ambiguous attempt.
 func (w *writer) retryWrite() {
 	s := w.simulation
-	isRepeatable := w.ambiguousCount == 0 || w.write.RequestID != meta.RequestID{}
+	isRepeatable := w.ambiguousCount == 0 || w.write.Nonce != 0 || w.write.HasRequestID()
 	if w.isDecided || w.attemptCount == maxWriteAttempts || !isRepeatable || !s.isInjectingFaults {
 		return
 	}
@@ -101,6 +141,7 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 		onAnswer()
 		return
 	}
+	write.IsRetry = w.ambiguousCount > 0 || w.isDecided
 	w.ambiguousCount++
 	p.scheduleTask(delay, func() {
 		// The range is fixed now: by the time of the answer, a split may have moved the key to another.
@@ -139,18 +180,23 @@ func (w *writer) handleAcknowledgement(p *process, rangeID meta.RangeID, timesta
 
 func (w *writer) handleRefusal(refusal *meta.Error) {
 	w.simulation.counts[getErrorCounter(refusal.Code)]++
+	if s := w.simulation; refusal.Code == meta.CodeRequestIDExpired {
+		issuedAt := w.write.RequestID.IssuedAt
+		oracle.Require(issuedAt != 0 && issuedAt <= s.getClockLimit().Add(-s.parameters.node.Store.RequestRetention),
+			"the request ID of %q, issued at %d, is rejected within the retention", w.write.Value, issuedAt)
+	}
 	if refusal.Code == meta.CodeOutcomeUnknown {
 		return
 	}
 	w.ambiguousCount--
 	isCertain := w.ambiguousCount == 0 && !w.isDecided
-	// A refusal that is recorded under the request ID is final even after an ambiguous attempt.
+	// A refusal that is recorded under the nonce or request ID is final even after an ambiguous attempt.
 	isRecorded := refusal.Code == meta.CodeConditionFailed || refusal.Code == meta.CodeTimestampRefused && refusal.Timestamp != 0
 	switch {
 	case isRecorded, isCertain && (refusal.Code == meta.CodeTimestampRefused || w.attemptCount == maxWriteAttempts):
 		w.call.CheckRefusal(refusal)
-		w.isDecided = true
-	case isCertain && refusal.Code == meta.CodeRetryDeadline:
-		w.write.RetryDeadline = refusal.Timestamp.Add(meta.RetryWindow / 2)
+		w.isDecided, w.isAbandoned = true, !isRecorded
+	case isCertain && refusal.Code == meta.CodeWriteExpired:
+		w.write.Expiration = refusal.Timestamp.Add(maxAttemptTimeout)
 	}
 }

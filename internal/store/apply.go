@@ -9,12 +9,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/replica"
+	"github.com/tidemark-db/tidemark/internal/store/requeststore"
 )
 
 // applyBatch is the one batch into which all replicas apply. It implements replica.Data.
 type applyBatch struct {
 	*mvcc.Batch
-	data *mvcc.Store
+	data     *mvcc.Store
+	requests requeststore.Store
 	// mayBeReplay is true if the engine may hold the entry being applied, and later ones, from before a restart.
 	mayBeReplay bool
 }
@@ -113,6 +115,9 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 		if r.state.Descriptor.HasRemoved(r.group.GetID()) {
 			r.markRemoved()
 		}
+	case replica.CommandExpireRequests:
+		// A replay from before the deletions would take a repeat for a new write.
+		r.saveState()
 	case replica.CommandNone, replica.CommandWrite:
 	}
 	return nil

@@ -19,7 +19,11 @@ type Config struct {
 	MaxClockOffset time.Duration
 	// Retention is how long overwritten and deleted versions stay readable.
 	Retention time.Duration
-	// SplitBytes is the size, all versions included, above which a range splits.
+	// RequestRetention is the elapsed time for which the record of a caller's request ID is kept.
+	RequestRetention time.Duration
+	// ExpiryPageBytes bounds the request records that one log entry deletes.
+	ExpiryPageBytes int64
+	// SplitBytes is the size, all versions and request records included, above which a range splits.
 	SplitBytes int64
 	// MaxRangeBytes is the size above which a range that cannot split refuses puts. It bounds a snapshot.
 	MaxRangeBytes int64
@@ -52,6 +56,8 @@ func NewConfig(nodeID meta.NodeID) Config {
 		PeerTimeout:            time.Second,
 		MaxClockOffset:         500 * time.Millisecond,
 		Retention:              10 * time.Minute,
+		RequestRetention:       24 * time.Hour,
+		ExpiryPageBytes:        64 << 10,
 		SplitBytes:             16 << 20,
 		MaxRangeBytes:          512 << 20,
 		SplitRequestsPerSecond: 20_000,

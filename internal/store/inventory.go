@@ -100,3 +100,11 @@ type discardedData struct{}
 func (discardedData) WriteVersion(*replica.StampedWrite) int64 { return 0 }
 
 func (discardedData) GetVersionTimestamp([]byte, hlc.Timestamp) (hlc.Timestamp, error) { return 0, nil }
+
+func (discardedData) FindRequest(replica.RequestKey) (replica.RequestRecord, bool, error) {
+	return replica.RequestRecord{}, false, nil
+}
+
+func (discardedData) WriteRequest(replica.RequestKey, replica.RequestRecord) {}
+
+func (discardedData) DeleteRequest(replica.RequestKey) {}

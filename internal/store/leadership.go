@@ -25,6 +25,8 @@ type leadership struct {
 	lookUpAt hlc.Instant
 	// isCounted means that the range is part of Status.LeaseCount, and isCountedWritable of WritableLeaseCount.
 	isCounted, isCountedWritable bool
+	// isExpiringRequests is true during an expiryScan.
+	isExpiringRequests bool
 	// requestCount counts the requests of the current load window.
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.

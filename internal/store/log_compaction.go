@@ -25,8 +25,8 @@ func (s *Store) limitRetainedLog() {
 		r := retention.retaining[0]
 		retention.retaining[0], retention.retaining = nil, retention.retaining[1:]
 		// Dropping the entries after a snapshot would only call for another, which costs the range's data and its
-		// request records. In a small range that is written often, the records are most of it.
-		snapshotBytes := min(r.state.SizeBytes, s.config.SplitBytes) + int64(r.machine.Requests.GetSizeBytes())
+		// retry records. In a small range that is written often, the records are most of it.
+		snapshotBytes := min(r.state.SizeBytes, s.config.SplitBytes) + int64(r.machine.Retries.GetSizeBytes())
 		maxLogBytes := 2*s.config.RetainedLogBytes + snapshotBytes
 		if retention.logBytes < maxLogBytes && r.hasFollowerRestoringSnapshot() {
 			retention.retaining = append(retention.retaining, r)

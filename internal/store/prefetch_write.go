@@ -14,7 +14,7 @@ const (
 	depthState prefetchDepth = iota
 	// depthRaft adds the Raft node, the end of the log, and the leader's followers and proposals.
 	depthRaft
-	// depthApply adds the next entry to apply, and the request records.
+	// depthApply adds the next entry to apply, and the retry records.
 	depthApply
 )
 
@@ -79,11 +79,7 @@ func prefetchForWork(replicas []*localReplica, depth prefetchDepth) {
 		}
 		if depth == depthApply {
 			prefetch.LoadSlice(r.group.GetNextEntryData())
-		}
-	}
-	if depth == depthApply {
-		for _, r := range replicas {
-			r.machine.Requests.PrefetchRecords(r.group.GetNextEntryData())
+			r.machine.Retries.PrefetchRecords()
 		}
 	}
 }

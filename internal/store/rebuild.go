@@ -72,24 +72,26 @@ func SyncLog(log Log) error {
 	return err
 }
 
-// removeWrites removes the versions of a discarded command. The engine holds them if the replica
+// removeWrites removes the versions and request records of a discarded command. The engine holds them if the replica
 // applied the command, and then crashed before it had synced the commit index.
 func (r *localReplica) removeWrites(_ meta.Term, command *replica.Command) error {
 	for i := range command.Writes {
 		if write := &command.Writes[i]; write.Timestamp > r.state.LastWrite && r.state.Descriptor.Span.ContainsKey(write.Key) {
-			r.store.pipeline.batch.RemoveVersion(write.Key, write.Timestamp)
+			if err := r.store.pipeline.batch.removeWrite(write); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// clearOutside deletes the versions of all keys that are not in one of ranges.
+// clearOutside deletes the data of all keys that are not in one of ranges.
 func (s *Store) clearOutside(ranges []RebuiltRange) error {
 	var start []byte
 	for _, rebuilt := range ranges {
 		span := rebuilt.Info.Descriptor.Span
 		if len(span.Start) > 0 {
-			if err := s.pipeline.batch.ClearSpan(meta.Span{Start: start, End: span.Start}); err != nil {
+			if err := s.pipeline.batch.clearData(meta.Span{Start: start, End: span.Start}); err != nil {
 				return err
 			}
 		}
@@ -97,7 +99,7 @@ func (s *Store) clearOutside(ranges []RebuiltRange) error {
 			return nil
 		}
 	}
-	return s.pipeline.batch.ClearSpan(meta.Span{Start: start})
+	return s.pipeline.batch.clearData(meta.Span{Start: start})
 }
 
 func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp) error {
@@ -118,7 +120,7 @@ func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp)
 			return fmt.Errorf("node %d has no replica that contains the span of range %d", s.config.NodeID, descriptor.RangeID)
 		}
 		r.state.CollectionThreshold, r.state.SizeBytes = source.state.CollectionThreshold, source.state.SizeBytes
-		if err := r.machine.Requests.Load(source.machine.Requests.Encode(0), descriptor.Span); err != nil {
+		if err := r.machine.LoadRecords(source.machine.AppendRecords(nil, 0)); err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
-	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -58,21 +56,6 @@ func (s *Store) loadReplica(_, value []byte) error {
 	r := s.addReplica(id, &replica.Machine{State: state})
 	r.lastRecoveredIndex = math.MaxUint64 // until the log has been replayed
 	return r.group.Append(hardState, nil)
-}
-
-func (s *Store) loadRequests(key, value []byte) error {
-	if len(key) != len(makeRequestsKey(0, 0)) {
-		return wire.ErrMalformed
-	}
-	rangeID := meta.RangeID(binary.BigEndian.Uint64(key[1:]))
-	r := s.replicas.getReplica(rangeID)
-	if r == nil {
-		return fmt.Errorf("range %d has no replica", rangeID)
-	}
-	err := r.machine.Requests.Load(value, r.state.Descriptor.Span)
-	r.savedRequests.endOffset = r.machine.Requests.GetEndOffset()
-	r.savedRequests.chunks = append(r.savedRequests.chunks, hlc.Timestamp(binary.BigEndian.Uint64(key[9:])))
-	return err
 }
 
 // replayRecord repeats one record. The engine may already be ahead of it.

@@ -64,7 +64,7 @@ func (r *localReplica) destroyReplica() {
 	// Readers check the view after reading, so it must go before the data does.
 	r.view.Store(nil)
 	s.commitBatch()
-	s.recordFatalError(s.pipeline.batch.ClearSpan(descriptor.Span))
+	s.recordFatalError(s.pipeline.batch.clearData(descriptor.Span))
 	r.deleteSavedState()
 	s.commitBatch()
 }

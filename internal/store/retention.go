@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
-	"github.com/tidemark-db/tidemark/internal/replica"
 )
 
 const (
@@ -14,18 +12,20 @@ const (
 	maxMaintenanceVisits = 1024
 	// maxCollectedVersions bounds one garbage collection batch.
 	maxCollectedVersions = 8192
+	// idleTimeout is the time without a write after which a replica releases its log and its Raft node.
+	idleTimeout = time.Minute
 )
 
 // retainer releases what is no longer needed: log entries, request records and old versions.
-// It visits only replicas that have been written, and all its decisions are local, so it wakes no idle range.
+// It visits only replicas that have been written. Its decisions are local, so only an expiryScan wakes an idle range.
 type retainer struct {
 	// logBytes is the size of all entries in memory.
 	logBytes int64
 	// retaining lists the replicas that keep applied entries, by the time at which they began to.
 	retaining []*localReplica
 	// visits is in order of dueAt.
-	visits      []maintenanceVisit
-	collections scanQueue
+	visits                   []maintenanceVisit
+	collections, expiryScans scanQueue
 }
 
 type maintenanceVisit struct {
@@ -48,7 +48,7 @@ func (r *localReplica) resumeMaintenance() {
 	if r.state.LastWrite > r.state.CollectionThreshold {
 		r.firstUncollected = 0
 		r.recordWrite(r.state.CollectionThreshold + 1)
-	} else if !r.isMaintained && !r.machine.Requests.IsEmpty() {
+	} else if !r.isMaintained && r.hasRecords() {
 		r.scheduleMaintenance()
 	}
 }
@@ -56,7 +56,7 @@ func (r *localReplica) resumeMaintenance() {
 func (r *localReplica) scheduleMaintenance() {
 	s := r.store
 	r.isMaintained = true
-	interval := min(s.config.Retention/4, meta.RetryWindow/2)
+	interval := min(s.config.Retention/4, s.config.RequestRetention/4, idleTimeout/2)
 	s.retention.visits = append(s.retention.visits, maintenanceVisit{replica: r, dueAt: s.now.Add(max(interval, time.Millisecond))})
 }
 
@@ -74,17 +74,18 @@ func (s *Store) runMaintenance() {
 
 func (r *localReplica) runMaintenanceVisit() {
 	r.group.DropFootprint()
-	if r.getClosed().Sub(r.state.LastWrite) > meta.RetryWindow {
+	if r.isIdle() {
 		// A node that is down would need a snapshot of the whole range instead of the few entries of a takeover.
 		if r.store.peers.areAllLive(r.state.Descriptor) {
 			r.group.Log.Compact(r.state.AppliedIndex)
 		}
-		if !r.machine.Requests.IsEmpty() {
-			r.machine.Requests = replica.Requests{}
-			r.resaveState()
-		}
 		r.requestReconcile()
 	}
+	r.machine.Retries.ReleaseExpired(r.getClosed())
+	if r.machine.Retries.IsEmpty() && len(r.savedRequests.chunks) > 0 {
+		r.saveState()
+	}
+	r.expireRequests()
 	// One scan per half retention period keeps the cost per write constant.
 	threshold := r.getCollectableThreshold()
 	isDue := threshold >= r.state.LastWrite || threshold.Sub(r.firstUncollected) >= r.store.config.Retention/2
@@ -95,9 +96,15 @@ func (r *localReplica) runMaintenanceVisit() {
 	}
 }
 
+func (r *localReplica) isIdle() bool { return r.getClosed().Sub(r.state.LastWrite) > idleTimeout }
+
+func (r *localReplica) hasRecords() bool {
+	return !r.machine.Retries.IsEmpty() || r.machine.Requests.Oldest != 0
+}
+
 func (r *localReplica) finishMaintenance() {
 	r.isMaintained = false
-	if r.firstUncollected != 0 || !r.machine.Requests.IsEmpty() {
+	if r.firstUncollected != 0 || r.hasRecords() || !r.isIdle() {
 		r.scheduleMaintenance()
 	}
 }

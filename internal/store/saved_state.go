@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
-	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
@@ -24,16 +23,12 @@ const (
 	keyIdentity     = 'i' // format version, node ID
 	keyFirstSegment = 'l' // the log segment at which replay starts
 	keyReplica      = 'r' // + range ID: replica ID, hard state, replica.State
-	keyRequests     = 's' // + range ID + timestamp: request records up to that timestamp
+	keyRequests     = 's' // + range ID + timestamp: a chunk of savedRequests
 	keyTombstone    = 't' // + range ID: the highest replica ID destroyed on this node
 )
 
 func makeRangeKey(prefix byte, rangeID meta.RangeID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(rangeID))
-}
-
-func makeRequestsKey(rangeID meta.RangeID, last hlc.Timestamp) []byte {
-	return binary.BigEndian.AppendUint64(makeRangeKey(keyRequests, rangeID), uint64(last))
 }
 
 // readLocal calls decode with the value of key, and reports whether the key exists.
@@ -89,44 +84,17 @@ func encodeReplica(id meta.ReplicaID, hardState raftpb.HardState, state *replica
 	return state.AppendTo(raftutil.AppendHardState(wire.AppendInt(make([]byte, 0, 160), id), hardState))
 }
 
-// savedRequests tracks which request records are in the engine. Each save adds only the new ones.
-type savedRequests struct {
-	endOffset int
-	// chunks holds the timestamp in the key of each saved chunk, in ascending order.
-	chunks []hlc.Timestamp
-}
-
 // saveState adds the applied state to the batch, so that replay starts after it. Writes alone do not
 // need this, since replaying them is harmless; anything that deletes data or changes a span does.
 func (r *localReplica) saveState() {
-	batch, saved := &r.store.pipeline.batch, &r.savedRequests
+	batch := &r.store.pipeline.batch
 	batch.SetLocal(makeRangeKey(keyReplica, r.getRangeID()), encodeReplica(r.group.GetID(), r.group.GetHardState(), r.state))
-	r.deleteSavedRequests(r.state.LastWrite.Add(-meta.RetryWindow))
-	if records := r.machine.Requests.Encode(saved.endOffset); len(records) > 0 {
-		batch.SetLocal(makeRequestsKey(r.getRangeID(), r.state.LastWrite), records)
-		saved.chunks = append(saved.chunks, r.state.LastWrite)
-	}
-	saved.endOffset = r.machine.Requests.GetEndOffset()
-}
-
-// resaveState is saveState for a replica whose request records have been replaced.
-func (r *localReplica) resaveState() {
-	r.deleteSavedRequests(hlc.MaxTimestamp)
-	r.savedRequests = savedRequests{}
-	r.saveState()
-}
-
-func (r *localReplica) deleteSavedRequests(before hlc.Timestamp) {
-	saved := &r.savedRequests
-	for len(saved.chunks) > 0 && saved.chunks[0] < before {
-		r.store.pipeline.batch.DeleteLocal(makeRequestsKey(r.getRangeID(), saved.chunks[0]))
-		saved.chunks = saved.chunks[1:]
-	}
+	r.saveRequests()
 }
 
 func (r *localReplica) deleteSavedState() {
 	batch := &r.store.pipeline.batch
-	r.deleteSavedRequests(hlc.MaxTimestamp)
+	r.deleteSavedRequests()
 	batch.DeleteLocal(makeRangeKey(keyReplica, r.getRangeID()))
 	batch.DeleteLocal(makeRangeKey(keyWatermark, r.getRangeID()))
 	batch.SetLocal(makeRangeKey(keyTombstone, r.getRangeID()), wire.AppendInt(nil, r.group.GetID()))

@@ -2,15 +2,17 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/replica"
+	"github.com/tidemark-db/tidemark/internal/store/requeststore"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// snapshot is a replica's whole state. It is encoded as the replica.State, the request records, and
-// then any number of chunks of versions, the last two with length prefixes.
+// snapshot is a replica's whole state. It is encoded as the replica.State, the machine's records, and
+// then the chunks of a dataExporter, the last two with length prefixes.
 type snapshot struct {
 	state    replica.State
 	requests []byte
@@ -27,14 +29,28 @@ func decodeSnapshot(encoded []byte) (*snapshot, error) {
 	return decoded, decoder.Err()
 }
 
+// splitChunks returns the chunks of versions, and those of request records.
+func (sn *snapshot) splitChunks() (versions, requests [][]byte) {
+	if i := slices.IndexFunc(sn.chunks, func(chunk []byte) bool { return len(chunk) == 0 }); i >= 0 {
+		return sn.chunks[:i], sn.chunks[i+1:]
+	}
+	return sn.chunks, nil
+}
+
 // validateSnapshot makes sure that a snapshot can be installed before it enters the log, where it would be replayed forever.
 func (sn *snapshot) validateSnapshot() error {
-	for _, chunk := range sn.chunks {
+	versions, requests := sn.splitChunks()
+	for _, chunk := range versions {
 		if err := mvcc.ValidateChunk(sn.state.Descriptor.Span, chunk); err != nil {
 			return err
 		}
 	}
-	return new(replica.Requests).Load(sn.requests, sn.state.Descriptor.Span)
+	for _, chunk := range requests {
+		if err := requeststore.VisitChunk(sn.state.Descriptor.Span, chunk, func(replica.RequestKey, replica.RequestRecord) {}); err != nil {
+			return err
+		}
+	}
+	return new(replica.Machine).LoadRecords(sn.requests)
 }
 
 // persistSnapshot appends a validated snapshot to the log, and restarts the replica's entries after it.
@@ -58,13 +74,18 @@ func (r *localReplica) installSnapshot(sn *snapshot) {
 	r.restrictView(sn.state.Descriptor, sn.state.CollectionThreshold)
 
 	s.commitBatch()
-	s.recordFatalError(s.pipeline.batch.ClearSpan(previous.Span))
-	for _, chunk := range sn.chunks {
+	s.recordFatalError(s.pipeline.batch.clearData(previous.Span))
+	versions, requests := sn.splitChunks()
+	for _, chunk := range versions {
 		s.recordFatalError(s.pipeline.batch.Import(span, chunk))
 	}
+	for _, chunk := range requests {
+		s.recordFatalError(requeststore.VisitChunk(span, chunk, s.pipeline.batch.WriteRequest))
+	}
+	r.deleteSavedRequests()
 	r.machine = replica.Machine{State: sn.state}
-	s.recordFatalError(r.machine.Requests.Load(sn.requests, span))
-	r.resaveState()
+	s.recordFatalError(r.machine.LoadRecords(sn.requests))
+	r.saveState()
 	s.commitBatch()
 
 	r.handleDescriptorChange(previous)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -44,7 +43,7 @@ type outgoingSnapshot struct {
 	sentCount, acceptedCount int
 	// unsent is encoded, and waits to be cut into pieces. After it comes what exporter has not yet read.
 	unsent     []byte
-	exporter   *mvcc.Exporter
+	exporter   *dataExporter
 	isExported bool
 	isReading  bool
 	// replyDeadline applies while acceptedCount is below sentCount.
@@ -130,7 +129,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 		s.finishSnapshotRequest(request)
 		return
 	}
-	exporter, err := s.data.NewExporter(r.state.Descriptor.Span)
+	exporter, err := newDataExporter(s.data, s.requests, r.state.Descriptor.Span)
 	if err != nil {
 		s.recordFatalError(err)
 		return
@@ -140,7 +139,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 	transfer := &outgoingSnapshot{
 		snapshotRequest: request,
 		id:              transferID(s.health.liveness.Epoch)<<32 | transferID(o.transferCount),
-		unsent:          wire.AppendBytes(r.state.AppendTo(nil), r.machine.Requests.Encode(0)),
+		unsent:          wire.AppendBytes(r.state.AppendTo(nil), r.machine.AppendRecords(nil, 0)),
 		exporter:        exporter,
 		sentCount:       1,
 		replyDeadline:   s.now.Add(snapshotTimeout),
@@ -160,10 +159,10 @@ func (s *Store) continueSnapshot(transfer *outgoingSnapshot) {
 	if len(transfer.unsent) < pieceBytes && !transfer.isExported {
 		transfer.isReading = true
 		s.deps.Executor.Go(func() {
-			chunk, isLast, err := transfer.exporter.ReadChunk(pieceBytes)
+			chunks, isLast, err := transfer.exporter.readChunks(pieceBytes)
 			s.postTask(func() {
 				s.recordFatalError(err)
-				transfer.unsent, transfer.isExported, transfer.isReading = wire.AppendBytes(transfer.unsent, chunk), isLast, false
+				transfer.unsent, transfer.isExported, transfer.isReading = append(transfer.unsent, chunks...), isLast, false
 			})
 		})
 		return

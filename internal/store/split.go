@@ -57,7 +57,7 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	}
 	right := s.addReplica(r.group.GetID(), rightMachine)
 	r.pruneSplitRecords()
-	r.resaveState()
+	r.saveState()
 	right.saveState()
 	s.commitBatch()
 	right.publishView()
@@ -80,8 +80,8 @@ func (r *localReplica) discardRightHalf(previous *meta.Descriptor, rightSpan met
 	s := r.store
 	r.restrictView(r.state.Descriptor, r.state.CollectionThreshold)
 	s.commitBatch()
-	s.recordFatalError(s.pipeline.batch.ClearSpan(rightSpan))
-	r.resaveState()
+	s.recordFatalError(s.pipeline.batch.clearData(rightSpan))
+	r.saveState()
 	s.commitBatch()
 	r.publishView()
 
@@ -99,7 +99,7 @@ func (r *localReplica) checkSize() {
 	leader.measureAt = hlc.Never
 	descriptor, estimatedBytes := r.state.Descriptor, r.state.SizeBytes
 	s.load.measurements.addJob(s, func() func() {
-		sizeBytes, middleKey, err := s.data.MeasureSpan(descriptor.Span)
+		sizeBytes, middleKey, err := measureData(s.data, s.requests, descriptor.Span)
 		return func() {
 			leader.measureAt = 0
 			if s.recordFatalError(err); err != nil || r.leader != leader {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
+	"github.com/tidemark-db/tidemark/internal/store/requeststore"
 )
 
 // ErrStaleDisk means that a peer has seen this node sync more than its disk holds.
@@ -29,6 +30,7 @@ type Store struct {
 	config       Config
 	deps         Dependencies
 	data         *mvcc.Store
+	requests     requeststore.Store
 	replicas     replicaIndex
 	formerRanges formerRanges
 	admission    admission
@@ -67,11 +69,12 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		config: config,
-		deps:   deps,
-		data:   data,
-		clock:  hlc.NewClock(deps.Time, config.MaxClockOffset),
-		random: rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
+		config:   config,
+		deps:     deps,
+		data:     data,
+		requests: requeststore.New(deps.Engine),
+		clock:    hlc.NewClock(deps.Time, config.MaxClockOffset),
+		random:   rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
 
 		splitLookups: map[meta.RangeID]meta.RangeID{},
 	}
@@ -79,7 +82,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	s.admission.limitBytes.Store(config.PendingBytes)
 	s.replicas.initializeIndex()
 	s.peers.initializeSet(config.NodeID)
-	s.pipeline.batch.Batch, s.pipeline.batch.data = s.data.NewBatch(), s.data
+	s.pipeline.batch = applyBatch{Batch: s.data.NewBatch(), data: s.data, requests: s.requests}
 	s.timers.startWheel(s.now)
 	if err := s.recoverReplicas(); err != nil {
 		return nil, fmt.Errorf("recovering the replicas of node %d: %w", config.NodeID, err)

@@ -13,7 +13,7 @@ const (
 	// maxEntryBytes is the size at which an entry takes no further write.
 	maxEntryBytes = 1 << 20
 	// encodedWriteOverheadBytes bounds the encoding of a write apart from its key and value.
-	encodedWriteOverheadBytes = 56
+	encodedWriteOverheadBytes = 58
 )
 
 // pendingWrite is an admitted write that has not been answered.
@@ -101,16 +101,15 @@ func (r *localReplica) stampWrite(write *meta.Write) (hlc.Timestamp, *meta.Error
 			return 0, s.newBeyondBoundError("min_timestamp", write.MinTimestamp)
 		}
 	}
+	// Another leaseholder has committed at that timestamp, so it need not be within this node's clock bound.
+	if previous := write.GetOrderFloor(); previous > floor && !s.clock.Advance(previous, s.health.liveness.Expiration) {
+		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", s.config.NodeID, previous)
+	}
 	timestamp, isStamped := s.clock.Next(floor, s.health.liveness.Expiration)
 	if !isStamped {
 		return 0, nil
 	}
-	if deadline := write.RetryDeadline; deadline != 0 && (timestamp > deadline || timestamp < deadline.Add(-meta.RetryWindow)) {
-		refusal := meta.NewError(meta.CodeRetryDeadline, "the retry deadline %d does not fit the clock, %d", deadline, timestamp)
-		refusal.Timestamp = timestamp
-		return 0, refusal
-	}
-	return timestamp, nil
+	return timestamp, write.CheckExpiration(timestamp)
 }
 
 // checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
@@ -124,7 +123,7 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 	}
 	if r.state.SizeBytes > s.config.MaxRangeBytes {
 		r.checkSize()
-		return meta.NewError(meta.CodeOverloaded, "range %d holds %d bytes of versions, above the limit of %d, until it splits or they expire",
+		return meta.NewError(meta.CodeOverloaded, "range %d holds %d bytes of versions and request records, above the limit of %d, until it splits or they expire",
 			r.getRangeID(), r.state.SizeBytes, s.config.MaxRangeBytes)
 	}
 	for _, member := range r.state.Descriptor.Replicas {
@@ -147,11 +146,14 @@ func (r *localReplica) answerWrite(pending *pendingWrite, latency time.Duration)
 		pending.finishWrite(s, result.Timestamp, nil)
 		return
 	case replica.OutcomeConditionFailed:
-		refusal = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Version, pending.write.IfTimestamp)
-		refusal.Timestamp = result.Version
+		refusal = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Timestamp, pending.write.IfTimestamp)
+		refusal.Timestamp = result.Timestamp
 	case replica.OutcomeAboveMaxTimestamp:
 		refusal = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
 		refusal.Timestamp = result.Timestamp
+	case replica.OutcomeRequestIDExpired:
+		refusal = meta.NewError(meta.CodeRequestIDExpired, "request_id is a UUIDv7 from %s, and the results of those up to %s have expired",
+			pending.write.RequestID.IssuedAt.Time().Format(time.RFC3339), result.Timestamp.Time().Format(time.RFC3339))
 	case replica.OutcomeOutsideRange:
 		refusal = s.newMismatchError(r.state.GetInfo())
 	case replica.OutcomeLeaseChanged:

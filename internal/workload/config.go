@@ -82,7 +82,7 @@ func (c Config) Validate() error {
 		checkBounds("the duration", c.Duration, time.Millisecond, maxDuration),
 		checkBounds("the warm-up", c.WarmUp, 0, maxDuration),
 		checkBounds("the concurrency", c.Concurrency, 1, 1<<20),
-		checkBounds("the timeout", c.Timeout, time.Millisecond, meta.RetryWindow),
+		checkBounds("the timeout", c.Timeout, time.Millisecond, meta.MaxNonceLifetime),
 		checkBounds("the pacing interval", c.PacingInterval, time.Microsecond, time.Second),
 	}
 	if c.Generator.Count > 1 && c.HistoryPath == "" {

@@ -5,11 +5,11 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("An update overtakes the entry that it names", randomSeeds,
 		newEdit("closedts/history.go", "if h.index > applied {", "if false {")),
 	newMutation("A write is proposed again with its old timestamp", randomSeeds,
-		newEdit("store/store.go", "\tfaults Faults\n", "\tfaults Faults\n\tstamps map[meta.RequestID]hlc.Timestamp\n"),
-		newEdit("store/store.go", "\ts.replicas.initializeIndex()\n", "\ts.replicas.initializeIndex()\n\ts.stamps = map[meta.RequestID]hlc.Timestamp{}\n"),
-		newEdit("store/write.go", "\treturn timestamp, nil\n", `
-			if s.stamps[write.RequestID] == 0 || write.RequestID == (meta.RequestID{}) { s.stamps[write.RequestID] = timestamp }
-			return s.stamps[write.RequestID], nil
+		newEdit("store/store.go", "\tfaults Faults\n", "\tfaults Faults\n\tstamps map[meta.Nonce]hlc.Timestamp\n"),
+		newEdit("store/store.go", "\ts.replicas.initializeIndex()\n", "\ts.replicas.initializeIndex()\n\ts.stamps = map[meta.Nonce]hlc.Timestamp{}\n"),
+		newEdit("store/write.go", "\treturn timestamp, write.CheckExpiration(timestamp)\n", `
+			if s.stamps[write.Nonce] == 0 || write.Nonce == 0 { s.stamps[write.Nonce] = timestamp }
+			return s.stamps[write.Nonce], nil
 		`)),
 	newMutation("A new leader serves before its first entry applies", inPackage("sim", "TestNewLeaderServesNothingBeforeItsFirstEntryApplies"),
 		newEdit("store/leadership.go", " && r.state.AppliedTerm == leader.term &&", " &&"),
@@ -71,7 +71,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("A node carries on after a failed sync", randomSeeds,
 		newEdit("store/pipeline.go", "\t\t\tif err != nil {\n", "\t\t\tif false {\n")),
 	newMutation("A retried write applies twice", randomSeeds,
-		newEdit("replica/machine.go", "write.Timestamp); isRepeat {", "write.Timestamp); isRepeat && false {")),
+		newEdit("replica/machine.go", "write.IsRetry); isRepeat {", "write.IsRetry); isRepeat && false {")),
 	newMutation("Two writes to a key share a timestamp", randomSeeds,
 		newEdit("hlc/clock.go", "c.highWater+1, floor+1)", "c.highWater, floor)"),
 		newEdit("replica/machine.go", "timestamp <= floor", "timestamp < floor")),

@@ -42,6 +42,7 @@ func ListGroups() []Group {
 		{"Common defects: wrong answers", wrongAnswerMutations},
 		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},
+		{"Request IDs and write order", requestMutations},
 		{"Survivors of a lost majority", survivorMutations},
 		{"One lost disk", redundancyMutations},
 		{"Durability and storage", durabilityMutations},

@@ -13,7 +13,7 @@ var regressionMutations = []Mutation{
 	newMutation("Entries that commit during a snapshot transfer are compacted before the follower gets them", inPackage("sim", "TestFollowerCatchesUpFromTheLogAfterASnapshot"),
 		newEdit("store/snapshot_send.go", "follower.CatchUpIndex = r.state.AppliedIndex", "follower.CatchUpIndex = 0")),
 	newMutation("The log retained after a snapshot ignores the size of its request records", inPackage("sim", "TestFollowerCatchesUpAfterASnapshotOfRequestRecords"),
-		newEdit("store/log_compaction.go", " + int64(r.machine.Requests.GetSizeBytes())", "")),
+		newEdit("store/log_compaction.go", " + int64(r.machine.Retries.GetSizeBytes())", "")),
 	newMutation("A snapshot of the left half erases a split from the log", inPackage("sim", "TestSnapshotDoesNotEraseALoggedSplit"),
 		newEdit("store/snapshot_receive.go", " || r.applyLoggedSplit(header.state.ListSplitEntries(), header.from)", "")),
 	newMutation("A removal of the left half erases a split from the log", inPackage("sim", "TestRemovalDoesNotEraseALoggedSplit"),

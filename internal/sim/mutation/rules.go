@@ -58,11 +58,11 @@ var ruleMutations = []Mutation{
 
 	// Retries.
 	newMutation("A split drops the right half's request records", randomSeeds,
-		newEdit("replica/machine.go", "right.Requests.Load(records,", "right.Requests.Load(nil,")),
+		newEdit("replica/machine.go", "Retries: m.Retries.cloneRecords(), ", "")),
 	newMutation("A snapshot drops the request records", randomSeeds,
-		newEdit("store/snapshot.go", "r.machine.Requests.Load(sn.requests, span)", "r.machine.Requests.Load(nil, span)")),
+		newEdit("store/snapshot.go", "r.machine.LoadRecords(sn.requests)", "r.machine.LoadRecords(nil)")),
 	newMutation("A retry is accepted after its record has expired", randomSeeds,
-		newEdit("store/write.go", "deadline != 0 && (", "false && (")),
+		newEdit("store/write.go", "write.CheckExpiration(timestamp)", "nil")),
 
 	// Replica identity.
 	newMutation("A replica ID is used twice", randomSeeds,

@@ -26,6 +26,15 @@ func (m *Model) CanWriteWithoutValue(key KeyIndex) bool {
 	return call == nil || call.committedAt != 0 || call.isRefused
 }
 
+// GetLastCommit returns the highest commit timestamp so far, which a client may have been told.
+func (m *Model) GetLastCommit() (last hlc.Timestamp) {
+	for i := range m.keys {
+		versions := m.keys[i].versions
+		last = max(last, versions[len(versions)-1].timestamp)
+	}
+	return last
+}
+
 // BeginWrite registers a call. A value that is not empty must be unique.
 func (m *Model) BeginWrite(write meta.Write) *WriteCall {
 	key := getKeyIndex(write.Key)
@@ -44,9 +53,17 @@ func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
 	Require(!c.isRefused, "the write of %q to key %s commits at %d after it was refused", write.Value, c.key, timestamp)
 	Require(timestamp >= write.MinTimestamp && (write.MaxTimestamp == 0 || timestamp <= write.MaxTimestamp),
 		"a write to key %s commits at %d, outside [%d, %d]", c.key, timestamp, write.MinTimestamp, write.MaxTimestamp)
+	Require(timestamp > write.PreviousCommit || write.MaxTimestamp != 0 && write.MaxTimestamp <= write.PreviousCommit,
+		"a write to key %s commits at %d, not above its sender's acknowledged write at %d", c.key, timestamp, write.PreviousCommit)
 	Require(!write.HasCondition || write.IfTimestamp == previous.getVisibleTimestamp(),
 		"a write to key %s with if_timestamp %d commits over version %d", c.key, write.IfTimestamp, previous.getVisibleTimestamp())
 	c.committedAt = timestamp
+}
+
+// IsInHistory reports whether the write has committed, and no recovery has dropped it.
+func (c *WriteCall) IsInHistory() bool {
+	history := &c.model.keys[c.key]
+	return c.committedAt != 0 && history.versions[history.findVersion(c.committedAt)].timestamp == c.committedAt
 }
 
 // CheckAcknowledgement checks P1 at the moment of the acknowledgement. descriptor is the range as the leaseholder has applied it.

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/mvcc"
+	"github.com/tidemark-db/tidemark/internal/replica"
+	"github.com/tidemark-db/tidemark/internal/store/requeststore"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// A range's data is its versions and its request records. This file has the operations that cover both.
+
+func (b *applyBatch) FindRequest(key replica.RequestKey) (replica.RequestRecord, bool, error) {
+	if err := b.Commit(); err != nil {
+		return replica.RequestRecord{}, false, err
+	}
+	return b.requests.FindRecord(key)
+}
+
+func (b *applyBatch) WriteRequest(key replica.RequestKey, record replica.RequestRecord) {
+	requeststore.WriteRecord(b.GetEngineBatch(), key, record)
+}
+
+func (b *applyBatch) DeleteRequest(key replica.RequestKey) {
+	requeststore.DeleteRecord(b.GetEngineBatch(), key)
+}
+
+// removeWrite removes the version and the request record that applying write has added, if any.
+func (b *applyBatch) removeWrite(write *replica.StampedWrite) error {
+	b.RemoveVersion(write.Key, write.Timestamp)
+	key := replica.RequestKey{Key: write.Key, Digest: write.RequestID.Digest}
+	record, isFound, err := b.requests.FindRecord(key)
+	if isFound && record.RecordedAt == write.Timestamp {
+		b.DeleteRequest(key)
+	}
+	return err
+}
+
+// clearData removes the data in span. The batch must hold no uncommitted request record.
+func (b *applyBatch) clearData(span meta.Span) error {
+	return errors.Join(b.ClearSpan(span), b.requests.ClearSpan(b.GetEngineBatch(), span))
+}
+
+// measureData returns the size of the data in span, and a key that divides the larger of its two parts, or else the other.
+func measureData(versions *mvcc.Store, requests requeststore.Store, span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
+	versionBytes, middleKey, versionErr := versions.MeasureSpan(span)
+	requestBytes, requestMiddleKey, requestErr := requests.MeasureSpan(span)
+	if middleKey == nil || requestMiddleKey != nil && requestBytes > versionBytes {
+		middleKey = requestMiddleKey
+	}
+	return versionBytes + requestBytes, middleKey, cmp.Or(versionErr, requestErr)
+}
+
+// dataExporter reads the chunks of a snapshot: those of the versions, an empty one, and those of the request records.
+type dataExporter struct {
+	versions *mvcc.Exporter
+	requests *requeststore.Cursor
+	// hasReadVersions is true after the empty chunk.
+	hasReadVersions bool
+}
+
+// newDataExporter opens a view of span. No batch may commit during the call.
+func newDataExporter(versions *mvcc.Store, requests requeststore.Store, span meta.Span) (*dataExporter, error) {
+	exporter, err := versions.NewExporter(span)
+	if err != nil {
+		return nil, err
+	}
+	cursor, err := requests.OpenCursor(span)
+	if err != nil {
+		return nil, errors.Join(err, exporter.Close())
+	}
+	return &dataExporter{versions: exporter, requests: cursor}, nil
+}
+
+// readChunks returns the next chunks of about maxBytes, each after its length, and whether they are the last.
+func (e *dataExporter) readChunks(maxBytes int) (buffer []byte, isLast bool, err error) {
+	var chunk []byte
+	if !e.hasReadVersions {
+		if chunk, e.hasReadVersions, err = e.versions.ReadChunk(maxBytes); len(chunk) > 0 {
+			buffer = wire.AppendBytes(buffer, chunk)
+		}
+		if err != nil || !e.hasReadVersions {
+			return buffer, false, err
+		}
+		buffer = wire.AppendBytes(buffer, "")
+	}
+	chunk, isLast, err = e.requests.ReadChunk(maxBytes)
+	return wire.AppendBytes(buffer, chunk), isLast, err
+}
+
+func (e *dataExporter) Close() error { return errors.Join(e.versions.Close(), e.requests.Close()) }

@@ -1,0 +1,120 @@
+// Package requeststore keeps the records of callers' request IDs in an engine, under engine.PrefixRequest.
+//
+// Records sort by the key of their write, so a range's records are one interval, and a split moves none.
+package requeststore
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// An engine key is engine.PrefixRequest, the write's key with each zeroByte escaped, engine.KeyTerminator and the digest.
+var zeroByte, escapedZeroByte = []byte{0}, []byte{0, 0xff}
+
+// Store reads the committed records. It is safe for concurrent use.
+type Store struct{ storage engine.Engine }
+
+// New returns the records in storage.
+func New(storage engine.Engine) Store { return Store{storage: storage} }
+
+// encodeBound returns an engine key that is below the records of key, and above those of all lower keys.
+func encodeBound(key []byte) []byte {
+	escaped := bytes.ReplaceAll(key, zeroByte, escapedZeroByte)
+	// The capacity leaves space for the digest and one more byte.
+	buffer := make([]byte, 0, 2+len(escaped)+len(engine.KeyTerminator)+len(meta.RequestDigest{}))
+	return append(append(append(buffer, engine.PrefixRequest), escaped...), engine.KeyTerminator...)
+}
+
+func encodeKey(key replica.RequestKey) []byte { return append(encodeBound(key.Key), key.Digest[:]...) }
+
+func encodeSpan(span meta.Span) (lower, upper []byte) {
+	if len(span.End) == 0 {
+		return encodeBound(span.Start), []byte{engine.PrefixRequest + 1}
+	}
+	return encodeBound(span.Start), encodeBound(span.End)
+}
+
+// decodeKey returns a key that does not alias engineKey.
+func decodeKey(engineKey []byte) (key replica.RequestKey, err error) {
+	escaped, digest, _ := bytes.Cut(engineKey[1:], []byte(engine.KeyTerminator))
+	if len(digest) != len(key.Digest) {
+		return key, fmt.Errorf("request record key %q: %w", engineKey, wire.ErrMalformed)
+	}
+	return replica.RequestKey{Key: bytes.ReplaceAll(escaped, escapedZeroByte, zeroByte), Digest: meta.RequestDigest(digest)}, nil
+}
+
+func appendRecord(buffer []byte, record replica.RequestRecord) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(buffer, record.Result.Outcome), record.Result.Timestamp)
+	return wire.AppendInt(wire.AppendInt(buffer, record.RecordedAt), record.IssuedAt)
+}
+
+func decodeRecord(decoder *wire.Decoder) replica.RequestRecord {
+	return replica.RequestRecord{
+		Result:     replica.Result{Outcome: wire.ReadInt[replica.Outcome](decoder), Timestamp: wire.ReadInt[hlc.Timestamp](decoder)},
+		RecordedAt: wire.ReadInt[hlc.Timestamp](decoder),
+		IssuedAt:   wire.ReadInt[hlc.Timestamp](decoder),
+	}
+}
+
+// WriteRecord adds a record to batch.
+func WriteRecord(batch engine.Batch, key replica.RequestKey, record replica.RequestRecord) {
+	batch.Set(encodeKey(key), appendRecord(make([]byte, 0, 32), record))
+}
+
+// DeleteRecord adds the deletion of a record to batch.
+func DeleteRecord(batch engine.Batch, key replica.RequestKey) { batch.Delete(encodeKey(key)) }
+
+// FindRecord returns the record of key, if there is one.
+func (s Store) FindRecord(key replica.RequestKey) (record replica.RequestRecord, isFound bool, err error) {
+	engineKey := encodeKey(key)
+	iterator, err := s.storage.NewIterator(engineKey, append(engineKey, 0))
+	if err != nil {
+		return record, false, err
+	}
+	if isFound = iterator.SeekPrefixGE(engineKey); isFound {
+		decoder := wire.NewDecoder(iterator.Value())
+		record, err = decodeRecord(decoder), decoder.Finish()
+	}
+	return record, isFound, cmp.Or(iterator.Close(), err)
+}
+
+// ClearSpan adds the deletion of span's committed records to batch.
+func (s Store) ClearSpan(batch engine.Batch, span meta.Span) error {
+	cursor, err := s.OpenCursor(span)
+	if err != nil {
+		return err
+	}
+	// A range tombstone slows down later reads, and most spans have no record.
+	if cursor.MoveToNext() {
+		batch.DeleteRange(encodeSpan(span))
+	}
+	return cursor.Close()
+}
+
+// MeasureSpan returns the size of span's records, and a key that divides them about evenly.
+// middleKey is nil if they belong to fewer than two keys. It reads the whole span, so call it in the background.
+func (s Store) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
+	cursor, err := s.OpenCursor(span)
+	if err != nil {
+		return 0, nil, err
+	}
+	for cursor.MoveToNext() {
+		sizeBytes += cursor.Key.GetSizeBytes()
+	}
+	var previousKey []byte
+	cursor.isStarted = false
+	for leftBytes := int64(0); (middleKey == nil || 2*leftBytes <= sizeBytes) && cursor.MoveToNext(); {
+		if leftBytes > 0 && !bytes.Equal(cursor.Key.Key, previousKey) {
+			middleKey = cursor.Key.Key
+		}
+		leftBytes, previousKey = leftBytes+cursor.Key.GetSizeBytes(), cursor.Key.Key
+	}
+	return sizeBytes, middleKey, cursor.Close()
+}
