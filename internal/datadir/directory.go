@@ -5,6 +5,7 @@
 //	store/engine/       the storage engine
 //	store/log/          the Raft log of all ranges
 //	store/system-log/   the system group's log
+//	store/recovery-plan the node's part of an unfinished recovery
 //	set-aside-*/        former store directories, which are never read or deleted
 //
 // The identity file is the commit point of joining. Until it names a node ID, nothing under store/ counts;
@@ -31,6 +32,7 @@ const (
 	identityName  = "identity"
 	nodesName     = "nodes"
 	agesName      = "ages"
+	planName      = "recovery-plan"
 	storeName     = "store"
 	directoryMode = 0o700
 )
@@ -127,7 +129,7 @@ func (d *Directory) CommitJoin(clusterID string, nodeID meta.NodeID, region meta
 	if err := atomicfile.SyncDirectory(filepath.Join(d.path, storeName)); err != nil {
 		return err
 	}
-	return d.setIdentity(Identity{ClusterID: clusterID, NodeID: nodeID, StoreID: d.identity.StoreID, Region: region})
+	return d.setIdentity(Identity{ClusterID: clusterID, Generation: d.identity.Generation, NodeID: nodeID, StoreID: d.identity.StoreID, Region: region})
 }
 
 // ResetIdentity gives up the node ID, draws a new store ID and sets the data aside. The directory

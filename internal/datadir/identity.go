@@ -14,6 +14,8 @@ const formatVersion = 1
 type Identity struct {
 	// ClusterID is empty until the directory joins a cluster, and never changes afterwards.
 	ClusterID string `json:"cluster_id"`
+	// Generation is that of the cluster in which the node has joined, or that a recovery has moved it to.
+	Generation meta.ClusterGeneration `json:"generation,omitempty"`
 	// NodeID is zero until the node has joined, and again after its data was set aside.
 	NodeID meta.NodeID `json:"node_id"`
 	// StoreID is random. It makes joining idempotent.

@@ -23,10 +23,10 @@ type AnnounceResult struct {
 }
 
 // AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
-// have changed. It fails if a seed belongs to another cluster and none to the node's own.
+// have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation.
 func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
 	clusterID, _ := s.getState()
-	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, ViewVersion: uint64(view.Version)}
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version)}
 	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
 		request.MovedNode = apiconvert.EncodeNode(meta.NodeRecord{ID: nodeID, Region: record.Region, Address: s.config.Self.Address})
 	}
@@ -41,6 +41,9 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 	isConfirmed := false
 	for address, response := range responses {
 		if response.GetClusterId() == clusterID {
+			if response.GetGeneration() > request.GetGeneration() {
+				return result, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
+			}
 			isConfirmed = true
 			result.addResponse(response)
 		} else if response.GetClusterId() != "" {
@@ -69,8 +72,8 @@ func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
 func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceRequest) (*tidemarkv1.AnnounceResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID}
-	if request.GetClusterId() != s.clusterID {
+	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID, Generation: uint32(s.generation)}
+	if request.GetClusterId() != s.clusterID || request.GetGeneration() != response.GetGeneration() {
 		return response, nil
 	}
 	if moved := request.GetMovedNode(); moved.GetId() != 0 {

@@ -93,6 +93,7 @@ func (s *Service) requestJoinFromContacts(ctx context.Context) (system.JoinResul
 	for _, address := range s.listContacts() {
 		response, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Join, request)
 		if err == nil {
+			s.setGeneration(meta.ClusterGeneration(response.GetGeneration()))
 			return decodeJoinResponse(response)
 		}
 		if isFinalJoinResult(err) {
@@ -126,7 +127,7 @@ func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*t
 	return forward.Call[tidemarkv1.JoinResponse]{
 		Forwarder: running.Forwarder, Method: tidemarkv1.Cluster_Join_FullMethodName, Request: request,
 		RunLocally: func(ctx context.Context) (*tidemarkv1.JoinResponse, error) {
-			return encodeJoinResponse(eventloop.Await(ctx, func(done func(system.JoinResult, error)) { running.Admit(candidate, done) }))
+			return s.encodeJoinResponse(eventloop.Await(ctx, func(done func(system.JoinResult, error)) { running.Admit(candidate, done) }))
 		},
 	}.RunOnLeader(ctx)
 }
@@ -154,7 +155,7 @@ func (s *Service) NewNotRunningError() *meta.Error {
 	return meta.NewError(meta.CodeUnavailable, `the node at %s has not joined a cluster yet; a new cluster needs "tidemark init"`, s.config.Self.Address)
 }
 
-func encodeJoinResponse(result system.JoinResult, err error) (*tidemarkv1.JoinResponse, error) {
+func (s *Service) encodeJoinResponse(result system.JoinResult, err error) (*tidemarkv1.JoinResponse, error) {
 	if errors.Is(err, system.ErrStaleDisk) {
 		return &tidemarkv1.JoinResponse{IsStoreStale: true}, nil
 	} else if err != nil {
@@ -162,6 +163,7 @@ func encodeJoinResponse(result system.JoinResult, err error) (*tidemarkv1.JoinRe
 	}
 	return &tidemarkv1.JoinResponse{
 		ClusterId: result.ClusterID, NodeId: uint32(result.NodeID), View: result.View.Encode(), Ranges: result.EncodedRanges,
+		Generation: uint32(s.GetGeneration()),
 	}, nil
 }
 

@@ -23,7 +23,8 @@ import (
 type Config struct {
 	Self system.JoinRequest
 	// ClusterID is empty unless the data directory belongs to a cluster.
-	ClusterID string
+	ClusterID  string
+	Generation meta.ClusterGeneration
 	// SeedAddresses are where the node asks to join, and announces itself.
 	SeedAddresses []string
 	// TLS is used for dialling. Nil means plain TCP.
@@ -51,9 +52,10 @@ type Service struct {
 	// initMutex serializes calls of Init.
 	initMutex sync.Mutex
 
-	mutex     sync.Mutex
-	clusterID string
-	running   *RunningNode
+	mutex      sync.Mutex
+	clusterID  string
+	generation meta.ClusterGeneration
+	running    *RunningNode
 	// coordinatorAddress is the last node that reserved this one. No other may do so before reservedUntil.
 	coordinatorAddress string
 	reservedUntil      time.Time
@@ -70,6 +72,7 @@ func NewService(config Config) *Service {
 		reserved:     make(chan struct{}, 1),
 		started:      make(chan struct{}),
 		clusterID:    config.ClusterID,
+		generation:   config.Generation,
 	}
 }
 
@@ -85,6 +88,19 @@ func (s *Service) getState() (clusterID string, running *RunningNode) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.clusterID, s.running
+}
+
+// GetGeneration returns the node's cluster generation. A node that joins takes that of the cluster.
+func (s *Service) GetGeneration() meta.ClusterGeneration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.generation
+}
+
+func (s *Service) setGeneration(generation meta.ClusterGeneration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.generation = generation
 }
 
 // listSeeds returns the seed addresses other than the node's own.

@@ -9,6 +9,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
+// planChunkBytes keeps each message small. The plan of the system group's first member includes the whole directory.
+const planChunkBytes = 1 << 20
+
 // Endpoints calls the nodes by their addresses. Its methods block, and are safe for concurrent use.
 type Endpoints interface {
 	// Inspect returns the report of a running or suspended node, and changes nothing. If isAnswerExpected,
@@ -16,7 +19,7 @@ type Endpoints interface {
 	Inspect(address string, isAnswerExpected bool) (*Report, error)
 	// Suspend stops a running node. Then these three call the methods of its SuspendedNode.
 	Suspend(address string, attempt AttemptID, generation meta.ClusterGeneration) (*Report, error)
-	Stage(address string, attempt AttemptID, encodedPlan []byte) error
+	Stage(address string, attempt AttemptID, chunk PlanChunk) error
 	// Commit also succeeds on a node that is in the generation already.
 	Commit(address string, attempt AttemptID, generation meta.ClusterGeneration) error
 	// RunAll calls task with each index below count, possibly concurrently, and waits for all.
@@ -102,17 +105,20 @@ func (c *Coordinator) Recover(preview *Plan, checkPlan func(*Plan) error) (*Plan
 	if err := checkPlan(plan); err != nil {
 		return nil, err
 	}
-	err = c.callNodes(reports, func(_ int, report *Report) error {
-		encoded, err := Encode(plan.nodePlans[report.NodeID])
-		if err != nil {
-			return err
-		}
-		return c.endpoints.Stage(report.Self.Address, c.attempt, encoded)
-	})
+	err = c.callNodes(reports, func(_ int, node *Report) error { return c.stagePlan(node.Self.Address, plan.nodePlans[node.NodeID]) })
 	if err != nil {
 		return nil, err
 	}
 	return plan, c.commitNodes(reports, plan.Generation)
+}
+
+func (c *Coordinator) stagePlan(address string, plan *NodePlan) error {
+	encoded, err := Encode(plan)
+	for offset := 0; err == nil && offset < len(encoded); offset += planChunkBytes {
+		end := min(offset+planChunkBytes, len(encoded))
+		err = c.endpoints.Stage(address, c.attempt, PlanChunk{Offset: uint64(offset), Bytes: encoded[offset:end], IsLast: end == len(encoded)})
+	}
+	return err
 }
 
 func (c *Coordinator) suspendNodes(nodes []*Report) ([]*Report, error) {

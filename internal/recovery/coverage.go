@@ -92,10 +92,10 @@ func (s *survivors) listCandidates(report *Report) (candidates []*candidate, com
 			candidates = append(candidates, &candidate{RangeCopy: r.Applied, nodeID: report.NodeID})
 			continue
 		}
-		if r.LastEntry.Index > r.Applied.Index {
+		if len(r.Logged) > 0 {
 			committedRanges = append(committedRanges, r.Applied.Info.Descriptor.RangeID)
 		}
-		for j, logged := range r.Logged {
+		for j, logged := range r.ListLogged() {
 			hasMajority := j == 0 || s.canWinElection(logged.Info.Descriptor, firstEntry)
 			candidates = append(candidates, &candidate{RangeCopy: logged, nodeID: report.NodeID, hasMajority: hasMajority})
 		}

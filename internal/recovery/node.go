@@ -69,6 +69,8 @@ type SuspendedNode struct {
 	// attempt is the last one that has called Suspend. It is not stored, because a node that restarts
 	// without a plan runs again, which outdates its report.
 	attempt AttemptID
+	// received holds the chunks that the attempt has staged so far.
+	received []byte
 }
 
 // NewSuspendedNode takes the report of a node from OpenStopped. staged may be nil.
@@ -92,16 +94,29 @@ func (n *SuspendedNode) Suspend(attempt AttemptID, generation meta.ClusterGenera
 	if err := CheckGeneration(n.GetReport().Identity, generation); err != nil {
 		return nil, err
 	}
-	n.attempt = attempt
+	n.attempt, n.received = attempt, nil
 	return n.GetReport(), nil
 }
 
-// Stage stores an encoded NodePlan, in place of any other.
-func (n *SuspendedNode) Stage(attempt AttemptID, encodedPlan []byte) error {
+// PlanChunk is a part of an encoded NodePlan.
+type PlanChunk struct {
+	Offset uint64
+	Bytes  []byte
+	IsLast bool
+}
+
+// Stage takes the chunks of a plan in order, and then stores it in place of any other. A chunk may be repeated.
+func (n *SuspendedNode) Stage(attempt AttemptID, chunk PlanChunk) error {
 	if err := cmp.Or(n.checkAttempt(attempt), CheckGeneration(n.GetReport().Identity, n.report.Generation)); err != nil {
 		return err
 	}
-	plan, err := Decode[NodePlan](encodedPlan)
+	if chunk.Offset > uint64(len(n.received)) {
+		return meta.NewError(meta.CodeInvalidArgument, "the chunk has offset %d, expected at most %d", chunk.Offset, len(n.received))
+	}
+	if n.received = append(n.received[:chunk.Offset], chunk.Bytes...); !chunk.IsLast {
+		return nil
+	}
+	plan, err := Decode[NodePlan](n.received)
 	if err != nil {
 		return meta.NewError(meta.CodeInvalidArgument, "%v", err)
 	}
@@ -109,7 +124,7 @@ func (n *SuspendedNode) Stage(attempt AttemptID, encodedPlan []byte) error {
 		return meta.NewError(meta.CodeInvalidArgument, "the plan is for node %d and generation %d, expected node %d and a generation above %d",
 			plan.NodeID, plan.Generation, n.report.NodeID, n.report.Generation)
 	}
-	if err := n.disk.WritePlan(encodedPlan); err != nil {
+	if err := n.disk.WritePlan(n.received); err != nil {
 		return err
 	}
 	n.report.StagedGeneration = plan.Generation

@@ -108,7 +108,7 @@ func (p *planner) chooseFloors(view *system.View) {
 		maxExpirations = append(maxExpirations, report.MaxExpiration)
 		highestRangeID = max(highestRangeID, report.Member.NextRangeID)
 		for _, r := range report.Store.Replicas {
-			for _, logged := range r.Logged {
+			for _, logged := range r.ListLogged() {
 				highestSequence = max(highestSequence, uint64(logged.Info.Descriptor.Generation), uint64(logged.Info.LeaseSequence))
 				highestRangeID = max(highestRangeID, logged.Info.Descriptor.RangeID)
 			}

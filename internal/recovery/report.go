@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/node"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/system"
 )
@@ -34,7 +35,14 @@ type Report struct {
 
 // NewReport returns a node's report without its inventories, which belong to the node's two threads.
 func NewReport(identity Identity, view *system.View, config system.Config, now hlc.Timestamp) *Report {
-	return &Report{Identity: identity, View: view, MaxExpiration: now.Add(config.LivenessTTL + config.MaxClockOffset)}
+	return &Report{Identity: identity, View: view, MaxExpiration: now.Add(config.LivenessTTL)}
+}
+
+// TakeInventories completes the report of a node whose threads are not running.
+func (r *Report) TakeInventories(stopped *node.Node) (err error) {
+	r.Member = stopped.Member.TakeInventory()
+	r.Store, err = stopped.Store.TakeInventory()
+	return err
 }
 
 // Encode returns the encoding of a report or a plan.

@@ -41,6 +41,7 @@ type Client struct {
 	tidemarkv1.KVClient
 	tidemarkv1.AdminClient
 	Directory  tidemarkv1.DirectoryClient
+	Recovery   tidemarkv1.RecoveryClient
 	connection *grpc.ClientConn
 }
 
@@ -63,6 +64,7 @@ func New(config Config) (*Client, error) {
 		KVClient:    tidemarkv1.NewKVClient(connection),
 		AdminClient: tidemarkv1.NewAdminClient(connection),
 		Directory:   tidemarkv1.NewDirectoryClient(connection),
+		Recovery:    tidemarkv1.NewRecoveryClient(connection),
 		connection:  connection,
 	}, nil
 }

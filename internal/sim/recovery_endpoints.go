@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/node"
 	"github.com/tidemark-db/tidemark/internal/raftlog/memlog"
@@ -75,7 +76,7 @@ func (d *disaster) Suspend(address string, attempt recovery.AttemptID, generatio
 }
 
 // Stage implements recovery.Endpoints.
-func (d *disaster) Stage(address string, attempt recovery.AttemptID, encodedPlan []byte) error {
+func (d *disaster) Stage(address string, attempt recovery.AttemptID, chunk recovery.PlanChunk) error {
 	m, err := d.reachMachine(address)
 	if err != nil {
 		return err
@@ -83,7 +84,7 @@ func (d *disaster) Stage(address string, attempt recovery.AttemptID, encodedPlan
 	if d.suspended[m] == nil {
 		return recovery.NewSupersededAttemptError(m.disk.nodeID)
 	}
-	return d.suspended[m].Stage(attempt, encodedPlan)
+	return d.suspended[m].Stage(attempt, chunk)
 }
 
 // Commit implements recovery.Endpoints.
@@ -112,11 +113,9 @@ func (m *machine) describeNode(opened *node.Node) *recovery.Report {
 		ClusterID: "simulation", Generation: m.disk.generation, NodeID: m.disk.nodeID,
 		Self: system.JoinRequest{Region: m.region, Address: m.getAddress(), HTTPAddress: m.getAddress()},
 	}
-	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node.System, m.clock.ReadWall())
-	var err error
-	report.Store, err = opened.Store.TakeInventory()
+	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node.System, hlc.ReadTime(opened.Clock))
+	err := report.TakeInventories(opened)
 	oracle.Require(err == nil, "taking the inventory of %v: %v", m, err)
-	report.Member = opened.Member.TakeInventory()
 	return report
 }
 

@@ -25,8 +25,16 @@ type ReplicaInventory struct {
 	ID        meta.ReplicaID
 	LastEntry replica.EntryID
 	Applied   RangeCopy
-	// Logged is what the replica would become by applying its whole log: the range itself, and then those that split off it.
+	// Logged is empty if the whole log is applied.
 	Logged []RangeCopy
+}
+
+// ListLogged returns what the replica would become by applying its whole log: the range itself, and then those that split off it.
+func (r *ReplicaInventory) ListLogged() []RangeCopy {
+	if len(r.Logged) == 0 {
+		return []RangeCopy{r.Applied}
+	}
+	return r.Logged
 }
 
 // RangeCopy is a range's data as of one log index.
@@ -66,12 +74,15 @@ func (i *Inventory) addReplica(r *localReplica) error {
 		return err
 	})
 	i.HighestTimestamp = max(i.HighestTimestamp, closed, machine.State.GetWriteFloor())
-	i.Replicas = append(i.Replicas, ReplicaInventory{
+	added := ReplicaInventory{
 		ID:        r.group.GetID(),
 		LastEntry: replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
 		Applied:   describeCopy(r.state, closed),
-		Logged:    append([]RangeCopy{describeCopy(&machine.State, closed)}, rightHalves...),
-	})
+	}
+	if added.LastEntry.Index > r.state.AppliedIndex {
+		added.Logged = append([]RangeCopy{describeCopy(&machine.State, closed)}, rightHalves...)
+	}
+	i.Replicas = append(i.Replicas, added)
 	return err
 }
 

@@ -11,6 +11,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+// NewLostNodeError returns the error that stops a node when it meets one of a later cluster generation.
+// A recovery suspends all survivors before it starts the first, so a node that still runs was named as lost.
+func NewLostNodeError(generation meta.ClusterGeneration) error {
+	return fmt.Errorf(`%w: "tidemark recover" has started cluster generation %d without it; to add this machine again, start it on an empty data directory`,
+		ErrDecommissioned, generation)
+}
+
 // Inventory is what a replica of the group holds, as input to a recovery from a minority. It is zero on other nodes.
 type Inventory struct {
 	AppliedIndex meta.LogIndex

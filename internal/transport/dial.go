@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -66,12 +67,16 @@ func (t *Transport) startSession(ctx context.Context, socket net.Conn, to *peer,
 		conn = tls.Client(socket, tlsConfig)
 	}
 	err := sendHello(conn, hello{
-		clusterID: t.config.ClusterID,
-		from:      t.config.NodeID,
-		to:        to.id,
-		channel:   channel,
-		endpoint:  endpoint{address: t.config.Address, region: t.config.Region},
+		clusterID:  t.config.ClusterID,
+		generation: t.config.Generation,
+		from:       t.config.NodeID,
+		to:         to.id,
+		channel:    channel,
+		endpoint:   endpoint{address: t.config.Address, region: t.config.Region},
 	})
+	if other, isOther := errors.AsType[generationError](err); isOther && other.generation > t.config.Generation && t.config.OnNewerGeneration != nil {
+		t.config.OnNewerGeneration(other.generation)
+	}
 	if !cancelClose() {
 		err = ctx.Err()
 	}

@@ -36,7 +36,7 @@ type Receiver struct {
 // its stream, for the caller to serve. Otherwise ServeConnection blocks until the connection ends, and returns nil.
 func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 	defer t.closeOnShutdown(conn)()
-	h, err := receiveHello(conn, t.config.ClusterID, t.config.NodeID)
+	h, err := receiveHello(conn, &t.config)
 	if err != nil {
 		t.config.Logger.Debug("refused peer connection", "remote_address", conn.RemoteAddr(), "error", err)
 		_ = conn.Close()

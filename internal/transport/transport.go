@@ -19,8 +19,11 @@ import (
 // Config describes the local node and the transport's limits.
 type Config struct {
 	ClusterID string
-	NodeID    meta.NodeID
-	Region    meta.Region
+	// Generation must match on both ends of a connection. OnNewerGeneration, if set, is called when a peer refuses one for its own higher one.
+	Generation        meta.ClusterGeneration
+	OnNewerGeneration func(meta.ClusterGeneration)
+	NodeID            meta.NodeID
+	Region            meta.Region
 	// Address is where other nodes reach this one.
 	Address string
 	// TLS is used for dialling. Nil means plain TCP.

@@ -322,3 +322,24 @@ func TestConnectTCPStopsWithContext(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, context.Canceled)
 	}
 }
+
+func TestHandshakeRefusesOtherGeneration(t *testing.T) {
+	var newerGeneration atomic.Uint32
+	lost := startNode(t, 1, func(config *Config) {
+		config.OnNewerGeneration = func(generation meta.ClusterGeneration) { newerGeneration.Store(uint32(generation)) }
+	})
+	survivor := startNode(t, 2, func(config *Config) {
+		config.Generation = 3
+		config.OnNewerGeneration = func(generation meta.ClusterGeneration) { t.Errorf("generation 3 is told of generation %d", generation) }
+	})
+	lost.addPeer(survivor)
+	survivor.addPeer(lost)
+	for _, pair := range [][2]*testNode{{lost, survivor}, {survivor, lost}} {
+		if _, err := pair[0].DialTunnel(t.Context(), pair[1].config.NodeID); !errors.Is(err, errRefused) {
+			t.Errorf("node %d connects with error %v, expected a refusal", pair[0].config.NodeID, err)
+		}
+	}
+	if actual := newerGeneration.Load(); actual != 3 {
+		t.Errorf("the lost node is told of generation %d, expected 3", actual)
+	}
+}

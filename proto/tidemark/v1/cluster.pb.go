@@ -331,7 +331,9 @@ type JoinResponse struct {
 	// The encoded initial ranges of the node, if it was found by Init.
 	Ranges []byte `protobuf:"bytes,4,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	// A node has already run with this store ID, so the candidate is an old copy. No other field is set.
-	IsStoreStale  bool `protobuf:"varint,5,opt,name=is_store_stale,json=isStoreStale,proto3" json:"is_store_stale,omitempty"`
+	IsStoreStale bool `protobuf:"varint,5,opt,name=is_store_stale,json=isStoreStale,proto3" json:"is_store_stale,omitempty"`
+	// The cluster generation.
+	Generation    uint32 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,13 +403,22 @@ func (x *JoinResponse) GetIsStoreStale() bool {
 	return false
 }
 
+func (x *JoinResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type AnnounceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The caller, if its address differs from its record.
 	MovedNode *Node `protobuf:"bytes,2,opt,name=moved_node,json=movedNode,proto3" json:"moved_node,omitempty"`
 	// The version of the caller's node records.
-	ViewVersion   uint64 `protobuf:"varint,3,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
+	ViewVersion uint64 `protobuf:"varint,3,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
+	// The caller's cluster generation.
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,14 +474,23 @@ func (x *AnnounceRequest) GetViewVersion() uint64 {
 	return 0
 }
 
+func (x *AnnounceRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if the node belongs to no cluster. The other fields are set only if it matches the caller's.
+	// Empty if the node belongs to no cluster. The records are set only if it and the generation match the caller's.
 	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The encoded node records, if they are newer than the caller's.
 	View []byte `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
 	// Nodes that have recently announced a new address.
-	MovedNodes    []*Node `protobuf:"bytes,3,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
+	MovedNodes []*Node `protobuf:"bytes,3,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
+	// The node's cluster generation.
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +546,13 @@ func (x *AnnounceResponse) GetMovedNodes() []*Node {
 	return nil
 }
 
+func (x *AnnounceResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_tidemark_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_cluster_proto_rawDesc = "" +
@@ -548,26 +575,35 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x124\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x16.tidemark.v1.CandidateR\tcandidate\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x98\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xb8\x01\n" +
 	"\fJoinResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12\x16\n" +
 	"\x06ranges\x18\x04 \x01(\fR\x06ranges\x12$\n" +
-	"\x0eis_store_stale\x18\x05 \x01(\bR\fisStoreStale\"\x85\x01\n" +
+	"\x0eis_store_stale\x18\x05 \x01(\bR\fisStoreStale\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\rR\n" +
+	"generation\"\xa5\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\n" +
 	"moved_node\x18\x02 \x01(\v2\x11.tidemark.v1.NodeR\tmovedNode\x12!\n" +
-	"\fview_version\x18\x03 \x01(\x04R\vviewVersion\"y\n" +
+	"\fview_version\x18\x03 \x01(\x04R\vviewVersion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\"\x99\x01\n" +
 	"\x10AnnounceResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\fR\x04view\x122\n" +
 	"\vmoved_nodes\x18\x03 \x03(\v2\x11.tidemark.v1.NodeR\n" +
-	"movedNodes2\x95\x02\n" +
+	"movedNodes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation2\x95\x02\n" +
 	"\aCluster\x12>\n" +
 	"\x05Probe\x12\x19.tidemark.v1.ProbeRequest\x1a\x1a.tidemark.v1.ProbeResponse\x12D\n" +
 	"\aReserve\x12\x1b.tidemark.v1.ReserveRequest\x1a\x1c.tidemark.v1.ReserveResponse\x12;\n" +
