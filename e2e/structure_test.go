@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"node"},
 	{"store", "system"},
 	{"replica", "closedts", "coverage", "lease", "liveness", "directory", "placement"},
-	{"apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
+	{"admission", "apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
 	{"atomicfile", "budget", "cputime", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
 }
 

@@ -86,7 +86,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		L0CompactionFileThreshold:   maxLevelZeroFileCount,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               256 << 20,
-		MaxOpenFiles:                4096,
+		MaxOpenFiles:                e.config.MaxOpenFiles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                      logger{e},
 		EventListener: &pebble.EventListener{
