@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/admin"
-	"github.com/tidemark-db/tidemark/internal/console"
 	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/discovery"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/forward"
-	"github.com/tidemark-db/tidemark/internal/httpapi"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/node"
 	"github.com/tidemark-db/tidemark/internal/system"
@@ -158,54 +155,4 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.System.MaxClockOffset = p.config.MaxClockOffset
 	config.System.DeadNodeTimeout = p.config.DeadNodeTimeout
 	return config
-}
-
-func (p *process) createServices(r *runningNode, front *frontend) {
-	clusterID := p.directory.GetIdentity().ClusterID
-	clusterTime := clusterTimeSource{r.node.Clock}
-	r.forwarder = forward.New(forward.Config{
-		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
-	})
-	r.admin = admin.NewService(admin.Config{
-		ClusterID:       clusterID,
-		NodeID:          r.id,
-		Node:            r.node,
-		StoreExecutor:   r.storeLoop,
-		Forwarder:       r.forwarder,
-		Time:            clusterTime,
-		RoundTrips:      p.config.RoundTrips,
-		DescribeProcess: r.monitor.describeProcess,
-	})
-	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: clusterTime,
-		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
-	})
-	p.limiter.addRequestBudget(r.data.GetMemory())
-	front.registry.MustRegister(r.monitor.traffic.registry)
-	r.gateway = client.NewGateway(client.GatewayConfig{
-		NodeID:          r.id,
-		Region:          p.config.Region,
-		Time:            clusterTime,
-		Local:           r.data,
-		IsLive:          r.node.IsLive,
-		Directory:       r.admin,
-		MaxPendingBytes: p.memory.clientBytes,
-		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
-			return r.transport.DialTunnel(ctx, nodeID)
-		},
-	})
-	p.limiter.addRequestBudget(r.gateway.GetMemory())
-	r.kv = dataservice.NewKVServer(r.gateway, front.replyMemory)
-	r.httpAPI = http.NewServeMux()
-	httpapi.Register(r.httpAPI, r.gateway, p.limiter.newRequestBudget(p.memory.httpBytes), p.limiter.newRequestBudget(p.memory.httpBytes))
-	r.admin.RegisterHTTP(r.httpAPI)
-	console.RegisterRelay(r.httpAPI, console.RelayConfig{
-		ClusterID: clusterID, NodeID: r.id, GetView: r.node.GetView, TLS: p.guard.NewPeerTLSConfig(),
-	})
-	r.httpAPI.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		httpapi.WriteError(writer, meta.NewError(meta.CodeInvalidArgument, "there is no endpoint %.16s %.100s", request.Method, request.URL.Path))
-	})
-	injector := &faultInjector{process: p, running: r}
-	r.httpAPI.Handle("GET /v1/faults", injector)
-	r.httpAPI.Handle("POST /v1/faults", injector)
 }
