@@ -86,9 +86,10 @@ const (
 
 // FrameReader splits a byte stream into frames. The caller alternates between Fill and draining TakeFrame.
 type FrameReader struct {
-	source        io.Reader
-	maxFrameBytes int
-	buffer        []byte
+	source         io.Reader
+	maxFrameBytes  int
+	maxBufferBytes int
+	buffer         []byte
 	// unread is the received part of buffer that has not been taken.
 	unread      []byte
 	isSaturated bool
@@ -96,8 +97,11 @@ type FrameReader struct {
 
 // NewFrameReader returns a reader that refuses frames above maxFrameBytes.
 func NewFrameReader(source io.Reader, maxFrameBytes int) *FrameReader {
-	return &FrameReader{source: source, maxFrameBytes: maxFrameBytes, buffer: make([]byte, minBufferBytes)}
+	return &FrameReader{source: source, maxFrameBytes: maxFrameBytes, maxBufferBytes: MaxBufferBytes, buffer: make([]byte, minBufferBytes)}
 }
+
+// SetMaxBufferBytes replaces MaxBufferBytes, from the next Fill on.
+func (r *FrameReader) SetMaxBufferBytes(byteCount int) { r.maxBufferBytes = byteCount }
 
 // GetNextFrameBytes returns the size of the next frame, or HeaderBytes if its header has not arrived.
 func (r *FrameReader) GetNextFrameBytes() int {
@@ -136,7 +140,7 @@ func (r *FrameReader) Fill() error {
 	if r.isSaturated {
 		bufferBytes *= 2
 	}
-	if bufferBytes = max(min(bufferBytes, MaxBufferBytes), frameBytes); bufferBytes != len(r.buffer) {
+	if bufferBytes = max(min(bufferBytes, r.maxBufferBytes), frameBytes); bufferBytes != len(r.buffer) {
 		r.buffer = make([]byte, bufferBytes)
 	}
 	keptBytes := len(r.unread)

@@ -24,13 +24,14 @@ import (
 
 // process holds what outlives a node ID.
 type process struct {
-	config    Config
-	guard     *security.Guard
-	directory *datadir.Directory
-	time      *hlc.SystemSource
-	memory    memoryPlan
-	limiter   *heapLimiter
-	scaler    *processorScaler
+	config      Config
+	guard       *security.Guard
+	directory   *datadir.Directory
+	time        *hlc.SystemSource
+	memory      memoryPlan
+	descriptors descriptorPlan
+	limiter     *heapLimiter
+	scaler      *processorScaler
 	// fs passes through disk if fault injection is on.
 	fs   vfs.FS
 	disk faults.Disk
@@ -66,7 +67,11 @@ func newProcess(config Config) (*process, error) {
 		return nil, err
 	}
 	p := &process{config: config, time: hlc.NewSystemSource(), memory: planMemory(config.MemoryBytes), scaler: newProcessorScaler(), fs: vfs.Default}
-	var err error
+	descriptorCount, err := readDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
+	p.descriptors = planDescriptors(descriptorCount, config.MemoryBytes)
 	p.guard, err = security.NewGuard(security.Config{
 		CertsDirectory:   config.CertsDirectory,
 		IsInsecure:       config.IsInsecure,

@@ -58,6 +58,9 @@ func (p *peer) closeTunnels() {
 	}
 }
 
+// NetConn returns the wrapped connection, as tls.Conn does.
+func (t *tunnel) NetConn() net.Conn { return t.Conn }
+
 func (t *tunnel) Read(buffer []byte) (int, error) {
 	for {
 		size, err := t.Conn.Read(buffer)

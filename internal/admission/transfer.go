@@ -1,0 +1,61 @@
+package admission
+
+import "sync/atomic"
+
+const (
+	// A transfer is stalled if it moves less than minProgressBytes in StallSweepCount sweeps.
+	StallSweepCount  = 10
+	minProgressBytes = 64 << 10
+	// While other connections are refused memory, one that holds over minContendedBytes must move as many in contendedSweepCount sweeps.
+	contendedSweepCount = 2
+	minContendedBytes   = 256 << 10
+)
+
+// Transfer is one direction of a connection. Begin and End are safe for concurrent use.
+type Transfer struct {
+	byteCount    atomic.Int64
+	pendingCount atomic.Int32
+	// hasFinished is true if pendingCount has been zero since the last sweep.
+	hasFinished atomic.Bool
+
+	// The limiter's mutex guards these fields.
+	sampledBytes       int64
+	regular, contended progressWindow
+}
+
+// Begin marks that the node holds memory until the client sends or takes more bytes. Calls may overlap.
+func (t *Transfer) Begin() { t.pendingCount.Add(1) }
+
+// End follows each Begin.
+func (t *Transfer) End() {
+	if t.pendingCount.Add(-1) == 0 && !t.hasFinished.Load() {
+		t.hasFinished.Store(true)
+	}
+}
+
+func (t *Transfer) getUnsampledBytes() int64 { return t.byteCount.Load() - t.sampledBytes }
+
+func (t *Transfer) sampleProgress(blocksOthers bool) (isStalled bool) {
+	movedBytes := t.getUnsampledBytes()
+	t.sampledBytes += movedBytes
+	if t.hasFinished.Swap(false) || t.pendingCount.Load() == 0 {
+		t.regular, t.contended = progressWindow{}, progressWindow{}
+		return false
+	}
+	t.regular.addSweep(movedBytes, minProgressBytes)
+	t.contended.addSweep(movedBytes, minContendedBytes)
+	return t.regular.sweepCount >= StallSweepCount || blocksOthers && t.contended.sweepCount >= contendedSweepCount
+}
+
+// progressWindow counts the sweeps since a transfer last moved a required number of bytes.
+type progressWindow struct {
+	sweepCount int
+	movedBytes int64
+}
+
+func (w *progressWindow) addSweep(movedBytes, requiredBytes int64) {
+	w.sweepCount++
+	if w.movedBytes += movedBytes; w.movedBytes >= requiredBytes {
+		*w = progressWindow{}
+	}
+}

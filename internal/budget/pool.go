@@ -1,0 +1,94 @@
+package budget
+
+import "sync/atomic"
+
+// GuaranteedBytes is what each connection may hold in each class, however full the pool is.
+const GuaranteedBytes = 32 << 10
+
+// class separates the requests that wait for a leaseholder from the others. Each class has the pool's whole limit,
+// so that an unreachable leaseholder cannot stop follower reads.
+type class uint8
+
+const (
+	classImmediate class = iota
+	classWaiting
+	classCount
+)
+
+// getMaxBytes returns how much one connection may hold if that leaves freeBytes of the class.
+// The client decides how long it holds an immediate request, so it gets less than it leaves to the others.
+// The node ends a waiting request by itself.
+func (c class) getMaxBytes(freeBytes int64) int64 {
+	if c == classWaiting {
+		return 4 * freeBytes
+	}
+	return freeBytes / 2
+}
+
+// Pool divides the memory of requests and replies among connections. It is safe for concurrent use.
+//
+// A connection's limit is proportional to the memory that is free (Choudhury and Hahne's dynamic threshold), so no number
+// of connections fills the pool. One request at a time may be oversized: it is outside these limits, so that a node
+// with little memory serves large requests one after another, and they displace no small ones.
+type Pool struct {
+	limitBytes     int64
+	softLimitBytes atomic.Int64
+	usedBytes      [classCount]atomic.Int64
+	oversizedBytes atomic.Int64
+	hasOversized   atomic.Bool
+	isContended    atomic.Bool
+}
+
+// NewPool returns a pool in which each class holds up to limitBytes, a connection up to a third of that,
+// and the oversized request up to two thirds.
+func NewPool(limitBytes int) *Pool {
+	p := &Pool{limitBytes: int64(limitBytes)}
+	p.SetSoftLimit(limitBytes)
+	return p
+}
+
+// SetSoftLimit lowers the limit of each class to byteCount. It does not affect the oversized request.
+func (p *Pool) SetSoftLimit(byteCount int) {
+	p.softLimitBytes.Store(min(int64(byteCount), p.limitBytes))
+}
+
+// GetUsedBytes returns the sum of all reservations.
+func (p *Pool) GetUsedBytes() int {
+	return int(p.usedBytes[classImmediate].Load() + p.usedBytes[classWaiting].Load() + p.oversizedBytes.Load())
+}
+
+// TakeContention reports whether, since the previous call, a request was refused because of other connections.
+func (p *Pool) TakeContention() bool { return p.isContended.Swap(false) }
+
+// Share is one connection's part of a Pool. It is safe for concurrent use.
+type Share struct {
+	pool           *Pool
+	usedBytes      [classCount]atomic.Int64
+	oversizedBytes atomic.Int64
+}
+
+// NewShare returns an empty share.
+func (p *Pool) NewShare() *Share { return &Share{pool: p} }
+
+// GetPool returns the pool of which s is a part.
+func (s *Share) GetPool() *Pool { return s.pool }
+
+// GetUsedBytes returns the sum of the connection's reservations.
+func (s *Share) GetUsedBytes() int {
+	return int(s.usedBytes[classImmediate].Load() + s.usedBytes[classWaiting].Load() + s.oversizedBytes.Load())
+}
+
+// reserveBytes checks before it adds, so that a refused large request never causes the refusal of another.
+func (s *Share) reserveBytes(c class, byteCount int64) bool {
+	for total := &s.pool.usedBytes[c]; ; {
+		totalBytes, shareBytes := total.Load(), s.usedBytes[c].Load()+byteCount
+		freeBytes := s.pool.softLimitBytes.Load() - totalBytes - byteCount
+		if shareBytes > max(min(c.getMaxBytes(freeBytes), s.pool.limitBytes/3), GuaranteedBytes) {
+			return false
+		}
+		if total.CompareAndSwap(totalBytes, totalBytes+byteCount) {
+			s.usedBytes[c].Add(byteCount)
+			return true
+		}
+	}
+}

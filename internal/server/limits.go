@@ -1,0 +1,43 @@
+package server
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/tidemark-db/tidemark/internal/admission"
+)
+
+const (
+	// memoryBytesPerConnection of --memory permit one client connection, whose buffers and goroutines take about a quarter of that.
+	memoryBytesPerConnection = 256 << 10
+	maxSpareConnectionCount  = 256
+	maxEngineFileCount       = 4096
+)
+
+// descriptorPlan divides the process's file descriptors. A half is for the connections of clients, and a quarter for
+// the storage engine's tables. The rest is for peers and logs.
+type descriptorPlan struct {
+	engineFileCount int
+	connections     admission.Config
+}
+
+// readDescriptorLimit returns RLIMIT_NOFILE, which the Go runtime has raised to its hard limit.
+func readDescriptorLimit() (int, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	return int(min(limit.Cur, 1<<30)), nil
+}
+
+func planDescriptors(descriptorCount int, memoryBytes int64) descriptorPlan {
+	spareCount := min(descriptorCount/8, maxSpareConnectionCount)
+	return descriptorPlan{
+		engineFileCount: min(descriptorCount/4, maxEngineFileCount),
+		connections: admission.Config{
+			SlotCount:   min(descriptorCount/2-spareCount, int(memoryBytes/memoryBytesPerConnection)),
+			SpareCount:  spareCount,
+			BufferBytes: int(memoryBytes / 64),
+		},
+	}
+}
