@@ -85,4 +85,8 @@ var Scenarios = []Scenario{
 		Name: "stuck-clients", Summary: "clients that read no replies cost bounded memory and no epoch",
 		scale: Scale{NodeCount: 3, RangeCount: 10, KeyCount: 100_000}, nodeArguments: overloadArguments, run: runStuckClients,
 	},
+	{
+		Name: "client-limits", Summary: "paused clients, large requests and thousands of connections cost bounded memory, and fail no other client's read",
+		scale: Scale{NodeCount: 3, RangeCount: 10}, run: runClientLimits,
+	},
 }
