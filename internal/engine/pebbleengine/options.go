@@ -38,7 +38,9 @@ type Config struct {
 	MustExist bool
 	// MemoryBytes bounds the memtables and the block cache together. Both are allocated as they fill.
 	MemoryBytes int64
-	Logger      *slog.Logger
+	// MaxOpenFiles bounds the file descriptors of tables. Zero selects Pebble's default.
+	MaxOpenFiles int
+	Logger       *slog.Logger
 	// OnFatalError is called at most once, from any goroutine, for corruption or a failed read, flush or
 	// compaction. It must not block or call the engine. Afterwards every operation fails.
 	OnFatalError func(error)
