@@ -57,12 +57,13 @@ func (s *simulation) runDisaster() {
 				m.startProcess()
 			}
 		}
+		// The cluster grows no further in a phase that loses a disk, and its first node may be gone.
+		s.growth = growth{isComplete: true}
 		if s.requireProgress(); s.random.drawChance(20) {
 			s.injectFaults()
 		}
 	}
-	s.removeFaults()
-	s.requireProgress()
+	s.finishFaultPhase()
 }
 
 // loseMachines leaves at least one, and reports whether it could. Some of the survivors lose power at the same moment.

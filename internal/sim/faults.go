@@ -25,15 +25,12 @@ func listFaults() []fault {
 // since one kind of fault can hide the bugs that another would expose.
 func (s *simulation) injectFaults() {
 	r, p := s.random, &s.parameters
-	// Some phases begin while the system group is forming. It can then neither outvote a clock
-	// nor survive the loss of its first member's disk.
-	s.soleVoter = s.machines[0]
+	// Some phases begin while the system group is forming. It cannot outvote a clock then.
 	if p.hasOneBadClock || r.drawChance(70) {
 		s.requireWithin(progressTimeout, s.checkSystemGroup)
-		s.soleVoter = nil
 	}
 	s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
-	s.runFor(r.drawDuration(0, time.Second))
+	s.runFor(r.drawSkewedDuration(time.Second, 3))
 	s.isInjectingFaults, s.noise = true, p.noise
 	s.faults, s.faultPauseEndsAt = drawSubset(r, listFaults()), 0
 	s.repeatAtRandom(p.faultInterval, func() { s.injectRandomFault(s.drawFaultTarget()) })
@@ -42,6 +39,7 @@ func (s *simulation) injectFaults() {
 	}
 	s.repeatAtRandom(p.writeInterval, s.startRandomWrite)
 	s.repeatAtRandom(p.readInterval, s.startRandomRead)
+	s.startGrowth()
 	if p.missedSplitCount > 0 {
 		s.injectMissedSplits(p.missedSplitCount)
 	}
@@ -262,7 +260,7 @@ func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
 // injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has
 // seen it overtaken, so no fault is injected until every node has had the time to see that.
 func injectOldDisk(s *simulation, p *process, duration time.Duration) {
-	if s.faultPauseEndsAt != 0 || !s.canLoseNode || p.machine == s.soleVoter {
+	if s.faultPauseEndsAt != 0 || !s.canLoseNode || !s.isLossTolerated(p.machine) {
 		return
 	}
 	m := p.machine

@@ -82,6 +82,9 @@ func (s *simulation) checkRecovery() error {
 		}
 	}
 	for _, p := range s.listProcesses() {
+		if redundancy := p.node.GetRedundancy(); !redundancy.IsSettled() {
+			return fmt.Errorf("node %d has redundancy %d, and would not become ready", p.nodeID, redundancy)
+		}
 		if err := p.checkFollowerReads(); err != nil {
 			return err
 		}

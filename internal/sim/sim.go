@@ -56,9 +56,8 @@ type simulation struct {
 	// faultPauseEndsAt is the end of the fault phase's one pause in the injection of faults, or zero.
 	faultPauseEndsAt time.Duration
 	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
-	canLoseNode bool
-	// soleVoter is the system group's first member, if the fault phase did not wait for the group to form.
-	soleVoter       *machine
+	canLoseNode     bool
+	growth          growth
 	isReadSuspended bool
 	writeCount      uint64
 }
@@ -69,9 +68,9 @@ func Run(seed Seed, trace io.Writer) Result {
 	s := newSimulation(r, drawParameters(r), trace)
 	err := s.runScript(func() {
 		for range s.parameters.roundCount {
-			s.injectFaults()
-			s.removeFaults()
-			s.requireProgress()
+			if s.injectFaults(); !s.finishFaultPhase() {
+				return
+			}
 		}
 		if leader := s.findSystemLeader(); leader != nil && s.random.drawChance(availabilityTestPercent) {
 			systemVoters := s.listSystemVoters(leader)
@@ -82,6 +81,18 @@ func Run(seed Seed, trace io.Writer) Result {
 		}
 	})
 	return Result{Seed: seed, Err: err, Counts: s.counts, SimulatedTime: s.now, Fingerprint: s.fingerprint}
+}
+
+// finishFaultPhase heals the cluster and demands its recovery. If it has lost a majority while
+// growing, only the ranges with a promise must recover, and the result is false.
+func (s *simulation) finishFaultPhase() bool {
+	if s.removeFaults(); s.hasLostMajority() {
+		s.requireWritable(progressTimeout, s.listPromisedRanges())
+		return false
+	}
+	s.requireProgress()
+	s.growth.lostNodeID = 0
+	return true
 }
 
 func newSimulation(r random, p parameters, trace io.Writer) *simulation {

@@ -20,7 +20,7 @@ func (r *localReplica) isRedundantEnough() bool {
 func (r *localReplica) requestGrowth() {
 	cluster, descriptor := r.store.deps.Cluster, r.state.Descriptor
 	hasOrder := r.order != nil && len(r.order.Replicas) >= meta.MinRedundantVoterCount
-	if hasOrder || descriptor.ToleratesVoterLoss() || cluster.GetRedundancy() == meta.RedundancyWaived {
+	if hasOrder || !r.isWritable() || descriptor.ToleratesVoterLoss() || cluster.GetRedundancy() == meta.RedundancyWaived {
 		return
 	}
 	if targets := cluster.CompleteCopyset(descriptor); len(targets) >= meta.MinRedundantVoterCount {

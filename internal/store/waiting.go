@@ -89,6 +89,8 @@ func (r *localReplica) serveWaiting() {
 	// While a Ready is in the pipeline, writes collect into one entry.
 	if len(waiting.writes) > 0 && r.throttleWrites() {
 		waiting.throttledAt = now
+	} else if len(waiting.writes) > 0 && !r.isRedundantEnough() {
+		r.requestGrowth()
 	} else if !r.isPersisting && now >= r.heldUntil {
 		waiting.writes = r.proposeWrites(waiting.writes)
 	}
