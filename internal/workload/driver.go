@@ -31,8 +31,9 @@ type ReadRequest struct {
 	RowLimit int
 	Mode     meta.ReadMode
 	// Bound is the timestamp for meta.ReadExact, and the minimum timestamp for meta.ReadBounded.
-	Bound hlc.Timestamp
-	Route client.Route
+	Bound       hlc.Timestamp
+	Route       client.Route
+	TrustsLease bool
 	// buffer holds the bytes of Keys and Span.
 	buffer []byte
 }

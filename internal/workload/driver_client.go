@@ -31,6 +31,7 @@ func getReadOptions(request *ReadRequest) client.ReadOptions {
 	case meta.ReadBounded:
 		options.MinTimestamp = request.Bound
 	case meta.ReadStrong:
+		options.TrustLease = request.TrustsLease
 	}
 	return options
 }

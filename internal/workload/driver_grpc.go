@@ -54,6 +54,7 @@ func (d *grpcDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
 	case meta.ReadBounded:
 		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(request.Bound)}
 	case meta.ReadStrong:
+		options.TrustLease = request.TrustsLease
 	}
 	if !request.IsScan {
 		page, err := gateway.Get(ctx, &tidemarkv1.GetRequest{Keys: request.Keys, Options: options})

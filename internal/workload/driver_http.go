@@ -68,6 +68,7 @@ func (d *httpDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
 	case meta.ReadBounded:
 		query.Set("min_timestamp", request.Bound.String())
 	case meta.ReadStrong:
+		query.Set("trust_lease", strconv.FormatBool(request.TrustsLease))
 	}
 	for _, key := range request.Keys {
 		query.Add("key", string(key))

@@ -69,6 +69,7 @@ func (l *lane) buildReadRequest(component int, keys []sample.KeyIndex) *ReadRequ
 	request, spec := &l.request, &l.run.spec.Reads[component]
 	request.setKeys(l.run.spec.Keys, keys, spec.Operation == OperationScan)
 	request.Mode, request.Route, request.Bound = l.run.readModes[component], spec.Route, 0
+	request.TrustsLease = spec.TrustsLease
 	if request.Mode != meta.ReadStrong {
 		request.Bound = l.region.Driver.GetTimestamp(-spec.Staleness)
 	}

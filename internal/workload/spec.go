@@ -76,6 +76,8 @@ type ReadSpec struct {
 	Mode        ReadMode      `yaml:"mode"`
 	Staleness   time.Duration `yaml:"staleness"`
 	Route       client.Route  `yaml:"route"`
+	// TrustsLease applies to ModeStrong.
+	TrustsLease bool `yaml:"trust_lease"`
 	// AbsentFraction is the probability that a get asks for a key that never exists.
 	AbsentFraction float64 `yaml:"absent_fraction"`
 }
