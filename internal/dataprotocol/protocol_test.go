@@ -54,13 +54,13 @@ func TestRequestsRoundTrip(t *testing.T) {
 func buildRowsFrame() []byte {
 	const prefix = "earlier frames"
 	buffer := AppendRow(BeginRows([]byte(prefix), 8), []byte("k"), nil, 5)
-	return EndRows(buffer, len(prefix), meta.ReadResult{Timestamp: 6, IsLeaseholder: true, ResumeKey: []byte("l")}, sampleRanges)[len(prefix):]
+	return EndRows(buffer, len(prefix), meta.ReadResult{Timestamp: 6, IsLeaseholder: true, Generation: 2, ResumeKey: []byte("l")}, sampleRanges)[len(prefix):]
 }
 
 func TestRowsRoundTrip(t *testing.T) {
 	var reply RowsReply
 	expectSameText(t, reply.Decode(ParseFrame(buildRowsFrame()).Body), nil)
-	expectSameText(t, reply.ReadResult, meta.ReadResult{Timestamp: 6, IsLeaseholder: true, ResumeKey: []byte("l")})
+	expectSameText(t, reply.ReadResult, meta.ReadResult{Timestamp: 6, IsLeaseholder: true, Generation: 2, ResumeKey: []byte("l")})
 	expectSameText(t, reply.Ranges[0].Descriptor, sampleRanges[0].Descriptor)
 	row, err := reply.Rows.TakeRow()
 	expectSameText(t, []any{row, err, len(reply.Rows)}, []any{Row{Key: []byte("k"), Timestamp: 5}, nil, 0})

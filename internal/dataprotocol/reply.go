@@ -57,7 +57,7 @@ func AppendRow(buffer, key, value []byte, timestamp hlc.Timestamp) []byte {
 func EndRows(buffer []byte, start int, result meta.ReadResult, ranges []meta.RangeInfo) []byte {
 	body := buffer[start+HeaderBytes:]
 	binary.LittleEndian.PutUint32(body, uint32(len(body)-rowsLengthBytes))
-	buffer = wire.AppendBool(appendTimestamp(buffer, result.Timestamp), result.IsLeaseholder)
+	buffer = wire.AppendInt(wire.AppendBool(appendTimestamp(buffer, result.Timestamp), result.IsLeaseholder), result.Generation)
 	return endFrame(appendRanges(wire.AppendBytes(buffer, result.ResumeKey), ranges), start)
 }
 
@@ -93,7 +93,7 @@ func (r *RowsReply) Decode(body []byte) error {
 	}
 	decoder := wire.NewDecoder(body[rowsLengthBytes:])
 	r.Rows = decoder.ReadFixed(int(binary.LittleEndian.Uint32(body)))
-	r.Timestamp, r.IsLeaseholder = readTimestamp(decoder), decoder.ReadBool()
+	r.Timestamp, r.IsLeaseholder, r.Generation = readTimestamp(decoder), decoder.ReadBool(), wire.ReadInt[meta.ClusterGeneration](decoder)
 	// Keys are never empty, so an empty ResumeKey means none.
 	if r.ResumeKey = decoder.ReadBytes(); len(r.ResumeKey) == 0 {
 		r.ResumeKey = nil

@@ -71,6 +71,8 @@ type RowWriter interface {
 type ReadResult struct {
 	Timestamp     hlc.Timestamp
 	IsLeaseholder bool
+	// Generation is the node's. A recovery can change what a read at a past timestamp returns.
+	Generation ClusterGeneration
 	// ResumeKey is where a scan that stopped at a limit continues. It is nil if the span is exhausted.
 	ResumeKey []byte
 }

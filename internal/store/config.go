@@ -9,6 +9,8 @@ import (
 // Config holds a store's settings. Start from NewConfig.
 type Config struct {
 	NodeID meta.NodeID
+	// Generation is reported with every read.
+	Generation meta.ClusterGeneration
 	// RandomSeed seeds election jitter.
 	RandomSeed uint64
 	// CloseInterval is the period of closed timestamp updates, which double as node heartbeats between peers.

@@ -100,6 +100,7 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 		}
 	}
 	r.sampleLoad(getFirstKey(read), readLoadUnits)
+	result.Generation = s.config.Generation
 	result.IsLeaseholder = before.info.Leaseholder == s.config.NodeID
 	return result, nil
 }

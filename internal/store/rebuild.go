@@ -87,11 +87,17 @@ func (r *localReplica) removeWrites(_ meta.Term, command *replica.Command) error
 
 // clearOutside deletes the data of all keys that are not in one of ranges.
 func (s *Store) clearOutside(ranges []RebuiltRange) error {
+	clearGap := func(gap meta.Span) error {
+		if !s.replicas.overlapsOther(&meta.Descriptor{Span: gap}) {
+			return nil
+		}
+		return s.pipeline.batch.clearData(gap)
+	}
 	var start []byte
 	for _, rebuilt := range ranges {
 		span := rebuilt.Info.Descriptor.Span
 		if len(span.Start) > 0 {
-			if err := s.pipeline.batch.clearData(meta.Span{Start: start, End: span.Start}); err != nil {
+			if err := clearGap(meta.Span{Start: start, End: span.Start}); err != nil {
 				return err
 			}
 		}
@@ -99,7 +105,7 @@ func (s *Store) clearOutside(ranges []RebuiltRange) error {
 			return nil
 		}
 	}
-	return s.pipeline.batch.clearData(meta.Span{Start: start})
+	return clearGap(meta.Span{Start: start})
 }
 
 func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp) error {

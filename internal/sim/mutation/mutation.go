@@ -44,6 +44,7 @@ func ListGroups() []Group {
 		{"Bugs that the simulation found", regressionMutations},
 		{"Request IDs and write order", requestMutations},
 		{"Survivors of a lost majority", survivorMutations},
+		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},
 		{"Durability and storage", durabilityMutations},
 	}

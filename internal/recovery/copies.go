@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/coverage"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -115,39 +116,31 @@ type segment struct {
 // coverKeyspace divides the keyspace into segments, in key order. A copy that has missed a split
 // supplies only the keys for which no survivor has a newer one.
 func coverKeyspace(candidates []*candidate) []segment {
-	boundaries := [][]byte{nil}
-	for _, c := range candidates {
-		boundaries = append(boundaries, c.getSpan().Start, c.getSpan().End)
+	replicas, candidatesByReplica := make([]coverage.Replica, len(candidates)), map[*coverage.Replica]*candidate{}
+	for i, c := range candidates {
+		replicas[i], candidatesByReplica[&replicas[i]] = coverage.Replica{Span: c.getSpan(), Closed: c.Closed}, c
 	}
-	slices.SortFunc(boundaries, bytes.Compare)
-	boundaries = append(slices.CompactFunc(boundaries, bytes.Equal), nil)
-	slices.SortFunc(candidates, func(a, b *candidate) int {
-		return cmp.Or(bytes.Compare(a.getSpan().Start, b.getSpan().Start), cmp.Compare(a.nodeID, b.nodeID))
-	})
-
-	segments := make([]segment, len(boundaries)-1)
-	var overlapping []*candidate
-	for i := range segments {
-		span := meta.Span{Start: boundaries[i], End: boundaries[i+1]}
-		overlapping = slices.DeleteFunc(overlapping, func(c *candidate) bool { return !c.getSpan().EndsAfter(span.Start) })
-		for ; len(candidates) > 0 && bytes.Equal(candidates[0].getSpan().Start, span.Start); candidates = candidates[1:] {
-			overlapping = append(overlapping, candidates[0])
+	covered := coverage.Compute(meta.Span{}, replicas)
+	var segments []segment
+	for _, gap := range covered.Gaps {
+		segments = append(segments, segment{span: gap})
+	}
+	for _, part := range covered.Segments {
+		s := segment{span: part.Span, closed: part.GetClosed()}
+		for _, r := range part.Replicas {
+			s.addCopy(candidatesByReplica[r])
 		}
-		segments[i] = newSegment(span, overlapping)
+		segments = append(segments, s)
 	}
+	slices.SortFunc(segments, func(a, b segment) int { return bytes.Compare(a.span.Start, b.span.Start) })
 	return segments
 }
 
-func newSegment(span meta.Span, copies []*candidate) segment {
-	s := segment{span: span}
-	for _, c := range copies {
-		s.closed = max(s.closed, c.Closed)
-		if len(s.newest) > 0 && compareProgress(c, s.newest[0]) > 0 {
-			s.newest = s.newest[:0]
-		}
-		if len(s.newest) == 0 || compareProgress(c, s.newest[0]) == 0 {
-			s.newest = append(s.newest, c)
-		}
+func (s *segment) addCopy(c *candidate) {
+	if len(s.newest) > 0 && compareProgress(c, s.newest[0]) > 0 {
+		s.newest = nil
 	}
-	return s
+	if len(s.newest) == 0 || compareProgress(c, s.newest[0]) == 0 {
+		s.newest = append(s.newest, c)
+	}
 }
