@@ -140,15 +140,3 @@ func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
 	}
 	return now.Add(c.config.Timeout)
 }
-
-// reserveMemory charges a call to Config.MaxPendingBytes.
-func (c *Client) reserveMemory(byteCount int) *Error { return c.extendMemory(0, byteCount) }
-
-// extendMemory is reserveMemory for a call that already holds heldBytes.
-func (c *Client) extendMemory(heldBytes, byteCount int) *Error {
-	if c.memory.Extend(heldBytes, byteCount) {
-		return nil
-	}
-	return meta.NewError(meta.CodeOverloaded, "calls in progress hold %d bytes, and %d more exceed the limit",
-		c.memory.GetUsedBytes(), byteCount)
-}

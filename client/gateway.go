@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -53,7 +52,7 @@ func NewGateway(config GatewayConfig) *Client {
 // range has no voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
 func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Read, isLocal bool) {
 	plan, err := c.planRead(&options, c.time.ReadMonotonic(), 0)
-	if err != nil || plan.isFresh || plan.route == RouteLeaseholder || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
+	if err != nil || plan.needsLeaseholder() || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
 		return read, false
 	}
 	entry := c.findRange(keys[0], plan.route)
@@ -89,6 +88,3 @@ func (d inProcessDirectory) HoldHistory(
 ) (*tidemarkv1.HoldHistoryResponse, error) {
 	return d.server.HoldHistory(ctx, request)
 }
-
-// GetMemory returns the budget of GatewayConfig.MaxPendingBytes. Only Tidemark's server uses it.
-func (c *Client) GetMemory() *budget.Budget { return c.memory }

@@ -11,6 +11,9 @@ import (
 // GetMany reads up to 10,000 keys at one timestamp, and returns those that exist, in request order.
 func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
 	if len(keys) == 1 {
+		if err := c.admitSingleRead(ctx, &options); err != nil {
+			return ReadResult{}, exportError(err)
+		}
 		single, err := c.Get(ctx, keys[0], options)
 		if err != nil {
 			return ReadResult{}, err
@@ -26,6 +29,17 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions
 		return ReadResult{}, addContextError(ctx, exportError(err))
 	}
 	return result, nil
+}
+
+// admitSingleRead is for a gateway, which reads through GetMany. Get reports invalid options.
+func (c *Client) admitSingleRead(ctx context.Context, options *ReadOptions) *Error {
+	if c.gateway == nil {
+		return nil
+	}
+	if plan, err := c.planRead(options, c.time.ReadMonotonic(), 0); err != nil || !plan.needsLeaseholder() {
+		return nil
+	}
+	return c.admitWaitingCall(ctx)
 }
 
 // keyRead is the state of one GetMany.

@@ -17,6 +17,7 @@ type multiRead struct {
 	client *Client
 	ctx    context.Context //nolint:containedctx // A multiRead lives for one call.
 	plan   readPlan
+	memory memoryAccount
 	// isRetried is true if some range took more than one attempt to resolve the timestamp, or keys were regrouped.
 	isRetried bool
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
@@ -32,7 +33,7 @@ func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*mul
 	}
 	now := c.time.ReadMonotonic()
 	plan, err := c.planRead(options, now, c.getDeadline(ctx, now))
-	return &multiRead{client: c, ctx: ctx, plan: plan}, err
+	return &multiRead{client: c, ctx: ctx, plan: plan, memory: c.getAccount(ctx)}, err
 }
 
 func (m *multiRead) findRange(key []byte) (*rangecache.Entry, *Error) {
@@ -72,7 +73,12 @@ func (m *multiRead) runParts(parts []readPart) *Error {
 
 // runBatch starts callCount calls that hold requestBytes besides their overhead, and waits until they finish the batch.
 func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index int, batch *partBatch)) *Error {
-	current := &partBatch{client: m.client, heldBytes: m.heldBytes, startedAt: m.client.time.ReadMonotonic(), finished: make(chan struct{})}
+	if m.plan.needsLeaseholder() {
+		if err := m.client.admitWaitingCall(m.ctx); err != nil {
+			return err
+		}
+	}
+	current := &partBatch{client: m.client, memory: m.memory, startedAt: m.client.time.ReadMonotonic(), finished: make(chan struct{})}
 	defer current.releaseMemory()
 	if err := current.reserveMemory(callCount*callOverheadBytes + requestBytes); err != nil {
 		return err
@@ -103,7 +109,7 @@ func (m *multiRead) addServedBy(result *ReadResult, part *readPart) {
 // partBatch tracks concurrent parts.
 type partBatch struct {
 	client         *Client
-	heldBytes      int
+	memory         memoryAccount
 	startedAt      hlc.Instant
 	remainingCount atomic.Int32
 	finishOnce     sync.Once
@@ -135,7 +141,7 @@ func (b *partBatch) reserveMemory(byteCount int) *Error {
 	if b.isReleased {
 		return errCanceled
 	}
-	err := b.client.extendMemory(b.heldBytes+b.reservedBytes, byteCount)
+	err := b.client.reserveFrom(b.memory, byteCount)
 	if err == nil {
 		b.reservedBytes += byteCount
 	}
@@ -146,7 +152,7 @@ func (b *partBatch) releaseMemory() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.isReleased = true
-	b.client.memory.Release(b.reservedBytes)
+	b.memory.Release(b.reservedBytes)
 }
 
 // readPart is one range's share of a multiRead. After success, reply.Rows is its own copy.

@@ -98,6 +98,8 @@ type readPlan struct {
 	deadline hlc.Instant
 }
 
+func (p *readPlan) needsLeaseholder() bool { return p.isFresh || p.route == RouteLeaseholder }
+
 func (o *ReadOptions) validateOptions() *Error {
 	isBounded := o.MaxStaleness != 0 || o.MinTimestamp != 0
 	switch {

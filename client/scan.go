@@ -149,9 +149,9 @@ func (p *pageRead) readWithinLimit() *Error {
 
 // readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
 func (p *pageRead) readRanges() *Error {
-	defer func() { p.client.memory.Release(p.heldBytes) }()
+	defer func() { p.memory.Release(p.heldBytes) }()
 	for width := 1; !p.isComplete; width = p.estimateWidth() {
-		p.client.memory.Charge(p.byteCount - p.heldBytes)
+		p.memory.Charge(p.byteCount - p.heldBytes)
 		p.heldBytes = p.byteCount
 		spans, restStart, err := p.splitSpan(p.span, width)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -149,10 +150,14 @@ func TestRowsOfEarlierRangesStayCharged(t *testing.T) {
 	_, err = db.ScanPage(newContext(t), client.ScanRequest{}, stale)
 	expectError(t, err, client.ErrOverloaded)
 
-	gateway := cluster.GetNode(3).GetGateway()
-	gateway.GetMemory().SetSoftLimit(0)
-	page, err := gateway.ScanPage(newContext(t), client.ScanRequest{}, stale)
-	expectEqual(t, "error of a lone scan", err, nil)
+	pool := budget.NewPool(3 << 20)
+	reservation := pool.NewShare().NewReservation()
+	ctx, gateway := budget.WithReservation(newContext(t), &reservation), cluster.GetNode(3).GetGateway()
+	page, err := gateway.ScanPage(ctx, client.ScanRequest{}, stale)
+	expectEqual(t, "error of a gateway's scan", err, nil)
 	expectEqual(t, "item count", len(page.Items), 2)
-	expectEqual(t, "bytes charged afterwards", gateway.GetMemory().GetUsedBytes(), 0)
+	expectEqual(t, "bytes charged afterwards", pool.GetUsedBytes(), 0)
+	reservation.Charge(1 << 20)
+	_, err = gateway.ScanPage(ctx, client.ScanRequest{}, stale)
+	expectError(t, err, client.ErrOverloaded)
 }

@@ -60,6 +60,9 @@ func (c *Client) Delete(ctx context.Context, key []byte, options WriteOptions) (
 }
 
 func (c *Client) writeOne(ctx context.Context, write Write) (Timestamp, error) {
+	if err := c.admitWaitingCall(ctx); err != nil {
+		return 0, exportError(err)
+	}
 	result := c.runWrites(ctx, []Write{write})[0]
 	return result.Timestamp, result.Err
 }
@@ -72,6 +75,9 @@ func (c *Client) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 		byteCount += len(writes[i].Key) + len(writes[i].Value)
 	}
 	if err := meta.ValidateRequestSize(len(writes), byteCount); err != nil || len(writes) == 0 {
+		return nil, exportError(err)
+	}
+	if err := c.admitWaitingCall(ctx); err != nil {
 		return nil, exportError(err)
 	}
 	return c.runWrites(ctx, writes), nil

@@ -2,25 +2,17 @@ package apiconvert
 
 import (
 	"context"
-	"runtime"
-	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
-
-	"github.com/tidemark-db/tidemark/internal/budget"
 )
 
 // Codec is gRPC's protobuf codec with the generated vtprotobuf methods for the messages that have them.
-type Codec struct {
-	// Memory, if not nil, is charged for each message above MaxUnchargedBytes until gRPC has sent or dropped it.
-	// gRPC itself queues any amount for a client that has stopped reading.
-	Memory *budget.Budget
-}
+type Codec struct{}
 
-// MaxUnchargedBytes is the size of the largest message that Codec.Memory ignores.
-const MaxUnchargedBytes = 16 << 10
+// DecodeFunc, as the target of Codec.Unmarshal, receives the encoded message, which is valid only during the call.
+type DecodeFunc func(encoded []byte)
 
 type generatedMessage interface {
 	SizeVT() int
@@ -32,51 +24,29 @@ type generatedMessage interface {
 func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2.
-func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	message, isGenerated := value.(generatedMessage)
 	if !isGenerated {
 		return encoding.GetCodecV2(proto.Name).Marshal(value)
 	}
-	size := message.SizeVT()
-	if c.Memory == nil || size <= MaxUnchargedBytes {
-		buffer := make([]byte, size)
-		_, err := message.MarshalToSizedBufferVT(buffer)
-		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
-	}
-	pool := newChargedPool(c.Memory, size)
-	buffer := pool.Get(size)
-	_, err := message.MarshalToSizedBufferVT(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
-}
-
-// chargedPool lends one buffer, and holds a charge until it is returned.
-type chargedPool struct {
-	mem.BufferPool
-	release func()
-}
-
-func newChargedPool(memory *budget.Budget, size int) *chargedPool {
-	memory.Charge(size)
-	pool := &chargedPool{BufferPool: mem.DefaultBufferPool(), release: sync.OnceFunc(func() { memory.Release(size) })}
-	// gRPC does not promise to return the buffers of a connection that breaks.
-	runtime.AddCleanup(pool, func(release func()) { release() }, pool.release)
-	return pool
-}
-
-func (p *chargedPool) Put(buffer *[]byte) {
-	p.release()
-	p.BufferPool.Put(buffer)
+	// A pooled buffer can be 32 times as large as its message, and stays queued for as long as the client takes.
+	buffer := make([]byte, message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(buffer)
+	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 }
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
-	message, isGenerated := value.(generatedMessage)
-	if !isGenerated {
-		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
-	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
-	return message.UnmarshalVT(buffer.ReadOnlyData())
+	switch target := value.(type) {
+	case DecodeFunc:
+		target(buffer.ReadOnlyData())
+		return nil
+	case generatedMessage:
+		return target.UnmarshalVT(buffer.ReadOnlyData())
+	}
+	return encoding.GetCodecV2(proto.Name).Unmarshal(mem.BufferSlice{buffer}, value)
 }
 
 // Token is a bearer token as a credentials.PerRPCCredentials. The empty token sends nothing.

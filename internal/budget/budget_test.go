@@ -1,30 +1,103 @@
 package budget
 
-import "testing"
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+)
 
-func TestShareIsBoundedByItselfAndItsParent(t *testing.T) {
-	parent := New(10)
-	first, second := parent.NewShare(6), parent.NewShare(6)
-	if first.Reserve(7) || !first.Reserve(6) || second.Reserve(5) || !second.Reserve(4) {
-		t.Fatalf("shares hold %d and %d bytes, expected 6 and 4", first.GetUsedBytes(), second.GetUsedBytes())
-	}
-	first.Release(6)
-	if parent.GetUsedBytes() != 4 || first.GetUsedBytes() != 0 {
-		t.Fatalf("parent holds %d bytes and the released share %d, expected 4 and 0", parent.GetUsedBytes(), first.GetUsedBytes())
+const mebibyte = 1 << 20
+
+func newReservation(share *Share) *Reservation { return new(share.NewReservation()) }
+
+// fillShare starts requests of requestBytes until one is refused, and returns their number.
+func fillShare(share *Share, requestBytes int, isWaiting bool) (count int) {
+	for ; ; count++ {
+		request := newReservation(share)
+		if !request.Reserve(requestBytes) || isWaiting && !request.MarkWaiting() {
+			request.Close()
+			return count
+		}
 	}
 }
 
-func TestSoftLimitExemptsASingleRequest(t *testing.T) {
-	parent := New(100)
-	parent.SetSoftLimit(10)
-	first, second := parent.NewShare(50), parent.NewShare(50)
-	if !first.Reserve(20) || !first.Extend(20, 30) || first.Extend(50, 1) {
-		t.Fatalf("a single request holds %d bytes, expected its share of 50", first.GetUsedBytes())
+func TestBudgetRefusesBeyondItsLimit(t *testing.T) {
+	b := New(10)
+	if !b.Reserve(6) || b.Reserve(5) || !b.Reserve(4) || b.GetUsedBytes() != 10 {
+		t.Fatalf("the budget holds %d bytes, expected 10", b.GetUsedBytes())
 	}
-	if second.Reserve(1) || parent.HasRoom(1) {
-		t.Fatal("a second request is admitted above the soft limit")
+}
+
+func TestEachConnectionLeavesMoreThanItTakes(t *testing.T) {
+	pool := NewPool(90 * mebibyte)
+	for _, expected := range []int{30, 20, 13, 9} {
+		if count := fillShare(pool.NewShare(), mebibyte, false); count != expected {
+			t.Fatalf("a connection got %d MiB, expected %d", count, expected)
+		}
 	}
-	if first.Release(40); !second.Reserve(1) {
-		t.Fatal("a second request is refused at the soft limit")
+	if pool.TakeContention() {
+		t.Error("connections that exceed their own share count as contention")
+	}
+}
+
+func TestSmallRequestIsAdmittedByAFullPool(t *testing.T) {
+	pool := NewPool(3 * mebibyte)
+	for range 1000 {
+		if fillShare(pool.NewShare(), GuaranteedBytes, false) == 0 {
+			t.Fatalf("a new connection is refused while the pool holds %d bytes", pool.GetUsedBytes())
+		}
+	}
+	if !newReservation(pool.NewShare()).Reserve(mebibyte) || newReservation(pool.NewShare()).Reserve(mebibyte) || !pool.TakeContention() {
+		t.Error("a full pool does not admit exactly one larger request, or reports no contention")
+	}
+}
+
+func TestOversizedRequestsTakeTurnsAndDisplaceNoOther(t *testing.T) {
+	pool := NewPool(48 * mebibyte)
+	pool.SetSoftLimit(6 * mebibyte)
+	first, second := newReservation(pool.NewShare()), newReservation(pool.NewShare())
+	if !first.Reserve(mebibyte) || !first.Reserve(31*mebibyte) || first.Reserve(1) || !first.MarkWaiting() {
+		t.Fatalf("the oversized request holds %d bytes, expected two thirds of the limit", pool.GetUsedBytes())
+	}
+	if second.Reserve(3*mebibyte) || !second.Reserve(2*mebibyte) {
+		t.Fatal("a second request does not get exactly a third of the soft limit")
+	}
+	if first.Close(); !second.Resize(30*mebibyte) || first.Reserve(1) {
+		t.Fatal("the second request is refused after the first has ended, or the first still grows")
+	}
+}
+
+func TestWaitingRequestsLeaveTheMemoryOfOthers(t *testing.T) {
+	pool := NewPool(90 * mebibyte)
+	share := pool.NewShare()
+	fillShare(share, mebibyte, true)
+	for range 100 {
+		fillShare(pool.NewShare(), mebibyte, true)
+	}
+	if count := fillShare(share, mebibyte, false); count != 30 || pool.GetUsedBytes() > 121*mebibyte {
+		t.Errorf("immediate requests got %d MiB, expected 30, and the pool holds %d bytes", count, pool.GetUsedBytes())
+	}
+}
+
+func TestClosedReservationsLeaveNothing(t *testing.T) {
+	pool := NewPool(8 * mebibyte)
+	shares := []*Share{pool.NewShare(), pool.NewShare()}
+	var callers sync.WaitGroup
+	for caller := range 8 {
+		callers.Go(func() {
+			for range 2000 {
+				request := newReservation(shares[caller%len(shares)])
+				request.Reserve(rand.N(4 * mebibyte))
+				request.MarkWaiting()
+				request.Charge(rand.N(1000))
+				request.Resize(rand.N(4 * mebibyte))
+				request.Close()
+				request.Release(1)
+			}
+		})
+	}
+	callers.Wait()
+	if usedBytes := pool.GetUsedBytes() + shares[0].GetUsedBytes() + shares[1].GetUsedBytes(); usedBytes != 0 || pool.hasOversized.Load() {
+		t.Errorf("%d bytes are left, and hasOversized is %t", usedBytes, pool.hasOversized.Load())
 	}
 }

@@ -25,10 +25,3 @@ func (g Gate) Enter() {
 
 // Leave follows each Enter.
 func (g Gate) Leave() { <-g.tokens }
-
-// Close returns once all goroutines have left. None enters afterwards.
-func (g Gate) Close() {
-	for range cap(g.tokens) {
-		g.tokens <- struct{}{}
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/admission"
 	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -14,9 +15,8 @@ import (
 )
 
 const (
-	// stallTimeout disconnects a client that does not take its replies, or does not finish a hello or a large request.
-	stallTimeout = 10 * time.Second
-	// refreshInterval is how often a busy connection is authorized again, and extends its write deadline.
+	helloTimeout = 10 * time.Second
+	// refreshInterval is how often a busy connection is authorized again.
 	refreshInterval = time.Second
 	// maxPrefetchedRequestBytes spares requests with many keys, which the store prefetches by itself, a second decoding.
 	maxPrefetchedRequestBytes = 256
@@ -26,10 +26,10 @@ const (
 // connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
 // which is the backpressure on a slow client.
 type connection struct {
-	service *Service
-	stream  net.Conn
-	// memory keeps one stuck client from taking the whole budget.
-	memory     *budget.Budget
+	service    *Service
+	stream     net.Conn
+	client     *admission.Conn
+	memory     *budget.Share
 	largeReads largeReadQueue
 
 	// Used only by the connection's goroutine.
@@ -43,25 +43,25 @@ type connection struct {
 	canWrite           bool
 	authorizedAt       hlc.Instant
 
-	// writeMutex keeps frames whole, and guards deadlineSetAt.
-	writeMutex    sync.Mutex
-	deadlineSetAt hlc.Instant
+	// writeMutex keeps frames whole.
+	writeMutex sync.Mutex
 
 	completions completionQueue
 }
 
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
-	memory := service.memory.NewShare(service.config.MaxPendingBytes / 3)
-	c := &connection{service: service, stream: stream, memory: memory, authorize: authorize}
+	client := admission.FindConn(stream)
+	c := &connection{service: service, stream: stream, client: client, memory: client.OpenShare(service.memory), authorize: authorize}
 	c.largeReads.bufferTokens = make(chan struct{}, maxLargeBuffers)
-	c.inline = responder{service: service, memory: memory}
-	c.completions.responder = responder{service: service, memory: memory}
+	inlineMemory, completionMemory := c.memory.NewReservation(), c.memory.NewReservation()
+	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory}
+	c.completions.responder = responder{service: service, store: &service.backgroundReader, memory: &completionMemory}
 	return c
 }
 
 // acceptHello answers the client's first frame, and reports whether requests may follow.
 func (c *connection) acceptHello() bool {
-	_ = c.stream.SetReadDeadline(time.Now().Add(stallTimeout))
+	_ = c.stream.SetReadDeadline(time.Now().Add(helloTimeout))
 	var preamble [len(dataprotocol.Preamble)]byte
 	if _, err := io.ReadFull(c.stream, preamble[:]); err != nil || string(preamble[:]) != dataprotocol.Preamble {
 		return false
@@ -98,6 +98,9 @@ func (c *connection) checkHello(body []byte) *meta.Error {
 		return meta.NewError(meta.CodeUnavailable, "the address belongs to node %d of cluster %q, expected node %d of cluster %.64q",
 			config.NodeID, config.ClusterID, hello.NodeID, hello.ClusterID)
 	}
+	if refusal := c.client.ClaimSlot(); refusal != nil {
+		return refusal
+	}
 	return c.service.addConnection(c)
 }
 
@@ -117,7 +120,10 @@ func (c *connection) appendPong(buffer []byte) []byte {
 func (c *connection) serveRequests() {
 	defer c.inline.resetBuffer()
 	for {
-		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > dataprotocol.MaxBufferBytes {
+		bufferBytes := c.client.GetBufferBytes()
+		c.inline.freeBytes = bufferBytes
+		c.reader.SetMaxBufferBytes(bufferBytes)
+		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > bufferBytes {
 			if !c.serveLargeFrame(frameBytes) {
 				return
 			}
@@ -162,19 +168,23 @@ func (c *connection) prefetchKeys() (frameCount int) {
 
 // serveLargeFrame receives a frame that needs a buffer of its own, or refuses it unread if memory is short.
 func (c *connection) serveLargeFrame(frameBytes int) bool {
-	_ = c.stream.SetReadDeadline(time.Now().Add(stallTimeout + time.Duration(frameBytes)*time.Microsecond))
-	defer c.stream.SetReadDeadline(time.Time{}) //nolint:errcheck // It fails only on a closed stream, which the next read reports.
 	if frameBytes > dataprotocol.MaxRequestFrameBytes {
 		return false
 	}
-	if !c.memory.Reserve(frameBytes) {
+	c.client.Receiving.Begin()
+	defer c.client.Receiving.End()
+	memory := c.memory.NewReservation()
+	if !memory.Reserve(frameBytes) {
 		callID, err := c.reader.SkipFrame()
-		c.sendRefusal(callID, c.service.newOverloadedError())
+		c.sendRefusal(callID, budget.ErrExhausted)
 		return err == nil
 	}
 	frame, err := c.reader.ReadFrame()
-	c.memory.Release(frameBytes)
-	return err == nil && c.renewAuthorization() == nil && c.handleFrame(frame)
+	memory.Close()
+	isServed := err == nil && c.renewAuthorization() == nil && c.handleFrame(frame)
+	// The decoded request would keep the frame alive.
+	c.request = dataprotocol.ReadRequest{}
+	return isServed
 }
 
 // handleFrame returns false if the client has violated the protocol.
@@ -222,11 +232,8 @@ func (c *connection) flushReplies(replies *responder) bool {
 }
 
 func (c *connection) writeLocked(frames []byte) bool {
-	// Moving the deadline costs a timer update, so it is not done for every write.
-	if now := c.service.config.Time.ReadMonotonic(); now.Sub(c.deadlineSetAt) >= refreshInterval || len(frames) > freeBufferBytes {
-		c.deadlineSetAt = now
-		_ = c.stream.SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(len(frames))*time.Microsecond))
-	}
+	c.client.Sending.Begin()
+	defer c.client.Sending.End()
 	if _, err := c.stream.Write(frames); err != nil {
 		_ = c.stream.Close()
 		return false

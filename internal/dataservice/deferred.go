@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -16,10 +17,15 @@ const (
 	largeReadOverheadBytes = 16 << 10
 )
 
+// maxPresizedBytes is the largest buffer that a large read takes before it has rows.
+const maxPresizedBytes = 1 << 20
+
 // completion is a request that the store has finished with.
 type completion interface {
-	// appendReply runs outside the store's thread, and returns the request's charge.
-	appendReply(replies *responder) (reservedBytes int)
+	// appendReply runs outside the store's thread.
+	appendReply(replies *responder)
+	// releaseMemory follows the write of the reply.
+	releaseMemory()
 }
 
 // completionQueue takes completions from the store's thread without blocking it. A goroutine drains the queue
@@ -59,15 +65,17 @@ func (c *connection) drainCompletions() {
 		queue.queued = queue.spare
 		queue.mutex.Unlock()
 
-		reservedBytes := 0
+		queue.responder.freeBytes = c.client.GetBufferBytes()
 		for _, finished := range batch {
-			reservedBytes += finished.appendReply(&queue.responder)
+			finished.appendReply(&queue.responder)
 			if queue.responder.needsFlush() {
 				c.flushReplies(&queue.responder)
 			}
 		}
 		c.flushReplies(&queue.responder)
-		c.memory.Release(reservedBytes)
+		for _, finished := range batch {
+			finished.releaseMemory()
+		}
 		clear(batch)
 		queue.spare = batch[:0]
 	}
@@ -75,22 +83,25 @@ func (c *connection) drainCompletions() {
 
 type goAway struct{}
 
-func (goAway) appendReply(replies *responder) int {
+func (goAway) appendReply(replies *responder) {
 	replies.buffer = dataprotocol.AppendSignal(replies.buffer, dataprotocol.KindGoAway)
-	return 0
 }
+
+func (goAway) releaseMemory() {}
 
 func (c *connection) queueGoAway() { c.queueCompletion(goAway{}) }
 
 // deferredRequest is what the kinds of request that outlive their frame share.
 type deferredRequest struct {
-	conn          *connection
-	callID        dataprotocol.CallID
-	reservedBytes int
+	conn   *connection
+	callID dataprotocol.CallID
+	memory budget.Reservation
 	// timestamp and refusal are the store's answer.
 	timestamp hlc.Timestamp
 	refusal   *meta.Error
 }
+
+func (r *deferredRequest) releaseMemory() { r.memory.Close() }
 
 type deferredWrite struct {
 	deferredRequest
@@ -98,21 +109,28 @@ type deferredWrite struct {
 }
 
 func (c *connection) startWrite(frame dataprotocol.Frame) {
-	size := len(frame.Body) + requestOverheadBytes
 	if !c.canWrite {
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
 		return
 	}
-	write := &deferredWrite{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, reservedBytes: size}}
-	if err := write.request.Decode(bytes.Clone(frame.Body)); err != nil {
-		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "write request: %v", err))
-	} else if refusal := write.request.Validate(); refusal != nil {
+	write := &deferredWrite{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}}
+	if refusal := write.decodeRequest(frame.Body); refusal != nil {
+		write.releaseMemory()
 		c.sendRefusal(frame.CallID, refusal)
-	} else if !c.memory.Reserve(size) {
-		c.sendRefusal(frame.CallID, c.service.newOverloadedError())
-	} else {
-		c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.completeRequest)
+		return
 	}
+	c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.completeRequest)
+}
+
+// decodeRequest admits and copies body.
+func (w *deferredWrite) decodeRequest(body []byte) *meta.Error {
+	if !w.memory.Reserve(len(body) + requestOverheadBytes) {
+		return budget.ErrExhausted
+	}
+	if err := w.request.Decode(bytes.Clone(body)); err != nil {
+		return meta.NewError(meta.CodeInvalidArgument, "write request: %v", err)
+	}
+	return w.request.Validate()
 }
 
 func (w *deferredWrite) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
@@ -120,13 +138,12 @@ func (w *deferredWrite) completeRequest(timestamp hlc.Timestamp, refusal *meta.E
 	w.conn.queueCompletion(w)
 }
 
-func (w *deferredWrite) appendReply(replies *responder) int {
+func (w *deferredWrite) appendReply(replies *responder) {
 	if w.refusal != nil {
 		replies.buffer = dataprotocol.AppendError(replies.buffer, w.callID, replies.service.addCurrentRange(w.refusal, w.request.Key))
 	} else {
 		replies.buffer = dataprotocol.AppendTimestampReply(replies.buffer, dataprotocol.KindCommitted, w.callID, w.timestamp)
 	}
-	return w.reservedBytes
 }
 
 // deferredRead is a read that is large, or that waits for its timestamp to be closed, or both.
@@ -146,12 +163,16 @@ func (c *connection) deferRead(callID dataprotocol.CallID, encodedBytes int) {
 		c.inline.appendRefusal(callID, &c.request, errLargeReadsCongested)
 		return
 	}
-	if !c.memory.Reserve(size) {
-		c.inline.appendRefusal(callID, &c.request, c.service.newOverloadedError())
+	read := &deferredRead{deferredRequest: deferredRequest{conn: c, callID: callID, memory: c.memory.NewWaitingReservation()}}
+	isImmediate := isLarge && c.request.Mode != meta.ReadStrong
+	if isImmediate {
+		read.memory = c.memory.NewReservation()
+	}
+	if !read.memory.Reserve(size) {
+		c.inline.appendRefusal(callID, &c.request, budget.ErrExhausted)
 		return
 	}
-	read := &deferredRead{deferredRequest{conn: c, callID: callID, reservedBytes: size}, c.request.Clone()}
-	if isLarge && read.request.Mode != meta.ReadStrong {
+	if read.request = c.request.Clone(); isImmediate {
 		read.startLarge(false)
 	} else {
 		read.closeTimestamp()
@@ -159,7 +180,11 @@ func (c *connection) deferRead(callID dataprotocol.CallID, encodedBytes int) {
 }
 
 func (r *deferredRead) closeTimestamp() {
-	r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.completeRequest)
+	if r.memory.MarkWaiting() {
+		r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.completeRequest)
+	} else {
+		r.completeRequest(0, budget.ErrExhausted)
+	}
 }
 
 func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
@@ -171,9 +196,8 @@ func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Er
 	}
 }
 
-func (r *deferredRead) appendReply(replies *responder) int {
+func (r *deferredRead) appendReply(replies *responder) {
 	replies.finishRead(r.callID, &r.request, r.timestamp, r.refusal)
-	return r.reservedBytes
 }
 
 func (r *deferredRead) startLarge(isClosed bool) {
@@ -184,11 +208,12 @@ func (r *deferredRead) startLarge(isClosed bool) {
 // runLarge reads into a buffer of its own, so that the connection's other requests wait only for the write.
 func (r *deferredRead) runLarge(isClosed bool) {
 	service := r.conn.service
-	replies := responder{service: service, memory: r.conn.memory}
+	replies := responder{service: service, store: &service.backgroundReader, memory: &r.memory}
 	r.conn.largeReads.bufferTokens <- struct{}{}
 	startedAt := service.config.Time.ReadMonotonic()
 	service.largeReadGate.Enter()
-	replies.growBuffer(freeBufferBytes)
+	// If this is refused, the buffer grows with the rows.
+	replies.growBuffer(int(r.conn.largeReads.lastReplyBytes.Load()))
 	isAnswered := true
 	if isClosed {
 		r.appendReply(&replies)
@@ -196,11 +221,11 @@ func (r *deferredRead) runLarge(isClosed bool) {
 		isAnswered = replies.tryRead(r.callID, &r.request)
 	}
 	service.largeReadGate.Leave()
+	r.conn.largeReads.lastReplyBytes.Store(int64(min(len(replies.buffer), maxPresizedBytes)))
 	r.conn.flushReplies(&replies)
-	replies.recycleBuffer()
 	r.conn.largeReads.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
 	if isAnswered {
-		r.conn.memory.Release(r.reservedBytes)
+		r.releaseMemory()
 	} else {
 		r.closeTimestamp()
 	}

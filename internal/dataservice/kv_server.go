@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
-	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -16,28 +15,11 @@ import (
 // kvServer translates the gRPC KV service to calls of a gateway client.
 type kvServer struct {
 	tidemarkv1.UnimplementedKVServer
-	gateway     *client.Client
-	replyMemory *budget.Budget
+	gateway *client.Client
 }
 
-// NewKVServer returns the public KV service. The gRPC server authorizes its methods,
-// and has replyMemory as the Memory of its apiconvert.Codec.
-func NewKVServer(gateway *client.Client, replyMemory *budget.Budget) tidemarkv1.KVServer {
-	return &kvServer{gateway: gateway, replyMemory: replyMemory}
-}
-
-// admitReply refuses a large reply while earlier ones wait for their clients.
-func (s *kvServer) admitReply(result *client.ReadResult) error {
-	size := 0
-	for _, item := range result.Items {
-		size += len(item.Key) + len(item.Value)
-	}
-	// An idle node sends a reply of any size.
-	if size <= apiconvert.MaxUnchargedBytes || s.replyMemory.HasRoom(size) || s.replyMemory.GetUsedBytes() == 0 {
-		return nil
-	}
-	return meta.NewError(meta.CodeOverloaded, "%d bytes of gRPC replies wait for their clients", s.replyMemory.GetUsedBytes())
-}
+// NewKVServer returns the public KV service, for RegisterKVServer. The gRPC server authorizes its methods, and admits its replies.
+func NewKVServer(gateway *client.Client) tidemarkv1.KVServer { return &kvServer{gateway: gateway} }
 
 func (s *kvServer) Get(ctx context.Context, request *tidemarkv1.GetRequest) (*tidemarkv1.GetResponse, error) {
 	options, err := decodeReadOptions(request.GetOptions())
@@ -45,9 +27,6 @@ func (s *kvServer) Get(ctx context.Context, request *tidemarkv1.GetRequest) (*ti
 		return nil, apiconvert.ToStatus(err)
 	}
 	result, err := s.gateway.GetMany(ctx, request.GetKeys(), options)
-	if err == nil {
-		err = s.admitReply(&result)
-	}
 	if err != nil {
 		return nil, apiconvert.ToStatus(err)
 	}
@@ -64,9 +43,6 @@ func (s *kvServer) Scan(ctx context.Context, request *tidemarkv1.ScanRequest) (*
 	page, err := s.gateway.ScanPage(ctx, client.ScanRequest{
 		Prefix: request.GetPrefix(), Start: request.GetStart(), End: request.GetEnd(), Limit: int(request.GetLimit()), Cursor: request.GetCursor(),
 	}, options)
-	if err == nil {
-		err = s.admitReply(&page)
-	}
 	if err != nil {
 		return nil, apiconvert.ToStatus(err)
 	}
@@ -92,9 +68,6 @@ func (s *kvServer) Delete(ctx context.Context, request *tidemarkv1.DeleteRequest
 }
 
 func (s *kvServer) Write(ctx context.Context, request *tidemarkv1.WriteRequest) (*tidemarkv1.WriteResponse, error) {
-	if err := meta.ValidateRequestSize(len(request.GetMutations()), 0); err != nil {
-		return nil, apiconvert.ToStatus(err)
-	}
 	writes := make([]client.Write, len(request.GetMutations()))
 	for i, mutation := range request.GetMutations() {
 		if put := mutation.GetPut(); put != nil {

@@ -1,7 +1,6 @@
 package dataservice_test
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -88,37 +87,4 @@ func TestKVErrorsCarryTheirCode(t *testing.T) {
 	if _, err := kv.Write(t.Context(), &v1.WriteRequest{Mutations: []*v1.Mutation{{}}}); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("an empty mutation returned %v", err)
 	}
-}
-
-// A stream whose reply is never received leaves it in the node's send queue.
-func TestKVRefusesLargeRepliesWhileOthersAreNotTaken(t *testing.T) {
-	cluster, kv := startKV(t)
-	cluster.Load("large", string(make([]byte, meta.MaxValueBytes)))
-	request := &v1.GetRequest{Keys: [][]byte{[]byte("large")}}
-	stuck, err := grpc.NewClient(cluster.GetNode(3).GetAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10))
-	testkit.RequireNoError(t, err)
-	defer stuck.Close()
-	waitForCode := func(expected codes.Code, prepare func()) {
-		t.Helper()
-		for deadline := time.Now().Add(30 * time.Second); ; runtime.GC() {
-			prepare()
-			if _, err := kv.Get(t.Context(), request); status.Code(err) == expected {
-				return
-			} else if time.Now().After(deadline) {
-				t.Fatalf("Get returns %v, expected %s", err, expected)
-			}
-		}
-	}
-	waitForCode(codes.ResourceExhausted, func() {
-		stream, err := stuck.NewStream(t.Context(), &grpc.StreamDesc{}, v1.KV_Get_FullMethodName)
-		if err != nil || stream.SendMsg(request) != nil {
-			t.Fatalf("cannot send a request: %v", err)
-		}
-	})
-	if _, err := kv.Get(t.Context(), &v1.GetRequest{Keys: [][]byte{[]byte("small")}}); err != nil {
-		t.Fatalf("a small read failed: %v", err)
-	}
-	_ = stuck.Close()
-	waitForCode(codes.OK, func() {})
 }

@@ -20,12 +20,14 @@ var errLargeReadsCongested = meta.NewError(meta.CodeOverloaded, "the large reads
 
 // largeReadQueue holds the large reads of one connection. It is safe for concurrent use.
 type largeReadQueue struct {
-	// bufferTokens bounds the reads that hold a buffer, whose first part is not charged to memory.
+	// bufferTokens bounds the reads that hold a buffer.
 	bufferTokens chan struct{}
 	length       atomic.Int64
 	// meanNanoseconds is a moving average of the time for which a read holds its token. It includes the wait
 	// for other connections' reads, and for the client. Concurrent updates may drop a sample.
 	meanNanoseconds atomic.Int64
+	// lastReplyBytes sizes the next buffer.
+	lastReplyBytes atomic.Int64
 }
 
 func (q *largeReadQueue) isCongested() bool {

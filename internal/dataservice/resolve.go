@@ -3,6 +3,7 @@ package dataservice
 import (
 	"unsafe"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -18,13 +19,13 @@ type deferredResolve struct {
 func (c *connection) startResolve(frame dataprotocol.Frame) {
 	request, err := dataprotocol.DecodeResolve(frame.Body)
 	size := requestOverheadBytes + resolveRangeBytes*len(request.Ranges)
+	resolve := &deferredResolve{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}}
 	switch {
 	case err != nil:
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "resolve request: %v", err))
-	case !c.memory.Reserve(size):
-		c.sendRefusal(frame.CallID, c.service.newOverloadedError())
+	case !resolve.memory.Reserve(size):
+		c.sendRefusal(frame.CallID, budget.ErrExhausted)
 	default:
-		resolve := &deferredResolve{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, reservedBytes: size}}
 		c.service.config.Store.ResolveTimestamp(&request, resolve.completeRequest)
 	}
 }
@@ -34,11 +35,10 @@ func (r *deferredResolve) completeRequest(result meta.ResolveResult, refusal *me
 	r.conn.queueCompletion(r)
 }
 
-func (r *deferredResolve) appendReply(replies *responder) int {
+func (r *deferredResolve) appendReply(replies *responder) {
 	if r.refusal != nil {
 		replies.buffer = dataprotocol.AppendError(replies.buffer, r.callID, r.refusal)
 	} else {
 		replies.buffer = dataprotocol.AppendResolved(replies.buffer, r.callID, r.result)
 	}
-	return r.reservedBytes
 }

@@ -1,8 +1,6 @@
 package dataservice
 
 import (
-	"sync"
-
 	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -10,13 +8,9 @@ import (
 )
 
 const (
-	// A buffer of replies is written at either bound, although more requests wait. The count keeps
-	// a node whose reads go to disk from looking silent, which would make its clients repeat them.
-	flushBytes        = 64 << 10
+	// flushRequestCount replies are written although more requests wait. Otherwise a node whose
+	// reads go to disk would look silent, and its clients would repeat them.
 	flushRequestCount = 256
-	// freeBufferBytes is how far a buffer grows before it is charged to the budget, and the unit of the charges.
-	freeBufferBytes      = 2 * flushBytes
-	maxPooledBufferBytes = 8 << 20
 	// maxSmallReadRows is the most rows of a read that runs between point reads.
 	maxSmallReadRows = 128
 )
@@ -28,9 +22,12 @@ func isLargeRead(request *dataprotocol.ReadRequest) bool {
 // responder runs reads and collects their reply frames. One goroutine uses it at a time.
 type responder struct {
 	service *Service
-	memory  *budget.Budget
+	store   reader
+	memory  *budget.Reservation
 	buffer  []byte
-	// reservedBytes is the charge for buffer.
+	// freeBytes is how far buffer grows without a charge. It is written at half of that size.
+	freeBytes int
+	// reservedBytes is zero, or the capacity of a buffer from takeBuffer.
 	reservedBytes int
 	// replyStart is where the current reply begins in buffer, and rowError is why its rows are being dropped.
 	replyStart int
@@ -43,7 +40,7 @@ type responder struct {
 
 // WriteRow implements meta.RowWriter.
 func (r *responder) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
-	if size := len(r.buffer) + len(key) + len(value); size > freeBufferBytes+r.reservedBytes && !r.reserveBuffer(size) {
+	if size := len(r.buffer) + len(key) + len(value); size > max(r.freeBytes, r.reservedBytes) && !r.reserveBuffer(size) {
 		return
 	}
 	r.buffer = dataprotocol.AppendRow(r.buffer, key, value, timestamp)
@@ -54,42 +51,29 @@ func (r *responder) reserveBuffer(size int) bool {
 	case r.rowError != nil:
 	case size-r.replyStart > meta.MaxResponseBytes:
 		r.rowError = meta.NewResponseSizeError()
-	case !r.memory.Extend(r.reservedBytes, size-r.reservedBytes):
-		r.rowError = r.service.newOverloadedError()
-	default:
-		r.reservedBytes = size
-		r.growBuffer(size + freeBufferBytes)
+	case !r.growBuffer(size):
+		r.rowError = budget.ErrExhausted
 	}
 	return r.rowError == nil
 }
 
-// largeBuffers holds *[]byte for large replies, whose growth by append cost more than reading their rows.
-var largeBuffers sync.Pool
-
-// growBuffer moves the replies to a buffer of at least capacity bytes.
-func (r *responder) growBuffer(capacity int) {
-	if cap(r.buffer) >= capacity {
-		return
+// growBuffer moves the replies to a charged buffer of at least size bytes, or returns false.
+func (r *responder) growBuffer(size int) bool {
+	// WriteRow checks the size of the reply only when the buffer is full.
+	capacity := min(roundBufferSize(size), r.replyStart+meta.MaxResponseBytes)
+	if !r.memory.Reserve(capacity - r.reservedBytes) {
+		return false
 	}
-	grown, _ := largeBuffers.Get().(*[]byte)
-	if grown == nil || cap(*grown) < capacity {
-		grown = new(make([]byte, 0, 2*capacity))
-	}
-	r.buffer = append((*grown)[:0], r.buffer...)
-}
-
-// recycleBuffer gives up a buffer that is no longer charged.
-func (r *responder) recycleBuffer() {
-	if buffer := r.buffer; cap(buffer) >= freeBufferBytes && cap(buffer) <= maxPooledBufferBytes {
-		largeBuffers.Put(&buffer)
-	}
-	r.buffer, r.reservedBytes = nil, 0
+	previous := r.buffer
+	r.buffer, r.reservedBytes = append(takeBuffer(capacity), previous...), capacity
+	recycleBuffer(previous)
+	return true
 }
 
 // needsFlush is called after each request.
 func (r *responder) needsFlush() bool {
 	r.requestCount++
-	return len(r.buffer) >= flushBytes || r.requestCount >= flushRequestCount
+	return len(r.buffer) >= r.freeBytes/2 || r.requestCount >= flushRequestCount
 }
 
 // resetBuffer empties the buffer after it has been written, and publishes the counts.
@@ -97,7 +81,8 @@ func (r *responder) resetBuffer() {
 	r.buffer = r.buffer[:0]
 	if r.reservedBytes > 0 {
 		r.memory.Release(r.reservedBytes)
-		r.recycleBuffer()
+		recycleBuffer(r.buffer)
+		r.buffer, r.reservedBytes = nil, 0
 	}
 	if r.followerReadCount > 0 {
 		r.service.metrics.followerReads.Add(float64(r.followerReadCount))
@@ -145,7 +130,7 @@ func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol
 
 // addClosedTimestamp lets a client that may not leave this replica report what it could read instead.
 func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotocol.ReadRequest) *meta.Error {
-	result, err := r.service.config.Store.Read(&meta.Read{RangeID: request.RangeID, Mode: meta.ReadBounded}, r)
+	result, err := r.store.Read(&meta.Read{RangeID: request.RangeID, Mode: meta.ReadBounded}, r)
 	if err != nil {
 		return refusal
 	}
@@ -159,7 +144,7 @@ func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotoco
 func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
 	r.replyStart, r.rowError = len(r.buffer), nil
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
-	result, refusal := r.service.config.Store.Read(&request.Read, r)
+	result, refusal := r.store.Read(&request.Read, r)
 	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
 	switch {
 	case refusal != nil:

@@ -19,15 +19,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
-const (
-	defaultMaxPendingBytes = 256 << 20
-	// maxConnections bounds the fixed buffers of connections, which are not charged to the budget.
-	maxConnections = 8192
-)
+const defaultMaxPendingBytes = 256 << 20
 
 // Store is the part of store.Store that serves users. Its methods may be called from any goroutine.
 type Store interface {
-	Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error)
+	reader
 	PrefetchReads(rangeIDs []meta.RangeID, keys [][]byte)
 	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
 	ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error))
@@ -44,7 +40,7 @@ type Config struct {
 	Time      hlc.Source
 	// Registerer receives tidemark_reads_total. It may be nil.
 	Registerer prometheus.Registerer
-	// MaxPendingBytes bounds the requests in progress and the unsent replies of all connections. Zero selects 256 MiB.
+	// MaxPendingBytes is the limit of the budget.Pool for the requests and replies of all connections. Zero selects 256 MiB.
 	MaxPendingBytes int
 }
 
@@ -54,9 +50,10 @@ type AuthorizeFunc func(token string) (canWrite bool, err *meta.Error)
 
 // Service serves per-range requests. It is safe for concurrent use.
 type Service struct {
-	config  Config
-	memory  *budget.Budget
-	metrics *readMetrics
+	config           Config
+	memory           *budget.Pool
+	metrics          *readMetrics
+	backgroundReader closableReader
 	// largeReadGate leaves processor time for point reads while large reads queue.
 	largeReadGate    budget.Gate
 	inlineResponders sync.Pool
@@ -73,13 +70,17 @@ func New(config Config) *Service {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
 	s := &Service{
 		config:        config,
-		memory:        budget.New(config.MaxPendingBytes),
+		memory:        budget.NewPool(config.MaxPendingBytes),
 		metrics:       newReadMetrics(config.Registerer),
 		largeReadGate: budget.NewGate(),
 		connections:   map[*connection]struct{}{},
 		drained:       make(chan struct{}),
 	}
-	s.inlineResponders.New = func() any { return &responder{service: s, memory: s.memory} }
+	s.backgroundReader.store = config.Store
+	s.inlineResponders.New = func() any {
+		memory := s.memory.NewShare().NewReservation()
+		return &responder{service: s, store: &s.backgroundReader, memory: &memory, freeBytes: dataprotocol.MaxBufferBytes}
+	}
 	return s
 }
 
@@ -122,17 +123,14 @@ func (s *Service) Shutdown(ctx context.Context) {
 // Close returns once no read uses the store, whose engine may then be closed. The caller has closed all connections.
 func (s *Service) Close() {
 	s.Shutdown(context.Background())
-	s.largeReadGate.Close()
+	s.backgroundReader.closeReader()
 }
 
 func (s *Service) addConnection(conn *connection) *meta.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case s.isDraining:
+	if s.isDraining {
 		return meta.NewError(meta.CodeUnavailable, "node %d is shutting down", s.config.NodeID)
-	case len(s.connections) >= maxConnections:
-		return meta.NewError(meta.CodeOverloaded, "node %d has %d client connections", s.config.NodeID, maxConnections)
 	}
 	s.connections[conn] = struct{}{}
 	return nil
@@ -170,8 +168,8 @@ func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) (
 	return buffer, isAnswered
 }
 
-// GetMemory returns the budget of Config.MaxPendingBytes.
-func (s *Service) GetMemory() *budget.Budget { return s.memory }
+// GetMemory returns the pool of Config.MaxPendingBytes.
+func (s *Service) GetMemory() *budget.Pool { return s.memory }
 
 // FindRange implements client.LocalNode.
 func (s *Service) FindRange(key []byte) (meta.RangeInfo, bool) { return s.config.Store.FindRange(key) }
@@ -189,9 +187,4 @@ func (s *Service) addCurrentRange(refusal *meta.Error, key []byte) *meta.Error {
 	extended := *refusal
 	extended.Ranges = append([]meta.RangeInfo{info}, refusal.Ranges...)
 	return &extended
-}
-
-func (s *Service) newOverloadedError() *meta.Error {
-	return meta.NewError(meta.CodeOverloaded, "node %d holds %d bytes of requests and replies in progress",
-		s.config.NodeID, s.memory.GetUsedBytes())
 }

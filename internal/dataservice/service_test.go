@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,7 +170,7 @@ func TestStuckClientHoldsOnlyItsShareOfMemory(t *testing.T) {
 		healthy.sendFrames(encodeGet(200))
 		healthy.expectFrame(dataprotocol.KindRows)
 	}
-	healthy.sendFrames(encodeGet(1000))
+	healthy.sendFrames(encodeGet(2000))
 	healthy.expectError(meta.CodeOverloaded)
 	_ = stuck.stream.Close()
 	testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
@@ -227,6 +228,65 @@ func TestShutdownWaitsForRepliesAndRefusesNewClients(t *testing.T) {
 	c.expectFrame(dataprotocol.KindCommitted)
 	_ = c.stream.Close()
 	<-stopped
+}
+
+// closingStore sends the callback of each strong read to pending, and blocks each read until gate is closed.
+type closingStore struct {
+	countingStore
+	pending chan func(hlc.Timestamp, *meta.Error)
+	gate    chan struct{}
+}
+
+func (s *closingStore) CloseTimestamp(_ *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
+	s.pending <- done
+}
+
+func (s *closingStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	defer func() { <-s.gate }()
+	return s.countingStore.Read(read, rows)
+}
+
+func TestNoReadUsesTheStoreAfterClose(t *testing.T) {
+	for _, keyCount := range []int{1, maxSmallReadRows + 1} {
+		store := &closingStore{pending: make(chan func(hlc.Timestamp, *meta.Error), 2), gate: make(chan struct{})}
+		service := newTestService(store, 0)
+		c := connectClient(t, service.Connect())
+		request := dataprotocol.ReadRequest{Read: meta.Read{Mode: meta.ReadStrong, Keys: slices.Repeat([][]byte{[]byte("k")}, keyCount)}}
+		c.sendFrames(bytes.Repeat(request.AppendTo(nil, 1), 2))
+		finishEarly, finishLate := <-store.pending, <-store.pending
+		finishEarly(2, nil)
+		testkit.WaitUntil(t, testTimeout, "the first read is in the store", func() bool { return store.readCount.Load() == 1 })
+		_ = c.stream.Close()
+		closed := make(chan struct{})
+		go func() {
+			service.Close()
+			close(closed)
+		}()
+		select {
+		case <-closed:
+			t.Errorf("Close returned during a read of %d keys", keyCount)
+		case <-time.After(100 * time.Millisecond):
+		}
+		close(store.gate)
+		<-closed
+
+		finishLate(2, nil)
+		request.Mode = meta.ReadExact
+		service.ReadInline(&request, nil)
+		testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
+		if count := store.readCount.Load(); count != 1 {
+			t.Errorf("%d reads of %d keys used the store after Close", count-1, keyCount)
+		}
+	}
+}
+
+func TestWaitingWritesLeaveMemoryForFollowerReads(t *testing.T) {
+	store := &manualStore{constantStore{value: make([]byte, 1<<10)}, make(chan func(hlc.Timestamp, *meta.Error), 100)}
+	c := connectClient(t, dialTCP(t, newTestService(store, 3<<20), authorizeWriter))
+	c.sendFrames(bytes.Repeat(encodePut("k", 64<<10), 16))
+	c.expectError(meta.CodeOverloaded)
+	c.sendFrames(encodeGet(200))
+	c.expectFrame(dataprotocol.KindRows)
 }
 
 func FuzzServeConnection(f *testing.F) {

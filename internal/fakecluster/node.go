@@ -13,16 +13,12 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
-	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
-
-// maxReplyBytes bounds the unsent gRPC replies of a node.
-const maxReplyBytes = 8 << 20
 
 // WriteInterceptor decides what a node does with a write, and answers it. apply runs the write.
 type WriteInterceptor func(write *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error)
@@ -81,10 +77,9 @@ func (n *Node) Start() {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
 	})
-	replyMemory := budget.New(maxReplyBytes)
-	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{Memory: replyMemory}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes))
+	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes))
 	tidemarkv1.RegisterDirectoryServer(server, directory{node: n})
-	tidemarkv1.RegisterKVServer(server, dataservice.NewKVServer(p.gateway, replyMemory))
+	dataservice.RegisterKVServer(server, dataservice.NewKVServer(p.gateway))
 	var cancel context.CancelFunc
 	p.lifetime, cancel = context.WithCancel(context.Background())
 	p.kill = sync.OnceFunc(func() {

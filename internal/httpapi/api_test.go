@@ -10,7 +10,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/fakecluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -26,19 +25,18 @@ type testReply struct {
 }
 
 type testAPI struct {
-	t             *testing.T
-	cluster       *fakecluster.Cluster
-	mux           *http.ServeMux
-	requestMemory *budget.Budget
+	t       *testing.T
+	cluster *fakecluster.Cluster
+	mux     *http.ServeMux
 }
 
 // startAPI serves through node 3, which follows two ranges that meet at "m".
 func startAPI(t *testing.T) *testAPI {
 	t.Helper()
 	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}})
-	api := &testAPI{t, cluster, http.NewServeMux(), budget.New(512 << 20)}
+	api := &testAPI{t, cluster, http.NewServeMux()}
 	t.Cleanup(api.cluster.Close)
-	Register(api.mux, api.cluster.GetNode(3).GetGateway(), api.requestMemory, budget.New(512<<20))
+	Register(api.mux, api.cluster.GetNode(3).GetGateway())
 	return api
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 // timeParameters select a read's timestamp, and exclude each other.
@@ -52,25 +53,17 @@ func parseQuery(r *http.Request, known []string) *query {
 			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
 		case name != "key" && q.values.Has(name):
 			q.recordError(newArgumentError("parameter %s is repeated", name))
+		case len(q.values[name]) == meta.MaxRequestKeys:
+			q.recordError(newArgumentError("request has %d keys or more, expected at most %d", meta.MaxRequestKeys+1, meta.MaxRequestKeys))
 		default:
 			q.values.Add(name, value)
+		}
+		if q.err != nil {
+			return q
 		}
 	}
 	q.parseCommonParameters()
 	return q
-}
-
-// isFollowerRead reports whether r is a read that any replica may answer. It runs before r is admitted, so it decodes nothing.
-func isFollowerRead(r *http.Request) bool {
-	hasTime := false
-	for pair := range strings.SplitSeq(r.URL.RawQuery, "&") {
-		name, value, _ := strings.Cut(pair, "=")
-		if name == "route" && client.Route(value) == client.RouteLeaseholder {
-			return false
-		}
-		hasTime = hasTime || name == "cursor" || slices.Contains(timeParameters, name)
-	}
-	return hasTime
 }
 
 func (q *query) parseCommonParameters() {

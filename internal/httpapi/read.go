@@ -3,9 +3,9 @@ package httpapi
 import (
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/budget"
 )
 
 func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
@@ -13,6 +13,9 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 	keys, options := q.getKeys(), q.getReadOptions()
 	if q.err != nil {
 		return q.err
+	}
+	if memory := budget.GetReservation(r.Context()); memory != nil && !memory.Reserve(len(keys)*decodedKeyBytes) {
+		return budget.ErrExhausted
 	}
 	ctx, cancel := q.newContext(r)
 	defer cancel()
@@ -39,18 +42,16 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResult, encoding Encoding) error {
-	const fieldsBytes = 128
+	const fieldsBytes, maxUngatedBytes = 128, 16 << 10
 	size := fieldsBytes*(1+len(result.ServedBy)) + len(result.Cursor)
 	for _, item := range result.Items {
 		size += fieldsBytes/2 + (len(item.Key)+len(item.Value))*4/3
 	}
-	isLarge := size > requestOverheadBytes/2
+	if !reserveResponse(w, size) {
+		return budget.ErrExhausted
+	}
+	isLarge := size > maxUngatedBytes
 	if isLarge {
-		if err := reserveMemory(h.responseMemory, 2*size); err != nil {
-			return err
-		}
-		defer h.responseMemory.Release(2 * size)
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(size)*time.Microsecond))
 		h.encodingGate.Enter()
 	}
 	body, err := appendReadResult(make([]byte, 0, size), result, encoding)
@@ -59,6 +60,10 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResu
 	}
 	if err != nil {
 		return err
+	}
+	// Escapes can make the body several times its estimate.
+	if !reserveResponse(w, cap(body)) {
+		return budget.ErrExhausted
 	}
 	w.Header().Set("Content-Type", jsonContentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
@@ -27,6 +28,12 @@ type errorBody struct {
 // WriteError sends err with the HTTP status of its code. An error that is neither a *meta.Error
 // nor a gRPC status with such a detail is sent as unavailable.
 func WriteError(w http.ResponseWriter, err error) {
+	status, body := encodeError(w.Header(), err)
+	writeStatusAndJSON(w, status, body)
+}
+
+// encodeError also adds the error's fields to header.
+func encodeError(header http.Header, err error) (status int, wrapped map[string]errorBody) {
 	refusal := apiconvert.ToUserError(err)
 	body := errorBody{Code: refusal.Code, Message: refusal.Message}
 	switch refusal.Code {
@@ -35,21 +42,27 @@ func WriteError(w http.ResponseWriter, err error) {
 	case meta.CodeConditionFailed:
 		body.CurrentTimestamp = refusal.Timestamp.String()
 	case meta.CodeOverloaded:
-		w.Header().Set("Retry-After", "1")
+		header.Set("Retry-After", "1")
 	}
-	writeStatusAndJSON(w, apiconvert.GetHTTPStatus(refusal.Code), map[string]errorBody{"error": body})
+	return apiconvert.GetHTTPStatus(refusal.Code), map[string]errorBody{"error": body}
 }
 
 // WriteJSON sends body with status 200.
 func WriteJSON(w http.ResponseWriter, body any) { writeStatusAndJSON(w, http.StatusOK, body) }
 
 func writeStatusAndJSON(w http.ResponseWriter, status int, body any) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(body) // Every body is a type that JSON can represent.
+	if status == http.StatusOK && !reserveResponse(w, encoded.Len()) {
+		WriteError(w, budget.ErrExhausted)
+		return
+	}
 	w.Header().Set("Content-Type", jsonContentType)
 	w.WriteHeader(status)
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
 	// This fails only if the client has gone.
-	_ = encoder.Encode(body)
+	_, _ = w.Write(encoded.Bytes())
 }
 
 // maxBodyBytes admits the largest key and value with every byte escaped as \u00XX.
@@ -65,6 +78,9 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 	}
 	if _, isOversized := errors.AsType[*http.MaxBytesError](err); isOversized || r.ContentLength > maxBodyBytes {
 		return newArgumentError("request body exceeds %d bytes; a value may have at most %d bytes", maxBodyBytes, meta.MaxValueBytes)
+	}
+	if errors.Is(err, budget.ErrExhausted) {
+		return err
 	}
 	if err != nil {
 		return newArgumentError("request body: %v", err)

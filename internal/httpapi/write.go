@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
-	"time"
 
 	"github.com/tidemark-db/tidemark/client"
 )
@@ -36,13 +35,9 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 		return q.err
 	}
 	var body writeBody
-	controller := http.NewResponseController(w)
-	_ = controller.SetReadDeadline(time.Now().Add(stallTimeout))
 	if err := DecodeBody(w, r, &body); err != nil {
 		return err
 	}
-	// An expired read deadline would cancel the request's context.
-	_ = controller.SetReadDeadline(time.Time{})
 	write := q.getWrite(&body, isDelete)
 	if q.err != nil {
 		return q.err

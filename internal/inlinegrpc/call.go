@@ -44,7 +44,11 @@ func (c *conn) handleHeaders(headers *http2.MetaHeadersFrame) {
 	authorization, isMatch := c.matchHeaders(headers.Fields)
 	if !isMatch || !isNewStream || headers.StreamEnded() || c.isDisabled || len(c.heldCalls) == maxHeldCallCount {
 		c.releaseCalls(headers.StreamID)
-		c.forwarded.writeHeaders(headers.StreamID, headers.Fields, headers.StreamEnded())
+		if isNewStream {
+			c.forwardCall(headers.StreamID, headers.Fields, headers.StreamEnded())
+		} else {
+			c.forwarded.writeHeaders(headers.StreamID, headers.Fields, headers.StreamEnded()) // grpc-go ends the connection.
+		}
 		return
 	}
 	c.heldCalls = append(c.heldCalls, heldCall{streamID: headers.StreamID, fields: headers.Fields, authorization: authorization})
@@ -60,7 +64,7 @@ func (c *conn) matchHeaders(fields []hpack.HeaderField) (authorization string, i
 		case ":method":
 			isPost = field.Value == "POST"
 		case ":path":
-			isMethod = field.Value == c.method
+			isMethod = field.Value == c.config.Method
 		case "content-type":
 			isProtobuf = field.Value == "application/grpc" || field.Value == "application/grpc+proto"
 		case "authorization":
@@ -101,7 +105,7 @@ func (c *conn) answerCall(call *heldCall, body []byte) bool {
 		c.isDisabled || !c.output.window.hasInlineCredit(maxFramePayloadBytes) {
 		return false
 	}
-	message, isAnswered := c.handle(append(c.message[:0], make([]byte, messagePrefixBytes)...), body[messagePrefixBytes:], call.authorization)
+	message, isAnswered := c.config.Handle(append(c.message[:0], make([]byte, messagePrefixBytes)...), body[messagePrefixBytes:], call.authorization)
 	if !isAnswered {
 		return false
 	}
@@ -119,11 +123,12 @@ func (c *conn) releaseCalls(lastStreamID uint32) {
 	count := 0
 	for ; count < len(c.heldCalls) && c.heldCalls[count].streamID <= lastStreamID; count++ {
 		call := &c.heldCalls[count]
-		c.forwarded.writeHeaders(call.streamID, call.fields, false)
+		c.forwardCall(call.streamID, call.fields, false)
 		if call.windowIncrement > 0 {
 			_ = c.forwarded.frames.WriteWindowUpdate(call.streamID, call.windowIncrement)
 		}
 		if len(call.body) > 0 {
+			c.inspectData(call.streamID, call.body)
 			_ = c.forwarded.frames.WriteData(call.streamID, false, call.body)
 		}
 	}

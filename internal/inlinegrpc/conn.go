@@ -4,6 +4,7 @@
 // as much as a cached read. This package sits between the socket and grpc-go. It takes the HTTP/2 frames of the calls
 // that a handler can answer at once, and writes their replies in one system call per batch. It forwards all other
 // frames, so grpc-go still serves every other call and every error, and runs the connection's life cycle.
+// It admits each forwarded call and message before grpc-go buffers it.
 // journal/client-protocol.md has the measurements, and docs/dependencies.md what this assumes of grpc-go.
 package inlinegrpc
 
@@ -18,6 +19,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/tidemark-db/tidemark/internal/admission"
+	"github.com/tidemark-db/tidemark/internal/budget"
 )
 
 const (
@@ -27,8 +31,8 @@ const (
 	headerTableBytes     = 4 << 10
 
 	inputBufferBytes = 32 << 10
-	// maxBatchBytes of replies and forwarded frames end a batch, although more input is buffered.
-	maxBatchBytes = 64 << 10
+	// maxHeaderListBytes bounds the metadata of a call, which is decoded before the call is admitted.
+	maxHeaderListBytes = 128 << 10
 	// pingsPerReply is how many pings grpc-go tolerates after it has sent data. It does not see inline replies,
 	// so it would disconnect the clients that ping to measure their bandwidth.
 	pingsPerReply = 3
@@ -39,12 +43,23 @@ const (
 // and a response has at most MaxResponseBytes.
 type Handler func(reply, request []byte, authorization string) (extended []byte, isAnswered bool)
 
-// conn is the connection that grpc-go sees. Read runs on one goroutine, which owns all fields but output.
+// Config connects a client's connection to its server.
+type Config struct {
+	// Method is the full name, such as "/package.Service/Method", of the calls that Handle may answer.
+	// Those skip the server's interceptors.
+	Method string
+	Handle Handler
+	// CheckMessage and Memory admit the other calls.
+	CheckMessage CheckFunc
+	Memory       *budget.Pool
+}
+
+// conn is the connection that grpc-go sees. Read runs on one goroutine, which owns all fields but output and calls.
 type conn struct {
 	net.Conn
 	output *output
-	method string
-	handle Handler
+	calls  *callTable
+	config Config
 
 	input        *bufio.Reader
 	clientFrames *http2.Framer
@@ -69,12 +84,14 @@ type conn struct {
 	remainingPings int
 }
 
-// NewConn returns the connection to give to a gRPC server, in place of client. method is a full name, such as
-// "/package.Service/Method". Answered calls skip the server's interceptors. The connection buffers its input.
-func NewConn(client net.Conn, method string, handle Handler) net.Conn {
-	c := &conn{Conn: client, output: newOutput(client), method: method, handle: handle, input: bufio.NewReaderSize(client, inputBufferBytes)}
+// NewConn returns the connection to give to a gRPC server, in place of client. The connection buffers its input.
+func NewConn(client net.Conn, config Config) net.Conn {
+	tracked := admission.FindConn(client)
+	calls := &callTable{Addr: client.RemoteAddr(), client: tracked, share: tracked.OpenShare(config.Memory), calls: map[uint32]*Call{}}
+	c := &conn{Conn: client, output: newOutput(client, calls), calls: calls, config: config, input: bufio.NewReaderSize(client, inputBufferBytes)}
 	c.clientFrames = http2.NewFramer(nil, c.input)
 	c.clientFrames.SetMaxReadFrameSize(maxFramePayloadBytes)
+	c.clientFrames.MaxHeaderListSize = maxHeaderListBytes
 	c.clientFrames.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
 	c.replyFrames = http2.NewFramer(&c.replies, nil)
 	c.forwarded.initializeBuffer()
@@ -82,6 +99,13 @@ func NewConn(client net.Conn, method string, handle Handler) net.Conn {
 }
 
 func (c *conn) Write(data []byte) (int, error) { return c.output.writeServerBytes(data) }
+
+func (c *conn) RemoteAddr() net.Addr { return c.calls }
+
+func (c *conn) Close() error {
+	c.calls.endAllCalls()
+	return c.Conn.Close()
+}
 
 // Read answers calls until there is a frame for grpc-go.
 func (c *conn) Read(buffer []byte) (int, error) {
@@ -101,6 +125,7 @@ func (c *conn) Read(buffer []byte) (int, error) {
 // serveBatch waits for one frame, handles it and those that arrived with it, and sends the replies.
 func (c *conn) serveBatch() error {
 	err := c.handleFrame()
+	maxBatchBytes := c.calls.client.GetBufferBytes() / 2
 	for err == nil && c.hasBufferedFrame() && c.replies.Len()+c.forwarded.Len() < maxBatchBytes {
 		err = c.handleFrame()
 	}
@@ -145,6 +170,7 @@ func (c *conn) handleFrame() error {
 		isConsumed = c.handleStreamFrame(header, payload)
 	}
 	if !isConsumed {
+		c.inspectFrame(header, payload)
 		_ = c.forwarded.frames.WriteRawFrame(header.Type, header.Flags, header.StreamID, payload)
 	}
 	_, err = c.input.Discard(len(payload))
@@ -169,6 +195,7 @@ func (c *conn) readHeaders(header http2.FrameHeader) error {
 // resetStream ends a stream for both sides.
 func (c *conn) resetStream(streamID uint32, code http2.ErrCode) {
 	c.releaseCalls(streamID)
+	c.calls.endCall(streamID)
 	_ = c.replyFrames.WriteRSTStream(streamID, code)
 	_ = c.forwarded.frames.WriteRSTStream(streamID, code)
 }

@@ -20,11 +20,17 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-const testTimeout = time.Minute
+const (
+	testTimeout         = time.Minute
+	testPoolBytes       = 12 << 20
+	maxTestMessageBytes = 16 << 20
+)
 
 // testServer answers a get of "ROUTE SIZE ..." with that key, a value of SIZE bytes, and the authorization as its region.
 // The inline handler takes the keys whose ROUTE is "inline".
@@ -33,13 +39,14 @@ type testServer struct {
 	net.Listener
 	server      *grpc.Server
 	inlineCount atomic.Int64
+	memory      *budget.Pool
 }
 
 func startTestServer(t testing.TB) *testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(t, err)
-	s := &testServer{Listener: listener, server: grpc.NewServer(grpc.ReadBufferSize(0))}
+	s := &testServer{Listener: listener, server: grpc.NewServer(grpc.ReadBufferSize(0), grpc.InTapHandle(AttachCall)), memory: budget.NewPool(testPoolBytes)}
 	v1.RegisterKVServer(s.server, s)
 	go s.server.Serve(s) //nolint:errcheck // It ends with the test.
 	t.Cleanup(s.server.Stop)
@@ -51,7 +58,18 @@ func (s *testServer) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewConn(client, v1.KV_Get_FullMethodName, s.answerInline), nil
+	return s.newConn(client), nil
+}
+
+func (s *testServer) newConn(client net.Conn) net.Conn {
+	return NewConn(client, Config{Method: v1.KV_Get_FullMethodName, Handle: s.answerInline, CheckMessage: checkMessageSize, Memory: s.memory})
+}
+
+func checkMessageSize(_, _ string, messageBytes int) *meta.Error {
+	if messageBytes > maxTestMessageBytes {
+		return meta.NewError(meta.CodeInvalidArgument, "%d bytes are over 100%% of the limit", messageBytes)
+	}
+	return nil
 }
 
 func newRequest(route string, valueBytes int, suffix string) *v1.GetRequest {
@@ -94,6 +112,11 @@ func (s *testServer) dialClient(t *testing.T, options ...grpc.DialOption) v1.KVC
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return v1.NewKVClient(connection)
+}
+
+func (s *testServer) waitForRelease(t *testing.T) {
+	t.Helper()
+	testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return s.memory.GetUsedBytes() == 0 })
 }
 
 func checkGet(ctx context.Context, kv v1.KVClient, request *v1.GetRequest, authorization string) error {
@@ -157,6 +180,7 @@ func TestInlineAndForwardedCallsShareAConnection(t *testing.T) {
 			if callers.Wait(); s.inlineCount.Load() == 0 {
 				t.Error("no call was answered inline")
 			}
+			s.waitForRelease(t)
 		})
 	}
 }
@@ -192,6 +216,24 @@ func TestGracefulStopEndsAConnectionWithInlineCalls(t *testing.T) {
 	}
 }
 
+func TestMessageIsRefusedByItsLengthAndTheConnectionContinues(t *testing.T) {
+	s := startTestServer(t)
+	kv := s.dialClient(t)
+	for range 3 {
+		for keyBytes, expected := range map[int]string{
+			maxTestMessageBytes:   "code = InvalidArgument desc = invalid_argument: 16777221 bytes are over 100% of the limit",
+			testPoolBytes * 3 / 4: "code = ResourceExhausted desc = overloaded: " + budget.ErrExhausted.Message,
+		} {
+			_, err := kv.Put(t.Context(), &v1.PutRequest{Key: make([]byte, keyBytes)})
+			if !strings.HasSuffix(fmt.Sprint(err), expected) || len(status.Convert(err).Details()) != 1 {
+				t.Fatalf("a put of %d bytes returned %.200v, expected %q with a detail", keyBytes, err, expected)
+			}
+			testkit.RequireNoError(t, checkGet(t.Context(), kv, newRequest("server", 100_000, strings.Repeat("k", 1<<20)), "token"))
+		}
+	}
+	s.waitForRelease(t)
+}
+
 // scriptedConn reads a fixed input, and discards its output.
 type scriptedConn struct {
 	net.Conn
@@ -199,6 +241,8 @@ type scriptedConn struct {
 }
 
 func (c scriptedConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+func (scriptedConn) RemoteAddr() net.Addr              { return nil }
+func (scriptedConn) Close() error                      { return nil }
 func (scriptedConn) Write(data []byte) (int, error)    { return len(data), nil }
 
 func FuzzForwardedFramesAreWhole(f *testing.F) {
@@ -214,7 +258,12 @@ func FuzzForwardedFramesAreWhole(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		const prefaceBytes = 24
 		client := scriptedConn{input: bytes.NewReader(append(make([]byte, prefaceBytes), input...))}
-		forwarded, _ := io.ReadAll(NewConn(client, v1.KV_Get_FullMethodName, new(testServer).answerInline))
+		s := &testServer{memory: budget.NewPool(testPoolBytes)}
+		conn := s.newConn(client)
+		forwarded, _ := io.ReadAll(conn)
+		if _ = conn.Close(); s.memory.GetUsedBytes() != 0 {
+			t.Fatalf("the closed connection holds %d bytes", s.memory.GetUsedBytes())
+		}
 		for forwarded = forwarded[prefaceBytes:]; len(forwarded) > 0; {
 			header, isComplete := parseFrameHeader(forwarded)
 			if !isComplete || header.Length > maxFramePayloadBytes {

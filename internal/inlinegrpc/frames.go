@@ -12,12 +12,14 @@ import (
 // maxWindowBytes is HTTP/2's limit on a flow control window. It is also the mask of an increment.
 const maxWindowBytes = math.MaxInt32
 
-// parseFrameHeader returns the type, flags and length of the frame at the start of data, if data holds all of that frame.
+// parseFrameHeader returns the header of the frame at the start of data, if data holds all of that frame.
 func parseFrameHeader(data []byte) (header http2.FrameHeader, isComplete bool) {
 	if len(data) < frameHeaderBytes {
 		return header, false
 	}
-	header = http2.FrameHeader{Length: binary.BigEndian.Uint32(data) >> 8, Type: http2.FrameType(data[3]), Flags: http2.Flags(data[4])}
+	header = http2.FrameHeader{
+		Length: binary.BigEndian.Uint32(data) >> 8, Type: http2.FrameType(data[3]), Flags: http2.Flags(data[4]), StreamID: binary.BigEndian.Uint32(data[5:]),
+	}
 	return header, len(data) >= frameHeaderBytes+int(header.Length)
 }
 

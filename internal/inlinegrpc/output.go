@@ -13,6 +13,7 @@ var wakePing = []byte("\x00\x00\x08" + "\x06" + "\x00" + "\x00\x00\x00\x00" + "t
 // output merges inline replies with what grpc-go writes.
 type output struct {
 	window sendWindow
+	calls  *callTable
 	// mutex keeps frames and header blocks whole.
 	mutex  sync.Mutex
 	client io.Writer
@@ -20,8 +21,8 @@ type output struct {
 	incomplete []byte
 }
 
-func newOutput(client io.Writer) *output {
-	return &output{client: client, window: sendWindow{serverBytes: initialWindowBytes}}
+func newOutput(client io.Writer, calls *callTable) *output {
+	return &output{client: client, calls: calls, window: sendWindow{serverBytes: initialWindowBytes}}
 }
 
 func (o *output) writeFrames(frames []byte) error {
@@ -29,6 +30,12 @@ func (o *output) writeFrames(frames []byte) error {
 	defer o.mutex.Unlock()
 	_, err := o.client.Write(frames)
 	return err
+}
+
+// waitForWrite returns once no write is blocked on the client.
+func (o *output) waitForWrite() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 }
 
 // writeServerBytes keeps an incomplete end of data for the next call, which follows at once:
@@ -39,7 +46,7 @@ func (o *output) writeServerBytes(data []byte) (int, error) {
 		o.incomplete = append(o.incomplete, data...)
 		pending = o.incomplete
 	}
-	completeBytes, dataBytes := measureFrames(pending)
+	completeBytes, dataBytes := o.scanFrames(pending)
 	if completeBytes > 0 {
 		// The credit is spent first, because the client's answer to the frames may arrive before the write returns.
 		needsGrant := o.window.spendServerCredit(dataBytes)
@@ -55,9 +62,9 @@ func (o *output) writeServerBytes(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// measureFrames returns the size of the longest prefix of data that another frame may follow,
-// and how much of that prefix is subject to flow control.
-func measureFrames(data []byte) (completeBytes, dataBytes int) {
+// scanFrames returns the size of the longest prefix of data that another frame may follow,
+// and how much of that prefix is subject to flow control. It ends the calls whose last frame is in data.
+func (o *output) scanFrames(data []byte) (completeBytes, dataBytes int) {
 	for offset := 0; ; {
 		header, isComplete := parseFrameHeader(data[offset:])
 		if !isComplete {
@@ -68,6 +75,8 @@ func measureFrames(data []byte) (completeBytes, dataBytes int) {
 		}
 		if header.Type == http2.FrameData {
 			dataBytes += int(header.Length)
+		} else if header.Type == http2.FrameRSTStream || header.Type == http2.FrameHeaders && header.Flags.Has(http2.FlagHeadersEndStream) {
+			o.calls.endCall(header.StreamID)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/admission"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
@@ -47,8 +48,9 @@ func (c *acceptedConn) NetConn() net.Conn { return c.Conn }
 // looks at the first bytes. As a net.Listener it yields only the gRPC connections.
 type dispatcher struct {
 	*net.TCPListener
-	tlsConfig *tls.Config
-	logger    *slog.Logger
+	connections *admission.Limiter
+	tlsConfig   *tls.Config
+	logger      *slog.Logger
 	// serveData and servePeer block, and close the connection. servePeer may instead return a tunnelled stream.
 	serveData func(*acceptedConn)
 	servePeer func(*acceptedConn) net.Conn
@@ -72,9 +74,10 @@ func (d *dispatcher) serveConnections(ctx context.Context) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		tracked := d.connections.AddConn(transport.NewSocket(conn))
 		d.handlers.Go(func() {
-			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			d.serveConnection(transport.NewSocket(conn))
+			defer context.AfterFunc(ctx, func() { _ = tracked.Close() })()
+			d.serveConnection(tracked)
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
+	"github.com/tidemark-db/tidemark/internal/admission"
 	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/discovery"
@@ -30,13 +31,16 @@ type frontend struct {
 	running  atomic.Pointer[runningNode]
 	services grpcServices
 
+	connections *admission.Limiter
+	// gatewayMemory holds the requests and replies of gRPC and HTTP.
+	gatewayMemory *budget.Pool
+
 	grpcServer *grpc.Server
-	// replyMemory bounds the large gRPC replies that clients have not taken.
-	replyMemory *budget.Budget
-	health      *health.Server
-	httpServer  *http.Server
-	// httpRequests is read-locked by each HTTP request that uses the node, so that stopServers can wait for them.
+	health     *health.Server
+	httpServer *http.Server
+	// httpRequests is read-locked by each HTTP request, so that stopServers can wait for them. It guards isStopped.
 	httpRequests   sync.RWMutex
+	isStopped      bool
 	stopDispatcher context.CancelFunc
 	servers        sync.WaitGroup
 }
@@ -48,7 +52,10 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	}
 	identity := p.directory.GetIdentity()
 	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version, p.guard)}
-	f.replyMemory = p.limiter.newRequestBudget(p.memory.clientBytes)
+	connectionLimits := p.descriptors.connections
+	connectionLimits.Registerer = f.registry
+	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
+	p.limiter.addRequestPool(f.gatewayMemory)
 	f.discovery = discovery.NewService(discovery.Config{
 		Self: system.JoinRequest{
 			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),
@@ -62,6 +69,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	f.createHTTPServer(p.config.Logger)
 	sharedPort := &dispatcher{
 		TCPListener: listener.(*net.TCPListener),
+		connections: f.connections,
 		tlsConfig:   p.guard.NewServerTLSConfig("h2", dataprotocol.ALPN),
 		logger:      p.config.Logger,
 		serveData:   f.serveData,
@@ -71,6 +79,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	}
 	var ctx context.Context
 	ctx, f.stopDispatcher = context.WithCancel(context.Background())
+	f.servers.Go(func() { f.connections.RunSweeps(ctx) })
 	f.servers.Go(func() { sharedPort.serveConnections(ctx) })
 	f.servers.Go(func() { _ = f.grpcServer.Serve(sharedPort) })
 	f.servers.Go(func() { f.serveHTTP(httpListener) })
@@ -123,6 +132,7 @@ func (f *frontend) servePeer(conn *acceptedConn) net.Conn {
 		_ = conn.Close()
 		return nil
 	}
+	admission.FindConn(conn).MarkPeer()
 	return running.transport.ServeConnection(conn)
 }
 
@@ -150,5 +160,6 @@ func (f *frontend) stopServers() {
 	f.servers.Wait()
 	f.httpRequests.Lock()
 	defer f.httpRequests.Unlock()
+	f.isStopped = true
 	f.running.Store(nil)
 }

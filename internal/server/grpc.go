@@ -16,7 +16,9 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
+	"github.com/tidemark-db/tidemark/internal/admission"
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/discovery"
 	"github.com/tidemark-db/tidemark/internal/forward"
@@ -34,21 +36,27 @@ const (
 	// streamWorkerCount goroutines keep their grown stacks between calls. Further concurrent calls each grow a new one.
 	streamWorkerCount = 256
 	minPingInterval   = 5 * time.Second
+	// maxDataMessageBytes adds room for the options of each write to the keys and values of a batch.
+	maxDataMessageBytes = meta.MaxRequestBytes + 4<<20
+
+	kvService        = "/tidemark.v1.KV/"
+	directoryService = "/tidemark.v1.Directory/"
+	clusterService   = "/tidemark.v1.Cluster/"
 )
 
 var grpcPolicy = security.Policy{
-	"/grpc.health.v1.Health/":                        security.RoleAnonymous,
-	"/grpc.reflection.v1.ServerReflection/":          security.RoleReader,
-	"/grpc.reflection.v1alpha.ServerReflection/":     security.RoleReader,
-	"/tidemark.v1.KV/":                               security.RoleWriter,
+	"/grpc.health.v1.Health/":                    security.RoleAnonymous,
+	"/grpc.reflection.v1.ServerReflection/":      security.RoleReader,
+	"/grpc.reflection.v1alpha.ServerReflection/": security.RoleReader,
+	kvService:                                        security.RoleWriter,
 	tidemarkv1.KV_Get_FullMethodName:                 security.RoleReader,
 	tidemarkv1.KV_Scan_FullMethodName:                security.RoleReader,
-	"/tidemark.v1.Directory/":                        security.RoleReader,
+	directoryService:                                 security.RoleReader,
 	"/tidemark.v1.Admin/":                            security.RoleAdmin,
 	tidemarkv1.Admin_GetClusterStatus_FullMethodName: security.RoleReader,
 	tidemarkv1.Admin_GetNodeStatus_FullMethodName:    security.RoleReader,
 	tidemarkv1.Admin_DiagnoseKey_FullMethodName:      security.RoleReader,
-	"/tidemark.v1.Cluster/":                          security.RoleNode,
+	clusterService:                                   security.RoleNode,
 }
 
 // grpcServices is registered before the node exists, because a gRPC server takes no service once it runs.
@@ -74,7 +82,8 @@ func (f *frontend) createGRPCServer() {
 		grpc.Creds(dispatcherCredentials{insecure.NewCredentials(), f}),
 		grpc.ChainUnaryInterceptor(f.interceptUnary),
 		grpc.ChainStreamInterceptor(f.interceptStream),
-		grpc.ForceServerCodecV2(apiconvert.Codec{Memory: f.replyMemory}),
+		grpc.ForceServerCodecV2(apiconvert.Codec{}),
+		grpc.InTapHandle(inlinegrpc.AttachCall),
 		grpc.MaxRecvMsgSize(forward.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -87,7 +96,7 @@ func (f *frontend) createGRPCServer() {
 	f.services.discovery = f.discovery
 	f.health = health.NewServer()
 	f.setServing(false)
-	tidemarkv1.RegisterKVServer(f.grpcServer, &f.services)
+	dataservice.RegisterKVServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterDirectoryServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterAdminServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterClusterServer(f.grpcServer, f.discovery)
@@ -108,7 +117,7 @@ func (f *frontend) setServing(isServing bool) {
 // checkRunning refuses the methods that need the node while there is none.
 func (f *frontend) checkRunning(method string) error {
 	if f.running.Load() != nil || method == tidemarkv1.Admin_Init_FullMethodName ||
-		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, "/tidemark.v1.Cluster/") {
+		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, clusterService) {
 		return nil
 	}
 	return apiconvert.ToStatus(f.discovery.NewNotRunningError())
@@ -122,7 +131,36 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
 		return nil, apiconvert.ToStatus(refusal)
 	}
+	if sized, hasSize := response.(interface{ SizeVT() int }); hasSize && err == nil {
+		// Only a call without effects may fail after its handler has succeeded.
+		canRefuse := isRead(info.FullMethod)
+		if !inlinegrpc.GetCall(ctx).BeginReply(sized.SizeVT(), canRefuse) {
+			return nil, apiconvert.ToStatus(budget.ErrExhausted)
+		}
+	}
 	return response, err
+}
+
+func isRead(method string) bool {
+	return grpcPolicy[method] == security.RoleReader || strings.HasPrefix(method, directoryService+"List")
+}
+
+// checkMessage runs before a message of messageBytes is received. The interceptors authorize the small ones.
+func (f *frontend) checkMessage(tlsState *tls.ConnectionState, client *admission.Conn, method, authorization string, messageBytes int) *meta.Error {
+	maxBytes := forward.MaxMessageBytes
+	if strings.HasPrefix(method, kvService) {
+		if refusal := client.ClaimSlot(); refusal != nil {
+			return refusal
+		}
+		maxBytes = maxDataMessageBytes
+	}
+	switch {
+	case messageBytes > maxBytes:
+		return meta.NewError(meta.CodeInvalidArgument, "the gRPC message has %d bytes, expected at most %d", messageBytes, maxBytes)
+	case messageBytes > budget.GuaranteedBytes:
+		return f.guard.AuthorizeCall(tlsState, authorization, grpcPolicy, method)
+	}
+	return nil
 }
 
 func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
@@ -133,11 +171,12 @@ func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *g
 }
 
 // newInlineGetHandler returns the handler of one connection. It repeats the checks of the interceptors.
-func (f *frontend) newInlineGetHandler(tlsState *tls.ConnectionState) inlinegrpc.Handler {
+func (f *frontend) newInlineGetHandler(tlsState *tls.ConnectionState, client *admission.Conn) inlinegrpc.Handler {
 	var getter *dataservice.InlineGetter
 	return func(reply, request []byte, authorization string) ([]byte, bool) {
 		running := f.running.Load()
-		if running == nil || f.guard.AuthorizeCall(tlsState, authorization, grpcPolicy, tidemarkv1.KV_Get_FullMethodName) != nil {
+		if running == nil || client.ClaimSlot() != nil ||
+			f.guard.AuthorizeCall(tlsState, authorization, grpcPolicy, tidemarkv1.KV_Get_FullMethodName) != nil {
 			return nil, false
 		}
 		if getter == nil {
@@ -155,8 +194,15 @@ type dispatcherCredentials struct {
 }
 
 func (c dispatcherCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	tlsState := conn.(*acceptedConn).tlsState
-	conn = inlinegrpc.NewConn(conn, tidemarkv1.KV_Get_FullMethodName, c.frontend.newInlineGetHandler(tlsState))
+	tlsState, client := conn.(*acceptedConn).tlsState, admission.FindConn(conn)
+	conn = inlinegrpc.NewConn(conn, inlinegrpc.Config{
+		Method: tidemarkv1.KV_Get_FullMethodName,
+		Handle: c.frontend.newInlineGetHandler(tlsState, client),
+		CheckMessage: func(method, authorization string, messageBytes int) *meta.Error {
+			return c.frontend.checkMessage(tlsState, client, method, authorization, messageBytes)
+		},
+		Memory: c.frontend.gatewayMemory,
+	})
 	if tlsState != nil {
 		return conn, credentials.TLSInfo{State: *tlsState}, nil
 	}

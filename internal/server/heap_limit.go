@@ -24,7 +24,7 @@ const (
 	// requestCopyCount is about how many times its charge a request takes, in buffers that no budget counts.
 	requestCopyCount = 4
 	// minRequestBytes of requests are admitted however short memory is.
-	minRequestBytes = 2 << 20
+	minRequestBytes = 4 << 20
 	// requestRecordBytes bounds what a write with a nonce leaves on each replica for meta.MaxNonceLifetime, an index entry included.
 	requestRecordBytes = 128
 	// staleSampleAge is when a node that is short of memory collects, to learn whether it still is.
@@ -44,11 +44,11 @@ type heapLimiter struct {
 	// writeAllowance is the number of writes left for this second, while isShort.
 	writeAllowance atomic.Int64
 
-	mutex          sync.Mutex
-	requestBudgets []*budget.Budget
-	adjustedAt     time.Time
-	hasWarned      bool
-	isStopped      bool
+	mutex        sync.Mutex
+	requestPools []*budget.Pool
+	adjustedAt   time.Time
+	hasWarned    bool
+	isStopped    bool
 }
 
 // startHeapLimiter adjusts the limits after every collection, until stopAdjusting. With GOMEMLIMIT it does nothing.
@@ -64,17 +64,14 @@ func (l *heapLimiter) stopAdjusting() {
 	l.isStopped = true
 }
 
-// addRequestBudget makes the soft limit of requestBudget follow the heap's room, from the next collection on.
-func (l *heapLimiter) addRequestBudget(requestBudget *budget.Budget) {
+// addRequestPool makes the soft limit of pool follow the heap's room. It starts at that of an empty heap.
+func (l *heapLimiter) addRequestPool(pool *budget.Pool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.requestBudgets = append(l.requestBudgets, requestBudget)
-}
-
-func (l *heapLimiter) newRequestBudget(limitBytes int) *budget.Budget {
-	requestBudget := budget.New(limitBytes)
-	l.addRequestBudget(requestBudget)
-	return requestBudget
+	if !l.isStopped {
+		pool.SetSoftLimit(int(l.budgetBytes) / requestCopyCount)
+	}
+	l.requestPools = append(l.requestPools, pool)
 }
 
 func (l *heapLimiter) handleCollection() {
@@ -92,8 +89,9 @@ func (l *heapLimiter) handleCollection() {
 
 func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
 	roomBytes := l.budgetBytes - neededBytes
-	for _, requestBudget := range l.requestBudgets {
-		requestBudget.SetSoftLimit(max((int(roomBytes)+requestBudget.GetUsedBytes())/requestCopyCount, minRequestBytes))
+	// The requests in progress are part of neededBytes, with their copies.
+	for _, pool := range l.requestPools {
+		pool.SetSoftLimit(max(int(roomBytes)/requestCopyCount+pool.GetUsedBytes(), minRequestBytes))
 	}
 	l.isShort.Store(roomBytes < l.getRecordReserveBytes())
 	l.adjustedAt = time.Now()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataservice"
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -64,23 +65,28 @@ func TestOnlyWritesThatLeaveARecordCountTowardsTheRate(t *testing.T) {
 func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 	const budgetBytes = 100 << 20
 	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: slog.New(slog.DiscardHandler)}
-	requests := limiter.newRequestBudget(budgetBytes)
+	pool := budget.NewPool(budgetBytes)
+	limiter.addRequestPool(pool)
 	for _, test := range []struct {
 		neededBytes                                  int64
 		expectedRequestMebibytes, expectedWriteCount int
 	}{
-		{20 << 20, 21, 1000},
-		{95 << 20, 3, 568},
-		{500 << 20, 3, 568},
-		{60 << 20, 11, 1000},
+		{20 << 20, 6, 1000},
+		{95 << 20, 1, 568},
+		{500 << 20, 1, 568},
+		{60 << 20, 3, 1000},
 	} {
 		limiter.limitRequestsLocked(test.neededBytes)
 		limiter.startSecond()
-		requestMebibytes := 0
-		for requests.Reserve(1 << 20) {
-			requestMebibytes++
+		// A connection gets a third of the pool's limit.
+		share, requests := pool.NewShare(), []*budget.Reservation{}
+		for request := new(share.NewReservation()); request.Reserve(1 << 20); request = new(share.NewReservation()) {
+			requests = append(requests, request)
 		}
-		requests.Release(requestMebibytes << 20)
+		for _, request := range requests {
+			request.Close()
+		}
+		requestMebibytes := len(requests)
 		writeCount := countAdmittedWrites(limiter, nil)
 		if requestMebibytes != test.expectedRequestMebibytes || writeCount != test.expectedWriteCount {
 			t.Errorf("%d MiB of requests and %d writes are admitted, expected %+v", requestMebibytes, writeCount, test)

@@ -58,17 +58,44 @@ func (f *frontend) createHTTPServer(logger *slog.Logger) {
 	mux.HandleFunc("/v1/", f.serveAPI)
 	console.Register(mux)
 	f.httpServer = &http.Server{
-		Handler:           f.guard.WrapHandler(httpPolicy, mux),
+		Handler:           f.trackRequests(f.guard.WrapHandler(httpPolicy, mux)),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		// A get names its keys in the URL.
 		MaxHeaderBytes: meta.MaxRequestBytes,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
+	httpapi.EnableAdmission(f.httpServer)
+}
+
+// trackRequests keeps requests, those for metrics included, away from a node whose storage is being closed.
+func (f *frontend) trackRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		f.httpRequests.RLock()
+		defer f.httpRequests.RUnlock()
+		if !f.isStopped {
+			next.ServeHTTP(writer, request)
+		}
+	})
+}
+
+// httpListener subjects the connections of --http to the node's limits.
+type httpListener struct {
+	net.Listener
+	frontend *frontend
+}
+
+func (l httpListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return httpapi.NewConn(l.frontend.connections.AddConn(socket), l.frontend.gatewayMemory), nil
 }
 
 func (f *frontend) serveHTTP(listener net.Listener) {
-	if tlsConfig := f.guard.NewServerTLSConfig("h2", "http/1.1"); tlsConfig != nil {
+	listener = httpListener{listener, f}
+	if tlsConfig := f.guard.NewServerTLSConfig("http/1.1"); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	_ = f.httpServer.Serve(listener)
@@ -87,8 +114,6 @@ func (f *frontend) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (f *frontend) serveAPI(writer http.ResponseWriter, request *http.Request) {
-	f.httpRequests.RLock()
-	defer f.httpRequests.RUnlock()
 	if running := f.running.Load(); running != nil {
 		running.httpAPI.ServeHTTP(writer, request)
 	} else {

@@ -19,10 +19,10 @@ type memoryPlan struct {
 	retainedLogBytes int64
 	// intakeBytes bounds the entries that arrive between two syncs, and separately the snapshots being received.
 	intakeBytes int64
-	// clientBytes holds the requests and replies of client connections, and separately those of the gateway.
+	// clientBytes is the limit of the budget.Pool of the data protocol, and of that of gRPC and HTTP.
 	clientBytes int
-	// httpBytes holds HTTP requests, which exist as text and decoded, and separately their responses.
-	httpBytes int
+	// gatewayBytes holds the gateway's writes and retries. It exceeds what its pool admits, so only abandoned calls can fill it.
+	gatewayBytes int
 	// backlogBytes applies to each connection to a peer.
 	backlogBytes int
 }
@@ -48,6 +48,7 @@ func planMemory(totalBytes int64) memoryPlan {
 	if !pebbleengine.UsesGoHeap {
 		goHeapBytes -= engineBytes + engineBytes/4 // malloc keeps freed blocks.
 	}
+	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
 		engineBytes:      engineBytes,
 		cacheBytes:       cacheBytes,
@@ -56,8 +57,8 @@ func planMemory(totalBytes int64) memoryPlan {
 		minWindowBytes:   max(totalBytes/256, minBacklogBytes/2),
 		retainedLogBytes: totalBytes / 32,
 		intakeBytes:      totalBytes / 32,
-		clientBytes:      int(max(totalBytes/8, 3*meta.MaxRequestBytes)),
-		httpBytes:        int(max(totalBytes/4, 6*meta.MaxRequestBytes)),
+		clientBytes:      clientBytes,
+		gatewayBytes:     4 * clientBytes,
 		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),
 	}
 }

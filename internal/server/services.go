@@ -34,7 +34,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: clusterTime,
 		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
-	p.limiter.addRequestBudget(r.data.GetMemory())
+	p.limiter.addRequestPool(r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)
 	r.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID:          r.id,
@@ -43,15 +43,14 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Local:           r.data,
 		IsLive:          r.node.IsLive,
 		Directory:       r.admin,
-		MaxPendingBytes: p.memory.clientBytes,
+		MaxPendingBytes: p.memory.gatewayBytes,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
 			return r.transport.DialTunnel(ctx, nodeID)
 		},
 	})
-	p.limiter.addRequestBudget(r.gateway.GetMemory())
-	r.kv = dataservice.NewKVServer(r.gateway, front.replyMemory)
+	r.kv = dataservice.NewKVServer(r.gateway)
 	r.httpAPI = http.NewServeMux()
-	httpapi.Register(r.httpAPI, r.gateway, p.limiter.newRequestBudget(p.memory.httpBytes), p.limiter.newRequestBudget(p.memory.httpBytes))
+	httpapi.Register(r.httpAPI, r.gateway)
 	r.admin.RegisterHTTP(r.httpAPI)
 	console.RegisterRelay(r.httpAPI, console.RelayConfig{
 		ClusterID: clusterID, NodeID: r.id, GetView: r.node.GetView, TLS: p.guard.NewPeerTLSConfig(),

@@ -83,8 +83,6 @@ var regressionMutations = []Mutation{
 		Edit{"client/call.go", "c.isMisrouted(target) || ", ""}),
 	newMutation("A batched read trusts an entry that names a removed node", Test{"client", "TestBatchedReadsCorrectAnEntryThatNamesARemovedNode"},
 		Edit{"client/get_batch.go", "router.isMisrouted(router.target) || ", ""}),
-	newMutation("Requests that wait for a leaseholder starve follower reads", inPackage("httpapi", "TestWaitingRequestsLeaveMemoryForFollowerReads"),
-		newEdit("httpapi/handler.go", "requestMemory.NewMajorShare()", "requestMemory")),
 	newMutation("Refused attempts use up the write rate of a nearly full heap", inPackage("server", "TestOnlyWritesThatLeaveARecordCountTowardsTheRate"),
 		newEdit("server/heap_limit.go", "allowance.Add(1)", "")),
 }
