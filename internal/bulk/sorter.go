@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"iter"
 	"os"
@@ -21,32 +20,20 @@ const (
 	// sorterBytes bounds the keys that a keySorter holds in memory, and its buffers while it merges.
 	sorterBytes = 32 << 20
 	// keyedLineBytes is the size of a keyedLine beyond its key.
-	keyedLineBytes = 40
+	keyedLineBytes = 32
 )
 
 // keyedLine is a key, and the line of the input that it belongs to.
 type keyedLine struct {
 	key  []byte
 	line int
-	// keyHash decides nearly all comparisons, without a cache miss on key.
-	keyHash uint64
-}
-
-var keyHashSeed = maphash.MakeSeed()
-
-func newKeyedLine(key []byte, line int) keyedLine {
-	return keyedLine{key: key, line: line, keyHash: maphash.Bytes(keyHashSeed, key)}
 }
 
 func compareKeyedLines(a, b keyedLine) int {
-	if a.keyHash != b.keyHash {
-		return cmp.Compare(a.keyHash, b.keyHash)
-	}
 	return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(a.line, b.line))
 }
 
-// keySorter is an external merge sort that brings equal keys together, in the order of their lines.
-// It needs a temporary file only beyond limitBytes.
+// keySorter is an external merge sort by key and then by line. It needs a temporary file only beyond limitBytes.
 type keySorter struct {
 	limitBytes int
 	entries    []keyedLine
@@ -67,7 +54,7 @@ func CreateTemporaryFile() (*os.File, error) {
 
 // addEntry copies key.
 func (s *keySorter) addEntry(key []byte, line int) error {
-	s.entries = append(s.entries, newKeyedLine(bytes.Clone(key), line))
+	s.entries = append(s.entries, keyedLine{key: bytes.Clone(key), line: line})
 	if s.entryBytes += len(key) + keyedLineBytes; s.entryBytes < s.limitBytes {
 		return nil
 	}
@@ -161,9 +148,8 @@ func (r *sortedRun) readEntry() error {
 	if err != nil {
 		return err
 	}
-	key := slices.Grow(r.entry.key[:0], int(length))[:length]
-	_, err = io.ReadFull(r.input, key)
-	r.entry = newKeyedLine(key, int(line))
+	r.entry = keyedLine{key: slices.Grow(r.entry.key[:0], int(length))[:length], line: int(line)}
+	_, err = io.ReadFull(r.input, r.entry.key)
 	return err
 }
 

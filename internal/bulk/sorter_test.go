@@ -16,7 +16,7 @@ func TestSorterSortsWithinItsMemoryLimit(t *testing.T) {
 	for _, limitBytes := range []int{1, 100, 5000, 1 << 20} {
 		sorter, expected := keySorter{limitBytes: limitBytes}, []keyedLine{}
 		for _, line := range rand.Perm(1000) {
-			entry := newKeyedLine(fmt.Append(nil, rand.IntN(300))[1:], line)
+			entry := keyedLine{key: fmt.Append(nil, rand.IntN(300))[1:], line: line}
 			expected = append(expected, entry)
 			testkit.RequireNoError(t, sorter.addEntry(entry.key, entry.line))
 			if len(sorter.entries)*keyedLineBytes > limitBytes {
