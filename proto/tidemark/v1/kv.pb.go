@@ -638,7 +638,8 @@ type WriteOptions struct {
 	MinTimestamp int64 `protobuf:"varint,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Fail with timestamp_refused rather than commit above this timestamp.
 	MaxTimestamp int64 `protobuf:"varint,3,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
-	// For one minute, a repeat with the same key and request_id returns the first result.
+	// For at least 24 hours, a repeat with the same key and request_id returns the first result.
+	// After that, a UUIDv7 fails with outcome_unknown, and any other ID is a new write.
 	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
