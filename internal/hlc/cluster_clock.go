@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// estimateDelay is how long a process waits for the cluster time before it relies on its wall clock.
-const estimateDelay = 3 * time.Second
+const (
+	// estimateDelay is how long a process waits for the cluster time before it relies on its wall clock.
+	estimateDelay = 2 * time.Second
+	// MaxSampleError is the most that a clock may be behind after a sample that confirms it.
+	MaxSampleError = 500 * time.Millisecond
+)
 
 // ClusterClock is one process's copy of the cluster time, from which all timestamps come. It advances with the
 // monotonic clock. The system group's leader sets it, and every other process follows through round trips.
@@ -18,6 +22,8 @@ type ClusterClock struct {
 	startedAt Instant
 	// savedTime is a cluster time from before startedAt, or zero.
 	savedTime Timestamp
+	// mayRunAhead is true if no other clock follows this one.
+	mayRunAhead bool
 	// state is nil until the first sample. Readers take no lock.
 	state atomic.Pointer[clockState]
 
@@ -30,20 +36,35 @@ type ClusterClock struct {
 type clockState struct {
 	// origin is the cluster time at Instant zero.
 	origin Timestamp
-	// floor turns a small backward correction into a short standstill.
-	floor   Timestamp
-	quality Quality
-	era     Era
+	// From correctedAt on, floor turns a small backward correction into a short standstill.
+	floor       Timestamp
+	correctedAt Instant
+	quality     Quality
+	era         Era
 	// steadyUntil is the instant before which the cluster time is known not to step.
 	steadyUntil Instant
 }
 
-func (s *clockState) getTime(now Instant) Timestamp { return max(s.origin.Add(now.Sub(0)), s.floor) }
+func (s *clockState) getTime(now Instant) Timestamp {
+	present := s.origin.Add(now.Sub(0))
+	if now >= s.correctedAt {
+		return max(present, s.floor)
+	}
+	return present
+}
 
 // NewClusterClock returns a clock that is not synchronized. maxOffset is the clock bound.
 // savedTime is the last cluster time that an earlier process has saved, or zero.
 func NewClusterClock(source Source, maxOffset time.Duration, savedTime Timestamp) *ClusterClock {
-	return &ClusterClock{source: source, maxOffset: maxOffset, startedAt: source.ReadMonotonic(), savedTime: savedTime, shortestRoundTrip: maxOffset}
+	return &ClusterClock{source: source, maxOffset: maxOffset, startedAt: source.ReadMonotonic(), savedTime: savedTime, shortestRoundTrip: MaxSampleError}
+}
+
+// NewClientClock returns the clock of a process that only reads the cluster time. Where a round trip is too slow
+// to tell that time, it takes the latest possible, which hides no write.
+func NewClientClock(source Source) *ClusterClock {
+	c := NewClusterClock(source, MaxSampleError, 0)
+	c.mayRunAhead = true
+	return c
 }
 
 // ReadMonotonic implements ClusterSource.
@@ -63,9 +84,9 @@ func (c *ClusterClock) GetReading(now Instant) Reading {
 }
 
 func (c *ClusterClock) getEstimate(now Instant) Reading {
-	uptime := now.Sub(c.startedAt)
-	reading := Reading{Time: max(c.source.ReadWall(), c.savedTime.Add(uptime))}
-	if uptime >= estimateDelay {
+	present := c.source.ReadMonotonic()
+	reading := Reading{Time: max(c.source.ReadWall().Add(now.Sub(present)), c.savedTime.Add(now.Sub(c.startedAt)))}
+	if present.Sub(c.startedAt) >= estimateDelay {
 		reading.Quality = QualityEstimated
 	}
 	return reading
@@ -75,7 +96,7 @@ func (c *ClusterClock) getEstimate(now Instant) Reading {
 func (c *ClusterClock) GetOneWayDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.shortestRoundTrip == c.maxOffset {
+	if c.shortestRoundTrip == MaxSampleError {
 		return 0
 	}
 	return c.shortestRoundTrip / 2
@@ -98,12 +119,16 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 		if sample.Quality != QualitySynchronized || steadyUntil <= previous.steadyUntil {
 			return
 		}
-		next = c.correctState(previous, min(max(previous.origin.Add(now.Sub(0)), earliest), latest), now)
+		next = previous.correctTo(min(max(previous.origin.Add(now.Sub(0)), earliest), latest), now)
 	} else if previous != nil && sample.Quality < previous.quality {
 		return
 	}
 	// A step can hide in a long round trip, unless the sample says that there was none.
-	if sample.Era == next.era || latest.Sub(next.getTime(now)) <= c.maxOffset {
+	isAccurate := sample.Era == next.era || latest.Sub(next.getTime(now)) <= MaxSampleError
+	if !isAccurate && c.mayRunAhead {
+		next.origin, isAccurate = latest.Add(-now.Sub(0)), true
+	}
+	if isAccurate {
 		next.era, next.steadyUntil = sample.Era, steadyUntil
 	}
 	c.state.Store(&next)
@@ -124,18 +149,18 @@ func (c *ClusterClock) SetTime(target Timestamp, now Instant) {
 	defer c.mutex.Unlock()
 	next := clockState{origin: target.Add(-now.Sub(0)), quality: QualitySynchronized, era: Era(target), steadyUntil: -Never / 2}
 	if previous := c.state.Load(); previous != nil && previous.era != 0 && target.Sub(previous.getTime(now)).Abs() <= c.maxOffset {
-		next = c.correctState(previous, target, now)
+		next = previous.correctTo(target, now)
 	} else if previous != nil {
 		next.steadyUntil = previous.steadyUntil
 	}
 	c.state.Store(&next)
 }
 
-// correctState returns previous with the time target at now.
-func (c *ClusterClock) correctState(previous *clockState, target Timestamp, now Instant) clockState {
-	next := *previous
-	next.origin, next.floor = target.Add(-now.Sub(0)), previous.getTime(now)
-	if next.floor.Sub(target) > c.maxOffset {
+// correctTo returns a copy that has the time target at now.
+func (s *clockState) correctTo(target Timestamp, now Instant) clockState {
+	next := *s
+	next.origin, next.floor, next.correctedAt = target.Add(-now.Sub(0)), s.getTime(now), now
+	if next.floor.Sub(target) > MaxSampleError {
 		next.floor = 0
 	}
 	return next

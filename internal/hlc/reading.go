@@ -46,7 +46,7 @@ type Sample struct {
 type ClusterSource interface {
 	// ReadMonotonic returns the monotonic clock, which never steps.
 	ReadMonotonic() Instant
-	// GetReading returns the cluster time at now, a recent value of the monotonic clock.
+	// GetReading returns the cluster time at now, a present or earlier value of the monotonic clock.
 	GetReading(now Instant) Reading
 }
 

@@ -24,6 +24,10 @@ type clock struct {
 	rateErrorPPM time.Duration
 	// stoppedDuration is the total time for which the monotonic clock has stood still.
 	stoppedDuration time.Duration
+	// Until unreliableUntil, a fault may have put the machine's copy of the cluster time off.
+	unreliableUntil time.Duration
+	// lastEra is that of the machine's cluster time at the last check.
+	lastEra hlc.Era
 }
 
 func (c *clock) ReadWall() hlc.Timestamp { return startTimestamp.Add(c.scheduler.now + c.offset) }
@@ -41,23 +45,7 @@ func (c *clock) getDelay(instant hlc.Instant) time.Duration {
 // setClockOffset steps a machine's wall clock.
 func (s *simulation) setClockOffset(m *machine, offset time.Duration) {
 	s.tracef("%v: clock offset %v", m, offset)
-	m.clock.offset, s.highestClockOffset = offset, max(s.highestClockOffset, offset)
-}
-
-// skewClusterTime keeps a machine's copy of the cluster time off by offset for duration, as asymmetric delays would.
-func (s *simulation) skewClusterTime(m *machine, offset, duration time.Duration) {
-	s.tracef("%v: cluster time offset %v for %v", m, offset, duration)
-	p, start := m.process, s.now
-	skewed := p.readClock().Time.Add(offset)
-	s.highestClockOffset = max(s.highestClockOffset, skewed.Sub(startTimestamp.Add(s.now)))
-	var apply func()
-	apply = func() {
-		if s.now-start <= duration {
-			p.node.Clock.SetTime(skewed.Add(s.now-start), m.clock.ReadMonotonic())
-			p.scheduleTask(20*time.Millisecond, apply)
-		}
-	}
-	apply()
+	m.clock.offset = offset
 }
 
 // correctClock gives a machine the cluster's time, with an ordinary skew.
@@ -65,6 +53,8 @@ func (s *simulation) correctClock(m *machine) {
 	skew := s.parameters.clockSkew
 	s.setClockOffset(m, s.clusterClockOffset+s.random.drawDuration(-skew, skew))
 }
+
+func (s *simulation) readTrueTime() hlc.Timestamp { return startTimestamp.Add(s.now) }
 
 // readClusterTime returns the time of a client, which follows the node with the most recent knowledge.
 func (s *simulation) readClusterTime() hlc.Timestamp {
@@ -85,6 +75,12 @@ func (p *process) readClock() hlc.Reading {
 
 // getClockLimit returns a timestamp that no node may have written or closed yet.
 func (s *simulation) getClockLimit() hlc.Timestamp {
-	s.highestClockOffset = max(s.highestClockOffset, s.readClusterTime().Sub(startTimestamp.Add(s.now)))
-	return startTimestamp.Add(s.now + s.highestClockOffset + 2*s.parameters.node.Store.MaxClockOffset)
+	for _, m := range s.machines {
+		if p := m.process; p != nil && p.node != nil {
+			if reading := p.readClock(); reading.Quality == hlc.QualitySynchronized {
+				s.highestClusterOffset = max(s.highestClusterOffset, reading.Time.Sub(s.readTrueTime()))
+			}
+		}
+	}
+	return s.readTrueTime().Add(s.highestClusterOffset + s.parameters.node.Store.MaxClockOffset + 10*time.Millisecond)
 }

@@ -17,7 +17,7 @@ func listFaults() []fault {
 		injectIsolation, injectIsolation, injectOneWayIsolation, injectPartialIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
 		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause, injectSuspension,
 		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk,
-		injectClockStep, injectClockStep, injectClusterClockStep, injectSlowStore,
+		injectClockStep, injectClockStep, injectClusterClockStep, injectClusterTimeSkew, injectSlowStore,
 	}
 }
 
@@ -25,8 +25,8 @@ func listFaults() []fault {
 // since one kind of fault can hide the bugs that another would expose.
 func (s *simulation) injectFaults() {
 	r, p := s.random, &s.parameters
-	// Some phases begin while the system group is forming. It cannot outvote a clock then.
-	if p.hasOneBadClock || r.drawChance(70) {
+	// Some phases begin while the system group is forming.
+	if r.drawChance(70) {
 		s.requireWithin(progressTimeout, s.checkSystemGroup)
 	}
 	s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
@@ -100,8 +100,7 @@ func (s *simulation) recordFault(duration time.Duration) {
 	s.faultsEndAt = max(s.faultsEndAt, s.now+duration)
 }
 
-// removeFaults waits for the end of all faults, and corrects the clocks. Timestamps that a majority has
-// accepted are floors forever, so unless only one clock was wrong, the fastest clock becomes the true one.
+// removeFaults waits for the end of all faults, and corrects the wall clocks.
 func (s *simulation) removeFaults() {
 	for _, p := range s.listProcesses() {
 		p.failsNextSync = false
@@ -110,9 +109,6 @@ func (s *simulation) removeFaults() {
 		s.runFor(s.faultsEndAt - s.now)
 	}
 	s.tracef("all faults have ended")
-	if !s.parameters.hasOneBadClock {
-		s.clusterClockOffset = s.highestClockOffset
-	}
 	for _, m := range s.machines {
 		s.correctClock(m)
 	}
@@ -235,26 +231,6 @@ func injectSlowStore(s *simulation, p *process, duration time.Duration) {
 	s.tracef("%v: store faults %+v for %v", p.machine, faults, duration)
 	p.storeThread.Post(func() { p.node.Store.SetFaults(faults) })
 	s.scheduleEvent(duration, func() { p.storeThread.Post(func() { p.node.Store.SetFaults(store.Faults{}) }) })
-}
-
-// injectClockStep moves a wall clock by anything from a fraction of the clock bound to hours.
-func injectClockStep(s *simulation, p *process, duration time.Duration) {
-	m := p.machine
-	if s.parameters.hasOneBadClock {
-		m = s.machines[s.parameters.keyCount%s.parameters.machineCount]
-	}
-	size := drawElement(s.random, 500*time.Millisecond, 2*time.Second, 10*time.Second, 5*time.Hour)
-	s.setClockOffset(m, m.clock.offset+s.random.drawDuration(-size, size))
-	s.scheduleEvent(duration, func() { s.correctClock(m) })
-}
-
-// injectClusterClockStep moves all clocks forward together, which ages request records and versions.
-func injectClusterClockStep(s *simulation, _ *process, _ time.Duration) {
-	step := s.random.drawDuration(0, 90*time.Second)
-	s.clusterClockOffset += step
-	for _, m := range s.machines {
-		s.setClockOffset(m, m.clock.offset+step)
-	}
 }
 
 // injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has

@@ -31,8 +31,6 @@ type parameters struct {
 	syncWindowPercent int
 	// missedSplitCount, unless zero, begins each fault phase with injectMissedSplits.
 	missedSplitCount int
-	// hasOneBadClock limits clock steps to one machine, which the others outvote.
-	hasOneBadClock bool
 	// hasSuspensions allows pauses that stop a monotonic clock.
 	hasSuspensions bool
 }
@@ -75,7 +73,6 @@ func drawParameters(r random) parameters {
 	p.operationInterval = drawElement(r, 150*ms, 600*ms, 2500*ms)
 	p.writeInterval = drawElement(r, 30*ms, 100*ms, 100*ms, 500*ms)
 	p.readInterval = drawElement(r, 30*ms, 100*ms)
-	p.hasOneBadClock = p.machineCount >= 3 && r.drawChance(40)
 	p.hasSuspensions = r.drawChance(50)
 
 	storeConfig, systemConfig := &p.node.Store, &p.node.System
@@ -100,6 +97,7 @@ func drawParameters(r random) parameters {
 		p.operationInterval, p.faultInterval, p.writeInterval, p.readInterval = 10*time.Second, 4*time.Second, 500*ms, 500*ms
 		storeConfig.SplitBytes, storeConfig.SnapshotChunkBytes = 1<<20, 1<<20
 	}
+	systemConfig.ClockStepDelay = drawElement(r, 0, time.Second, 10*time.Second)
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)
 	systemConfig.CheckpointBytes = drawElement(r, 300, 3000, 1<<20)
 	systemConfig.RetainedEntryCount = drawElement(r, 1, 10, 1000)

@@ -85,7 +85,7 @@ func (s *simulation) checkRecovery() error {
 		if redundancy := p.node.GetRedundancy(); !redundancy.IsSettled() {
 			return fmt.Errorf("node %d has redundancy %d, and would not become ready", p.nodeID, redundancy)
 		}
-		if err := p.checkFollowerReads(); err != nil {
+		if err := errors.Join(p.checkClusterTime(), p.checkFollowerReads()); err != nil {
 			return err
 		}
 	}

@@ -131,6 +131,8 @@ func TestRangeSplitsForItsRequestRecords(t *testing.T) {
 func TestWriteFollowsACommitBeyondTheClockBound(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		write := s.makePut(0)
+		// The commit stands for one at a leaseholder whose clock is ahead by the bound.
+		s.highestClusterOffset += s.parameters.node.Store.MaxClockOffset
 		write.PreviousCommit = s.readClusterTime().Add(s.parameters.node.Store.MaxClockOffset * 19 / 10)
 		start := s.now
 		s.requireAcknowledgement(s.newWriter(0, write))

@@ -45,8 +45,9 @@ type simulation struct {
 	noise          networkNoise
 	// rangeMessageCount counts the Raft and snapshot messages of all stores.
 	rangeMessageCount int
-	// clusterClockOffset is what correct clocks add to true time, and highestClockOffset the most that any clock has added.
-	clusterClockOffset, highestClockOffset time.Duration
+	// clusterClockOffset is what correct wall clocks add to true time, and highestClusterOffset the most that any cluster time has added.
+	clusterClockOffset, highestClusterOffset time.Duration
+	time                                     timeChecker
 
 	isInjectingFaults bool
 	// faults is the subset that the current fault phase uses.
@@ -114,6 +115,7 @@ func (s *simulation) runScript(script func()) (err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, failure, debug.Stack())
 		}
 	}()
+	s.checkTimePeriodically()
 	s.bootCluster()
 	script()
 	for _, p := range s.listProcesses() {

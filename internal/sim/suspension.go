@@ -28,7 +28,7 @@ func injectSuspension(s *simulation, p *process, duration time.Duration) {
 			}
 		}
 	})
-	if !s.parameters.hasOneBadClock && s.random.drawChance(80) {
+	if s.random.drawChance(80) {
 		s.setClockOffset(m, m.clock.offset-duration)
 		s.scheduleEvent(2*duration, func() { s.correctClock(m) })
 		s.recordFault(2 * duration)
@@ -39,6 +39,9 @@ func (s *simulation) suspendMachine(m *machine, duration time.Duration) {
 	s.tracef("%v: is suspended for %v", m, duration)
 	m.pausedUntil = s.now + duration
 	m.clock.stoppedDuration += duration
+	// Staleness assumes running monotonic clocks. The machine trusts its cluster time for one more TTL.
+	m.clock.unreliableUntil = max(m.clock.unreliableUntil, m.pausedUntil+s.parameters.node.System.LivenessTTL)
+	s.time.timeline.ExcuseStaleness(m.clock.unreliableUntil)
 }
 
 // drawLeaseTrust chooses whether a strong read trusts the lease. That option assumes running monotonic clocks,

@@ -43,6 +43,7 @@ func ListGroups() []Group {
 		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},
 		{"Request IDs and write order", requestMutations},
+		{"Clocks", clockMutations},
 		{"Survivors of a lost majority", survivorMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},

@@ -1,0 +1,77 @@
+package hlc
+
+import (
+	"testing"
+	"time"
+)
+
+const testBound = 500 * time.Millisecond
+
+// manualSource has a wall clock that is an hour slow.
+type manualSource struct{ now Instant }
+
+func (s *manualSource) ReadWall() Timestamp    { return testStartTime.Add(s.now.Sub(0) - time.Hour) }
+func (s *manualSource) ReadMonotonic() Instant { return s.now }
+
+// exchangeSample runs a round trip to a leader whose time is testStartTime plus offset at Instant zero.
+// It returns the clock's reading, and its error.
+func exchangeSample(c *ClusterClock, offset, outbound, inbound time.Duration) (reading Reading, clockError time.Duration) {
+	source, origin := c.source.(*manualSource), testStartTime.Add(offset)
+	sample := Sample{SentAt: source.now, Held: 100 * time.Millisecond}
+	source.now = source.now.Add(outbound + sample.Held)
+	sample.Reading = Reading{Time: origin.Add(source.now.Sub(0)), Quality: QualitySynchronized, Era: Era(origin), Notice: 3 * time.Second}
+	source.now = source.now.Add(inbound)
+	c.Synchronize(sample, source.now)
+	reading = c.GetReading(source.now)
+	return reading, reading.Time.Sub(origin.Add(source.now.Sub(0)))
+}
+
+func TestClockEstimatesUntilItIsSynchronized(t *testing.T) {
+	source := &manualSource{now: 1}
+	clock := NewClusterClock(source, testBound, testStartTime)
+	if reading := clock.GetReading(1); reading != (Reading{Time: testStartTime}) {
+		t.Errorf("the first reading is %+v, expected the saved time and an unknown quality", reading)
+	}
+	source.now = source.now.Add(estimateDelay)
+	if reading := clock.GetReading(source.now); reading.Quality != QualityEstimated || reading.CanMeasure(time.Hour) {
+		t.Errorf("the reading is %+v, expected an estimate that measures no staleness", reading)
+	}
+}
+
+func TestDelayedSamplesDoNotMoveTheClock(t *testing.T) {
+	const ms = time.Millisecond
+	clock := NewClusterClock(&manualSource{now: 1}, testBound, 0)
+	for _, delays := range [][2]time.Duration{{30 * ms, 30 * ms}, {2000 * ms, 30 * ms}, {30 * ms, 2000 * ms}} {
+		if reading, clockError := exchangeSample(clock, 0, delays[0], delays[1]); clockError != 0 || !reading.CanMeasure(0) {
+			t.Errorf("after delays of %v the reading is %+v with error %v, expected a confirmed and exact one", delays, reading, clockError)
+		}
+	}
+}
+
+func TestSlowSampleConfirmsOnlyTheSameEra(t *testing.T) {
+	clock := NewClusterClock(&manualSource{now: 1}, testBound, 0)
+	exchangeSample(clock, 0, 0, 0)
+	exchangeSample(clock, 2*time.Second, 0, 2*time.Second)
+	if reading, clockError := exchangeSample(clock, 2*time.Second, 0, 2*time.Second); reading.CanMeasure(0) {
+		t.Errorf("the reading %+v measures staleness with an error of %v", reading, clockError)
+	}
+	if reading, clockError := exchangeSample(clock, 2*time.Second, 0, 0); clockError != 0 || !reading.CanMeasure(0) {
+		t.Errorf("after a prompt sample the reading is %+v with error %v, expected a confirmed and exact one", reading, clockError)
+	}
+}
+
+func TestClientClockIsNeverBehindAfterASlowSample(t *testing.T) {
+	clock := NewClientClock(&manualSource{now: 1})
+	if reading, clockError := exchangeSample(clock, 0, 0, 2*time.Second); clockError < -testBound/2 || !reading.CanMeasure(0) {
+		t.Errorf("the reading is %+v with error %v, expected a confirmed one that is not behind", reading, clockError)
+	}
+}
+
+func TestSmallCorrectionNeverRunsTheClockBackward(t *testing.T) {
+	clock := NewClusterClock(&manualSource{}, testBound, 0)
+	clock.SetTime(testStartTime, 1000)
+	clock.SetTime(testStartTime-100, 1000)
+	if stopped, resumed := clock.GetReading(1050).Time, clock.GetReading(1200).Time; stopped != testStartTime || resumed != testStartTime+100 {
+		t.Errorf("the clock shows %+d and then %+d, expected +0 and +100", stopped-testStartTime, resumed-testStartTime)
+	}
+}

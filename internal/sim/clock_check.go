@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/sim/oracle"
+)
+
+const (
+	timeCheckInterval = 50 * time.Millisecond
+	// stalenessRateDivisor allows a staleness the monotonic rate error and the slew of the cluster time.
+	stalenessRateDivisor = 25
+
+	counterStalenessChecked Counter = "staleness checked against real time"
+	counterTimeStepped      Counter = "step of the running cluster time"
+	counterTimeRestarted    Counter = "cluster time restarted on wrong wall clocks"
+)
+
+// timeChecker compares the nodes' cluster time and collection thresholds with real time.
+type timeChecker struct {
+	timeline oracle.Timeline
+	// eras holds those seen so far. offset is the newest era's time minus true time, as last seen.
+	eras   map[hlc.Era]bool
+	era    hlc.Era
+	offset time.Duration
+}
+
+func (s *simulation) checkTimePeriodically() {
+	s.scheduleEvent(timeCheckInterval, s.checkTimePeriodically)
+	s.time.timeline.ObserveCommits(s.model, s.now)
+	processes := s.listProcesses()
+	for _, p := range processes {
+		if p.node != nil {
+			p.observeClock()
+		}
+	}
+	for _, p := range processes {
+		if p.node != nil {
+			p.checkTime()
+		}
+	}
+}
+
+// observeClock notices when the cluster time restarts. Only wall clocks can then tell how long it was down.
+func (p *process) observeClock() {
+	s, reading := p.machine.simulation, p.readClock()
+	c, offset := &s.time, reading.Time.Sub(s.readTrueTime())
+	if reading.Era != 0 && !c.eras[reading.Era] {
+		switch {
+		case c.eras == nil:
+			c.eras = map[hlc.Era]bool{}
+		case (offset - c.offset).Abs() <= s.parameters.node.Store.MaxClockOffset/2:
+		case p.machine.clock.lastEra == c.era:
+			s.counts[counterTimeStepped]++
+		default:
+			s.counts[counterTimeRestarted]++
+			c.timeline.ExcuseStaleness(s.now + s.parameters.node.System.LivenessTTL)
+		}
+		s.tracef("%v: the cluster time starts an era at true time %+v", p.machine, offset)
+		c.eras[reading.Era], c.era = true, reading.Era
+	}
+	if p.machine.clock.lastEra = reading.Era; reading.Era == c.era && reading.Notice > 0 && s.now >= p.machine.clock.unreliableUntil {
+		c.offset = offset
+	}
+	if reading.Era != 0 {
+		s.highestClusterOffset = max(s.highestClusterOffset, offset)
+	}
+	if p.node.IsLive() && s.now >= p.machine.clock.unreliableUntil {
+		c.timeline.ObservePresent(reading.Time, s.now)
+	}
+}
+
+func (p *process) checkTime() {
+	s, name, reading := p.machine.simulation, p.machine.String(), p.readClock()
+	config := &s.parameters.node.Store
+	for _, staleness := range []time.Duration{max(-reading.Notice, 0), followerReadAge, 3 * followerReadAge} {
+		if reading.CanMeasure(staleness) && staleness < s.now {
+			// A write can be ahead of its leaseholder's clock by the bound, and that clock ahead of this one.
+			tolerance := 2*config.MaxClockOffset + staleness/stalenessRateDivisor
+			s.time.timeline.CheckStaleness(name, reading.Time.Add(-staleness), s.now-staleness-tolerance)
+			s.counts[counterStalenessChecked]++
+		}
+	}
+	p.node.Store.VisitViews(func(info meta.RangeInfo, _, threshold hlc.Timestamp) {
+		s.time.timeline.CheckRetention(s.model, name, info.Descriptor.Span, threshold, s.now-config.Retention)
+	})
+}
+
+// checkClusterTime checks that a node can measure staleness, and that its cluster time has caught up with the correct wall clocks.
+func (p *process) checkClusterTime() error {
+	s, reading := p.machine.simulation, p.readClock()
+	lag := s.readTrueTime().Add(s.clusterClockOffset).Sub(reading.Time)
+	if !reading.CanMeasure(0) || lag > 2*s.parameters.node.Store.MaxClockOffset {
+		return fmt.Errorf("node %d has the cluster time %+v, which is %v behind the wall clocks", p.nodeID, reading, lag)
+	}
+	return nil
+}
