@@ -24,11 +24,12 @@ type Conn struct {
 	acceptedAt time.Time
 	share      atomic.Pointer[budget.Share]
 	hasSlot    atomic.Bool
+	// activeAt is the time from the limiter's creation to the last input.
+	activeAt atomic.Int64
 
 	// The limiter's mutex guards these fields. list is nil once the connection is closed.
-	list           *list.List
-	element        *list.Element
-	idleSweepCount int
+	list    *list.List
+	element *list.Element
 }
 
 // FindConn returns the Conn below stream and its wrappers, such as TLS. For a stream without one,
@@ -85,7 +86,10 @@ func (c *Conn) GetBufferBytes() int {
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	c.Receiving.byteCount.Add(int64(size))
+	if size > 0 {
+		c.Receiving.byteCount.Add(int64(size))
+		c.activeAt.Store(int64(time.Since(c.limiter.createdAt)))
+	}
 	return size, err
 }
 
@@ -114,16 +118,8 @@ func (c *Conn) getHeldBytes() int {
 	return 0
 }
 
-// isIdle reports whether the connection has no request in progress, and has moved no byte since the last sweep.
-func (c *Conn) isIdle() bool {
-	return c.getHeldBytes() == 0 && c.Receiving.getUnsampledBytes() == 0 && c.Sending.getUnsampledBytes() == 0
-}
-
 // sampleProgress is called once per sweep.
 func (c *Conn) sampleProgress(isContended func(*budget.Pool) bool) (isStalled bool) {
-	if c.idleSweepCount++; !c.isIdle() {
-		c.idleSweepCount = 0
-	}
 	share := c.share.Load()
 	blocksOthers := share != nil && isContended(share.GetPool()) && share.GetUsedBytes() > minContendedBytes
 	isReceivingStalled, isSendingStalled := c.Receiving.sampleProgress(blocksOthers), c.Sending.sampleProgress(blocksOthers)

@@ -11,7 +11,6 @@ import (
 	"context"
 	"math/bits"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,10 +24,12 @@ import (
 )
 
 const (
-	// SweepInterval is the time between two calls of Sweep.
-	SweepInterval = time.Second
+	sweepInterval = time.Second
 	// minUnclassifiedAge lets a new connection send its first bytes. It slows a flood to the rate at which they are read.
 	minUnclassifiedAge = 50 * time.Millisecond
+	// A new client takes the slot of the longest idle of idleSampleCount clients, if that has been idle for minIdleDuration.
+	idleSampleCount = 32
+	minIdleDuration = 250 * time.Millisecond
 	// The bounds of Conn.GetBufferBytes.
 	minBufferBytes = 8 << 10
 	maxBufferBytes = 128 << 10
@@ -54,20 +55,19 @@ type Config struct {
 // Limiter tracks the connections of all listeners of a node. It is safe for concurrent use.
 type Limiter struct {
 	config       Config
+	createdAt    time.Time
 	bufferBytes  atomic.Int64
 	droppedCount *prometheus.CounterVec
 
 	mutex sync.Mutex
 	// Each open *Conn is in one of the lists, which are in the order of insertion.
 	unclassified, clients, peers list.List
-	// idleClients is from the last sweep. The one that has been idle longest is last.
-	idleClients []*Conn
 }
 
 // NewLimiter returns a limiter without connections.
 func NewLimiter(config Config) *Limiter {
 	factory := promauto.With(config.Registerer)
-	l := &Limiter{config: config, droppedCount: factory.NewCounterVec(prometheus.CounterOpts{
+	l := &Limiter{config: config, createdAt: time.Now(), droppedCount: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "tidemark_dropped_connections_total", Help: "Client connections that were closed or refused, by reason: limit, idle or stalled.",
 	}, []string{"reason"})}
 	for _, reason := range []string{reasonLimit, reasonIdle, reasonStalled} {
@@ -150,30 +150,40 @@ func (l *Limiter) claimSlot(conn *Conn) *meta.Error {
 	if conn.list != &l.unclassified {
 		return nil
 	}
-	for l.clients.Len() >= l.config.SlotCount {
-		last := len(l.idleClients) - 1
-		if last < 0 {
+	if l.clients.Len() >= l.config.SlotCount {
+		idle := l.findIdleLocked()
+		if idle == nil {
 			l.droppedCount.WithLabelValues(reasonLimit).Inc()
-			return meta.NewError(meta.CodeOverloaded, "the node has %d client connections, the most that its --memory and ulimit -n permit", l.clients.Len())
+			return meta.NewError(meta.CodeOverloaded, "the node has %d active client connections, the most that its --memory and ulimit -n permit", l.clients.Len())
 		}
-		idle := l.idleClients[last]
-		if l.idleClients = slices.Delete(l.idleClients, last, last+1); idle.list == &l.clients && idle.isIdle() {
-			l.dropLocked(idle, reasonIdle)
-		}
+		l.dropLocked(idle, reasonIdle)
 	}
 	l.moveLocked(conn, &l.clients)
 	return nil
 }
 
-// RunSweeps calls Sweep until ctx ends. Timeouts count sweeps, so a pause of the node itself disconnects no client.
+// findIdleLocked rotates the list of clients, so that successive calls sample all of them. It may return nil.
+func (l *Limiter) findIdleLocked() (idle *Conn) {
+	idleSince := time.Since(l.createdAt) - minIdleDuration
+	for range min(idleSampleCount, l.clients.Len()) {
+		conn := l.clients.Front().Value.(*Conn)
+		l.clients.MoveToBack(conn.element)
+		if activeAt := time.Duration(conn.activeAt.Load()); activeAt <= idleSince && conn.getHeldBytes() == 0 {
+			idle, idleSince = conn, activeAt
+		}
+	}
+	return idle
+}
+
+// RunSweeps sweeps until ctx ends. Timeouts count sweeps, so a pause of the node itself disconnects no client.
 func (l *Limiter) RunSweeps(ctx context.Context) {
-	for retry.SleepFor(ctx, SweepInterval) == nil {
-		l.Sweep()
+	for retry.SleepFor(ctx, sweepInterval) == nil {
+		l.closeStalled()
 	}
 }
 
-// Sweep closes the stalled connections, and finds the idle ones.
-func (l *Limiter) Sweep() {
+// closeStalled is one sweep.
+func (l *Limiter) closeStalled() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	contention := map[*budget.Pool]bool{}
@@ -183,17 +193,13 @@ func (l *Limiter) Sweep() {
 		}
 		return contention[pool]
 	}
-	l.idleClients = nil
 	for _, conns := range []*list.List{&l.unclassified, &l.clients, &l.peers} {
 		for element := conns.Front(); element != nil; {
 			conn := element.Value.(*Conn)
 			element = element.Next()
 			if conn.sampleProgress(isContended) {
 				l.dropLocked(conn, reasonStalled)
-			} else if conns == &l.clients && conn.idleSweepCount > 0 {
-				l.idleClients = append(l.idleClients, conn)
 			}
 		}
 	}
-	slices.SortFunc(l.idleClients, func(a, b *Conn) int { return a.idleSweepCount - b.idleSweepCount })
 }

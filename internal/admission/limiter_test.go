@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -66,6 +68,10 @@ func TestFloodDisplacesOnlyUnclassifiedConnections(t *testing.T) {
 }
 
 func TestNewClientTakesTheSlotOfTheLongestIdleOne(t *testing.T) {
+	synctest.Test(t, checkIdleClientsAreDisplaced)
+}
+
+func checkIdleClientsAreDisplaced(t *testing.T) {
 	l := NewLimiter(Config{SlotCount: 4, SpareCount: 8})
 	waiting, resumed, recent, oldest := addClient(t, l), addClient(t, l), addClient(t, l), addClient(t, l)
 	holdMemory(waiting, budget.NewPool(1<<20), 1)
@@ -76,10 +82,9 @@ func TestNewClientTakesTheSlotOfTheLongestIdleOne(t *testing.T) {
 		}
 	}
 	expectRefusal()
-	l.Sweep()
+	time.Sleep(time.Millisecond)
 	_, _ = recent.Read(make([]byte, 1))
-	l.Sweep()
-	l.Sweep()
+	time.Sleep(minIdleDuration)
 	_, _ = resumed.Read(make([]byte, 1))
 	if addClient(t, l); !isClosed(oldest) || isClosed(recent) {
 		t.Fatal("the first new client did not displace the longest idle one")
@@ -100,12 +105,12 @@ func TestStalledTransferIsDisconnected(t *testing.T) {
 		isContended, isCompleting bool
 		expectedSweepCount        int
 	}{
-		"no progress":          {heldBytes: 1 << 20, expectedSweepCount: StallSweepCount},
-		"a few bytes":          {heldBytes: 1 << 20, bytesPerSweep: 100, expectedSweepCount: StallSweepCount},
+		"no progress":          {heldBytes: 1 << 20, expectedSweepCount: stallSweepCount},
+		"a few bytes":          {heldBytes: 1 << 20, bytesPerSweep: 100, expectedSweepCount: stallSweepCount},
 		"slow":                 {heldBytes: 1 << 20, bytesPerSweep: 10 << 10, expectedSweepCount: neverClosed},
 		"slow and contended":   {heldBytes: 1 << 20, bytesPerSweep: 10 << 10, isContended: true, expectedSweepCount: contendedSweepCount},
 		"fast and contended":   {heldBytes: 1 << 20, bytesPerSweep: 200 << 10, isContended: true, expectedSweepCount: neverClosed},
-		"small and contended":  {heldBytes: 1 << 10, isContended: true, expectedSweepCount: StallSweepCount},
+		"small and contended":  {heldBytes: 1 << 10, isContended: true, expectedSweepCount: stallSweepCount},
 		"many short transfers": {heldBytes: 1 << 20, isContended: true, isCompleting: true, expectedSweepCount: neverClosed},
 	} {
 		for _, isSending := range []bool{false, true} {
@@ -128,7 +133,7 @@ func TestStalledTransferIsDisconnected(t *testing.T) {
 					transfer.End()
 					transfer.Begin()
 				}
-				l.Sweep()
+				l.closeStalled()
 			}
 			if sweepCount != test.expectedSweepCount {
 				t.Errorf("%s, isSending %t: closed after %d sweeps, expected %d", name, isSending, sweepCount, test.expectedSweepCount)

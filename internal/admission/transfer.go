@@ -3,8 +3,8 @@ package admission
 import "sync/atomic"
 
 const (
-	// A transfer is stalled if it moves less than minProgressBytes in StallSweepCount sweeps.
-	StallSweepCount  = 10
+	// A transfer is stalled if it moves less than minProgressBytes in stallSweepCount sweeps.
+	stallSweepCount  = 10
 	minProgressBytes = 64 << 10
 	// While other connections are refused memory, one that holds over minContendedBytes must move as many in contendedSweepCount sweeps.
 	contendedSweepCount = 2
@@ -33,10 +33,8 @@ func (t *Transfer) End() {
 	}
 }
 
-func (t *Transfer) getUnsampledBytes() int64 { return t.byteCount.Load() - t.sampledBytes }
-
 func (t *Transfer) sampleProgress(blocksOthers bool) (isStalled bool) {
-	movedBytes := t.getUnsampledBytes()
+	movedBytes := t.byteCount.Load() - t.sampledBytes
 	t.sampledBytes += movedBytes
 	if t.hasFinished.Swap(false) || t.pendingCount.Load() == 0 {
 		t.regular, t.contended = progressWindow{}, progressWindow{}
@@ -44,7 +42,7 @@ func (t *Transfer) sampleProgress(blocksOthers bool) (isStalled bool) {
 	}
 	t.regular.addSweep(movedBytes, minProgressBytes)
 	t.contended.addSweep(movedBytes, minContendedBytes)
-	return t.regular.sweepCount >= StallSweepCount || blocksOthers && t.contended.sweepCount >= contendedSweepCount
+	return t.regular.sweepCount >= stallSweepCount || blocksOthers && t.contended.sweepCount >= contendedSweepCount
 }
 
 // progressWindow counts the sweeps since a transfer last moved a required number of bytes.

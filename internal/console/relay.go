@@ -21,6 +21,8 @@ const (
 	// relayTimeout exceeds the default timeout of a read, so that the read's own error arrives.
 	relayTimeout     = 8 * time.Second
 	relayIdleTimeout = 30 * time.Second
+	// maxRelayConnections to each node keep callers from taking a second file descriptor each.
+	maxRelayConnections = 16
 )
 
 // RelayConfig connects the relay to its node.
@@ -42,7 +44,9 @@ type relay struct {
 // A page cannot call other nodes itself, because they refuse other origins. The relay calls the node's HTTP address,
 // as a client would, so it crosses an injected partition. The caller authorizes the requests.
 func RegisterRelay(api *http.ServeMux, config RelayConfig) {
-	r := &relay{config: config, localAPI: api, transport: &http.Transport{TLSClientConfig: config.TLS, IdleConnTimeout: relayIdleTimeout}}
+	r := &relay{config: config, localAPI: api, transport: &http.Transport{
+		TLSClientConfig: config.TLS, IdleConnTimeout: relayIdleTimeout, MaxConnsPerHost: maxRelayConnections,
+	}}
 	for _, route := range []struct{ method, endpoint string }{
 		{http.MethodGet, "get"}, {http.MethodGet, "status"}, {http.MethodGet, "status/key"}, {http.MethodGet, "faults"}, {http.MethodPost, "faults"},
 	} {

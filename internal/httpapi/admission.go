@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/budget"
 )
@@ -36,16 +37,16 @@ func EnableAdmission(server *http.Server) {
 		conn := r.Context().Value(connKey{}).(*clientConn)
 		conn.isPastHeader.Store(true)
 		conn.setReceiving(false)
+		if r.ContentLength != 0 {
+			body := &admittedBody{ReadCloser: r.Body, conn: conn, isChunked: r.ContentLength < 0}
+			defer body.finishRequest()
+			r = r.WithContext(r.Context()) // net/http inspects the body of its own copy.
+			r.Body = body
+		}
 		// DecodeBody refuses a body above maxBodyBytes unread.
 		if r.ContentLength <= maxBodyBytes && !conn.memory.Reserve(requestOverheadBytes+int(max(r.ContentLength, 0))) {
-			conn.needsDrain.Store(r.ContentLength != 0)
 			WriteError(w, budget.ErrExhausted)
 			return
-		}
-		if r.ContentLength != 0 {
-			conn.needsDrain.Store(true)
-			r = r.WithContext(r.Context()) // net/http inspects the body of its own copy.
-			r.Body = &admittedBody{ReadCloser: r.Body, conn: conn, isChunked: r.ContentLength < 0}
 		}
 		next.ServeHTTP(&admittedWriter{ResponseWriter: w, conn: conn}, r)
 	})
@@ -56,6 +57,8 @@ type admittedBody struct {
 	io.ReadCloser
 	conn      *clientConn
 	isChunked bool
+	// hasEnded is atomic because a reverse proxy reads on another goroutine.
+	hasEnded atomic.Bool
 }
 
 func (b *admittedBody) Read(buffer []byte) (int, error) {
@@ -63,12 +66,20 @@ func (b *admittedBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer)
 	if err != nil {
 		b.conn.setReceiving(false)
-		b.conn.needsDrain.Store(false)
+		b.hasEnded.Store(true)
 	}
 	if b.isChunked && !b.conn.memory.Reserve(size) {
 		return 0, budget.ErrExhausted
 	}
 	return size, err
+}
+
+// finishRequest follows the handler. net/http then waits for the rest of a small body, and closes the connection after a large one.
+func (b *admittedBody) finishRequest() {
+	if !b.hasEnded.Load() {
+		b.conn.setReceiving(true)
+		b.conn.needsDrain.Store(true)
+	}
 }
 
 // admittedWriter makes each Write one transfer, which TLS would divide into records.

@@ -67,12 +67,16 @@ func (c *clientConn) Write(data []byte) (int, error) {
 
 func (c *clientConn) Close() error {
 	c.memory.Close()
-	if c.needsDrain.Swap(false) {
-		c.setReceiving(false)
-		_ = c.SetReadDeadline(time.Now().Add(drainTimeout))
-		_, _ = io.Copy(io.Discard, c.Conn)
+	if !c.needsDrain.Swap(false) {
+		return c.Conn.Close()
 	}
-	return c.Conn.Close()
+	_ = c.SetReadDeadline(time.Now().Add(drainTimeout))
+	// http.Server closes its connections one after another.
+	go func() {
+		_, _ = io.Copy(io.Discard, c.Conn)
+		_ = c.Conn.Close()
+	}()
+	return nil
 }
 
 func (c *clientConn) setReceiving(isReceiving bool) {

@@ -65,6 +65,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// OnListening, if set, is called once both listeners are bound, which tells a caller that asked for port 0 its ports.
 	OnListening func(address, httpAddress string)
+	// descriptorCount, if not zero, replaces RLIMIT_NOFILE for one of several nodes in a process.
+	descriptorCount int
 }
 
 const (

@@ -55,7 +55,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	connectionLimits := p.descriptors.connections
 	connectionLimits.Registerer = f.registry
 	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
-	p.limiter.addRequestPool(f.gatewayMemory)
+	p.registerPool(f.registry, "gateway", f.gatewayMemory)
 	f.discovery = discovery.NewService(discovery.Config{
 		Self: system.JoinRequest{
 			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tidemark-db/tidemark/internal/admission"
+	"github.com/tidemark-db/tidemark/internal/budget"
 )
 
 const (
@@ -40,4 +43,14 @@ func planDescriptors(descriptorCount int, memoryBytes int64) descriptorPlan {
 			BufferBytes: int(memoryBytes / 64),
 		},
 	}
+}
+
+// registerPool makes a pool follow the heap's room, and exports its use.
+func (p *process) registerPool(registry prometheus.Registerer, protocol string, pool *budget.Pool) {
+	p.limiter.addRequestPool(pool)
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name:        "tidemark_request_bytes",
+		Help:        "Requests and replies in progress: gateway for gRPC and HTTP, data for Go clients and gateways.",
+		ConstLabels: prometheus.Labels{"protocol": protocol},
+	}, func() float64 { return float64(pool.GetUsedBytes()) }))
 }

@@ -5,6 +5,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,7 @@ func newProcess(config Config) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.descriptors = planDescriptors(descriptorCount, config.MemoryBytes)
+	p.descriptors = planDescriptors(cmp.Or(config.descriptorCount, descriptorCount), config.MemoryBytes)
 	p.guard, err = security.NewGuard(security.Config{
 		CertsDirectory:   config.CertsDirectory,
 		IsInsecure:       config.IsInsecure,

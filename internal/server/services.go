@@ -34,7 +34,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: clusterTime,
 		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
-	p.limiter.addRequestPool(r.data.GetMemory())
+	p.registerPool(front.registry, "data", r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)
 	r.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID:          r.id,

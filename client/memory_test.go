@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/fakecluster"
+)
+
+func TestWaitingCallsOfAGatewayLeaveMemoryForFollowerReads(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	gateway, keys := cluster.GetNode(3).GetGateway(), [][]byte{[]byte("a"), []byte("b")}
+	getKey(t, gateway, "a", stale)
+	// Each call has the connection's whole share of one class.
+	const requestBytes = 900 << 10
+	share := budget.NewPool(3 << 20).NewShare()
+	runCall := func(call func(context.Context) error) error {
+		reservation := share.NewReservation()
+		defer reservation.Close()
+		expectEqual(t, "admission", reservation.Reserve(requestBytes), true)
+		return call(budget.WithReservation(newContext(t), &reservation))
+	}
+	waiting := share.NewWaitingReservation()
+	expectEqual(t, "admission of the waiting call", waiting.Reserve(requestBytes), true)
+
+	getMany := func(keys [][]byte, options client.ReadOptions) func(context.Context) error {
+		return func(ctx context.Context) error { return getError(gateway.GetMany(ctx, keys, options)) }
+	}
+	scanPage := func(options client.ReadOptions) func(context.Context) error {
+		return func(ctx context.Context) error { return getError(gateway.ScanPage(ctx, client.ScanRequest{}, options)) }
+	}
+	fromLeaseholder := client.ReadOptions{Staleness: time.Second, Route: client.RouteLeaseholder}
+	waitingCalls := []func(context.Context) error{
+		getMany(keys[:1], client.ReadOptions{}), getMany(keys, client.ReadOptions{}), getMany(keys[:1], fromLeaseholder), scanPage(fromLeaseholder),
+		func(ctx context.Context) error { return getError(gateway.Delete(ctx, keys[0], client.WriteOptions{})) },
+		func(ctx context.Context) error {
+			return getError(gateway.WriteBatch(ctx, []client.Write{{Key: keys[0]}}))
+		},
+	}
+	for _, call := range waitingCalls {
+		expectError(t, runCall(call), client.ErrOverloaded)
+	}
+	for _, call := range []func(context.Context) error{getMany(keys[:1], stale), getMany(keys, stale), scanPage(client.ReadOptions{MaxStaleness: time.Minute})} {
+		expectEqual(t, "error of a follower read", runCall(call), nil)
+	}
+	waiting.Close()
+	for _, call := range waitingCalls {
+		expectEqual(t, "error after the waiting call has ended", runCall(call), nil)
+	}
+}
+
+func getError[Result any](_ Result, err error) error { return err }
