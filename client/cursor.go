@@ -14,10 +14,15 @@ import (
 type scanCursor struct {
 	timestamp Timestamp
 	span      meta.Span
+	// generation is that of the nodes that served the scan so far. The encoding omits zero.
+	generation meta.ClusterGeneration
 }
 
 func (c scanCursor) encodeCursor() string {
 	encoded := wire.AppendBytes(wire.AppendBytes(wire.AppendInt(nil, c.timestamp), c.span.Start), c.span.End)
+	if c.generation != 0 {
+		encoded = wire.AppendInt(encoded, c.generation)
+	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }
 
@@ -25,7 +30,10 @@ func decodeCursor(text string) (scanCursor, *Error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	if size := len(encoded) - crc32.Size; err == nil && size > 0 && crc32.ChecksumIEEE(encoded[:size]) == binary.BigEndian.Uint32(encoded[size:]) {
 		decoder := wire.NewDecoder(encoded[:size])
-		cursor := scanCursor{wire.ReadInt[Timestamp](decoder), meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
+		cursor := scanCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
+		if decoder.HasMore() {
+			cursor.generation = wire.ReadInt[meta.ClusterGeneration](decoder)
+		}
 		if decoder.Finish() == nil && cursor.timestamp > 0 && cursor.span.Validate() == nil {
 			return cursor, nil
 		}

@@ -100,6 +100,9 @@ type pageRead struct {
 	rangeCount int
 	isComplete bool
 	lastBatch  batchSample
+	// generation is that of the cursor or of the first part, once hasGeneration.
+	generation    meta.ClusterGeneration
+	hasGeneration bool
 }
 
 // batchSample describes the parts of a batch that a page has collected.
@@ -121,6 +124,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	if err != nil {
 		return nil, err
 	}
+	page := &pageRead{multiRead: multi, span: span, limit: cmp.Or(request.Limit, DefaultScanLimit)}
 	if request.Cursor != "" {
 		cursor, err := decodeCursor(request.Cursor)
 		switch {
@@ -131,10 +135,10 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 		case options.Timestamp != 0 && options.Timestamp != cursor.timestamp:
 			return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp %s differs from the cursor's, %s", options.Timestamp, cursor.timestamp)
 		}
-		span = cursor.span
+		page.span, page.generation, page.hasGeneration = cursor.span, cursor.generation, true
 		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
 	}
-	return &pageRead{multiRead: multi, span: span, limit: cmp.Or(request.Limit, DefaultScanLimit)}, nil
+	return page, nil
 }
 
 func (p *pageRead) readWithinLimit() *Error {
@@ -212,6 +216,9 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 	*sample = batchSample{}
 	for i := range parts {
 		part, previousRowCount := &parts[i], len(p.result.Items)
+		if err := p.checkGeneration(part.reply.Generation); err != nil {
+			return err
+		}
 		p.addServedBy(&p.result, part)
 		if err := p.collectItems(part); err != nil || p.isComplete {
 			return err
@@ -233,6 +240,16 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 	if p.isComplete = !p.span.EndsAfter(p.span.Start); !p.isComplete && (p.byteCount >= maxPageBytes || p.rangeCount >= maxPageRanges) {
 		p.endBefore(p.span.Start)
 	}
+	return nil
+}
+
+// checkGeneration keeps a scan from mixing rows from before and after a recovery, which may have dropped writes.
+func (p *pageRead) checkGeneration(generation meta.ClusterGeneration) *Error {
+	if p.hasGeneration && generation != p.generation {
+		return meta.NewError(meta.CodeHistoryCollected,
+			"the scan began in cluster generation %d, and a recovery has started generation %d; start the scan again", p.generation, generation)
+	}
+	p.generation, p.hasGeneration = generation, true
 	return nil
 }
 
@@ -260,5 +277,5 @@ func (p *pageRead) collectItems(part *readPart) *Error {
 // endBefore completes the page, with a cursor that continues at key.
 func (p *pageRead) endBefore(key []byte) {
 	p.isComplete = true
-	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}}.encodeCursor()
+	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}, p.generation}.encodeCursor()
 }

@@ -42,7 +42,7 @@ Every flag can also come from an environment variable: --data-dir from TIDEMARK_
 	addCommandGroup(root, "Read and write", newGetCommand(), newScanCommand(), newPutCommand(), newDeleteCommand())
 	addCommandGroup(root, "Move data in and out", newImportCommand(), newExportCommand())
 	addCommandGroup(root, "Inspect and administer", newStatusCommand(), newRangesCommand(), newSplitCommand(),
-		newTransferLeaseCommand(), newLeasePreferenceCommand(), newDrainCommand(), newDecommissionCommand())
+		newTransferLeaseCommand(), newLeasePreferenceCommand(), newDrainCommand(), newDecommissionCommand(), newRecoverCommand())
 	addCommandGroup(root, "Measure", newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -26,6 +26,7 @@ import (
 type frontend struct {
 	guard     *security.Guard
 	discovery *discovery.Service
+	recovery  *recoveryService
 	registry  *prometheus.Registry
 	// running is nil until the node has started. services is complete before it is set.
 	running  atomic.Pointer[runningNode]
@@ -57,14 +58,14 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
 	p.registerPool(f.registry, "gateway", f.gatewayMemory)
 	f.discovery = discovery.NewService(discovery.Config{
-		Self: system.JoinRequest{
-			StoreID: identity.StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),
-		},
+		Self:          p.describeSelf(),
 		ClusterID:     identity.ClusterID,
+		Generation:    identity.Generation,
 		SeedAddresses: seedAddresses,
 		TLS:           p.guard.NewPeerTLSConfig(),
 		Logger:        p.config.Logger,
 	})
+	f.recovery = newRecoveryService(f, identity)
 	f.createGRPCServer()
 	f.createHTTPServer(p.config.Logger)
 	sharedPort := &dispatcher{
@@ -84,6 +85,12 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	f.servers.Go(func() { _ = f.grpcServer.Serve(sharedPort) })
 	f.servers.Go(func() { f.serveHTTP(httpListener) })
 	return f, nil
+}
+
+func (p *process) describeSelf() system.JoinRequest {
+	return system.JoinRequest{
+		StoreID: p.directory.GetIdentity().StoreID, Region: p.config.Region, Address: p.config.AdvertiseAddress, HTTPAddress: p.getAdvertisedHTTPAddress(),
+	}
 }
 
 // bindListeners replaces the configured addresses with the bound ones, so that a new identity keeps the ports.

@@ -57,6 +57,7 @@ var grpcPolicy = security.Policy{
 	tidemarkv1.Admin_GetNodeStatus_FullMethodName:    security.RoleReader,
 	tidemarkv1.Admin_DiagnoseKey_FullMethodName:      security.RoleReader,
 	clusterService:                                   security.RoleNode,
+	recoveryServicePrefix:                            security.RoleAdmin,
 }
 
 // grpcServices is registered before the node exists, because a gRPC server takes no service once it runs.
@@ -100,6 +101,7 @@ func (f *frontend) createGRPCServer() {
 	tidemarkv1.RegisterDirectoryServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterAdminServer(f.grpcServer, &f.services)
 	tidemarkv1.RegisterClusterServer(f.grpcServer, f.discovery)
+	tidemarkv1.RegisterRecoveryServer(f.grpcServer, f.recovery)
 	healthv1.RegisterHealthServer(f.grpcServer, f.health)
 	reflection.Register(f.grpcServer)
 }
@@ -117,10 +119,10 @@ func (f *frontend) setServing(isServing bool) {
 // checkRunning refuses the methods that need the node while there is none.
 func (f *frontend) checkRunning(method string) error {
 	if f.running.Load() != nil || method == tidemarkv1.Admin_Init_FullMethodName ||
-		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, clusterService) {
+		strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, recoveryServicePrefix) || strings.HasPrefix(method, clusterService) {
 		return nil
 	}
-	return apiconvert.ToStatus(f.discovery.NewNotRunningError())
+	return apiconvert.ToStatus(f.newNotRunningError())
 }
 
 func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {

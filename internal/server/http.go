@@ -102,7 +102,7 @@ func (f *frontend) serveHTTP(listener net.Listener) {
 }
 
 func (f *frontend) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	refusal := f.discovery.NewNotRunningError()
+	refusal := f.newNotRunningError()
 	if running := f.running.Load(); running != nil {
 		refusal = running.monitor.checkReady()
 	}
@@ -117,6 +117,6 @@ func (f *frontend) serveAPI(writer http.ResponseWriter, request *http.Request) {
 	if running := f.running.Load(); running != nil {
 		running.httpAPI.ServeHTTP(writer, request)
 	} else {
-		httpapi.WriteError(writer, f.discovery.NewNotRunningError())
+		httpapi.WriteError(writer, f.newNotRunningError())
 	}
 }

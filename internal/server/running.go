@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/forward"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/node"
+	"github.com/tidemark-db/tidemark/internal/recovery"
 	"github.com/tidemark-db/tidemark/internal/system"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -31,6 +32,7 @@ type runningNode struct {
 	transport             *transport.Transport
 	addresses             *addressBook
 	monitor               *monitor
+	startReport           func() *recovery.Report
 
 	forwarder *forward.Forwarder
 	admin     *admin.Service
@@ -49,7 +51,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		return err
 	}
 	defer func() { err = errors.Join(err, disks.closeFiles()) }()
-	r, err := p.openNode(front, disks, view)
+	r, err := p.openNode(front, disks, view, stopNode)
 	if err != nil {
 		return err
 	}
@@ -76,6 +78,8 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	select {
 	case <-nodeCtx.Done():
 		err = context.Cause(nodeCtx)
+	case <-front.recovery.suspensionRequests:
+		err = errSuspended
 	case <-ctx.Done():
 		p.shutDown(nodeCtx, front, r)
 	}
@@ -93,21 +97,23 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	return errors.Join(err, r.node.Store.Close())
 }
 
-func (p *process) openNode(front *frontend, disks *storage, view *system.View) (*runningNode, error) {
+func (p *process) openNode(front *frontend, disks *storage, view *system.View, stopNode func(error)) (*runningNode, error) {
 	identity := p.directory.GetIdentity()
 	logger := p.config.Logger.With("local_node", identity.NodeID)
 	r := &runningNode{id: identity.NodeID, storeLoop: eventloop.New(p.time), systemLoop: eventloop.New(p.time)}
 	r.transport = transport.New(transport.Config{
-		ClusterID:    identity.ClusterID,
-		NodeID:       r.id,
-		Region:       p.config.Region,
-		Address:      p.config.AdvertiseAddress,
-		TLS:          p.guard.NewPeerTLSConfig(),
-		RoundTrips:   p.config.RoundTrips,
-		BacklogBytes: p.memory.backlogBytes,
-		IdleTimeout:  peerIdleTimeout,
-		Registerer:   front.registry,
-		Logger:       logger,
+		ClusterID:         identity.ClusterID,
+		Generation:        identity.Generation,
+		OnNewerGeneration: func(generation meta.ClusterGeneration) { stopNode(system.NewLostNodeError(generation)) },
+		NodeID:            r.id,
+		Region:            p.config.Region,
+		Address:           p.config.AdvertiseAddress,
+		TLS:               p.guard.NewPeerTLSConfig(),
+		RoundTrips:        p.config.RoundTrips,
+		BacklogBytes:      p.memory.backlogBytes,
+		IdleTimeout:       peerIdleTimeout,
+		Registerer:        front.registry,
+		Logger:            logger,
 	})
 	r.addresses = newAddressBook(r.transport, p.directory, logger)
 	r.addresses.handleViewChange(view, true)
@@ -132,6 +138,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View) (
 	for channel := range meta.ChannelCount {
 		r.transport.SetReceiver(channel, transport.Receiver{Deliver: r.node.Deliver, Executor: r.node.GetExecutor(channel)})
 	}
+	r.startReport = p.newReporter(r.node)
 	r.monitor = newMonitor(p, r, logger, front.setServing)
 	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, engine: disks.engine})
 	return r, nil
@@ -139,6 +146,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View) (
 
 func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config := node.NewConfig(nodeID)
+	config.Store.Generation = p.directory.GetGeneration()
 	config.Store.RandomSeed = rand.Uint64()
 	config.Store.CloseInterval = p.config.CloseInterval
 	config.Store.PeerTimeout = max(config.Store.PeerTimeout, 3*p.config.CloseInterval)

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/faults"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/node"
+	"github.com/tidemark-db/tidemark/internal/recovery"
 	"github.com/tidemark-db/tidemark/internal/security"
 	"github.com/tidemark-db/tidemark/internal/system"
 )
@@ -33,6 +34,8 @@ type process struct {
 	descriptors descriptorPlan
 	limiter     *heapLimiter
 	scaler      *processorScaler
+	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
+	isSuspended bool
 	// fs passes through disk if fault injection is on.
 	fs   vfs.FS
 	disk faults.Disk
@@ -52,6 +55,9 @@ func Run(ctx context.Context, config Config) error {
 		err := p.runIdentity(ctx)
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
+		}
+		if p.isSuspended = errors.Is(err, errSuspended); p.isSuspended || errors.Is(err, errRecovered) {
+			continue
 		}
 		if !node.NeedsNewIdentity(err) {
 			return err
@@ -105,6 +111,11 @@ func (p *process) runIdentity(ctx context.Context) error {
 		return err
 	}
 	defer front.stopServers()
+	if staged, err := recovery.LoadPlan(p.directory); err != nil {
+		return err
+	} else if staged != nil || p.isSuspended {
+		return cmp.Or(p.runRecovery(ctx, front, view, staged), errRecovered)
+	}
 	if p.directory.GetIdentity().NodeID == 0 {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {

@@ -1,20 +1,22 @@
 package mutation
 
-var disasters = inPackage("sim", "TestRecoveryFromAMinority")
+var (
+	disasters     = inPackage("sim", "TestRecoveryFromAMinority")
+	plannedCopies = inPackage("recovery", "TestPlanChoosesCopies")
+)
 
 // recoveryMutations removes what makes a recovery from a minority safe.
 var recoveryMutations = []Mutation{
 	newMutation("A recovery keeps an older copy of a range", disasters,
 		newEdit("recovery/copies.go", "compareProgress(c, s.newest[0]) > 0", "compareProgress(c, s.newest[0]) < 0")),
-	newMutation("A copy that has missed a split outranks the right half", disasters,
+	newMutation("A copy that has missed a split outranks the right half", plannedCopies,
 		newEdit("recovery/copies.go", "cmp.Compare(a.Info.Descriptor.Generation, b.Info.Descriptor.Generation), ", "")),
-	newMutation("A recovered majority discards entries that it does not know to be committed", disasters,
+	newMutation("A recovered majority discards entries that it does not know to be committed", plannedCopies,
 		newEdit("recovery/copies.go", "for j, logged := range r.ListLogged() {", "for j, logged := range []store.RangeCopy{r.Applied} {"),
 		newEdit("recovery/copies.go", "len(r.Logged) > 0", "false")),
-	newMutation("A recovered minority commits entries that a lost leader has replaced", disasters,
-		newEdit("recovery/copies.go", "if !s.hasElectedLog(r) {", "if false {"),
-		newEdit("recovery/copies.go", "hasMajority: hasMajority}", "hasMajority: hasMajority && false}")),
-	newMutation("A destroyed replica votes in a recovery", inPackage("recovery", "TestPlanChoosesCopies"),
+	newMutation("A recovered minority commits entries that a lost leader has replaced", plannedCopies,
+		newEdit("recovery/copies.go", "if !s.hasElectedLog(r) {", "if false {")),
+	newMutation("A destroyed replica votes in a recovery", plannedCopies,
 		newEdit("recovery/copies.go", "report.Store.Destroyed[descriptor.RangeID] < voter.ID &&", "")),
 	newMutation("A discarded entry's versions stay in the engine", disasters,
 		newEdit("store/rebuild.go", "write.Timestamp > r.state.LastWrite && ", "false && ")),

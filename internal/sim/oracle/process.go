@@ -133,6 +133,8 @@ func (c *ProcessChecker) checkTimestamps(key KeyIndex, closed, threshold hlc.Tim
 		Fail("the closed timestamp of key %s on node %d falls from %d to %d", key, c.nodeID, state.closed, closed)
 	case closed > c.model.getClockLimit():
 		Fail("node %d closes %d for key %s, beyond the clock bound of every node", c.nodeID, closed, key)
+	case threshold < history.emptiedAt:
+		Fail("node %d serves key %s from %d, although its history before %d is lost", c.nodeID, key, threshold, history.emptiedAt)
 	case threshold > history.emptiedAt && threshold.Add(c.model.retention) > history.closed:
 		Fail("node %d collects key %s up to %d, within the retention period before %d", c.nodeID, key, threshold, history.closed)
 	}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/node"
+	"github.com/tidemark-db/tidemark/internal/recovery"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/system"
+)
+
+// Results of runIdentity after which the process goes on.
+var (
+	errSuspended = errors.New("a recover command has suspended the node")
+	errRecovered = errors.New("the node has rebuilt its storage")
+)
+
+// newReporter returns a function that starts the reports of a node.
+func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
+	stored := p.directory.GetIdentity()
+	identity := recovery.Identity{ClusterID: stored.ClusterID, Generation: stored.Generation, NodeID: stored.NodeID, Self: p.describeSelf()}
+	config := p.newNodeConfig(stored.NodeID).System
+	return func() *recovery.Report {
+		return recovery.NewReport(identity, opened.GetView(), config, hlc.ReadTime(opened.Clock))
+	}
+}
+
+// takeReport reports on a node that runs.
+func (r *runningNode) takeReport(ctx context.Context) (*recovery.Report, error) {
+	report := r.startReport()
+	var storeErr, memberErr error
+	report.Store, storeErr = eventloop.Await(ctx, func(done func(store.Inventory, error)) {
+		r.storeLoop.Post(func() { done(r.node.Store.TakeInventory()) })
+	})
+	report.Member, memberErr = eventloop.Query(ctx, r.systemLoop, r.node.Member.TakeInventory)
+	return report, errors.Join(storeErr, memberErr)
+}
+
+// runRecovery opens the storage without running the node. It serves the recover command until that commits
+// a plan, unless staged is committed already, and applies the plan. staged may be nil.
+func (p *process) runRecovery(ctx context.Context, front *frontend, view *system.View, staged *recovery.NodePlan) (err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	disks, err := p.openStorage(fail)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disks.closeFiles()) }()
+	stopped, err := recovery.OpenStopped(p.newNodeConfig(p.directory.GetIdentity().NodeID), node.Dependencies{
+		Time: p.time, Ages: p.loadAgeLog(), Engine: disks.engine, StoreLog: disks.storeLog, SystemLog: disks.systemLog, Logger: p.config.Logger, View: view,
+	})
+	if err != nil {
+		return err
+	}
+	if staged == nil || staged.Generation != p.directory.GetGeneration() {
+		if staged, err = p.waitForCommit(ctx, front, stopped, staged); err != nil {
+			return err
+		}
+	}
+	p.config.Logger.Warn("rebuilding the storage for a new cluster generation", "generation", staged.Generation, "replica_count", len(staged.Store.Ranges))
+	return staged.Apply(stopped, p.directory)
+}
+
+func (p *process) waitForCommit(ctx context.Context, front *frontend, stopped *node.Node, staged *recovery.NodePlan) (*recovery.NodePlan, error) {
+	report := p.newReporter(stopped)()
+	if err := report.TakeInventories(stopped); err != nil {
+		return nil, err
+	}
+	p.config.Logger.Warn(`suspended until "tidemark recover" finishes; if that has failed, run it again`)
+	front.recovery.setSuspended(recovery.NewSuspendedNode(report, p.directory, staged))
+	select {
+	case <-front.recovery.committed:
+		return recovery.LoadPlan(p.directory)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}

@@ -1,0 +1,133 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/datadir"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/recovery"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const recoveryServicePrefix = "/tidemark.v1.Recovery/"
+
+// recoveryService implements the Recovery service for one frontend, behind which the node either runs or is suspended.
+// The process restarts the frontend to change between the two, and the command repeats its calls meanwhile.
+type recoveryService struct {
+	tidemarkv1.UnimplementedRecoveryServer
+	front *frontend
+	// identity is the node's when the frontend started.
+	identity datadir.Identity
+	// suspensionRequests and committed are received by the goroutine that runs the node.
+	suspensionRequests, committed chan struct{}
+
+	mutex sync.Mutex
+	// suspended is nil before the node has been opened, and again after the commit.
+	suspended *recovery.SuspendedNode
+}
+
+func newRecoveryService(front *frontend, identity datadir.Identity) *recoveryService {
+	return &recoveryService{front: front, identity: identity, suspensionRequests: make(chan struct{}, 1), committed: make(chan struct{})}
+}
+
+func (s *recoveryService) setSuspended(suspended *recovery.SuspendedNode) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.suspended = suspended
+}
+
+// callSuspended runs call under the mutex, if the node is suspended.
+func (s *recoveryService) callSuspended(call func(*recovery.SuspendedNode) error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if running := s.front.running.Load(); running != nil {
+		return recovery.NewSupersededAttemptError(running.id)
+	}
+	if s.identity.NodeID == 0 {
+		return meta.NewError(meta.CodeConditionFailed, "the process at this address has not joined a cluster")
+	}
+	if s.suspended == nil {
+		return s.front.discovery.NewNotRunningError()
+	}
+	return call(s.suspended)
+}
+
+// newNotRunningError returns the answer to the requests that need a running node.
+func (f *frontend) newNotRunningError() *meta.Error {
+	f.recovery.mutex.Lock()
+	defer f.recovery.mutex.Unlock()
+	if f.recovery.suspended != nil {
+		return meta.NewError(meta.CodeUnavailable, `the node is suspended until "tidemark recover" finishes; if that has failed, run it again`)
+	}
+	return f.discovery.NewNotRunningError()
+}
+
+// Inspect implements tidemarkv1.RecoveryServer.
+func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
+	var report *recovery.Report
+	var err error
+	if running := s.front.running.Load(); running != nil {
+		report, err = running.takeReport(ctx)
+	} else {
+		err = s.callSuspended(func(suspended *recovery.SuspendedNode) error {
+			report = suspended.GetReport()
+			return nil
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := recovery.Encode(report)
+	return &tidemarkv1.InspectResponse{Report: encoded}, err
+}
+
+// Suspend implements tidemarkv1.RecoveryServer.
+func (s *recoveryService) Suspend(_ context.Context, request *tidemarkv1.SuspendRequest) (*tidemarkv1.SuspendResponse, error) {
+	attempt, generation := recovery.AttemptID(request.GetAttemptId()), meta.ClusterGeneration(request.GetGeneration())
+	if attempt == 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "attempt_id is zero")
+	}
+	if running := s.front.running.Load(); running != nil {
+		if err := recovery.CheckGeneration(running.startReport().Identity, generation); err != nil {
+			return nil, err
+		}
+		select {
+		case s.suspensionRequests <- struct{}{}:
+		default:
+		}
+		return nil, meta.NewError(meta.CodeUnavailable, "node %d is stopping", running.id)
+	}
+	response := &tidemarkv1.SuspendResponse{}
+	return response, s.callSuspended(func(suspended *recovery.SuspendedNode) error {
+		report, err := suspended.Suspend(attempt, generation)
+		if err == nil {
+			response.Report, err = recovery.Encode(report)
+		}
+		return err
+	})
+}
+
+// Stage implements tidemarkv1.RecoveryServer.
+func (s *recoveryService) Stage(_ context.Context, request *tidemarkv1.StageRequest) (*tidemarkv1.StageResponse, error) {
+	chunk := recovery.PlanChunk{Offset: request.GetOffset(), Bytes: request.GetChunk(), IsLast: request.GetIsLast()}
+	return &tidemarkv1.StageResponse{}, s.callSuspended(func(suspended *recovery.SuspendedNode) error {
+		return suspended.Stage(recovery.AttemptID(request.GetAttemptId()), chunk)
+	})
+}
+
+// Commit implements tidemarkv1.RecoveryServer.
+func (s *recoveryService) Commit(_ context.Context, request *tidemarkv1.CommitRequest) (*tidemarkv1.CommitResponse, error) {
+	generation := meta.ClusterGeneration(request.GetGeneration())
+	if generation != 0 && generation == s.identity.Generation {
+		return &tidemarkv1.CommitResponse{}, nil // The answer to the first call was lost.
+	}
+	return &tidemarkv1.CommitResponse{}, s.callSuspended(func(suspended *recovery.SuspendedNode) error {
+		err := suspended.Commit(recovery.AttemptID(request.GetAttemptId()), generation)
+		if err == nil {
+			s.suspended = nil
+			close(s.committed)
+		}
+		return err
+	})
+}
