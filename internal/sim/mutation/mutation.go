@@ -45,6 +45,7 @@ func ListGroups() []Group {
 		{"Request IDs and write order", requestMutations},
 		{"Clocks", clockMutations},
 		{"Survivors of a lost majority", survivorMutations},
+		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},
 		{"Durability and storage", durabilityMutations},
