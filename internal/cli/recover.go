@@ -48,7 +48,7 @@ The command connects to each of them. If it is interrupted or fails, run it agai
 	flags.Lookup("host").Usage = "gRPC `address` of any surviving node"
 	flags.StringSliceVar(&r.lostNodes, "lost-nodes", nil, "`IDs` of lost nodes")
 	flags.StringSliceVar(&r.lostRegions, "lost-regions", nil, "`regions` whose nodes are all lost")
-	flags.StringSliceVar(&r.otherHosts, "other-hosts", nil, "`addresses` of survivors that have moved since the loss")
+	flags.StringSliceVar(&r.otherHosts, "other-hosts", nil, "`addresses` of survivors that no other survivor knows")
 	flags.BoolVar(&r.isConfirmed, "confirm-stopped", false, "confirm that the lost nodes are stopped and stay so, and recover")
 	flags.BoolVar(&r.allowsEmptyRanges, "allow-empty-ranges", false, "restart the ranges without a survivor empty")
 	return r.command

@@ -138,6 +138,18 @@ func TestSurvivorsAreFoundInTheNewestRecords(t *testing.T) {
 	}
 }
 
+func TestSurvivorsAreFoundAmongThePeers(t *testing.T) {
+	newer := newView(4)
+	newer.Version++
+	first, moved := newTestReport(newView(3), 1), newTestReport(newView(3), 2)
+	moved.Self.Address, first.PeerAddresses = "elsewhere", map[meta.NodeID]string{2: "elsewhere", 3: "node-3", 4: "node-4"}
+	plan, err := newFakeCluster(first, moved, newTestReport(newer, 4)).recoverFrom(1, Request{LostNodes: []meta.NodeID{3}})
+	testkit.RequireNoError(t, err)
+	if record, _ := plan.nodePlans[1].View.GetNode(2); !slices.Equal(plan.Survivors, []meta.NodeID{1, 2, 4}) || record.Address != "elsewhere" {
+		t.Errorf("the survivors are %v and node 2 is at %q, expected 1, 2 and 4, and its new address", plan.Survivors, record.Address)
+	}
+}
+
 func TestLaterAttemptFencesAnEarlierOne(t *testing.T) {
 	cluster, request := newTwoSurvivors()
 	cluster.beforeCommit = func(address string) error {

@@ -20,7 +20,7 @@ type inspection struct {
 	failures map[string]error
 }
 
-// inspectCluster asks the given addresses, and then those in the newest node records, until it learns of no other.
+// inspectCluster asks the given addresses, and then those that the answers name, until it learns of no other.
 func (c *Coordinator) inspectCluster() error {
 	i := inspection{endpoints: c.endpoints, request: c.request, reports: map[meta.NodeID]*Report{}, failures: map[string]error{}}
 	addresses := c.request.Addresses
@@ -48,13 +48,28 @@ func (r *Request) namesAsLost(record meta.NodeRecord) bool {
 	return slices.Contains(r.LostNodes, record.ID) || slices.Contains(r.LostRegions, record.Region)
 }
 
-// listUntriedAddresses includes the addresses of lost nodes, to check that they are stopped. expected omits them.
+// listUntriedAddresses returns where the nodes that have not answered may run. It includes the lost nodes,
+// to check that they are stopped. expected has only the addresses of the other recorded nodes, unless those have moved.
 func (i *inspection) listUntriedAddresses(view *system.View) (addresses, expected []string) {
-	for _, record := range view.Nodes {
-		if _, isTried := i.failures[record.Address]; !isTried && record.Membership != meta.MembershipRemoved && i.reports[record.ID] == nil {
-			if addresses = append(addresses, record.Address); !i.request.namesAsLost(record) {
-				expected = append(expected, record.Address)
+	addAddress := func(nodeID meta.NodeID, address string) (isAdded bool) {
+		record, _ := view.GetNode(nodeID)
+		if _, isTried := i.failures[address]; isTried || record.Membership == meta.MembershipRemoved || i.reports[nodeID] != nil {
+			return false
+		}
+		addresses, i.failures[address] = append(addresses, address), nil
+		return true
+	}
+	hasMoved := map[meta.NodeID]bool{}
+	for _, report := range i.listReports() {
+		for _, nodeID := range slices.Sorted(maps.Keys(report.PeerAddresses)) {
+			if record, _ := view.GetNode(nodeID); record.Address != report.PeerAddresses[nodeID] && addAddress(nodeID, report.PeerAddresses[nodeID]) {
+				hasMoved[nodeID] = true
 			}
+		}
+	}
+	for _, record := range view.Nodes {
+		if !hasMoved[record.ID] && addAddress(record.ID, record.Address) && !i.request.namesAsLost(record) {
+			expected = append(expected, record.Address)
 		}
 	}
 	return addresses, expected

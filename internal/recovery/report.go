@@ -24,6 +24,8 @@ type Identity struct {
 type Report struct {
 	Identity
 	IsSuspended bool
+	// PeerAddresses is where a running node reaches its peers. Without a system group, View lacks nodes that are new or have moved.
+	PeerAddresses map[meta.NodeID]string
 	// StagedGeneration is that of the plan that the node has staged and not committed, or zero.
 	StagedGeneration meta.ClusterGeneration
 	// MaxExpiration is the furthest that any node can have extended its epoch by now, according to this node's clock.

@@ -31,6 +31,7 @@ func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
 // takeReport reports on a node that runs.
 func (r *runningNode) takeReport(ctx context.Context) (*recovery.Report, error) {
 	report := r.startReport()
+	report.PeerAddresses = r.transport.ListAddresses()
 	var storeErr, memberErr error
 	report.Store, storeErr = eventloop.Await(ctx, func(done func(store.Inventory, error)) {
 		r.storeLoop.Post(func() { done(r.node.Store.TakeInventory()) })

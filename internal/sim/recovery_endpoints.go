@@ -50,13 +50,18 @@ func (d *disaster) reachMachine(address string) (*machine, error) {
 	return m, nil
 }
 
-// Inspect implements recovery.Endpoints.
+// Inspect implements recovery.Endpoints. In place of the transport and the operator's --other-hosts, it names all survivors as peers.
 func (d *disaster) Inspect(address string, _ bool) (*recovery.Report, error) {
 	m, err := d.reachMachine(address)
 	if err != nil {
 		return nil, err
 	}
-	return d.describeMachine(m), nil
+	report := d.describeMachine(m)
+	report.PeerAddresses = map[meta.NodeID]string{}
+	for _, survivor := range d.listSurvivors() {
+		report.PeerAddresses[survivor.disk.nodeID] = survivor.getAddress()
+	}
+	return report, nil
 }
 
 // Suspend implements recovery.Endpoints. Unlike the server, it does not sync first.
