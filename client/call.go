@@ -68,6 +68,8 @@ type call struct {
 	hasReloadedRange bool
 	// lastError is the most informative failure so far.
 	lastError *Error
+	// isChargedToCaller is true if the gateway's own node answered the last inline attempt within the caller's memory.
+	isChargedToCaller bool
 	// isAmbiguous is true once an attempt of a write may have taken effect.
 	isAmbiguous bool
 }
@@ -197,8 +199,8 @@ func (c *call) handleRefusal(refusal *Error) {
 		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet,
-		// and a read that any replica can serve asks each of the others once.
-		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal
+		// and a read that any replica can serve asks each of the others once, unless its caller has no memory for the reply.
+		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal && !(c.isChargedToCaller && c.target.isInProcess)
 		if !c.round.isShedding && !c.isAmbiguous {
 			c.operation.failCall(refusal)
 			return

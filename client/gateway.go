@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -16,7 +17,8 @@ import (
 // LocalNode is the data service of the node in which a gateway runs.
 type LocalNode interface {
 	// ReadInline appends the reply frame of a read that needs no wait, and returns false for any other read.
-	ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool)
+	// A large reply is charged to memory while it is built, unless that is nil.
+	ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool)
 	// Connect returns an in-process connection that speaks the data protocol.
 	Connect() net.Conn
 	// FindRange returns the node's replica that holds key.

@@ -28,6 +28,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetR
 	}
 	now := c.time.ReadMonotonic()
 	get := c.readCalls.Get().(*getCall)
+	get.callerMemory = c.findReservation(ctx)
 	get.beginCall(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
 	if !waitForCall(ctx, get.finished) {
 		// The call may still be in flight, so it does not return to the pool.
@@ -123,7 +124,7 @@ func (g *getCall) deliverResult(result *GetResult, err error) {
 
 func (g *getCall) releaseCall(client *Client) {
 	if g.done == nil {
-		g.result, g.err = GetResult{}, nil
+		g.result, g.err, g.callerMemory = GetResult{}, nil, nil
 	}
 	g.done, g.reply.Rows = nil, nil
 	if cap(g.inlineBuffer) > maxPooledBufferBytes {

@@ -64,9 +64,10 @@ func (m *multiRead) splitSpan(span meta.Span, maxCount int) (spans []meta.Span, 
 // runParts runs parts concurrently. It returns at the first error other than errRangeSplit.
 // After an error, parts must not be touched, because some may still be in flight.
 func (m *multiRead) runParts(parts []readPart) *Error {
+	callerMemory := m.client.findReservation(m.ctx)
 	return m.runBatch(len(parts), 0, func(index int, batch *partBatch) {
 		part := &parts[index]
-		part.batch, part.receiver = batch, part
+		part.batch, part.receiver, part.callerMemory = batch, part, callerMemory
 		part.startCall(m.client, &m.plan, batch.startedAt, batch.finished)
 	})
 }

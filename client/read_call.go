@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -30,6 +31,8 @@ type readCall struct {
 	reply   dataprotocol.RowsReply
 	// inlineBuffer holds the reply of a gateway's own node.
 	inlineBuffer []byte
+	// callerMemory is the reservation of a gateway's caller, or nil.
+	callerMemory *budget.Reservation
 	// mayBeOutdated asks for the range's current descriptor with the first attempt.
 	mayBeOutdated bool
 }
@@ -77,7 +80,8 @@ func (r *readCall) prepareAttempt() *Error {
 
 func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
 	var isAnswered bool
-	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0])
+	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0], r.callerMemory)
+	r.isChargedToCaller = isAnswered && r.callerMemory != nil
 	return r.inlineBuffer, isAnswered
 }
 

@@ -161,3 +161,12 @@ func TestRowsOfEarlierRangesStayCharged(t *testing.T) {
 	_, err = gateway.ScanPage(ctx, client.ScanRequest{}, stale)
 	expectError(t, err, client.ErrOverloaded)
 }
+
+func TestReplyBeyondTheCallersMemoryIsNotReadElsewhere(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a", strings.Repeat("v", 1<<20))
+	reservation := budget.NewPool(1 << 20).NewShare().NewReservation()
+	_, err := cluster.GetNode(3).GetGateway().GetMany(budget.WithReservation(newContext(t), &reservation), [][]byte{[]byte("a")}, stale)
+	expectError(t, err, client.ErrOverloaded)
+	expectEqual(t, "reads of other replicas", cluster.GetNode(1).CountReads("ok")+cluster.GetNode(2).CountReads("ok"), 0)
+}

@@ -81,7 +81,7 @@ func (r *Reservation) releaseLocked(byteCount int64) {
 	if r.share == nil {
 		return
 	}
-	if r.addLocked(-byteCount); r.isOversized && r.heldBytes == 0 {
+	if r.addLocked(-min(byteCount, r.heldBytes)); r.isOversized && r.heldBytes == 0 {
 		r.isOversized = false
 		r.share.pool.hasOversized.Store(false)
 	}
@@ -90,7 +90,7 @@ func (r *Reservation) releaseLocked(byteCount int64) {
 // Charge takes bytes that are already in use, even beyond the limits.
 func (r *Reservation) Charge(byteCount int) { r.Release(-byteCount) }
 
-// Release returns a part of the reservation.
+// Release returns a part of the reservation, or all that a Resize has left of it.
 func (r *Reservation) Release(byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -57,6 +57,8 @@ type Service struct {
 	// largeReadGate leaves processor time for point reads while large reads queue.
 	largeReadGate    budget.Gate
 	inlineResponders sync.Pool
+	// inlineMemory holds the replies of ReadInline for callers without a reservation.
+	inlineMemory budget.Reservation
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -76,10 +78,10 @@ func New(config Config) *Service {
 		connections:   map[*connection]struct{}{},
 		drained:       make(chan struct{}),
 	}
+	s.inlineMemory = s.memory.NewShare().NewReservation()
 	s.backgroundReader.store = config.Store
 	s.inlineResponders.New = func() any {
-		memory := s.memory.NewShare().NewReservation()
-		return &responder{service: s, store: &s.backgroundReader, memory: &memory, freeBytes: dataprotocol.MaxBufferBytes}
+		return &responder{service: s, store: &s.backgroundReader, freeBytes: dataprotocol.MaxBufferBytes}
 	}
 	return s
 }
@@ -155,15 +157,17 @@ func (s *Service) Connect() net.Conn {
 }
 
 // ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
-func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte) ([]byte, bool) {
+func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool) {
 	if isLargeRead(request) {
 		s.largeReadGate.Enter()
 		defer s.largeReadGate.Leave()
 	}
 	inline := s.inlineResponders.Get().(*responder)
+	inline.memory = cmp.Or(memory, &s.inlineMemory)
 	isAnswered := inline.tryRead(0, request)
 	buffer = append(buffer, inline.buffer...)
 	inline.resetBuffer()
+	inline.memory = nil
 	s.inlineResponders.Put(inline)
 	return buffer, isAnswered
 }

@@ -272,7 +272,7 @@ func TestNoReadUsesTheStoreAfterClose(t *testing.T) {
 
 		finishLate(2, nil)
 		request.Mode = meta.ReadExact
-		service.ReadInline(&request, nil)
+		service.ReadInline(&request, nil, nil)
 		testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 		if count := store.readCount.Load(); count != 1 {
 			t.Errorf("%d reads of %d keys used the store after Close", count-1, keyCount)

@@ -74,6 +74,7 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 	var body bytes.Buffer
 	var err error
 	if r.ContentLength <= maxBodyBytes {
+		body.Grow(int(r.ContentLength) + bytes.MinRead)
 		_, err = body.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 	}
 	if _, isOversized := errors.AsType[*http.MaxBytesError](err); isOversized || r.ContentLength > maxBodyBytes {
