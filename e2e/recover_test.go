@@ -172,7 +172,7 @@ func TestRecoverFinishesAfterCrashes(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 9, Sample: localcluster.Sample{KeyCount: 1000, RangeCount: 50, ValueBytes: 32}})
-	ctx, cli := clustertest.NewContext(t), newCLI(t, cluster.GetManifest().Nodes[0])
+	ctx := clustertest.NewContext(t)
 	var nonMembers []meta.NodeID
 	clustertest.WaitUntil(t, func() error {
 		node, err := cluster.ListProcesses()[0].NewRPCClient()
@@ -195,7 +195,7 @@ func TestRecoverFinishesAfterCrashes(t *testing.T) {
 	for _, process := range lost {
 		lostIDs = append(lostIDs, strconv.Itoa(int(process.GetNode().ID)))
 	}
-	cli = newCLI(t, survivors[0].GetNode())
+	cli := newCLI(t, survivors[0].GetNode())
 	arguments := []string{"recover", "--lost-nodes", strings.Join(lostIDs, ","), "--json"}
 	preview := decodeJSON[recoveryJSON](t, cli.requireSuccess(arguments...))
 	cli.requireFailure(exitConditionFailed, "--allow-empty-ranges", append(arguments, "--confirm-stopped")...)
