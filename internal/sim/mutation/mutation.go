@@ -49,6 +49,7 @@ func ListGroups() []Group {
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},
 		{"Durability and storage", durabilityMutations},
+		{"Limits on clients", clientMutations},
 	}
 }
 

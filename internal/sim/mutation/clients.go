@@ -1,0 +1,33 @@
+package mutation
+
+var clientLimits = inPackage("server", "TestClientLimits")
+
+// clientMutations removes what keeps clients from exhausting a node.
+var clientMutations = []Mutation{
+	newMutation("One connection can fill the memory of requests", inPackage("budget", "TestEachConnectionLeavesMoreThanItTakes"),
+		newEdit("budget/pool.go", "return freeBytes / 2", "return freeBytes * 100")),
+	newMutation("Any number of oversized requests is admitted", inPackage("budget", "TestOversizedRequestsTakeTurnsAndDisplaceNoOther"),
+		newEdit("budget/reservation.go", "!pool.hasOversized.CompareAndSwap(false, true)", "false")),
+	newMutation("Requests that wait for a leaseholder starve a gateway's follower reads", inPackage("../client", "TestWaitingCallsOfAGatewayLeaveMemoryForFollowerReads"),
+		newEdit("../client/memory.go", "!reservation.MarkWaiting()", "false")),
+	newMutation("Waiting writes starve the follower reads of their connection", inPackage("dataservice", "TestWaitingWritesLeaveMemoryForFollowerReads"),
+		newEdit("budget/reservation.go", "Reservation{share: s, class: classWaiting}", "Reservation{share: s}")),
+	newMutation("A gRPC message is buffered before it is admitted", inPackage("inlinegrpc", "TestMessageIsRefusedByItsLengthAndTheConnectionContinues"),
+		newEdit("inlinegrpc/conn.go", "c.inspectFrame(header, payload)", "")),
+	newMutation("A gRPC reply waits for its client without a charge", clientLimits,
+		newEdit("inlinegrpc/admission.go", "replyBytes <= callOverheadBytes/2", "true")),
+	newMutation("A closed gRPC connection keeps the memory of its calls", clientLimits,
+		newEdit("inlinegrpc/conn.go", "c.calls.endAllCalls()", "")),
+	newMutation("A batch is decoded before its size is checked", clientLimits,
+		newEdit("dataservice/kv_admission.go", "ValidateRequestSize(elementCount, 0)", "ValidateRequestSize(0, 0)")),
+	newMutation("An HTTP header is buffered without a charge", clientLimits,
+		newEdit("httpapi/conn.go", "!c.memory.Reserve(size)", "false")),
+	newMutation("A stalled client is never disconnected", inPackage("admission", "TestStalledTransferIsDisconnected"),
+		newEdit("admission/limiter.go", "l.dropLocked(conn, reasonStalled)", "")),
+	newMutation("Connections take every file descriptor", clientLimits,
+		newEdit("admission/limiter.go", "l.countOpenLocked() >= l.config.SlotCount+l.config.SpareCount", "false")),
+	newMutation("Idle clients keep new ones out", inPackage("admission", "TestNewClientTakesTheSlotOfTheLongestIdleOne"),
+		newEdit("admission/limiter.go", "idle, idleSince = conn, activeAt", "")),
+	newMutation("A strong read uses the storage engine after it is closed", inPackage("dataservice", "TestNoReadUsesTheStoreAfterClose"),
+		newEdit("dataservice/service.go", "s.backgroundReader.closeReader()", "")),
+}
