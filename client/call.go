@@ -56,6 +56,7 @@ type call struct {
 	hasValidTimestamp bool
 	// isServedWhenCutOff is true for a bounded read from the nearest replica, which a cut-off region still serves.
 	isServedWhenCutOff bool
+	measurement        stalenessMeasurement
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
@@ -77,7 +78,7 @@ type call struct {
 // dispatchAttempt starts the next attempt, or the pause before the next round, or ends the call.
 func (c *call) dispatchAttempt(now hlc.Instant) {
 	isCutOff := c.client.gateway != nil && !c.client.gateway.IsLive()
-	if isCutOff {
+	if isCutOff && !c.measurement.isWaitingForEstimate(c.client, now) {
 		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
 	}
 	previous := c.entry
@@ -109,7 +110,11 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 			return
 		}
 	}
-	if err := c.target.getConnection().sendRequest(c, !c.isWrite, c.getAttemptExpiry(now)); err != nil {
+	conn := c.target.getConnection()
+	if c.measurement.needsSample {
+		conn.requestPing()
+	}
+	if err := conn.sendRequest(c, !c.isWrite, c.getAttemptExpiry(now)); err != nil {
 		c.handleFailure(err, false)
 	}
 }
@@ -170,6 +175,13 @@ func (c *call) failWithLastError(now hlc.Instant) {
 }
 
 func (c *call) handleReply(frame dataprotocol.Frame) {
+	if refusal := c.measurement.checkClock(c.client); refusal == errClockCorrected {
+		c.operation.failCall(refusal)
+		return
+	} else if refusal != nil && frame.Kind != dataprotocol.KindError {
+		c.handleRefusal(refusal)
+		return
+	}
 	var err error
 	if frame.Kind != dataprotocol.KindError {
 		if err = c.operation.handleSuccess(frame); err == nil {
@@ -206,7 +218,7 @@ func (c *call) handleRefusal(refusal *Error) {
 			return
 		}
 	case meta.CodeTimestampRefused:
-		// A leaseholder that refuses a valid timestamp has a slow clock. It will catch up, or give up its lease.
+		// A leaseholder that refuses a valid timestamp has yet to learn of a step of the cluster time.
 		if !c.hasValidTimestamp {
 			c.operation.failCall(refusal)
 			return

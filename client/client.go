@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/budget"
@@ -56,8 +55,8 @@ type Client struct {
 	congestion congestion
 	scans      scanLimiter
 	memory     *budget.Budget
-	// clockOffset is the cluster's wall clock minus the local monotonic clock.
-	clockOffset atomic.Int64
+	// clock follows the pongs of all nodes.
+	clock *hlc.ClusterClock
 	// lastCommit covers the acknowledged writes. Later writes commit above it.
 	lastCommit highestTimestamp
 
@@ -99,6 +98,7 @@ func newClient(config Config, source hlc.Source) *Client {
 	c := &Client{
 		config: config,
 		time:   source,
+		clock:  hlc.NewClientClock(source),
 		ranges: rangecache.New(),
 		memory: budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
 	}
@@ -120,16 +120,6 @@ func (c *Client) Close() {
 
 // GetRegion returns the region whose replicas the client prefers.
 func (c *Client) GetRegion() Region { return c.config.Region }
-
-// ReadClock returns an estimate of the cluster's wall clock: the median over the nodes that the client uses.
-func (c *Client) ReadClock() Timestamp { return c.getClockAt(c.time.ReadMonotonic()) }
-
-func (c *Client) getClockAt(now hlc.Instant) Timestamp {
-	if c.gateway != nil {
-		return c.time.ReadWall()
-	}
-	return Timestamp(int64(now) + c.clockOffset.Load())
-}
 
 // getDeadline returns the instant at which a blocking call ends.
 func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {

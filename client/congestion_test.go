@@ -30,7 +30,7 @@ func (f *congestionFixture) advanceTime(duration time.Duration, getDelay func(No
 	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(estimateInterval) {
 		for _, member := range f.nodes.getAll() {
 			sentAt := f.now.Add(-time.Millisecond - getDelay(member.id))
-			member.recordPong(1, sentAt, f.now)
+			member.recordPong(hlc.Reading{Time: 1}, sentAt, f.now)
 			member.recordDelay(sentAt, f.now)
 		}
 		f.congestion.recordActivity(activity{hasReceived: true}, f.now)

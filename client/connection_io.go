@@ -85,9 +85,9 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 		}
 		return refusal
 	}
-	clock, err := dataprotocol.DecodeTimestampReply(frame.Body)
+	reading, err := dataprotocol.DecodePong(frame.Body)
 	if err == nil {
-		c.node.recordPong(clock, sentAt, client.time.ReadMonotonic())
+		c.node.recordPong(reading, sentAt, client.time.ReadMonotonic())
 	}
 	return err
 }

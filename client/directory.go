@@ -71,12 +71,14 @@ func (d *directory) initializeDirectory(client *Client) {
 // joinCluster fetches the first topology, and completes the client's configuration from it.
 func (d *directory) joinCluster(ctx context.Context) *Error {
 	c := d.client
+	sentAt := c.time.ReadMonotonic()
 	topology, err := d.fetchTopology(ctx)
 	if err != nil {
 		return err
 	}
 	c.homeNodeID, c.replicaSeed = NodeID(topology.GetNodeId()), rand.Uint64()
-	c.clockOffset.Store(topology.GetClock() - int64(c.time.ReadMonotonic()))
+	now := c.time.ReadMonotonic()
+	c.clock.Synchronize(hlc.Sample{Reading: hlc.Reading{Time: Timestamp(topology.GetClock())}, SentAt: sentAt}, now)
 	for _, record := range topology.GetNodes() {
 		if NodeID(record.GetId()) == c.homeNodeID {
 			c.config.Region = cmp.Or(c.config.Region, Region(record.GetRegion()))

@@ -30,7 +30,9 @@ type GatewayConfig struct {
 	NodeID NodeID
 	Region Region
 	Time   hlc.Source
-	Local  LocalNode
+	// Clock is the node's cluster time, on the monotonic clock of Time.
+	Clock hlc.ClusterSource
+	Local LocalNode
 	// IsLive reports whether the node's heartbeats are acknowledged. It is called for every attempt.
 	IsLive func() bool
 	// MaxPendingBytes is as in Config.
@@ -54,7 +56,7 @@ func NewGateway(config GatewayConfig) *Client {
 // range has no voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
 func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Read, isLocal bool) {
 	plan, err := c.planRead(&options, c.time.ReadMonotonic(), 0)
-	if err != nil || plan.needsLeaseholder() || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
+	if err != nil || plan.needsLeaseholder() || plan.measurement.needsSample || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
 		return read, false
 	}
 	entry := c.findRange(keys[0], plan.route)

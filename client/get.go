@@ -110,7 +110,14 @@ func newGetResult(reply *dataprotocol.RowsReply, servedBy ServedBy) (result GetR
 	return result, err
 }
 
-func (g *getCall) receiveError(cause *Error) { g.deliverResult(&GetResult{}, exportError(cause)) }
+func (g *getCall) receiveError(cause *Error) {
+	if cause != errClockCorrected {
+		g.deliverResult(&GetResult{}, exportError(cause))
+		return
+	}
+	g.request.Timestamp, g.round, g.lastError = g.measurement.measureTimestamp(g.client), round{}, cause
+	g.retryAttempt()
+}
 
 func (g *getCall) deliverResult(result *GetResult, err error) {
 	if g.done == nil {

@@ -104,7 +104,7 @@ type batchedGet struct {
 func (r *batchedGet) trySend() bool {
 	batch, router := r.batch, r.batch.router
 	router.keys[0], router.entry = batch.keys[r.index], batch.entries[r.index]
-	if batch.client.gateway != nil || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
+	if batch.client.gateway != nil || batch.plan.measurement.needsSample || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
 		return false
 	}
 	router.round, router.lastError = round{}, nil
@@ -131,7 +131,7 @@ func (r *batchedGet) appendRequest(buffer []byte, callID dataprotocol.CallID) []
 
 func (r *batchedGet) handleReply(frame dataprotocol.Frame) {
 	var reply dataprotocol.RowsReply
-	if frame.Kind == dataprotocol.KindRows && reply.Decode(frame.Body) == nil && len(reply.Ranges) == 0 {
+	if frame.Kind == dataprotocol.KindRows && reply.Decode(frame.Body) == nil && len(reply.Ranges) == 0 && r.batch.plan.measurement.checkClock(r.batch.client) == nil {
 		if result, err := newGetResult(&reply, newServedBy(&reply, r.rangeID, r.target, true)); err == nil {
 			r.batch.done(r.index, result, nil)
 			r.batch.releaseReference()

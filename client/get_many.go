@@ -24,7 +24,7 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions
 		}
 		return result, nil
 	}
-	result, err := c.readKeys(ctx, keys, &options)
+	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) { return c.readKeys(ctx, keys, &options) })
 	if err != nil {
 		return ReadResult{}, addContextError(ctx, exportError(err))
 	}

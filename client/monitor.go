@@ -135,13 +135,13 @@ func (c *connection) addSamplingPingLocked(now hlc.Instant) {
 }
 
 func (c *connection) handlePongLocked(frame dataprotocol.Frame) error {
-	clock, err := dataprotocol.DecodeTimestampReply(frame.Body)
+	reading, err := dataprotocol.DecodePong(frame.Body)
 	if err != nil {
 		return err
 	}
 	c.health.isPingInFlight, c.health.isOverloaded, c.health.queueDelay = false, false, 0
 	now := c.node.client.time.ReadMonotonic()
-	c.node.recordPong(clock, c.health.pingedAt, now)
+	c.node.recordPong(reading, c.health.pingedAt, now)
 	if !c.health.isPingBehindReads {
 		c.node.recordDelay(c.health.pingedAt, now)
 	}

@@ -40,7 +40,7 @@ type location struct {
 	simulatedRoundTrip time.Duration
 }
 
-// clockSample is a reading of a node's wall clock.
+// clockSample is a reading of one node's cluster time.
 type clockSample struct {
 	clock   Timestamp
 	takenAt hlc.Instant
@@ -91,7 +91,8 @@ func (n *node) getDistance() time.Duration {
 
 // recordPong notes the clock in the answer to a ping. A late answer may have been delayed in either direction,
 // so it only bounds the clock, and corrects the previous estimate no further than to those bounds.
-func (n *node) recordPong(clock Timestamp, sentAt, now hlc.Instant) {
+func (n *node) recordPong(reading hlc.Reading, sentAt, now hlc.Instant) {
+	clock := reading.Time
 	roundTrip := max(now.Sub(sentAt), 2)
 	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
 		roundTrip = shortest
@@ -102,7 +103,7 @@ func (n *node) recordPong(clock Timestamp, sentAt, now hlc.Instant) {
 		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
 	}
 	n.clock.Store(&clockSample{clock: estimate, takenAt: now})
-	n.client.nodes.updateClusterClock(now)
+	n.client.clock.Synchronize(hlc.Sample{Reading: reading, SentAt: sentAt}, now)
 }
 
 // recordDelay follows recordPong for a ping that did not wait behind many of this client's reads.

@@ -5,18 +5,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
-	"github.com/tidemark-db/tidemark/internal/hlc"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
-)
-
-const (
-	// clockSampleLifetime is how long a node's clock counts toward the cluster's after its last pong.
-	clockSampleLifetime = 10 * time.Second
-	// clockUpdateInterval limits the passes over all nodes that compute the cluster's clock.
-	clockUpdateInterval = 100 * time.Millisecond
 )
 
 // nodeTable holds the nodes that the client knows. Readers take no lock.
@@ -28,8 +19,7 @@ type nodeTable struct {
 	// byRegion holds the nodes of topology. It is replaced, never modified.
 	byRegion atomic.Pointer[map[Region][]*node]
 
-	mutex          sync.Mutex
-	clockUpdatedAt hlc.Instant
+	mutex sync.Mutex
 }
 
 func (t *nodeTable) initializeTable(client *Client) {
@@ -76,27 +66,6 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	}
 	t.byID.Store(&byID)
 	t.byRegion.Store(&byRegion)
-}
-
-// updateClusterClock sets the client's clock to the median of the nodes' clocks, so that one wrong clock
-// does not move it. Of two middle values it takes the lower, because a read in the future is refused.
-func (t *nodeTable) updateClusterClock(now hlc.Instant) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now.Sub(t.clockUpdatedAt) < clockUpdateInterval {
-		return
-	}
-	t.clockUpdatedAt = now
-	var offsets []int64
-	for _, peer := range *t.byID.Load() {
-		if sample := peer.clock.Load(); sample != nil && now.Sub(sample.takenAt) < clockSampleLifetime {
-			offsets = append(offsets, int64(sample.getClockAt(0)))
-		}
-	}
-	if len(offsets) > 0 {
-		slices.Sort(offsets)
-		t.client.clockOffset.Store(offsets[(len(offsets)-1)/2])
-	}
 }
 
 // GetTopology returns the cluster's nodes as last fetched. The caller must not modify it.

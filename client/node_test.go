@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/rangecache"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -22,7 +23,7 @@ func TestLatePongOnlyBoundsTheClock(t *testing.T) {
 		sentAt := f.now
 		answeredAt := sentAt.Add(roundTrip/2 + outboundDelay)
 		f.now = answeredAt.Add(roundTrip/2 + returnDelay)
-		member.recordPong(Timestamp(answeredAt).Add(offset), sentAt, f.now)
+		member.recordPong(hlc.Reading{Time: Timestamp(answeredAt).Add(offset)}, sentAt, f.now)
 		if actual := time.Duration(member.clock.Load().getClockAt(0)); actual != expected {
 			t.Fatalf("after delays of %v and %v, the offset is %v, expected %v", outboundDelay, returnDelay, actual, expected)
 		}

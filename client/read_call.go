@@ -49,7 +49,8 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 		client: client, operation: read, key: key, route: p.route, isRepeatable: true,
 		prefersLeaseholder: p.isFresh || p.route == RouteLeaseholder,
 		startedAt:          now, deadline: p.deadline, canceled: canceled,
-		hasValidTimestamp:  p.isFresh || p.timestamp <= client.getClockAt(now),
+		hasValidTimestamp:  p.isFresh || p.timestamp <= client.getReading(now).Time,
+		measurement:        p.measurement,
 		isServedWhenCutOff: p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
 	}
 }

@@ -37,7 +37,7 @@ const (
 // it sees every write that was acknowledged before it began.
 //
 // Staleness and Timestamp each exclude the other times. If both bounds are set, the later one applies.
-// Durations count back from the cluster's clock, not from the caller's.
+// Durations count back from the cluster time, not from the caller's clock.
 type ReadOptions struct {
 	// Staleness reads exactly this long ago.
 	Staleness time.Duration
@@ -51,6 +51,9 @@ type ReadOptions struct {
 	// TrustLease saves a strong read the round trip in which a majority confirms its leaseholder. The read can then
 	// miss acknowledged writes if the leaseholder's monotonic clock has stopped, as in a paused virtual machine.
 	TrustLease bool
+
+	// sessionFloor raises the timestamp that Staleness gives.
+	sessionFloor Timestamp
 }
 
 // Role is what a replica was to its range when it answered.
@@ -94,8 +97,9 @@ type readPlan struct {
 	route       Route
 	trustsLease bool
 	// isFresh is true if followers are unlikely to have closed timestamp, so the leaseholder is asked first.
-	isFresh  bool
-	deadline hlc.Instant
+	isFresh     bool
+	deadline    hlc.Instant
+	measurement stalenessMeasurement
 }
 
 func (p *readPlan) needsLeaseholder() bool { return p.isFresh || p.route == RouteLeaseholder }
@@ -129,9 +133,11 @@ func (c *Client) planRead(options *ReadOptions, now, deadline hlc.Instant) (read
 	}
 	switch {
 	case options.Staleness != 0:
-		plan.timestamp = max(c.getClockAt(now).Add(-options.Staleness), 1)
+		plan.measurement = stalenessMeasurement{staleness: options.Staleness, floor: options.sessionFloor, startedAt: now}
+		plan.timestamp = plan.measurement.measureTimestamp(c)
 	case options.MaxStaleness != 0:
-		plan.mode, plan.timestamp = meta.ReadBounded, max(c.getClockAt(now).Add(-options.MaxStaleness), options.MinTimestamp, 1)
+		plan.measurement = stalenessMeasurement{staleness: options.MaxStaleness, isBound: true, floor: options.MinTimestamp, startedAt: now}
+		plan.mode, plan.timestamp = meta.ReadBounded, plan.measurement.measureTimestamp(c)
 	case options.MinTimestamp != 0:
 		plan.mode, plan.timestamp = meta.ReadBounded, options.MinTimestamp
 	case options.Timestamp == 0:

@@ -66,14 +66,18 @@ func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, err
 // ScanPage reads one page. A page that reaches 3 MiB, or that has crossed thousands of ranges,
 // has a cursor although it has fewer than Limit items.
 func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
-	page, err := c.beginPage(ctx, &request, &options)
-	if err == nil {
+	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) {
+		page, err := c.beginPage(ctx, &request, &options)
+		if err != nil {
+			return ReadResult{}, err
+		}
 		err = page.readWithinLimit()
-	}
+		return page.result, err
+	})
 	if err != nil {
 		return ReadResult{}, addContextError(ctx, exportError(err))
 	}
-	return page.result, nil
+	return result, nil
 }
 
 // getSpan returns a copy of the selected interval.
@@ -137,6 +141,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 		}
 		page.span, page.generation, page.hasGeneration = cursor.span, cursor.generation, true
 		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
+		multi.plan.measurement = stalenessMeasurement{}
 	}
 	return page, nil
 }

@@ -42,7 +42,7 @@ func (s *Session) raiseOptions(options ReadOptions) ReadOptions {
 	switch {
 	case options.validateOptions() != nil:
 	case options.Staleness > 0:
-		options.Staleness, options.Timestamp = 0, max(s.client.ReadClock().Add(-options.Staleness), seen, 1)
+		options.sessionFloor = seen
 	case options.MaxStaleness > 0 || options.MinTimestamp > 0:
 		options.MinTimestamp = max(options.MinTimestamp, seen)
 	}

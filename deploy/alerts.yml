@@ -57,8 +57,8 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} disagrees with its peers."
-          description: The node holds no leases until its time synchronization is fixed.
+          summary: "The wall clock of {{ $labels.instance }} differs from the cluster time."
+          description: Check its time synchronization. If all nodes report this, timestamps are off from the time of day by tidemark_clock_offset_milliseconds.
 
       - alert: TidemarkDiskFillingUp
         expr: tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15

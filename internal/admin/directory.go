@@ -24,7 +24,7 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 	topology := &tidemarkv1.Topology{
 		ClusterId:           s.config.ClusterID,
 		NodeId:              uint32(s.config.NodeID),
-		Clock:               int64(s.config.Time.ReadWall()),
+		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
 	}
 	for _, record := range s.config.Node.GetView().Nodes {

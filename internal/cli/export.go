@@ -85,7 +85,12 @@ func (r *exportRun) exportPath(path string) error {
 	progress := newProgressLine(r.command.ErrOrStderr())
 	options := bulk.ExportOptions{Prefix: prefix, Timestamp: r.timestamp.timestamp}
 	if r.staleness > 0 {
-		options.Timestamp = max(1, cluster.ReadClock().Add(-r.staleness))
+		// Unlike the client's estimate of the time, a read's timestamp is confirmed by a node that has the cluster time.
+		first, err := cluster.ScanPage(r.command.Context(), client.ScanRequest{Prefix: prefix, Limit: 1}, client.ReadOptions{Staleness: r.staleness})
+		if err != nil {
+			return err
+		}
+		options.Timestamp = first.ReadTimestamp
 	}
 	if path != "-" || !isTerminal(r.command.OutOrStdout()) {
 		options.ReportProgress = func(writtenCount, totalCount int) {

@@ -8,12 +8,24 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// AppendTimestampReply appends a KindPong or KindCommitted frame.
+// AppendPong appends a KindPong frame.
+func AppendPong(buffer []byte, reading hlc.Reading) []byte {
+	return endFrame(meta.AppendReading(beginFrame(buffer, KindPong, 0), reading), len(buffer))
+}
+
+// DecodePong decodes the body of a KindPong frame.
+func DecodePong(body []byte) (hlc.Reading, error) {
+	decoder := wire.NewDecoder(body)
+	reading := meta.DecodeReading(decoder)
+	return reading, decoder.Finish()
+}
+
+// AppendTimestampReply appends a KindCommitted frame.
 func AppendTimestampReply(buffer []byte, kind Kind, callID CallID, timestamp hlc.Timestamp) []byte {
 	return endFrame(appendTimestamp(beginFrame(buffer, kind, callID), timestamp), len(buffer))
 }
 
-// DecodeTimestampReply decodes the body of a KindPong or KindCommitted frame.
+// DecodeTimestampReply decodes the body of a KindCommitted frame.
 func DecodeTimestampReply(body []byte) (hlc.Timestamp, error) {
 	decoder := wire.NewDecoder(body)
 	timestamp := readTimestamp(decoder)

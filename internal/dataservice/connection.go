@@ -113,7 +113,8 @@ func (c *connection) renewAuthorization() (refusal *meta.Error) {
 }
 
 func (c *connection) appendPong(buffer []byte) []byte {
-	return dataprotocol.AppendTimestampReply(buffer, dataprotocol.KindPong, 0, c.service.config.Time.ReadWall())
+	clock := c.service.config.Time
+	return dataprotocol.AppendPong(buffer, clock.GetReading(clock.ReadMonotonic()))
 }
 
 // serveRequests alternates between one read of the stream and one write, until either fails.

@@ -54,7 +54,7 @@ func (s *constantStore) FindRange([]byte) (meta.RangeInfo, bool) { return meta.R
 
 func newTestService(store Store, maxPendingBytes int) *Service {
 	return New(Config{
-		ClusterID: "test", NodeID: testNodeID, Store: store, Time: hlc.NewSystemSource(),
+		ClusterID: "test", NodeID: testNodeID, Store: store, Time: hlc.NewClusterClock(hlc.NewSystemSource(), 0, 0),
 		Registerer: prometheus.NewRegistry(), MaxPendingBytes: maxPendingBytes,
 	})
 }

@@ -37,7 +37,7 @@ type Config struct {
 	ClusterID string
 	NodeID    meta.NodeID
 	Store     Store
-	Time      hlc.Source
+	Time      hlc.ClusterSource
 	// Registerer receives tidemark_reads_total. It may be nil.
 	Registerer prometheus.Registerer
 	// MaxPendingBytes is the limit of the budget.Pool for the requests and replies of all connections. Zero selects 256 MiB.

@@ -28,7 +28,7 @@ type Node struct {
 	cluster     *Cluster
 	id          meta.NodeID
 	region      meta.Region
-	time        *hlc.SystemSource
+	time        *clock
 	lag         atomic.Int64
 	readDelay   atomic.Int64
 	pageCount   atomic.Int64
@@ -57,7 +57,7 @@ type process struct {
 }
 
 func newNode(cluster *Cluster, id meta.NodeID, region meta.Region) *Node {
-	return &Node{cluster: cluster, id: id, region: region, time: hlc.NewSystemSource()}
+	return &Node{cluster: cluster, id: id, region: region, time: newClock()}
 }
 
 // Start starts the node on a new port.
@@ -71,7 +71,7 @@ func (n *Node) Start() {
 		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
 	})
 	p.gateway = client.NewGateway(client.GatewayConfig{
-		NodeID: n.id, Region: n.region, Time: n.time, Local: p.service, Directory: directory{node: n},
+		NodeID: n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
 		IsLive: func() bool { return !n.hasLostLiveness.Load() },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -130,9 +130,6 @@ func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }
 
 // SetReadDelay makes each read take this long.
 func (n *Node) SetReadDelay(delay time.Duration) { n.readDelay.Store(int64(delay)) }
-
-// SetClockOffset steps the node's wall clock.
-func (n *Node) SetClockOffset(offset time.Duration) { n.time.SetOffset(offset) }
 
 // InterceptWrites passes the node's writes to intercept, or to none if that is nil.
 func (n *Node) InterceptWrites(intercept WriteInterceptor) { n.interceptor.Store(&intercept) }

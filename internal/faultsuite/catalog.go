@@ -31,7 +31,9 @@ var (
 	faultClockStep = fault{name: "clock step", isTolerated: true, inject: func(s *session, target *process) {
 		size := drawElement(s.random, []time.Duration{250 * time.Millisecond, time.Second, 5 * time.Second, time.Hour})
 		offset := drawElement(s.random, []time.Duration{size, -size})
-		s.impairNode(target, func(next *faults.Faults) { next.ClockOffset = faults.Duration(offset) })
+		for _, node := range drawElement(s.random, [][]*process{{target}, s.listRegion(target.GetNode().Region), s.listMembers()}) {
+			s.injectFault(node, func(next *faults.Faults) { next.ClockOffset = faults.Duration(offset) })
+		}
 	}}
 
 	faultIsolateNode   = fault{name: "partition a node", isTolerated: true, inject: func(s *session, target *process) { s.isolateNodes(target) }}

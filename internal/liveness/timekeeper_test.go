@@ -29,6 +29,7 @@ func TestTimekeeperStart(t *testing.T) {
 		{"no majority reports in time", []ClockReport{fast, correct, correct}, ttl, correct.Wall},
 		{"all are set back", []ClockReport{slow, slow, slow, slow, slow}, 0, floor.Add(2 * ttl)},
 		{"one node is running", []ClockReport{{Wall: fast.Wall, ClusterTime: running, IsRecent: true}}, 0, running},
+		{"one node has run through an outage", []ClockReport{fast, {Wall: fast.Wall, ClusterTime: running}}, ttl, running},
 		{"a running node has missed a step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: slow.Wall}}, ttl, correct.Wall},
 	} {
 		clock, now := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), hlc.Instant(1+test.waited)

@@ -14,11 +14,6 @@ import (
 // ageLogSaveInterval bounds the uptime that a crash leaves uncounted. That only delays collection.
 const ageLogSaveInterval = time.Minute
 
-// clusterTimeSource presents the cluster time as a wall clock.
-type clusterTimeSource struct{ *hlc.ClusterClock }
-
-func (s clusterTimeSource) ReadWall() hlc.Timestamp { return hlc.ReadTime(s) }
-
 // loadAgeLog returns an empty log if none is readable.
 func (p *process) loadAgeLog() hlc.AgeLog {
 	var ages hlc.AgeLog

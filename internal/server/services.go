@@ -16,7 +16,6 @@ import (
 
 func (p *process) createServices(r *runningNode, front *frontend) {
 	clusterID := p.directory.GetIdentity().ClusterID
-	clusterTime := clusterTimeSource{r.node.Clock}
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 	})
@@ -26,12 +25,12 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Node:            r.node,
 		StoreExecutor:   r.storeLoop,
 		Forwarder:       r.forwarder,
-		Time:            clusterTime,
+		Time:            p.time,
 		RoundTrips:      p.config.RoundTrips,
 		DescribeProcess: r.monitor.describeProcess,
 	})
 	r.data = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: clusterTime,
+		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: r.node.Clock,
 		Registerer: r.monitor.traffic.registry, MaxPendingBytes: p.memory.clientBytes,
 	})
 	p.registerPool(front.registry, "data", r.data.GetMemory())
@@ -39,7 +38,8 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	r.gateway = client.NewGateway(client.GatewayConfig{
 		NodeID:          r.id,
 		Region:          p.config.Region,
-		Time:            clusterTime,
+		Time:            p.time,
+		Clock:           r.node.Clock,
 		Local:           r.data,
 		IsLive:          r.node.IsLive,
 		Directory:       r.admin,

@@ -468,7 +468,7 @@ type Topology struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The node that answered.
 	NodeId uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// That node's wall clock, in Unix nanoseconds.
+	// That node's cluster time, in Unix nanoseconds.
 	Clock int64   `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	Nodes []*Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Empty outside a demo.
