@@ -133,8 +133,8 @@ func newReservedError(coordinatorAddress string) error {
 	return meta.NewError(meta.CodeConditionFailed, "the node at %s is already initializing the cluster", coordinatorAddress)
 }
 
-// waitUntilFormed returns the node records once all nodes are live and the system group has
-// grown to its full size, or at a timeout.
+// waitUntilFormed returns the node records once all nodes are live, the system group has
+// grown to its full size and the cluster takes writes, or at a timeout.
 func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecord) {
 	ctx, cancel := context.WithTimeout(ctx, formationTimeout)
 	defer cancel()
@@ -151,7 +151,7 @@ func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecor
 			nodes[i].Record = record
 			isAllLive = isAllLive && record.IsLive
 		}
-		if members := view.ListMembers(); isAllLive && slices.Equal(members, placement.ChooseSystemMembers(nodes, members)) {
+		if members := view.ListMembers(); isAllLive && running.GetRedundancy().IsSettled() && slices.Equal(members, placement.ChooseSystemMembers(nodes, members)) {
 			break
 		}
 	}

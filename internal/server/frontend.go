@@ -130,7 +130,9 @@ func (p *process) getAdvertisedHTTPAddress() string {
 func (f *frontend) setRunning(running *runningNode) {
 	f.services.setRunning(running)
 	f.running.Store(running)
-	f.discovery.SetRunning(&discovery.RunningNode{GetView: running.node.GetView, Admit: running.node.Member.Join, Forwarder: running.forwarder})
+	f.discovery.SetRunning(&discovery.RunningNode{
+		GetView: running.node.GetView, GetRedundancy: running.node.GetRedundancy, Admit: running.node.Member.Join, Forwarder: running.forwarder,
+	})
 }
 
 func (f *frontend) servePeer(conn *acceptedConn) net.Conn {
