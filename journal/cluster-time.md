@@ -1,0 +1,50 @@
+# Cluster time
+
+## The problem
+
+Timestamps came from each node's wall clock, and the system leader refused heartbeats that were ahead of the median. Four scripts on real processes broke that:
+
+| Fault | Result |
+|---|---|
+| All clocks +15 min for 40 s | History one minute old was collected. Writes stopped for 15 minutes, also after a restart |
+| Three of nine clocks +5 min for 3 s | A new leader took the median of the first three clocks that it heard. Writes committed 5 minutes ahead, and 3 s reads omitted them |
+| One region +5 s | Its two system members handed the leadership back and forth, and no heartbeat applied |
+| One gateway -60 s | It answered `staleness=3s` with data 63 s old, while it reported its clock as wrong |
+
+The simulation had steps, but after them it declared the fastest clock the true one, and it checked retention against timestamps. So it could see none of this.
+
+## The design
+
+The leader's `Timekeeper` keeps one time on its monotonic clock. It stamps expirations itself, so no heartbeat is refused for a clock, and each answer
+is a round trip that synchronizes the node. The clock checks between peers, the leader's handover for a wrong clock, and the planner's flag are gone.
+
+Forward steps cannot be avoided: after a downtime or a sleep, only wall clocks know the time of day. So steps are made harmless, and then rare.
+
+- **Harmless to retention.** Each node logs (uptime, cluster time) pairs, thinned to 1/64 of their age, and saves them every minute.
+- **Harmless to staleness.** Each answer promises that no step comes within 3 s. A step only affects writes after it, so a copy of the time stays good for a staleness D until D after its promise ends.
+- **Rare.** A node reports a step of its wall clock only once it has lasted a minute, and the leader needs a majority of all nodes, not of those that it hears.
+  A new process has nothing to compare with, so a restarted cluster follows the wall clocks at once.
+
+## Options that were rejected
+
+These were rejected on paper, by counterexample. None was built.
+
+| Option | Why not |
+|---|---|
+| Every message carries its sender's time, and receivers take the maximum | A message that is delayed by as long as the step looks prompt, so a reader cannot tell that it has missed one. And a cut-off node that has drifted would step the whole cluster when it returns |
+| Refuse staleness reads as soon as the node is not live | Sound without any notice, but 3 s reads would end 3 s into an outage of the system group, not 6 s |
+| A replicated list of steps, subtracted from timestamp differences | A leader can step, answer and fail before the entry commits. The local log needs to know nothing about steps |
+| Resume above the last expiration after every restart | A quick restart with correct clocks would leave the time up to 6 s ahead, for five minutes. It is done only when the wall clocks are behind the last heartbeat |
+| An idle client waits for a pong before it chooses a timestamp | A round trip for every sparse read. Instead the ping precedes the read, and the reply is discarded if the pong has corrected the clock |
+| Use `--max-clock-offset` as the tolerance of a sample | With a bound below the one-way delay, no remote node would ever be synchronized |
+
+## What remains
+
+No monotonic clock runs while all nodes are down, or in a paused virtual machine. [Clocks](../docs/clocks.md#staleness) says what follows.
+A majority that stays ahead for over a minute is indistinguishable from a sleep, so it moves the time for good; the slew of 2% takes 50 times the step to undo that.
+A faster slew would be an error of the same size in every staleness.
+
+## Tests
+
+The oracle compares every node's reading and collection threshold with real time every 50 ms. Scenarios that used a fast wall clock to test the lease rules
+passed unchanged afterwards, and tested nothing. They now skew the node's copy of the cluster time, and so does a random fault.
