@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/budget"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
@@ -50,6 +51,13 @@ func EnableAdmission(server *http.Server) {
 		}
 		next.ServeHTTP(&admittedWriter{ResponseWriter: w, conn: conn}, r)
 	})
+}
+
+// detectCancellation ends the context of a request whose client has already disconnected. The body must have been read.
+func detectCancellation(r *http.Request) {
+	if conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn); isAdmitted {
+		transport.WaitUntilDrained(r.Context(), conn.client)
+	}
 }
 
 // admittedBody charges a body of unknown length as it arrives.

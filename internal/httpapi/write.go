@@ -42,6 +42,7 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if q.err != nil {
 		return q.err
 	}
+	detectCancellation(r)
 	ctx, cancel := q.newContext(r)
 	defer cancel()
 	results, err := h.gateway.WriteBatch(ctx, []client.Write{write})

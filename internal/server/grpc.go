@@ -129,6 +129,9 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	if err := f.checkRunning(info.FullMethod); err != nil {
 		return nil, err
 	}
+	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) {
+		inlinegrpc.DetectCancellation(ctx)
+	}
 	response, err := handler(ctx, request)
 	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
 		return nil, apiconvert.ToStatus(refusal)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/httpapi"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
@@ -90,6 +91,7 @@ func (l httpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	socket = transport.NewSocket(socket.(*net.TCPConn))
 	return httpapi.NewConn(l.frontend.connections.AddConn(socket), l.frontend.gatewayMemory), nil
 }
 

@@ -74,6 +74,8 @@ func TestRequestRetentionCountsElapsedTime(t *testing.T) {
 
 func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
 	runScenario(t, newRequestParameters(), func(s *scenario) {
+		// Releasing the records of the setup's writes saves the state, which must not happen between the steps below.
+		s.runFor(2 * meta.MaxNonceLifetime)
 		now := s.readClusterTime()
 		// Nothing has expired yet, so the age of an ID is no reason to reject it.
 		old, future := s.newNamedWriter(0, now.Add(-48*time.Hour)), s.newNamedWriter(0, now.Add(48*time.Hour))
@@ -82,6 +84,10 @@ func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
 			s.requireAcknowledgement(w)
 		}
 		recordBytes := s.holder.measureRequestRecords() / 5
+		// The split saves the state, so a replay from there would meet this repeat without the first attempt.
+		s.holder.startSplit(splitKey)
+		s.runFor(2 * time.Second)
+		s.requireAcknowledgement(recent)
 		s.runFor(2 * testRequestRetention)
 		for _, m := range s.machines {
 			oracle.Require(m.measureRequestRecords() == recordBytes, "%v has %d bytes of records, expected %d", m, m.measureRequestRecords(), recordBytes)

@@ -10,19 +10,19 @@ import (
 
 // A transfer outlasts several writes. If their entries are compacted, each snapshot is followed by another.
 func TestFollowerCatchesUpFromTheLogAfterASnapshot(t *testing.T) {
-	runCatchUpScenario(t, newCompactingParameters())
+	runCatchUpScenario(t, newCompactingParameters(), 200)
 }
 
 // Garbage collection keeps the range small, so its request records determine the length of a transfer.
 func TestFollowerCatchesUpAfterASnapshotOfRequestRecords(t *testing.T) {
 	p := newCompactingParameters()
 	p.node.Store.Retention = 200 * time.Millisecond
-	runCatchUpScenario(t, p)
+	runCatchUpScenario(t, p, 40)
 }
 
-func runCatchUpScenario(t *testing.T, p parameters) {
+func runCatchUpScenario(t *testing.T, p parameters, chunkBytes int) {
 	t.Helper()
-	p.node.Store.SnapshotChunkBytes = 200
+	p.node.Store.SnapshotChunkBytes = chunkBytes
 	// The follower acknowledges the snapshot after its sync, so well after the last piece.
 	p.syncLatency = 50 * time.Millisecond
 	runScenario(t, p, func(s *scenario) {

@@ -29,6 +29,7 @@ type socketCall struct {
 	size     int
 	err      error
 	attempt  func(descriptor uintptr) (isFinished bool)
+	blocked  blockedSignal
 }
 
 // NewSocket returns a connection that behaves like conn, with fewer thread wake-ups.
@@ -47,7 +48,8 @@ func (c *socketCall) bindSystemCall(call func(descriptor uintptr, data []byte) (
 		for c.err = syscall.EINTR; c.err == syscall.EINTR; { //nolint:errorlint // A system call's error is never wrapped.
 			c.size, c.err = call(descriptor, c.data)
 		}
-		if c.err == syscall.EAGAIN { //nolint:errorlint // As above.
+		isBlocked := c.err == syscall.EAGAIN //nolint:errorlint // As above.
+		if c.blocked.setBlocked(isBlocked); isBlocked {
 			c.size, c.err = 0, nil
 			return !c.mustWait
 		}

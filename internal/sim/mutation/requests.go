@@ -26,6 +26,8 @@ var requestMutations = []Mutation{
 		newEdit("store/request_expiry.go", "s.deps.Cluster.GetAgedTimestamp(s.config.RequestRetention)", "r.getClosed().Add(-s.config.RequestRetention)")),
 	newMutation("Request records do not count toward a split", inPackage("sim", "TestRangeSplitsForItsRequestRecords"),
 		newEdit("store/request_records.go", "versionBytes + requestBytes", "versionBytes")),
+	newMutation("A gateway that resumes starts the writes of callers that have gone", inPackage("transport", "TestWaitUntilDrainedOutlastsUnreadInput"),
+		newEdit("transport/drain.go", "s == nil || s.reader.blocked.isSet.Load()", "s == nil || true")),
 	newMutation("A write commits below its sender's previous write", randomSeeds,
 		newEdit("store/write.go", "previous > floor &&", "false &&")),
 	newMutation("A client does not remember its last commit", Test{"client", "TestWritesOfOneClientHaveRisingTimestamps"},
