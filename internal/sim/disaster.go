@@ -176,12 +176,14 @@ func (d *disaster) observeCommit(generation meta.ClusterGeneration) {
 	oracle.Require(generation == plan.Generation, "a node commits generation %d, and the last plan has %d", generation, plan.Generation)
 	d.generation, d.raftModel = generation, oracle.NewRaftModel()
 	d.counts[CounterRecovery]++
-	hasMember := false
+	hasMember, presentBound := false, hlc.MaxTimestamp
 	for _, m := range d.listSurvivors() {
 		suspended := d.suspended[m]
 		oracle.Require(suspended != nil, "%v runs while another node commits generation %d", m, generation)
 		hasMember = hasMember || suspended.GetReport().Member.View != nil
+		presentBound = min(presentBound, suspended.wall.Add(d.parameters.node.System.LivenessTTL))
 	}
+	d.model.ForgetUnknowablePromises(presentBound, plan.WriteFloor)
 	if !hasMember {
 		d.counts[CounterRecoveryWithoutState]++
 	}

@@ -24,6 +24,8 @@ var (
 type suspendedMachine struct {
 	*recovery.SuspendedNode
 	stopped *node.Node
+	// wall is the machine's wall clock at the suspension.
+	wall hlc.Timestamp
 }
 
 // RunAll implements recovery.Endpoints.
@@ -158,7 +160,7 @@ func (d *disaster) startMachine(m *machine) {
 func (d *disaster) suspendMachine(m *machine, staged *recovery.NodePlan) {
 	d.tracef("%v: is suspended", m)
 	stopped := d.openStopped(m)
-	d.suspended[m] = &suspendedMachine{recovery.NewSuspendedNode(m.describeNode(stopped), failingDisk{m.disk, d}, staged), stopped}
+	d.suspended[m] = &suspendedMachine{recovery.NewSuspendedNode(m.describeNode(stopped), failingDisk{m.disk, d}, staged), stopped, m.clock.ReadWall()}
 }
 
 // openStopped shows the oracle the versions that the node writes.

@@ -23,6 +23,16 @@ func (m *Model) RecoverSpan(span meta.Span, completeThrough hlc.Timestamp) (drop
 	return droppedCount
 }
 
+// ForgetUnknowablePromises lowers the closed timestamps that are above presentBound to writeFloor. presentBound is the lowest
+// wall clock of a survivor plus what a recovery adds to it. A timestamp beyond that is known only to nodes that have seen it.
+func (m *Model) ForgetUnknowablePromises(presentBound, writeFloor hlc.Timestamp) {
+	for i := range m.keys {
+		if history := &m.keys[i]; history.closed > presentBound {
+			history.closed = min(history.closed, writeFloor)
+		}
+	}
+}
+
 // NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.
 func (m *Model) NewStoppedChecker(nodeID meta.NodeID, storage engine.Engine) *ProcessChecker {
 	c := m.NewProcessChecker(nodeID, storage)
@@ -39,7 +49,7 @@ func (m *Model) EmptySpan(span meta.Span, threshold hlc.Timestamp) {
 	m.RecoverSpan(span, 0)
 	for key, end := m.ListKeys(span); key < end; key++ {
 		history := &m.keys[key]
-		Require(threshold > history.closed, "key %s restarts empty at %d, where it has been served up to %d", key, threshold, history.closed)
+		Require(threshold >= history.closed, "key %s restarts empty at %d, where it has been served up to %d", key, threshold, history.closed)
 		history.emptiedAt = threshold
 	}
 }
