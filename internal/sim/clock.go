@@ -26,8 +26,6 @@ type clock struct {
 	stoppedDuration time.Duration
 	// Until unreliableUntil, a fault may have put the machine's copy of the cluster time off.
 	unreliableUntil time.Duration
-	// lastEra is that of the machine's cluster time at the last check.
-	lastEra hlc.Era
 }
 
 func (c *clock) ReadWall() hlc.Timestamp { return startTimestamp.Add(c.scheduler.now + c.offset) }

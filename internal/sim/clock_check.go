@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
@@ -26,22 +27,26 @@ type timeChecker struct {
 	eras   map[hlc.Era]bool
 	era    hlc.Era
 	offset time.Duration
+	// continuing holds the processes that were in era at the last check.
+	continuing []*process
 }
 
 func (s *simulation) checkTimePeriodically() {
 	s.scheduleEvent(timeCheckInterval, s.checkTimePeriodically)
 	s.time.timeline.ObserveCommits(s.model, s.now)
-	processes := s.listProcesses()
+	processes := slices.DeleteFunc(s.listProcesses(), func(p *process) bool { return p.node == nil })
 	for _, p := range processes {
-		if p.node != nil {
-			p.observeClock()
-		}
+		p.observeClock()
 	}
 	for _, p := range processes {
-		if p.node != nil {
-			p.checkTime()
-		}
+		p.checkTime()
 	}
+	s.time.continuing = slices.DeleteFunc(processes, func(p *process) bool { return p.readClock().Era != s.time.era })
+}
+
+// hasLeaderStepped reports whether a system leader that had the previous era has begun the given one.
+func (c *timeChecker) hasLeaderStepped(era hlc.Era) bool {
+	return slices.ContainsFunc(c.continuing, func(p *process) bool { return p.node.Member.GetLeader() == p.nodeID && p.readClock().Era == era })
 }
 
 // observeClock notices when the cluster time restarts. Only wall clocks can then tell how long it was down.
@@ -53,7 +58,7 @@ func (p *process) observeClock() {
 		case c.eras == nil:
 			c.eras = map[hlc.Era]bool{}
 		case (offset - c.offset).Abs() <= s.parameters.node.Store.MaxClockOffset/2:
-		case p.machine.clock.lastEra == c.era:
+		case c.hasLeaderStepped(reading.Era):
 			s.counts[counterTimeStepped]++
 		default:
 			s.counts[counterTimeRestarted]++
@@ -62,7 +67,7 @@ func (p *process) observeClock() {
 		s.tracef("%v: the cluster time starts an era at true time %+v", p.machine, offset)
 		c.eras[reading.Era], c.era = true, reading.Era
 	}
-	if p.machine.clock.lastEra = reading.Era; reading.Era == c.era && reading.Notice > 0 && s.now >= p.machine.clock.unreliableUntil {
+	if reading.Era == c.era && reading.Notice > 0 && s.now >= p.machine.clock.unreliableUntil {
 		c.offset = offset
 	}
 	if reading.Era != 0 {
