@@ -74,6 +74,11 @@ func TestWaitingRequestsLeaveTheMemoryOfOthers(t *testing.T) {
 	for range 100 {
 		fillShare(pool.NewShare(), mebibyte, true)
 	}
+	reused := new(share.NewWaitingReservation())
+	if reused.Reset(); !reused.Reserve(mebibyte) || share.usedBytes[classImmediate].Load() != mebibyte {
+		t.Error("a reservation still waits after Reset")
+	}
+	reused.Close()
 	if count := fillShare(share, mebibyte, false); count != 30 || pool.GetUsedBytes() > 121*mebibyte {
 		t.Errorf("immediate requests got %d MiB, expected 30, and the pool holds %d bytes", count, pool.GetUsedBytes())
 	}

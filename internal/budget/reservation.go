@@ -90,7 +90,7 @@ func (r *Reservation) releaseLocked(byteCount int64) {
 // Charge takes bytes that are already in use, even beyond the limits.
 func (r *Reservation) Charge(byteCount int) { r.Release(-byteCount) }
 
-// Release returns a part of the reservation, or all that a Resize has left of it.
+// Release returns a part of the reservation, or all that Resize or Reset has left of it.
 func (r *Reservation) Release(byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -123,6 +123,14 @@ func (r *Reservation) MarkWaiting() bool {
 	r.class = classImmediate
 	r.addLocked(heldBytes)
 	return false
+}
+
+// Reset releases all bytes, and makes the reservation ready for another request.
+func (r *Reservation) Reset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.releaseLocked(r.heldBytes)
+	r.class = classImmediate
 }
 
 // Close releases all bytes. Afterwards Reserve fails, and the other methods have no effect.

@@ -111,6 +111,9 @@ func (r *FrameReader) GetNextFrameBytes() int {
 	return HeaderBytes + int(binary.LittleEndian.Uint32(r.unread))
 }
 
+// GetNextKind returns the kind of the next frame, whose header has arrived.
+func (r *FrameReader) GetNextKind() Kind { return ParseFrame(r.unread).Kind }
+
 // TakeFrame returns the next frame if it has arrived in full. Its body is valid until the next Fill.
 func (r *FrameReader) TakeFrame() (Frame, bool) {
 	size := r.GetNextFrameBytes()

@@ -175,6 +175,9 @@ func (c *connection) serveLargeFrame(frameBytes int) bool {
 	c.client.Receiving.Begin()
 	defer c.client.Receiving.End()
 	memory := c.memory.NewReservation()
+	if c.reader.GetNextKind() == dataprotocol.KindWrite {
+		memory = c.memory.NewWaitingReservation()
+	}
 	if !memory.Reserve(frameBytes) {
 		callID, err := c.reader.SkipFrame()
 		c.sendRefusal(callID, budget.ErrExhausted)

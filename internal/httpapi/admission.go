@@ -16,6 +16,8 @@ const (
 	requestOverheadBytes = 8 << 10
 	// maxSmallResponseBytes is the largest response that requestOverheadBytes covers.
 	maxSmallResponseBytes = requestOverheadBytes / 2
+	// bodyCopyCount times its size is charged for a body, because the JSON decoder copies it.
+	bodyCopyCount = 2
 	// decodedKeyBytes is what a key of a get takes besides its text.
 	decodedKeyBytes = 64
 )
@@ -44,8 +46,7 @@ func EnableAdmission(server *http.Server) {
 			r = r.WithContext(r.Context()) // net/http inspects the body of its own copy.
 			r.Body = body
 		}
-		// DecodeBody refuses a body above maxBodyBytes unread.
-		if r.ContentLength <= maxBodyBytes && !conn.memory.Reserve(requestOverheadBytes+int(max(r.ContentLength, 0))) {
+		if !conn.reserveRequest(r) {
 			WriteError(w, budget.ErrExhausted)
 			return
 		}
@@ -58,6 +59,14 @@ func detectCancellation(r *http.Request) {
 	if conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn); isAdmitted {
 		transport.WaitUntilDrained(r.Context(), conn.client)
 	}
+}
+
+// reserveRequest precedes the reading of r's body. A request with a body is a write, so it waits for a leaseholder.
+func (c *clientConn) reserveRequest(r *http.Request) bool {
+	if r.ContentLength > maxBodyBytes {
+		return true // DecodeBody refuses it unread.
+	}
+	return (r.ContentLength == 0 || c.memory.MarkWaiting()) && c.memory.Reserve(requestOverheadBytes+bodyCopyCount*int(max(r.ContentLength, 0)))
 }
 
 // admittedBody charges a body of unknown length as it arrives.
@@ -76,7 +85,7 @@ func (b *admittedBody) Read(buffer []byte) (int, error) {
 		b.conn.setReceiving(false)
 		b.hasEnded.Store(true)
 	}
-	if b.isChunked && !b.conn.memory.Reserve(size) {
+	if b.isChunked && !b.conn.memory.Reserve(bodyCopyCount*size) {
 		return 0, budget.ErrExhausted
 	}
 	return size, err

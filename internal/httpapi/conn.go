@@ -93,7 +93,7 @@ func (c *clientConn) handleState(stream net.Conn, state http.ConnState) {
 	switch {
 	case state == http.StateIdle:
 		c.setReceiving(false)
-		c.memory.Resize(0)
+		c.memory.Reset()
 		c.needsDrain.Store(false)
 		c.isPastHeader.Store(false)
 	case state == http.StateActive && c.isRefused.Load():

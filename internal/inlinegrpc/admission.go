@@ -33,7 +33,8 @@ const (
 )
 
 // CheckFunc may refuse a message of a call before the message is received.
-type CheckFunc func(method, authorization string, messageBytes int) *meta.Error
+// isWaiting is true if the call is known to wait for a leaseholder.
+type CheckFunc func(method, authorization string, messageBytes int) (isWaiting bool, refusal *meta.Error)
 
 // Call is a call that grpc-go serves. It holds its memory until the last frame of its reply is written,
 // or its stream or connection ends. grpc-go itself would buffer any number of requests and replies.
@@ -181,10 +182,11 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 			break
 		}
 		c.prefixLength, c.missingBytes = 0, int(binary.BigEndian.Uint32(c.prefix[1:]))
-		if refusal := check(c.method, c.authorization, c.missingBytes); refusal != nil {
+		isWaiting, refusal := check(c.method, c.authorization, c.missingBytes)
+		if refusal != nil {
 			return refusal
 		}
-		if !c.memory.Reserve(messagePrefixBytes + c.missingBytes) {
+		if isWaiting && !c.memory.MarkWaiting() || !c.memory.Reserve(messagePrefixBytes+c.missingBytes) {
 			return budget.ErrExhausted
 		}
 	}

@@ -65,11 +65,11 @@ func (s *testServer) newConn(client net.Conn) net.Conn {
 	return NewConn(client, Config{Method: v1.KV_Get_FullMethodName, Handle: s.answerInline, CheckMessage: checkMessageSize, Memory: s.memory})
 }
 
-func checkMessageSize(_, _ string, messageBytes int) *meta.Error {
+func checkMessageSize(_, _ string, messageBytes int) (bool, *meta.Error) {
 	if messageBytes > maxTestMessageBytes {
-		return meta.NewError(meta.CodeInvalidArgument, "%d bytes are over 100%% of the limit", messageBytes)
+		return false, meta.NewError(meta.CodeInvalidArgument, "%d bytes are over 100%% of the limit", messageBytes)
 	}
-	return nil
+	return false, nil
 }
 
 func newRequest(route string, valueBytes int, suffix string) *v1.GetRequest {

@@ -203,8 +203,9 @@ func (c dispatcherCredentials) ServerHandshake(conn net.Conn) (net.Conn, credent
 	conn = inlinegrpc.NewConn(conn, inlinegrpc.Config{
 		Method: tidemarkv1.KV_Get_FullMethodName,
 		Handle: c.frontend.newInlineGetHandler(tlsState, client),
-		CheckMessage: func(method, authorization string, messageBytes int) *meta.Error {
-			return c.frontend.checkMessage(tlsState, client, method, authorization, messageBytes)
+		CheckMessage: func(method, authorization string, messageBytes int) (bool, *meta.Error) {
+			isWrite := strings.HasPrefix(method, kvService) && !isRead(method)
+			return isWrite, c.frontend.checkMessage(tlsState, client, method, authorization, messageBytes)
 		},
 		Memory: c.frontend.gatewayMemory,
 	})
