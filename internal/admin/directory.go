@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -27,7 +28,12 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
 	}
+	isLive := s.config.Node.IsLive()
 	for _, record := range s.config.Node.GetView().Nodes {
+		// Without a majority, the system group cannot record that a node has restarted at another address.
+		if !isLive {
+			record.Address = cmp.Or(s.config.FindAddress(record.ID), record.Address)
+		}
 		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
 	}
 	return &tidemarkv1.GetTopologyResponse{Topology: topology}, nil

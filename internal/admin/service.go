@@ -24,6 +24,8 @@ type Config struct {
 	Forwarder     *forward.Forwarder
 	Time          hlc.Source
 	RoundTrips    transport.RoundTrips
+	// FindAddress returns the address at which this node dials another, or "".
+	FindAddress func(meta.NodeID) string
 	// DescribeProcess fills in the fields of a status that the store does not know.
 	DescribeProcess func(status *tidemarkv1.NodeStatus)
 }

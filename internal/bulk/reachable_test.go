@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -113,11 +114,15 @@ func TestLastRegionExportsItsData(t *testing.T) {
 		t.Errorf("the export of key %q has the rows %q and error %v, expected its row", key, rows, err)
 	}
 
-	testkit.RequireNoError(t, member.Restart())
-	clustertest.WaitUntil(t, func() error { _, _, err := exportFromNode(t, member, nil); return err })
-	rows, result, err := exportFromNode(t, nonMember, nil)
-	if err != nil || !slices.Equal(rows, expected) || len(result.UnreachableNodes) != 4 {
-		t.Errorf("the export has %d rows, result %+v and error %v, expected all %d rows and 4 unreachable nodes", len(rows), result, err, len(expected))
+	// The other survivor returns at an address that no node record has. The cluster has reserved that port.
+	oldAddress := netip.MustParseAddrPort(member.GetNode().Address)
+	newAddress := netip.AddrPortFrom(oldAddress.Addr(), oldAddress.Port()+50)
+	testkit.RequireNoError(t, member.Restart("--listen", newAddress.String(), "--join", nonMember.GetNode().Address))
+	var rows []string
+	var result ExportResult
+	clustertest.WaitUntil(t, func() (err error) { rows, result, err = exportFromNode(t, nonMember, nil); return err })
+	if !slices.Equal(rows, expected) || len(result.UnreachableNodes) != 4 {
+		t.Errorf("the export has %d rows and the result %+v, expected all %d rows and 4 unreachable nodes", len(rows), result, len(expected))
 	}
 }
 

@@ -27,6 +27,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Forwarder:       r.forwarder,
 		Time:            p.time,
 		RoundTrips:      p.config.RoundTrips,
+		FindAddress:     r.transport.FindAddress,
 		DescribeProcess: r.monitor.describeProcess,
 	})
 	r.data = dataservice.New(dataservice.Config{

@@ -94,6 +94,14 @@ func (t *Transport) SuggestAddress(record meta.NodeRecord) {
 	}
 }
 
+// FindAddress returns the address at which a node is dialed, or "" for this node and for an unknown one.
+func (t *Transport) FindAddress(nodeID meta.NodeID) string {
+	if p := t.findPeer(nodeID); p != nil {
+		return p.endpoint.Load().address
+	}
+	return ""
+}
+
 // Send implements meta.Network. A message to a node whose address is unknown is dropped.
 func (t *Transport) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if to == t.config.NodeID {
