@@ -190,6 +190,7 @@ func (d *disaster) observeCommit(generation meta.ClusterGeneration) {
 	for _, planned := range plan.Ranges {
 		d.observeRange(planned)
 	}
+	d.time.timeline.ForgetDroppedCommits(d.model)
 }
 
 func (d *disaster) observeRange(planned recovery.PlannedRange) {
