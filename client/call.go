@@ -212,7 +212,7 @@ func (c *call) handleRefusal(refusal *Error) {
 	case meta.CodeOverloaded:
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet,
 		// and a read that any replica can serve asks each of the others once, unless its caller has no memory for the reply.
-		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal && !(c.isChargedToCaller && c.target.isInProcess)
+		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal && (!c.isChargedToCaller || !c.target.isInProcess)
 		if !c.round.isShedding && !c.isAmbiguous {
 			c.operation.failCall(refusal)
 			return

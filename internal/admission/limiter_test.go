@@ -43,8 +43,8 @@ func addClient(t *testing.T, l *Limiter) *Conn {
 	return conn
 }
 
-func holdMemory(conn *Conn, pool *budget.Pool, byteCount int) bool {
-	return new(conn.OpenShare(pool).NewReservation()).Reserve(byteCount)
+func holdMemory(conn *Conn, pool *budget.Pool, byteCount int) {
+	new(conn.OpenShare(pool).NewReservation()).Reserve(byteCount)
 }
 
 func TestFloodDisplacesOnlyUnclassifiedConnections(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // Codec is gRPC's protobuf codec with the generated vtprotobuf methods for the messages that have them.
 type Codec struct{}
 
-// DecodeFunc, as the target of Codec.Unmarshal, receives the encoded message, which is valid only during the call.
+// DecodeFunc is a target of Codec.Unmarshal that receives the encoded message, which is valid only during the call.
 type DecodeFunc func(encoded []byte)
 
 type generatedMessage interface {

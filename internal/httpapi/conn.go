@@ -100,17 +100,18 @@ func (c *clientConn) handleState(stream net.Conn, state http.ConnState) {
 		// net/http has failed to read the header, and would answer "400 Bad Request".
 		c.memory.Close()
 		c.needsDrain.Store(true)
-		_ = newRefusalResponse().Write(stream)
+		_ = writeRefusal(stream)
 		c.hasSentRefusal.Store(true)
 	}
 }
 
-func newRefusalResponse() *http.Response {
+func writeRefusal(stream io.Writer) error {
 	header := http.Header{"Content-Type": {jsonContentType}}
 	status, body := encodeError(header, budget.ErrExhausted)
 	encoded, _ := json.Marshal(body) // It holds only strings.
-	return &http.Response{
+	response := http.Response{
 		StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Header: header, Close: true,
 		ContentLength: int64(len(encoded)), Body: io.NopCloser(bytes.NewReader(encoded)),
 	}
+	return response.Write(stream)
 }

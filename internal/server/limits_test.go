@@ -57,10 +57,10 @@ func TestClientLimits(t *testing.T) {
 }
 
 // runWithAndWithoutTLS runs the test on two nodes. They have the value "large" of 1 MiB.
-func runWithAndWithoutTLS(t *testing.T, name string, test func(*testing.T, limitedNode)) {
+func runWithAndWithoutTLS(t *testing.T, name string, test func(limitedNode)) {
 	t.Helper()
-	for suffix, hasTLS := range map[string]bool{"": false, " with TLS": true} {
-		t.Run(name+suffix, func(t *testing.T) {
+	for suffix, hasTLS := range map[string]bool{"plain": false, "TLS": true} {
+		t.Run(name+", "+suffix, func(t *testing.T) {
 			t.Parallel()
 			n := limitedNode{testNode: newTestNode(t)}
 			n.config.MemoryBytes, n.config.descriptorCount = limitedMemoryBytes, limitedDescriptorCount
@@ -82,7 +82,7 @@ func runWithAndWithoutTLS(t *testing.T, name string, test func(*testing.T, limit
 				return err == nil
 			})
 			_ = connection.Close()
-			test(t, n)
+			test(n)
 		})
 	}
 }
@@ -170,7 +170,8 @@ func (n limitedNode) pauseClient() *grpc.ClientConn {
 	}
 }
 
-func checkPausedClients(t *testing.T, n limitedNode) {
+func checkPausedClients(n limitedNode) {
+	t := n.t
 	kv := tidemarkv1.NewKVClient(n.dialGRPC())
 	testkit.WaitUntil(t, testTimeout, "the value's timestamp is closed", func() bool {
 		response, _ := kv.Get(t.Context(), largeGet)
@@ -192,7 +193,8 @@ func checkPausedClients(t *testing.T, n limitedNode) {
 	n.waitForMetric(noReservedBytes)
 }
 
-func checkOversizedInput(t *testing.T, n limitedNode) {
+func checkOversizedInput(n limitedNode) {
+	t := n.t
 	kv := tidemarkv1.NewKVClient(n.dialGRPC())
 	newBatch := func(count, valueBytes int) *tidemarkv1.WriteRequest {
 		put := &tidemarkv1.Mutation_Put{Put: &tidemarkv1.PutRequest{Key: []byte("k"), Value: make([]byte, valueBytes)}}
@@ -227,7 +229,8 @@ func checkOversizedInput(t *testing.T, n limitedNode) {
 	requireValue(kv.Write(newContext(t), newBatch(2, 1000)))
 }
 
-func checkConnectionLimit(t *testing.T, n limitedNode) {
+func checkConnectionLimit(n limitedNode) {
+	t := n.t
 	// Each of these connections has a request in progress, for as long as it sends its body.
 	ctx, cancel := context.WithCancel(t.Context())
 	var senders sync.WaitGroup
