@@ -28,6 +28,8 @@ func (s *Service) Decommission(ctx context.Context, request *tidemarkv1.Decommis
 			return nil, meta.NewError(meta.CodeInvalidArgument, "is_cancelled and is_check_only exclude each other")
 		}
 		membership = meta.MembershipActive
+	} else if !request.GetIsCheckOnly() {
+		s.config.Node.Member.OverrideWait(meta.NodeID(request.GetNodeId()))
 	}
 	return newCall(s, tidemarkv1.Admin_Decommission_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DecommissionResponse, error) {
 		progress, err := s.runHandover(ctx, request, membership)

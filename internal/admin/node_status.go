@@ -43,7 +43,7 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 	encoded := &tidemarkv1.NodeStatus{
 		Node:                 apiconvert.EncodeNode(self),
 		Clock:                int64(s.config.Time.ReadWall()),
-		Warnings:             listWarnings(status, s.config.Node.IsLive()),
+		Warnings:             listWarnings(status, s.config.Node.IsLive(), s.config.Node.ListAwaitedNodes(&status)),
 		ReplicaCount:         uint64(status.ReplicaCount),
 		LeaseCount:           uint64(status.LeaseCount),
 		WritableLeaseCount:   uint64(status.WritableLeaseCount),
@@ -76,12 +76,13 @@ func getLagQuantile(samples []store.LagSample, quantile float64) time.Duration {
 	return 0
 }
 
-func listWarnings(status store.Status, isLive bool) (warnings []string) {
+func listWarnings(status store.Status, isLive bool, awaited []meta.NodeID) (warnings []string) {
 	warnIf := func(condition bool, format string, arguments ...any) {
 		if condition {
 			warnings = append(warnings, fmt.Sprintf(format, arguments...))
 		}
 	}
+	warnIf(len(awaited) > 0, "The node is waiting for nodes %v to confirm that its disk is current. Start them, or decommission those that are lost.", awaited)
 	warnIf(!isLive, "The system group is not acknowledging this node's heartbeats.")
 	warnIf(!status.IsVerified, "The node has not yet verified that its disk is current.")
 	warnIf(!status.IsClockHealthy, "The wall clock differs from the cluster time by %v.", status.WallClockOffset.Round(time.Millisecond))

@@ -34,6 +34,16 @@ type NodeRecord struct {
 	IsSystemMember bool
 }
 
+// IsWrittenOff reports whether the node is down and being removed for good, so that nothing waits for it.
+func (r NodeRecord) IsWrittenOff() bool {
+	return r.Membership >= MembershipDecommissioning && !r.IsLive
+}
+
+// CanBeWitness reports whether the node has ever had an epoch, without which its ranges take no part in Raft, and is not written off.
+func (r NodeRecord) CanBeWitness() bool {
+	return (r.IsLive || r.EndedExpiration != 0) && !r.IsWrittenOff()
+}
+
 // Liveness is a node's own heartbeat state, as acknowledged by the system group.
 type Liveness struct {
 	// Epoch was started by this process. It is zero before the first acknowledgement.

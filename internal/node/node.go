@@ -5,6 +5,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
@@ -196,6 +197,12 @@ func (n *Node) GetView() *system.View { return n.agent.GetView() }
 
 // EncodeAgeLog returns what hlc.DecodeAgeLog turns into the next process's Dependencies.Ages. It is called on the store's thread.
 func (n *Node) EncodeAgeLog() []byte { return n.agent.EncodeAgeLog() }
+
+// ListAwaitedNodes returns the nodes whose answer the store, as of status, or the member needs before it votes.
+// It is safe for concurrent use.
+func (n *Node) ListAwaitedNodes(status *store.Status) []meta.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.AwaitedNodes, n.Member.ListAwaitedNodes()))))
+}
 
 // IsLive reports whether the node's epoch is valid now. It is safe for concurrent use.
 func (n *Node) IsLive() bool { return n.agent.IsLive() }

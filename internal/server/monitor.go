@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"sync/atomic"
@@ -110,9 +111,11 @@ func (m *monitor) sampleStatus(ctx context.Context) *store.Status {
 // checkReady returns why a load balancer should avoid the node, or nil.
 func (m *monitor) checkReady() *meta.Error {
 	var reason string
-	switch {
+	switch awaited := m.running.node.ListAwaitedNodes(m.lastStatus.Load()); {
 	case m.isStopping.Load():
 		reason = "is stopping"
+	case len(awaited) > 0:
+		reason = fmt.Sprintf("is waiting for nodes %v to confirm that its disk is current", awaited)
 	case !m.running.node.IsLive():
 		reason = "has no acknowledged heartbeat"
 	case !m.hasStarted.Load() && m.isAwaitingRedundancy():

@@ -50,9 +50,8 @@ func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
 func TestRangeDoesNotWaitOutItsBackoffWhenItsQuorumReturns(t *testing.T) {
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.crashProcess()
-		s.follower.crashProcess()
+		s.isolateMachine(s.follower, allChannels, 20*time.Second) // After a restart it would wait for the holder.
 		s.runFor(20 * time.Second)
-		s.follower.startProcess()
 		s.requireWithin(availabilityTimeout, func() error {
 			if !s.follower.process.node.IsLive() || !s.otherFollower.process.node.IsLive() {
 				return errors.New("the system group has not recovered")

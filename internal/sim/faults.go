@@ -16,7 +16,7 @@ func listFaults() []fault {
 	return []fault{
 		injectIsolation, injectIsolation, injectOneWayIsolation, injectPartialIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
 		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause, injectSuspension,
-		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk,
+		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk, injectOldDisk,
 		injectClockStep, injectClockStep, injectClusterClockStep, injectClusterTimeSkew, injectSlowStore,
 	}
 }
@@ -32,7 +32,7 @@ func (s *simulation) injectFaults() {
 	s.canLoseNode = len(s.listProcesses()) >= placement.ReplicationFactor
 	s.runFor(r.drawSkewedDuration(time.Second, 3))
 	s.isInjectingFaults, s.noise = true, p.noise
-	s.faults, s.faultPauseEndsAt = drawSubset(r, listFaults()), 0
+	s.faults = drawSubset(r, listFaults())
 	s.repeatAtRandom(p.faultInterval, func() { s.injectRandomFault(s.drawFaultTarget()) })
 	if operations := drawSubset(r, listOperations()); len(operations) > 0 {
 		s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
@@ -49,7 +49,7 @@ func (s *simulation) injectFaults() {
 
 // injectRandomFault does nothing if target is nil.
 func (s *simulation) injectRandomFault(target *process) {
-	if s.isInjectingFaults && s.now > s.faultPauseEndsAt && target != nil && len(s.faults) > 0 {
+	if s.isInjectingFaults && target != nil && len(s.faults) > 0 {
 		duration := s.drawFaultDuration()
 		drawElement(s.random, s.faults...)(s, target, duration)
 		s.recordFault(duration)
@@ -231,28 +231,4 @@ func injectSlowStore(s *simulation, p *process, duration time.Duration) {
 	s.tracef("%v: store faults %+v for %v", p.machine, faults, duration)
 	p.storeThread.Post(func() { p.node.Store.SetFaults(faults) })
 	s.scheduleEvent(duration, func() { p.storeThread.Post(func() { p.node.Store.SetFaults(store.Faults{}) }) })
-}
-
-// injectOldDisk copies the disk and later restores the copy. An old disk is detected only by a node that has
-// seen it overtaken, so no fault is injected until every node has had the time to see that.
-func injectOldDisk(s *simulation, p *process, duration time.Duration) {
-	if s.faultPauseEndsAt != 0 || !s.canLoseNode || !s.isLossTolerated(p.machine) {
-		return
-	}
-	m := p.machine
-	backup := m.disk.cloneDisk()
-	backup.losePower(s.random)
-	s.faultPauseEndsAt = max(s.now, s.faultsEndAt) + s.parameters.node.System.LivenessTTL + time.Second
-	s.scheduleEvent(s.faultPauseEndsAt-s.now, func() {
-		if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || !m.process.node.IsLive() }) {
-			return
-		}
-		s.scheduleEvent(s.random.drawDuration(0, 2*time.Second), func() {
-			if s.isInjectingFaults && s.canLoseNode && m.process != nil {
-				s.tracef("%v: gets an old disk", m)
-				m.restartAfter(duration)
-				s.canLoseNode, m.hasOldDisk, m.disk = false, true, backup
-			}
-		})
-	})
 }

@@ -32,7 +32,7 @@ type machine struct {
 	process *process
 
 	pausedUntil, diskSlowUntil, diskStalledUntil time.Duration
-	// hasOldDisk is true from the restore of an old copy until the node notices it.
+	// hasOldDisk is true from the restore of an old copy until the node gives up its ID, or the system group accepts the copy.
 	hasOldDisk bool
 	// isDecommissioning is true once the operator has asked for it, and isRetired once the process has exited permanently.
 	isDecommissioning, isRetired bool
@@ -120,6 +120,7 @@ func (m *machine) startProcess() {
 		return
 	}
 	if d.nodeID == 0 {
+		s.scheduleEvent(operatorDelay, s.decommissionAwaitedNodes)
 		m.joinCluster(m.makeJoinRequest())
 		return
 	}

@@ -68,8 +68,11 @@ func (s *simulation) requireProgress() {
 }
 
 func (s *simulation) checkRecovery() error {
+	if err := s.checkWitnessWaits(); err != nil {
+		return err
+	}
 	for _, m := range s.machines {
-		if !m.isRetired && (m.process == nil || m.hasOldDisk || m.isDecommissioning || !m.process.node.IsLive()) {
+		if !m.isRetired && (m.process == nil || m.isDecommissioning || !m.process.node.IsLive()) {
 			return fmt.Errorf("%v on %s is not live, or has not finished leaving", m, m.getAddress())
 		}
 	}

@@ -54,8 +54,6 @@ type simulation struct {
 	faults []fault
 	// faultsEndAt is when the last fault injected so far ends.
 	faultsEndAt time.Duration
-	// faultPauseEndsAt is the end of the fault phase's one pause in the injection of faults, or zero.
-	faultPauseEndsAt time.Duration
 	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
 	canLoseNode     bool
 	growth          growth

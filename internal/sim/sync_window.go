@@ -47,7 +47,7 @@ func (o *raftObserver) ObserveSend(groupID meta.RangeID, message *raftpb.Message
 func (o *raftObserver) handleTransition() {
 	m, s := o.owner.machine, o.owner.machine.simulation
 	switch {
-	case !s.isInjectingFaults || s.now <= s.faultPauseEndsAt:
+	case !s.isInjectingFaults:
 	case o.isInSyncWindow:
 		if s.random.drawChance(50) {
 			o.scheduleCrash()

@@ -30,8 +30,6 @@ type beaconStatus struct {
 	sentAt hlc.Instant
 	// clockLead is the sender's measurement of the receiver's clock; see peer.clockLead.
 	clockLead time.Duration
-	// diskCounter is the sender's own, and observedCounter the highest that it has seen from the receiver.
-	diskCounter, observedCounter meta.DiskCounter
 }
 
 func (b *beacon) encodeBeacon() []byte {
@@ -41,7 +39,6 @@ func (b *beacon) encodeBeacon() []byte {
 		buffer = wire.AppendBool(buffer, flag)
 	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, status.sentAt), status.clockLead)
-	buffer = wire.AppendInt(wire.AppendInt(buffer, status.diskCounter), status.observedCounter)
 	return b.update.AppendTo(buffer)
 }
 
@@ -56,8 +53,6 @@ func decodeBeacon(payload []byte) (beacon, error) {
 			needsFullUpdate: decoder.ReadBool(),
 			sentAt:          wire.ReadInt[hlc.Instant](decoder),
 			clockLead:       wire.ReadInt[time.Duration](decoder),
-			diskCounter:     wire.ReadInt[meta.DiskCounter](decoder),
-			observedCounter: wire.ReadInt[meta.DiskCounter](decoder),
 		},
 		update: closedts.DecodeUpdate(decoder),
 	}
@@ -66,15 +61,13 @@ func decodeBeacon(payload []byte) (beacon, error) {
 
 func (s *Store) sendBeacon(p *peer, update closedts.Update) {
 	b := beacon{update: update, status: beaconStatus{
-		isAvailable:     s.hasRecentBeacon(p) && s.health.isVerified() && !s.health.isDiskStalled,
-		acceptsLeases:   s.acceptsLeases(),
+		isAvailable:     s.hasRecentBeacon(p) && !s.exclusions.isExcluded(p.id) && s.health.isVerified() && !s.health.isDiskStalled,
+		acceptsLeases:   s.acceptsLeases() && !s.checks.isOverdue,
 		isDiskLow:       s.health.isDiskLow,
 		sharesRanges:    len(p.replicas) > 0,
 		needsFullUpdate: p.stream != nil && p.stream.HasGap(),
 		sentAt:          s.deps.Time.ReadMonotonic(),
 		clockLead:       p.clockLead,
-		diskCounter:     s.health.diskCounter,
-		observedCounter: p.diskCounter,
 	}}
 	s.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encodeBeacon())
 }
@@ -84,11 +77,9 @@ func (s *Store) handleBeacon(p *peer, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	s.checkObservedCounter(p.id, b.status.observedCounter)
 	s.checkBeaconDelay(p, b.status.sentAt)
 	p.receivedAt, p.status = s.now, b.status
 	p.clockLead = b.status.sentAt.Sub(s.now)
-	p.diskCounter = max(p.diskCounter, b.status.diskCounter)
 	if b.status.needsFullUpdate {
 		p.sender.RequestFull()
 	}

@@ -26,7 +26,7 @@ func (r *localReplica) markDirty() {
 	}
 }
 
-// startCheckpoint starts a new segment, and copies into it the entries that are not yet applied and the streams' timestamps.
+// startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (s *Store) startCheckpoint() {
 	c := &s.checkpoints
 	if c.isRunning || c.logBytes < s.config.CheckpointBytes || !s.health.isVerified() {
@@ -41,6 +41,7 @@ func (s *Store) startCheckpoint() {
 		}
 	}
 	s.logWatermarks(true)
+	s.logExclusions()
 	c.logBytes = 0
 	s.afterSync(func() { s.saveReplicas(segment, replicas, len(replicas)/maxCheckpointSteps+1) })
 }

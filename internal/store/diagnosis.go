@@ -24,6 +24,7 @@ func (s *Store) GetStatus() Status {
 	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.admission.pendingBytes.Load()
 	status.IsVerified = s.health.isVerified()
 	status.WallClockOffset, status.IsClockHealthy = s.deps.Time.MeasureWallOffset()
+	status.AwaitedNodes = s.listAwaitedNodes()
 	status.Cache = s.data.GetCacheStats()
 	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled
 

@@ -190,7 +190,7 @@ func (r *localReplica) getRank() (rank int, isCandidate bool) {
 	own := r.getPriority(s.config.NodeID)
 	for _, member := range descriptor.Replicas {
 		if member.ID == r.group.GetID() {
-			isCandidate = !member.IsLearner && s.canLead() && s.hasLiveQuorum(descriptor)
+			isCandidate = !member.IsLearner && !r.isBehindWitness() && s.canLead() && s.hasLiveQuorum(descriptor)
 		} else if !member.IsLearner && s.isAcceptingLeases(member.NodeID) && (r.getPriority(member.NodeID) > own || s.health.isDraining()) {
 			rank++
 		}

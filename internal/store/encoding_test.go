@@ -45,6 +45,7 @@ func FuzzEnvelope(f *testing.F) {
 			kind: kind, rangeID: 3, from: 1, to: 2, applied: 4, floor: 99, origin: 5, destination: 6,
 			splitKey: []byte("m"), recentSplits: []replica.EntryID{{Index: 3, Term: 2}},
 			message: raftpb.Message{Type: raftpb.MsgApp, Term: 2, Index: 4, Entries: seedEntries},
+			witness: &witnessMessage{startEpoch: 2, applied: seedState.Descriptor, logged: []*meta.Descriptor{seedState.Descriptor}},
 			order:   meta.Order{Replicas: []meta.NodeID{1, 2}, Leaseholder: 2},
 		}
 		seeds = append(seeds, e.appendTo(nil))
@@ -59,7 +60,7 @@ func FuzzEnvelope(f *testing.F) {
 
 func FuzzBeacon(f *testing.F) {
 	seed := beacon{
-		status: beaconStatus{isAvailable: true, needsFullUpdate: true, sentAt: 77, clockLead: 5, diskCounter: 8, observedCounter: 9},
+		status: beaconStatus{isAvailable: true, needsFullUpdate: true, sentAt: 77, clockLead: 5},
 		update: closedts.Update{Epoch: 1, Sequence: 2, Closed: 70, Indexes: []closedts.RangeIndex{{RangeID: 3, Index: 4}}},
 	}
 	fuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {

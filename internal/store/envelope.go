@@ -39,11 +39,14 @@ const (
 	// envelopeTermRequest and envelopeTerm confirm a leadership for strong reads; see confirmation.go.
 	envelopeTermRequest
 	envelopeTerm
+	// envelopeWitnessRequest and envelopeWitnessReport bring a replica that may have lost state up to date; see witness_check.go.
+	envelopeWitnessRequest
+	envelopeWitnessReport
 	envelopeKindCount
 )
 
 // envelope is a message from one replica to another. A ChannelRaft message is the sender's
-// disk counter followed by the envelopes of any number of ranges.
+// witnessChecks.startEpoch followed by the envelopes of any number of ranges.
 type envelope struct {
 	kind     envelopeKind
 	rangeID  meta.RangeID
@@ -65,6 +68,8 @@ type envelope struct {
 	term          meta.Term                 // envelopeTermRequest and envelopeTerm
 	round         replica.ConfirmationRound // envelopeTermRequest and envelopeTerm
 	hasHigherTerm bool                      // envelopeTerm
+
+	witness *witnessMessage // the witness kinds
 
 	order        meta.Order        // envelopeOrder
 	splitKey     []byte            // envelopeSplitRequest
@@ -89,6 +94,8 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 		}
 	case envelopeTermRequest, envelopeTerm:
 		buffer = wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, e.term), e.round), e.hasHigherTerm)
+	case envelopeWitnessRequest, envelopeWitnessReport:
+		buffer = e.witness.appendTo(buffer)
 	case envelopeSplitRequest:
 		buffer = wire.AppendBytes(buffer, e.splitKey)
 	case envelopeRemoved:
@@ -124,6 +131,8 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 		}
 	case envelopeTermRequest, envelopeTerm:
 		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[replica.ConfirmationRound](decoder), decoder.ReadBool()
+	case envelopeWitnessRequest, envelopeWitnessReport:
+		e.witness = decodeWitnessMessage(decoder)
 	case envelopeSplitRequest:
 		e.splitKey = bytes.Clone(decoder.ReadBytes())
 	case envelopeRemoved:

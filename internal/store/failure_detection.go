@@ -32,6 +32,7 @@ func (s *Store) detectFailures() {
 	})
 	s.checkDiskStall()
 	s.checkCutOff()
+	s.updateWitnessChecks()
 	s.resumeElections()
 }
 
@@ -50,7 +51,7 @@ func (s *Store) getSuspicionTime(nodeID meta.NodeID) hlc.Instant {
 
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
 func (s *Store) refreshPeer(p *peer) {
-	isLive := s.hasRecentBeacon(p) && p.status.isAvailable
+	isLive := s.hasRecentBeacon(p) && p.status.isAvailable && !s.exclusions.isExcluded(p.id)
 	isServing := isLive && p.stream != nil && !s.hasEpochEnded(p.id, p.stream.GetEpoch())
 	if isLive == p.isLive && isServing == p.isServing {
 		return

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -64,6 +63,7 @@ func (s *Store) refreshLiveness() {
 	}
 	if !s.health.isVerified() {
 		s.health.verifiedAt = s.now
+		s.startWitnessChecks()
 	}
 	// The old epoch's leases are void. Each is regained by a takeover, above that epoch's expiration.
 	s.clock.Reset()
@@ -80,6 +80,7 @@ func (s *Store) refreshLiveness() {
 // HandleNodeChange reacts to a new record of a node, or to a new epoch of this one.
 func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
 	s.readClock()
+	s.readmitNode(nodeID)
 	if nodeID == s.config.NodeID {
 		s.refreshLiveness()
 		record, _ := s.deps.Cluster.GetNode(nodeID)
@@ -132,21 +133,3 @@ func (s *Store) checkCutOff() {
 
 // GetBootCounter returns the log's counter of synced writes as it was at Open.
 func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter }
-
-// IsDiskCheckedByPeers reports whether each peer has reported the highest counter that it has seen
-// from this node, or has had PeerTimeout to do so.
-func (s *Store) IsDiskCheckedByPeers() bool {
-	s.readClock()
-	for _, p := range s.peers.all {
-		if len(p.replicas) > 0 && p.receivedAt == 0 && s.now.Sub(s.health.openedAt) < s.config.PeerTimeout {
-			return false
-		}
-	}
-	return s.err == nil
-}
-
-func (s *Store) checkObservedCounter(from meta.NodeID, observed meta.DiskCounter) {
-	if observed > s.health.diskCounter {
-		s.recordFatalError(fmt.Errorf("%w: it holds %d synced writes, and node %d has seen %d", ErrStaleDisk, s.health.diskCounter, from, observed))
-	}
-}

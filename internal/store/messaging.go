@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/replica"
 	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/internal/witness"
 )
 
 const (
@@ -18,12 +19,12 @@ const (
 )
 
 func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
-	if s.err != nil {
+	if s.err != nil || !s.canExchange(to, e.kind) {
 		return
 	}
 	p := s.peers.getOrCreate(to)
 	if len(p.outbox) == 0 {
-		p.outbox = wire.AppendInt(make([]byte, 0, p.outboxBytes+p.outboxBytes/4+minOutboxBytes), s.health.diskCounter)
+		p.outbox = wire.AppendInt(make([]byte, 0, p.outboxBytes+p.outboxBytes/4+minOutboxBytes), s.checks.startEpoch)
 		s.peers.pending = append(s.peers.pending, p)
 	}
 	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxBytes {
@@ -33,6 +34,9 @@ func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
 
 // sendToReplica addresses e from this replica to another. The applied index must be visible in storage.
 func (r *localReplica) sendToReplica(to meta.Replica, e *envelope) {
+	if r.isAwaitingWitnesses() && (e.kind == envelopeRaft || e.kind == envelopeApplied) {
+		return
+	}
 	e.rangeID, e.from, e.to, e.applied = r.getRangeID(), r.group.GetID(), to.ID, r.state.AppliedIndex
 	r.store.sendEnvelope(to.NodeID, e)
 }
@@ -91,7 +95,12 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 
 func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
-	p.diskCounter = max(p.diskCounter, wire.ReadInt[meta.DiskCounter](decoder))
+	// A delayed message of an earlier process would be missing from the reports that the current one relies on.
+	if startEpoch := wire.ReadInt[meta.Epoch](decoder); startEpoch != 0 && startEpoch < p.startEpoch {
+		return nil
+	} else if startEpoch != 0 {
+		p.startEpoch = startEpoch
+	}
 	group := &s.pipeline.envelopes
 	for decoder.HasMore() {
 		count := 0
@@ -115,6 +124,13 @@ func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
 	sender := meta.Replica{NodeID: from, ID: e.from}
 	isReply := e.kind == envelopeNotFound || e.kind == envelopeRemoved
 	switch {
+	case !s.canExchange(from, e.kind):
+	case e.kind == envelopeWitnessRequest:
+		s.answerWitnessRequest(sender, r, e)
+	case e.kind == envelopeWitnessReport:
+		if r != nil {
+			r.handleWitnessReport(from, e)
+		}
 	case e.kind == envelopeRelayedFloorRequest || e.kind == envelopeRelayedFloor:
 		s.routeRelayedEnvelope(from, r, e)
 	case r == nil:
@@ -133,6 +149,9 @@ func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
 }
 
 func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
+	if r.check != nil && !r.admitEnvelope(sender, e) {
+		return
+	}
 	switch e.kind {
 	case envelopeRaft:
 		r.handleRaftMessage(sender, e)
@@ -158,7 +177,7 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 		r.acceptOrder(e.order)
 	case envelopeSplitRequest:
 		r.splitForLoad(e.splitKey)
-	case envelopeRelayedFloorRequest, envelopeRelayedFloor, envelopeKindCount:
+	case envelopeRelayedFloorRequest, envelopeRelayedFloor, envelopeWitnessRequest, envelopeWitnessReport, envelopeKindCount:
 	}
 }
 
@@ -166,6 +185,9 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 	switch e.message.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.recordSender(sender)
+		if witness.RevealsLostEntries(&e.message, &r.group) {
+			r.group.EnterTerm(meta.Term(e.message.Term) + 1)
+		}
 		r.compactableIndex = max(r.compactableIndex, e.compactable)
 		if term, _ := r.group.GetRole(); meta.Term(e.message.Term) >= term {
 			r.election.recordLeader(sender, r.store.now)

@@ -30,8 +30,8 @@ type peer struct {
 	isServing bool
 	// clockLead is the peer's monotonic clock at sending minus this node's at receipt.
 	clockLead time.Duration
-	// diskCounter is the highest count of synced writes that the peer has reported.
-	diskCounter meta.DiskCounter
+	// startEpoch is the highest witnessChecks.startEpoch that the peer has reported.
+	startEpoch meta.Epoch
 
 	sender closedts.Sender
 	// stream is nil until the peer has sent an update.

@@ -21,6 +21,8 @@ const (
 	recordDestroy
 	// recordWatermarks saves closed timestamps. It belongs to no replica.
 	recordWatermarks
+	// recordExclusions replaces the excluded nodes. It belongs to no replica.
+	recordExclusions
 )
 
 // maxRetainedRecordBytes bounds the encoding buffer that is kept between records.
@@ -37,6 +39,7 @@ type logRecord struct {
 	entries    []raftpb.Entry   // recordAppend
 	snapshot   []byte           // recordSnapshot
 	watermarks closedts.Record  // recordWatermarks
+	exclusions absences         // recordExclusions
 }
 
 func (l *logRecord) appendTo(buffer []byte) []byte {
@@ -48,6 +51,8 @@ func (l *logRecord) appendTo(buffer []byte) []byte {
 		buffer = wire.AppendBytes(buffer, l.snapshot)
 	case recordWatermarks:
 		buffer = l.watermarks.AppendTo(buffer)
+	case recordExclusions:
+		buffer = l.exclusions.appendTo(buffer)
 	case recordDestroy:
 	}
 	return buffer
@@ -68,6 +73,8 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 		l.snapshot = decoder.ReadBytes()
 	case recordWatermarks:
 		l.watermarks = closedts.DecodeRecord(decoder)
+	case recordExclusions:
+		l.exclusions = decodeAbsences(decoder)
 	case recordDestroy:
 	default:
 		decoder.Fail()

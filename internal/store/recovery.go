@@ -68,6 +68,10 @@ func (s *Store) replayRecord(encoded []byte) error {
 	if s.checkpoints.logBytes += int64(len(encoded)); before/replayBatchBytes != s.checkpoints.logBytes/replayBatchBytes {
 		s.commitBatch()
 	}
+	if record.kind == recordExclusions {
+		s.exclusions.recovered, s.exclusions.logged = record.exclusions, record.exclusions
+		return s.err
+	}
 	if record.kind == recordWatermarks {
 		s.replayWatermarks(&record.watermarks)
 		return s.err
@@ -93,7 +97,7 @@ func (s *Store) replayRecord(encoded []byte) error {
 		s.recordFatalError(s.replaySnapshot(r, &record))
 	case recordDestroy:
 		r.destroyReplica()
-	case recordWatermarks:
+	case recordWatermarks, recordExclusions:
 	}
 	return s.err
 }

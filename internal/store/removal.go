@@ -11,6 +11,8 @@ func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	s.finishSplitLookup(info)
 	if r := s.replicas.getReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
 		r.handleInferredRemoval(info.Descriptor.Replicas...)
+	} else if r != nil {
+		r.handleCheckedDescriptor(info.Descriptor)
 	}
 }
 
@@ -52,6 +54,7 @@ func (r *localReplica) markRemoved() {
 func (r *localReplica) destroyReplica() {
 	s, descriptor := r.store, r.state.Descriptor
 	r.endLeadership()
+	r.endCheck()
 	s.formerRanges.addRange(r.state.GetInfo())
 	r.failWaiting(s.newNoReplicaError(descriptor.RangeID))
 	r.isRemoved, r.isDestroyed = true, true

@@ -27,6 +27,8 @@ type localReplica struct {
 	election election
 	waiting  *waitingRequests
 	order    *activeOrder
+	// check is nil unless the replica may have forgotten a vote or an acknowledgement.
+	check *witnessCheck
 	// unlistedSenders are senders that the applied descriptor does not list yet, so that replies can reach them.
 	unlistedSenders []meta.Replica
 
@@ -95,7 +97,7 @@ func (r *localReplica) requestReconcile() {
 // if work remains. It is idempotent, so any event that may matter can ask for it.
 func (r *localReplica) reconcileState() {
 	r.needsReconcile = false
-	if !r.store.health.isVerified() {
+	if !r.store.health.isVerified() || r.check != nil && !r.advanceCheck() {
 		return
 	}
 	if r.leader != nil {

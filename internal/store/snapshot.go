@@ -88,6 +88,7 @@ func (r *localReplica) installSnapshot(sn *snapshot) {
 	r.saveState()
 	s.commitBatch()
 
+	r.recordMissedSplits(previous.Span)
 	r.handleDescriptorChange(previous)
 	r.resumeMaintenance()
 	s.counts.SnapshotCount++

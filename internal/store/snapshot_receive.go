@@ -136,7 +136,7 @@ func (s *Store) needsSnapshot(header *snapshotHeader) bool {
 	if r == nil {
 		return !s.health.isDiskLow && !s.replicas.overlapsOther(descriptor) && !s.wasDestroyed(descriptor.RangeID, header.to)
 	}
-	return r.group.GetID() == header.to && r.isInstalled() && !r.isRemoved &&
+	return r.group.GetID() == header.to && r.isInstalled() && !r.isRemoved && !r.isAwaitingWitnesses() &&
 		header.leaderTerm != 0 && header.state.AppliedIndex > r.state.AppliedIndex
 }
 
@@ -158,6 +158,7 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	if r == nil {
 		r = s.addReplica(header.to, &replica.Machine{State: decoded.state})
 		r.isPersisting = true
+		r.checkCreatedReplica()
 		s.pipeline.open.readies = append(s.pipeline.open.readies, pendingReady{replica: r, snapshot: r.persistSnapshot(transfer.encoded)})
 	} else {
 		r.recordSender(sender)

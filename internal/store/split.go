@@ -69,6 +69,7 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
 		right.election.recordLeader(holder, s.now)
 	}
+	r.checkRightHalf(right)
 	right.isSplitOff = true
 	right.requestReconcile()
 	r.publishToDirectory(r.state.GetInfo(), right.state.GetInfo())

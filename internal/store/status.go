@@ -29,6 +29,8 @@ type Status struct {
 	IsDiskLow       bool
 	IsDiskStalled   bool
 	Cache           mvcc.CacheStats
+	// AwaitedNodes are the nodes whose answer some replica needs before it votes, in ascending order.
+	AwaitedNodes []meta.NodeID
 	// FollowerLags covers every follower replica, idle ones included.
 	FollowerLags []LagSample
 	// LaggingRanges lists some of the replicas that are furthest behind, worst first.

@@ -20,7 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store/requeststore"
 )
 
-// ErrStaleDisk means that a peer has seen this node sync more than its disk holds.
+// ErrStaleDisk means that the system group has seen this node sync more than its disk holds.
 var ErrStaleDisk = errors.New("the data directory is an old copy")
 
 // Store holds a node's replicas. Its methods must be called on the thread of its Executor,
@@ -47,6 +47,8 @@ type Store struct {
 	counts Status
 
 	peers       peerSet
+	checks      witnessChecks
+	exclusions  exclusions
 	closing     closer
 	flow        flowControl
 	pipeline    pipeline
@@ -143,11 +145,9 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 		err = errors.New("the sender is this node")
 	case channel == meta.ChannelClosedTimestamp:
 		err = s.handleBeacon(s.peers.getOrCreate(from), payload)
-	case !s.health.isVerified():
-		// Until its disk is known to be current, the node neither votes nor acknowledges.
 	case channel == meta.ChannelRaft:
 		err = s.handleEnvelopes(s.peers.getOrCreate(from), payload)
-	case channel == meta.ChannelSnapshot:
+	case channel == meta.ChannelSnapshot && s.health.isVerified() && !s.exclusions.isExcluded(from):
 		err = s.handleSnapshotMessage(from, payload)
 	}
 	if err != nil {

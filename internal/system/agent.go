@@ -1,20 +1,15 @@
 package system
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
-
-// diskCheckPollInterval is how often a starting agent asks whether the peers have checked the store's disk.
-const diskCheckPollInterval = 50 * time.Millisecond
 
 // LocalStore is the part of store.Store that an Agent uses.
 type LocalStore interface {
@@ -22,7 +17,6 @@ type LocalStore interface {
 	HandleOrder(order meta.Order)
 	HandleDirectoryEntry(info meta.RangeInfo)
 	GetBootCounter() meta.DiskCounter
-	IsDiskCheckedByPeers() bool
 	SyncDisk(done func(meta.DiskCounter))
 	GetLoad() meta.NodeLoad
 }
@@ -63,9 +57,8 @@ type Agent struct {
 	nextHeartbeat hlc.Instant
 	isSyncing     bool
 	isDraining    bool
-	// isDiskAccepted is true once a heartbeat of this process has applied.
-	isDiskAccepted bool
-	lastOutcome    heartbeatOutcome
+	disk          diskVerdict
+	lastOutcome   heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
 
@@ -132,14 +125,9 @@ func (a *Agent) StartHeartbeat() {
 	if a.isSyncing || now < a.nextHeartbeat {
 		return
 	}
-	if !a.store.IsDiskCheckedByPeers() {
-		a.nextHeartbeat = now.Add(diskCheckPollInterval)
-		return
-	}
 	a.nextHeartbeat = now.Add(a.config.HeartbeatInterval)
-	if a.heartbeat.nodeID != 0 && !a.isDiskAccepted {
-		// Further syncs would raise an old disk's counter until, after a restart, it passed for current.
-		a.sendHeartbeat(now)
+	if a.disk != diskAccepted {
+		a.createHeartbeat(0) // A disk query; see write_off.go.
 		return
 	}
 	a.isSyncing = true
@@ -195,7 +183,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
 			isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds,
-			sentAt: now, clocks: clocks, redundancy: a.redundancy,
+			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld,
 		})
 	}
 	a.epochEnds = nil
@@ -246,13 +234,11 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 func (a *Agent) handleOutcome(r *reply) {
 	switch r.outcome {
 	case outcomeApplied:
-		a.isDiskAccepted = true
 		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
-	case outcomeStaleDisk:
-		a.err = fmt.Errorf("%w: it had disk counter %d at start, and the system group has seen %d",
-			ErrStaleDisk, a.store.GetBootCounter(), r.record.Counter)
+	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff:
+		a.handleDiskOutcome(r)
 	case outcomeReplaced:
 		a.err = ErrNodeReplaced
 	case outcomeDecommissioned:

@@ -38,10 +38,11 @@ const (
 	kindSetMembership
 	kindSetPreference
 	kindSetHold
+	kindWriteOff
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindSetHold) {
+	switch decodeEnum(decoder, kindWriteOff) {
 	case kindHeartbeat:
 		return decodeHeartbeatFields(decoder)
 	case kindEndEpoch:
@@ -56,6 +57,8 @@ func decodeCommand(decoder *wire.Decoder) command {
 		return joinCommand{decodeJoinRequest(decoder)}
 	case kindSetMembership:
 		return setMembershipCommand{decodeNodeID(decoder), decodeEnum(decoder, meta.MembershipDecommissioning)}
+	case kindWriteOff:
+		return writeOffCommand{decodeNodeID(decoder), wire.ReadInt[meta.DiskCounter](decoder)}
 	case kindSetPreference:
 		return setPreferenceCommand{decodePreference(decoder)}
 	default:

@@ -37,9 +37,6 @@ type Config struct {
 	ElectionTimeout, ElectionStagger time.Duration
 	// StallTimeout is how long a leader tolerates an unfinished sync or a missing quorum.
 	StallTimeout time.Duration
-	// DiskCheckTimeout is how long a starting member waits for all other voters to compare disk counters,
-	// before a majority suffices.
-	DiskCheckTimeout time.Duration
 
 	// PlanInterval is the shortest time between two runs of the placement planner.
 	PlanInterval time.Duration
@@ -71,7 +68,6 @@ func NewConfig(nodeID meta.NodeID) Config {
 		ElectionTimeout:     600 * time.Millisecond,
 		ElectionStagger:     200 * time.Millisecond,
 		StallTimeout:        time.Second,
-		DiskCheckTimeout:    time.Second,
 		PlanInterval:        200 * time.Millisecond,
 		OrderRepeatInterval: 2 * time.Second,
 		CheckpointBytes:     8 << 20,

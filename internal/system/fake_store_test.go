@@ -22,7 +22,6 @@ func (c *testCluster) enableRanges() {
 }
 
 func (s *testStore) GetBootCounter() meta.DiskCounter { return s.bootCounter }
-func (s *testStore) IsDiskCheckedByPeers() bool       { return true }
 func (s *testStore) GetLoad() meta.NodeLoad           { return s.load }
 
 func (s *testStore) HandleDirectoryEntry(info meta.RangeInfo) { s.entries = append(s.entries, info) }

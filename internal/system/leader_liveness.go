@@ -30,6 +30,8 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 		l.growth.recordReport(node.id, r.redundancy)
 	}
 	switch {
+	case heartbeat.Counter == 0 && node.membership != meta.MembershipRemoved:
+		l.handleDiskQuery(node, received, r.isDiskOld)
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
 		l.answerHeartbeat(received, outcomeEpochEnding)
 	case from == node.id:

@@ -102,8 +102,9 @@ func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount in
 // proposeMemberChange ignores a refusal during a leadership transfer: the next tick tries again.
 func (l *leader) proposeMemberChange(change raftpb.ConfChangeI) { _ = l.raft.ProposeConfChange(change) }
 
-func (l *leader) getProgress(id memberID) (found tracker.Progress) {
-	l.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+// getProgress returns zeros unless the replica is the Raft leader.
+func (r *replica) getProgress(id memberID) (found tracker.Progress) {
+	r.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if memberID(raftID) == id {
 			found = progress
 		}

@@ -24,12 +24,14 @@ type recordKind uint8
 const (
 	// recordMember has a memberID and whether that replica exists. A change of either discards the previous replica.
 	recordMember recordKind = iota
-	// recordCounters has the members' disk counters. One precedes each sync.
+	// recordCounters is only in logs of the first release, and is skipped.
 	recordCounters
 	// recordRaft has a snapshotUse, a hard state (empty if unchanged) and entries, which replace any from their first index on.
 	recordRaft
 	// recordChunk has a chunk's index in its snapshot, and the chunk.
 	recordChunk
+	// recordExclusion has the absence of the excluded voter, or a zero one. One precedes each sync.
+	recordExclusion
 )
 
 // snapshotUse says what a raft record does with the snapshot whose chunks precede it.
@@ -47,8 +49,8 @@ func encodeMemberRecord(id memberID, isPresent bool) []byte {
 	return wire.AppendBool(wire.AppendInt([]byte{byte(recordMember)}, id), isPresent)
 }
 
-func encodeCountersRecord(counters []memberCounter) []byte {
-	return appendList([]byte{byte(recordCounters)}, counters, memberCounter.appendTo)
+func encodeExclusionRecord(excluded absence) []byte {
+	return excluded.appendTo([]byte{byte(recordExclusion)})
 }
 
 func encodeRaftRecord(use snapshotUse, hardState raftpb.HardState, entries []raftpb.Entry) []byte {

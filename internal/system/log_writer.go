@@ -14,8 +14,6 @@ const maxSyncWaiters = 1024
 // logWriter groups the member's records into syncs, one at a time.
 type logWriter struct {
 	*host
-	// counter is that of the last completed sync.
-	counter meta.DiskCounter
 	// isDirty is true if a record that must be durable was appended after the last sync started.
 	isDirty       bool
 	syncStartedAt hlc.Instant // zero unless a sync is in progress
@@ -67,18 +65,18 @@ func (w *logWriter) getSyncDuration(now hlc.Instant) time.Duration {
 func (w *logWriter) startSync(now hlc.Instant) {
 	w.isDirty, w.syncStartedAt = false, now
 	w.currentWaiters, w.nextWaiters = w.nextWaiters, nil
-	w.Log.Sync(func(counter meta.DiskCounter, err error) {
-		w.Executor.Expedite(func() { w.finishSync(counter, err) })
+	w.Log.Sync(func(_ meta.DiskCounter, err error) {
+		w.Executor.Expedite(func() { w.finishSync(err) })
 	})
 }
 
-func (w *logWriter) finishSync(counter meta.DiskCounter, err error) {
+func (w *logWriter) finishSync(err error) {
 	if err != nil {
 		w.recordFatalError(fmt.Errorf("sync the system log: %w", err))
 		return
 	}
 	waiters := w.currentWaiters
-	w.counter, w.syncStartedAt, w.currentWaiters = counter, 0, nil
+	w.syncStartedAt, w.currentWaiters = 0, nil
 	for _, task := range waiters {
 		task()
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/directory"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
 	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 )
@@ -38,17 +38,21 @@ type MemberDependencies struct {
 // host is what all parts of a member share. It outlives the replicas.
 type host struct {
 	MemberDependencies
-	config     Config
-	random     *rand.Rand
-	writer     *logWriter
-	counters   counterTable
-	isDraining bool
+	config Config
+	random *rand.Rand
+	writer *logWriter
+	// incarnation identifies this process to other members.
+	incarnation liveness.Incarnation
+	contacts    map[meta.NodeID]*memberContact
+	exclusion   exclusion
+	isDraining  bool
 	// err is the first fatal error. After it, the member sends nothing.
 	err error
 
 	// The next fields are read by other goroutines.
 	publishedDirectory atomic.Pointer[directory.Snapshot]
 	publishedLeader    atomic.Uint32
+	publishedAwaited   atomic.Pointer[[]meta.NodeID]
 	lastAppliedAt      atomic.Int64 // an hlc.Instant
 	hasSuccessor       atomic.Bool
 	isForming          atomic.Bool
@@ -61,7 +65,6 @@ type Member struct {
 	replica *replica // nil while inactive
 	// lastMemberID is the ID of the latest replica. Messages for a lower or a removed ID are dropped.
 	lastMemberID memberID
-	diskCheck    *diskCheck // nil once passed
 }
 
 // OpenMember recovers a member from its log.
@@ -78,19 +81,16 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 		MemberDependencies: dependencies,
 		config:             config,
 		random:             newRandom(config, dependencies.Time),
-		counters:           recovered.counters,
+		contacts:           map[meta.NodeID]*memberContact{},
+		exclusion:          exclusion{current: recovered.absence, recovered: recovered.absence},
 	}
-	h.writer = &logWriter{host: h, counter: dependencies.Log.GetCounter()}
+	h.writer, h.incarnation = &logWriter{host: h}, liveness.Incarnation(h.random.Uint64()|1)
 	m := &Member{host: h, lastMemberID: recovered.memberID}
 	if !recovered.isPresent {
 		return m, nil
 	}
 	if m.replica = newReplica(h, &recovered); h.err != nil {
 		return nil, h.err
-	}
-	m.diskCheck = &diskCheck{host: h, nonce: h.random.Uint64(), startedAt: h.Time.ReadMonotonic()}
-	if m.hasState() {
-		m.diskCheck.updateVoters(m.replica.voters, m.replica.state.appliedIndex)
 	}
 	return m, nil
 }
@@ -111,17 +111,14 @@ func (m *Member) Process() (hlc.Instant, error) {
 		m.Logger.Info("left the system group")
 		m.replaceReplica(m.replica.id, false)
 	}
-	if m.diskCheck != nil && m.diskCheck.advanceCheck(now) {
-		m.diskCheck = nil
-		m.replica.scheduleElection(now, 0)
-	}
-	if m.diskCheck != nil {
-		next = m.diskCheck.nextProbe
-	} else if m.replica != nil {
-		next = m.replica.processEvents(now)
+	if r := m.replica; r != nil {
+		if next = min(next, r.updateExclusion(now), r.advanceCheck(now)); !r.isAwaitingWitnesses() {
+			next = min(next, r.processEvents(now))
+		}
+		r.publishAwaited(now)
 	}
 	if m.writer.needsSync() {
-		m.Log.Append(encodeCountersRecord(m.counters))
+		m.Log.Append(encodeExclusionRecord(m.exclusion.current))
 		m.writer.startSync(now)
 	}
 	return next, m.err
@@ -170,27 +167,29 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
 		return
 	}
-	if m.recordFatalError(m.mergeCounters(from, message.counters)); m.err != nil {
+	if m.err != nil || !m.recordSender(from, message) {
 		return
 	}
-	m.pruneCounters()
-	if message.kind == messageProbe {
-		if m.hasState() {
-			m.sendToMember(from, &memberMessage{
-				kind: messageProbeReply, nonce: message.nonce, appliedIndex: m.replica.state.appliedIndex, voters: m.replica.voters,
-			})
-		}
-		return
+	switch message.kind {
+	case messageProbe:
+		m.answerProbe(from, message)
+	case messageProbeReply:
+		m.handleProbeReply(from, message)
+	case messageOverride:
+		m.handleOverride(meta.NodeID(message.nonce))
+	case messageRaft, messageChunk, messageChunkAck:
+		m.routeToReplica(from, message)
 	}
+}
+
+func (m *Member) routeToReplica(from meta.NodeID, message *memberMessage) {
 	// A leader addresses a higher ID only after the removal of all lower ones has committed.
 	to, isFromLeader := memberID(message.raft.To), message.raft.Type == raftpb.MsgApp || message.raft.Type == raftpb.MsgHeartbeat
 	if isFromLeader && to > m.lastMemberID && to.getNodeID() == m.config.NodeID {
 		m.Logger.Info("joining the system group", "leader", from)
 		m.replaceReplica(to, true)
 	}
-	if m.diskCheck != nil {
-		m.diskCheck.handleMessage(from, message)
-	} else if m.replica != nil && m.replica.id == to {
+	if m.replica != nil && m.replica.id == to && m.replica.admitMessage(from, message) {
 		m.replica.handleMessage(message)
 	}
 }
@@ -202,22 +201,13 @@ func (m *Member) replaceReplica(id memberID, isPresent bool) {
 	if m.replica != nil {
 		m.replica.stopLeading()
 	}
-	m.replica, m.diskCheck, m.lastMemberID = nil, nil, id
+	m.replica, m.lastMemberID, m.exclusion = nil, id, exclusion{}
+	m.publishedAwaited.Store(nil)
 	m.publishedDirectory.Store(nil)
 	m.publishedLeader.Store(0)
 	m.writer.removeWhenDurable(m.startSegment(id, isPresent))
 	if isPresent {
 		m.replica = newReplica(m.host, &recovery{memberID: id})
-	}
-}
-
-// pruneCounters forgets the nodes that are not members.
-func (m *Member) pruneCounters() {
-	if m.hasState() {
-		m.counters = slices.DeleteFunc(m.counters, func(counter memberCounter) bool {
-			node := m.replica.state.getNode(counter.nodeID)
-			return node != nil && node.memberID == 0
-		})
 	}
 }
 
@@ -232,8 +222,7 @@ func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
 	if h.err != nil {
 		return
 	}
-	h.counters.raiseCounter(memberCounter{nodeID: h.config.NodeID, counter: h.writer.counter})
-	message.counters = h.counters
+	message.incarnation = h.incarnation
 	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
 }
 

@@ -3,6 +3,7 @@ package system
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -16,29 +17,31 @@ const (
 	messageChunk
 	// messageChunkAck has the nonce and the chunkIndex of a chunk that is durable.
 	messageChunkAck
-	// messageProbe asks a member for its counters. messageProbeReply has the nonce, and the voters at its appliedIndex.
+	// messageProbe has the sender's exclusion as absence. messageProbeReply repeats that, and has a report and the prober's incarnation as nonce.
 	messageProbe
 	messageProbeReply
+	// messageOverride has a node that nothing should wait for as nonce.
+	messageOverride
 )
 
 // memberMessage goes from one member to another.
 type memberMessage struct {
 	kind memberMessageKind
-	// counters is what the sender knows of the members' disks.
-	counters []memberCounter
+	// incarnation is that of the sender.
+	incarnation liveness.Incarnation
 
 	// raft has only From, To and Term, unless kind is messageRaft.
-	raft         raftpb.Message
-	nonce        uint64
-	chunkIndex   int
-	chunk        []byte
-	appliedIndex uint64
-	voters       voterConfig
+	raft       raftpb.Message
+	nonce      uint64
+	chunkIndex int
+	chunk      []byte
+	absence    absence
+	report     memberReport
 }
 
 func (m *memberMessage) encodeMessage() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 128+m.raft.Size()+len(m.chunk)), m.kind)
-	buffer = appendList(buffer, m.counters, memberCounter.appendTo)
+	buffer = wire.AppendInt(buffer, m.incarnation)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, m.raft.From), m.raft.To)
 	if m.kind == messageRaft {
 		return raftutil.AppendMessage(buffer, &m.raft)
@@ -47,14 +50,14 @@ func (m *memberMessage) encodeMessage() []byte {
 	buffer = wire.AppendInt(buffer, m.nonce)
 	buffer = wire.AppendInt(buffer, m.chunkIndex)
 	buffer = wire.AppendBytes(buffer, m.chunk)
-	return m.voters.appendTo(wire.AppendInt(buffer, m.appliedIndex))
+	return m.report.appendTo(m.absence.appendTo(buffer))
 }
 
 func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 	decoder := wire.NewDecoder(payload)
 	m := &memberMessage{
-		kind:     decodeEnum(decoder, messageProbeReply),
-		counters: decodeList(decoder, decodeMemberCounter),
+		kind:        decodeEnum(decoder, messageOverride),
+		incarnation: wire.ReadInt[liveness.Incarnation](decoder),
 	}
 	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)
 	if m.kind == messageRaft {
@@ -64,8 +67,7 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 		m.nonce = wire.ReadInt[uint64](decoder)
 		m.chunkIndex = wire.ReadInt[int](decoder)
 		m.chunk = decoder.ReadBytes()
-		m.appliedIndex = wire.ReadInt[uint64](decoder)
-		m.voters = decodeVoterConfig(decoder)
+		m.absence, m.report = decodeAbsence(decoder), decodeMemberReport(decoder)
 	}
 	m.raft.From, m.raft.To = from, to
 	return m, decoder.Finish()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/raftlog/memlog"
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
@@ -70,6 +69,7 @@ func TestClusterRestartsFromDisk(t *testing.T) {
 					node.startProcess()
 				}
 			}
+			c.overrideWaits(absent...)
 			c.waitUntilHealthy()
 			for _, node := range c.nodes {
 				testkit.RequireNoError(t, node.exitError)
@@ -200,7 +200,7 @@ func TestOnlyARunningProcessUndoesItsReplacement(t *testing.T) {
 			old.startProcess()
 			if !isRunning {
 				// Its first heartbeat arrives after it has exited, as if it had been delayed since before the join.
-				c.waitUntil("a heartbeat is sent", time.Second, func() bool { return old.process.agent.heartbeat.nodeID != 0 })
+				c.waitUntil("a heartbeat is sent", time.Second, func() bool { return old.process.agent.heartbeat.heartbeat.Counter != 0 })
 				old.killProcess()
 			}
 			c.runFor(5 * time.Second)
@@ -225,99 +225,4 @@ func TestLiveNodeIsRemovedOnlyOnceItsStoreIsEmpty(t *testing.T) {
 	requireEqual(t, "the membership", progress.Record.Membership, meta.MembershipDecommissioning)
 	leaving.process.store.load.ReplicaCount = 0
 	c.waitUntilRemoved(leaving)
-}
-
-func TestDiskCheckPassesAlthoughTheRecoveredVotersHaveLeft(t *testing.T) {
-	c := startTestCluster(t, 5, 10, nil)
-	c.enableRanges()
-	absent := c.nodes[2]
-	absent.killProcess()
-	for _, node := range c.nodes[3:] {
-		_, err := c.setMembership(node, meta.MembershipDecommissioning)
-		testkit.RequireNoError(t, err)
-	}
-	c.waitUntil("the group has three voters", time.Minute, func() bool { return len(c.listVoters()) == 3 })
-	c.runFor(time.Second)
-	for _, node := range []*testNode{c.nodes[0], c.nodes[3], c.nodes[4]} {
-		node.killProcess()
-	}
-	c.runFor(5 * time.Second)
-	absent.startProcess()
-	c.waitUntil("the node is live", 10*time.Second, absent.process.agent.IsLive)
-}
-
-func TestOldDiskOfANonMemberIsRefused(t *testing.T) {
-	c := startTestCluster(t, 9, 10, nil)
-	node := c.listNonMembers()[0]
-	backup := node.copyDisk()
-	c.runFor(2 * time.Second)
-	node.killProcess()
-	node.disk = backup
-	node.startProcess()
-	agent := node.process.agent
-	c.runFor(2 * time.Second)
-	requireErrorIs(t, node.exitError, ErrStaleDisk)
-	requireEqual(t, "the epoch that the process held", agent.GetLiveness().Epoch, 0)
-}
-
-// The leader is down, so only the other follower can tell, and it has heard of the counter only through the leader.
-func TestOldDiskOfAVoterIsDetectedWithoutAQuorum(t *testing.T) {
-	for _, isFullRestart := range []bool{false, true} {
-		t.Run(fmt.Sprintf("full restart %t", isFullRestart), func(t *testing.T) {
-			c := startTestCluster(t, 3, 10, nil)
-			leader, node, witness := c.getLeaderNode(), c.listFollowers()[0], c.listFollowers()[1]
-			backup := node.copyDisk()
-			c.runFor(2 * time.Second)
-			leader.killProcess()
-			node.killProcess()
-			c.runFor(time.Second) // No message of the leader remains in flight.
-			if isFullRestart {
-				witness.killProcess()
-				witness.startProcess()
-			}
-			node.disk = backup
-			node.startProcess()
-			stale := node.getReplica()
-			hardState := stale.hardState
-			c.runFor(10 * time.Second)
-			requireErrorIs(t, node.exitError, ErrStaleDisk)
-			requireEqual(t, "the old disk's hard state", stale.hardState, hardState)
-			leader.startProcess()
-			c.waitUntilHealthy()
-		})
-	}
-}
-
-// Two old disks agree with each other and form a majority, so they must wait for the third voter.
-func TestTwoOldDisksDoNotElectALeaderBeforeASlowWitnessAnswers(t *testing.T) {
-	c := startTestCluster(t, 3, 10, nil)
-	witness, restored := c.getLeaderNode(), c.listFollowers()
-	backups := []testDisk{restored[0].copyDisk(), restored[1].copyDisk()}
-	c.runFor(2 * time.Second)
-	witness.pausedUntil = c.now.Add(time.Second)
-	c.runFor(200 * time.Millisecond)
-	var staleReplicas []*replica
-	for i, node := range restored {
-		node.killProcess()
-		node.disk = backups[i]
-		node.startProcess()
-		staleReplicas = append(staleReplicas, node.getReplica())
-	}
-	term := staleReplicas[0].hardState.Term
-	c.runFor(5 * time.Second)
-	for i, node := range restored {
-		requireErrorIs(t, node.exitError, ErrStaleDisk)
-		requireEqual(t, "the old disk's term", staleReplicas[i].hardState.Term, term)
-	}
-}
-
-func TestDiskCopiedBeforeTheNodeBecameAMemberIsDetected(t *testing.T) {
-	c := startTestCluster(t, 3, 10, nil)
-	node := c.listFollowers()[0]
-	node.killProcess()
-	// Only the system log is old, so that the heartbeat's counter does not reveal it.
-	node.disk.systemLog = memlog.New()
-	node.startProcess()
-	c.runFor(2 * time.Second)
-	requireErrorIs(t, node.exitError, ErrStaleDisk)
 }

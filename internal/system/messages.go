@@ -19,6 +19,7 @@ type request struct {
 	heartbeat   heartbeatCommand
 	hotRanges   []meta.RangeLoad
 	epochEnds   []epochEndRequest
+	isDiskOld   bool
 	// sentAt, on the origin's monotonic clock, returns in the reply.
 	sentAt hlc.Instant
 	clocks liveness.ClockReport
@@ -52,7 +53,9 @@ const (
 	outcomeNone heartbeatOutcome = iota
 	outcomeApplied
 	outcomeEpochEnding
+	outcomeDiskAccepted
 	outcomeStaleDisk
+	outcomeWrittenOff
 	outcomeReplaced
 	outcomeDecommissioned
 )
@@ -87,7 +90,7 @@ func (r *request) encodeRequest() []byte {
 	buffer = wire.AppendInt(buffer, r.viewVersion)
 	buffer = wire.AppendBool(buffer, r.isHeartbeat)
 	if r.isHeartbeat {
-		buffer = r.heartbeat.appendFields(buffer)
+		buffer = wire.AppendBool(r.heartbeat.appendFields(buffer), r.isDiskOld)
 		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
 		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
 		buffer = r.redundancy.appendTo(buffer)
@@ -112,7 +115,7 @@ func decodeRequest(payload []byte) (*request, error) {
 	decoder := wire.NewDecoder(payload)
 	r := decodeRequestHeader(decoder)
 	if r.isHeartbeat {
-		r.heartbeat = decodeHeartbeatFields(decoder)
+		r.heartbeat, r.isDiskOld = decodeHeartbeatFields(decoder), decoder.ReadBool()
 		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
 		r.hotRanges = decodeList(decoder, decodeRangeLoad)
 		r.redundancy = decodeRedundancyReport(decoder)

@@ -61,7 +61,6 @@ type Rebuild struct {
 func (m *Member) Rebuild(rebuild *Rebuild) error {
 	segment := m.Log.Rotate()
 	m.Log.Append(encodeMemberRecord(0, false))
-	m.Log.Append(encodeCountersRecord(nil))
 	if rebuild != nil {
 		s, err := rebuild.buildState(m.config.NodeID)
 		if err != nil {

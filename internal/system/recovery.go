@@ -14,7 +14,7 @@ import (
 type recovery struct {
 	memberID  memberID
 	isPresent bool
-	counters  []memberCounter
+	absence   absence
 	hardState raftpb.HardState
 	state     *state // nil before the first snapshot
 	entries   []raftpb.Entry
@@ -26,13 +26,15 @@ type recovery struct {
 func (r *recovery) replayRecord(record []byte) error {
 	decoder := wire.NewDecoder(record)
 	r.logBytes += len(record)
-	switch decodeEnum(decoder, recordChunk) {
+	switch decodeEnum(decoder, recordExclusion) {
 	case recordMember:
 		if id, isPresent := wire.ReadInt[memberID](decoder), decoder.ReadBool(); id != r.memberID || isPresent != r.isPresent {
-			*r = recovery{memberID: id, isPresent: isPresent, counters: r.counters}
+			*r = recovery{memberID: id, isPresent: isPresent}
 		}
 	case recordCounters:
-		r.counters = decodeList(decoder, decodeMemberCounter)
+		decoder.ReadRest()
+	case recordExclusion:
+		r.absence = decodeAbsence(decoder)
 	case recordRaft:
 		use, hardState := decodeEnum(decoder, snapshotInstall), raftutil.DecodeHardState(decoder)
 		entries := raftutil.DecodeEntries(decoder)

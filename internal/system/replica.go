@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/internal/witness"
 )
 
 const (
@@ -34,6 +35,7 @@ type replica struct {
 	// lastIndexAtChange is where the log ended when voters last changed. A replica that holds a later entry knows of that change.
 	lastIndexAtChange uint64
 	election          election
+	diskCheck         *diskCheck // nil once it has ended
 	// leader is set from when this replica has applied an entry of its own term as Raft leader.
 	leader    *leader
 	snapshots snapshots
@@ -81,6 +83,7 @@ func newReplica(h *host, recovered *recovery) *replica {
 	})
 	r.recordFatalError(err)
 	r.handleReady()
+	r.diskCheck = newDiskCheck(r)
 	return r
 }
 
@@ -119,17 +122,15 @@ func (r *replica) handleMessage(message *memberMessage) {
 		r.handleChunk(message, now)
 	case messageChunkAck:
 		r.handleChunkAck(message, now)
-	case messageProbe, messageProbeReply:
+	case messageProbe, messageProbeReply, messageOverride:
 	}
 }
 
 func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 	switch message.Type {
 	case raftpb.MsgHeartbeat:
-		// The commit index of a heartbeat is never above what this replica has acknowledged.
-		if lastIndex := r.getLastIndex(); message.Commit > lastIndex {
-			r.recordFatalError(fmt.Errorf("%w: the system log ends at index %d, and has acknowledged %d", ErrStaleDisk, lastIndex, message.Commit))
-			return
+		if witness.RevealsLostEntries(&message, r) {
+			r.enterTerm(meta.Term(message.Term) + 1)
 		}
 	case raftpb.MsgApp:
 		if r.writer.isFull() {

@@ -27,7 +27,8 @@ func (c *testCluster) runThroughChanges(leader *testNode, changeCount int) {
 	}
 }
 
-// requireSurvival lets the leader reach only informed for a while, then crashes all nodes, and restarts all but lost.
+// requireSurvival lets the leader reach only informed for a while, then crashes all nodes, and restarts all but lost,
+// which the operator decommissions.
 func (c *testCluster) requireSurvival(leader, informed, lost *testNode) {
 	c.t.Helper()
 	c.isBlocked = func(from, to meta.NodeID) bool { return from == leader.id && to != informed.id }
@@ -42,6 +43,7 @@ func (c *testCluster) requireSurvival(leader, informed, lost *testNode) {
 			node.startProcess()
 		}
 	}
+	c.overrideWaits(lost)
 	c.waitUntil("the group has a leader", time.Minute, func() bool { return c.findLeader() != nil })
 }
 
@@ -77,7 +79,9 @@ func TestPromotedMemberWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 	// All members get the promotion. Only the new one gets the next entry, and only the others get the commit index.
 	c.isBlocked = func(from, to meta.NodeID) bool { return from == leader.id && to != promoted.id }
 	leader.process.member.SetMembership(promoted.id, meta.MembershipActive, func(NodeSummary, error) {})
-	c.runFor(80 * time.Millisecond)
+	c.runFor(20 * time.Millisecond)
+	c.isBlocked = func(from, _ meta.NodeID) bool { return from == leader.id }
+	c.runFor(60 * time.Millisecond)
 	c.isBlocked = func(from, to meta.NodeID) bool { return to == leader.id || from == leader.id && to == promoted.id }
 	c.runFor(400 * time.Millisecond)
 	if !c.nodes[0].getReplica().voters.isJoint() || promoted.getReplica().voters.isJoint() {

@@ -1,0 +1,164 @@
+package system
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/liveness"
+	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/internal/witness"
+)
+
+// memberReport answers a probe. It is zero if the node has no state of the group.
+type memberReport struct {
+	witness.Report
+	// voters is as of appliedIndex, and promotions are in the entries after it.
+	appliedIndex uint64
+	voters       voterConfig
+	promotions   []promotion
+
+	isLeader, hasPassedCheck bool
+	// standing is that of the exclusion in the probe.
+	standing standing
+}
+
+// promotion is a log entry that makes a learner a voter.
+type promotion struct {
+	index uint64
+	id    memberID
+}
+
+func (m *memberReport) appendTo(buffer []byte) []byte {
+	buffer = m.voters.appendTo(wire.AppendInt(m.AppendTo(buffer), m.appliedIndex))
+	buffer = appendList(buffer, m.promotions, func(p promotion, buffer []byte) []byte { return wire.AppendInt(wire.AppendInt(buffer, p.index), p.id) })
+	return wire.AppendInt(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standing)
+}
+
+func decodeMemberReport(decoder *wire.Decoder) memberReport {
+	return memberReport{
+		Report:       witness.DecodeReport(decoder),
+		appliedIndex: wire.ReadInt[uint64](decoder),
+		voters:       decodeVoterConfig(decoder),
+		promotions: decodeList(decoder, func(decoder *wire.Decoder) promotion {
+			return promotion{index: wire.ReadInt[uint64](decoder), id: wire.ReadInt[memberID](decoder)}
+		}),
+		isLeader:       decoder.ReadBool(),
+		hasPassedCheck: decoder.ReadBool(),
+		standing:       decodeEnum(decoder, standingEnded),
+	}
+}
+
+// memberContact is what a member knows of the process on another node.
+type memberContact struct {
+	// incarnation is that of the last probe or reply, or zero.
+	incarnation liveness.Incarnation
+	receivedAt  hlc.Instant
+	// unrecorded is the last absence during which that node ran on a disk without its record.
+	unrecorded absence
+}
+
+func (h *host) getContact(nodeID meta.NodeID) *memberContact {
+	if h.contacts[nodeID] == nil {
+		h.contacts[nodeID] = &memberContact{}
+	}
+	return h.contacts[nodeID]
+}
+
+// sendProbe takes a zero ID for a replica that is unknown or does not exist.
+func (h *host) sendProbe(to meta.NodeID, toID, fromID memberID) {
+	h.sendToMember(to, &memberMessage{kind: messageProbe, raft: raftpb.Message{From: uint64(fromID), To: uint64(toID)}, absence: h.exclusion.current})
+}
+
+// recordSender reports whether message is from the sender's current process. A delayed acknowledgement of an earlier one
+// would be missing from the report that the current one relies on.
+func (h *host) recordSender(from meta.NodeID, message *memberMessage) bool {
+	contact := h.getContact(from)
+	contact.receivedAt = h.Time.ReadMonotonic()
+	if message.kind == messageProbe || message.kind == messageProbeReply {
+		contact.incarnation = message.incarnation
+	}
+	if contact.incarnation != 0 && contact.incarnation != message.incarnation && message.kind != messageOverride {
+		h.sendProbe(from, 0, 0) // The reply names the current process.
+		return false
+	}
+	return true
+}
+
+// answerProbe needs no check of its own, so members that restart together do not wait for each other.
+func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
+	reply := memberMessage{kind: messageProbeReply, nonce: uint64(probe.incarnation)}
+	if to := memberID(probe.raft.To); m.hasState() {
+		m.replica.handleReady()
+		reply.report = *m.replica.buildReport(memberID(probe.raft.From))
+		reply.report.standing = m.replica.judgeExclusion(from, probe)
+	} else if to != 0 && (to < m.lastMemberID || to == m.lastMemberID && m.replica == nil) {
+		return // That replica's log is gone. The sender must learn which voters have succeeded it.
+	}
+	reply.absence = probe.absence
+	m.sendToMember(from, &reply)
+}
+
+func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
+	if reply.nonce != uint64(m.incarnation) || reply.absence != m.exclusion.current {
+		return
+	}
+	if reply.report.standing == standingEnded {
+		m.exclusion.current = absence{}
+	}
+	if m.replica != nil && m.replica.diskCheck != nil {
+		m.replica.diskCheck.addReport(from, &reply.report)
+	}
+}
+
+func (r *replica) buildReport(requester memberID) *memberReport {
+	report := &memberReport{
+		Report:       witness.Report{Term: meta.Term(r.hardState.Term), Last: r.GetLastPosition()},
+		appliedIndex: uint64(r.GetAppliedPosition().Index), voters: r.voters,
+		isLeader: r.leader != nil, hasPassedCheck: !r.isAwaitingWitnesses(),
+	}
+	report.Acknowledged = r.GetPosition(meta.LogIndex(r.getProgress(requester).Match))
+	for _, entry := range r.listUnappliedEntries() {
+		var change raftpb.ConfChangeV2
+		if entry.Type != raftpb.EntryConfChangeV2 || change.Unmarshal(entry.Data) != nil {
+			continue
+		}
+		for _, single := range change.Changes {
+			if single.Type == raftpb.ConfChangeAddNode {
+				report.promotions = append(report.promotions, promotion{index: entry.Index, id: memberID(single.NodeID)})
+			}
+		}
+	}
+	return report
+}
+
+func (r *replica) listUnappliedEntries() []raftpb.Entry {
+	first, end := uint64(r.GetAppliedPosition().Index)+1, r.getLastIndex()+1
+	if first >= end {
+		return nil
+	}
+	entries, err := r.storage.Entries(first, end, math.MaxUint64)
+	r.recordFatalError(err)
+	return entries
+}
+
+// GetLastPosition implements witness.Log.
+func (r *replica) GetLastPosition() witness.Position {
+	return r.GetPosition(meta.LogIndex(r.getLastIndex()))
+}
+
+// GetPosition implements witness.Log.
+func (r *replica) GetPosition(index meta.LogIndex) witness.Position {
+	term, _ := r.storage.Term(uint64(index)) // The term is zero with an error.
+	return witness.Position{Term: meta.Term(term), Index: index}
+}
+
+// GetAppliedPosition implements witness.Log.
+func (r *replica) GetAppliedPosition() witness.Position {
+	if r.state == nil {
+		return witness.Position{}
+	}
+	return witness.Position{Term: meta.Term(r.state.appliedTerm), Index: meta.LogIndex(r.state.appliedIndex)}
+}
