@@ -48,6 +48,7 @@ func ListGroups() []Group {
 		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},
+		{"Old disks", oldDiskMutations},
 		{"Durability and storage", durabilityMutations},
 		{"Limits on clients", clientMutations},
 	}
