@@ -34,6 +34,8 @@ func (t *Timeline) ObserveCommits(model *Model, now time.Duration) {
 	for _, history := range model.keys {
 		highest = max(highest, history.versions[len(history.versions)-1].timestamp)
 	}
+	// A recovery from a minority drops writes.
+	t.commits = t.commits[:sort.Search(len(t.commits), func(i int) bool { return t.commits[i].timestamp > highest })]
 	if count := len(t.commits); count == 0 || highest > t.commits[count-1].timestamp {
 		t.commits = append(t.commits, timedTimestamp{now, highest})
 	}
