@@ -94,7 +94,7 @@ func (d *disaster) Stage(address string, attempt recovery.AttemptID, chunk recov
 	return d.suspended[m].Stage(attempt, chunk)
 }
 
-// Commit implements recovery.Endpoints.
+// Commit implements recovery.Endpoints. A crash of the command is likelier here, where it leaves two generations.
 func (d *disaster) Commit(address string, attempt recovery.AttemptID, generation meta.ClusterGeneration) error {
 	m, err := d.reachMachine(address)
 	if err == nil {
@@ -102,6 +102,7 @@ func (d *disaster) Commit(address string, attempt recovery.AttemptID, generation
 	}
 	if err == nil {
 		d.observeCommit(generation)
+		d.isCommandDead = d.random.drawChance(5 * d.failurePercent)
 		d.stopMachine(m)
 		d.startMachine(m)
 	}
