@@ -190,7 +190,6 @@ func (d *disaster) observeCommit(generation meta.ClusterGeneration) {
 	for _, planned := range plan.Ranges {
 		d.observeRange(planned)
 	}
-	d.time.timeline.ForgetDroppedCommits(d.model)
 }
 
 func (d *disaster) observeRange(planned recovery.PlannedRange) {

@@ -33,13 +33,6 @@ func (m *Model) ForgetUnknowablePromises(presentBound, writeFloor hlc.Timestamp)
 	}
 }
 
-// ForgetDroppedCommits removes the commits above all that a recovery has left in model.
-func (t *Timeline) ForgetDroppedCommits(model *Model) {
-	var kept Timeline
-	kept.ObserveCommits(model, 0)
-	t.commits = slices.DeleteFunc(t.commits, func(commit timedTimestamp) bool { return commit.timestamp > kept.commits[0].timestamp })
-}
-
 // NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.
 func (m *Model) NewStoppedChecker(nodeID meta.NodeID, storage engine.Engine) *ProcessChecker {
 	c := m.NewProcessChecker(nodeID, storage)
