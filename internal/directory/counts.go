@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -37,11 +38,14 @@ type Counts struct {
 	byNode     map[meta.NodeID]NodeCounts
 	byVoters   map[voterSet]int
 	redundancy RedundancyCounts
+	// boundarySum adds the hash of each range's start key, and subtracts that of its end key.
+	boundarySum uint64
+	hashSeed    maphash.Seed
 }
 
 // NewCounts returns the counts of an empty directory.
 func NewCounts() *Counts {
-	return &Counts{byNode: make(map[meta.NodeID]NodeCounts), byVoters: make(map[voterSet]int)}
+	return &Counts{byNode: make(map[meta.NodeID]NodeCounts), byVoters: make(map[voterSet]int), hashSeed: maphash.MakeSeed()}
 }
 
 // ApplyChange accounts for the result of a Merge.
@@ -77,6 +81,7 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 			voterCount++
 		}
 	}
+	c.boundarySum += uint64(delta) * (maphash.Bytes(c.hashSeed, descriptor.Span.Start) - maphash.Bytes(c.hashSeed, descriptor.Span.End))
 	if !descriptor.ToleratesVoterLoss() {
 		c.redundancy.NonRedundantCount += delta
 	}
@@ -94,6 +99,10 @@ func (c *Counts) GetNodeCounts(nodeID meta.NodeID) NodeCounts { return c.byNode[
 
 // GetRedundancyCounts costs O(1).
 func (c *Counts) GetRedundancyCounts() RedundancyCounts { return c.redundancy }
+
+// IsContiguous reports whether each range ends where another starts, which is false while only one half of a split is listed.
+// It costs O(1), and errs with a probability of 2^-64.
+func (c *Counts) IsContiguous() bool { return c.boundarySum == 0 }
 
 // CountUnhealthy costs O(distinct voter sets).
 func (c *Counts) CountUnhealthy(expectedVoterCount int, isLive func(meta.NodeID) bool) HealthCounts {

@@ -66,7 +66,10 @@ func TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy(t *testing.T) {
 		s.isolateMachine(third, snapshotChannel, lastingFaultDuration)
 		third.startProcess()
 		s.growToThreeNodes()
-		s.requireFirstWrite(2 * time.Second)
+		s.requireEvent(progressTimeout, "a redundant system group", func() bool { return s.holder.process.node.GetRedundancy() == meta.RedundancyOfSystemGroup })
+		s.requireFirstWrite(time.Second)
+		descriptor := s.model.GetRange(0).Descriptor
+		oracle.Require(descriptor.CountVoters() == 3, "a write is acknowledged with the replicas %v", descriptor.Replicas)
 	})
 }
 

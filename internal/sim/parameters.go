@@ -92,10 +92,10 @@ func drawParameters(r random) parameters {
 		storeConfig.SnapshotChunkBytes *= 10
 	}
 	if p.machineCount >= 3 && r.drawChance(1) {
-		p.keyCount, p.initialRangeCount, p.missedSplitCount = missedSplitsKeyCount, 1, 1+r.IntN(missedSplitsKeyCount)
+		p.keyCount, p.initialRangeCount, p.missedSplitCount = missedSplitsKeyCount, 1, drawElement(r, 8, 40, missedSplitsKeyCount)
 		// The run of splits needs its keys, and makes the phase long.
 		p.operationInterval, p.faultInterval, p.writeInterval, p.readInterval = 10*time.Second, 4*time.Second, 500*ms, 500*ms
-		storeConfig.SplitBytes, storeConfig.SnapshotChunkBytes = 1<<20, 1<<20
+		storeConfig.SplitBytes, storeConfig.SnapshotChunkBytes, storeConfig.RetainedLogBytes = 1<<20, 1<<20, 0
 	}
 	systemConfig.ClockStepDelay = drawElement(r, 0, time.Second, 10*time.Second)
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)

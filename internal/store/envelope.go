@@ -71,9 +71,9 @@ type envelope struct {
 
 	witness *witnessMessage // the witness kinds
 
-	order        meta.Order        // envelopeOrder
-	splitKey     []byte            // envelopeSplitRequest
-	recentSplits []replica.EntryID // envelopeRemoved
+	order    meta.Order        // envelopeOrder
+	splitKey []byte            // envelopeSplitRequest
+	splits   []replica.EntryID // envelopeRemoved
 }
 
 func (e *envelope) appendTo(buffer []byte) []byte {
@@ -99,7 +99,7 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 	case envelopeSplitRequest:
 		buffer = wire.AppendBytes(buffer, e.splitKey)
 	case envelopeRemoved:
-		buffer = replica.AppendEntryIDs(buffer, e.recentSplits)
+		buffer = replica.AppendEntryIDs(buffer, e.splits)
 	default:
 	}
 	return buffer
@@ -136,7 +136,7 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 	case envelopeSplitRequest:
 		e.splitKey = bytes.Clone(decoder.ReadBytes())
 	case envelopeRemoved:
-		e.recentSplits = replica.DecodeEntryIDs(decoder)
+		e.splits = replica.DecodeEntryIDs(decoder)
 	default:
 		if e.kind >= envelopeKindCount {
 			decoder.Fail()

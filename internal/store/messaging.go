@@ -164,7 +164,7 @@ func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
 	case envelopeNotFound:
 		r.handleMissingReplica(sender)
 	case envelopeRemoved:
-		r.handleRemovalNotice(sender, e.recentSplits)
+		r.handleRemovalNotice(sender, e.splits)
 	case envelopeFloorRequest:
 		r.reportFloor()
 	case envelopeFloor:

@@ -31,7 +31,7 @@ func (r *localReplica) handleInferredRemoval(members ...meta.Replica) {
 }
 
 func (r *localReplica) sendRemovalNotice(to meta.Replica) {
-	r.sendToReplica(to, &envelope{kind: envelopeRemoved, recentSplits: r.state.ListSplitEntries()})
+	r.sendToReplica(to, &envelope{kind: envelopeRemoved, splits: r.state.ListSplitEntries()})
 }
 
 // handleRemovalNotice keeps a replica that has a split to apply. It gets another notice when it next seeks a leader.

@@ -86,12 +86,13 @@ func (r *localReplica) serveWaiting() {
 		}
 		return isDone
 	})
-	// While a Ready is in the pipeline, writes collect into one entry.
-	if len(waiting.writes) > 0 && r.throttleWrites() {
+	switch {
+	case len(waiting.writes) == 0:
+	case r.throttleWrites():
 		waiting.throttledAt = now
-	} else if len(waiting.writes) > 0 && !r.isRedundantEnough() {
+	case !r.isRedundantEnough():
 		r.requestGrowth()
-	} else if !r.isPersisting && now >= r.heldUntil {
+	case !r.isPersisting && now >= r.heldUntil: // While a Ready is in the pipeline, writes collect into one entry.
 		waiting.writes = r.proposeWrites(waiting.writes)
 	}
 	for len(waiting.writes) > 0 && isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt)) {

@@ -113,8 +113,8 @@ func (l *leader) checkNodes(now hlc.Instant) {
 		session := l.getSession(node.id)
 		expiry := max(session.renewedAt.Add(l.config.LivenessTTL), earliestExpiry)
 		switch {
-		// A node may hold the right half of a split that the directory does not list yet.
-		case l.state.canRemove(node) && (!node.liveness.IsLive || session.isStoreEmpty):
+		// A node may hold the right half of a split that the directory does not list yet, or be one of its voters.
+		case l.state.canRemove(node) && l.state.counts.IsContiguous() && (!node.liveness.IsLive || session.isStoreEmpty):
 			l.changeNode(node, removeNodeCommand{node.id})
 		case node.liveness.IsLive && now >= expiry:
 			l.endEpoch(node)

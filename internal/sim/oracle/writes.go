@@ -70,11 +70,18 @@ func (c *WriteCall) IsInHistory() bool {
 func (c *WriteCall) CheckAcknowledgement(timestamp hlc.Timestamp, descriptor *meta.Descriptor) {
 	Require(timestamp == c.committedAt, "P1: the write of %q to key %s is acknowledged at %d, and committed at %d",
 		c.write.Value, c.key, timestamp, c.committedAt)
-	// A joint configuration is two configurations, each of which lacks one of the voters.
-	for _, omitted := range []meta.ReplicaID{descriptor.Incoming, descriptor.Outgoing} {
+	// A joint configuration is two configurations, each of which lacks one of the voters, unless a sole voter is joined by all others.
+	omissions := []func(meta.ReplicaID) bool{
+		func(id meta.ReplicaID) bool { return id == descriptor.Incoming },
+		func(id meta.ReplicaID) bool { return id == descriptor.Outgoing },
+	}
+	if soleVoter := descriptor.Incoming; soleVoter != 0 && soleVoter == descriptor.Outgoing {
+		omissions[0], omissions[1] = func(id meta.ReplicaID) bool { return id != soleVoter }, func(meta.ReplicaID) bool { return false }
+	}
+	for _, isOmitted := range omissions {
 		appliedCount, voterCount := 0, 0
 		for _, member := range descriptor.Replicas {
-			if member.IsLearner || member.ID == omitted {
+			if member.IsLearner || isOmitted(member.ID) {
 				continue
 			}
 			if voterCount++; c.model.keys[c.key].closedByNode[member.NodeID] >= timestamp {
