@@ -115,7 +115,8 @@ func TestRestartFollowsTheWallClocksAtOnceAndExpiresNothing(t *testing.T) {
 		s.restartAll(time.Second)
 		s.requireAllLive()
 		s.requireClusterOffset(time.Hour)
-		s.runFor(time.Minute)
+		// The time before the restart counts: without it, nothing would be collected yet.
+		s.runFor(20 * time.Second)
 		oracle.Require(s.follower.getReplicaStatus(0).CollectionThreshold > 0, "%v has collected nothing", s.follower)
 	})
 }

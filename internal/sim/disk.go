@@ -19,6 +19,7 @@ type disk struct {
 	// nodeID is zero until the node has joined.
 	nodeID              meta.NodeID
 	view                *system.View
+	ages                []byte
 	engine              *memengine.Engine
 	storeLog, systemLog *memlog.Log
 	generation          meta.ClusterGeneration

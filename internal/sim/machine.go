@@ -136,8 +136,10 @@ func (m *machine) startProcess() {
 	config.Store.NodeID, config.Store.RandomSeed = d.nodeID, s.random.Uint64()
 	config.System.NodeID, config.System.RandomSeed = d.nodeID, s.random.Uint64()
 	config.System.Address, config.System.HTTPAddress = m.getAddress(), m.getAddress()
+	ages, err := hlc.DecodeAgeLog(d.ages)
+	oracle.Require(err == nil, "node %d: %v", d.nodeID, err)
 	opened, err := node.Open(config, node.Dependencies{
-		Time: &m.clock, Engine: &p.engine, StoreLog: d.storeLog, SystemLog: d.systemLog, Network: p,
+		Time: &m.clock, Ages: ages, Engine: &p.engine, StoreLog: d.storeLog, SystemLog: d.systemLog, Network: p,
 		StoreExecutor: &p.storeThread, SystemExecutor: &p.systemThread, Logger: s.newLogger(m), View: d.view,
 		RaftObserver: p.newRaftObserver(),
 		OnViewChange: func(view *system.View, mustPersist bool) {
@@ -160,6 +162,9 @@ func (m *machine) startProcess() {
 func (m *machine) crashProcess() {
 	m.simulation.tracef("%v: crashes", m)
 	m.process.collectCounts()
+	if m.process.node != nil {
+		m.disk.ages = m.process.node.EncodeAgeLog()
+	}
 	m.process, m.pausedUntil = nil, 0
 	m.disk.engine.SetOverloaded(false)
 	m.disk.losePower(m.simulation.random)
