@@ -40,10 +40,11 @@ func (s *Service) GetNodeStatus(ctx context.Context, _ *tidemarkv1.GetNodeStatus
 func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 	self, _ := s.config.Node.GetView().GetNode(s.config.NodeID)
 	lags := slices.SortedFunc(slices.Values(status.FollowerLags), func(a, b store.LagSample) int { return cmp.Compare(a.Lag, b.Lag) })
+	awaited := s.config.Node.ListAwaitedNodes(&status)
 	encoded := &tidemarkv1.NodeStatus{
 		Node:                 apiconvert.EncodeNode(self),
 		Clock:                int64(s.config.Time.ReadWall()),
-		Warnings:             listWarnings(status, s.config.Node.IsLive(), s.config.Node.ListAwaitedNodes(&status)),
+		Warnings:             listWarnings(status, s.config.Node.IsLive(), awaited),
 		ReplicaCount:         uint64(status.ReplicaCount),
 		LeaseCount:           uint64(status.LeaseCount),
 		WritableLeaseCount:   uint64(status.WritableLeaseCount),
@@ -54,6 +55,9 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 		LagP50:               durationpb.New(getLagQuantile(lags, 0.5)),
 		LagP99:               durationpb.New(getLagQuantile(lags, 0.99)),
 		LagMax:               durationpb.New(getLagQuantile(lags, 1)),
+	}
+	for _, nodeID := range awaited {
+		encoded.AwaitedNodeIds = append(encoded.AwaitedNodeIds, uint32(nodeID))
 	}
 	for _, lagging := range status.LaggingRanges {
 		encoded.LaggingReplicas = append(encoded.LaggingReplicas, s.encodeReplicaStatus(lagging))

@@ -107,6 +107,7 @@ func (s *session) restartWithClockOffset(node *process, offset time.Duration) {
 // eraseDisk kills the node and deletes its data.
 func (s *session) eraseDisk(node *process) {
 	s.killNodes(node)
+	s.lostDisks = append(s.lostDisks, lostDisk{node: node, nodeID: node.GetNode().ID})
 	s.logger.Printf("erase the disk of %s", formatNodes(node))
 	s.requireNoError(os.RemoveAll(node.GetNode().DataDirectory))
 }
@@ -124,6 +125,7 @@ func (s *session) copyDisk(node *process) (restore func()) {
 	s.requireNoError(errors.Join(os.CopyFS(copyDirectory, os.DirFS(directory)), node.Resume()))
 	return func() {
 		s.eraseDisk(node)
+		s.lostDisks[len(s.lostDisks)-1].hasCopy = true
 		s.logger.Printf("restore the copy of %s", formatNodes(node))
 		s.requireNoError(os.Rename(copyDirectory, directory))
 	}
@@ -145,6 +147,7 @@ func (s *session) healFaults() recovery {
 	clear(s.impaired)
 	clear(s.needsRestart)
 	s.partlyConnected = nil
+	s.decommissionAwaitedNodes()
 	result := s.waitForProgress()
 	s.logger.Printf("healed: %s", result)
 	return result

@@ -50,6 +50,8 @@ type session struct {
 	partlyConnected []*process
 	// needsRestart holds the nodes that healFaults restarts.
 	needsRestart map[*process]bool
+	// lostDisks lists the disks that were erased or replaced by a copy since the last healFaults.
+	lostDisks []lostDisk
 
 	mutex    sync.Mutex
 	failures []error

@@ -498,8 +498,10 @@ type NodeStatus struct {
 	Traffic            *Traffic         `protobuf:"bytes,21,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// True if the node was started with --fault-injection.
 	HasFaultInjection bool `protobuf:"varint,22,opt,name=has_fault_injection,json=hasFaultInjection,proto3" json:"has_fault_injection,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The nodes that must answer, or be decommissioned, before this one votes again after its restart.
+	AwaitedNodeIds []uint32 `protobuf:"varint,23,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -684,6 +686,13 @@ func (x *NodeStatus) GetHasFaultInjection() bool {
 		return x.HasFaultInjection
 	}
 	return false
+}
+
+func (x *NodeStatus) GetAwaitedNodeIds() []uint32 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
 }
 
 // Traffic describes the per-range requests that a node's replicas answered in about the last three seconds.
@@ -1623,7 +1632,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\"{\n" +
 	"\x15GetNodeStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.tidemark.v1.NodeStatusR\x06status\x121\n" +
-	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xa9\a\n" +
+	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xd3\a\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x14\n" +
@@ -1650,7 +1659,8 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\x13 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x14 \x01(\x04R\x0ediskTotalBytes\x12.\n" +
 	"\atraffic\x18\x15 \x01(\v2\x14.tidemark.v1.TrafficR\atraffic\x12.\n" +
-	"\x13has_fault_injection\x18\x16 \x01(\bR\x11hasFaultInjection\"\xfe\x02\n" +
+	"\x13has_fault_injection\x18\x16 \x01(\bR\x11hasFaultInjection\x12(\n" +
+	"\x10awaited_node_ids\x18\x17 \x03(\rR\x0eawaitedNodeIds\"\xfe\x02\n" +
 	"\aTraffic\x129\n" +
 	"\x19follower_reads_per_second\x18\x01 \x01(\x01R\x16followerReadsPerSecond\x12?\n" +
 	"\x1cleaseholder_reads_per_second\x18\x02 \x01(\x01R\x19leaseholderReadsPerSecond\x12?\n" +
