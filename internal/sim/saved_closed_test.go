@@ -57,6 +57,18 @@ func TestRestartDoesNotJoinALaterTimestampToALaggingReplica(t *testing.T) {
 	})
 }
 
+func TestMovedReplicaOfAnIdleRangeHasSavedItsClosedTimestampOnceItVotes(t *testing.T) {
+	runScenario(t, newManualMoveParameters(), func(s *scenario) {
+		s.runFor(10 * time.Second)
+		s.cutOneWay(s.holder, s.findNonMember(), updateChannel, 800*time.Millisecond)
+		movedAt, spare := s.readClusterTime(), s.startReplicaMove()
+		s.requireEvent(progressTimeout, "the promotion", func() bool { return spare.hasReplica(0) && spare.hasJointConfiguration() })
+		spare.crashProcess()
+		spare.startProcess()
+		s.requireClosedTimestamps(spare, movedAt.Add(-time.Second))
+	})
+}
+
 func TestIdleRangesAddNothingToTheLogAndCheckpointsBoundIt(t *testing.T) {
 	const maxRecordBytes = 48
 	p := newParameters(3)

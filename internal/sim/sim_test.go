@@ -25,7 +25,7 @@ func TestRandomSeeds(t *testing.T) {
 		CounterAcknowledgedWrite, CounterAmbiguousWrite, CounterFollowerRead, CounterStrongRead, CounterOnDemandRead,
 		CounterReadAcrossDeletion, CounterReadInvalidated, CounterElection, CounterTakeover, CounterTransfer, CounterSplit,
 		CounterSnapshot, CounterFullUpdate, CounterDeletion, CounterCheckpoint, CounterFailedSync, CounterEmptyDisk,
-		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterSyncWindowCrash,
+		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterKeptClosedTimestamp, CounterSyncWindowCrash,
 	}
 	for _, code := range []meta.Code{
 		meta.CodeConditionFailed, meta.CodeTimestampRefused, meta.CodeNotClosed, meta.CodeNoLocalReplica, meta.CodeHistoryCollected,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -123,13 +124,15 @@ type snapshotHeader struct {
 	// leaderTerm is zero if the sender is not the leader. Then it can create the replica, but not update it.
 	leaderTerm meta.Term
 	state      replica.State
+	// closed is a promise for the applied index of state.
+	closed hlc.Timestamp
 }
 
 func (m *snapshotMessage) encodeMessage() []byte {
 	buffer := wire.AppendInt(wire.AppendInt(wire.AppendInt(make([]byte, 0, 32+len(m.piece)), m.kind), m.transferID), m.sequence)
 	if m.kind == snapshotOffer {
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.from), m.offer.to), m.offer.leaderTerm)
-		buffer = m.offer.state.AppendTo(buffer)
+		buffer = wire.AppendInt(m.offer.state.AppendTo(buffer), m.offer.closed)
 	}
 	return wire.AppendBytes(buffer, m.piece)
 }
@@ -147,6 +150,7 @@ func decodeSnapshotMessage(payload []byte) (*snapshotMessage, error) {
 			to:         wire.ReadInt[meta.ReplicaID](decoder),
 			leaderTerm: wire.ReadInt[meta.Term](decoder),
 			state:      replica.DecodeState(decoder),
+			closed:     wire.ReadInt[hlc.Timestamp](decoder),
 		}
 	} else if m.kind > snapshotRefuse {
 		decoder.Fail()

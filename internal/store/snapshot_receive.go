@@ -109,6 +109,8 @@ func (s *Store) countInstallingSnapshot(sizeBytes int) {
 	if in.installingCount == 0 {
 		s.afterSync(func() {
 			in.installingCount, in.installingBytes = 0, 0
+			// A new replica may replace the old one before the next heartbeat. Any sync that promotes it includes this record.
+			s.logWatermarks(false)
 			s.acceptCompleteSnapshots()
 		})
 	}
@@ -158,6 +160,7 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 	if r == nil {
 		r = s.addReplica(header.to, &replica.Machine{State: decoded.state})
 		r.isPersisting = true
+		r.history.Raise(header.closed)
 		r.checkCreatedReplica()
 		s.pipeline.open.readies = append(s.pipeline.open.readies, pendingReady{replica: r, snapshot: r.persistSnapshot(transfer.encoded)})
 	} else {

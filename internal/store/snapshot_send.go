@@ -145,7 +145,7 @@ func (s *Store) offerSnapshot(request snapshotRequest) {
 		replyDeadline:   s.now.Add(snapshotTimeout),
 	}
 	o.active = append(o.active, transfer)
-	header := snapshotHeader{from: r.group.GetID(), to: request.target.ID, state: *r.state}
+	header := snapshotHeader{from: r.group.GetID(), to: request.target.ID, state: *r.state, closed: r.getClosed()}
 	if r.leader != nil {
 		header.leaderTerm = r.leader.term
 		r.abandonSplitOffWrites()

@@ -1,6 +1,9 @@
 package mutation
 
-var lastSurvivor = inPackage("sim", "TestLastSurvivorKeepsItsClosedTimestampsAcrossRestarts")
+var (
+	lastSurvivor = inPackage("sim", "TestLastSurvivorKeepsItsClosedTimestampsAcrossRestarts")
+	movedReplica = inPackage("sim", "TestMovedReplicaOfAnIdleRangeHasSavedItsClosedTimestampOnceItVotes")
+)
 
 // survivorMutations removes what lets a minority give its data back.
 var survivorMutations = []Mutation{
@@ -21,6 +24,10 @@ var survivorMutations = []Mutation{
 		newEdit("closedts/saved.go", "stream.ID == s.stream", "true")),
 	newMutation("A replica inherits the saved closed timestamp of an earlier replica of its range", inPackage("store", "TestSavedWatermarkBelongsToOneReplica"),
 		newEdit("store/saved_watermarks.go", " && r.group.GetID() == logged.ReplicaID", "")),
+	newMutation("A replica that a snapshot has created has only its last write closed", movedReplica,
+		newEdit("store/snapshot_receive.go", "r.history.Raise(header.closed)", "")),
+	newMutation("A replica that a snapshot has created votes before it has saved its closed timestamp", movedReplica,
+		newEdit("store/snapshot_receive.go", "s.logWatermarks(false)", "")),
 	newMutation("A range without a majority collects the survivors' last common snapshot", inPackage("sim", "TestRangeWithoutAMajorityCollectsNothing"),
 		newEdit("store/retention.go", " || !s.hasLiveQuorum(r.state.Descriptor)", "")),
 	newMutation("An export omits the keys that have no reachable replica", inPackage("bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),
