@@ -26,6 +26,9 @@ So the record that advances a stream also lists every replica that has left it, 
 An entry names its replica, since a range can return to a node before the new replica's first entry is logged.
 A busy replica that is on the same stream at two heartbeats needs no entry, because replay restores its last write.
 
+I first missed replicas that a snapshot creates. A move can finish before the new node's next heartbeat, and a power loss then left an idle range with only its last write closed.
+A snapshot's offer now has the sender's closed timestamp, and a record follows the installation, so the sync that promotes the replica includes it.
+
 The simulation samples what readers see, and requires it after any restart once the next heartbeat must have synced. The oracle checks, as before, that restored
 timestamps are true. 30,000 seeds checked 548,535 restored replicas, without a violation.
 
@@ -42,6 +45,7 @@ Holding all history back for one stuck range would fill every disk.
 The directory may be lost or outdated, and the survivors may disagree about splits. But a replica that has closed T serves its whole span at T, whatever has happened since.
 So the export asks each node for its spans and timestamps, cuts the keyspace at all boundaries, and takes the lowest of each piece's best timestamp (`internal/coverage`).
 It reads with route `local`. Feeding the client's range cache instead would keep only the newest descriptor, and drop an unsplit replica that is the only copy of one half.
+Without a majority nothing records a survivor's new address, so a node that is not live reports the addresses that it dials.
 
 ## Measurements
 
@@ -58,3 +62,5 @@ The price, with three nodes and 20,000 ranges:
 
 - No additional sync or message. An idle node's log grows by 142 bytes a second, until the next checkpoint.
 - At 50,000 reads and 4,000 writes a second, 21 MB of log grew by 0.1 to 0.2%, and writing the records took 0.1% of the nodes' CPU profile.
+- Whole-process CPU time could not resolve that. In seconds, without and with the change: 31.6/32.5, 24.9/27.9, 24.5/36.4, 35.3/40.1, 44.5/44.5 and 32.3/42.6 one after the other
+  (load average 19 to 52). That looked like a cost, so I ran both at once: 27.4/25.7, 26.1/28.8, 31.2/27.1 and 20.5/27.1 (load average 60 to 76). It needs a quiet machine.
