@@ -25,7 +25,9 @@ that a lost leader has replaced. The simulation finds both: the first as 2 lost 
 So the plan asks, per range, whether the survivors could elect one of their replicas. If so, it commits that log, as the new leader would. If not, it keeps only the applied state.
 A voter that a split has not created yet counts as an empty log; a destroyed one does not count.
 
-The same unsynced commit index lets the engine be ahead of the log's known commit. A discarded entry's versions are therefore deleted. Without that, a read returned a dropped value (seed 31).
+The same unsynced commit index lets the engine be ahead of the log's known commit. Left there, such a version came back in a read (seed 31).
+The first fix deleted the versions of the discarded entries, which needs no scan. It was wrong: a restarted leader sends its engine's newer versions along in a snapshot,
+and the receiver has them without any entry (seed 343). A rebuild now reads every key that it keeps, and deletes what is above the range's timestamp.
 
 Splits need no special case. For each key, the copy with the highest descriptor generation and index wins, and a copy that has missed a split supplies the keys that no other has.
 

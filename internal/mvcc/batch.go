@@ -76,11 +76,23 @@ func (b *Batch) deleteVersion(key []byte, timestamp hlc.Timestamp) {
 	b.inner.Delete(b.keyBuffer)
 }
 
-// RemoveVersion removes the committed version of key at the given timestamp, if there is one.
-func (b *Batch) RemoveVersion(key []byte, at hlc.Timestamp) {
-	b.deleteVersion(key, at)
-	b.addReplacedKey(key)
-	b.addReplacedSpan(meta.Span{Start: key, End: append(slices.Clip(key), 0)})
+// RemoveNewerVersions removes the committed versions in span that are above last. It reads every key of the span.
+func (b *Batch) RemoveNewerVersions(span meta.Span, last hlc.Timestamp) error {
+	c, err := openCursor(b.store.storage, span)
+	if err != nil {
+		return err
+	}
+	for c.seekKey(span.Start); c.isValid; {
+		if c.timestamp <= last {
+			c.moveToNextKey()
+			continue
+		}
+		b.deleteVersion(c.key, c.timestamp)
+		b.addReplacedKey(c.key)
+		b.addReplacedSpan(span)
+		c.moveToNextVersion()
+	}
+	return c.closeIterator()
 }
 
 // ClearSpan removes all versions in span: the committed ones, and those added earlier to this batch.

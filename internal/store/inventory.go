@@ -65,14 +65,20 @@ func (i *Inventory) addReplica(r *localReplica) error {
 	closed := max(r.getClosed(), r.state.CollectionThreshold)
 	machine := replica.Machine{State: *r.state}
 	var rightHalves []RangeCopy
+	var command replica.Command
 	var effect replica.Effect
-	err := r.visitUnapplied(func(term meta.Term, command *replica.Command) error {
-		err := machine.Apply(term, command, discardedData{}, &effect)
+	for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
+		err := replica.DecodeEntry(&entry, &command)
+		if err == nil {
+			err = machine.Apply(meta.Term(entry.Term), &command, discardedData{}, &effect)
+		}
+		if err != nil {
+			return fmt.Errorf("entry %d of range %d: %w", entry.Index, r.getRangeID(), err)
+		}
 		if right := effect.Right; right != nil && i.Destroyed[right.State.Descriptor.RangeID] < r.group.GetID() {
 			rightHalves = append(rightHalves, describeCopy(&right.State, 0))
 		}
-		return err
-	})
+	}
 	i.HighestTimestamp = max(i.HighestTimestamp, closed, machine.State.GetWriteFloor())
 	added := ReplicaInventory{
 		ID:        r.group.GetID(),
@@ -83,26 +89,11 @@ func (i *Inventory) addReplica(r *localReplica) error {
 		added.Logged = append([]RangeCopy{describeCopy(&machine.State, closed)}, rightHalves...)
 	}
 	i.Replicas = append(i.Replicas, added)
-	return err
+	return nil
 }
 
 func describeCopy(state *replica.State, closed hlc.Timestamp) RangeCopy {
 	return RangeCopy{Info: state.GetInfo(), Index: state.AppliedIndex, Closed: max(closed, state.LastWrite)}
-}
-
-// visitUnapplied visits the commands of the entries above the applied index. A command is valid only during its visit.
-func (r *localReplica) visitUnapplied(visit func(meta.Term, *replica.Command) error) error {
-	var command replica.Command
-	for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
-		err := replica.DecodeEntry(&entry, &command)
-		if err == nil {
-			err = visit(meta.Term(entry.Term), &command)
-		}
-		if err != nil {
-			return fmt.Errorf("entry %d of range %d: %w", entry.Index, r.getRangeID(), err)
-		}
-	}
-	return nil
 }
 
 // discardedData is the replica.Data of a dry run. Descriptors, leases and LastWrite do not depend on data.

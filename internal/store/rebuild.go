@@ -23,7 +23,8 @@ type Rebuild struct {
 
 // RebuiltRange starts like a new cluster's range, with the data of the local replica that contains its span.
 type RebuiltRange struct {
-	Info   meta.RangeInfo
+	Info meta.RangeInfo
+	// Closed is the timestamp through which the data is complete. The store deletes all newer data.
 	Closed hlc.Timestamp
 	// IsEmpty means that no data of the span has survived. The range has no history below Rebuild.WriteFloor.
 	IsEmpty bool
@@ -38,7 +39,6 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 			r.applyThrough(r.lastRecoveredIndex)
 		}
 	}
-	s.replicas.visitAll(func(r *localReplica) { s.recordFatalError(r.visitUnapplied(r.removeWrites)) })
 	s.commitBatch()
 	segment := s.deps.Log.Rotate()
 	if s.recordFatalError(SyncLog(s.deps.Log)); s.err != nil {
@@ -70,19 +70,6 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 func SyncLog(log Log) error {
 	_, err := eventloop.Await(context.Background(), log.Sync)
 	return err
-}
-
-// removeWrites removes the versions and request records of a discarded command. The engine holds them if the replica
-// applied the command, and then crashed before it had synced the commit index.
-func (r *localReplica) removeWrites(_ meta.Term, command *replica.Command) error {
-	for i := range command.Writes {
-		if write := &command.Writes[i]; write.Timestamp > r.state.LastWrite && r.state.Descriptor.Span.ContainsKey(write.Key) {
-			if err := r.store.pipeline.batch.removeWrite(write); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // clearOutside deletes the data of all keys that are not in one of ranges.
@@ -131,5 +118,6 @@ func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp)
 		}
 	}
 	r.saveState()
-	return nil
+	// The engine is ahead of a replica that has crashed before syncing its commit index, and so is a snapshot of that replica.
+	return s.pipeline.batch.removeNewerData(descriptor.Span, rebuilt.Closed)
 }

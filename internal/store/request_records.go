@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -28,15 +29,18 @@ func (b *applyBatch) DeleteRequest(key replica.RequestKey) {
 	requeststore.DeleteRecord(b.GetEngineBatch(), key)
 }
 
-// removeWrite removes the version and the request record that applying write has added, if any.
-func (b *applyBatch) removeWrite(write *replica.StampedWrite) error {
-	b.RemoveVersion(write.Key, write.Timestamp)
-	key := replica.RequestKey{Key: write.Key, Digest: write.RequestID.Digest}
-	record, isFound, err := b.requests.FindRecord(key)
-	if isFound && record.RecordedAt == write.Timestamp {
-		b.DeleteRequest(key)
+// removeNewerData removes the committed versions and request records in span that are above last.
+func (b *applyBatch) removeNewerData(span meta.Span, last hlc.Timestamp) error {
+	cursor, err := b.requests.OpenCursor(span)
+	if err != nil {
+		return err
 	}
-	return err
+	for cursor.MoveToNext() {
+		if cursor.Record.RecordedAt > last {
+			b.DeleteRequest(cursor.Key)
+		}
+	}
+	return errors.Join(cursor.Close(), b.RemoveNewerVersions(span, last))
 }
 
 // clearData removes the data in span. The batch must hold no uncommitted request record.
