@@ -48,3 +48,19 @@ A faster slew would be an error of the same size in every staleness.
 
 The oracle compares every node's reading and collection threshold with real time every 50 ms. Scenarios that used a fast wall clock to test the lease rules
 passed unchanged afterwards, and tested nothing. They now skew the node's copy of the cluster time, and so does a random fault.
+
+## Price
+
+Three nodes in three simulated regions, on a machine that was shared and busy.
+
+| Measurement | Before | After |
+|---|---|---|
+| From the restart of all nodes, after 4 s down, to the first write (three runs) | 1.45, 1.52, 1.54 s | 1.12, 1.42, 1.47 s |
+| Reading the time for a write | 100 ns | 52 ns |
+| Reading the time for a stale read on a gateway | 100 ns | 6 ns, and as much again for the check of the reply |
+| Messages | | None added. A heartbeat and its answer grow by about 55 bytes together |
+
+With all wall clocks an hour ahead for good, the time stepped after 63.4 s. Of 487 writes and 8,877 reads at 3 s, none failed and none missed a write.
+The longest write took 410 ms and the longest read 152 ms, and history from before the step stayed readable.
+
+A cluster whose system group has a majority while most nodes are down starts up to 3 s later. History is kept about 5% longer.

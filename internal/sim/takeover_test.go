@@ -81,15 +81,17 @@ func runRelayScenario(t *testing.T, cutLinks func(s *scenario, holder *machine, 
 	})
 }
 
-// runTakeoverScenario isolates a holder whose clock is fast, and keeps a write waiting at its successor.
+// runTakeoverScenario isolates a holder whose clock is fast, and keeps a write waiting at its successor, whose clock is slow.
 // The oracle fails that write unless the lease starts above everything that the old holder has closed.
 func runTakeoverScenario(t *testing.T, isolationDuration time.Duration) {
 	t.Helper()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.skewClusterTime(s.holder, 450*time.Millisecond, lastingFaultDuration)
-		s.runFor(time.Second)
 		s.isolateMachine(s.holder, allChannels, isolationDuration)
+		// The system leader must not hear that clock, or it would catch up with it.
+		s.isolateMachine(s.holder, systemChannels, lastingFaultDuration)
+		s.skewClusterTime(s.holder, 400*time.Millisecond, lastingFaultDuration)
 		s.requireTakeover()
+		s.skewClusterTime(s.getLeaseholder(0), -400*time.Millisecond, lastingFaultDuration)
 		// No relay reaches the old holder, so only its own report or the end of its epoch settles the lease.
 		for _, m := range s.machines {
 			if m != s.getLeaseholder(0) {
