@@ -19,7 +19,7 @@ import (
 // The requests wait in the node's sockets, followed by the close of an HTTP connection or the cancellation of a gRPC call.
 func TestPausedGatewayStartsNoWriteOfACallerThatHasGone(t *testing.T) {
 	t.Parallel()
-	// The gRPC calls exceed what the node takes from their socket with one read.
+	// The gRPC calls fill the receive window, so their cancellations wait in the client.
 	callCounts := map[string]int{"grpc": 1000, "http": 50}
 	gateway, ctx := clustertest.Start(t, localcluster.Config{NodeCount: 1}).ListProcesses()[0], clustertest.NewContext(t)
 	conn, err := grpc.NewClient(gateway.GetNode().Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -28,7 +28,7 @@ func TestPausedGatewayStartsNoWriteOfACallerThatHasGone(t *testing.T) {
 	kv := tidemarkv1.NewKVClient(conn)
 	putFuncs := map[string]func(ctx context.Context, key string) error{
 		"grpc": func(ctx context.Context, key string) error {
-			_, err := kv.Put(ctx, &tidemarkv1.PutRequest{Key: []byte(key), Value: make([]byte, 100)})
+			_, err := kv.Put(ctx, &tidemarkv1.PutRequest{Key: []byte(key), Value: make([]byte, 1<<10)})
 			return err
 		},
 		"http": func(ctx context.Context, key string) error {

@@ -54,11 +54,31 @@ An ID from a fast clock is kept until its own time is 24 hours old, or it would 
 
 Records count toward the range's size. Otherwise a range with few versions and many IDs would never split, and its snapshot could exceed the limit.
 
+Node CPU time per write, in µs, on three nodes at 10,000 writes a second for 20 s, just before and after this change. The machine was shared and overloaded, with a load average of 30 to 46 on 32 cores.
+
+| | Before | After |
+|---|---|---|
+| No `request_id` | 137, 103, 149 | 138, 178, 157 |
+| With one | 138, 178, 188 | 190, 242, 251 |
+
+The old code does the same work in both rows, so its spread shows the noise, which hides the first row's gain of about 2 µs. An ID costs about 20 µs per replica: a commit of the open batch, a lookup and a write in Pebble, on the store's thread.
+
 ## Callers that have gone
 
 A gateway cannot tell how long a request has waited in its socket. But the caller's close or cancellation is behind the request in that socket, and the servers see it only a moment after the handler has started.
-A write therefore waits until the connection's reader has found the socket empty, which has usually happened already. That needs no system call, and works below TLS.
-Polling for a closed peer would miss a canceled gRPC call on an open connection. A delay after each detected pause would be a guess.
+In a test with a paused node, up to 50 of 50 abandoned HTTP puts took effect, and nearly all of 1,000 gRPC puts.
+
+An HTTP write now polls its socket for a closed peer. That would miss a canceled gRPC call on an open connection. Three versions for gRPC, in the same test under the race detector on two cores:
+
+| A write waits until | Abandoned puts that took effect |
+|---|---|
+| The reader finds the socket empty, for at most 200 ms | 313 in 4 runs |
+| The reader has consumed what the socket held | 366 in 8 runs |
+| The reader finds the socket empty; after 16 KiB of uninterrupted input, until the client has answered a ping | None in 18 runs |
+
+I first blamed the timer. But the paused node's receive window of 128 KiB was full, so the cancellations were still in the client's buffer, and only a round trip can fetch them.
+On a connection without a backlog the check costs nothing. A write of over 16 KiB, or the first after such a burst, pays one round trip to its client.
+A cancellation that is still in the network cannot be seen; the caller's outcome is unknown then, and a `request_id` covers it.
 
 ## Write order
 

@@ -54,11 +54,10 @@ func EnableAdmission(server *http.Server) {
 	})
 }
 
-// detectCancellation ends the context of a request whose client has already disconnected. The body must have been read.
-func detectCancellation(r *http.Request) {
-	if conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn); isAdmitted {
-		transport.WaitUntilDrained(r.Context(), conn.client)
-	}
+// hasClientGone is more prompt than the request's context, which net/http ends on another goroutine.
+func hasClientGone(r *http.Request) bool {
+	conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn)
+	return isAdmitted && transport.HasPeerClosed(conn.client)
 }
 
 // reserveRequest precedes the reading of r's body. A request with a body is a write, so it waits for a leaseholder.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/meta"
 )
 
 // writeBody is the JSON of a put or a delete. Timestamps are strings, because many JSON libraries
@@ -42,7 +43,9 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if q.err != nil {
 		return q.err
 	}
-	detectCancellation(r)
+	if hasClientGone(r) {
+		return meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
+	}
 	ctx, cancel := q.newContext(r)
 	defer cancel()
 	results, err := h.gateway.WriteBatch(ctx, []client.Write{write})

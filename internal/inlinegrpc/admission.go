@@ -22,7 +22,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 const (
@@ -56,8 +55,9 @@ type Call struct {
 // a call's context leads to it. It is safe for concurrent use.
 type callTable struct {
 	net.Addr
-	client *admission.Conn
-	share  *budget.Share
+	client  *admission.Conn
+	share   *budget.Share
+	barrier pingBarrier
 
 	mutex sync.Mutex
 	// calls is nil once the connection is closed.
@@ -82,11 +82,6 @@ func AttachCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 
 // GetCall returns the call of a handler's context.
 func GetCall(ctx context.Context) *Call { return ctx.Value(callKey{}).(*Call) }
-
-// DetectCancellation ends ctx, a handler's context, if the call's cancellation has already reached this machine.
-func DetectCancellation(ctx context.Context) {
-	transport.WaitUntilDrained(ctx, GetCall(ctx).table.client)
-}
 
 // BeginReply replaces the charge for the request with that for a reply of replyBytes.
 // It returns false if that exceeds the connection's share and canRefuse is true.

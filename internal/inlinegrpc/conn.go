@@ -89,6 +89,7 @@ func NewConn(client net.Conn, config Config) net.Conn {
 	tracked := admission.FindConn(client)
 	calls := &callTable{Addr: client.RemoteAddr(), client: tracked, share: tracked.OpenShare(config.Memory), calls: map[uint32]*Call{}}
 	c := &conn{Conn: client, output: newOutput(client, calls), calls: calls, config: config, input: bufio.NewReaderSize(client, inputBufferBytes)}
+	calls.barrier.output = c.output
 	c.clientFrames = http2.NewFramer(nil, c.input)
 	c.clientFrames.SetMaxReadFrameSize(maxFramePayloadBytes)
 	c.clientFrames.MaxHeaderListSize = maxHeaderListBytes
@@ -208,6 +209,9 @@ func (c *conn) handleConnectionFrame(header http2.FrameHeader, payload []byte) (
 	case header.Type == http2.FramePing && header.Flags == 0 && len(payload) == pingBytes && c.remainingPings > 0:
 		c.remainingPings--
 		_ = c.replyFrames.WritePing(true, [pingBytes]byte(payload))
+		return true
+	case header.Type == http2.FramePing && header.Flags == http2.FlagPingAck && len(payload) == pingBytes && payload[0] == barrierTag:
+		c.calls.barrier.handleAcknowledgement(payload)
 		return true
 	case header.Type == http2.FrameSettings:
 		for ; len(payload) >= settingBytes; payload = payload[settingBytes:] {

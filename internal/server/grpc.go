@@ -129,8 +129,8 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	if err := f.checkRunning(info.FullMethod); err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) {
-		inlinegrpc.DetectCancellation(ctx)
+	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) && inlinegrpc.IsCanceled(ctx) {
+		return nil, apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the call was canceled before the write began"))
 	}
 	response, err := handler(ctx, request)
 	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {

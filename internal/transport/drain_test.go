@@ -29,24 +29,43 @@ func receiveRequest(t *testing.T) (client net.Conn, server *socket) {
 	return client, server
 }
 
-func TestWaitUntilDrainedOutlastsUnreadInput(t *testing.T) {
+func TestHasPeerClosedNeedsNoRead(t *testing.T) {
 	client, server := receiveRequest(t)
+	if HasPeerClosed(server) {
+		t.Fatal("an open connection counts as closed")
+	}
 	testkit.RequireNoError(t, client.Close())
-	ctx, cancel := context.WithCancel(t.Context())
-	start := time.Now()
-	time.AfterFunc(maxDrainWait/10, cancel)
-	if WaitUntilDrained(ctx, server); ctx.Err() == nil && time.Since(start) < maxDrainWait {
-		t.Fatal("WaitUntilDrained returned before the server had seen the end of the stream")
+	for start := time.Now(); !HasPeerClosed(server); time.Sleep(time.Millisecond) {
+		if time.Since(start) > 5*time.Second {
+			t.Fatal("a closed connection counts as open")
+		}
 	}
 }
 
-func TestBlockedReaderWakesWaiters(t *testing.T) {
+func TestWaitForInputOutlastsUnreadInput(t *testing.T) {
 	_, server := receiveRequest(t)
-	drained := server.reader.blocked.getChannel()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if WaitForInput(ctx, server); ctx.Err() == nil {
+		t.Fatal("WaitForInput returned although the reader has not continued")
+	}
 	go func() { _, _ = io.Copy(io.Discard, server) }()
+	WaitForInput(t.Context(), server)
+}
+
+func TestBacklogReleasesWaitersWithAHigherCount(t *testing.T) {
+	client, server := receiveRequest(t)
+	_, err := client.Write(make([]byte, 2*backlogBytes))
+	testkit.RequireNoError(t, err)
+	released := server.drain.addWaiter()
+	_, err = io.ReadFull(server, make([]byte, backlogBytes))
+	testkit.RequireNoError(t, err)
 	select {
-	case <-drained:
-	case <-time.After(time.Minute):
-		t.Fatal("the reader has blocked without waking its waiter")
+	case <-released:
+	default:
+		t.Fatal("the waiter is not released")
+	}
+	if count := server.drain.backlogCount.Load(); count != 1 {
+		t.Fatalf("the backlog count is %d, expected 1", count)
 	}
 }

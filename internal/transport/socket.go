@@ -16,6 +16,7 @@ type socket struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer socketCall
+	drain          drainTracker
 	// batched is nil until moveToPoller, and then takes the place of Conn.
 	batched atomic.Pointer[io.ReadCloser]
 }
@@ -29,7 +30,6 @@ type socketCall struct {
 	size     int
 	err      error
 	attempt  func(descriptor uintptr) (isFinished bool)
-	blocked  blockedSignal
 }
 
 // NewSocket returns a connection that behaves like conn, with fewer thread wake-ups.
@@ -38,7 +38,7 @@ func NewSocket(conn *net.TCPConn) net.Conn { return newSocket(conn) }
 func newSocket(conn *net.TCPConn) *socket {
 	s := &socket{Conn: conn}
 	s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
-	s.reader.bindSystemCall(readDescriptor)
+	s.reader.bindSystemCall(s.drain.readTracked)
 	s.writer.bindSystemCall(writeDescriptor)
 	return s
 }
@@ -48,8 +48,7 @@ func (c *socketCall) bindSystemCall(call func(descriptor uintptr, data []byte) (
 		for c.err = syscall.EINTR; c.err == syscall.EINTR; { //nolint:errorlint // A system call's error is never wrapped.
 			c.size, c.err = call(descriptor, c.data)
 		}
-		isBlocked := c.err == syscall.EAGAIN //nolint:errorlint // As above.
-		if c.blocked.setBlocked(isBlocked); isBlocked {
+		if c.err == syscall.EAGAIN { //nolint:errorlint // As above.
 			c.size, c.err = 0, nil
 			return !c.mustWait
 		}

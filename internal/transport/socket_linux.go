@@ -32,3 +32,12 @@ func callRaw(number, descriptor uintptr, data []byte) (int, error) {
 	}
 	return int(size), nil
 }
+
+func isInputClosed(descriptor uintptr) bool {
+	polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
+	for {
+		if count, err := unix.Poll(polled, 0); !errors.Is(err, unix.EINTR) {
+			return count > 0
+		}
+	}
+}

@@ -15,3 +15,9 @@ func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
+
+// isInputClosed misses an end that follows unread input, since only Linux has POLLRDHUP.
+func isInputClosed(descriptor uintptr) bool {
+	size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	return size == 0 && err == nil
+}
