@@ -50,6 +50,8 @@ type Dependencies struct {
 	// StoreExecutor runs ProcessStore, and SystemExecutor runs ProcessSystem.
 	StoreExecutor, SystemExecutor eventloop.Executor
 	Logger                        *slog.Logger
+	// IsPortClosed is that of system.MemberDependencies.
+	IsPortClosed func(meta.NodeID) bool
 	// RaftObserver is nil outside the simulation.
 	RaftObserver raftutil.Observer
 	// View comes from the JoinResult, or is the last one that was persisted.
@@ -93,6 +95,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		Executor:     dependencies.SystemExecutor,
 		Logger:       dependencies.Logger,
 		GetView:      agent.GetView,
+		IsPortClosed: dependencies.IsPortClosed,
 		RaftObserver: dependencies.RaftObserver,
 	})
 	if err != nil {

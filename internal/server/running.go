@@ -125,6 +125,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View, s
 		StoreLog:       disks.storeLog,
 		SystemLog:      disks.systemLog,
 		Network:        r.transport,
+		IsPortClosed:   r.transport.IsPortClosed,
 		StoreExecutor:  r.storeLoop,
 		SystemExecutor: r.systemLoop,
 		Logger:         logger,

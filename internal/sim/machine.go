@@ -141,7 +141,7 @@ func (m *machine) startProcess() {
 	opened, err := node.Open(config, node.Dependencies{
 		Time: &m.clock, Ages: ages, Engine: &p.engine, StoreLog: d.storeLog, SystemLog: d.systemLog, Network: p,
 		StoreExecutor: &p.storeThread, SystemExecutor: &p.systemThread, Logger: s.newLogger(m), View: d.view,
-		RaftObserver: p.newRaftObserver(),
+		RaftObserver: p.newRaftObserver(), IsPortClosed: func(nodeID meta.NodeID) bool { return s.findProcess(nodeID) == nil },
 		OnViewChange: func(view *system.View, mustPersist bool) {
 			if mustPersist {
 				d.view = view

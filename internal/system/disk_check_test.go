@@ -194,11 +194,21 @@ func TestOnlyADecommissionEndsTheWaitForALostVoter(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
-func TestExcludedVoterReturnsAfterAnotherIsLost(t *testing.T) {
+func TestCutOffVoterReturnsWhileAnotherIsDown(t *testing.T) {
 	c := startTestCluster(t, 3, 10, nil)
+	c.isolateNodes(c.nodes[2])
+	c.runFor(time.Minute)
+	c.nodes[0].killProcess()
+	c.runFor(time.Second)
+	c.isBlocked = nil
+	c.waitUntil("the node is live", 5*time.Second, c.nodes[2].process.agent.IsLive)
+}
+
+func TestDeadVoterReturnsAfterAnotherIsLost(t *testing.T) {
+	c := startTestCluster(t, 3, 10, useShortDeadTimeout)
 	lost, remaining := c.nodes[0], c.nodes[1]
 	c.isolateNodes(c.nodes[2])
-	c.runFor(6 * time.Second)
+	c.runFor(time.Minute)
 	lost.killProcess()
 	c.runFor(time.Second)
 	c.isBlocked = nil

@@ -14,6 +14,9 @@ import (
 // A member exchanges no Raft message with the excluded voter until a heartbeat of that node has committed, which needs
 // the third voter. So if the disk records an exclusion, and the third voter's log has no such heartbeat, then
 // the excluded voter has witnessed nothing that the disk lacks, however old the disk is.
+//
+// The price is that the excluded voter cannot return while the third is down. A restarted one could not anyway, because of
+// its own disk check. So a voter is excluded once its process has ended, and one that may be only cut off once it is dead.
 type exclusion struct {
 	// current is in force, and recovered was in the log at the start.
 	current, recovered absence
@@ -100,7 +103,8 @@ func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 	if !found.isSame(e.suspected) {
 		e.suspected, e.suspectedAt = found, now
 	}
-	if now.Sub(max(e.suspectedAt, r.getContact(found.nodeID).receivedAt)) >= r.config.ElectionTimeout {
+	isSilent := now.Sub(e.suspectedAt) >= r.config.ElectionTimeout && r.isSilent(found.nodeID, now)
+	if isSilent && (r.IsPortClosed(found.nodeID) || r.state.getNode(found.nodeID).isDead) {
 		e.current, r.writer.isDirty = found, true
 		return hlc.Never
 	}

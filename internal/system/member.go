@@ -31,6 +31,8 @@ type MemberDependencies struct {
 	Logger   *slog.Logger
 	// GetView returns the view of the node's Agent. It is safe for concurrent use.
 	GetView func() *View
+	// IsPortClosed reports whether a node refuses connections. A wrong answer costs only availability. It is called by Process.
+	IsPortClosed func(meta.NodeID) bool
 	// RaftObserver may be nil.
 	RaftObserver raftutil.Observer
 }

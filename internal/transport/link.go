@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -88,6 +89,7 @@ func (l *link) runConnection(delay time.Duration) {
 	if err != nil {
 		l.transport.failedDialCount.Add(1)
 	}
+	l.peer.isPortClosed.Store(errors.Is(err, syscall.ECONNREFUSED))
 	var certificateErr *tls.CertificateVerificationError
 	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
 		l.peer.handleRefusal(dialled, l.transport.config.Logger, err)

@@ -21,7 +21,9 @@ type peer struct {
 	// endpoint comes from the node's record or from its hello, whichever changed last. It is nil until one has arrived.
 	endpoint                             atomic.Pointer[endpoint]
 	isOutgoingBlocked, isIncomingBlocked atomic.Bool
-	links                                [meta.ChannelCount]link
+	// isPortClosed means that the last dial was answered with a reset.
+	isPortClosed atomic.Bool
+	links        [meta.ChannelCount]link
 
 	mutex            sync.Mutex
 	recordedEndpoint endpoint

@@ -119,6 +119,12 @@ func (t *Transport) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 }
 
+// IsPortClosed reports whether the node's host refused the last connection, which suggests that its process has ended.
+func (t *Transport) IsPortClosed(nodeID meta.NodeID) bool {
+	p := t.findPeer(nodeID)
+	return p != nil && p.isPortClosed.Load()
+}
+
 // CountFailedDials returns the number of attempts to connect to a peer that have failed.
 func (t *Transport) CountFailedDials() uint64 { return t.failedDialCount.Load() }
 

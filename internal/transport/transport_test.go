@@ -140,6 +140,20 @@ func TestReconnectsAfterRestart(t *testing.T) {
 	sendUntilReceived(t, sender, startNode(t, 2, func(c *Config) { c.Address = recipient.config.Address }))
 }
 
+func TestClosedPortIsReportedUntilThePeerListens(t *testing.T) {
+	sender, recipient := startNode(t, 1), startNode(t, 2)
+	sender.addPeer(recipient)
+	recipient.stopTransport()
+	testkit.WaitUntil(t, testTimeout, "the port is reported as closed", func() bool {
+		sender.Send(2, meta.ChannelRaft, nil)
+		return sender.IsPortClosed(2)
+	})
+	sendUntilReceived(t, sender, startNode(t, 2, func(c *Config) { c.Address = recipient.config.Address }))
+	if sender.IsPortClosed(2) {
+		t.Error("the port of a connected peer is reported as closed")
+	}
+}
+
 func TestHandshakeRefusesOtherRecipient(t *testing.T) {
 	for expected, option := range map[string]func(*Config){
 		"belongs to cluster other": func(c *Config) { c.ClusterID = "other" },
