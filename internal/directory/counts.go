@@ -35,9 +35,10 @@ type RedundancyCounts struct {
 
 // Counts aggregates a directory incrementally, so that no query visits the ranges.
 type Counts struct {
-	byNode     map[meta.NodeID]NodeCounts
-	byVoters   map[voterSet]int
-	redundancy RedundancyCounts
+	byNode      map[meta.NodeID]NodeCounts
+	voterCounts map[meta.NodeID]int
+	byVoters    map[voterSet]int
+	redundancy  RedundancyCounts
 	// boundarySum adds the hash of each range's start key, and subtracts that of its end key.
 	boundarySum uint64
 	hashSeed    maphash.Seed
@@ -45,7 +46,10 @@ type Counts struct {
 
 // NewCounts returns the counts of an empty directory.
 func NewCounts() *Counts {
-	return &Counts{byNode: make(map[meta.NodeID]NodeCounts), byVoters: make(map[voterSet]int), hashSeed: maphash.MakeSeed()}
+	return &Counts{
+		byNode: make(map[meta.NodeID]NodeCounts), voterCounts: make(map[meta.NodeID]int),
+		byVoters: make(map[voterSet]int), hashSeed: maphash.MakeSeed(),
+	}
 }
 
 // ApplyChange accounts for the result of a Merge.
@@ -79,6 +83,7 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 		if !replica.IsLearner && voterCount < maxVoterCount {
 			voters[voterCount] = replica.NodeID
 			voterCount++
+			c.voterCounts[replica.NodeID] += delta
 		}
 	}
 	c.boundarySum += uint64(delta) * (maphash.Bytes(c.hashSeed, descriptor.Span.Start) - maphash.Bytes(c.hashSeed, descriptor.Span.End))
@@ -96,6 +101,9 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 
 // GetNodeCounts returns the counts of one node.
 func (c *Counts) GetNodeCounts(nodeID meta.NodeID) NodeCounts { return c.byNode[nodeID] }
+
+// GetVoterCount returns the number of ranges in which a node votes.
+func (c *Counts) GetVoterCount(nodeID meta.NodeID) int { return c.voterCounts[nodeID] }
 
 // GetRedundancyCounts costs O(1).
 func (c *Counts) GetRedundancyCounts() RedundancyCounts { return c.redundancy }

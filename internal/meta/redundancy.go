@@ -12,7 +12,8 @@ const (
 	RedundancyWaived
 	// RedundancyOfSystemGroup means that the system group survives a loss. A range takes writes once it does too.
 	RedundancyOfSystemGroup
-	// RedundancyComplete means that the system group and all ranges of its directory survive a loss.
+	// RedundancyComplete means that the system group and all ranges of its directory survive a loss,
+	// and that the node that gets the report has all its voting replicas.
 	RedundancyComplete
 )
 

@@ -70,6 +70,8 @@ func TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy(t *testing.T) {
 		s.requireFirstWrite(time.Second)
 		descriptor := s.model.GetRange(0).Descriptor
 		oracle.Require(descriptor.CountVoters() == 3, "a write is acknowledged with the replicas %v", descriptor.Replicas)
+		s.runFor(2 * time.Second)
+		oracle.Require(!third.process.node.GetRedundancy().IsSettled(), "%v is ready without its replica", third)
 	})
 }
 

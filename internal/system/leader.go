@@ -144,7 +144,7 @@ func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
 // sendReply completes answer with the leader's identity, the cluster's redundancy and the records that changed after baseVersion.
 func (l *leader) sendReply(route meta.NodeID, answer *reply, baseVersion ViewVersion) {
 	answer.leader, answer.term, answer.view = l.config.NodeID, l.term, l.state.getViewUpdate(baseVersion)
-	answer.redundancy = l.growth.report
+	answer.redundancy = l.getReportFor(answer.destination)
 	l.Network.Send(route, meta.ChannelSystemReply, answer.encodeReply())
 }
 

@@ -57,6 +57,16 @@ func (l *leader) findRedundancy() meta.Redundancy {
 	return meta.RedundancyPending
 }
 
+// getReportFor withholds meta.RedundancyComplete from a node that was promoted before it had its snapshots.
+// Until it has them, the loss of another disk would interrupt those ranges.
+func (l *leader) getReportFor(nodeID meta.NodeID) redundancyReport {
+	report := l.growth.report
+	if l.state.getNode(nodeID).report.load.ReplicaCount < l.state.counts.GetVoterCount(nodeID) {
+		report.level = min(report.level, meta.RedundancyOfSystemGroup)
+	}
+	return report
+}
+
 // startGrowth assumes that an earlier leadership has left waivers, unless the group has outgrown its first voter.
 func (l *leader) startGrowth(now hlc.Instant) {
 	if l.growth.report = (redundancyReport{l.findRedundancy(), l.state.viewVersion}); l.growth.report.level == meta.RedundancyPending {

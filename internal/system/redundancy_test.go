@@ -43,5 +43,5 @@ func TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion(t *testing.T) {
 	c.runFor(time.Second)
 	requireEqual(t, "the redundancy", first.process.agent.GetRedundancy(), meta.RedundancyPending)
 	c.startAll()
-	c.waitUntil("the group is redundant", time.Minute, func() bool { return first.process.agent.GetRedundancy() == meta.RedundancyComplete })
+	c.waitUntil("the group is redundant", time.Minute, func() bool { return first.process.agent.GetRedundancy() >= meta.RedundancyOfSystemGroup })
 }

@@ -32,4 +32,6 @@ var redundancyMutations = []Mutation{
 		newEdit("store/orders.go", " || r.order.reducesRedundancy(r.state.Descriptor)", "")),
 	newMutation("A node is removed while the directory lacks a range that it may vote in", inPackage("system", "TestNodeIsNotRemovedWhileARightHalfIsUnlisted"),
 		newEdit("system/leader_liveness.go", " && l.state.counts.IsContiguous()", "")),
+	newMutation("A third node is ready before it has its replicas", inPackage("sim", "TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy"),
+		newEdit("system/leader.go", "l.getReportFor(answer.destination)", "l.growth.report")),
 }
