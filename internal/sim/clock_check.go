@@ -42,6 +42,10 @@ func (s *simulation) checkTimePeriodically() {
 		p.checkTime()
 	}
 	s.time.continuing = slices.DeleteFunc(processes, func(p *process) bool { return p.readClock().Era != s.time.era })
+	if len(s.time.continuing) == 0 {
+		// An era that committed no heartbeat can be followed by one that starts at the same time.
+		delete(s.time.eras, s.time.era)
+	}
 }
 
 // hasLeaderStepped reports whether a system leader that had the previous era has begun the given one.
