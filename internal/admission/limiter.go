@@ -27,9 +27,11 @@ const (
 	sweepInterval = time.Second
 	// minUnclassifiedAge lets a new connection send its first bytes. It slows a flood to the rate at which they are read.
 	minUnclassifiedAge = 50 * time.Millisecond
-	// A new client takes the slot of the longest idle of idleSampleCount clients, if that has been idle for minIdleDuration.
+	// A new client takes the slot of the longest idle of idleSampleCount clients. A client counts as idle after a pause
+	// as long as it has been active, within these bounds, so a flood of single requests cannot hold the slots.
 	idleSampleCount = 32
-	minIdleDuration = 250 * time.Millisecond
+	minIdleDuration = 25 * time.Millisecond
+	maxIdleDuration = 250 * time.Millisecond
 	// The bounds of Conn.GetBufferBytes.
 	minBufferBytes = 8 << 10
 	maxBufferBytes = 128 << 10
@@ -164,12 +166,14 @@ func (l *Limiter) claimSlot(conn *Conn) *meta.Error {
 
 // findIdleLocked rotates the list of clients, so that successive calls sample all of them. It may return nil.
 func (l *Limiter) findIdleLocked() (idle *Conn) {
-	idleSince := time.Since(l.createdAt) - minIdleDuration
+	var longestPause time.Duration
 	for range min(idleSampleCount, l.clients.Len()) {
 		conn := l.clients.Front().Value.(*Conn)
 		l.clients.MoveToBack(conn.element)
-		if activeAt := time.Duration(conn.activeAt.Load()); activeAt <= idleSince && conn.getHeldBytes() == 0 {
-			idle, idleSince = conn, activeAt
+		activeAt := l.createdAt.Add(time.Duration(conn.activeAt.Load()))
+		pause, requiredPause := time.Since(activeAt), min(max(activeAt.Sub(conn.acceptedAt), minIdleDuration), maxIdleDuration)
+		if pause >= max(requiredPause, longestPause) && conn.getHeldBytes() == 0 {
+			idle, longestPause = conn, pause
 		}
 	}
 	return idle

@@ -84,7 +84,7 @@ func checkIdleClientsAreDisplaced(t *testing.T) {
 	expectRefusal()
 	time.Sleep(time.Millisecond)
 	_, _ = recent.Read(make([]byte, 1))
-	time.Sleep(minIdleDuration)
+	time.Sleep(maxIdleDuration)
 	_, _ = resumed.Read(make([]byte, 1))
 	if addClient(t, l); !isClosed(oldest) || isClosed(recent) {
 		t.Fatal("the first new client did not displace the longest idle one")
@@ -96,6 +96,14 @@ func checkIdleClientsAreDisplaced(t *testing.T) {
 	}
 	_ = last.Close()
 	addClient(t, l)
+
+	time.Sleep(minIdleDuration)
+	addClient(t, l)
+	addClient(t, l)
+	expectRefusal()
+	if isClosed(resumed) {
+		t.Fatal("a short pause displaced a client that has been active for long")
+	}
 }
 
 func TestStalledTransferIsDisconnected(t *testing.T) {

@@ -52,6 +52,15 @@ func TestSmallRequestIsAdmittedByAFullPool(t *testing.T) {
 	}
 }
 
+func TestSmallRequestIsAdmittedByAFullConnection(t *testing.T) {
+	pool := NewPool(90 * mebibyte)
+	share := pool.NewShare()
+	fillShare(share, mebibyte, false)
+	if count := fillShare(share, GuaranteedBytes/4, false); count != 4 {
+		t.Errorf("%d small requests are admitted, expected 4", count)
+	}
+}
+
 func TestOversizedRequestsTakeTurnsAndDisplaceNoOther(t *testing.T) {
 	pool := NewPool(48 * mebibyte)
 	pool.SetSoftLimit(6 * mebibyte)
@@ -102,6 +111,11 @@ func TestClosedReservationsLeaveNothing(t *testing.T) {
 		})
 	}
 	callers.Wait()
+	for _, share := range shares {
+		if largeBytes := share.largeBytes[classImmediate].Load() | share.largeBytes[classWaiting].Load(); largeBytes != 0 {
+			t.Errorf("largeBytes is %d", largeBytes)
+		}
+	}
 	if usedBytes := pool.GetUsedBytes() + shares[0].GetUsedBytes() + shares[1].GetUsedBytes(); usedBytes != 0 || pool.hasOversized.Load() {
 		t.Errorf("%d bytes are left, and hasOversized is %t", usedBytes, pool.hasOversized.Load())
 	}

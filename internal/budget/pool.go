@@ -2,7 +2,8 @@ package budget
 
 import "sync/atomic"
 
-// GuaranteedBytes is what each connection may hold in each class, however full the pool is.
+// GuaranteedBytes is what the small requests of each connection may hold in each class, however full the pool
+// or the connection is. A request is small while it holds no more than that.
 const GuaranteedBytes = 32 << 10
 
 // class separates the requests that wait for a leaseholder from the others. Each class has the pool's whole limit,
@@ -62,8 +63,10 @@ func (p *Pool) TakeContention() bool { return p.isContended.Swap(false) }
 
 // Share is one connection's part of a Pool. It is safe for concurrent use.
 type Share struct {
-	pool           *Pool
-	usedBytes      [classCount]atomic.Int64
+	pool      *Pool
+	usedBytes [classCount]atomic.Int64
+	// largeBytes is the part of usedBytes that is not in small requests.
+	largeBytes     [classCount]atomic.Int64
 	oversizedBytes atomic.Int64
 }
 
@@ -79,11 +82,11 @@ func (s *Share) GetUsedBytes() int {
 }
 
 // reserveBytes checks before it adds, so that a refused large request never causes the refusal of another.
-func (s *Share) reserveBytes(c class, byteCount int64) bool {
+func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 	for total := &s.pool.usedBytes[c]; ; {
 		totalBytes, shareBytes := total.Load(), s.usedBytes[c].Load()+byteCount
 		freeBytes := s.pool.softLimitBytes.Load() - totalBytes - byteCount
-		if shareBytes > max(min(c.getMaxBytes(freeBytes), s.pool.limitBytes/3), GuaranteedBytes) {
+		if shareBytes > min(c.getMaxBytes(freeBytes), s.pool.limitBytes/3) && (!isSmall || shareBytes-s.largeBytes[c].Load() > GuaranteedBytes) {
 			return false
 		}
 		if total.CompareAndSwap(totalBytes, totalBytes+byteCount) {

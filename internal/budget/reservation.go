@@ -40,8 +40,8 @@ func (r *Reservation) reserveLocked(byteCount int64) bool {
 	switch {
 	case r.share == nil:
 		return false
-	case !r.isOversized && r.share.reserveBytes(r.class, byteCount):
-		r.heldBytes += byteCount
+	case !r.isOversized && r.share.reserveBytes(r.class, byteCount, r.heldBytes+byteCount <= GuaranteedBytes):
+		r.setHeldLocked(r.heldBytes + byteCount)
 		return true
 	case r.heldBytes+byteCount > r.share.pool.limitBytes/3*2 || !r.isOversized && !r.becomeOversizedLocked(byteCount):
 		return false
@@ -66,8 +66,21 @@ func (r *Reservation) becomeOversizedLocked(byteCount int64) bool {
 	return true
 }
 
+func (r *Reservation) setHeldLocked(heldBytes int64) {
+	getLargeBytes := func(byteCount int64) int64 {
+		if byteCount <= GuaranteedBytes || r.isOversized {
+			return 0
+		}
+		return byteCount
+	}
+	if change := getLargeBytes(heldBytes) - getLargeBytes(r.heldBytes); change != 0 {
+		r.share.largeBytes[r.class].Add(change)
+	}
+	r.heldBytes = heldBytes
+}
+
 func (r *Reservation) addLocked(byteCount int64) {
-	r.heldBytes += byteCount
+	r.setHeldLocked(r.heldBytes + byteCount)
 	if r.isOversized {
 		r.share.oversizedBytes.Add(byteCount)
 		r.share.pool.oversizedBytes.Add(byteCount)

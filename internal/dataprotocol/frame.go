@@ -176,6 +176,14 @@ func (r *FrameReader) SkipFrame() (CallID, error) {
 	callID := ParseFrame(r.unread).CallID
 	missingBytes := r.GetNextFrameBytes() - len(r.unread)
 	r.unread = nil
-	_, err := io.CopyN(io.Discard, r.source, int64(missingBytes))
-	return callID, err
+	// io.Discard would read 8 KiB per system call.
+	if len(r.buffer) < r.maxBufferBytes {
+		r.buffer = make([]byte, r.maxBufferBytes)
+	}
+	for ; missingBytes > 0; missingBytes -= len(r.buffer) {
+		if _, err := io.ReadFull(r.source, r.buffer[:min(missingBytes, len(r.buffer))]); err != nil {
+			return callID, err
+		}
+	}
+	return callID, nil
 }

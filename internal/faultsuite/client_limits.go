@@ -2,6 +2,7 @@ package faultsuite
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/localcluster"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -32,6 +34,7 @@ const (
 	maxResidentBytes = nodeMemoryBytes * 3 / 2
 	// maxOpenDescriptors is the lowest "ulimit -n" that is still common.
 	maxOpenDescriptors = 4096
+	outcomeOK          = "ok"
 	largeValueKey      = "large-value"
 )
 
@@ -47,6 +50,8 @@ var clientLoads = []clientLoad{
 	{"32 HTTP clients with URLs of 17 MiB", (*session).runOversizedURLs},
 	{"a gRPC batch of 2.5 M mutations", (*session).runOversizedBatch},
 	{"200 gRPC callers with batches of 15 MB", (*session).runLargeBatches},
+	{"50 Go clients with batches of 15 MB", (*session).runLargeGoBatches},
+	{"200 HTTP callers with puts of 1 MB", (*session).runLargeHTTPPuts},
 	{"5,000 connections", (*session).runConnectionFlood},
 }
 
@@ -126,6 +131,10 @@ func (s *session) newProbes(ctx context.Context, target *process) map[string]fun
 				client.ReadOptions{Staleness: localcluster.FollowerReadStaleness, Route: client.RouteLocal})
 			return err
 		},
+		"gRPC put": func(ctx context.Context) error {
+			_, err := kv.Put(ctx, &tidemarkv1.PutRequest{Key: []byte("probe")})
+			return err
+		},
 		"status on a new connection": func(ctx context.Context) error {
 			_, err := tidemarkv1.NewAdminClient(s.dialGRPC(ctx, target)).GetNodeStatus(ctx, &tidemarkv1.GetNodeStatusRequest{})
 			return err
@@ -203,11 +212,59 @@ func (s *session) runLargeBatches(ctx context.Context, target *process) {
 	outcomes := s.countOutcomes(200, func(record func(string)) {
 		kv := tidemarkv1.NewKVClient(s.dialGRPC(s.ctx, target))
 		for ; ctx.Err() == nil; s.sleepFor(time.Second) {
-			_, err := kv.Write(s.ctx, request)
-			record(status.Code(err).String())
+			response, err := kv.Write(s.ctx, request)
+			if err != nil {
+				record(getOutcome(err))
+			}
+			for _, result := range response.GetResults() {
+				record(cmp.Or(result.GetError().GetCode(), outcomeOK))
+			}
 		}
 	})
-	s.expectOutcomes(outcomes, codes.OK.String(), codes.ResourceExhausted.String())
+	s.expectOutcomes(outcomes, outcomeOK, string(meta.CodeOverloaded))
+}
+
+func (s *session) runLargeGoBatches(ctx context.Context, target *process) {
+	writes := slices.Repeat([]client.Write{{Key: []byte("large-batch"), Value: make([]byte, 1_000_000)}}, 15)
+	outcomes := s.countOutcomes(50, func(record func(string)) {
+		// This process uploads 750 MB at once, which can outlast the default timeout.
+		db, err := client.Dial(s.ctx, client.Config{Addresses: []string{target.GetNode().Address}, Timeout: progressTimeout})
+		s.requireNoError(err)
+		defer db.Close()
+		for ; ctx.Err() == nil; s.sleepFor(time.Second) {
+			results, err := db.WriteBatch(s.ctx, writes)
+			s.requireNoError(err)
+			for _, result := range results {
+				record(getOutcome(result.Err))
+			}
+		}
+	})
+	s.expectOutcomes(outcomes, outcomeOK, string(meta.CodeOverloaded))
+}
+
+func (s *session) runLargeHTTPPuts(ctx context.Context, target *process) {
+	body := fmt.Appendf(nil, `{"key": "large-put", "value": %q}`, strings.Repeat("v", 1_000_000))
+	outcomes := s.countOutcomes(200, func(record func(string)) {
+		for ; ctx.Err() == nil; s.sleepFor(time.Second) {
+			reply, err := target.CallHTTP(s.ctx, http.MethodPost, "/v1/put", body)
+			if bytes.Contains(reply, []byte(meta.CodeOverloaded)) {
+				record(string(meta.CodeOverloaded))
+			} else {
+				record(getOutcome(err))
+			}
+		}
+	})
+	s.expectOutcomes(outcomes, outcomeOK, string(meta.CodeOverloaded))
+}
+
+func getOutcome(err error) string {
+	if err == nil {
+		return outcomeOK
+	}
+	if code := apiconvert.ToUserError(err).Code; code == meta.CodeOverloaded {
+		return string(code)
+	}
+	return fmt.Sprintf("%.160s", err)
 }
 
 // runConnectionFlood opens connections that send nothing, start gRPC, or make one HTTP request.

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/budget"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/security"
 	"github.com/tidemark-db/tidemark/internal/testkit"
@@ -212,20 +213,30 @@ func checkOversizedInput(n limitedNode) {
 	}
 	largestGet := formatGet("/v1/get?" + strings.Repeat("&key="+strings.Repeat("k", 1600), meta.MaxRequestKeys))
 	expectPrefix(t, n.dialHTTP().sendRequest(largestGet), "200 ")
-	expectPrefix(t, n.dialHTTP().sendRequest(formatGet("/v1/get?key="+strings.Repeat("k", 17<<20))), "431 ")
+	oversizedGet := formatGet("/v1/get?key=" + strings.Repeat("k", 17<<20))
+	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), "431 ")
 
 	// Unfinished bodies take the memory, and the requests that follow are refused before they are buffered.
-	const unfinishedPut = "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nExpect: 100-continue\r\nContent-Length: 6000000\r\n\r\n"
-	for count := 0; !strings.HasPrefix(n.dialHTTP().sendRequest(unfinishedPut), overloadedResponse); count++ {
-		if count > 10 {
-			t.Fatalf("the node has admitted %d bodies", count)
-		}
+	// On a slow machine the bodies can reach their stall timeout first, and are then replaced.
+	expectRefusal := func(name string, isRefused func() bool) {
+		const unfinishedPut = "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nExpect: 100-continue\r\nContent-Length: 6000000\r\n\r\n"
+		testkit.WaitUntil(t, testTimeout, name+" is refused", func() bool {
+			for count := 0; !strings.HasPrefix(n.dialHTTP().sendRequest(unfinishedPut), overloadedResponse); count++ {
+				if count > 10 {
+					t.Fatalf("the node has admitted %d bodies", count)
+				}
+			}
+			return isRefused()
+		})
 	}
-	expectPrefix(t, n.dialHTTP().sendRequest(largestGet), overloadedResponse)
 	const chunkedPut = "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nTransfer-Encoding: chunked\r\n\r\n600000\r\n"
-	expectPrefix(t, n.dialHTTP().sendRequest(chunkedPut+strings.Repeat(" ", 0x600000)+"\r\n0\r\n\r\n"), overloadedResponse)
-	_, err = kv.Write(t.Context(), newBatch(15, 1_000_000))
-	expectCode(t, err, meta.CodeOverloaded, "share")
+	for name, request := range map[string]string{"a long URL": oversizedGet, "a chunked body": chunkedPut + strings.Repeat(" ", 0x600000) + "\r\n0\r\n\r\n"} {
+		expectRefusal(name, func() bool { return strings.HasPrefix(n.dialHTTP().sendRequest(request), overloadedResponse) })
+	}
+	expectRefusal("a large batch", func() bool {
+		_, err := kv.Write(t.Context(), newBatch(15, 1_000_000))
+		return strings.Contains(fmt.Sprint(err), budget.ErrExhausted.Message)
+	})
 	requireValue(kv.Write(newContext(t), newBatch(2, 1000)))
 }
 

@@ -15,13 +15,18 @@ const (
 	limitHoldTime = 2 * time.Second
 	// minPendingLimitBytes keeps enough requests in progress for throughput to recover.
 	minPendingLimitBytes = 2 << 20
+	// Requests of up to maxSmallRequestBytes always get 1/smallRequestDivisor of the limit, however many larger ones are in progress.
+	maxSmallRequestBytes = 16 << 10
+	smallRequestDivisor  = 16
 )
 
 // admission bounds the requests in progress by memory and, under overload, by the time that they would wait.
 // A limit on memory alone lets the queue grow until every write in it times out with an unknown outcome.
 type admission struct {
 	pendingBytes, limitBytes atomic.Int64
-	hasRefused               atomic.Bool
+	// largeBytes is the part of pendingBytes that is not in small requests.
+	largeBytes atomic.Int64
+	hasRefused atomic.Bool
 
 	// The writes acknowledged in this interval. Only the store's thread uses these.
 	acknowledged  throughputMeter
@@ -33,7 +38,12 @@ type admission struct {
 
 // reserveBytes reserves memory for a request until releaseBytes. It is safe for concurrent use.
 func (a *admission) reserveBytes(sizeBytes int64) bool {
-	if a.pendingBytes.Add(sizeBytes) <= a.limitBytes.Load() {
+	isLarge := sizeBytes > maxSmallRequestBytes
+	if isLarge {
+		a.largeBytes.Add(sizeBytes)
+	}
+	pendingBytes, limitBytes := a.pendingBytes.Add(sizeBytes), a.limitBytes.Load()
+	if pendingBytes <= limitBytes || !isLarge && pendingBytes-a.largeBytes.Load() <= limitBytes/smallRequestDivisor {
 		return true
 	}
 	a.releaseBytes(sizeBytes)
@@ -41,7 +51,12 @@ func (a *admission) reserveBytes(sizeBytes int64) bool {
 	return false
 }
 
-func (a *admission) releaseBytes(sizeBytes int64) { a.pendingBytes.Add(-sizeBytes) }
+func (a *admission) releaseBytes(sizeBytes int64) {
+	a.pendingBytes.Add(-sizeBytes)
+	if sizeBytes > maxSmallRequestBytes {
+		a.largeBytes.Add(-sizeBytes)
+	}
+}
 
 func (a *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration) {
 	if a.acknowledged.intervalBytes == 0 || latency < a.lowestLatency {

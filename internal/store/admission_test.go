@@ -31,7 +31,7 @@ func TestAdmissionFollowsThroughputOnlyAfterAQueueGrows(t *testing.T) {
 	expectLimit(2*acknowledgedBytes, interval, time.Second, 500*time.Millisecond)
 	// Neither a long interval nor one without a refusal raises the limit.
 	expectLimit(2*acknowledgedBytes, 5*interval, 70*time.Millisecond)
-	if !a.reserveBytes(2*acknowledgedBytes) || a.reserveBytes(1) {
+	if a.reserveBytes(2*acknowledgedBytes+1) || !a.reserveBytes(2*acknowledgedBytes) {
 		t.Fatal("the limit is not enforced exactly")
 	}
 	expectLimit(2*acknowledgedBytes, interval, 70*time.Millisecond)

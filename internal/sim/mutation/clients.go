@@ -12,6 +12,8 @@ var clientMutations = []Mutation{
 		Edit{"client/memory.go", "!reservation.MarkWaiting()", "false"}),
 	newMutation("Waiting writes starve the follower reads of their connection", inPackage("dataservice", "TestWaitingWritesLeaveMemoryForFollowerReads"),
 		newEdit("budget/reservation.go", "Reservation{share: s, class: classWaiting}", "Reservation{share: s}")),
+	newMutation("Large writes starve small ones in the store", inPackage("store", "TestLargeRequestsLeaveAPartOfTheLimitToSmallOnes"),
+		newEdit("store/admission.go", "pendingBytes-a.largeBytes.Load()", "pendingBytes")),
 	newMutation("A gRPC message is buffered before it is admitted", inPackage("inlinegrpc", "TestMessageIsRefusedByItsLengthAndTheConnectionContinues"),
 		newEdit("inlinegrpc/conn.go", "c.inspectFrame(header, payload)", "")),
 	newMutation("A gRPC reply waits for its client without a charge", clientLimits,
@@ -27,7 +29,7 @@ var clientMutations = []Mutation{
 	newMutation("Connections take every file descriptor", clientLimits,
 		newEdit("admission/limiter.go", "l.countOpenLocked() >= l.config.SlotCount+l.config.SpareCount", "false")),
 	newMutation("Idle clients keep new ones out", inPackage("admission", "TestNewClientTakesTheSlotOfTheLongestIdleOne"),
-		newEdit("admission/limiter.go", "idle, idleSince = conn, activeAt", "")),
+		newEdit("admission/limiter.go", "idle, longestPause = conn, pause", "")),
 	newMutation("A strong read uses the storage engine after it is closed", inPackage("dataservice", "TestNoReadUsesTheStoreAfterClose"),
 		newEdit("dataservice/service.go", "s.backgroundReader.closeReader()", "")),
 }

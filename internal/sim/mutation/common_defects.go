@@ -154,5 +154,5 @@ var stallMutations = []Mutation{
 	newMutation("Clients keep reading remotely after the local replica is back", Test{"client", "TestReadsLeaveAFailedReplicaAndReturn"},
 		Edit{"client/routing.go", "\t\tcandidate.startProbe(now)\n", ""}),
 	newMutation("Reads that fall back to a leaseholder queue without bound", inPackage("store", "TestPendingReadsAreBounded"),
-		newEdit("store/admission.go", "a.pendingBytes.Add(sizeBytes) <= a.limitBytes.Load()", "a.pendingBytes.Add(sizeBytes) > 0")),
+		newEdit("store/admission.go", "if pendingBytes <= limitBytes", "if pendingBytes > 0")),
 }
