@@ -62,7 +62,7 @@ func (s *Store) TakeInventory() (Inventory, error) {
 }
 
 func (i *Inventory) addReplica(r *localReplica) error {
-	closed := max(r.getClosed(), r.state.CollectionThreshold)
+	closed := r.getClosed()
 	machine := replica.Machine{State: *r.state}
 	var rightHalves []RangeCopy
 	var command replica.Command
@@ -79,7 +79,7 @@ func (i *Inventory) addReplica(r *localReplica) error {
 			rightHalves = append(rightHalves, describeCopy(&right.State, 0))
 		}
 	}
-	i.HighestTimestamp = max(i.HighestTimestamp, closed, machine.State.GetWriteFloor())
+	i.HighestTimestamp = max(i.HighestTimestamp, closed, r.state.CollectionThreshold, machine.State.GetWriteFloor())
 	added := ReplicaInventory{
 		ID:        r.group.GetID(),
 		LastEntry: replica.EntryID{Index: machine.State.AppliedIndex, Term: machine.State.AppliedTerm},
