@@ -24,6 +24,8 @@ const (
 	overloadMemTableCount = 4
 	stallSublevelCount    = 200
 	overloadSublevelCount = 30
+	// overloadFillFactor is the part of level 0 that no compaction has taken yet, as a multiple of what starts one.
+	overloadFillFactor = 2
 	// maxLevelZeroFileCount starts compactions of files that barely overlap, as those of ascending keys do.
 	// Each can add a sublevel, which every read has to visit.
 	maxLevelZeroFileCount = 128

@@ -128,7 +128,9 @@ func (e *Engine) monitorLoad() {
 // isBehind counts a backlog only while Pebble works on it. Pebble picks compactions by measures of its own,
 // and may leave any number of sublevels alone until further commits arrive.
 func (e *Engine) isBehind(metrics *pebble.Metrics) bool {
-	return metrics.Compact.NumInProgress > 0 && metrics.Levels[0].Sublevels >= overloadSublevelCount ||
+	levelZero := &metrics.Levels[0]
+	hasBacklog := levelZero.Sublevels >= overloadSublevelCount && levelZero.FillFactor >= overloadFillFactor
+	return metrics.Compact.NumInProgress > 0 && hasBacklog ||
 		metrics.Flush.NumInProgress > 0 && metrics.MemTable.Size >= overloadMemTableCount*e.config.getMemTableBytes()
 }
 

@@ -202,14 +202,18 @@ func TestDirectoryInUseIsRefused(t *testing.T) {
 	testkit.RequireNoError(t, e.Close())
 }
 
-// Flushes of ascending keys that each overlap only the previous one add a sublevel each.
-// Pebble sees a depth of 2, and finds no need to compact.
+// flushAscendingKeys writes a table that overlaps only those of the adjacent indexes. Each adds a sublevel,
+// while Pebble sees a depth of 2 and finds no need to compact.
+func flushAscendingKeys(e *Engine, flushIndex int) error {
+	return cmp.Or(writeKeys(e, flushIndex*10, (flushIndex+1)*10+1), e.Flush())
+}
+
 func TestOverloadEndsAfterAscendingKeys(t *testing.T) {
-	const flushCount, keysPerFlush = 3 * maxLevelZeroFileCount / 2, 10
+	const flushCount = 3 * maxLevelZeroFileCount / 2
 	e, _ := openEngine(t, vfs.NewMem())
 	var highestSublevelCount int32
 	for flushIndex := range flushCount {
-		testkit.RequireNoError(t, cmp.Or(writeKeys(e, flushIndex*keysPerFlush, (flushIndex+1)*keysPerFlush+1), e.Flush()))
+		testkit.RequireNoError(t, flushAscendingKeys(e, flushIndex))
 		testkit.WaitUntil(t, testTimeout, "the engine accepts writes", func() bool { return !e.IsOverloaded() })
 		highestSublevelCount = max(highestSublevelCount, e.db.Metrics().Levels[0].Sublevels)
 	}
@@ -219,11 +223,19 @@ func TestOverloadEndsAfterAscendingKeys(t *testing.T) {
 	testkit.RequireNoError(t, e.Close())
 }
 
-func TestOverloadLastsWhileCompactionsAreBehind(t *testing.T) {
+func TestOnlyABacklogOfCompactionsIsAnOverload(t *testing.T) {
 	released := make(chan struct{})
 	e, _ := openEngine(t, blockingFS{FS: vfs.NewMem(), released: released})
-	for range overloadSublevelCount {
-		testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 10), e.Flush()))
+	for flushIndex := range maxLevelZeroFileCount {
+		testkit.RequireNoError(t, flushAscendingKeys(e, flushIndex))
+	}
+	testkit.WaitUntil(t, testTimeout, "a compaction runs", func() bool { return e.db.Metrics().Compact.NumInProgress > 0 })
+	if e.isBehind(e.db.Metrics()) {
+		t.Error("the first compaction of ascending keys counts as an overload")
+	}
+	// Pebble starts further compactions as the depth grows, and each takes the backlog until then.
+	for range stallSublevelCount / 2 {
+		testkit.RequireNoError(t, flushAscendingKeys(e, 0))
 	}
 	testkit.WaitUntil(t, testTimeout, "the engine is overloaded", e.IsOverloaded)
 	close(released)

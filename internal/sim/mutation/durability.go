@@ -15,7 +15,9 @@ var durabilityMutations = []Mutation{
 	newMutation("A node starts on the system log of its former ID", inPackage("system", "TestSystemLogOfAFormerNodeIDIsAStaleDisk"),
 		newEdit("system/recovery.go", "owner != 0 && owner != nodeID", "false")),
 	newMutation("The engine refuses writes for a backlog that no compaction works on", inPackage("engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
-		newEdit("engine/pebbleengine/pebbleengine.go", "metrics.Compact.NumInProgress > 0 && ", "")),
+		newEdit("engine/pebbleengine/pebbleengine.go", "metrics.Compact.NumInProgress > 0 && hasBacklog", "hasBacklog || levelZero.Sublevels >= overloadSublevelCount")),
+	newMutation("The engine refuses ascending keys during every compaction", inPackage("engine/pebbleengine", "TestOnlyABacklogOfCompactionsIsAnOverload"),
+		newEdit("engine/pebbleengine/pebbleengine.go", " && levelZero.FillFactor >= overloadFillFactor", "")),
 	newMutation("Ascending keys add hundreds of sublevels", inPackage("engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
 		newEdit("engine/pebbleengine/options.go", "L0CompactionFileThreshold:   maxLevelZeroFileCount,", "")),
 }
