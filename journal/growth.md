@@ -49,5 +49,9 @@ Three processes with the demo's round trips (64 to 146 ms), eight HTTP writers w
 | One node to three, 10 ranges | 0.15 s | 1.23 s | 0.5 s | 2.8 s |
 | One node to three, 2,000 ranges, 200 MB | 0.19 s | 1.32 s | 0.6 s | 39 s |
 
-The earlier readiness meant nothing. A formed cluster pays one atomic load and a count of three replicas per log entry, and a few bytes per heartbeat.
+The earlier readiness meant nothing, and that in the table still came too early: it did not wait for the third copy. With 200 MB in 40 ranges, the third node was ready after 20 s,
+and losing the first disk then stopped some writes for 22 s, while the snapshots arrived. It now waits for its replicas: ready after 34 s, and 20 probed ranges took a write, one after another, within 7 s of the loss.
+The longest write during that growth took 1.8 s.
+
+A formed cluster pays one atomic load and a count of three replicas per log entry, and a few bytes per heartbeat.
 If one of the three nodes stops before the system group has grown, writes stop until it returns or is replaced. Before, they continued on one disk.

@@ -119,7 +119,7 @@ func (m *monitor) checkReady() *meta.Error {
 	case !m.running.node.IsLive():
 		reason = "has no acknowledged heartbeat"
 	case !m.hasStarted.Load() && m.isAwaitingRedundancy():
-		reason = "is waiting for the system group and all ranges to have three voters"
+		reason = "is waiting for the system group and all ranges to have three voters, and for its copies"
 	case !m.hasStarted.Load():
 		reason = "is starting"
 	default:
