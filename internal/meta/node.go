@@ -34,9 +34,9 @@ type NodeRecord struct {
 	IsSystemMember bool
 }
 
-// IsWrittenOff reports whether the node is down and being removed for good, so that nothing waits for it.
+// IsWrittenOff reports whether the node is removed, or down and being decommissioned, so that nothing waits for it.
 func (r NodeRecord) IsWrittenOff() bool {
-	return r.Membership >= MembershipDecommissioning && !r.IsLive
+	return r.Membership == MembershipRemoved || r.Membership == MembershipDecommissioning && !r.IsLive
 }
 
 // CanBeWitness reports whether the node has ever had an epoch, without which its ranges take no part in Raft, and is not written off.

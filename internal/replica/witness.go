@@ -26,7 +26,7 @@ func (g *Group) GetAppliedPosition() witness.Position {
 // BuildReport describes the group to a replica that may have lost part of its state.
 func (g *Group) BuildReport(requester meta.ReplicaID) witness.Report {
 	term, isLeader := g.GetRole()
-	report := witness.Report{Term: term, Last: g.GetLastPosition()}
+	report := witness.Report{Term: term, Last: g.GetLastPosition(), Applied: g.GetAppliedPosition()}
 	if isLeader {
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if meta.ReplicaID(id) == requester {

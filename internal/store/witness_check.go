@@ -129,6 +129,11 @@ func (c *witnessCheck) listDescriptors() []*meta.Descriptor {
 	return append([]*meta.Descriptor{c.applied}, c.logged...)
 }
 
+func (c *witnessCheck) isVoter(nodeID meta.NodeID) bool {
+	member, isMember := c.applied.FindNode(nodeID)
+	return isMember && !member.IsLearner
+}
+
 // mayVote reports whether id is a voter in any descriptor that may be in force.
 func (c *witnessCheck) mayVote(id meta.ReplicaID) bool {
 	return slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool {
@@ -189,6 +194,7 @@ func (r *localReplica) advanceCheck() bool {
 	c.floor.RemoveReports(func(nodeID meta.NodeID) bool {
 		return !slices.ContainsFunc(witnesses, func(member meta.Replica) bool { return member.NodeID == nodeID })
 	})
+	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool { return !c.isVoter(nodeID) && c.applied.CountVoters() > 1 })
 	if !c.hasPassed {
 		if len(r.listAwaited(witnesses)) > 0 {
 			r.requestReports(witnesses)
@@ -231,7 +237,7 @@ func (r *localReplica) requestReports(witnesses []meta.Replica) {
 	if s.now.Sub(c.requestedAt) >= c.retryInterval {
 		c.requestedAt, c.retryInterval = s.now, min(max(2*c.retryInterval, retransmitTimeout), maxElectionBackoff)
 		for _, member := range witnesses {
-			r.sendToReplica(member, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{startEpoch: s.checks.startEpoch, generation: c.applied.Generation}})
+			r.requestReport(member)
 		}
 		if c.retryInterval == maxElectionBackoff && s.canLead() {
 			s.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
@@ -253,6 +259,9 @@ func (r *localReplica) admitEnvelope(sender meta.Replica, e *envelope) bool {
 	c := r.check
 	if c.hasPassed {
 		return e.kind != envelopeRaft || !c.floor.IsForbiddenVote(&e.message, &r.group)
+	}
+	if !c.isVoter(sender.NodeID) {
+		r.requestReport(sender) // It may be the only one left that knows the newer voters.
 	}
 	if e.kind == envelopeRaft {
 		deferred := *e

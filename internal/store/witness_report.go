@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/replica"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/internal/witness"
 )
@@ -12,6 +13,7 @@ type witnessMessage struct {
 	startEpoch meta.Epoch
 	generation meta.Generation
 
+	// report has only Applied in a request.
 	report witness.Report
 	// applied is the witness's applied descriptor, or nil unless it is newer than generation.
 	applied *meta.Descriptor
@@ -46,6 +48,21 @@ func (s *Store) canExchange(nodeID meta.NodeID, kind envelopeKind) bool {
 	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || s.health.isVerified() && !s.exclusions.isExcluded(nodeID)
 }
 
+func (r *localReplica) requestReport(to meta.Replica) {
+	r.sendToReplica(to, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{
+		startEpoch: r.store.checks.startEpoch, generation: r.check.applied.Generation, report: witness.Report{Applied: r.group.GetAppliedPosition()},
+	}})
+}
+
+// commitReportedChange does for a witness envelope what commitLoggedChange does for a pre-vote, which a replica that is behind
+// does not send. The replica with the longest log may not know yet that it votes.
+func (r *localReplica) commitReportedChange(e *envelope) {
+	if applied := e.witness.report.Applied; r.store.health.isVerified() && r.isInstalled() && !r.isRemoved && r.group.HasPendingConfigChange() {
+		r.group.CommitEntry(replica.EntryID{Index: applied.Index, Term: applied.Term}, e.from)
+		r.store.pipeline.enqueueReplica(r)
+	}
+}
+
 // answerWitnessRequest reports on r, the local replica of the range or nil. It needs no epoch and no check of its own,
 // so nodes that restart together do not wait for each other.
 func (s *Store) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
@@ -64,6 +81,7 @@ func (s *Store) answerWitnessRequest(requester meta.Replica, r *localReplica, e 
 		if r.state.Descriptor.HasRemoved(requester.ID) {
 			r.sendRemovalNotice(requester)
 		}
+		r.commitReportedChange(e)
 	}
 	s.sendEnvelope(requester.NodeID, &envelope{kind: envelopeWitnessReport, rangeID: e.rangeID, from: e.to, to: e.from, witness: answer})
 }
@@ -74,5 +92,6 @@ func (r *localReplica) handleWitnessReport(sender meta.NodeID, e *envelope) {
 	}
 	r.addCheckedDescriptors(e.witness.applied, e.witness.logged)
 	r.check.floor.AddReport(sender, e.witness.report, &r.group)
+	r.commitReportedChange(e)
 	r.requestReconcile()
 }

@@ -47,12 +47,15 @@ func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, d
 		done(NodeSummary{}, meta.NewError(meta.CodeInvalidArgument, "cannot set membership %d on node %d", membership, nodeID))
 		return
 	}
-	m.proposeCommand(setMembershipCommand{nodeID: nodeID, membership: membership}, func(s *state, err error) {
-		if err != nil {
-			done(NodeSummary{}, err)
-			return
-		}
-		done(s.summarizeNode(s.getNode(nodeID)), nil)
+	refuse := func(err error) { done(NodeSummary{}, err) }
+	m.runOnLeader(refuse, func(l *leader) {
+		l.proposals.enqueueUrgently(l.state.chooseMembershipCommand(nodeID, membership), func(err error) {
+			if err != nil {
+				refuse(err)
+				return
+			}
+			done(l.state.summarizeNode(l.state.getNode(nodeID)), nil)
+		})
 	})
 }
 

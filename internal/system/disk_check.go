@@ -52,14 +52,14 @@ func (r *replica) isBehindWitness() bool {
 
 func (c *diskCheck) addReport(from meta.NodeID, report *memberReport) {
 	c.reports[from] = report
-	if report.appliedIndex > c.newest.appliedIndex {
+	if report.Applied.Index > c.newest.Applied.Index {
 		c.newest = report
 	}
 	switch {
 	case !report.isLeader:
 	case report.Last.Term > c.leaderLast.Term:
 		c.leaderLast = report.Last
-	case report.Last.Term == c.leaderLast.Term && meta.LogIndex(report.appliedIndex) > c.leaderLast.Index:
+	case report.Last.Term == c.leaderLast.Term && report.Applied.Index > c.leaderLast.Index:
 		c.isBypassed = true
 	}
 }
@@ -80,7 +80,7 @@ func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
 	}
 	for _, report := range c.reports {
 		for _, promotion := range report.promotions {
-			if promotion.index > c.newest.appliedIndex {
+			if promotion.index > c.newest.Applied.Index {
 				ids = append(ids, promotion.id)
 			}
 		}
@@ -118,7 +118,7 @@ func (c *diskCheck) isExclusionConfirmed(excluded meta.NodeID, witnesses []meta.
 }
 
 // updateFloor omits the logs of the nodes that this replica could not vote for. Had an excluded node committed
-// anything since, its report would have ended the exclusion. A learner matters only by what it has applied.
+// anything since, its report would have ended the exclusion. A learner matters only if it has applied what a sole voter has lost.
 func (c *diskCheck) updateFloor(witnesses map[meta.NodeID]memberID) {
 	r := c.replica
 	for _, nodeID := range slices.Sorted(maps.Keys(witnesses)) {
@@ -126,10 +126,10 @@ func (c *diskCheck) updateFloor(witnesses map[meta.NodeID]memberID) {
 			c.floor.AddReport(nodeID, report.Report, r)
 		}
 	}
-	c.floor.RemoveReports(func(nodeID meta.NodeID) bool {
+	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool {
 		id, isWitness := witnesses[nodeID]
-		isLearner := c.newest.voters.getRole(id) == roleNonVoter && c.reports[nodeID].appliedIndex <= r.getLastIndex()
-		return !isWitness || isLearner || r.exclusion.isExcluded(nodeID)
+		hasLostApplied := len(c.newest.voters.listAll()) == 1 && c.reports[nodeID].Applied.Index > r.GetLastPosition().Index
+		return !isWitness || c.newest.voters.getRole(id) == roleNonVoter && !hasLostApplied || r.exclusion.isExcluded(nodeID)
 	})
 }
 
@@ -143,7 +143,7 @@ func (r *replica) advanceCheck(now hlc.Instant) hlc.Instant {
 	witnesses := slices.Sorted(maps.Keys(ids))
 	c.updateFloor(ids)
 	awaited := c.listAwaited(witnesses)
-	if !c.hasPassed && len(awaited) == 0 && c.newest.appliedIndex > 0 {
+	if !c.hasPassed && len(awaited) == 0 && c.newest.Applied.Index > 0 {
 		c.hasPassed = true
 		r.scheduleElection(now, 0)
 	}
@@ -171,7 +171,7 @@ func (c *diskCheck) probeNodes(witnesses []meta.NodeID, ids map[meta.NodeID]memb
 	r := c.replica
 	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(witnesses, r.GetView().ListMembers())))) {
 		if nodeID != r.config.NodeID {
-			r.sendProbe(nodeID, ids[nodeID], r.id)
+			r.requestReport(nodeID, ids[nodeID])
 		}
 	}
 }
@@ -186,7 +186,7 @@ func (r *replica) admitMessage(from meta.NodeID, message *memberMessage) bool {
 	case c.hasPassed:
 		return !c.floor.IsForbiddenVote(&message.raft, r)
 	case c.reports[from] == nil:
-		r.sendProbe(from, memberID(message.raft.From), r.id)
+		r.requestReport(from, memberID(message.raft.From))
 	}
 	return false
 }

@@ -110,7 +110,7 @@ func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 	}
 	if now >= e.nextProbe {
 		e.nextProbe = now.Add(r.config.TickInterval)
-		r.sendProbe(found.nodeID, 0, 0)
+		r.sendProbe(found.nodeID)
 	}
 	return e.nextProbe
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/internal/witness"
 )
@@ -15,10 +16,9 @@ import (
 // memberReport answers a probe. It is zero if the node has no state of the group.
 type memberReport struct {
 	witness.Report
-	// voters is as of appliedIndex, and promotions are in the entries after it.
-	appliedIndex uint64
-	voters       voterConfig
-	promotions   []promotion
+	// voters is as of Applied, and promotions are in the entries after it.
+	voters     voterConfig
+	promotions []promotion
 
 	isLeader, hasPassedCheck bool
 	// standing is that of the exclusion in the probe.
@@ -27,23 +27,22 @@ type memberReport struct {
 
 // promotion is a log entry that makes a learner a voter.
 type promotion struct {
-	index uint64
+	index meta.LogIndex
 	id    memberID
 }
 
 func (m *memberReport) appendTo(buffer []byte) []byte {
-	buffer = m.voters.appendTo(wire.AppendInt(m.AppendTo(buffer), m.appliedIndex))
+	buffer = m.voters.appendTo(m.AppendTo(buffer))
 	buffer = appendList(buffer, m.promotions, func(p promotion, buffer []byte) []byte { return wire.AppendInt(wire.AppendInt(buffer, p.index), p.id) })
 	return wire.AppendInt(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standing)
 }
 
 func decodeMemberReport(decoder *wire.Decoder) memberReport {
 	return memberReport{
-		Report:       witness.DecodeReport(decoder),
-		appliedIndex: wire.ReadInt[uint64](decoder),
-		voters:       decodeVoterConfig(decoder),
+		Report: witness.DecodeReport(decoder),
+		voters: decodeVoterConfig(decoder),
 		promotions: decodeList(decoder, func(decoder *wire.Decoder) promotion {
-			return promotion{index: wire.ReadInt[uint64](decoder), id: wire.ReadInt[memberID](decoder)}
+			return promotion{index: wire.ReadInt[meta.LogIndex](decoder), id: wire.ReadInt[memberID](decoder)}
 		}),
 		isLeader:       decoder.ReadBool(),
 		hasPassedCheck: decoder.ReadBool(),
@@ -67,9 +66,25 @@ func (h *host) getContact(nodeID meta.NodeID) *memberContact {
 	return h.contacts[nodeID]
 }
 
-// sendProbe takes a zero ID for a replica that is unknown or does not exist.
-func (h *host) sendProbe(to meta.NodeID, toID, fromID memberID) {
-	h.sendToMember(to, &memberMessage{kind: messageProbe, raft: raftpb.Message{From: uint64(fromID), To: uint64(toID)}, absence: h.exclusion.current})
+// sendProbe asks only for a sign of life.
+func (h *host) sendProbe(to meta.NodeID) { h.sendToMember(to, &memberMessage{kind: messageProbe}) }
+
+// requestReport takes a zero ID for a replica that is unknown or does not exist.
+func (r *replica) requestReport(to meta.NodeID, toID memberID) {
+	r.sendToMember(to, &memberMessage{
+		kind: messageProbe, raft: raftpb.Message{From: uint64(r.id), To: uint64(toID)}, absence: r.exclusion.current,
+		report: memberReport{Report: witness.Report{Applied: r.GetAppliedPosition()}},
+	})
+}
+
+// commitReportedChange does for a probe or its reply what commitLoggedChange does for a pre-vote, which a replica that is behind
+// does not send. The replica with the longest log may not know yet that it votes.
+func (r *replica) commitReportedChange(message *memberMessage) {
+	if applied := message.report.Applied; r.state != nil && !r.isAwaitingWitnesses() && message.raft.From != 0 {
+		notice := raftpb.Message{From: message.raft.From}
+		raftutil.AttachApplied(&notice, uint64(applied.Index), uint64(applied.Term))
+		r.commitLoggedChange(&notice)
+	}
 }
 
 // recordSender reports whether message is from the sender's current process. A delayed acknowledgement of an earlier one
@@ -81,7 +96,7 @@ func (h *host) recordSender(from meta.NodeID, message *memberMessage) bool {
 		contact.incarnation = message.incarnation
 	}
 	if contact.incarnation != 0 && contact.incarnation != message.incarnation && message.kind != messageOverride {
-		h.sendProbe(from, 0, 0) // The reply names the current process.
+		h.sendProbe(from) // The reply names the current process.
 		return false
 	}
 	return true
@@ -91,7 +106,9 @@ func (h *host) recordSender(from meta.NodeID, message *memberMessage) bool {
 func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
 	reply := memberMessage{kind: messageProbeReply, nonce: uint64(probe.incarnation)}
 	if to := memberID(probe.raft.To); m.hasState() {
+		m.replica.commitReportedChange(probe)
 		m.replica.handleReady()
+		reply.raft.From = uint64(m.replica.id)
 		reply.report = *m.replica.buildReport(memberID(probe.raft.From))
 		reply.report.standing = m.replica.judgeExclusion(from, probe)
 	} else if to != 0 && (to < m.lastMemberID || to == m.lastMemberID && m.replica == nil) {
@@ -110,13 +127,14 @@ func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
 	}
 	if m.replica != nil && m.replica.diskCheck != nil {
 		m.replica.diskCheck.addReport(from, &reply.report)
+		m.replica.commitReportedChange(reply)
 	}
 }
 
 func (r *replica) buildReport(requester memberID) *memberReport {
 	report := &memberReport{
-		Report:       witness.Report{Term: meta.Term(r.hardState.Term), Last: r.GetLastPosition()},
-		appliedIndex: uint64(r.GetAppliedPosition().Index), voters: r.voters,
+		Report:   witness.Report{Term: meta.Term(r.hardState.Term), Last: r.GetLastPosition(), Applied: r.GetAppliedPosition()},
+		voters:   r.voters,
 		isLeader: r.leader != nil, hasPassedCheck: !r.isAwaitingWitnesses(),
 	}
 	report.Acknowledged = r.GetPosition(meta.LogIndex(r.getProgress(requester).Match))
@@ -127,7 +145,7 @@ func (r *replica) buildReport(requester memberID) *memberReport {
 		}
 		for _, single := range change.Changes {
 			if single.Type == raftpb.ConfChangeAddNode {
-				report.promotions = append(report.promotions, promotion{index: entry.Index, id: memberID(single.NodeID)})
+				report.promotions = append(report.promotions, promotion{index: meta.LogIndex(entry.Index), id: memberID(single.NodeID)})
 			}
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// A starting agent first sends disk queries: heartbeats with a zero Counter, which follow no sync. So a disk that is
-// behind the node's record never counts up to it, however often the node restarts.
+// A starting agent first sends disk queries: heartbeats with a zero Counter, which follow no sync. So restarts do not
+// raise the counter of a disk that is behind the node's record.
 //
 // A node on such a disk gives up its ID, and will never again answer as a witness. It therefore first has the ID
 // written off, which ends every wait for it, and stays in the system group while the group needs its vote.
@@ -21,7 +21,7 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 		return l.voters.hasQuorum(func(id memberID) bool { return id != node.memberID && l.isResponsive(id, query.receivedAt) })
 	}
 	switch {
-	case !isDiskOld && record.ApplyHeartbeat(query.command.heartbeat):
+	case !isDiskOld && !node.hasGivenUpID() && record.ApplyHeartbeat(query.command.heartbeat):
 		outcome = outcomeDiskAccepted
 	case !isDiskOld || record.IsLive:
 	case !node.getRecord().IsWrittenOff():
@@ -32,7 +32,19 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 	l.answerHeartbeat(query, outcome)
 }
 
-// writeOffCommand decommissions a node that is about to join under a new ID, unless a later heartbeat than lastCounter has applied.
+// hasGivenUpID reports whether the node is written off in favour of a new ID at its address.
+func (n *nodeState) hasGivenUpID() bool { return n.isReplaced() && n.getRecord().IsWrittenOff() }
+
+// chooseMembershipCommand writes off a node that another has replaced. That needs no check of the
+// remaining nodes, because its replicas are being moved anyway.
+func (s *state) chooseMembershipCommand(nodeID meta.NodeID, membership meta.Membership) command {
+	if node := s.getNode(nodeID); membership == meta.MembershipDecommissioning && node != nil && node.isReplaced() && !node.liveness.IsLive {
+		return writeOffCommand{nodeID: nodeID, lastCounter: node.liveness.Counter}
+	}
+	return setMembershipCommand{nodeID: nodeID, membership: membership}
+}
+
+// writeOffCommand decommissions a node whose machine goes on under a new ID, unless a later heartbeat than lastCounter has applied.
 type writeOffCommand struct {
 	nodeID      meta.NodeID
 	lastCounter meta.DiskCounter

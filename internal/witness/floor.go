@@ -28,8 +28,8 @@ func (p Position) IsBefore(other Position) bool {
 
 // Report is a witness's answer to a restarted replica. It is zero if the witness has no replica.
 type Report struct {
-	Term meta.Term
-	Last Position
+	Term          meta.Term
+	Last, Applied Position
 	// Acknowledged is the last entry that the witness, as leader, counts the restarted replica as holding.
 	// Its Term is zero if that entry is compacted.
 	Acknowledged Position
@@ -37,13 +37,16 @@ type Report struct {
 
 // AppendTo appends the report's encoding to buffer.
 func (r Report) AppendTo(buffer []byte) []byte {
-	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Last.Term), r.Last.Index)
-	return wire.AppendInt(wire.AppendInt(buffer, r.Acknowledged.Term), r.Acknowledged.Index)
+	buffer = wire.AppendInt(buffer, r.Term)
+	for _, position := range []Position{r.Last, r.Applied, r.Acknowledged} {
+		buffer = wire.AppendInt(wire.AppendInt(buffer, position.Term), position.Index)
+	}
+	return buffer
 }
 
 // DecodeReport consumes a report.
 func DecodeReport(decoder *wire.Decoder) Report {
-	return Report{Term: wire.ReadInt[meta.Term](decoder), Last: decodePosition(decoder), Acknowledged: decodePosition(decoder)}
+	return Report{Term: wire.ReadInt[meta.Term](decoder), Last: decodePosition(decoder), Applied: decodePosition(decoder), Acknowledged: decodePosition(decoder)}
 }
 
 func decodePosition(decoder *wire.Decoder) Position {
@@ -78,8 +81,9 @@ type Floor struct {
 }
 
 type logEnd struct {
-	nodeID   meta.NodeID
-	position Position
+	nodeID    meta.NodeID
+	position  Position
+	isIgnored bool
 }
 
 // NewFloor returns the floor of a replica in term, in which it may have voted.
@@ -104,6 +108,14 @@ func (f *Floor) RemoveReports(isRemoved func(meta.NodeID) bool) {
 	f.ends = slices.DeleteFunc(f.ends, func(end logEnd) bool { return isRemoved(end.nodeID) })
 }
 
+// IgnoreLogs says which witnesses cannot be elected. Waiting for their logs would never end, and is needless:
+// an entry commits only with a voter other than the restarted replica.
+func (f *Floor) IgnoreLogs(isIgnored func(meta.NodeID) bool) {
+	for i := range f.ends {
+		f.ends[i].isIgnored = isIgnored(f.ends[i].nodeID)
+	}
+}
+
 // HasReport reports whether the node has answered.
 func (f *Floor) HasReport(nodeID meta.NodeID) bool {
 	return slices.ContainsFunc(f.ends, func(end logEnd) bool { return end.nodeID == nodeID })
@@ -113,7 +125,7 @@ func (f *Floor) HasReport(nodeID meta.NodeID) bool {
 // The replica must not campaign while there is one for its own log.
 func (f *Floor) ListAhead(position Position) (nodeIDs []meta.NodeID) {
 	for _, end := range f.ends {
-		if position.IsBefore(end.position) {
+		if !end.isIgnored && position.IsBefore(end.position) {
 			nodeIDs = append(nodeIDs, end.nodeID)
 		}
 	}
