@@ -44,6 +44,9 @@ With the bug restored, of 15,000 seeds:
 
 I had expected the checks alone to find it now and then. Neither half finds anything without the other.
 
+Since then, a restarted member enters the highest term of the other voters, as a defence against old disks. That masks this bug: 1,500 seeds find nothing
+unless the mutation removes both defences, and then four report two leaders, the first at seed 235.
+
 ## One driver for both
 
 The second driver is where the bug lived, so I tried the ranges' discipline in the system group: one `Ready` at a time, all messages after its sync.

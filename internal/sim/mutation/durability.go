@@ -5,7 +5,8 @@ var earlyVoteRequest = newEdit("system/replica.go", "case raftpb.MsgPreVote, raf
 // durabilityMutations removes the syncs, and the checks of storage, that acknowledgements rest on.
 var durabilityMutations = []Mutation{
 	newMutation("A member of the system group leads a term that is not on its disk", inPackage("system", "TestReplicaLeadsOnlyADurableTerm"), earlyVoteRequest),
-	newMutation("A member of the system group is elected twice in one term", randomSeeds, earlyVoteRequest),
+	newMutation("A member of the system group is elected twice in one term", randomSeeds, earlyVoteRequest,
+		newEdit("system/disk_check.go", "r.enterTerm(c.floor.GetTerm())", "")),
 	newMutation("An asynchronous write of the log is not synced", inPackage("raftlog", "TestAsyncWriterOpensItsFileForSyncedWrites"),
 		newEdit("raftlog/aio_linux.go", "|unix.O_DSYNC", "")),
 	newMutation("The log relies on a sync flag on any file system", inPackage("raftlog", "TestOtherFileSystemGetsAnExplicitSyncPerWrite"),
