@@ -3,10 +3,21 @@
 ## The problem
 
 Each front end had its own budget, and applied it after a library had buffered the request. Connections were not counted.
-The scenario `client-limits` runs each kind of client for 5 s against one of three nodes with 256 MiB and `ulimit -n 4096`, while other clients scan.
-All figures are from a 32-core machine that was shared, with a load average near 25.
+The scenario `client-limits` runs each kind of client for 5 s against one of three nodes with 256 MiB and `ulimit -n 4096`, while other clients scan and put.
+All figures are from a 32-core machine that was shared, with load averages from 25 to 90.
 
-@@TABLE@@
+Before is two runs, and after is three.
+
+| Clients | Peak MiB before | After | Other clients' failed requests before | After |
+|---|---|---|---|---|
+| 3 paused gRPC clients, each awaiting 300 values of 1 MiB | 151, 151 | 108 to 117 | 39, 15 | 0 |
+| 200 HTTP clients that read no reply of 3 MiB | 157, 205 | 143 to 147 | 17, 3 | 0 |
+| 32 URLs of 17 MiB | 361, 970 | 145 to 151 | 0 | 0 |
+| A batch of 2.5 M mutations | 592, 572 | 126 to 137 | 0 | 0 |
+| 200 gRPC callers with batches of 15 MB | 5,619, 5,027 | 231 to 293 | 6, 20 | 0 |
+| 50 Go clients with batches of 15 MB | Still over 3,000 from the row above | 212 to 218 | 6 (one run) | 0 |
+| 200 HTTP puts of 1 MB | The same | 225 to 237 | 4 (one run) | 0 |
+| 5,000 connections | The same | 209 to 225, with 1,328 descriptors | The node stopped answering in one run, and lost its epoch in the other | 0 |
 
 ## The design
 
@@ -37,19 +48,31 @@ A sweep each second closes the connections that wait for their client without pr
 ## Wrong guesses
 
 - Idleness was first measured by the sweep. A flood filled the slots within a second, and a new client was refused until the second sweep. Each read now stores its time.
+  A fixed 250 ms was still too long in one run of three, so a connection that has made one request now counts as idle after 25 ms.
 - The gateway's local reads were first charged to the data pool, each in a share of its own. A burst of 900 gets of 1 MiB then refused a Go client's scan. They are now charged to their callers.
 - Writes first entered the waiting class only after they were received. 200 HTTP puts of 1 MB then failed other clients' scans, and took the node to 350 MiB. They now start in that class.
+- The guarantee of 32 KiB first counted all of a connection's requests, and the store had none. So a small put was refused beside other clients' large ones. Both now count small requests separately.
+- In three runs of five, some writes of the 50 Go clients timed out after 5 s, while the put of another client succeeded. I took the cause to be the upload of 750 MB from one process, but did not prove it.
+  A refused frame is now discarded in larger reads, and that load has a timeout of 30 s.
 - grpc-go's buffer pool gives a reply of 33 KiB a buffer of 1 MiB, and the data service's pool gave any large read a buffer of up to 8 MiB. Neither was charged. Replies now have size classes, or exact sizes.
 
 ## The price
 
-@@PRICE@@
+CPU time of one node per cached point read, at a fixed rate. Both versions ran at the same time, seven times.
+
+| Interface | Reads per second | Before: median and range, µs | After |
+|---|---|---|---|
+| Go client | 100,000 | 1.33 (1.23 to 1.45) | 1.35 (1.28 to 1.47) |
+| gRPC, inline | 15,000 | 12.0 (11.3 to 13.0) | 12.2 (12.0 to 13.8) |
+| HTTP | 6,000 | 75 (71 to 84) | 84 (73 to 101) |
+
+The fast paths gain a few atomic operations and a clock reading per system call, and the data protocol loses a clock reading. A profile attributes about 4% of HTTP's time to admission.
 
 ## What remains
 
-- Writes are not divided among clients once they are in the store: a client that overloads it gets other clients' writes refused too.
-- A write is copied about ten times, and charged for four. That is most of the excess over `--memory` on a small node.
-- An HTTP header of a million short fields takes ten times its charge.
+- Inside the store, writes are divided by size and not by client. A flood of small writes gets other clients' writes refused too.
+- A write is copied more often than the four times that the pools assume. On a node with 256 MiB or less, a lone batch of 15 MB therefore has part of its writes refused, as it had before.
+- An HTTP header is charged by its bytes, so one with a million short fields takes several times its charge.
 
 ## Reads after the engine's close
 
