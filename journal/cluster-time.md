@@ -49,6 +49,9 @@ A faster slew would be an error of the same size in every staleness.
 The oracle compares every node's reading and collection threshold with real time every 50 ms. Scenarios that used a fast wall clock to test the lease rules
 passed unchanged afterwards, and tested nothing. They now skew the node's copy of the cluster time, and so does a random fault.
 
+The simulation found one bug, in 1 of 30,000 seeds. The leader stepped by 1.7 s, its own store wrote above the step within its old expiration, and it crashed.
+The next leader continued the old time, so that write stayed hidden. A step now takes effect only once a heartbeat that includes it has committed.
+
 ## Price
 
 Three nodes in three simulated regions, on a machine that was shared and busy.

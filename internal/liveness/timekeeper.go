@@ -44,7 +44,9 @@ type Timekeeper struct {
 	startedAt, updatedAt hlc.Instant
 	isRunning            bool
 	// stepAt is the instant of the announced step, or zero.
-	stepAt  hlc.Instant
+	stepAt hlc.Instant
+	// dueStep is the size of a step that waits for a heartbeat to commit it, or zero.
+	dueStep time.Duration
 	reports map[meta.NodeID]receivedReport
 	// walls is scratch space of Update.
 	walls []hlc.Timestamp
@@ -85,6 +87,22 @@ func (k *Timekeeper) GetReading(now hlc.Instant) hlc.Reading {
 	return reading
 }
 
+// GetExpiration returns the expiration for a heartbeat that arrived at receivedAt. It includes a step that is due.
+func (k *Timekeeper) GetExpiration(receivedAt hlc.Instant) hlc.Timestamp {
+	return k.clock.GetReading(receivedAt).Time.Add(k.dueStep + k.ttl)
+}
+
+// HandleCommit takes a step that a committed expiration includes, and returns its size, or zero.
+// A write above an uncommitted step would be ahead of a next leader that knows nothing of it.
+func (k *Timekeeper) HandleCommit(expiration hlc.Timestamp, receivedAt, now hlc.Instant) (step time.Duration) {
+	if step = expiration.Add(-k.ttl).Sub(k.clock.GetReading(receivedAt).Time); step <= k.maxOffset {
+		return 0
+	}
+	k.clock.SetTime(k.clock.GetReading(now).Time.Add(step), now)
+	k.stepAt, k.dueStep = 0, 0
+	return step
+}
+
 // RecordReport takes a report that has arrived at now. Its delay makes the clocks look slow, which no step follows.
 func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hlc.Instant) {
 	k.reports[nodeID] = receivedReport{ClockReport: report, receivedAt: now}
@@ -102,6 +120,7 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	}
 	present := k.clock.GetReading(now).Time
 	target := k.getMajorityWall(present, nodeCount)
+	k.dueStep = 0
 	switch lead := target.Sub(present); {
 	case recent.Sub(present) > k.maxOffset:
 		// This node's monotonic clock has stood still, or it was synchronized by a late answer.
@@ -113,7 +132,7 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	case now < k.stepAt:
 		target = present
 	default:
-		k.stepAt, step = 0, lead
+		k.dueStep, target = lead, present
 	}
 	k.clock.SetTime(target, now)
 	return step

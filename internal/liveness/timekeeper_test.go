@@ -13,6 +13,22 @@ type stoppedSource struct{}
 func (stoppedSource) ReadWall() hlc.Timestamp    { return 1 }
 func (stoppedSource) ReadMonotonic() hlc.Instant { return 1 }
 
+func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
+	const start, ttl, step = hlc.Timestamp(1000 * time.Hour), 3 * time.Second, 2 * time.Second
+	clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
+	clock.SetTime(start, 1)
+	keeper, now := NewTimekeeper(clock, time.Second, ttl, start), hlc.Instant(1)
+	keeper.RecordReport(1, ClockReport{Wall: start.Add(step)}, now)
+	keeper.Update(now, 1)
+	now = now.Add(ttl)
+	keeper.Update(now, 1)
+	before := clock.GetReading(now).Time
+	keeper.HandleCommit(keeper.GetExpiration(now), now, now)
+	if after := clock.GetReading(now).Time; before != start.Add(ttl) || after != before.Add(step) {
+		t.Errorf("the time is %d before the commit and %d after it, expected %d and a step of %v", before, after, start.Add(ttl), step)
+	}
+}
+
 // The cluster has nine nodes, and its last heartbeat was at floor.
 func TestTimekeeperStart(t *testing.T) {
 	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second

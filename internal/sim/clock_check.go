@@ -74,6 +74,13 @@ func (p *process) observeClock() {
 	if reading.Era == c.era && reading.Notice > 0 && s.now >= p.machine.clock.unreliableUntil {
 		c.offset = offset
 	}
+	// A clock that has stood still stays behind until it is synchronized. If its node leads before that, the others follow it.
+	if clock, ttl := &p.machine.clock, s.parameters.node.System.LivenessTTL; clock.stoppedDuration > 0 && s.now < clock.unreliableUntil+ttl/10 && reading.Notice < 0 {
+		clock.unreliableUntil = max(clock.unreliableUntil, s.now+ttl/10)
+		if p.node.Member.GetLeader() == p.nodeID {
+			c.timeline.ExcuseStaleness(s.now + ttl)
+		}
+	}
 	if reading.Era != 0 {
 		s.highestClusterOffset = max(s.highestClusterOffset, offset)
 	}

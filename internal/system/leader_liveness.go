@@ -57,7 +57,7 @@ func (l *leader) enqueueHeartbeats(session *session) {
 	}
 	for _, received := range []*receivedHeartbeat{session.directHeartbeat, session.relayedHeartbeat} {
 		if received != nil {
-			received.command.heartbeat.Expiration = l.Clock.GetReading(received.receivedAt).Time.Add(l.config.LivenessTTL)
+			received.command.heartbeat.Expiration = l.timekeeper.GetExpiration(received.receivedAt)
 			l.proposals.enqueueCommand(&received.command, func(err error) { l.finishHeartbeat(received, err) })
 		}
 	}
@@ -67,6 +67,7 @@ func (l *leader) enqueueHeartbeats(session *session) {
 func (l *leader) finishHeartbeat(received *receivedHeartbeat, err error) {
 	switch nodeID := received.command.nodeID; {
 	case err == nil:
+		l.logStep(l.timekeeper.HandleCommit(min(received.command.heartbeat.Expiration, l.state.getNode(nodeID).liveness.Expiration), received.receivedAt, l.Time.ReadMonotonic()))
 		if session := l.getSession(nodeID); l.state.getNode(nodeID).liveness.Counter == received.command.heartbeat.Counter {
 			session.renewedAt = max(session.renewedAt, received.receivedAt)
 		}

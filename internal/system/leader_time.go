@@ -1,6 +1,8 @@
 package system
 
 import (
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/liveness"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -21,7 +23,11 @@ func (l *leader) updateClusterTime(now hlc.Instant) {
 			nodeCount++
 		}
 	}
-	if step := l.timekeeper.Update(now, nodeCount); step != 0 {
+	l.logStep(l.timekeeper.Update(now, nodeCount))
+}
+
+func (l *leader) logStep(step time.Duration) {
+	if step != 0 {
 		l.Logger.Warn("stepped the cluster time forward, to the clocks of the other nodes", "step", step)
 	}
 }

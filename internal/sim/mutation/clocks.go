@@ -20,6 +20,8 @@ var clockMutations = []Mutation{
 		newEdit("liveness/timekeeper.go", "case now < k.stepAt:", "case now < hlc.Never:")),
 	newMutation("The cluster time steps without notice", randomSeeds,
 		newEdit("liveness/timekeeper.go", "k.stepAt, target = now.Add(k.ttl), present", "k.stepAt, target = now, present")),
+	newMutation("The leader steps before the step is committed", inPackage("liveness", "TestTimekeeperStepsOnlyAfterACommit"),
+		newEdit("liveness/timekeeper.go", "k.dueStep, target = lead, present", "k.stepAt = 0")),
 	newMutation("A node that has missed a step measures staleness", lastingClockStep,
 		newEdit("hlc/reading.go", " && staleness >= -r.Notice", "")),
 	newMutation("A step hides in a slow round trip", inPackage("hlc", "TestSlowSampleConfirmsOnlyTheSameEra"),
