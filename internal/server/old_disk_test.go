@@ -38,6 +38,7 @@ func TestOldDiskAndALaggingNodeWaitForTheNodeWithTheWrite(t *testing.T) {
 	if status, reply := restored.callHTTP("/v1/get?key=a&timeout=2s", ""); status == http.StatusOK {
 		t.Errorf("a strong read without the current node returned %s, expected a refusal", reply)
 	}
+	lagging.waitForHTTP("/v1/get?key=a&max_staleness=10m&route=local", "", "read_timestamp")
 	current.startNode()
 	for _, n := range nodes {
 		n.waitForLocalValue("a", "delivered")
