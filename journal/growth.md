@@ -25,6 +25,9 @@ With the rule alone, a write would wait for its range's turn in the planner and 
 | The third voter is promoted before it has a snapshot | Two voters were both needed, so this costs no availability. After a loss, the survivor sends the snapshot as a candidate |
 | A waiting write orders its range's voters | It does not queue behind thousands of idle ranges |
 
+The first step deadlocked in 1 of 12,000 seeds. A restarted sole voter waited for a dead node's word on its disk, that node's decommission needed a third node, and the third waited for the copy.
+So a join is not postponed while any node is dead or low on disk space.
+
 Rejected: starting the system group with three voters. The other two have no state yet, and would have to vote without one.
 
 ## Holes in the intermediate steps

@@ -118,8 +118,9 @@ func (l *leader) checkAdmission(request JoinRequest) error {
 		return meta.NewError(meta.CodeUnavailable, "another node is joining the cluster")
 	}
 	nodes := l.state.listCountedNodes()
-	cannotCopy := slices.ContainsFunc(nodes, func(node *nodeState) bool {
-		return node.isDead || node.report.load.IsDiskLow || node.identity.Address == request.Address
+	// The copy may itself wait for a dead node that does not count, and the decommission of that node for this join.
+	cannotCopy := slices.ContainsFunc(l.state.nodes, func(node *nodeState) bool {
+		return node.membership != meta.MembershipRemoved && (node.isDead || node.report.load.IsDiskLow || node.identity.Address == request.Address)
 	})
 	if rangeCount := l.state.counts.GetRedundancyCounts().SoleVoterCount; len(nodes) == 2 && rangeCount > 0 && !cannotCopy {
 		return meta.NewError(meta.CodeUnavailable, "nodes %d and %d have yet to copy %d ranges, before which a third node would stop their writes",

@@ -45,3 +45,13 @@ func TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion(t *testing.T) {
 	c.startAll()
 	c.waitUntil("the group is redundant", time.Minute, func() bool { return first.process.agent.GetRedundancy() >= meta.RedundancyOfSystemGroup })
 }
+
+func TestThirdNodeIsNotPostponedWhileANodeIsDead(t *testing.T) {
+	c := startTestCluster(t, 1, 1, func(config *Config) { config.DeadNodeTimeout = 5 * time.Second })
+	c.joinNode("us-west", "dead:7400").killProcess()
+	c.runFor(20 * time.Second)
+	c.joinNode("us-west", "second:7400")
+	// The stores execute no orders, so the second node never gets its copy.
+	c.joinNode("eu-west", "third:7400")
+	requireEqual(t, "the number of counted nodes", len(c.getState().listCountedNodes()), 3)
+}

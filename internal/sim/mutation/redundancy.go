@@ -34,4 +34,6 @@ var redundancyMutations = []Mutation{
 		newEdit("system/leader_liveness.go", " && l.state.counts.IsContiguous()", "")),
 	newMutation("A third node is ready before it has its replicas", inPackage("sim", "TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy"),
 		newEdit("system/leader.go", "l.getReportFor(answer.destination)", "l.growth.report")),
+	newMutation("A third node waits for a copy that waits for a dead node", inPackage("system", "TestThirdNodeIsNotPostponedWhileANodeIsDead"),
+		newEdit("system/redundancy.go", "cannotCopy := slices.ContainsFunc(l.state.nodes,", "cannotCopy := slices.ContainsFunc(nodes,")),
 }
