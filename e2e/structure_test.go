@@ -32,12 +32,12 @@ var layers = [][]string{
 	{"node"},
 	{"store", "system"},
 	{"replica", "closedts", "coverage", "lease", "liveness", "directory", "placement", "witness"},
-	{"admission", "apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
+	{"admission", "apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "history", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
 	{"atomicfile", "budget", "cputime", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
-var protocolComponents = []string{"recovery", "node", "store", "system", "replica", "closedts", "lease", "liveness", "directory", "placement", "witness", "mvcc"}
+var protocolComponents = []string{"recovery", "node", "store", "system", "replica", "closedts", "lease", "liveness", "directory", "placement", "witness", "mvcc", "history"}
 
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}

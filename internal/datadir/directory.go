@@ -75,9 +75,12 @@ func (d *Directory) loadIdentity(region meta.Region) error {
 		return d.setStoreAside("set-aside-unjoined")
 	case d.identity.Region != region:
 		return fmt.Errorf("node %d joined in region %q, but --region is %q", d.identity.NodeID, d.identity.Region, region)
-	default:
-		return d.checkComplete()
 	}
+	if err := d.checkComplete(); err != nil {
+		return err
+	}
+	// Rewriting the identity raises its format version, before anything that an earlier release would misread is stored.
+	return d.setIdentity(d.identity)
 }
 
 func (d *Directory) checkEmpty() error {

@@ -58,8 +58,8 @@ func TestOpenRefusesDamagedDirectory(t *testing.T) {
 		"log of node 7 is missing or empty":    func(path string) error { return os.RemoveAll(path + "/store/log") },
 		"engine of node 7 is missing or empty": func(path string) error { return os.Remove(path + "/store/engine/data") },
 		`no "identity" file`:                   func(path string) error { return os.Remove(path + "/identity") },
-		"format version 2": func(path string) error {
-			return writeChecksummed(path+"/identity", []byte(`{"format_version": 2, "node_id": "changed type"}`))
+		"format version 3": func(path string) error {
+			return writeChecksummed(path+"/identity", []byte(`{"format_version": 3, "node_id": "changed type"}`))
 		},
 		`region "west"`: func(path string) error { return writeIdentity(path+"/identity", Identity{NodeID: 7, Region: "west"}) },
 		"identity is corrupt": func(path string) error {

@@ -1,17 +1,20 @@
-// Package engine defines the ordered key-value storage under a node's replicas.
+// Package engine defines the ordered, durable key-value storage under a node's replicas.
 //
-// An engine has no log of its own. Commits are atomic and visible at once, but only Flush makes them
-// durable. A crash keeps a prefix of the commits; the Raft log replays the rest.
+// An engine has no log and no write buffer. It changes only by ingestions of sorted tables, which are atomic and durable.
 package engine
 
 // Key prefixes. The first byte of every engine key is one of these.
 const (
 	// PrefixLocal keys hold the store's own state.
 	PrefixLocal byte = 1
-	// PrefixVersion keys hold versions of user keys, in package mvcc's encoding.
-	PrefixVersion byte = 2
+	// PrefixFirstFormat keys held all versions in format 1 of the data directory. Only the migration reads them.
+	PrefixFirstFormat byte = 2
 	// PrefixRequest keys hold the records of callers' request IDs, in package requeststore's encoding.
 	PrefixRequest byte = 3
+	// PrefixSummary, PrefixBase and PrefixHistory keys hold the layers of package history.
+	PrefixSummary byte = 4
+	PrefixBase    byte = 5
+	PrefixHistory byte = 6
 )
 
 // A version key ends in KeyTerminator, which occurs nowhere before, and a suffix of VersionSuffixBytes.
@@ -20,11 +23,14 @@ const (
 	VersionSuffixBytes = 8
 )
 
+// HasVersions reports whether the keys that start with prefix are version keys.
+func HasVersions(prefix byte) bool { return prefix == PrefixHistory || prefix == PrefixFirstFormat }
+
 // GetPrefixLength returns the length of key without its version suffix, if it has one.
 // All versions of a user key have the same prefix.
 func GetPrefixLength(key []byte) int {
 	end := len(key) - VersionSuffixBytes
-	if end > len(KeyTerminator) && key[0] == PrefixVersion && string(key[end-len(KeyTerminator):end]) == KeyTerminator {
+	if end > len(KeyTerminator) && HasVersions(key[0]) && string(key[end-len(KeyTerminator):end]) == KeyTerminator {
 		return end
 	}
 	return len(key)
@@ -32,25 +38,34 @@ func GetPrefixLength(key []byte) int {
 
 // Engine is safe for concurrent use.
 type Engine interface {
-	NewBatch() Batch
-	// NewIterator returns an iterator over [lower, upper) that sees exactly the commits made so far.
+	// NewIterator returns an iterator over [lower, upper) that sees exactly the changes made so far.
 	// It may be handed to another goroutine.
 	NewIterator(lower, upper []byte) (Iterator, error)
-	// Flush blocks until all commits made before the call are durable.
-	Flush() error
-	// IsOverloaded reports whether flushes or compactions are so far behind that commits will soon block.
+	NewIngestion() Ingestion
+	// Excise durably removes the keys in [lower, upper). Tables that lie within are deleted without being read.
+	Excise(lower, upper []byte) error
+	// IsOverloaded reports whether compactions are so far behind that writes should wait.
 	// It is cheap enough to call for every write.
 	IsOverloaded() bool
 	Close() error
 }
 
-// Batch collects mutations, which take effect in order. It copies its arguments.
-type Batch interface {
+// Ingestion collects tables, which take effect together. One goroutine uses it and its writers at a time.
+type Ingestion interface {
+	// NewTableWriter returns a writer whose keys must all be below, or all above, those of each other writer.
+	NewTableWriter() TableWriter
+	// Commit applies everything that was written, atomically and durably. It returns the first error of any writer.
+	Commit() error
+	// Discard frees what has not been committed.
+	Discard()
+}
+
+// TableWriter takes changes in ascending order of key. It copies its arguments.
+type TableWriter interface {
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange removes the keys in [lower, upper) that preceded the ingestion. Ranges must not overlap.
 	DeleteRange(lower, upper []byte)
-	// Commit applies the mutations atomically and empties the batch for reuse. An empty commit is free.
-	Commit() error
 }
 
 // Iterator moves forward through keys. Key and Value are valid until the next move.
@@ -60,11 +75,10 @@ type Iterator interface {
 	// It skips the files that do not hold the prefix.
 	SeekPrefixGE(key []byte) bool
 	Next() bool
-	// NextPrefix moves to the first key with a higher prefix, without visiting the deleted keys before it.
-	// It must not follow SeekPrefixGE, and the iterator's upper bound must have no version suffix.
-	NextPrefix() bool
 	Key() []byte
 	Value() []byte
+	// Clone returns an iterator over [lower, upper) that sees the same state of the engine.
+	Clone(lower, upper []byte) (Iterator, error)
 	// Err returns the first error that the iterator met. After one, every move returns false.
 	Err() error
 	// Close returns the first error that the iterator met. After one, its results must be discarded.

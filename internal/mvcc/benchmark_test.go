@@ -12,8 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidemark-db/tidemark/internal/cputime"
-	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/testkit"
@@ -54,15 +53,15 @@ func (w *replyWriter) WriteRow(key, value []byte, _ hlc.Timestamp) {
 	w.buffer = append(append(w.buffer, key...), value...)
 }
 
-func loadBenchmarkEngine(b *testing.B) engine.Engine {
-	storage := openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20)
+func loadBenchmarkEngine(b *testing.B) *history.Store {
+	storage := openVersions(b, openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20))
 	putKeys(b, NewStore(storage), *benchmarkKeyCount, benchmarkValueBytes, 1)
-	testkit.RequireNoError(b, storage.Flush())
+	collectGarbage(b, NewStore(storage), 1)
 	return storage
 }
 
 // newWarmStore returns a store whose cache is twice the data, and holds it.
-func newWarmStore(b *testing.B, storage engine.Engine) *Store {
+func newWarmStore(b *testing.B, storage *history.Store) *Store {
 	store := newCachedStore(b, storage, int64(*benchmarkKeyCount)*benchmarkRecordBytes*2)
 	for range 2 { // full buckets evict some rows before the table expands
 		for index := 0; index < *benchmarkKeyCount; index += 8 {
@@ -172,9 +171,9 @@ func BenchmarkCacheWrite(b *testing.B) {
 	applyWrites := func(writes []write) {
 		for offset := range writes {
 			now, index = now.Add(writeInterval), index+1
-			writes[offset] = write{key: zipf.getKey(index), version: version{timestamp: now, value: value}}
+			writes[offset] = write{key: zipf.getKey(index), Version: history.Version{Timestamp: now, Value: value}}
 		}
-		store.cache.applyCommit(writes, nil, &cacheChanges{})
+		store.cache.applyCommit(writes, nil, nil)
 	}
 	for writes := make([]write, 100); index < *benchmarkKeyCount; {
 		applyWrites(writes)
@@ -195,99 +194,4 @@ func BenchmarkCacheWrite(b *testing.B) {
 		keys[0] = zipf.getKey(index)
 		return store.Get(keys, now.Add(-3*time.Second), reply)
 	})
-}
-
-// BenchmarkEngineWrite overwrites random keys in commits of 16. CPU time includes flushes and compactions.
-func BenchmarkEngineWrite(b *testing.B) {
-	storage, zipf := loadBenchmarkEngine(b), newKeySequence(true, 1)
-	batch, value, source := NewStore(storage).NewBatch(), make([]byte, benchmarkValueBytes), rand.NewChaCha8([32]byte{})
-	start, overloadedCount := cputime.ReadTotal(), 0
-	for index := 0; b.Loop(); index++ {
-		_, _ = source.Read(value)
-		batch.Put(zipf.getKey(index), value, hlc.Timestamp(2+index))
-		if index%16 == 0 {
-			testkit.RequireNoError(b, batch.Commit())
-		}
-		if storage.IsOverloaded() {
-			overloadedCount++
-		}
-	}
-	b.ReportMetric(float64(cputime.ReadTotal()-start)/float64(b.N), "cpu-ns/op")
-	b.ReportMetric(float64(overloadedCount)/float64(b.N), "overloaded/op")
-
-	const readCount = 20_000
-	get, reply, readStart := newGet(NewStore(storage), newKeySequence(false, 2), 1), replyWriter{}, time.Now()
-	for index := range readCount {
-		testkit.RequireNoError(b, get(index, &reply))
-	}
-	b.ReportMetric(float64(time.Since(readStart))/readCount, "ns/later-read")
-}
-
-// loadLongHistory returns a store without a cache, in which the first of 100 keys has 500,000 versions.
-func loadLongHistory(b *testing.B) *Store {
-	store := NewStore(openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20))
-	putKeys(b, store, 100, benchmarkValueBytes, 1)
-	for timestamp := range hlc.Timestamp(500_000) {
-		putKeys(b, store, 1, 16, 2+timestamp)
-	}
-	testkit.RequireNoError(b, store.storage.Flush())
-	return store
-}
-
-// collectAllGarbage collects in the store's steps of 8,192 versions.
-func collectAllGarbage(b *testing.B, store *Store) {
-	const maxCount = 8192
-	batch := store.NewBatch()
-	for garbage, err := store.FindGarbage(meta.Span{}, hlc.MaxTimestamp, maxCount); ; garbage, err = store.FindMoreGarbage(garbage) {
-		testkit.RequireNoError(b, err)
-		requireEqual(b, batch.Collect(garbage), true)
-		testkit.RequireNoError(b, batch.Commit())
-		if !garbage.IsPartial {
-			return
-		}
-	}
-}
-
-func BenchmarkCollectLongHistory(b *testing.B) {
-	for b.Loop() {
-		b.StopTimer()
-		store := loadLongHistory(b)
-		b.StartTimer()
-		collectAllGarbage(b, store)
-	}
-}
-
-// BenchmarkScanAfterCollection scans across the tombstones that a collection leaves in the engine.
-func BenchmarkScanAfterCollection(b *testing.B) {
-	store, reply := loadLongHistory(b), replyWriter{}
-	collectAllGarbage(b, store)
-	for b.Loop() {
-		reply.buffer = reply.buffer[:0]
-		_, err := store.Scan(meta.Span{}, hlc.MaxTimestamp, 100, 0, &reply)
-		testkit.RequireNoError(b, err)
-	}
-}
-
-// BenchmarkReplaceLargeSpan installs a snapshot of 300,000 small rows over itself, and counts the other rows that stay cached.
-func BenchmarkReplaceLargeSpan(b *testing.B) {
-	store := newWarmStore(b, loadBenchmarkEngine(b))
-	batch, span := store.NewBatch(), meta.NewPrefixSpan([]byte("small/"))
-	for index := range 300_000 {
-		batch.Put(fmt.Appendf(nil, "small/%010d", index), make([]byte, 16), 1)
-	}
-	testkit.RequireNoError(b, batch.Commit())
-	for b.Loop() {
-		reinstallSpan(b, store, batch, span)
-		testkit.RequireNoError(b, batch.Commit())
-	}
-	b.ReportMetric(float64(store.GetCacheStats().RowCount), "cached-rows")
-}
-
-// BenchmarkQueue appends a key, scans for the first one and deletes it, after 50,000 such steps.
-func BenchmarkQueue(b *testing.B) {
-	store := newCachedStore(b, openPebbleIn(b, vfs.Default, b.TempDir(), 512<<20), 64<<20)
-	queue := newKeyQueue(b, store, 50_000)
-	for b.Loop() {
-		queue.advanceQueue(b)
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
 	"github.com/tidemark-db/tidemark/internal/prefetch"
@@ -48,10 +49,9 @@ type cache struct {
 
 	// mutex makes its holder the ring's writer. It is never held during I/O.
 	mutex sync.Mutex
-	// lastChanges holds, by key hash, the commitCount of the last change; lastClear covers all keys.
+	// lastChanges holds, by key hash, the commitCount of the last change.
 	// A fill whose view may be older is discarded.
 	lastChanges [changeStripeCount]uint64
-	lastClear   uint64
 	runFills    []*runFill // in progress
 	rowCount    int
 	liveBytes   int // of the records that have flagLive
@@ -88,38 +88,20 @@ type keyHash uint64
 
 func hashKey(key []byte) keyHash { return keyHash(xxhash.Sum64(key)) }
 
-// cacheChanges is what a commit changed besides adding versions with Put and Delete.
-type cacheChanges struct {
-	// replacedKeys holds the keys that ClearSpan or Import touched.
-	replacedKeys []keyHash
-	// isUnknown is true after a failed commit.
-	isUnknown bool
-	// collectedKeys holds the keys that lost a tombstone. Other collected versions may stay in the cache,
-	// where they still give the answers that were right before the collection.
-	collectedKeys [][]byte
-}
-
 // applyCommit makes the cache agree with a batch that the engine has committed. A fill may have loaded the
 // batch's result already. Removals come first, so the order of the batch's mutations does not matter.
-func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *cacheChanges) {
+func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, replacedKeys []keyHash) {
 	c.mutex.Lock()
 	defer c.publishAndUnlock()
 	c.commitCount.Add(1)
-	if changes.isUnknown {
-		c.clearLocked()
-	}
 	for _, span := range replacedSpans {
 		c.removeRunsLocked(span)
 	}
-	for hashes := range slices.Chunk(changes.replacedKeys, prefetchCount) {
+	for hashes := range slices.Chunk(replacedKeys, prefetchCount) {
 		c.table.prefetchBuckets(hashes)
 		for _, hash := range hashes {
 			c.removeRowLocked(hash)
 		}
-	}
-	for _, key := range changes.collectedKeys {
-		c.removeRowLocked(hashKey(key))
-		c.recordNewKeyLocked(key)
 	}
 	var hashes [prefetchCount]keyHash
 	for ; len(writes) > 0; writes = writes[min(len(writes), prefetchCount):] {
@@ -130,7 +112,7 @@ func (c *cache) applyCommit(writes []write, replacedSpans []meta.Span, changes *
 		c.table.prefetchRows(hashes[:len(group)], c.ring.GetTail())
 		for index := range group {
 			// An Import in the same batch may have added a newer version.
-			c.applyWriteLocked(hashes[index], &group[index], group[index].isNewest && len(replacedSpans) == 0)
+			c.applyWriteLocked(hashes[index], &group[index], len(replacedSpans) == 0)
 		}
 	}
 }
@@ -142,9 +124,9 @@ func (c *cache) applyWriteLocked(hash keyHash, w *write, isNewest bool) {
 	slot, address := c.table.findRow(hash, w.key, c.ring.GetTail())
 	if slot != nil {
 		newest := getRecord(c.ring, address)
-		if w.timestamp > newest.timestamp {
-			if added, isAdded := c.appendVersionLocked(w.key, w.version, address); isAdded {
-				if newest.kind == kindTombstone && !w.isTombstone {
+		if w.Timestamp > newest.timestamp {
+			if added, isAdded := c.appendVersionLocked(w.key, w.Version, address); isAdded {
+				if newest.kind == kindTombstone && !w.IsTombstone {
 					c.recordNewKeyLocked(w.key)
 				}
 				c.setRowLocked(slot, hash, added)
@@ -152,13 +134,13 @@ func (c *cache) applyWriteLocked(hash keyHash, w *write, isNewest bool) {
 				return
 			}
 		}
-		c.removeRowLocked(hash) // a replayed write, or no room
+		c.removeRowLocked(hash) // a fill has loaded the write already, or there is no room
 	}
-	if !w.isTombstone {
+	if !w.IsTombstone {
 		c.recordNewKeyLocked(w.key)
 	}
 	if isNewest && c.isWarming.Load() {
-		c.addRowLocked(hash, w.key, []version{w.version})
+		c.addRowLocked(hash, w.key, []history.Version{w.Version})
 	}
 }
 
@@ -167,8 +149,8 @@ func (c *cache) recordChangeLocked(hash keyHash) {
 }
 
 // fillRowLocked adds a row from versions, newest first, that were read after commitCount had the value viewCount.
-func (c *cache) fillRowLocked(hash keyHash, key []byte, versions []version, viewCount uint64) {
-	if max(c.lastChanges[hash%changeStripeCount], c.lastClear) > viewCount {
+func (c *cache) fillRowLocked(hash keyHash, key []byte, versions []history.Version, viewCount uint64) {
+	if c.lastChanges[hash%changeStripeCount] > viewCount {
 		return
 	}
 	if slot, _ := c.table.findRow(hash, key, c.ring.GetTail()); slot == nil {
@@ -177,7 +159,7 @@ func (c *cache) fillRowLocked(hash keyHash, key []byte, versions []version, view
 }
 
 // addRowLocked adds the row of a key that has none, from its newest versions, newest first.
-func (c *cache) addRowLocked(hash keyHash, key []byte, versions []version) {
+func (c *cache) addRowLocked(hash keyHash, key []byte, versions []history.Version) {
 	var address ring.Address // zero after a failure, which starts a shorter row
 	for _, v := range slices.Backward(versions) {
 		address, _ = c.appendVersionLocked(key, v, address)
@@ -239,19 +221,6 @@ func (c *cache) removeRunsLocked(span meta.Span) {
 func (c *cache) removeRunLocked(address ring.Address) {
 	c.runs.removeRun(address)
 	c.retireRecordLocked(address)
-}
-
-// clearLocked removes everything in constant time, and discards all fills in progress.
-func (c *cache) clearLocked() {
-	c.lastClear = c.commitCount.Add(1)
-	for _, fill := range c.runFills {
-		fill.isDiscarded = true
-	}
-	c.runs.removeAllRuns()
-	c.runs.publishChanges()
-	c.ring.FreeBefore(c.ring.GetHead())
-	c.rowCount, c.liveBytes = 0, 0
-	c.isWarming.Store(true)
 }
 
 // publishAndUnlock shows the changes of the run index to readers, and releases mutex.

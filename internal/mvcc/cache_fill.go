@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -28,7 +28,7 @@ const (
 type loadedRows struct {
 	keys        [][]byte
 	versionEnds []int // the versions of keys[i] end at versions[versionEnds[i]]
-	versions    []version
+	versions    []history.Version
 	buffer      []byte // backs keys and values
 	runValue    []byte
 }
@@ -51,20 +51,20 @@ func (l *loadedRows) copyBytes(data []byte) []byte {
 
 // loadRow copies key's versions from the newest, at which c is if key has any, down to the one visible at the
 // timestamp at. If that one is within the limits, loadRow returns it; otherwise c stays on key.
-func (l *loadedRows) loadRow(c *cursor, key []byte, at hlc.Timestamp) (visible version, isLoaded bool) {
+func (l *loadedRows) loadRow(c *history.Cursor, key []byte, at hlc.Timestamp) (visible history.Version, isLoaded bool) {
 	l.keys = append(l.keys, l.copyBytes(key))
 	startBytes := len(l.buffer)
-	for count, isOnKey := 1, c.isValid; ; count++ {
-		visible = version{isTombstone: true}
+	for count, isOnKey := 1, c.IsValid; ; count++ {
+		visible = history.Version{IsTombstone: true}
 		if isOnKey {
-			visible = version{c.timestamp, l.copyBytes(c.value), c.isTombstone}
+			visible = history.Version{Timestamp: c.Timestamp, Value: l.copyBytes(c.Value), IsTombstone: c.IsTombstone}
 		}
 		l.versions = append(l.versions, visible)
-		if isLoaded = visible.timestamp <= at; isLoaded || count == maxFillVersionCount || len(l.buffer)-startBytes > maxRunFillBytes {
+		if isLoaded = visible.Timestamp <= at; isLoaded || count == maxFillVersionCount || len(l.buffer)-startBytes > maxRunFillBytes {
 			l.versionEnds = append(l.versionEnds, len(l.versions))
 			return visible, isLoaded
 		}
-		isOnKey = c.moveToNextVersion() && !c.isNewKey
+		isOnKey = c.MoveToNextVersion() && !c.IsNewKey
 	}
 }
 
@@ -95,7 +95,7 @@ func (f *runFill) truncateSpan(end []byte) {
 
 // fillRun loads a run that starts where span starts, with the rows of its keys, for reads at the timestamp at.
 // The run ends with span or at a limit. isStarted is false if other fills have made this one unnecessary or too many.
-func (c *cache) fillRun(storage engine.Engine, span meta.Span, at hlc.Timestamp, limits runLimits) (isStarted bool, err error) {
+func (c *cache) fillRun(versions *history.Store, span meta.Span, at hlc.Timestamp, limits runLimits) (isStarted bool, err error) {
 	fill, span := c.startRunFill(span)
 	if fill == nil {
 		return false, nil
@@ -105,7 +105,7 @@ func (c *cache) fillRun(storage engine.Engine, span meta.Span, at hlc.Timestamp,
 	defer rows.releaseRows()
 	viewCount := c.commitCount.Load()
 	limits.listBytes = c.maxRecordBytes / 2 // the key list has to fit in one record
-	nextKey, validFrom, err := rows.loadRun(storage, span, at, limits)
+	nextKey, validFrom, err := rows.loadRun(versions, span, at, limits)
 
 	c.mutex.Lock()
 	defer c.publishAndUnlock()
@@ -174,27 +174,27 @@ func (l *runLimits) isReached(key []byte) bool {
 
 // loadRun loads the rows of span, except those of keys whose newest version is a tombstone at or below at.
 // validFrom is the newest of those tombstones. nextKey is the first key that a limit excluded, or nil.
-func (l *loadedRows) loadRun(storage engine.Engine, span meta.Span, at hlc.Timestamp, remaining runLimits) (nextKey []byte, validFrom hlc.Timestamp, err error) {
-	c, err := openCursor(storage, span)
+func (l *loadedRows) loadRun(versions *history.Store, span meta.Span, at hlc.Timestamp, remaining runLimits) (nextKey []byte, validFrom hlc.Timestamp, err error) {
+	c, err := versions.OpenCursor(span)
 	if err != nil {
 		return nil, 0, err
 	}
-	for c.seekKey(span.Start); c.isValid; {
-		if remaining.isReached(c.key) || len(l.buffer) >= maxRunFillBytes {
-			nextKey = cloneKey(c.key)
+	for c.SeekKey(span.Start); c.IsValid; {
+		if remaining.isReached(c.Key) || len(l.buffer) >= maxRunFillBytes {
+			nextKey = cloneKey(c.Key)
 			break
 		}
-		if c.isTombstone && c.timestamp <= at {
-			validFrom = max(validFrom, c.timestamp)
+		if c.IsTombstone && c.Timestamp <= at {
+			validFrom = max(validFrom, c.Timestamp)
 			remaining.deletedCount--
-			c.moveToNextKey()
+			c.MoveToNextKey()
 			continue
 		}
 		remaining.keyCount--
-		remaining.listBytes -= len(c.key) + runOffsetBytes + runHintBytes
-		if oldest, _ := l.loadRow(c, c.key, at); oldest.timestamp != 0 { // otherwise c has left the key
-			c.moveToNextKey()
+		remaining.listBytes -= len(c.Key) + runOffsetBytes + runHintBytes
+		if oldest, _ := l.loadRow(c, c.Key, at); oldest.Timestamp != 0 { // otherwise c has left the key
+			c.MoveToNextKey()
 		}
 	}
-	return nextKey, validFrom, c.closeIterator()
+	return nextKey, validFrom, c.Close()
 }

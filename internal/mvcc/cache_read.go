@@ -3,6 +3,7 @@ package mvcc
 import (
 	"cmp"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
@@ -23,7 +24,7 @@ type cachedRead struct {
 	missCount         int
 	hasFilledRun      bool
 	// cursor is opened by the first miss, after the cache's commitCount had the value viewCount.
-	cursor    *cursor
+	cursor    *history.Cursor
 	viewCount uint64
 	loaded    *loadedRows
 	err       error
@@ -41,7 +42,7 @@ func (r *cachedRead) finishRead() error {
 	if r.cursor == nil {
 		return r.err
 	}
-	return cmp.Or(r.cursor.closeIterator(), r.err)
+	return cmp.Or(r.cursor.Close(), r.err)
 }
 
 // PrefetchKeys loads the cached rows of keys into the processor's cache, with their misses overlapped.
@@ -72,8 +73,8 @@ func (r *cachedRead) getKeys(keys [][]byte, rows meta.RowWriter) {
 	for len(keys) > 0 && r.err == nil {
 		group := r.cache.prefetchKeys(keys, &hashes, r.pin.Tail)
 		for index, key := range group {
-			if v := r.getKey(hashes[index], key); !v.isTombstone {
-				rows.WriteRow(key, v.value, v.timestamp)
+			if v := r.getKey(hashes[index], key); !v.IsTombstone {
+				rows.WriteRow(key, v.Value, v.Timestamp)
 			}
 		}
 		keys = keys[len(group):]
@@ -81,12 +82,12 @@ func (r *cachedRead) getKeys(keys [][]byte, rows meta.RowWriter) {
 }
 
 // getKey returns key's visible version, or a tombstone.
-func (r *cachedRead) getKey(hash keyHash, key []byte) version {
+func (r *cachedRead) getKey(hash keyHash, key []byte) history.Version {
 	newest, _ := r.findRow(hash, key)
 	if newest == nil {
 		found, isCovered := r.findRun(key)
 		if isCovered && found.isValidAt(r.at) && !found.hasKey(key) {
-			return version{isTombstone: true}
+			return history.Version{IsTombstone: true}
 		}
 		if !isCovered && r.remainingRunFills > 0 && r.cache.isWarming.Load() {
 			r.remainingRunFills--
@@ -121,12 +122,12 @@ func (r *cachedRead) fillRun(span meta.Span, limits runLimits) (isStarted bool) 
 		return false
 	}
 	r.remainingRunFills--
-	isStarted, r.err = r.cache.fillRun(r.store.storage, span, r.at, limits)
+	isStarted, r.err = r.cache.fillRun(r.store.versions, span, r.at, limits)
 	return isStarted
 }
 
 // getVisible returns the visible version of key, whose row starts at newest if it has one.
-func (r *cachedRead) getVisible(newest *record, key []byte) version {
+func (r *cachedRead) getVisible(newest *record, key []byte) history.Version {
 	if newest != nil {
 		if visible := newest.findVisible(r.cache.ring, r.at, r.pin.Tail); visible != nil {
 			return visible.getVersion()
@@ -135,37 +136,37 @@ func (r *cachedRead) getVisible(newest *record, key []byte) version {
 	return r.readEngine(key, newest == nil)
 }
 
-func (r *cachedRead) readEngine(key []byte, fillsRow bool) version {
+func (r *cachedRead) readEngine(key []byte, fillsRow bool) history.Version {
 	r.missCount++
 	r.cache.engineReadCount.Add(1)
 	if r.cursor == nil && r.err == nil {
 		r.viewCount = r.cache.commitCount.Load()
-		r.cursor, r.err = openCursor(r.store.storage, meta.Span{})
+		r.cursor, r.err = r.store.versions.OpenCursor(meta.Span{})
 	}
 	if r.err != nil {
-		return version{isTombstone: true}
+		return history.Version{IsTombstone: true}
 	}
 	if fillsRow {
 		if visible, isLoaded := r.fillRow(key); isLoaded {
 			return visible
 		}
 	}
-	if !r.cursor.seekVersion(key, r.at) {
-		return version{isTombstone: true}
+	if !r.cursor.SeekVersion(key, r.at) {
+		return history.Version{IsTombstone: true}
 	}
-	return r.cursor.version
+	return r.cursor.Version
 }
 
 // fillRow loads key's row, and returns the visible version if the row reaches it.
-func (r *cachedRead) fillRow(key []byte) (visible version, isLoaded bool) {
+func (r *cachedRead) fillRow(key []byte) (visible history.Version, isLoaded bool) {
 	if r.loaded != nil {
 		r.loaded.releaseRows()
 	}
 	r.loaded = acquireLoadedRows()
-	r.cursor.seekVersion(key, hlc.MaxTimestamp)
+	r.cursor.SeekVersion(key, hlc.MaxTimestamp)
 	visible, isLoaded = r.loaded.loadRow(r.cursor, key, r.at)
-	if r.err = r.cursor.getError(); r.err != nil {
-		return version{isTombstone: true}, true
+	if r.err = r.cursor.Err(); r.err != nil {
+		return history.Version{IsTombstone: true}, true
 	}
 	// One row is not worth waiting for, or delaying a commit for.
 	if r.cache.mutex.TryLock() {

@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
 	"github.com/tidemark-db/tidemark/internal/prefetch"
@@ -75,8 +76,8 @@ func (r *record) prefetchBytes() {
 func (r *record) getKey() []byte   { return r.getBytes()[recordHeaderBytes:][:r.keyLength] }
 func (r *record) getValue() []byte { return r.getBytes()[recordHeaderBytes+int(r.keyLength):] }
 
-func (r *record) getVersion() version {
-	return version{timestamp: r.timestamp, value: r.getValue(), isTombstone: r.kind == kindTombstone}
+func (r *record) getVersion() history.Version {
+	return history.Version{Timestamp: r.timestamp, Value: r.getValue(), IsTombstone: r.kind == kindTombstone}
 }
 
 func (r *record) isLive() bool { return r.flags.Load()&flagLive != 0 }
@@ -130,18 +131,18 @@ func (c *cache) allocateRecordLocked(kind recordKind, key []byte, valueLength in
 }
 
 // appendVersionLocked adds a version above the one at previous, which may be zero.
-func (c *cache) appendVersionLocked(key []byte, v version, previous ring.Address) (ring.Address, bool) {
+func (c *cache) appendVersionLocked(key []byte, v history.Version, previous ring.Address) (ring.Address, bool) {
 	kind := kindValue
-	if v.isTombstone {
+	if v.IsTombstone {
 		kind = kindTombstone
 	}
-	address, r := c.appendRecordLocked(kind, key, v.value, v.timestamp)
+	address, r := c.appendRecordLocked(kind, key, v.Value, v.Timestamp)
 	if r == nil || previous == 0 {
 		return address, r != nil
 	}
 	parent := getRecord(c.ring, previous)
 	r.previous, r.jump, r.jumpTimestamp = previous, previous, parent.timestamp
-	if parent.jump >= c.ring.GetTail() && v.timestamp.Sub(parent.jumpTimestamp) < maxJumpAge {
+	if parent.jump >= c.ring.GetTail() && v.Timestamp.Sub(parent.jumpTimestamp) < maxJumpAge {
 		if target := getRecord(c.ring, parent.jump); target.jumpLevel == parent.jumpLevel && target.jump != 0 {
 			r.jump, r.jumpTimestamp, r.jumpLevel = target.jump, target.jumpTimestamp, parent.jumpLevel+1
 		}

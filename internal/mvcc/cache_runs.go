@@ -156,11 +156,6 @@ func (x *runIndex) removeRun(address ring.Address) {
 	x.hasChanged = true
 }
 
-func (x *runIndex) removeAllRuns() {
-	x.current.Clear(false)
-	x.hasChanged = true
-}
-
 // findRun returns the run in tree whose span contains key.
 func (x *runIndex) findRun(tree *runTree, key []byte) (found run, isFound bool) {
 	tree.DescendLessOrEqual(newSearchItem(key), func(item runItem) bool {

@@ -9,14 +9,14 @@ import (
 
 func TestTableExpandsInATaskAndKeepsItsRows(t *testing.T) {
 	var tasks []func()
-	store, err := NewCachedStore(memengine.New(), 128<<20, func(task func()) { tasks = append(tasks, task) })
+	store, err := NewCachedStore(openVersions(t, memengine.New()), 128<<20, func(task func()) { tasks = append(tasks, task) })
 	testkit.RequireNoError(t, err)
 	table, batch := &store.cache.table, store.NewBatch()
 	const keyCount = 140_000
 	for index := range keyCount {
-		batch.PutNewest(formatKey(index), nil, 1)
+		batch.Put(formatKey(index), nil, 1)
 	}
-	testkit.RequireNoError(t, batch.Commit())
+	batch.Commit()
 	requireEqual(t, int(table.usedBucketCount.Load()), initialTableBytes/bucketBytes)
 
 	requireEqual(t, len(tasks), 1)

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc/ring"
@@ -45,47 +45,75 @@ func checkCacheAccounting(t reporter, c *cache) {
 func TestCachedStoreMatchesModel(t *testing.T) {
 	for _, cacheBytes := range []int64{MinCacheBytes, 16 << 10, 256 << 10} {
 		rapid.Check(t, func(t *rapid.T) {
-			store := newCachedStore(t, memengine.New(), cacheBytes)
+			store := newCachedStore(t, openVersions(t, memengine.New()), cacheBytes)
 			runStoreMachine(t, store)
 			checkCacheAccounting(t, store.cache)
 		})
 	}
 }
 
-// hookedEngine calls afterView, once, when the next view has been opened, and afterCommit after each commit.
+// hookedEngine calls afterView, once, when a cursor that has been opened first reads the engine.
+// As a history.Observer, it calls afterCommit between each commit and its update of the cache.
 type hookedEngine struct {
 	engine.Engine
 	afterView, afterCommit func()
+	moveCount              int
 }
 
-type hookedBatch struct {
-	engine.Batch
+type hookedIterator struct {
+	engine.Iterator
 	hooks *hookedEngine
 }
 
-func (e *hookedEngine) NewBatch() engine.Batch { return hookedBatch{e.Engine.NewBatch(), e} }
+func newHookedStore(t reporter, cacheBytes int64) (*Store, *hookedEngine) {
+	hooks := &hookedEngine{Engine: memengine.New(), afterCommit: func() {}}
+	versions, err := history.Open(hooks, history.Config{BufferBytes: 1 << 20, Observer: hooks})
+	testkit.RequireNoError(t, err)
+	return newCachedStore(t, versions, cacheBytes), hooks
+}
 
 func (e *hookedEngine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 	iterator, err := e.Engine.NewIterator(lower, upper)
-	if hook := e.afterView; hook != nil {
-		e.afterView = nil
-		hook()
-	}
-	return iterator, err
+	return hookedIterator{iterator, e}, err
 }
 
-func (b hookedBatch) Commit() error {
-	err := b.Batch.Commit()
-	b.hooks.afterCommit()
-	return err
+func (i hookedIterator) runHook() {
+	if hook := i.hooks.afterView; hook != nil {
+		i.hooks.afterView = nil
+		hook()
+	}
+}
+
+func (i hookedIterator) SeekPrefixGE(key []byte) bool {
+	i.runHook()
+	return i.Iterator.SeekPrefixGE(key)
+}
+
+func (i hookedIterator) Next() bool {
+	i.hooks.moveCount++
+	return i.Iterator.Next()
+}
+
+func (i hookedIterator) Clone(lower, upper []byte) (engine.Iterator, error) {
+	i.runHook()
+	clone, err := i.Iterator.Clone(lower, upper)
+	return hookedIterator{clone, i.hooks}, err
+}
+
+func (*hookedEngine) ObserveVersion([]byte, history.Version) {}
+func (*hookedEngine) ObserveRemoval()                        {}
+
+func (e *hookedEngine) ObserveChange(apply func()) {
+	apply()
+	e.afterCommit()
 }
 
 // TestFillsThatOverlapCommitsLeaveNothingStale commits between a fill's view of the engine and its insertion,
 // and fills between a commit to the engine and the commit's update of the cache.
 func TestFillsThatOverlapCommitsLeaveNothingStale(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		storage := &hookedEngine{Engine: memengine.New()}
-		m := newStoreMachine(newCachedStore(t, storage, rapid.SampledFrom([]int64{8 << 10, 1 << 20}).Draw(t, "cacheBytes")))
+		store, storage := newHookedStore(t, rapid.SampledFrom([]int64{8 << 10, 1 << 20}).Draw(t, "cacheBytes"))
+		m := newStoreMachine(store)
 		readUnchecked := func() {
 			var rows rowList
 			span, at := drawSpan(t), m.drawReadTimestamp(t)
@@ -101,7 +129,7 @@ func TestFillsThatOverlapCommitsLeaveNothingStale(t *testing.T) {
 			testkit.RequireNoError(t, err)
 		}
 		storage.afterCommit = readUnchecked
-		mutations := rapid.SampledFrom([]func(*rapid.T){m.WriteKeys, m.ReplayOlderWrite, m.ClearSpan, m.TransferSnapshot, m.CollectGarbage})
+		mutations := rapid.SampledFrom([]func(*rapid.T){m.WriteKeys, m.ClearSpan, m.TransferSnapshot, m.CollectGarbage})
 		for range 30 {
 			mutations.Draw(t, "mutation")(t)
 			storage.afterView = func() { m.Commit(t) }
@@ -118,11 +146,11 @@ func TestFillsThatOverlapCommitsLeaveNothingStale(t *testing.T) {
 }
 
 // TestConcurrentReadersAgreeWithEngine reads at committed timestamps while one writer adds newer versions,
-// reinstalls snapshots and causes evictions.
+// reinstalls snapshots, flushes, merges and causes evictions.
 func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 	const keyCount = 400
 	for _, cacheBytes := range []int64{16 << 10, 128 << 10, 1 << 20} {
-		storage := openPebble(t)
+		storage := openVersions(t, openPebble(t))
 		cached, uncached := newCachedStore(t, storage, cacheBytes), NewStore(storage)
 		var committed, readCount atomic.Int64
 		var isDone atomic.Bool
@@ -146,8 +174,10 @@ func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 			default:
 				batch.Put(formatKey(index), bytes.Repeat([]byte{byte(now)}, random.IntN(200)), now)
 			}
-			testkit.RequireNoError(t, batch.Commit())
-			committed.Store(int64(now))
+			batch.Commit()
+			if committed.Store(int64(now)); now%100 == 0 {
+				collectGarbage(t, cached, 0)
+			}
 			for int64(now) > 2*readCount.Load()+100 && !t.Failed() {
 				runtime.Gosched()
 			}
@@ -179,7 +209,7 @@ func compareRandomRead(t *testing.T, random *rand.Rand, cached, uncached *Store,
 }
 
 func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
-	store, key := newCachedStore(t, memengine.New(), 64<<20), formatKey(0)
+	store, key := newCachedStore(t, openVersions(t, memengine.New()), 64<<20), formatKey(0)
 	requireRows(t, getKey(t, store, key, 1), nil)
 	putKeys(t, store, 1, 0, 1)
 	getKey(t, store, key, 1)
@@ -188,7 +218,7 @@ func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
 	for count := hlc.Timestamp(1); count <= versionCount; count++ {
 		batch.Put(key, nil, count*interval)
 	}
-	testkit.RequireNoError(t, batch.Commit())
+	batch.Commit()
 	requireEqual(t, countEngineReads(store, func() {
 		for count := hlc.Timestamp(1); count <= versionCount; count += 7 {
 			requireRows(t, getKey(t, store, key, count*interval+count%2), rowList{{string(key), "", count * interval}})
@@ -197,14 +227,14 @@ func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
 }
 
 func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
-	store := newCachedStore(t, memengine.New(), 1<<20)
+	store := newCachedStore(t, openVersions(t, memengine.New()), 1<<20)
 	putKeys(t, store, 1000, 16, 1)
 	requireEqual(t, len(scanAll(t, store, 1)), 1000)
 	batch := store.NewBatch()
 	for index := range 990 {
 		batch.Delete(formatKey(index), 2)
 	}
-	testkit.RequireNoError(t, batch.Commit())
+	batch.Commit()
 	requireEqual(t, countEngineReads(store, func() {
 		requireEqual(t, len(scanAll(t, store, 1)), 1000)
 		requireRows(t, getKey(t, store, append(formatKey(5), 'x'), 1), nil)
@@ -218,7 +248,7 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 
 func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 	var tasks []func()
-	store, err := NewCachedStore(memengine.New(), 1<<20, func(task func()) { tasks = append(tasks, task) })
+	store, err := NewCachedStore(openVersions(t, memengine.New()), 1<<20, func(task func()) { tasks = append(tasks, task) })
 	testkit.RequireNoError(t, err)
 	putKeys(t, store, 2*maxRunKeyCount, 16, 1)
 	getKey(t, store, formatKey(0), 1)
@@ -228,14 +258,14 @@ func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 	tasks[0]()
 	requireEqual(t, countEngineReads(store, func() {
 		for index := range 2 * maxRunKeyCount {
-			requireRows(t, getKey(t, store, formatKey(index), 2), getKey(t, NewStore(store.storage), formatKey(index), 2))
+			requireRows(t, getKey(t, store, formatKey(index), 2), getKey(t, NewStore(store.versions), formatKey(index), 2))
 		}
 	}), 0)
 }
 
 func TestShortScanLoadsSeveralRunsAhead(t *testing.T) {
 	const loadedCount = scanReadAheadRunCount * maxRunKeyCount
-	store := newCachedStore(t, memengine.New(), 4<<20)
+	store := newCachedStore(t, openVersions(t, memengine.New()), 4<<20)
 	putKeys(t, store, 2*loadedCount, 16, 1)
 	countMisses := func(index int) int {
 		return int(countEngineReads(store, func() {
@@ -256,54 +286,56 @@ type keyQueue struct {
 }
 
 func newKeyQueue(t reporter, store *Store, deletedCount int) *keyQueue {
+	defer suspendWarming(store)()
 	queue := &keyQueue{store: store, batch: store.NewBatch(), nextIndex: deletedCount}
 	for index := range deletedCount {
 		queue.batch.Put(formatKey(index), nil, 1)
 		queue.batch.Delete(formatKey(index), 2)
 	}
-	testkit.RequireNoError(t, queue.batch.Commit())
+	queue.batch.Commit()
+	testkit.RequireNoError(t, store.versions.FlushNow())
 	return queue
 }
 
 func (q *keyQueue) advanceQueue(t reporter) {
 	key, now := formatKey(q.nextIndex), hlc.Timestamp(2*q.nextIndex)
 	q.batch.Put(key, nil, now)
-	testkit.RequireNoError(t, q.batch.Commit())
+	q.batch.Commit()
 	requireRows(t, scanAll(t, q.store, now), rowList{{string(key), "", now}})
 	q.batch.Delete(key, now+1)
 	q.nextIndex++
 }
 
 func TestAppendAfterADeletedSpanReloadsOnlyItsEnd(t *testing.T) {
-	storage := &countingEngine{Engine: memengine.New()}
-	queue := newKeyQueue(t, newCachedStore(t, storage, 1<<20), 20_000)
+	store, storage := newHookedStore(t, 1<<20)
+	queue := newKeyQueue(t, store, 20_000)
 	queue.advanceQueue(t)
 	storage.moveCount = 0
 	queue.advanceQueue(t)
-	if storage.moveCount > 1000 {
+	if storage.moveCount == 0 || storage.moveCount > 1000 {
 		t.Fatalf("the iterators moved %d times", storage.moveCount)
 	}
 }
 
 func TestWrittenKeysAreCachedUntilTheCacheFills(t *testing.T) {
-	store := newCachedStore(t, memengine.New(), 1<<20)
+	store := newCachedStore(t, openVersions(t, memengine.New()), 1<<20)
 	batch := store.NewBatch()
 	isCachedAfterWrite := func(index int) bool {
-		batch.PutNewest(formatKey(index), []byte("value"), 1)
-		testkit.RequireNoError(t, batch.Commit())
+		batch.Put(formatKey(index), []byte("value"), 1)
+		batch.Commit()
 		return countEngineReads(store, func() {
 			requireRows(t, getKey(t, store, formatKey(index), 1), rowList{{string(formatKey(index)), "value", 1}})
 		}) == 0
 	}
 	requireEqual(t, isCachedAfterWrite(0), true)
 	for index := range 1000 {
-		batch.PutNewest(formatKey(1+index), make([]byte, 1024), 1)
+		batch.Put(formatKey(1+index), make([]byte, 1024), 1)
 	}
 	requireEqual(t, isCachedAfterWrite(1001), false)
 }
 
 func TestHotKeysSurviveEviction(t *testing.T) {
-	store := newCachedStore(t, memengine.New(), 1<<20)
+	store := newCachedStore(t, openVersions(t, memengine.New()), 1<<20)
 	const keyCount, hotKeyCount = 30_000, 100
 	putKeys(t, store, keyCount, 256, 1)
 	var hotMissCount uint64
@@ -317,7 +349,7 @@ func TestHotKeysSurviveEviction(t *testing.T) {
 }
 
 func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
-	storage := openPebble(t)
+	storage := openVersions(t, openPebble(t))
 	store := newCachedStore(t, storage, 128<<20)
 	const keyCount = 140_000
 	putKeys(t, store, keyCount, 1, 1)
@@ -332,44 +364,21 @@ func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
 }
 
 func TestImportDuringAFillDiscardsIt(t *testing.T) {
-	for _, clearsCache := range []bool{false, true} {
-		for _, isScan := range []bool{false, true} {
-			storage := &hookedEngine{Engine: memengine.New(), afterCommit: func() {}}
-			store := newCachedStore(t, storage, 1<<20)
-			_, err := store.GetVersionTimestamp([]byte("b"), 1)
-			testkit.RequireNoError(t, err)
-			storage.afterView = func() {
-				batch := store.NewBatch()
-				chunk := slices.Concat(encodePut('b'), encodePut('c'))
-				testkit.RequireNoError(t, batch.Import(meta.Span{}, chunk))
-				if clearsCache {
-					batch.cacheChanges = cacheChanges{isUnknown: true}
-				}
-				testkit.RequireNoError(t, batch.Commit())
-			}
-			if isScan {
-				scanAll(t, store, 1) // concurrent with the commit, so either state is right
-			} else {
-				_, err = store.GetVersionTimestamp([]byte("c"), 1)
-				testkit.RequireNoError(t, err)
-			}
-			requireRows(t, scanAll(t, store, 1), scanAll(t, NewStore(storage), 1))
+	for _, isScan := range []bool{false, true} {
+		store, hooks := newHookedStore(t, 1<<20)
+		_, err := store.GetVersionTimestamp([]byte("b"), 1)
+		testkit.RequireNoError(t, err)
+		hooks.afterView = func() {
+			batch := store.NewBatch()
+			testkit.RequireNoError(t, batch.Import(meta.Span{}, slices.Concat(encodePut('b'), encodePut('c'))))
+			batch.Commit()
 		}
+		if isScan {
+			scanAll(t, store, 1) // concurrent with the commit, so either state is right
+		} else {
+			_, err = store.GetVersionTimestamp([]byte("c"), 1)
+			testkit.RequireNoError(t, err)
+		}
+		requireRows(t, scanAll(t, store, 1), rowList{{"b", "", 1}, {"c", "", 1}})
 	}
-}
-
-func TestCollectedTombstoneLeavesNothingInTheCache(t *testing.T) {
-	storage, key := memengine.New(), []byte("a")
-	store := newCachedStore(t, storage, 1<<20)
-	batch := store.NewBatch()
-	batch.Delete(key, 2)
-	testkit.RequireNoError(t, batch.Commit())
-	garbage, err := store.FindGarbage(meta.Span{}, 2, 10)
-	batch.Put(key, nil, 1)
-	testkit.RequireNoError(t, cmp.Or(err, batch.Commit()))
-	requireRows(t, scanAll(t, store, 2), nil)
-	requireRows(t, getKey(t, store, key, 1), rowList{{"a", "", 1}})
-	batch.Collect(garbage)
-	testkit.RequireNoError(t, batch.Commit())
-	requireRows(t, scanAll(t, store, 2), scanAll(t, NewStore(storage), 2))
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -14,13 +15,13 @@ import (
 // A chunk is a sequence of versions, each one a key, a timestamp, a tombstone flag and, unless that is
 // set, a value, in package wire's encoding.
 type Exporter struct {
-	cursor    *cursor
+	cursor    *history.Cursor
 	isStarted bool
 }
 
 // NewExporter opens a view of span. It reads nothing yet.
 func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
-	c, err := openCursor(s.storage, span)
+	c, err := s.versions.OpenCursor(span)
 	if err != nil {
 		return nil, err
 	}
@@ -33,42 +34,42 @@ func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error
 	c := e.cursor
 	if !e.isStarted {
 		e.isStarted = true
-		c.seekKey(nil)
+		c.SeekKey(nil)
 	}
-	for ; c.isValid && len(chunk) < max(maxBytes, 1); c.moveToNextVersion() {
-		chunk = wire.AppendBytes(chunk, c.key)
-		chunk = wire.AppendInt(chunk, c.timestamp)
-		chunk = wire.AppendBool(chunk, c.isTombstone)
-		if !c.isTombstone {
-			chunk = wire.AppendBytes(chunk, c.value)
+	for ; c.IsValid && len(chunk) < max(maxBytes, 1); c.MoveToNextVersion() {
+		chunk = wire.AppendBytes(chunk, c.Key)
+		chunk = wire.AppendInt(chunk, c.Timestamp)
+		chunk = wire.AppendBool(chunk, c.IsTombstone)
+		if !c.IsTombstone {
+			chunk = wire.AppendBytes(chunk, c.Value)
 		}
 	}
-	if err := c.getError(); err != nil {
+	if err := c.Err(); err != nil {
 		return nil, false, err
 	}
-	return chunk, !c.isValid, nil
+	return chunk, !c.IsValid, nil
 }
 
 // Close releases the view.
-func (e *Exporter) Close() error { return e.cursor.closeIterator() }
+func (e *Exporter) Close() error { return e.cursor.Close() }
 
 // ValidateChunk returns an error unless chunk is well formed and all its keys are in span.
 func ValidateChunk(span meta.Span, chunk []byte) error {
-	return visitChunk(span, chunk, func([]byte, version) {})
+	return visitChunk(span, chunk, func([]byte, history.Version) {})
 }
 
-func visitChunk(span meta.Span, chunk []byte, visit func(key []byte, v version)) error {
+func visitChunk(span meta.Span, chunk []byte, visit func(key []byte, v history.Version)) error {
 	for decoder := wire.NewDecoder(chunk); decoder.HasMore(); {
 		key := decoder.ReadBytes()
-		v := version{timestamp: wire.ReadInt[hlc.Timestamp](decoder), isTombstone: decoder.ReadBool()}
-		if !v.isTombstone {
-			v.value = decoder.ReadBytes()
+		v := history.Version{Timestamp: wire.ReadInt[hlc.Timestamp](decoder), IsTombstone: decoder.ReadBool()}
+		if !v.IsTombstone {
+			v.Value = decoder.ReadBytes()
 		}
 		switch {
 		case decoder.Err() != nil:
 			return fmt.Errorf("snapshot chunk of %d bytes: %w", len(chunk), decoder.Err())
-		case v.timestamp <= 0:
-			return fmt.Errorf("snapshot chunk: key %q has timestamp %d, which is not positive", key, v.timestamp)
+		case v.Timestamp <= 0:
+			return fmt.Errorf("snapshot chunk: key %q has timestamp %d, which is not positive", key, v.Timestamp)
 		case !span.ContainsKey(key):
 			return fmt.Errorf("snapshot chunk: key %q is outside the span [%q, %q)", key, span.Start, span.End)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/testkit"
@@ -64,6 +66,23 @@ func openPebbleIn(t reporter, fs vfs.FS, directory string, memoryBytes int64) en
 	return storage
 }
 
+func openVersions(t reporter, storage engine.Engine) *history.Store {
+	versions, err := history.Open(storage, history.Config{BufferBytes: 1 << 20, MaxGenerationCount: 4})
+	testkit.RequireNoError(t, err)
+	return versions
+}
+
+// collectGarbage removes every version that no read at or above threshold needs. The batch must be committed.
+func collectGarbage(t reporter, store *Store, threshold hlc.Timestamp) {
+	testkit.RequireNoError(t, store.versions.FlushNow())
+	if merge := store.versions.NewExpiry(hlc.MaxTimestamp, []history.Limit{{Threshold: threshold}}); merge != nil {
+		_, err := merge.WriteNext(math.MaxInt64)
+		testkit.RequireNoError(t, err)
+		merge.Publish()
+		testkit.RequireNoError(t, merge.RemoveInputs())
+	}
+}
+
 func formatKey(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", index) }
 
 func scanAll(t reporter, store *Store, at hlc.Timestamp) (rows rowList) {
@@ -73,24 +92,34 @@ func scanAll(t reporter, store *Store, at hlc.Timestamp) (rows rowList) {
 	return rows
 }
 
-func newCachedStore(t reporter, storage engine.Engine, cacheBytes int64) *Store {
-	store, err := NewCachedStore(storage, cacheBytes, func(task func()) { task() })
+func newCachedStore(t reporter, versions *history.Store, cacheBytes int64) *Store {
+	store, err := NewCachedStore(versions, cacheBytes, func(task func()) { task() })
 	testkit.RequireNoError(t, err)
 	return store
 }
 
+// suspendWarming makes writes add no rows, so that reads have to load them.
+func suspendWarming(store *Store) (resume func()) {
+	if store.cache == nil {
+		return func() {}
+	}
+	wasWarming := store.cache.isWarming.Swap(false)
+	return func() { store.cache.isWarming.Store(wasWarming) }
+}
+
 func putKeys(t testing.TB, store *Store, keyCount, valueBytes int, at hlc.Timestamp) {
 	t.Helper()
+	defer suspendWarming(store)()
 	batch, value := store.NewBatch(), make([]byte, valueBytes)
 	source := rand.NewChaCha8([32]byte{})
 	for index := range keyCount {
 		_, _ = source.Read(value)
 		batch.Put(formatKey(index), value, at)
 		if index%1000 == 0 {
-			testkit.RequireNoError(t, batch.Commit())
+			batch.Commit()
 		}
 	}
-	testkit.RequireNoError(t, batch.Commit())
+	batch.Commit()
 }
 
 func getKey(t reporter, store *Store, key []byte, at hlc.Timestamp) (rows rowList) {

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidemark-db/tidemark/internal/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/testkit"
@@ -22,7 +23,7 @@ type versionID struct {
 }
 
 // model is the specification of a store: a set of versions.
-type model map[versionID]version
+type model map[versionID]history.Version
 
 // getSortedIDs returns the versions in span, keys ascending and timestamps descending.
 func (m model) getSortedIDs(span meta.Span) []versionID {
@@ -38,8 +39,8 @@ func (m model) readSpan(span meta.Span, at hlc.Timestamp) (rows rowList) {
 	for _, id := range m.getSortedIDs(span) {
 		if id.timestamp <= at && !seen[id.key] {
 			seen[id.key] = true
-			if !m[id].isTombstone {
-				rows.WriteRow([]byte(id.key), m[id].value, id.timestamp)
+			if !m[id].IsTombstone {
+				rows.WriteRow([]byte(id.key), m[id].Value, id.timestamp)
 			}
 		}
 	}
@@ -47,16 +48,16 @@ func (m model) readSpan(span meta.Span, at hlc.Timestamp) (rows rowList) {
 }
 
 func (m model) readKey(key []byte, at hlc.Timestamp) rowList {
-	visible := version{isTombstone: true}
+	visible := history.Version{IsTombstone: true}
 	for id, v := range m {
-		if id.key == string(key) && id.timestamp <= at && id.timestamp > visible.timestamp {
+		if id.key == string(key) && id.timestamp <= at && id.timestamp > visible.Timestamp {
 			visible = v
 		}
 	}
-	if visible.isTombstone {
+	if visible.IsTombstone {
 		return nil
 	}
-	return rowList{{string(key), string(visible.value), visible.timestamp}}
+	return rowList{{string(key), string(visible.Value), visible.Timestamp}}
 }
 
 // getGarbage returns the versions that are shadowed at threshold, and the tombstones that shadow them.
@@ -64,7 +65,7 @@ func (m model) getGarbage(span meta.Span, threshold hlc.Timestamp) map[versionID
 	garbage, seen := make(map[versionID]bool), make(map[string]bool)
 	for _, id := range m.getSortedIDs(span) {
 		if id.timestamp <= threshold {
-			if seen[id.key] || m[id].isTombstone {
+			if seen[id.key] || m[id].IsTombstone {
 				garbage[id] = true
 			}
 			seen[id.key] = true
@@ -85,8 +86,7 @@ type storeMachine struct {
 	batch              *Batch
 	committed, pending model
 	now                hlc.Timestamp
-	threshold          hlc.Timestamp // the highest passed to FindGarbage; reads stay at or above it
-	garbage            *Garbage
+	threshold          hlc.Timestamp // the highest passed to collectGarbage; reads stay at or above it
 	snapshot           *snapshot
 }
 
@@ -104,13 +104,13 @@ func (m *storeMachine) drawReadTimestamp(t *rapid.T) hlc.Timestamp {
 	return max(m.threshold, m.now+1-hlc.Timestamp(rapid.Int64Range(0, int64(m.now)+1).Draw(t, "age")))
 }
 
-func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp, put func(key, value []byte, at hlc.Timestamp)) {
-	v := version{timestamp: at, isTombstone: rapid.IntRange(0, 3).Draw(t, "kind") == 3}
-	if v.isTombstone {
+func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp) {
+	v := history.Version{Timestamp: at, IsTombstone: rapid.IntRange(0, 3).Draw(t, "kind") == 3}
+	if v.IsTombstone {
 		m.batch.Delete(key, at)
 	} else {
-		v.value = bytes.Repeat(fmt.Append(nil, at), rapid.IntRange(0, 40).Draw(t, "repeatCount"))
-		put(key, v.value, at)
+		v.Value = bytes.Repeat(fmt.Append(nil, at), rapid.IntRange(0, 40).Draw(t, "repeatCount"))
+		m.batch.Put(key, v.Value, at)
 	}
 	m.pending[versionID{string(key), at}] = v
 }
@@ -118,7 +118,7 @@ func (m *storeMachine) addWrite(t *rapid.T, key []byte, at hlc.Timestamp, put fu
 func (m *storeMachine) WriteKeys(t *rapid.T) {
 	for _, key := range rapid.SliceOfN(keyGenerator, 1, 10).Draw(t, "keys") {
 		m.now++
-		m.addWrite(t, key, m.now, m.batch.PutNewest)
+		m.addWrite(t, key, m.now)
 	}
 	if rapid.Bool().Draw(t, "commits") {
 		m.Commit(t)
@@ -127,28 +127,27 @@ func (m *storeMachine) WriteKeys(t *rapid.T) {
 
 func (m *storeMachine) OverwriteKey(t *rapid.T) {
 	key := keyGenerator.Draw(t, "key")
-	for range rapid.IntRange(1, 4*maxStepCount).Draw(t, "versionCount") {
+	for range rapid.IntRange(1, 32).Draw(t, "versionCount") {
 		m.now++
-		m.addWrite(t, key, m.now, m.batch.PutNewest)
+		m.addWrite(t, key, m.now)
 	}
 }
 
-func (m *storeMachine) ReplayOlderWrite(t *rapid.T) {
-	m.addWrite(t, keyGenerator.Draw(t, "key"), max(1, m.now-hlc.Timestamp(rapid.IntRange(0, 50).Draw(t, "age"))), m.batch.Put)
-}
-
-func (m *storeMachine) Commit(t *rapid.T) {
-	testkit.RequireNoError(t, m.batch.Commit())
+func (m *storeMachine) Commit(*rapid.T) {
+	m.batch.Commit()
 	m.committed = maps.Clone(m.pending)
 }
 
-func (m *storeMachine) Flush(t *rapid.T) { testkit.RequireNoError(t, m.store.storage.Flush()) }
+func (m *storeMachine) Flush(t *rapid.T) {
+	m.Commit(t)
+	testkit.RequireNoError(t, m.store.versions.FlushNow())
+}
 
 func (m *storeMachine) ClearSpan(t *rapid.T) { m.clearSpan(t, drawSpan(t)) }
 
 func (m *storeMachine) clearSpan(t *rapid.T, span meta.Span) {
 	testkit.RequireNoError(t, m.batch.ClearSpan(span))
-	maps.DeleteFunc(m.pending, func(id versionID, _ version) bool { return span.ContainsKey([]byte(id.key)) })
+	maps.DeleteFunc(m.pending, func(id versionID, _ history.Version) bool { return span.ContainsKey([]byte(id.key)) })
 }
 
 // TransferSnapshot opens a snapshot, or installs the one that was opened earlier.
@@ -161,9 +160,7 @@ func (m *storeMachine) TransferSnapshot(t *rapid.T) {
 		return
 	}
 	s := m.snapshot
-	if rapid.Bool().Draw(t, "clears") {
-		m.clearSpan(t, s.span)
-	}
+	m.clearSpan(t, s.span)
 	for isDone := false; !isDone; {
 		chunk, isLast, err := s.exporter.ReadChunk(rapid.IntRange(0, 2000).Draw(t, "maxBytes"))
 		testkit.RequireNoError(t, cmp.Or(err, m.batch.Import(s.span, chunk)))
@@ -176,34 +173,14 @@ func (m *storeMachine) TransferSnapshot(t *rapid.T) {
 	testkit.RequireNoError(t, s.exporter.Close())
 }
 
-// CollectGarbage searches for garbage, or collects what was found earlier.
 func (m *storeMachine) CollectGarbage(t *rapid.T) {
-	if m.garbage != nil {
-		if m.batch.Collect(m.garbage) {
-			for _, v := range m.garbage.versions {
-				delete(m.pending, versionID{string(v.key), v.timestamp})
-			}
-		}
-		m.garbage = nil
-		return
-	}
-	span, maxCount := drawSpan(t), rapid.IntRange(1, 100).Draw(t, "maxCount")
+	m.Commit(t)
 	m.threshold = min(m.now, m.threshold+hlc.Timestamp(rapid.IntRange(0, 40).Draw(t, "advance")))
-	var err error
-	m.garbage, err = m.store.FindGarbage(span, m.threshold, maxCount)
-	testkit.RequireNoError(t, err)
-	expected, remaining := m.committed.getGarbage(span, m.threshold), maps.Clone(m.committed)
-	var sizeBytes int64
-	for _, v := range m.garbage.versions {
-		id := versionID{string(v.key), v.timestamp}
-		requireEqual(t, expected[id], true)
-		sizeBytes += GetVersionSize(v.key, remaining[id].value)
-		delete(remaining, id)
+	collectGarbage(t, m.store, m.threshold)
+	for id := range m.committed.getGarbage(meta.Span{}, m.threshold) {
+		delete(m.pending, id)
 	}
-	requireEqual(t, len(m.garbage.versions), min(maxCount, len(expected)))
-	requireEqual(t, m.garbage.IsPartial, len(expected) > maxCount)
-	requireEqual(t, m.garbage.Bytes, sizeBytes)
-	requireRows(t, remaining.readSpan(span, m.threshold), m.committed.readSpan(span, m.threshold))
+	m.committed = maps.Clone(m.pending)
 }
 
 func (m *storeMachine) Get(t *rapid.T) {
@@ -247,7 +224,7 @@ func (m *storeMachine) MeasureSpan(t *rapid.T) {
 		if index > 0 && id.key != ids[index-1].key {
 			leftBytes[id.key] = totalBytes
 		}
-		totalBytes += GetVersionSize([]byte(id.key), m.committed[id].value)
+		totalBytes += history.GetVersionSize([]byte(id.key), m.committed[id].Value)
 	}
 	sizeBytes, middleKey, err := m.store.MeasureSpan(span)
 	testkit.RequireNoError(t, err)
@@ -286,9 +263,9 @@ func runStoreMachine(t *rapid.T, store *Store) {
 }
 
 func TestStoreOnMemoryEngineMatchesModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(memengine.New())) })
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openVersions(t, memengine.New()))) })
 }
 
 func TestStoreOnPebbleMatchesModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openPebble(t))) })
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openVersions(t, openPebble(t)))) })
 }

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -16,16 +17,16 @@ func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error 
 		read.getKeys(keys, rows)
 		return read.finishRead()
 	}
-	c, err := openCursor(s.storage, meta.Span{})
+	c, err := s.versions.OpenCursor(meta.Span{})
 	if err != nil {
 		return err
 	}
 	for _, key := range keys {
-		if c.seekVersion(key, at) && !c.isTombstone {
-			rows.WriteRow(key, c.value, c.timestamp)
+		if c.SeekVersion(key, at) && !c.IsTombstone {
+			rows.WriteRow(key, c.Value, c.Timestamp)
 		}
 	}
-	return c.closeIterator()
+	return c.Close()
 }
 
 // GetVersionTimestamp returns the timestamp of the version of key that a read at the timestamp at returns,
@@ -33,8 +34,8 @@ func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error 
 func (s *Store) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
 	if s.cache != nil {
 		read := s.startCachedRead(at, 0) // the caller is applying a write, so load no neighbours
-		if v := read.getKey(hashKey(key), key); !v.isTombstone {
-			return v.timestamp, read.finishRead()
+		if v := read.getKey(hashKey(key), key); !v.IsTombstone {
+			return v.Timestamp, read.finishRead()
 		}
 		return 0, read.finishRead()
 	}
@@ -64,20 +65,20 @@ func (s *Store) Scan(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, 
 }
 
 func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *scanOutput) error {
-	c, err := openCursor(s.storage, span)
+	c, err := s.versions.OpenCursor(span)
 	if err != nil {
 		return err
 	}
-	for c.seekKey(span.Start); c.isValid; {
-		if !c.skipNewerVersions(at) {
+	for c.SeekKey(span.Start); c.IsValid; {
+		if !c.SkipNewerVersions(at) {
 			continue
 		}
-		if !output.addVersion(c.key, c.version) {
+		if !output.addVersion(c.Key, c.Version) {
 			break
 		}
-		c.moveToNextKey()
+		c.MoveToNextKey()
 	}
-	return c.closeIterator()
+	return c.Close()
 }
 
 // scanOutput applies a scan's limits.
@@ -89,8 +90,8 @@ type scanOutput struct {
 }
 
 // addVersion takes the visible version of the next key, and reports whether the scan continues.
-func (o *scanOutput) addVersion(key []byte, v version) bool {
-	return v.isTombstone || o.addRow(key, v.value, v.timestamp)
+func (o *scanOutput) addVersion(key []byte, v history.Version) bool {
+	return v.IsTombstone || o.addRow(key, v.Value, v.Timestamp)
 }
 
 func (o *scanOutput) addRow(key, value []byte, timestamp hlc.Timestamp) bool {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
@@ -52,8 +53,9 @@ type Dependencies struct {
 	Logger                        *slog.Logger
 	// IsPortClosed is that of system.MemberDependencies.
 	IsPortClosed func(meta.NodeID) bool
-	// RaftObserver is nil outside the simulation.
-	RaftObserver raftutil.Observer
+	// The observers are nil outside the simulation.
+	RaftObserver    raftutil.Observer
+	StorageObserver history.Observer
 	// View comes from the JoinResult, or is the last one that was persisted.
 	View *system.View
 	// OnViewChange, if set, is called on the store's thread and must not block. mustPersist is true
@@ -103,14 +105,15 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 	}
 	intake := &intakeLog{Log: dependencies.StoreLog, limitBytes: config.IntakeBytes}
 	localStore, err := store.Open(config.Store, store.Dependencies{
-		Time:         clock,
-		Engine:       dependencies.Engine,
-		Log:          intake,
-		Network:      dependencies.Network,
-		Cluster:      agent,
-		Executor:     dependencies.StoreExecutor,
-		RaftObserver: dependencies.RaftObserver,
-		Logger:       dependencies.Logger,
+		Time:            clock,
+		Engine:          dependencies.Engine,
+		Log:             intake,
+		Network:         dependencies.Network,
+		Cluster:         agent,
+		Executor:        dependencies.StoreExecutor,
+		StorageObserver: dependencies.StorageObserver,
+		RaftObserver:    dependencies.RaftObserver,
+		Logger:          dependencies.Logger,
 	})
 	if err != nil {
 		return nil, err

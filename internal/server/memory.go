@@ -8,8 +8,10 @@ import (
 // memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.
 // What they leave of the Go heap holds replicas, the directory, connections and garbage.
 type memoryPlan struct {
-	// engineBytes is Pebble's memtables and block cache.
+	// engineBytes is Pebble's block cache.
 	engineBytes int64
+	// bufferBytes is one write buffer. The Go heap holds two.
+	bufferBytes int64
 	// cacheBytes is the read cache, which is outside the Go heap.
 	cacheBytes int64
 	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
@@ -30,6 +32,9 @@ type memoryPlan struct {
 // minBacklogBytes holds several snapshot chunks or writes of the largest size.
 const minBacklogBytes = 8 << 20
 
+// maxBufferBytes bounds the log that a restart replays.
+const maxBufferBytes = 128 << 20
+
 // minGoHeapBytes is what the read cache leaves to the Go heap and the program in the lowest budget.
 const minGoHeapBytes = 96 << 20
 
@@ -41,7 +46,8 @@ const (
 
 func planMemory(totalBytes int64) memoryPlan {
 	// The Go heap's queues have fixed minimums, so a small budget gives the cache less than its half.
-	engineBytes, cacheBytes := totalBytes/8, min(totalBytes/2, totalBytes*7/8-minGoHeapBytes)
+	bufferBytes := min(totalBytes/32, maxBufferBytes)
+	engineBytes, cacheBytes := totalBytes/8-2*bufferBytes, min(totalBytes/2, totalBytes*7/8-minGoHeapBytes)
 	cacheBytes = max(cacheBytes-programBytes-totalBytes/16, cacheBytes/4)
 	// The runtime's limit is soft, so it keeps a distance from the budget.
 	goHeapBytes := totalBytes - cacheBytes - textBytes - totalBytes/32
@@ -51,6 +57,7 @@ func planMemory(totalBytes int64) memoryPlan {
 	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
 		engineBytes:      engineBytes,
+		bufferBytes:      bufferBytes,
 		cacheBytes:       cacheBytes,
 		goHeapBytes:      goHeapBytes,
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),

@@ -155,7 +155,7 @@ func (p *process) newNodeConfig(nodeID meta.NodeID) node.Config {
 	config.Store.Retention = p.config.Retention
 	config.Store.SplitBytes = min(p.config.SplitBytes, maxSplitBytes)
 	config.Store.PendingBytes, config.Store.MinWindowBytes = p.memory.pendingBytes, p.memory.minWindowBytes
-	config.Store.CacheBytes = p.memory.cacheBytes
+	config.Store.CacheBytes, config.Store.BufferBytes = p.memory.cacheBytes, p.memory.bufferBytes
 	config.Store.RetainedLogBytes = p.memory.retainedLogBytes
 	config.Store.IncomingSnapshotBytes, config.IntakeBytes = p.memory.intakeBytes, p.memory.intakeBytes
 	config.System.RandomSeed = rand.Uint64()

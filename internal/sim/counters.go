@@ -25,6 +25,7 @@ const (
 	CounterSnapshot              Counter = "snapshot"
 	CounterFullUpdate            Counter = "full update"
 	CounterDeletion              Counter = "commit deleting versions"
+	CounterExcision              Counter = "merged generations"
 	CounterCheckpoint            Counter = "process with a checkpoint"
 	CounterFailedSync            Counter = "failed sync"
 	CounterEmptyDisk             Counter = "empty disk"

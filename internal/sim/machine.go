@@ -44,7 +44,7 @@ type process struct {
 	nodeID                    meta.NodeID
 	generation                meta.ClusterGeneration
 	node                      *node.Node
-	engine                    observedEngine
+	engine                    observedStorage
 	checker                   *oracle.ProcessChecker
 	storeThread, systemThread thread
 	failsNextSync             bool
@@ -126,8 +126,8 @@ func (m *machine) startProcess() {
 	}
 	s.tracef("%v: starts on %s", m, m.getAddress())
 	m.clock.origin = hlc.Instant(s.random.drawDuration(time.Hour, 2*time.Hour))
-	p := &process{machine: m, nodeID: d.nodeID, generation: d.generation, checker: s.model.NewProcessChecker(d.nodeID, d.engine)}
-	p.engine = observedEngine{Engine: d.engine, owner: p}
+	p := &process{machine: m, nodeID: d.nodeID, generation: d.generation, checker: s.model.NewProcessChecker(d.nodeID)}
+	p.engine = observedStorage{Engine: d.engine, owner: p}
 	p.storeThread.owner, p.systemThread.owner, m.process = p, p, p
 	p.attachLog(d.storeLog, &p.storeThread)
 	p.attachLog(d.systemLog, &p.systemThread)
@@ -142,6 +142,7 @@ func (m *machine) startProcess() {
 		Time: &m.clock, Ages: ages, Engine: &p.engine, StoreLog: d.storeLog, SystemLog: d.systemLog, Network: p,
 		StoreExecutor: &p.storeThread, SystemExecutor: &p.systemThread, Logger: s.newLogger(m), View: d.view,
 		RaftObserver: p.newRaftObserver(), IsPortClosed: func(nodeID meta.NodeID) bool { return s.findProcess(nodeID) == nil },
+		StorageObserver: &p.engine,
 		OnViewChange: func(view *system.View, mustPersist bool) {
 			if mustPersist {
 				d.view = view

@@ -27,6 +27,8 @@ type parameters struct {
 	faultInterval, operationInterval, writeInterval, readInterval time.Duration
 	// changeFaultPercent is the share of lease and descriptor changes that a fault follows at once.
 	changeFaultPercent int
+	// storageCrashPercent is the share of the engine's changes that a crash follows.
+	storageCrashPercent int
 	// syncWindowPercent is the share of Raft transitions that open a sync window; see raftObserver.
 	syncWindowPercent int
 	// missedSplitCount, unless zero, begins each fault phase with injectMissedSplits.
@@ -37,8 +39,10 @@ type parameters struct {
 
 // newParameters returns a three-region cluster with one range and the production settings.
 func newParameters(machineCount int) parameters {
+	config := node.NewConfig(0)
+	config.Store.BufferBytes = 1 << 20 // A buffer's hash table is allocated whole.
 	return parameters{
-		machineCount: machineCount, regionCount: 3, keyCount: 8, initialRangeCount: 1, node: node.NewConfig(0),
+		machineCount: machineCount, regionCount: 3, keyCount: 8, initialRangeCount: 1, node: config,
 		regionLatency: 30 * time.Millisecond, syncLatency: time.Millisecond, threadLatency: 100 * time.Microsecond,
 		maxFaultDuration: 8 * time.Second,
 	}
@@ -63,6 +67,7 @@ func drawParameters(r random) parameters {
 		p.roundCount = 4
 	}
 	p.changeFaultPercent = drawElement(r, 0, 10, 30)
+	p.storageCrashPercent = drawElement(r, 0, 0, 2, 10)
 	p.syncWindowPercent = drawElement(r, 0, 0, 5, 25)
 	if r.drawChance(60) {
 		p.noise = networkNoise{drawElement(r, 0, 1, 5, 15), drawElement(r, 0, 2, 10), drawElement(r, 0, 2, 20)}
@@ -82,6 +87,9 @@ func drawParameters(r random) parameters {
 	storeConfig.ExpiryPageBytes = drawElement[int64](r, 100, 1<<20)
 	storeConfig.SplitBytes = drawElement[int64](r, 300, 1500, 1<<20, 1<<20)
 	storeConfig.CheckpointBytes = drawElement[int64](r, 200, 2000, 1<<20)
+	storeConfig.BufferBytes = drawElement[int64](r, 4<<10, 64<<10)
+	storeConfig.MaxGenerationCount = drawElement(r, 4, 8, 32)
+	storeConfig.MergeStepBytes = drawElement[int64](r, 2000, 1<<20)
 	storeConfig.RetainedLogBytes = drawElement[int64](r, 0, 500, 1<<20)
 	storeConfig.PendingBytes = drawElement[int64](r, 20<<10, 1<<20)
 	storeConfig.MinWindowBytes = storeConfig.PendingBytes / 16

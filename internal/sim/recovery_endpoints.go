@@ -175,12 +175,12 @@ func (d *disaster) openStopped(m *machine) *node.Node {
 			log.CompleteSync()
 		}
 	}
-	p := &process{machine: m, nodeID: disk.nodeID, checker: d.model.NewStoppedChecker(disk.nodeID, disk.engine)}
-	p.engine = observedEngine{Engine: failingEngine{disk.engine, d}, owner: p}
+	p := &process{machine: m, nodeID: disk.nodeID, checker: d.model.NewStoppedChecker(disk.nodeID)}
+	p.engine = observedStorage{Engine: failingEngine{disk.engine, d}, owner: p}
 	config := d.parameters.node
 	config.Store.NodeID, config.System.NodeID = disk.nodeID, disk.nodeID
 	stopped, err := recovery.OpenStopped(config, node.Dependencies{
-		Time: &m.clock, Engine: &p.engine, StoreLog: disk.storeLog, SystemLog: disk.systemLog, Logger: d.newLogger(m), View: disk.view,
+		Time: &m.clock, Engine: &p.engine, StorageObserver: &p.engine, StoreLog: disk.storeLog, SystemLog: disk.systemLog, Logger: d.newLogger(m), View: disk.view,
 	})
 	oracle.Require(err == nil, "opening %v: %v", m, err)
 	return stopped
@@ -207,8 +207,17 @@ type failingEngine struct {
 	disaster *disaster
 }
 
-func (e failingEngine) Flush() (err error) {
-	return errors.Join(e.disaster.changeUnlessCrashed(func() { err = e.Engine.Flush() }), err)
+func (e failingEngine) NewIngestion() engine.Ingestion {
+	return failingIngestion{e.Engine.NewIngestion(), e.disaster}
+}
+
+type failingIngestion struct {
+	engine.Ingestion
+	disaster *disaster
+}
+
+func (i failingIngestion) Commit() (err error) {
+	return errors.Join(i.disaster.changeUnlessCrashed(func() { err = i.Ingestion.Commit() }), err)
 }
 
 // failingDisk implements recovery.Disk.

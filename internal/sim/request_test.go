@@ -47,7 +47,7 @@ func (s *scenario) restartAllMachines(downtime time.Duration) {
 }
 
 func (m *machine) measureRequestRecords() int64 {
-	sizeBytes, _, err := requeststore.New(m.disk.engine).MeasureSpan(meta.Span{})
+	sizeBytes, _, err := requeststore.New(m.process.node.Store.GetHistory().GetUnversioned()).MeasureSpan(meta.Span{})
 	oracle.Require(err == nil, "%v: %v", m, err)
 	return sizeBytes
 }
@@ -91,7 +91,6 @@ func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
 		s.runFor(2 * testRequestRetention)
 		for _, m := range s.machines {
 			oracle.Require(m.measureRequestRecords() == recordBytes, "%v has %d bytes of records, expected %d", m, m.measureRequestRecords(), recordBytes)
-			oracle.Require(m.disk.engine.Flush() == nil, "%v cannot flush", m)
 		}
 		s.restartAllMachines(time.Second)
 		s.requireWriteRefusal(old, meta.CodeRequestIDExpired)

@@ -24,7 +24,7 @@ func TestRandomSeeds(t *testing.T) {
 	expected := []Counter{
 		CounterAcknowledgedWrite, CounterAmbiguousWrite, CounterFollowerRead, CounterStrongRead, CounterOnDemandRead,
 		CounterReadAcrossDeletion, CounterReadInvalidated, CounterElection, CounterTakeover, CounterTransfer, CounterSplit,
-		CounterSnapshot, CounterFullUpdate, CounterDeletion, CounterCheckpoint, CounterFailedSync, CounterEmptyDisk,
+		CounterSnapshot, CounterFullUpdate, CounterDeletion, CounterExcision, CounterCheckpoint, CounterFailedSync, CounterEmptyDisk,
 		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterKeptClosedTimestamp, CounterSyncWindowCrash,
 	}
 	for _, code := range []meta.Code{

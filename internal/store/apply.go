@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
@@ -17,32 +18,25 @@ type applyBatch struct {
 	*mvcc.Batch
 	data     *mvcc.Store
 	requests requeststore.Store
-	// mayBeReplay is true if the engine may hold the entry being applied, and later ones, from before a restart.
-	mayBeReplay bool
 }
 
 func (b *applyBatch) WriteVersion(write *replica.StampedWrite) int64 {
-	switch {
-	case write.IsDelete:
+	if write.IsDelete {
 		b.Delete(write.Key, write.Timestamp)
-	case b.mayBeReplay:
+	} else {
 		b.Put(write.Key, write.Value, write.Timestamp)
-	default:
-		b.PutNewest(write.Key, write.Value, write.Timestamp)
 	}
-	return mvcc.GetVersionSize(write.Key, write.Value)
+	return history.GetVersionSize(write.Key, write.Value)
 }
 
 func (b *applyBatch) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
-	if err := b.Commit(); err != nil {
-		return 0, err
-	}
+	b.Commit()
 	return b.data.GetVersionTimestamp(key, at)
 }
 
 func (s *Store) commitBatch() {
 	if s.err == nil {
-		s.recordFatalError(s.pipeline.batch.Commit())
+		s.pipeline.batch.Commit()
 	}
 }
 
@@ -82,7 +76,6 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 	if err := replica.DecodeEntry(entry, command); err != nil {
 		return err
 	}
-	p.batch.mayBeReplay = meta.LogIndex(entry.Index) <= r.lastRecoveredIndex
 	previous := r.state.GetInfo()
 	previousEpoch := r.state.Lease.Holder.Epoch
 	if err := r.machine.Apply(meta.Term(entry.Term), command, &p.batch, effect); err != nil {
@@ -101,7 +94,7 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 		if closed := r.getClosed(); timestamp <= closed {
 			return fmt.Errorf("timestamp %d is not above the closed timestamp %d", timestamp, closed)
 		}
-		r.recordWrite(timestamp)
+		r.scheduleMaintenance()
 	}
 	switch command.Kind {
 	case replica.CommandLease:
@@ -115,10 +108,7 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 		if r.state.Descriptor.HasRemoved(r.group.GetID()) {
 			r.markRemoved()
 		}
-	case replica.CommandExpireRequests:
-		// A replay from before the deletions would take a repeat for a new write.
-		r.saveState()
-	case replica.CommandNone, replica.CommandWrite:
+	case replica.CommandExpireRequests, replica.CommandNone, replica.CommandWrite:
 	}
 	return nil
 }

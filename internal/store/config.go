@@ -31,8 +31,13 @@ type Config struct {
 	MaxRangeBytes int64
 	// SplitRequestsPerSecond is the load on one replica above which its range splits.
 	SplitRequestsPerSecond int
-	// CheckpointBytes is the log growth after which the engine is flushed and old segments are removed.
-	CheckpointBytes int64
+	// A checkpoint starts when the log has grown by CheckpointBytes, or the write buffer holds BufferBytes.
+	// Two write buffers exist while it runs.
+	CheckpointBytes, BufferBytes int64
+	// MaxGenerationCount is that of history.Config.
+	MaxGenerationCount int
+	// MergeStepBytes is the input of one step of a merge.
+	MergeStepBytes int64
 	// RetainedLogBytes bounds the applied entries kept in memory for followers that are behind.
 	RetainedLogBytes int64
 	// PendingBytes bounds the requests that are accepted and not yet answered.
@@ -64,6 +69,9 @@ func NewConfig(nodeID meta.NodeID) Config {
 		MaxRangeBytes:          512 << 20,
 		SplitRequestsPerSecond: 20_000,
 		CheckpointBytes:        128 << 20,
+		BufferBytes:            128 << 20,
+		MaxGenerationCount:     32,
+		MergeStepBytes:         32 << 20,
 		RetainedLogBytes:       64 << 20,
 		PendingBytes:           64 << 20,
 		MinWindowBytes:         8 << 20,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/eventloop"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
@@ -21,8 +22,9 @@ type Dependencies struct {
 	Cluster  Cluster
 	Executor eventloop.Executor
 	Logger   *slog.Logger
-	// RaftObserver may be nil.
-	RaftObserver raftutil.Observer
+	// The observers may be nil.
+	RaftObserver    raftutil.Observer
+	StorageObserver history.Observer
 }
 
 // Log is the append-only record log that all replicas of a node share. It is read only at start.

@@ -74,14 +74,14 @@ func (s *Store) getWindowBytes() int64 {
 func (s *Store) isWindowFull() bool { return s.flow.inflightBytes >= s.getWindowBytes() }
 
 // isEngineBusy reports whether the engine is overloaded, and isEngineBehind whether it has been for engineGracePeriod.
-func (s *Store) isEngineBusy() bool   { return s.deps.Engine.IsOverloaded() && !s.isEngineBehind() }
+func (s *Store) isEngineBusy() bool   { return s.versions.IsOverloaded() && !s.isEngineBehind() }
 func (s *Store) isEngineBehind() bool { return s.now.Sub(s.flow.engineReadyAt) >= engineGracePeriod }
 
 // resumeWrites makes room in the window, and gives it to the replicas that have waited longest.
 // Nothing else makes room, so no other replica can take it first.
 func (s *Store) resumeWrites() {
 	f := &s.flow
-	if !s.deps.Engine.IsOverloaded() {
+	if !s.versions.IsOverloaded() {
 		f.engineReadyAt = s.now
 	}
 	s.releaseExpiredEntries()

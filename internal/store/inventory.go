@@ -48,7 +48,7 @@ type RangeCopy struct {
 // TakeInventory describes the store. It changes nothing.
 func (s *Store) TakeInventory() (Inventory, error) {
 	inventory := Inventory{Destroyed: map[meta.RangeID]meta.ReplicaID{}, HighestTimestamp: s.health.liveness.Expiration}
-	err := s.data.ScanLocal([]byte{keyTombstone}, func(key, value []byte) error {
+	err := s.local.scanKeys([]byte{keyTombstone}, func(key, value []byte) error {
 		decoder := wire.NewDecoder(value)
 		inventory.Destroyed[meta.RangeID(binary.BigEndian.Uint64(key[1:]))] = wire.ReadInt[meta.ReplicaID](decoder)
 		return decoder.Finish()

@@ -24,7 +24,7 @@ type Rebuild struct {
 // RebuiltRange starts like a new cluster's range, with the data of the local replica that contains its span.
 type RebuiltRange struct {
 	Info meta.RangeInfo
-	// Closed is the timestamp through which the data is complete. The store deletes all newer data.
+	// Closed is the timestamp through which the data is complete.
 	Closed hlc.Timestamp
 	// IsEmpty means that no data of the span has survived. The range has no history below Rebuild.WriteFloor.
 	IsEmpty bool
@@ -35,8 +35,7 @@ type RebuiltRange struct {
 func (s *Store) Rebuild(rebuild *Rebuild) error {
 	for _, rangeID := range rebuild.CommittedRanges {
 		if r := s.replicas.getReplica(rangeID); r != nil {
-			r.lastRecoveredIndex = r.group.Log.GetLastIndex()
-			r.applyThrough(r.lastRecoveredIndex)
+			r.applyThrough(r.group.Log.GetLastIndex())
 		}
 	}
 	s.commitBatch()
@@ -45,10 +44,10 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 		return s.err
 	}
 
-	batch := &s.pipeline.batch
-	s.recordFatalError(s.data.ScanLocal(nil, func(key, _ []byte) error {
+	local := s.local
+	s.recordFatalError(s.local.scanKeys(nil, func(key, _ []byte) error {
 		if key[0] != keyIdentity {
-			batch.DeleteLocal(key)
+			local.deleteKey(key)
 		}
 		return nil
 	}))
@@ -56,11 +55,11 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 	for _, rebuilt := range rebuild.Ranges {
 		s.recordFatalError(s.saveRebuiltRange(rebuilt, rebuild.WriteFloor))
 	}
-	batch.SetLocal([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
+	local.setValue([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
 	if s.commitBatch(); s.err != nil {
 		return s.err
 	}
-	if err := s.deps.Engine.Flush(); err != nil {
+	if err := s.versions.FlushNow(); err != nil {
 		return err
 	}
 	return s.deps.Log.RemoveBefore(segment)
@@ -118,6 +117,5 @@ func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp)
 		}
 	}
 	r.saveState()
-	// The engine is ahead of a replica that has crashed before syncing its commit index, and so is a snapshot of that replica.
-	return s.pipeline.batch.removeNewerData(descriptor.Span, rebuilt.Closed)
+	return nil
 }

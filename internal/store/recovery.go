@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/raftutil"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -16,22 +16,25 @@ const replayBatchBytes = 256 << 10
 
 // recoverReplicas loads the saved replicas, then replays the log over them.
 func (s *Store) recoverReplicas() error {
-	if exists, err := checkIdentity(s.data, s.config.NodeID); err != nil {
+	if exists, err := checkIdentity(s.local, s.config.NodeID); err != nil {
 		return err
 	} else if !exists {
 		return errors.New("the engine holds no store")
 	}
-	if err := s.data.ScanLocal([]byte{keyReplica}, s.loadReplica); err != nil {
+	if err := s.local.scanKeys([]byte{keyReplica}, s.loadReplica); err != nil {
 		return fmt.Errorf("loading a replica: %w", err)
 	}
-	if err := s.data.ScanLocal([]byte{keyRequests}, s.loadRequests); err != nil {
+	if err := s.local.scanKeys([]byte{keyRequests}, s.loadRequests); err != nil {
 		return fmt.Errorf("loading request records: %w", err)
 	}
-	if err := s.data.ScanLocal([]byte{keyWatermark}, s.loadWatermark); err != nil {
+	if err := s.local.scanKeys([]byte{keyWatermark}, s.loadWatermark); err != nil {
 		return fmt.Errorf("loading a closed timestamp: %w", err)
 	}
+	if err := s.migrateVersions(); err != nil {
+		return fmt.Errorf("migrating the versions of format 1: %w", err)
+	}
 	var firstSegment uint64
-	if _, err := readLocal(s.data, []byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
+	if _, err := s.local.readValue([]byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
 		return err
 	}
 	if err := s.deps.Log.Replay(firstSegment, s.replayRecord); err != nil {
@@ -39,12 +42,23 @@ func (s *Store) recoverReplicas() error {
 	}
 	s.commitBatch()
 	s.replicas.visitAll(func(r *localReplica) {
-		r.lastRecoveredIndex = r.group.Log.GetLastIndex()
 		r.restoreWatermark()
 		r.publishView()
 		r.resumeMaintenance()
 	})
 	return s.err
+}
+
+// migrateVersions must follow the loading of the saved states, and precede the replay.
+func (s *Store) migrateVersions() error {
+	saveIdentity(s.local, s.config.NodeID)
+	return s.versions.Migrate(func() (limits, savedStates []history.Limit) {
+		s.replicas.visitAll(func(r *localReplica) {
+			limits = append(limits, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.CollectionThreshold})
+			savedStates = append(savedStates, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.LastWrite})
+		})
+		return limits, savedStates
+	})
 }
 
 func (s *Store) loadReplica(_, value []byte) error {
@@ -54,11 +68,10 @@ func (s *Store) loadReplica(_, value []byte) error {
 		return err
 	}
 	r := s.addReplica(id, &replica.Machine{State: state})
-	r.lastRecoveredIndex = math.MaxUint64 // until the log has been replayed
 	return r.group.Append(hardState, nil)
 }
 
-// replayRecord repeats one record. The engine may already be ahead of it.
+// replayRecord repeats one record. The checkpoint may include it already.
 func (s *Store) replayRecord(encoded []byte) error {
 	record, err := decodeLogRecord(encoded)
 	if err != nil {

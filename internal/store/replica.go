@@ -37,16 +37,14 @@ type localReplica struct {
 	// followed is the peer whose stream history follows, or nil.
 	followed *peer
 
-	// lastRecoveredIndex bounds the entries whose writes the engine may have held when the store opened.
-	lastRecoveredIndex meta.LogIndex
 	// compactableIndex is what the leader knows all replicas to have applied.
 	compactableIndex meta.LogIndex
-	// firstUncollected is about the oldest write that garbage collection has not examined, or zero.
-	firstUncollected hlc.Timestamp
-	savedRequests    savedRequests
-	sampler          *loadSampler
-	heldUntil        hlc.Instant
-	wakeTick         tick
+	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
+	unmeasuredBytes int64
+	savedRequests   savedRequests
+	sampler         *loadSampler
+	heldUntil       hlc.Instant
+	wakeTick        tick
 
 	// Membership of the store's work lists, which hold each replica at most once.
 	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool

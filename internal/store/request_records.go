@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/mvcc"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -15,37 +14,20 @@ import (
 // A range's data is its versions and its request records. This file has the operations that cover both.
 
 func (b *applyBatch) FindRequest(key replica.RequestKey) (replica.RequestRecord, bool, error) {
-	if err := b.Commit(); err != nil {
-		return replica.RequestRecord{}, false, err
-	}
+	b.Commit()
 	return b.requests.FindRecord(key)
 }
 
 func (b *applyBatch) WriteRequest(key replica.RequestKey, record replica.RequestRecord) {
-	requeststore.WriteRecord(b.GetEngineBatch(), key, record)
+	b.requests.WriteRecord(key, record)
 }
 
-func (b *applyBatch) DeleteRequest(key replica.RequestKey) {
-	requeststore.DeleteRecord(b.GetEngineBatch(), key)
-}
+func (b *applyBatch) DeleteRequest(key replica.RequestKey) { b.requests.DeleteRecord(key) }
 
-// removeNewerData removes the committed versions and request records in span that are above last.
-func (b *applyBatch) removeNewerData(span meta.Span, last hlc.Timestamp) error {
-	cursor, err := b.requests.OpenCursor(span)
-	if err != nil {
-		return err
-	}
-	for cursor.MoveToNext() {
-		if cursor.Record.RecordedAt > last {
-			b.DeleteRequest(cursor.Key)
-		}
-	}
-	return errors.Join(cursor.Close(), b.RemoveNewerVersions(span, last))
-}
-
-// clearData removes the data in span. The batch must hold no uncommitted request record.
+// clearData removes the data in span.
 func (b *applyBatch) clearData(span meta.Span) error {
-	return errors.Join(b.ClearSpan(span), b.requests.ClearSpan(b.GetEngineBatch(), span))
+	b.requests.ClearSpan(span)
+	return b.ClearSpan(span)
 }
 
 // measureData returns the size of the data in span, and a key that divides the larger of its two parts, or else the other.

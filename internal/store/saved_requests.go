@@ -31,22 +31,22 @@ type savedChunk struct {
 }
 
 func (r *localReplica) saveRequests() {
-	batch, saved, retries := &r.store.pipeline.batch, &r.savedRequests, &r.machine.Retries
+	local, saved, retries := r.store.local, &r.savedRequests, &r.machine.Retries
 	r.deleteSavedChunks(retries.GetStartOffset())
 	offset, endOffset := retries.GetStartOffset(), retries.GetEndOffset()
 	if count := len(saved.chunks); count > 0 {
 		offset = saved.chunks[count-1].endOffset
 	}
 	if offset < endOffset {
-		batch.SetLocal(makeRequestsKey(r.getRangeID(), r.state.LastWrite), r.machine.AppendRecords(nil, offset))
+		local.setValue(makeRequestsKey(r.getRangeID(), r.state.LastWrite), r.machine.AppendRecords(nil, offset))
 		saved.chunks = append(saved.chunks, savedChunk{lastWrite: r.state.LastWrite, endOffset: endOffset})
 	}
 	if saved.state != r.machine.Requests {
 		saved.state = r.machine.Requests
 		if key := makeRequestsKey(r.getRangeID(), requestStateTimestamp); saved.state == (replica.RequestState{}) {
-			batch.DeleteLocal(key)
+			local.deleteKey(key)
 		} else {
-			batch.SetLocal(key, r.machine.AppendRecords(nil, endOffset))
+			local.setValue(key, r.machine.AppendRecords(nil, endOffset))
 		}
 	}
 }
@@ -54,7 +54,7 @@ func (r *localReplica) saveRequests() {
 func (r *localReplica) deleteSavedChunks(endOffset int) {
 	saved := &r.savedRequests
 	for len(saved.chunks) > 0 && saved.chunks[0].endOffset <= endOffset {
-		r.store.pipeline.batch.DeleteLocal(makeRequestsKey(r.getRangeID(), saved.chunks[0].lastWrite))
+		r.store.local.deleteKey(makeRequestsKey(r.getRangeID(), saved.chunks[0].lastWrite))
 		saved.chunks = saved.chunks[1:]
 	}
 }
@@ -63,7 +63,7 @@ func (r *localReplica) deleteSavedChunks(endOffset int) {
 func (r *localReplica) deleteSavedRequests() {
 	r.deleteSavedChunks(r.machine.Retries.GetEndOffset())
 	if r.savedRequests.state != (replica.RequestState{}) {
-		r.store.pipeline.batch.DeleteLocal(makeRequestsKey(r.getRangeID(), requestStateTimestamp))
+		r.store.local.deleteKey(makeRequestsKey(r.getRangeID(), requestStateTimestamp))
 	}
 	r.savedRequests = savedRequests{}
 }

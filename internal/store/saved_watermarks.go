@@ -79,12 +79,12 @@ func (r *localReplica) setLoggedWatermark(value closedts.SavedWatermark) {
 	r.markDirty()
 }
 
-// saveWatermark adds the logged watermark to the batch, which must have the replica's state too.
+// saveWatermark adds the logged watermark to the checkpoint, which must have the replica's state too.
 // The engine may then be ahead of the log. That is safe, because a stream's earlier timestamps are lower.
 func (r *localReplica) saveWatermark() {
 	if logged := &r.loggedWatermark; logged.isDirty {
 		logged.isDirty = false
-		r.store.pipeline.batch.SetLocal(makeRangeKey(keyWatermark, r.getRangeID()), logged.value.AppendTo(nil))
+		r.store.local.setValue(makeRangeKey(keyWatermark, r.getRangeID()), logged.value.AppendTo(nil))
 	}
 }
 

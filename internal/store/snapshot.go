@@ -86,7 +86,7 @@ func (r *localReplica) installSnapshot(sn *snapshot) {
 	r.deleteSavedRequests()
 	r.machine = replica.Machine{State: sn.state}
 	s.recordFatalError(r.machine.LoadRecords(sn.requests))
-	r.saveState()
+	r.markDirty()
 	s.commitBatch()
 
 	r.recordMissedSplits(previous.Span)

@@ -48,7 +48,7 @@ func (r *localReplica) trySplit(key []byte, done func(*meta.Error)) bool {
 	return true
 }
 
-// handleSplit creates the right half. Both halves are saved atomically, and then become readable.
+// handleSplit creates the right half.
 func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *replica.Machine) {
 	s := r.store
 	if s.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID()) {
@@ -57,15 +57,15 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	}
 	right := s.addReplica(r.group.GetID(), rightMachine)
 	r.pruneSplitRecords()
-	r.saveState()
-	right.saveState()
+	right.markDirty()
 	s.commitBatch()
 	right.publishView()
 	r.publishView()
 
 	r.handleDescriptorChange(previous)
 	r.sampler = nil
-	right.recordWrite(r.firstUncollected)
+	right.scheduleMaintenance()
+	right.unmeasuredBytes = r.unmeasuredBytes
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
 		right.election.recordLeader(holder, s.now)
 	}
@@ -82,7 +82,6 @@ func (r *localReplica) discardRightHalf(previous *meta.Descriptor, rightSpan met
 	r.restrictView(r.state.Descriptor, r.state.CollectionThreshold)
 	s.commitBatch()
 	s.recordFatalError(s.pipeline.batch.clearData(rightSpan))
-	r.saveState()
 	s.commitBatch()
 	r.publishView()
 
@@ -98,22 +97,34 @@ func (r *localReplica) checkSize() {
 		return
 	}
 	leader.measureAt = hlc.Never
-	descriptor, estimatedBytes := r.state.Descriptor, r.state.SizeBytes
+	r.measureSize(func(middleKey []byte, isCurrent bool) {
+		switch leader.measureAt = 0; {
+		case r.leader != leader:
+		case !isCurrent:
+			r.requestReconcile()
+		case r.state.SizeBytes > s.config.SplitBytes:
+			r.splitForSize(middleKey)
+		}
+	})
+}
+
+// measureSize corrects the estimate of the size, unless the descriptor changes meanwhile, and then calls done.
+func (r *localReplica) measureSize(done func(middleKey []byte, isCurrent bool)) {
+	s, descriptor := r.store, r.state.Descriptor
+	r.unmeasuredBytes = 0
+	estimatedBytes := r.state.SizeBytes
 	s.load.measurements.addJob(s, func() func() {
 		sizeBytes, middleKey, err := measureData(s.data, s.requests, descriptor.Span)
 		return func() {
-			leader.measureAt = 0
-			if s.recordFatalError(err); err != nil || r.leader != leader {
+			if s.recordFatalError(err); err != nil {
 				return
 			}
-			if r.state.Descriptor != descriptor {
-				r.requestReconcile()
-				return
+			isCurrent := r.state.Descriptor == descriptor
+			if isCurrent {
+				// Writes since the start may count twice, but a merge or a second measurement subtracts nothing twice.
+				r.state.SizeBytes = sizeBytes + max(r.state.SizeBytes-estimatedBytes, 0)
 			}
-			r.state.SizeBytes += sizeBytes - estimatedBytes
-			if r.state.SizeBytes > s.config.SplitBytes {
-				r.splitForSize(middleKey)
-			}
+			done(middleKey, isCurrent)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/meta"
@@ -29,6 +30,7 @@ type Store struct {
 	// Fields that any goroutine may use.
 	config       Config
 	deps         Dependencies
+	versions     *history.Store
 	data         *mvcc.Store
 	requests     requeststore.Store
 	replicas     replicaIndex
@@ -53,7 +55,9 @@ type Store struct {
 	flow        flowControl
 	pipeline    pipeline
 	timers      timerWheel
+	local       localKeys
 	checkpoints checkpointer
+	merges      merger
 	retention   retainer
 	outgoing    snapshotSender
 	incoming    snapshotReceiver
@@ -64,19 +68,11 @@ type Store struct {
 
 // Open recovers a store from its engine and log.
 func Open(config Config, deps Dependencies) (*Store, error) {
-	// Readers start the tasks. Going through the store's thread starts none after the executor has stopped.
-	startTask := func(task func()) { deps.Executor.Post(func() { deps.Executor.Go(task) }) }
-	data, err := mvcc.NewCachedStore(deps.Engine, config.CacheBytes, startTask)
-	if err != nil {
-		return nil, err
-	}
 	s := &Store{
-		config:   config,
-		deps:     deps,
-		data:     data,
-		requests: requeststore.New(deps.Engine),
-		clock:    hlc.NewClock(deps.Time, config.MaxClockOffset),
-		random:   rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
+		config: config,
+		deps:   deps,
+		clock:  hlc.NewClock(deps.Time, config.MaxClockOffset),
+		random: rand.New(rand.NewPCG(config.RandomSeed, uint64(config.NodeID))), //nolint:gosec // Election jitter must be replayable.
 
 		splitLookups: map[meta.RangeID]meta.RangeID{},
 	}
@@ -84,7 +80,9 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	s.admission.limitBytes.Store(config.PendingBytes)
 	s.replicas.initializeIndex()
 	s.peers.initializeSet(config.NodeID)
-	s.pipeline.batch = applyBatch{Batch: s.data.NewBatch(), data: s.data, requests: s.requests}
+	if err := s.openStorage(); err != nil {
+		return nil, err
+	}
 	s.timers.startWheel(s.now)
 	if err := s.recoverReplicas(); err != nil {
 		return nil, fmt.Errorf("recovering the replicas of node %d: %w", config.NodeID, err)
@@ -94,9 +92,38 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	return s, nil
 }
 
+func (s *Store) openStorage() (err error) {
+	s.versions, err = history.Open(s.deps.Engine, history.Config{
+		BufferBytes: s.config.BufferBytes, MaxGenerationCount: s.config.MaxGenerationCount, Observer: s.deps.StorageObserver,
+		FindRangeEnd: func(key []byte) []byte {
+			if info, isLocal := s.FindRange(key); isLocal {
+				return info.Descriptor.Span.End
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	// Readers start the tasks. Going through the store's thread starts none after the executor has stopped.
+	startTask := func(task func()) { s.deps.Executor.Post(func() { s.deps.Executor.Go(task) }) }
+	if s.data, err = mvcc.NewCachedStore(s.versions, s.config.CacheBytes, startTask); err != nil {
+		return err
+	}
+	s.local, s.requests = localKeys{s.versions.GetUnversioned()}, requeststore.New(s.versions.GetUnversioned())
+	s.pipeline.batch = applyBatch{Batch: s.data.NewBatch(), data: s.data, requests: s.requests}
+	return nil
+}
+
+// GetHistory lets a checker read what is stored, whatever the replicas serve. It is safe for concurrent use.
+func (s *Store) GetHistory() *history.Store { return s.versions }
+
 // Close releases the store's views of the engine. The executor must have stopped.
 func (s *Store) Close() error {
 	var err error
+	if s.merges.running != nil {
+		err = s.merges.running.Discard()
+	}
 	for _, snapshot := range s.outgoing.active {
 		err = errors.Join(err, snapshot.exporter.Close())
 	}
@@ -116,6 +143,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.admission.updateLimit(s.now, s.config.PendingBytes)
 		s.flow.replicated.finishInterval(s.now)
 		s.runMaintenance()
+		s.scheduleMerges()
 		s.rollLoadWindow()
 		s.expireSnapshots()
 	}
@@ -145,6 +173,8 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 		err = errors.New("the sender is this node")
 	case channel == meta.ChannelClosedTimestamp:
 		err = s.handleBeacon(s.peers.getOrCreate(from), payload)
+	case s.versions.IsFull():
+		// The disk is too slow for what the peers commit. They send it again.
 	case channel == meta.ChannelRaft:
 		err = s.handleEnvelopes(s.peers.getOrCreate(from), payload)
 	case channel == meta.ChannelSnapshot && s.health.isVerified() && !s.exclusions.isExcluded(from):

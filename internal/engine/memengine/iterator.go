@@ -29,17 +29,8 @@ func (i *iterator) seekKey(key []byte, prefixLength int) bool {
 
 func (i *iterator) Next() bool { return i.position != nil && i.moveTo(i.position) }
 
-func (i *iterator) NextPrefix() bool {
-	if i.position == nil {
-		return false
-	}
-	key := i.position.key
-	prefixLength := engine.GetPrefixLength(key)
-	if prefixLength == len(key) {
-		return i.Next()
-	}
-	// The key that follows the highest possible suffix.
-	return i.SeekGE(append(key[:prefixLength:prefixLength], bytes.Repeat([]byte{0xff}, engine.VersionSuffixBytes+1)...))
+func (i *iterator) Clone(lower, upper []byte) (engine.Iterator, error) {
+	return &iterator{view: i.view, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}, nil
 }
 
 // moveTo moves to the first entry at or after pivot that is not pivot itself.

@@ -3,15 +3,15 @@ package memengine
 
 import (
 	"bytes"
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
 )
 
-// treeDegree is small because the first mutation after each view copies one path of nodes.
+// treeDegree is small because each change copies one path of nodes.
 const treeDegree = 4
 
 // entry is immutable once it is in a tree.
@@ -21,81 +21,60 @@ type tree = btree.BTreeG[*entry]
 
 // Engine implements engine.Engine on a copy-on-write B-tree.
 type Engine struct {
-	mutex   sync.Mutex
-	current *tree // durable with all of unflushed applied
-	view    *tree // an immutable clone of current; nil if none was taken since the last commit
-	durable *tree // immutable
-	// unflushed holds the commits since the last Flush, oldest first.
-	unflushed    [][]mutation
-	isOverloaded bool
+	// current is immutable. mutex orders its replacements, and the calls of its Clone.
+	current      atomic.Pointer[tree]
+	mutex        sync.Mutex
+	isOverloaded atomic.Bool
 }
 
 // New returns an empty engine.
 func New() *Engine {
-	empty := btree.NewG(treeDegree, func(a, b *entry) bool { return bytes.Compare(a.key, b.key) < 0 })
-	return &Engine{current: empty.Clone(), durable: empty}
+	e := &Engine{}
+	e.current.Store(btree.NewG(treeDegree, func(a, b *entry) bool { return bytes.Compare(a.key, b.key) < 0 }))
+	return e
 }
-
-// NewBatch implements engine.Engine.
-func (e *Engine) NewBatch() engine.Batch { return &batch{engine: e} }
 
 // NewIterator implements engine.Engine.
 func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.view == nil {
-		e.view = e.current.Clone()
-	}
-	return &iterator{view: e.view, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}, nil
+	return (&iterator{view: e.current.Load()}).Clone(lower, upper)
 }
 
-// Flush implements engine.Engine.
-func (e *Engine) Flush() error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.durable, e.unflushed = e.current.Clone(), nil
+// NewIngestion implements engine.Engine.
+func (e *Engine) NewIngestion() engine.Ingestion { return &ingestion{engine: e} }
+
+// Excise implements engine.Engine.
+func (e *Engine) Excise(lower, upper []byte) error {
+	e.changeTree(func(next *tree) { deleteRange(next, lower, upper) })
 	return nil
 }
 
-// IsOverloaded returns the value last passed to SetOverloaded.
-func (e *Engine) IsOverloaded() bool {
+func (e *Engine) changeTree(change func(next *tree)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.isOverloaded
+	next := e.current.Load().Clone()
+	change(next)
+	e.current.Store(next)
 }
 
-// SetOverloaded sets the result of IsOverloaded.
-func (e *Engine) SetOverloaded(isOverloaded bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isOverloaded = isOverloaded
+func deleteRange(from *tree, lower, upper []byte) {
+	from.Clone().AscendRange(&entry{key: lower}, &entry{key: upper}, func(found *entry) bool {
+		from.Delete(found)
+		return true
+	})
 }
+
+// IsOverloaded returns the value last passed to SetOverloaded.
+func (e *Engine) IsOverloaded() bool { return e.isOverloaded.Load() }
+
+// SetOverloaded sets the result of IsOverloaded.
+func (e *Engine) SetOverloaded(isOverloaded bool) { e.isOverloaded.Store(isOverloaded) }
 
 // Close does nothing: the engine stays usable, like a directory that is opened again.
 func (e *Engine) Close() error { return nil }
 
-// GetUnflushedCount returns the number of commits since the last Flush.
-func (e *Engine) GetUnflushedCount() int {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return len(e.unflushed)
-}
-
-// Crash makes the first keepCount commits since the last Flush durable and discards the others.
-// keepCount may exceed GetUnflushedCount.
-func (e *Engine) Crash(keepCount int) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.current = e.durable.Clone()
-	for _, commit := range e.unflushed[:min(keepCount, len(e.unflushed))] {
-		applyMutations(e.current, commit)
-	}
-	e.durable, e.view, e.unflushed = e.current.Clone(), nil, nil
-}
-
-// Clone returns an independent copy, unflushed commits included.
+// Clone returns an independent copy.
 func (e *Engine) Clone() *Engine {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return &Engine{current: e.current.Clone(), durable: e.durable.Clone(), unflushed: slices.Clone(e.unflushed)}
+	clone := &Engine{}
+	e.changeTree(func(next *tree) { clone.current.Store(next.Clone()) })
+	return clone
 }

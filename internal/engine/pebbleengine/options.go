@@ -17,11 +17,9 @@ import (
 const MinMemoryBytes = 4 << 20
 
 const (
-	maxMemTableBytes = 64 << 20
-	// Commits block when the unflushed memtables reach stallMemTableCount times the full size of one,
-	// or level 0 reaches stallSublevelCount. The engine reports overload before either.
-	stallMemTableCount    = 5
-	overloadMemTableCount = 4
+	// memTableBytes is the smallest that Pebble works well with. Nothing is written to the memtable.
+	memTableBytes = 256 << 10
+	// Ingestions block when level 0 reaches stallSublevelCount. The engine reports overload before that.
 	stallSublevelCount    = 200
 	overloadSublevelCount = 30
 	// overloadFillFactor is the part of level 0 that no compaction has taken yet, as a multiple of what starts one.
@@ -38,17 +36,15 @@ type Config struct {
 	Directory string
 	// MustExist refuses to create a database. A new one would delete the tables of one whose manifest is lost.
 	MustExist bool
-	// MemoryBytes bounds the memtables and the block cache together. Both are allocated as they fill.
+	// MemoryBytes bounds the block cache, which is allocated as it fills.
 	MemoryBytes int64
 	// MaxOpenFiles bounds the file descriptors of tables. Zero selects Pebble's default.
 	MaxOpenFiles int
 	Logger       *slog.Logger
-	// OnFatalError is called at most once, from any goroutine, for corruption or a failed read, flush or
+	// OnFatalError is called at most once, from any goroutine, for corruption or a failed read, ingestion or
 	// compaction. It must not block or call the engine. Afterwards every operation fails.
 	OnFatalError func(error)
 }
-
-func (c Config) getMemTableBytes() uint64 { return uint64(min(c.MemoryBytes/8, maxMemTableBytes)) }
 
 // comparer orders keys bytewise. Split lets the bloom filters hold user keys instead of versions.
 // Index keys are not shortened, because a truncated version suffix would change a key's prefix.
@@ -68,7 +64,7 @@ var comparer = &pebble.Comparer{
 // appendNextPrefix appends a bound above all keys that have prefix and below all higher prefixes.
 func appendNextPrefix(buffer, prefix []byte) []byte {
 	buffer = append(buffer, prefix...)
-	if bytes.HasSuffix(prefix, []byte(engine.KeyTerminator)) && prefix[0] == engine.PrefixVersion {
+	if bytes.HasSuffix(prefix, []byte(engine.KeyTerminator)) && engine.HasVersions(prefix[0]) {
 		buffer[len(buffer)-1]++
 		return buffer
 	}
@@ -77,28 +73,26 @@ func appendNextPrefix(buffer, prefix []byte) []byte {
 
 func (e *Engine) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          bufferingFS{e.config.FS},
-		BytesPerSync:                2 << 20,
-		Comparer:                    comparer,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		ErrorIfNotExists:            e.config.MustExist,
-		DisableWAL:                  true,
-		CacheSize:                   e.config.MemoryBytes, // Pebble charges memtables to the cache
-		MemTableSize:                e.config.getMemTableBytes(),
-		MemTableStopWritesThreshold: stallMemTableCount,
-		L0CompactionThreshold:       12,
-		L0CompactionFileThreshold:   maxLevelZeroFileCount,
-		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               256 << 20,
-		MaxOpenFiles:                e.config.MaxOpenFiles,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
-		Logger:                      logger{e},
+		FS:                         bufferingFS{e.config.FS},
+		BytesPerSync:               2 << 20,
+		Comparer:                   comparer,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		ErrorIfNotExists:           e.config.MustExist,
+		DisableWAL:                 true,
+		CacheSize:                  e.config.MemoryBytes,
+		MemTableSize:               memTableBytes,
+		L0CompactionThreshold:      12,
+		L0CompactionFileThreshold:  maxLevelZeroFileCount,
+		L0StopWritesThreshold:      stallSublevelCount,
+		LBaseMaxBytes:              256 << 20,
+		MaxOpenFiles:               e.config.MaxOpenFiles,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
+		Logger:                     logger{e},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { e.recordFailure(err) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				e.recordFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
 			},
-			FlushEnd:        func(pebble.FlushInfo) { e.requestLoadCheck() },
 			CompactionBegin: func(pebble.CompactionInfo) { e.requestLoadCheck() },
 			CompactionEnd:   func(pebble.CompactionInfo) { e.requestLoadCheck() },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.requestLoadCheck() },
@@ -111,6 +105,7 @@ func (e *Engine) newOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
+	options.EnsureDefaults()
 	return options
 }
 

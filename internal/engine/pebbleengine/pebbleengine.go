@@ -1,38 +1,36 @@
-// Package pebbleengine implements engine.Engine on Pebble, with Pebble's write-ahead log disabled.
+// Package pebbleengine implements engine.Engine on Pebble, whose write-ahead log and memtables it does not use.
 package pebbleengine
 
 import (
-	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tidemark-db/tidemark/internal/engine"
 )
 
-// overloadCheckInterval is the period of load checks during an overload. No commit requests one then,
+// overloadCheckInterval is the period of load checks during an overload. No ingestion requests one then,
 // and Pebble reports the end of its work before all metrics show it.
 const overloadCheckInterval = 50 * time.Millisecond
 
 // Engine is one Pebble database. Its first I/O error or corruption is final.
 type Engine struct {
-	config Config
-	db     *pebble.DB
+	config  Config
+	options *pebble.Options
+	db      *pebble.DB
 
 	failure atomic.Pointer[error]
-	failed  chan struct{} // closed after failure is set
+	// lastTableNumber names the tables of ingestions.
+	lastTableNumber atomic.Uint64
 
-	// lastCommit is closed when the last background commit, and so every earlier one, has ended.
-	lastCommit atomic.Pointer[chan struct{}]
-
-	isOverloaded   atomic.Bool
-	uncheckedBytes atomic.Uint64 // committed since the last load check that a commit requested
-	checkRequests  chan struct{}
-	closing        chan struct{}
-	monitor        sync.WaitGroup
+	isOverloaded  atomic.Bool
+	checkRequests chan struct{}
+	closing       chan struct{}
+	monitor       sync.WaitGroup
 }
 
 // Open opens the database in config.Directory, creating it if there is none, and locks the directory.
@@ -42,55 +40,25 @@ func Open(config Config) (*Engine, error) {
 	}
 	e := &Engine{
 		config:        config,
-		failed:        make(chan struct{}),
 		checkRequests: make(chan struct{}, 1),
 		closing:       make(chan struct{}),
 	}
-	noCommit := make(chan struct{})
-	close(noCommit)
-	e.lastCommit.Store(&noCommit)
+	e.options = e.newOptions()
 	var err error
-	if e.db, err = pebble.Open(config.Directory, e.newOptions()); err != nil {
+	if e.db, err = pebble.Open(config.Directory, e.options); err != nil {
 		return nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
+	}
+	staging := config.FS.PathJoin(config.Directory, stagingName)
+	if err := errors.Join(config.FS.RemoveAll(staging), config.FS.MkdirAll(staging, 0o700)); err != nil {
+		return nil, errors.Join(err, e.db.Close())
 	}
 	e.monitor.Go(e.monitorLoad)
 	return e, nil
 }
 
-// NewBatch implements engine.Engine.
-func (e *Engine) NewBatch() engine.Batch {
-	return &batch{engine: e, inner: e.db.NewBatch(), spare: e.db.NewBatch()}
-}
-
-// NewIterator implements engine.Engine.
-func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
-	if err := e.awaitCommits(); err != nil {
-		return nil, err
-	}
-	if bytes.Compare(lower, upper) > 0 {
-		upper = lower
-	}
-	inner, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return nil, e.checkError(err)
-	}
-	return &iterator{engine: e, inner: inner}, nil
-}
-
-// Flush implements engine.Engine. Pebble retries a failed flush forever; this returns the failure instead.
-func (e *Engine) Flush() error {
-	if err := e.awaitCommits(); err != nil {
-		return err
-	}
-	flushed, err := e.db.AsyncFlush()
-	if err != nil {
-		return e.checkError(err)
-	}
-	select {
-	case <-flushed:
-	case <-e.failed:
-	}
-	return e.getFailure()
+// Excise implements engine.Engine.
+func (e *Engine) Excise(lower, upper []byte) error {
+	return e.checkError(cmp.Or(e.getFailure(), e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper})))
 }
 
 // IsOverloaded implements engine.Engine.
@@ -99,9 +67,8 @@ func (e *Engine) IsOverloaded() bool { return e.isOverloaded.Load() }
 // GetDiskBytes returns the size of the engine's files.
 func (e *Engine) GetDiskBytes() uint64 { return e.db.Metrics().DiskSpaceUsage() }
 
-// Close discards the commits that were not flushed. Iterators must be closed first, and no call may follow.
+// Close must follow that of all iterators and ingestions, and no call may follow it.
 func (e *Engine) Close() error {
-	<-*e.lastCommit.Load()
 	close(e.closing)
 	e.monitor.Wait()
 	return e.db.Close()
@@ -126,12 +93,11 @@ func (e *Engine) monitorLoad() {
 }
 
 // isBehind counts a backlog only while Pebble works on it. Pebble picks compactions by measures of its own,
-// and may leave any number of sublevels alone until further commits arrive.
+// and may leave any number of sublevels alone until further tables arrive.
 func (e *Engine) isBehind(metrics *pebble.Metrics) bool {
 	levelZero := &metrics.Levels[0]
 	hasBacklog := levelZero.Sublevels >= overloadSublevelCount && levelZero.FillFactor >= overloadFillFactor
-	return metrics.Compact.NumInProgress > 0 && hasBacklog ||
-		metrics.Flush.NumInProgress > 0 && metrics.MemTable.Size >= overloadMemTableCount*e.config.getMemTableBytes()
+	return metrics.Compact.NumInProgress > 0 && hasBacklog
 }
 
 func (e *Engine) requestLoadCheck() {
@@ -154,7 +120,6 @@ func (e *Engine) recordFailure(cause error) {
 	err := fmt.Errorf("storage engine in %s failed: %w", e.config.Directory, cause)
 	if e.failure.CompareAndSwap(nil, &err) {
 		e.config.OnFatalError(err)
-		close(e.failed)
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/testkit"
 )
 
@@ -43,16 +46,15 @@ func makeValue(index int) []byte {
 	return value
 }
 
-// writeKeys commits the keys in [start, end), one at a time.
+// writeKeys ingests the keys in [start, end), and from the 51st on through a second writer.
 func writeKeys(e *Engine, start, end int) error {
-	batch := e.NewBatch()
+	ingestion := e.NewIngestion()
+	defer ingestion.Discard()
+	writers := []engine.TableWriter{ingestion.NewTableWriter(), ingestion.NewTableWriter()}
 	for index := start; index < end; index++ {
-		batch.Set([]byte(formatKey(index)), makeValue(index))
-		if err := batch.Commit(); err != nil {
-			return err
-		}
+		writers[min((index-start)/50, 1)].Set([]byte(formatKey(index)), makeValue(index))
 	}
-	return nil
+	return ingestion.Commit()
 }
 
 // countKeys checks that the engine holds a prefix of what writeKeys wrote, and returns its length.
@@ -71,13 +73,13 @@ func countKeys(t *testing.T, e *Engine) (count int, err error) {
 	return count, iterator.Close()
 }
 
-func checkKeyCount(t *testing.T, fs vfs.FS, minCount int) {
+func checkKeyCount(t *testing.T, fs vfs.FS, expectedCounts ...int) {
 	t.Helper()
 	e, _ := openEngine(t, fs)
 	count, err := countKeys(t, e)
 	testkit.RequireNoError(t, cmp.Or(err, e.Close()))
-	if count < minCount {
-		t.Fatalf("%d keys remain, expected at least %d", count, minCount)
+	if !slices.Contains(expectedCounts, count) {
+		t.Fatalf("%d keys remain, expected one of %v", count, expectedCounts)
 	}
 }
 
@@ -91,59 +93,65 @@ func interceptTableWrites(fs vfs.FS, intercept func() error) vfs.FS {
 	}))
 }
 
-func TestCrashKeepsAPrefixWithAllFlushedCommits(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	e, _ := openEngine(t, fs)
-	for start := 0; start < 8000; start += 2000 {
-		testkit.RequireNoError(t, cmp.Or(writeKeys(e, start, start+500), e.Flush(), writeKeys(e, start+500, start+2000)))
-		checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), start+500)
-	}
-	testkit.RequireNoError(t, e.Close())
-}
-
-// Pebble queues a batch of over half a memtable by itself, which must not reorder it with the commits around it.
-func TestCrashKeepsAPrefixAcrossLargeBatches(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	e, _ := openEngine(t, fs)
-	largeKeyCount := int(e.config.getMemTableBytes()) / len(makeValue(0))
-	const smallKeyCount = 10
-	batch, keyCount := e.NewBatch(), 0
-	for range 8 {
-		testkit.RequireNoError(t, writeKeys(e, keyCount, keyCount+smallKeyCount))
-		keyCount += smallKeyCount
-		for range largeKeyCount {
-			batch.Set([]byte(formatKey(keyCount)), makeValue(keyCount))
-			keyCount++
+func TestCrashAtAnyOperationKeepsAllOrNoneOfAnIngestion(t *testing.T) {
+	const keysPerIngestion = 100
+	memory := vfs.NewCrashableMem()
+	var mutex sync.Mutex
+	var crashed []vfs.FS
+	e, _ := openEngine(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if mutex.Lock(); op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			crashed = append(crashed, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(crashed) % 3), RNG: rand.New(rand.NewPCG(1, 1))}))
 		}
-		testkit.RequireNoError(t, batch.Commit())
-		checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), 0)
+		mutex.Unlock()
+		return nil
+	})))
+	for start := 0; start < 3*keysPerIngestion; start += keysPerIngestion {
+		mutex.Lock()
+		crashed = nil
+		mutex.Unlock()
+		testkit.RequireNoError(t, writeKeys(e, start, start+keysPerIngestion))
+		checkKeyCount(t, memory.CrashClone(vfs.CrashCloneCfg{}), start+keysPerIngestion)
+		mutex.Lock()
+		for _, fs := range crashed {
+			checkKeyCount(t, fs, start, start+keysPerIngestion)
+		}
+		mutex.Unlock()
 	}
-	testkit.RequireNoError(t, e.Flush())
-	checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), keyCount)
 	testkit.RequireNoError(t, e.Close())
 }
 
-func TestBackgroundCommitIsSeenByTheNextIteratorAndFlush(t *testing.T) {
-	const roundCount, batchCount = 20, 4 * minBackgroundCount
-	fs := vfs.NewCrashableMem()
-	e, _ := openEngine(t, fs)
+func TestDeletedRangeMayOutlastAFullTable(t *testing.T) {
+	const keyCount = 5 * maxTableBytes / 2 / 1000
+	e, _ := openEngine(t, vfs.NewMem())
 	defer e.Close()
-	batch := e.NewBatch()
-	for round := range roundCount {
-		for index := round * batchCount; index < (round+1)*batchCount; index++ {
-			batch.Set([]byte(formatKey(index)), makeValue(index))
+	testkit.RequireNoError(t, writeKeys(e, keyCount-10, keyCount+10))
+	ingestion := e.NewIngestion()
+	w := ingestion.NewTableWriter()
+	for index := range keyCount {
+		if index == 1 {
+			w.DeleteRange([]byte(formatKey(index)), []byte(formatKey(keyCount/2)))
+		} else if index == keyCount-5 {
+			w.DeleteRange([]byte(formatKey(index)), []byte(formatKey(keyCount+10)))
 		}
-		testkit.RequireNoError(t, batch.Commit())
-		if round%2 == 1 {
-			testkit.RequireNoError(t, e.Flush())
-			checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), (round+1)*batchCount)
-		} else if count, err := countKeys(t, e); count != (round+1)*batchCount {
-			t.Fatalf("an iterator sees %d keys, expected %d; error: %v", count, (round+1)*batchCount, err)
-		}
+		w.Set([]byte(formatKey(index)), makeValue(index))
+	}
+	testkit.RequireNoError(t, ingestion.Commit())
+	if count, err := countKeys(t, e); count != keyCount || err != nil {
+		t.Errorf("the engine has %d keys and the error %v, expected %d", count, err, keyCount)
 	}
 }
 
-func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
+func TestExciseFreesTheSpaceOfWholeTables(t *testing.T) {
+	e, _ := openEngine(t, vfs.NewMem())
+	defer e.Close()
+	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 10), writeKeys(e, 10, 5000), e.Excise([]byte(formatKey(10)), []byte(formatKey(5000)))))
+	if count, err := countKeys(t, e); count != 10 || err != nil {
+		t.Errorf("the engine has %d keys and the error %v, expected 10", count, err)
+	}
+	testkit.WaitUntil(t, testTimeout, "the tables are deleted", func() bool { return e.GetDiskBytes() < 1<<20 })
+}
+
+func TestFullDiskIsFatalAndLosesNothingIngested(t *testing.T) {
 	var isFull atomic.Bool
 	fs := vfs.NewMem()
 	e, fatalErrors := openEngine(t, interceptTableWrites(fs, func() error {
@@ -152,9 +160,9 @@ func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
 		}
 		return nil
 	}))
-	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), writeKeys(e, 100, 120)))
+	testkit.RequireNoError(t, writeKeys(e, 0, 100))
 	isFull.Store(true)
-	for _, err := range []error{e.Flush(), <-fatalErrors, writeKeys(e, 120, 121)} {
+	for _, err := range []error{writeKeys(e, 100, 120), <-fatalErrors, writeKeys(e, 120, 121)} {
 		if !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("got %v, expected ENOSPC", err)
 		}
@@ -166,7 +174,7 @@ func TestFullDiskIsFatalAndLosesNothingFlushed(t *testing.T) {
 func TestCorruptTableIsFatalAndNeverServed(t *testing.T) {
 	fs := vfs.NewMem()
 	e, _ := openEngine(t, fs)
-	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Flush(), e.Close()))
+	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 100), e.Close()))
 	names, err := fs.List(testDirectory)
 	testkit.RequireNoError(t, err)
 	for _, name := range names {
@@ -183,17 +191,6 @@ func TestCorruptTableIsFatalAndNeverServed(t *testing.T) {
 	testkit.RequireNoError(t, e.Close())
 }
 
-func TestOverloadIsReportedBeforeCommitsBlock(t *testing.T) {
-	released := make(chan struct{})
-	e, _ := openEngine(t, interceptTableWrites(vfs.NewMem(), func() error { <-released; return nil }))
-	keyCount := int(e.config.getMemTableBytes()) * overloadMemTableCount / 1100
-	testkit.RequireNoError(t, writeKeys(e, 0, keyCount))
-	testkit.WaitUntil(t, testTimeout, "the engine is overloaded", e.IsOverloaded)
-	close(released)
-	testkit.WaitUntil(t, testTimeout, "the overload ends", func() bool { return !e.IsOverloaded() })
-	testkit.RequireNoError(t, e.Close())
-}
-
 func TestDirectoryInUseIsRefused(t *testing.T) {
 	e, _ := openEngine(t, vfs.NewMem())
 	if _, err := Open(e.config); err == nil || !strings.Contains(err.Error(), testDirectory) {
@@ -205,12 +202,13 @@ func TestDirectoryInUseIsRefused(t *testing.T) {
 // flushAscendingKeys writes a table that overlaps only those of the adjacent indexes. Each adds a sublevel,
 // while Pebble sees a depth of 2 and finds no need to compact.
 func flushAscendingKeys(e *Engine, flushIndex int) error {
-	return cmp.Or(writeKeys(e, flushIndex*10, (flushIndex+1)*10+1), e.Flush())
+	return writeKeys(e, flushIndex*10, (flushIndex+1)*10+1)
 }
 
 func TestOverloadEndsAfterAscendingKeys(t *testing.T) {
 	const flushCount = 3 * maxLevelZeroFileCount / 2
 	e, _ := openEngine(t, vfs.NewMem())
+	testkit.RequireNoError(t, writeKeys(e, 0, flushCount*10+1)) // keeps the later tables in level 0
 	var highestSublevelCount int32
 	for flushIndex := range flushCount {
 		testkit.RequireNoError(t, flushAscendingKeys(e, flushIndex))
@@ -226,6 +224,7 @@ func TestOverloadEndsAfterAscendingKeys(t *testing.T) {
 func TestOnlyABacklogOfCompactionsIsAnOverload(t *testing.T) {
 	released := make(chan struct{})
 	e, _ := openEngine(t, blockingFS{FS: vfs.NewMem(), released: released})
+	testkit.RequireNoError(t, writeKeys(e, 0, maxLevelZeroFileCount*10+1)) // keeps the later tables in level 0
 	for flushIndex := range maxLevelZeroFileCount {
 		testkit.RequireNoError(t, flushAscendingKeys(e, flushIndex))
 	}
@@ -243,7 +242,7 @@ func TestOnlyABacklogOfCompactionsIsAnOverload(t *testing.T) {
 	testkit.RequireNoError(t, e.Close())
 }
 
-// blockingFS blocks compactions, but not flushes, until released is closed.
+// blockingFS blocks compactions, but not ingestions, until released is closed.
 type blockingFS struct {
 	vfs.FS
 	released <-chan struct{}

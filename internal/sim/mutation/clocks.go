@@ -35,7 +35,7 @@ var clockMutations = []Mutation{
 	newMutation("A leader whose monotonic clock stood still sets the others back", inPackage("sim", "TestSuspendedLeaderCatchesUpWithTheOtherNodes"),
 		newEdit("liveness/timekeeper.go", "case recent.Sub(present) > k.maxOffset:", "case recent < 0:")),
 	newMutation("A step of the cluster time shortens the retention period", randomSeeds,
-		newEdit("store/retention.go", " cluster.GetAgedTimestamp(retention),", "")),
+		newEdit("store/merges.go", "s.deps.Cluster.GetAgedTimestamp(s.config.Retention)", "hlc.ReadTime(s.deps.Time).Add(-s.config.Retention)")),
 	newMutation("An idle client keeps a timestamp from before a step", Test{"client", "TestIdleClientMeasuresStalenessAfterAStep"},
 		Edit{"client/clock.go", "\t\treturn errClockCorrected\n", "\t\treturn nil\n"}),
 	newMutation("A gateway measures staleness on its unconfirmed clock", Test{"client", "TestGatewayWithoutTheClusterTimeHidesNoWrite"},

@@ -63,11 +63,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("A snapshot arrives without its collection threshold", randomSeeds,
 		newEdit("store/snapshot.go", "max(sn.state.CollectionThreshold, r.state.CollectionThreshold)", "r.state.CollectionThreshold")),
 	newMutation("A restarted replica's applied state is ahead of its data", randomSeeds,
-		newEdit("store/saved_state.go", "\tbatch.SetLocal(makeRangeKey(keyReplica, r.getRangeID()), encodeReplica(r.group.GetID(), r.group.GetHardState(), r.state))\n", `
-			early := r.store.data.NewBatch()
-			early.SetLocal(makeRangeKey(keyReplica, r.getRangeID()), encodeReplica(r.group.GetID(), r.group.GetHardState(), r.state))
-			_ = early.Commit()
-		`)),
+		newEdit("history/flush.go", "c.IsValid; c.MoveToNextVersion() {", "c.IsValid; c.MoveToNextKey() {")),
 	newMutation("A node carries on after a failed sync", randomSeeds,
 		newEdit("store/pipeline.go", "\t\t\tif err != nil {\n", "\t\t\tif false {\n")),
 	newMutation("A retried write applies twice", randomSeeds,
@@ -99,7 +95,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("A bounded timestamp is resolved for the span before a split", inPackage("sim", "TestResolveUnderRandomFaults"),
 		newEdit("store/resolve.go", " && v.info.Descriptor.Generation == request.Ranges[index].Generation", "")),
 	newMutation("An empty value is taken for an absent one", randomSeeds,
-		newEdit("store/apply.go", "case write.IsDelete:", "case len(write.Value) == 0:")),
+		newEdit("store/apply.go", "if write.IsDelete {", "if len(write.Value) == 0 {")),
 }
 
 // stallMutations plants the known ways in which stores of this kind stop serving.

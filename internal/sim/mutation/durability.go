@@ -20,5 +20,5 @@ var durabilityMutations = []Mutation{
 	newMutation("The engine refuses ascending keys during every compaction", inPackage("engine/pebbleengine", "TestOnlyABacklogOfCompactionsIsAnOverload"),
 		newEdit("engine/pebbleengine/pebbleengine.go", " && levelZero.FillFactor >= overloadFillFactor", "")),
 	newMutation("Ascending keys add hundreds of sublevels", inPackage("engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
-		newEdit("engine/pebbleengine/options.go", "L0CompactionFileThreshold:   maxLevelZeroFileCount,", "")),
+		newEdit("engine/pebbleengine/options.go", " maxLevelZeroFileCount,\n", " 1000,\n")),
 }

@@ -50,6 +50,7 @@ func ListGroups() []Group {
 		{"One lost disk", redundancyMutations},
 		{"Old disks", oldDiskMutations},
 		{"Durability and storage", durabilityMutations},
+		{"Checkpoints and merges", historyMutations},
 		{"Limits on clients", clientMutations},
 	}
 }

@@ -18,8 +18,6 @@ var requestMutations = []Mutation{
 		newEdit("replica/machine.go", ", Requests: m.Requests}", "}")),
 	newMutation("A restart forgets the floor", inPackage("sim", "TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted"),
 		newEdit("store/saved_requests.go", "if saved.state != r.machine.Requests {", "if false {")),
-	newMutation("A replay begins before the deletion of a request record", inPackage("sim", "TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted"),
-		newEdit("store/apply.go", "for a new write.\n\t\tr.saveState()\n", "for a new write.\n")),
 	newMutation("A snapshot omits the records of request IDs", randomSeeds,
 		newEdit("store/snapshot.go", "requeststore.VisitChunk(span, chunk, ", "requeststore.VisitChunk(span, chunk[:0], ")),
 	newMutation("A clock step expires request IDs", inPackage("sim", "TestRequestRetentionCountsElapsedTime"),

@@ -29,7 +29,7 @@ var survivorMutations = []Mutation{
 	newMutation("A replica that a snapshot has created votes before it has saved its closed timestamp", movedReplica,
 		newEdit("store/snapshot_receive.go", "s.logWatermarks(false)", "")),
 	newMutation("A range without a majority collects the survivors' last common snapshot", inPackage("sim", "TestRangeWithoutAMajorityCollectsNothing"),
-		newEdit("store/retention.go", " || !s.hasLiveQuorum(r.state.Descriptor)", "")),
+		newEdit("store/merges.go", "!r.store.hasLiveQuorum(r.state.Descriptor)", "false")),
 	newMutation("An export omits the keys that have no reachable replica", inPackage("bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),
 		newEdit("bulk/reachable.go", "len(covered.Gaps) > 0", "false")),
 	newMutation("An export of the reachable replicas ignores its staleness bound", inPackage("bulk", "TestExportRefusesAnIncompleteOrOldSnapshot"),

@@ -1,9 +1,9 @@
 package oracle
 
 import (
-	"encoding/binary"
+	"bytes"
 
-	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -17,14 +17,14 @@ const AllKeys = ^KeySet(0)
 // ViewSource enumerates what a node's readers can see: each replica's range, closed timestamp and collection threshold.
 type ViewSource interface {
 	VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp))
+	GetHistory() *history.Store
 }
 
 // ProcessChecker checks the invariant on all replicas of one process.
 type ProcessChecker struct {
-	model   *Model
-	nodeID  meta.NodeID
-	storage engine.Engine
-	keys    []keyState
+	model  *Model
+	nodeID meta.NodeID
+	keys   []keyState
 	// ranges holds the replicas of the last check, in key order.
 	ranges []checkedRange
 	// readable is the set of keys that had a replica at the last check.
@@ -32,6 +32,7 @@ type ProcessChecker struct {
 	isStopped bool
 
 	// The state of the check in progress.
+	source       ViewSource
 	visitView    func(info meta.RangeInfo, closed, threshold hlc.Timestamp)
 	visitedCount int
 	visitedKeys  KeySet
@@ -50,34 +51,20 @@ type checkedRange struct {
 	first, end KeyIndex
 }
 
-// NewProcessChecker returns the checker of a process that runs as nodeID on storage.
-func (m *Model) NewProcessChecker(nodeID meta.NodeID, storage engine.Engine) *ProcessChecker {
-	c := &ProcessChecker{model: m, nodeID: nodeID, storage: storage, keys: make([]keyState, len(m.keys))}
+// NewProcessChecker returns the checker of a process that runs as nodeID.
+func (m *Model) NewProcessChecker(nodeID meta.NodeID) *ProcessChecker {
+	c := &ProcessChecker{model: m, nodeID: nodeID, keys: make([]keyState, len(m.keys))}
 	c.visitView = c.checkView
 	return c
 }
 
-// decodeVersion decodes an engine entry whose user key is one byte.
-func decodeVersion(engineKey, engineValue []byte) (KeyIndex, version) {
-	timestamp := hlc.Timestamp(^binary.BigEndian.Uint64(engineKey[len(engineKey)-engine.VersionSuffixBytes:]))
-	return getKeyIndex(engineKey[1:]), version{timestamp: timestamp, isDelete: engineValue[0] == 0, value: engineValue[1:]}
-}
-
-// GetKeySet returns the key that an engine key is a version of, if any.
-func GetKeySet(engineKey []byte) KeySet {
-	if engineKey[0] != engine.PrefixVersion {
-		return 0
+// ObserveVersion checks a version that the process stores, and returns its key.
+func (c *ProcessChecker) ObserveVersion(encodedKey []byte, stored history.Version) KeySet {
+	key, v := getKeyIndex(encodedKey), version{timestamp: stored.Timestamp, isDelete: stored.IsTombstone, value: stored.Value}
+	if !c.isReplayOfDropped(key, v) {
+		c.model.observeVersion(c.nodeID, key, v)
 	}
-	return 1 << getKeyIndex(engineKey[1:])
-}
-
-// ObserveSet checks an entry that the process adds to a batch.
-func (c *ProcessChecker) ObserveSet(engineKey, engineValue []byte) {
-	if engineKey[0] == engine.PrefixVersion {
-		if key, v := decodeVersion(engineKey, engineValue); !c.isReplayOfDropped(key, v) {
-			c.model.observeVersion(c.nodeID, key, v)
-		}
-	}
+	return 1 << key
 }
 
 // ObserveCommit notes that the engine's versions of some keys have changed.
@@ -93,7 +80,7 @@ func (c *ProcessChecker) ObserveCommit(changed KeySet) {
 // Together with the check of each commit against the closed timestamps so far, that is the invariant.
 // It costs O(keys), and reads the engine only for keys that have changed.
 func (c *ProcessChecker) CheckViews(source ViewSource) {
-	c.visitedCount, c.visitedKeys = 0, 0
+	c.source, c.visitedCount, c.visitedKeys = source, 0, 0
 	source.VisitViews(c.visitView)
 	c.ranges, c.readable = c.ranges[:c.visitedCount], c.visitedKeys
 }
@@ -170,18 +157,19 @@ func (c *ProcessChecker) checkData(key KeyIndex) {
 	}
 }
 
-// listStoredVersions returns timestamps in descending order. Their values were checked when they were written.
-func (c *ProcessChecker) listStoredVersions(key KeyIndex) []hlc.Timestamp {
-	lower, upper := append([]byte{engine.PrefixVersion}, key.GetKey()...), append([]byte{engine.PrefixVersion}, (key+1).GetKey()...)
-	iterator, err := c.storage.NewIterator(lower, upper)
+// listStoredVersions returns timestamps in descending order, after checking their values.
+func (c *ProcessChecker) listStoredVersions(key KeyIndex) (timestamps []hlc.Timestamp) {
+	cursor, err := c.source.GetHistory().OpenCursor(meta.Span{})
 	if err != nil {
 		panic(err)
 	}
-	defer iterator.Close()
-	var timestamps []hlc.Timestamp
-	for isValid := iterator.SeekGE(lower); isValid; isValid = iterator.Next() {
-		_, v := decodeVersion(iterator.Key(), iterator.Value())
-		timestamps = append(timestamps, v.timestamp)
+	for cursor.SeekVersion(key.GetKey(), hlc.MaxTimestamp); cursor.IsValid; cursor.MoveToNextVersion() {
+		timestamps = append(timestamps, cursor.Timestamp)
+		expected := c.model.keys[key].versions[c.model.keys[key].findVersion(cursor.Timestamp)]
+		if expected.timestamp == cursor.Timestamp && (expected.isDelete != cursor.IsTombstone || !bytes.Equal(expected.value, cursor.Value)) {
+			Fail("node %d holds %+v for key %s, expected %+v", c.nodeID, cursor.Version, key, expected)
+		}
 	}
+	Require(cursor.Close() == nil, "node %d cannot read key %s: %v", c.nodeID, key, cursor.Err())
 	return timestamps
 }

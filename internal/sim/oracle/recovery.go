@@ -3,7 +3,6 @@ package oracle
 import (
 	"slices"
 
-	"github.com/tidemark-db/tidemark/internal/engine"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 )
@@ -34,8 +33,8 @@ func (m *Model) ForgetUnknowablePromises(presentBound, writeFloor hlc.Timestamp)
 }
 
 // NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.
-func (m *Model) NewStoppedChecker(nodeID meta.NodeID, storage engine.Engine) *ProcessChecker {
-	c := m.NewProcessChecker(nodeID, storage)
+func (m *Model) NewStoppedChecker(nodeID meta.NodeID) *ProcessChecker {
+	c := m.NewProcessChecker(nodeID)
 	c.isStopped = true
 	return c
 }

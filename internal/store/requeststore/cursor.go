@@ -3,7 +3,7 @@ package requeststore
 import (
 	"cmp"
 
-	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/replica"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -15,7 +15,7 @@ type Cursor struct {
 	Key    replica.RequestKey
 	Record replica.RequestRecord
 
-	iterator  engine.Iterator
+	iterator  history.UnversionedIterator
 	start     []byte
 	isStarted bool
 	err       error
@@ -23,12 +23,12 @@ type Cursor struct {
 
 // OpenCursor returns a cursor that is before the first record of span. It reads nothing yet.
 func (s Store) OpenCursor(span meta.Span) (*Cursor, error) {
-	lower, upper := encodeSpan(span)
-	iterator, err := s.storage.NewIterator(lower, upper)
+	bounds := encodeSpan(span)
+	iterator, err := s.keys.NewIterator(bounds)
 	if err != nil {
 		return nil, err
 	}
-	return &Cursor{iterator: iterator, start: lower}, nil
+	return &Cursor{iterator: iterator, start: bounds.Start}, nil
 }
 
 // SkipThrough makes a new cursor start after the record of key.
@@ -40,13 +40,13 @@ func (c *Cursor) MoveToNext() bool {
 	if c.isStarted {
 		isValid = c.iterator.Next()
 	} else {
-		isValid, c.isStarted = c.iterator.SeekGE(c.start), true
+		isValid, c.isStarted = c.iterator.Seek(c.start), true
 	}
 	if !isValid {
 		return false
 	}
-	decoder := wire.NewDecoder(c.iterator.Value())
-	key, err := decodeKey(c.iterator.Key())
+	decoder := wire.NewDecoder(c.iterator.Value)
+	key, err := decodeKey(c.iterator.Key)
 	c.Key, c.Record = key, decodeRecord(decoder)
 	c.err = cmp.Or(c.err, err, decoder.Finish())
 	return c.err == nil

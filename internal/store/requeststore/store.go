@@ -5,10 +5,10 @@ package requeststore
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/engine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -18,11 +18,11 @@ import (
 // An engine key is engine.PrefixRequest, the write's key with each zeroByte escaped, engine.KeyTerminator and the digest.
 var zeroByte, escapedZeroByte = []byte{0}, []byte{0, 0xff}
 
-// Store reads the committed records. It is safe for concurrent use.
-type Store struct{ storage engine.Engine }
+// Store holds the records. Its reads are safe for concurrent use, and see what history.Store.Commit has covered.
+type Store struct{ keys history.Unversioned }
 
-// New returns the records in storage.
-func New(storage engine.Engine) Store { return Store{storage: storage} }
+// New returns the records in keys.
+func New(keys history.Unversioned) Store { return Store{keys: keys} }
 
 // encodeBound returns an engine key that is below the records of key, and above those of all lower keys.
 func encodeBound(key []byte) []byte {
@@ -34,11 +34,11 @@ func encodeBound(key []byte) []byte {
 
 func encodeKey(key replica.RequestKey) []byte { return append(encodeBound(key.Key), key.Digest[:]...) }
 
-func encodeSpan(span meta.Span) (lower, upper []byte) {
+func encodeSpan(span meta.Span) meta.Span {
 	if len(span.End) == 0 {
-		return encodeBound(span.Start), []byte{engine.PrefixRequest + 1}
+		return meta.Span{Start: encodeBound(span.Start), End: []byte{engine.PrefixRequest + 1}}
 	}
-	return encodeBound(span.Start), encodeBound(span.End)
+	return meta.Span{Start: encodeBound(span.Start), End: encodeBound(span.End)}
 }
 
 // decodeKey returns a key that does not alias engineKey.
@@ -63,40 +63,26 @@ func decodeRecord(decoder *wire.Decoder) replica.RequestRecord {
 	}
 }
 
-// WriteRecord adds a record to batch.
-func WriteRecord(batch engine.Batch, key replica.RequestKey, record replica.RequestRecord) {
-	batch.Set(encodeKey(key), appendRecord(make([]byte, 0, 32), record))
+// WriteRecord adds or replaces a record.
+func (s Store) WriteRecord(key replica.RequestKey, record replica.RequestRecord) {
+	s.keys.Set(encodeKey(key), appendRecord(make([]byte, 0, 32), record))
 }
 
-// DeleteRecord adds the deletion of a record to batch.
-func DeleteRecord(batch engine.Batch, key replica.RequestKey) { batch.Delete(encodeKey(key)) }
+// DeleteRecord removes a record.
+func (s Store) DeleteRecord(key replica.RequestKey) { s.keys.Delete(encodeKey(key)) }
 
 // FindRecord returns the record of key, if there is one.
 func (s Store) FindRecord(key replica.RequestKey) (record replica.RequestRecord, isFound bool, err error) {
-	engineKey := encodeKey(key)
-	iterator, err := s.storage.NewIterator(engineKey, append(engineKey, 0))
-	if err != nil {
+	value, isFound, err := s.keys.Get(encodeKey(key))
+	if !isFound || err != nil {
 		return record, false, err
 	}
-	if isFound = iterator.SeekPrefixGE(engineKey); isFound {
-		decoder := wire.NewDecoder(iterator.Value())
-		record, err = decodeRecord(decoder), decoder.Finish()
-	}
-	return record, isFound, cmp.Or(iterator.Close(), err)
+	decoder := wire.NewDecoder(value)
+	return decodeRecord(decoder), true, decoder.Finish()
 }
 
-// ClearSpan adds the deletion of span's committed records to batch.
-func (s Store) ClearSpan(batch engine.Batch, span meta.Span) error {
-	cursor, err := s.OpenCursor(span)
-	if err != nil {
-		return err
-	}
-	// A range tombstone slows down later reads, and most spans have no record.
-	if cursor.MoveToNext() {
-		batch.DeleteRange(encodeSpan(span))
-	}
-	return cursor.Close()
-}
+// ClearSpan removes the records of span.
+func (s Store) ClearSpan(span meta.Span) { s.keys.ClearSpan(encodeSpan(span)) }
 
 // MeasureSpan returns the size of span's records, and a key that divides them about evenly.
 // middleKey is nil if they belong to fewer than two keys. It reads the whole span, so call it in the background.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/hlc"
 	"github.com/tidemark-db/tidemark/internal/meta"
 	"github.com/tidemark-db/tidemark/internal/replica"
@@ -26,7 +27,7 @@ func makeRecord(index int) replica.RequestRecord {
 	return replica.RequestRecord{Result: replica.Result{Outcome: replica.OutcomeConditionFailed, Timestamp: 1}, RecordedAt: hlc.Timestamp(index), IssuedAt: 2}
 }
 
-func newFilledStore(t *testing.T) Store {
+func newFilledStore(t *testing.T) (Store, *history.Store) {
 	t.Helper()
 	storage, err := pebbleengine.Open(pebbleengine.Config{
 		FS: vfs.NewMem(), Directory: "engine", MemoryBytes: pebbleengine.MinMemoryBytes, Logger: slog.New(slog.DiscardHandler),
@@ -34,21 +35,21 @@ func newFilledStore(t *testing.T) Store {
 	})
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { testkit.RequireNoError(t, storage.Close()) })
-	batch := storage.NewBatch()
+	versions, err := history.Open(storage, history.Config{})
+	testkit.RequireNoError(t, err)
+	store := New(versions.GetUnversioned())
 	for i, key := range orderedKeys {
-		WriteRecord(batch, makeKey(key), makeRecord(i))
+		store.WriteRecord(makeKey(key), makeRecord(i))
 	}
-	testkit.RequireNoError(t, batch.Commit())
-	testkit.RequireNoError(t, storage.Flush())
-	return New(storage)
+	testkit.RequireNoError(t, versions.FlushNow())
+	return store, versions
 }
 
 func TestClearSpanRemovesExactlyItsRecords(t *testing.T) {
 	for first := range len(orderedKeys) - 1 {
-		store := newFilledStore(t)
-		batch := store.storage.NewBatch()
-		testkit.RequireNoError(t, store.ClearSpan(batch, meta.Span{Start: []byte(orderedKeys[first]), End: []byte(orderedKeys[first+1])}))
-		testkit.RequireNoError(t, batch.Commit())
+		store, versions := newFilledStore(t)
+		store.ClearSpan(meta.Span{Start: []byte(orderedKeys[first]), End: []byte(orderedKeys[first+1])})
+		testkit.RequireNoError(t, versions.FlushNow())
 		for i, key := range orderedKeys {
 			record, isFound, err := store.FindRecord(makeKey(key))
 			if err != nil || isFound != (i != first) || isFound && record != makeRecord(i) {
@@ -60,7 +61,8 @@ func TestClearSpanRemovesExactlyItsRecords(t *testing.T) {
 
 func TestChunksCarryTheRecordsOfASpan(t *testing.T) {
 	span := meta.Span{Start: []byte(orderedKeys[1])}
-	cursor, err := newFilledStore(t).OpenCursor(span)
+	store, _ := newFilledStore(t)
+	cursor, err := store.OpenCursor(span)
 	testkit.RequireNoError(t, err)
 	cursor.SkipThrough(makeKey(orderedKeys[2]))
 	index := 3
@@ -85,7 +87,7 @@ func TestChunksCarryTheRecordsOfASpan(t *testing.T) {
 }
 
 func TestMeasureSpanDividesOnlySeveralKeys(t *testing.T) {
-	store := newFilledStore(t)
+	store, _ := newFilledStore(t)
 	sizeBytes, middleKey, err := store.MeasureSpan(meta.Span{Start: []byte("\xff")})
 	if err != nil || middleKey != nil || sizeBytes != makeKey("\xff").GetSizeBytes() {
 		t.Errorf("one record measures %d bytes with the middle key %q, error %v", sizeBytes, middleKey, err)

@@ -1,0 +1,19 @@
+// Package history stores timestamped versions of keys, partitioned by the time at which they arrived.
+//
+// Nearly every version is overwritten, and is then needed for minutes only. So versions pass through layers,
+// from the newest to the oldest, and only the last is ever compacted:
+//
+//   - The write buffer is in memory. A write appends to it, and sorts nothing.
+//   - A Flush turns a buffer into a generation: sorted tables under a key prefix of their own, which the engine
+//     never rewrites. A summary in memory says which keys a generation may hold.
+//   - Once generations have expired, a Merge moves the newest version of each key into the base, which has one
+//     entry per key, and removes them whole.
+//
+// Clearing a span sets a fence, which hides the span in all older layers.
+//
+// Unversioned keys share the write buffer's life cycle, so each Flush stores one consistent cut of both kinds.
+// After a crash, the store is as it was at the Seal of the last Flush that was written.
+//
+// One thread writes, and publishes the results of background work. Cursors are safe to open from any goroutine.
+// journal/history-storage.md has the measurements.
+package history
