@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 )
 
 // BenchmarkLoneGet times one read at a time over loopback. Allocations are those of the client and the node together.

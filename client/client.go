@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/budget"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/rangecache"
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 )
 
 // Defaults of Config.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // Error is a refusal or failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed

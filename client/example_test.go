@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 )
 
 // startExampleCluster stands in for "tidemark demo". Its leaseholder is in us-east.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/tidemark-db/tidemark/internal/dataprotocol"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // maxPooledBufferBytes is the largest buffer that a pooled call keeps.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tidemark-db/tidemark/internal/dataprotocol"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/prefetch"
-	"github.com/tidemark-db/tidemark/internal/rangecache"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 const (

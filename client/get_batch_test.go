@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 )
 
 // batchOutcome is a copy of the arguments of one callback of GetAsyncBatch.

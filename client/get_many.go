@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // GetMany reads up to 10,000 keys at one timestamp, and returns those that exist, in request order.

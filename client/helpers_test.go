@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 )
 
 // testTimeout only ends a test that hangs.

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 
-	"github.com/tidemark-db/tidemark/internal/budget"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // memoryAccount is what a read of several keys is charged to.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/budget"
-	"github.com/tidemark-db/tidemark/internal/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
 )
 
 func TestWaitingCallsOfAGatewayLeaveMemoryForFollowerReads(t *testing.T) {

@@ -3,11 +3,11 @@ package client
 import (
 	"bytes"
 
-	"github.com/tidemark-db/tidemark/internal/budget"
-	"github.com/tidemark-db/tidemark/internal/dataprotocol"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // errRangeSplit ends a read of several keys that turn out to be in more than one range.

@@ -3,10 +3,10 @@ package client
 import (
 	"bytes"
 
-	"github.com/tidemark-db/tidemark/internal/dataprotocol"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/rangecache"
-	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // Bounds on one page of a scan.

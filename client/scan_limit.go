@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 const (

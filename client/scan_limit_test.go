@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
 func TestScanLimitFollowsOverloadAndExpires(t *testing.T) {

@@ -25,7 +25,7 @@ for platform in "${platforms[@]}"; do
   content=$staging_directory/$name
   mkdir -p "$content/proto/tidemark/v1"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -o "$content/tidemark" \
-    -ldflags "-X github.com/tidemark-db/tidemark/internal/cli.releaseVersion=$version" ./cmd/tidemark
+    -ldflags "-X github.com/tidemark-db/tidemark/internal/tools/cli.releaseVersion=$version" ./cmd/tidemark
   cp -R README.md docs deploy "$content/"
   rm "$content/deploy/build-release.sh"
   cp proto/tidemark/v1/*.proto "$content/proto/tidemark/v1/"

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
-	"github.com/tidemark-db/tidemark/internal/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 

@@ -13,45 +13,52 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
-	"github.com/tidemark-db/tidemark/internal/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 )
 
 const modulePrefix = "github.com/tidemark-db/tidemark/"
 
-// layers lists the components from top to bottom. A component is a top-level directory, or one in internal/, with all
-// packages below it. Outside its tests, it imports only from its own layer and from lower ones.
+// layers lists the components from top to bottom. A component is a top-level directory, or a package in a group of
+// internal/, with all packages below it. A group's name stands for its other components.
+// Outside its tests, a component imports only from its own layer and from lower ones.
 var layers = [][]string{
 	{"cmd", "e2e", "benchmarks", "examples"},
-	{"cli", "faultsuite"},
-	{"localcluster", "workload", "checker", "bulk", "sample", "sim", "fakecluster"},
-	{"server"},
-	{"admin", "console", "dataservice", "discovery", "httpapi", "forward"},
-	{"client", "rpcclient"},
-	{"recovery"},
-	{"node"},
-	{"store", "system"},
-	{"replica", "closedts", "coverage", "lease", "liveness", "directory", "placement", "witness"},
-	{"admission", "apiconvert", "datadir", "dataprotocol", "engine", "eventloop", "faults", "history", "inlinegrpc", "mvcc", "raftlog", "raftutil", "rangecache", "security", "transport"},
-	{"atomicfile", "budget", "cputime", "hlc", "meta", "prefetch", "proto", "retry", "testkit", "wire"},
+	{"tools", "testing"},
+	{"server", "cluster/discovery"},
+	{"client"},
+	{"cluster/recovery"},
+	{"server/node"},
+	{"kv", "cluster"},
+	{"storage", "net"},
+	{"base", "proto"},
 }
 
 // protocolComponents take time, randomness, disks and networks as dependencies, so that the simulation can replay them.
-var protocolComponents = []string{"recovery", "node", "store", "system", "replica", "closedts", "lease", "liveness", "directory", "placement", "witness", "mvcc", "history"}
+var protocolComponents = []string{"cluster/recovery", "server/node", "kv/store", "cluster/system", "kv/replica", "kv/closedts", "kv/lease", "cluster/liveness", "cluster/directory", "cluster/placement", "kv/witness", "storage/mvcc", "storage/history"}
 
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}
-	inputOutputComponents = []string{"cputime", "datadir", "faults", "raftlog", "security", "transport"}
+	inputOutputComponents = []string{"base/cputime", "storage/datadir", "net/faults", "storage/raftlog", "net/security", "net/transport"}
 	clockFunctions        = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
 )
 
-func getComponent(packagePath string) string {
-	component, _, _ := strings.Cut(strings.TrimPrefix(packagePath, "internal/"), "/")
+// getComponent takes the path of a package or of a file.
+func getComponent(name string) string {
+	name, isInternal := strings.CutPrefix(name, "internal/")
+	if parts := strings.Split(name, "/"); isInternal && len(parts) > 1 && path.Ext(parts[1]) == "" {
+		return path.Join(parts[:2]...)
+	}
+	component, _, _ := strings.Cut(name, "/")
 	return component
 }
 
 func findLayer(component string) int {
-	return slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) })
+	index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, component) })
+	if group, _, isNested := strings.Cut(component, "/"); index < 0 && isNested {
+		return findLayer(group)
+	}
+	return index
 }
 
 // parseSources returns the syntax of the root module's Go files other than tests, by path.

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
-	"github.com/tidemark-db/tidemark/internal/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 )
 
 // releasedFillerBytes is the size of the values that forced the first release to write a checkpoint.

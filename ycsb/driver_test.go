@@ -9,9 +9,9 @@ import (
 
 	"github.com/magiconair/properties"
 
-	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/localcluster/clustertest"
-	"github.com/tidemark-db/tidemark/internal/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
 )
 
 func startCluster(t *testing.T) settings {

@@ -21,7 +21,7 @@ import (
 	"github.com/pingcap/go-ycsb/pkg/ycsb"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/security"
+	"github.com/tidemark-db/tidemark/internal/net/security"
 )
 
 const usage = `Usage: ycsb [flags] PHASE...

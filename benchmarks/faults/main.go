@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
-	"github.com/tidemark-db/tidemark/internal/faultsuite"
+	"github.com/tidemark-db/tidemark/internal/testing/faultsuite"
 )
 
 func main() {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
-	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/sample"
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/sample"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 // suite is a list of cases that run in order on one cluster.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/sample"
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/sample"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 // loadConcurrency is enough without injected delay. The default overloads the compactions of a node with little memory.

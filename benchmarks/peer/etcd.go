@@ -18,10 +18,10 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/sample"
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/sample"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 const etcdStartTimeout = time.Minute

@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
-	"github.com/tidemark-db/tidemark/internal/localcluster"
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 const (

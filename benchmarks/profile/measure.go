@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/benchmarks/internal/harness"
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/localcluster"
+	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 )
 
 var writtenBytesPattern = regexp.MustCompile(`(?m)^write_bytes: (\d+)$`)

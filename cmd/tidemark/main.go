@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/tidemark-db/tidemark/internal/cli"
+	"github.com/tidemark-db/tidemark/internal/tools/cli"
 )
 
 func main() {

@@ -5,11 +5,11 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/datadir"
-	"github.com/tidemark-db/tidemark/internal/discovery"
-	"github.com/tidemark-db/tidemark/internal/retry"
-	"github.com/tidemark-db/tidemark/internal/system"
-	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/discovery"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/system"
-	"github.com/tidemark-db/tidemark/internal/testkit"
-	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestNodeAnnouncesOnlyAfterAFailedDial(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/eventloop"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/retry"
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 )
 
 // ageLogSaveInterval bounds the uptime that a crash leaves uncounted. That only delays collection.

@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/tidemark-db/tidemark/internal/datadir"
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
 // minReservedBytes leaves room for a memtable flush, a compaction and the log that deletes append.

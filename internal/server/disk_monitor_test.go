@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/datadir"
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
 func TestDiskMonitorHasHysteresis(t *testing.T) {

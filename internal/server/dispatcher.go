@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/admission"
-	"github.com/tidemark-db/tidemark/internal/dataprotocol"
-	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/net/admission"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
 )
 
 const (

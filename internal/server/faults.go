@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/eventloop"
-	"github.com/tidemark-db/tidemark/internal/faults"
-	"github.com/tidemark-db/tidemark/internal/httpapi"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/net/faults"
+	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 )
 
 // faultInjector serves /v1/faults. POST replaces the node's faults, and both methods return the current ones.

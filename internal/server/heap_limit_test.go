@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/budget"
-	"github.com/tidemark-db/tidemark/internal/dataservice"
-	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/dataservice"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 )
 
 func TestHeapLimitStaysAboveLiveHeap(t *testing.T) {

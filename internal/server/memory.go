@@ -1,8 +1,8 @@
 package server
 
 import (
-	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 )
 
 // memoryPlan divides Config.MemoryBytes. All parts are upper bounds that fill on demand.

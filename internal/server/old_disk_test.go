@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // waitForWitness returns once n names witnessID in /readyz and in its status.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/cputime"
+	"github.com/tidemark-db/tidemark/internal/base/cputime"
 )
 
 const (

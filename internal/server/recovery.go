@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"github.com/tidemark-db/tidemark/internal/eventloop"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/node"
-	"github.com/tidemark-db/tidemark/internal/recovery"
-	"github.com/tidemark-db/tidemark/internal/store"
-	"github.com/tidemark-db/tidemark/internal/system"
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/server/node"
 )
 
 // Results of runIdentity after which the process goes on.

@@ -14,14 +14,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidemark-db/tidemark/internal/datadir"
-	"github.com/tidemark-db/tidemark/internal/discovery"
-	"github.com/tidemark-db/tidemark/internal/faults"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/node"
-	"github.com/tidemark-db/tidemark/internal/recovery"
-	"github.com/tidemark-db/tidemark/internal/security"
-	"github.com/tidemark-db/tidemark/internal/system"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/faults"
+	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/server/node"
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
 // process holds what outlives a node ID.

@@ -6,12 +6,12 @@ import (
 	"net/http"
 
 	"github.com/tidemark-db/tidemark/client"
-	"github.com/tidemark-db/tidemark/internal/admin"
-	"github.com/tidemark-db/tidemark/internal/console"
-	"github.com/tidemark-db/tidemark/internal/dataservice"
-	"github.com/tidemark-db/tidemark/internal/forward"
-	"github.com/tidemark-db/tidemark/internal/httpapi"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/admin"
+	"github.com/tidemark-db/tidemark/internal/server/console"
+	"github.com/tidemark-db/tidemark/internal/server/dataservice"
+	"github.com/tidemark-db/tidemark/internal/server/forward"
+	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 )
 
 func (p *process) createServices(r *runningNode, front *frontend) {

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidemark-db/tidemark/internal/discovery"
-	"github.com/tidemark-db/tidemark/internal/engine/pebbleengine"
-	"github.com/tidemark-db/tidemark/internal/eventloop"
-	"github.com/tidemark-db/tidemark/internal/meta"
-	"github.com/tidemark-db/tidemark/internal/raftlog"
-	"github.com/tidemark-db/tidemark/internal/store"
-	"github.com/tidemark-db/tidemark/internal/system"
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/storage/raftlog"
 )
 
 // storage is a node's open engine and logs.

@@ -10,9 +10,9 @@ import (
 	prometheusmodel "github.com/prometheus/client_model/go"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/tidemark-db/tidemark/internal/dataservice"
-	"github.com/tidemark-db/tidemark/internal/hlc"
-	"github.com/tidemark-db/tidemark/internal/meta"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/server/dataservice"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 

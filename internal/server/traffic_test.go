@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tidemark-db/tidemark/internal/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestTrafficCoversRecentIntervals(t *testing.T) {

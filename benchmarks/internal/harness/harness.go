@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 const modulePath = "github.com/tidemark-db/tidemark"

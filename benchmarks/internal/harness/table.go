@@ -8,7 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/tidemark-db/tidemark/internal/workload"
+	"github.com/tidemark-db/tidemark/internal/tools/workload"
 )
 
 // Table lists results against their targets.

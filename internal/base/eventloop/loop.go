@@ -1,0 +1,158 @@
+package eventloop
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// maxTaskDuration bounds the ordinary tasks of one pass, so that timers and urgent tasks run on time under overload.
+const maxTaskDuration = 10 * time.Millisecond
+
+// Loop runs posted tasks in order, one at a time. Producers bound what they post.
+//
+// Its thread is whichever goroutine holds passMutex: usually the one in Run, but a caller of Dispatch
+// if the loop is idle. Waking a goroutine costs more than handling a message (journal/wake-ups.md).
+type Loop struct {
+	source     hlc.Source
+	wake       chan struct{}
+	timer      *time.Timer
+	background sync.WaitGroup
+
+	queueMutex         sync.Mutex
+	tasks, urgentTasks []func()
+	// isPassPending means that a pass is running or requested, and will see new tasks.
+	isPassPending bool
+
+	passMutex sync.Mutex
+	// process is nil before and after Run.
+	process ProcessFunc
+	err     error
+	// batch holds the tasks taken from the queue, of which doneCount have run.
+	batch     []func()
+	doneCount int
+	deadline  hlc.Instant
+}
+
+// New returns a loop that queues tasks until Run is called.
+func New(source hlc.Source) *Loop {
+	return &Loop{source: source, wake: make(chan struct{}, 1), timer: time.NewTimer(0), isPassPending: true}
+}
+
+// Post implements Executor.
+func (l *Loop) Post(task func()) {
+	if l.enqueueTask(&l.tasks, task) {
+		l.wakeRunner()
+	}
+}
+
+// Dispatch implements Executor.
+func (l *Loop) Dispatch(task func()) {
+	if l.enqueueTask(&l.tasks, task) {
+		l.runPassIfIdle()
+	}
+}
+
+// Expedite implements Executor.
+func (l *Loop) Expedite(task func()) {
+	if l.enqueueTask(&l.urgentTasks, task) {
+		l.runPassIfIdle()
+	}
+}
+
+// Go implements Executor.
+func (l *Loop) Go(task func()) { l.background.Go(task) }
+
+// enqueueTask reports whether the caller must run or request a pass.
+func (l *Loop) enqueueTask(queue *[]func(), task func()) bool {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	*queue = append(*queue, task)
+	wasPassPending := l.isPassPending
+	l.isPassPending = true
+	return !wasPassPending
+}
+
+func (l *Loop) runPassIfIdle() {
+	if !l.passMutex.TryLock() {
+		l.wakeRunner()
+		return
+	}
+	defer l.passMutex.Unlock()
+	l.runPassLocked()
+}
+
+func (l *Loop) wakeRunner() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run alternates between posted tasks and process until ctx ends or process fails.
+// It returns after the tasks started with Go have finished.
+func (l *Loop) Run(ctx context.Context, process ProcessFunc) error {
+	defer l.background.Wait()
+	defer l.timer.Stop()
+	defer context.AfterFunc(ctx, l.wakeRunner)()
+	l.passMutex.Lock()
+	defer l.passMutex.Unlock()
+	for l.process = process; ctx.Err() == nil && l.err == nil; {
+		l.runPassLocked()
+		l.passMutex.Unlock()
+		isTimerExpired := false
+		select {
+		case <-l.wake:
+		case <-l.timer.C:
+			isTimerExpired = true
+		}
+		l.passMutex.Lock()
+		if isTimerExpired {
+			l.deadline = 0
+		}
+	}
+	l.process = nil
+	return l.err
+}
+
+// runPassLocked runs the queued tasks and then process. It leaves any further pass to Run's goroutine.
+func (l *Loop) runPassLocked() {
+	if l.process == nil || l.err != nil {
+		return
+	}
+	l.runTasksLocked()
+	var next hlc.Instant
+	if next, l.err = l.process(); next != l.deadline {
+		l.deadline = next
+		l.timer.Reset(next.Sub(l.source.ReadMonotonic()))
+	}
+	l.queueMutex.Lock()
+	needsPass := len(l.tasks) > 0 || len(l.urgentTasks) > 0 || l.doneCount < len(l.batch) || l.err != nil
+	l.isPassPending = needsPass
+	l.queueMutex.Unlock()
+	if needsPass {
+		l.wakeRunner()
+	}
+}
+
+func (l *Loop) runTasksLocked() {
+	l.queueMutex.Lock()
+	urgentTasks := l.urgentTasks
+	l.urgentTasks, l.isPassPending = nil, true
+	if l.doneCount == len(l.batch) {
+		l.batch, l.tasks, l.doneCount = l.tasks, l.batch[:0], 0
+	}
+	l.queueMutex.Unlock()
+	for _, task := range urgentTasks {
+		task()
+	}
+	limit := l.source.ReadMonotonic().Add(maxTaskDuration)
+	for isInTime := true; isInTime && l.doneCount < len(l.batch); isInTime = l.source.ReadMonotonic() < limit {
+		task := l.batch[l.doneCount]
+		l.batch[l.doneCount] = nil
+		l.doneCount++
+		task()
+	}
+}

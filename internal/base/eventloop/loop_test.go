@@ -1,0 +1,75 @@
+package eventloop
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestLoopRunsTasksInOrderThenTimersUntilAnError(t *testing.T) {
+	source := hlc.NewSystemSource()
+	loop, errDone := New(source), errors.New("done")
+	var order []int
+	loop.Post(func() { order = append(order, 1) })
+	loop.Post(func() {
+		order = append(order, 2)
+		loop.Go(func() { loop.Post(func() { order = append(order, 3) }) })
+	})
+	var deadline hlc.Instant
+	err := loop.Run(t.Context(), func() (hlc.Instant, error) {
+		now := source.ReadMonotonic()
+		switch {
+		case len(order) < 3:
+			return now.Add(time.Hour), nil
+		case deadline == 0:
+			deadline = now.Add(5 * time.Millisecond)
+		case now >= deadline:
+			return 0, errDone
+		}
+		return deadline, nil
+	})
+	if !errors.Is(err, errDone) || !slices.Equal(order, []int{1, 2, 3}) {
+		t.Fatalf("Run returned %v after tasks %v", err, order)
+	}
+}
+
+func TestRunWaitsForBackgroundTasks(t *testing.T) {
+	source := hlc.NewSystemSource()
+	loop := New(source)
+	ctx, cancel := context.WithCancel(t.Context())
+	isFinished := false
+	loop.Go(func() {
+		cancel()
+		time.Sleep(10 * time.Millisecond)
+		isFinished = true
+	})
+	err := loop.Run(ctx, func() (hlc.Instant, error) { return source.ReadMonotonic().Add(time.Hour), nil })
+	if err != nil || !isFinished {
+		t.Fatalf("Run returned %v with the background task finished: %t", err, isFinished)
+	}
+}
+
+func TestBacklogDelaysNeitherUrgentTasksNorProcess(t *testing.T) {
+	// Each pass has time for one ordinary task.
+	loop, errDone := New(&testkit.SteppingSource{Step: maxTaskDuration}), errors.New("done")
+	var order []string
+	loop.Post(func() {
+		order = append(order, "first")
+		loop.Expedite(func() { order = append(order, "urgent") })
+	})
+	loop.Post(func() { order = append(order, "second") })
+	err := loop.Run(t.Context(), func() (hlc.Instant, error) {
+		if order = append(order, "process"); slices.Contains(order, "second") {
+			return 0, errDone
+		}
+		return hlc.Never, nil
+	})
+	if expected := []string{"first", "process", "urgent", "second", "process"}; !errors.Is(err, errDone) || !slices.Equal(order, expected) {
+		t.Fatalf("Run returned %v after %v, expected %v", err, order, expected)
+	}
+}

@@ -1,0 +1,217 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// Replica is one member of a range.
+type Replica struct {
+	NodeID    NodeID
+	IsLearner bool
+	ID        ReplicaID
+}
+
+// Descriptor says which keys a range covers and where it is stored. It is immutable once shared.
+// Ranges never merge, so Span.Start is constant; both halves of a split get the next Generation.
+type Descriptor struct {
+	RangeID       RangeID
+	Generation    Generation
+	Span          Span
+	Replicas      []Replica
+	NextReplicaID ReplicaID
+	// Incoming and Outgoing are zero unless the configuration is joint, in which a quorum is a majority of the old voters
+	// and a majority of the new ones. If they differ, Incoming replaces Outgoing. If they are equal, that replica
+	// was the sole voter, and all the other voters join it.
+	Incoming, Outgoing ReplicaID
+}
+
+// MinRedundantVoterCount is the least number of voters that keeps a quorum after the loss of one.
+const MinRedundantVoterCount = 3
+
+// IsJoint reports whether the old voters differ from the new ones.
+func (d *Descriptor) IsJoint() bool { return d.Incoming != 0 }
+
+// IsOldVoter reports whether replica voted before the joint configuration, or votes if there is none.
+func (d *Descriptor) IsOldVoter(replica Replica) bool {
+	if d.IsJoint() && d.Incoming == d.Outgoing {
+		return replica.ID == d.Outgoing
+	}
+	return !replica.IsLearner && replica.ID != d.Incoming
+}
+
+// IsNewVoter reports whether replica votes after the joint configuration, or votes if there is none.
+func (d *Descriptor) IsNewVoter(replica Replica) bool {
+	return !replica.IsLearner && (replica.ID != d.Outgoing || d.Incoming == d.Outgoing)
+}
+
+// CountOldVoters returns the number of replicas for which IsOldVoter is true. There are at least as many new voters.
+func (d *Descriptor) CountOldVoters() int {
+	voterCount := 0
+	for _, replica := range d.Replicas {
+		if d.IsOldVoter(replica) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// ToleratesVoterLoss reports whether a quorum remains after the loss of any one voter.
+func (d *Descriptor) ToleratesVoterLoss() bool { return d.CountOldVoters() >= MinRedundantVoterCount }
+
+// HasQuorum reports whether the voters for which isIncluded returns true are a quorum.
+func (d *Descriptor) HasQuorum(isIncluded func(Replica) bool) bool {
+	var oldBalance, newBalance int
+	for _, replica := range d.Replicas {
+		if replica.IsLearner {
+			continue
+		}
+		vote := -1
+		if isIncluded(replica) {
+			vote = 1
+		}
+		if d.IsOldVoter(replica) {
+			oldBalance += vote
+		}
+		if d.IsNewVoter(replica) {
+			newBalance += vote
+		}
+	}
+	return oldBalance > 0 && newBalance > 0
+}
+
+// FindNode returns the replica on the given node.
+func (d *Descriptor) FindNode(nodeID NodeID) (Replica, bool) {
+	for _, replica := range d.Replicas {
+		if replica.NodeID == nodeID {
+			return replica, true
+		}
+	}
+	return Replica{}, false
+}
+
+// FindReplica returns the replica with the given ID.
+func (d *Descriptor) FindReplica(replicaID ReplicaID) (Replica, bool) {
+	for _, replica := range d.Replicas {
+		if replica.ID == replicaID {
+			return replica, true
+		}
+	}
+	return Replica{}, false
+}
+
+// HasRemoved reports whether replicaID was a member of the range and no longer is.
+func (d *Descriptor) HasRemoved(replicaID ReplicaID) bool {
+	_, isMember := d.FindReplica(replicaID)
+	return !isMember && replicaID < d.NextReplicaID
+}
+
+// CountVoters returns the number of replicas that are not learners.
+func (d *Descriptor) CountVoters() int {
+	voterCount := 0
+	for _, replica := range d.Replicas {
+		if !replica.IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// CloneNextGeneration returns a modifiable copy with the next generation.
+func (d *Descriptor) CloneNextGeneration() *Descriptor {
+	next := *d
+	next.Generation++
+	next.Replicas = slices.Clone(d.Replicas)
+	return &next
+}
+
+// AppendTo appends the descriptor's encoding to buffer.
+func (d *Descriptor) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(buffer, d.RangeID)
+	buffer = wire.AppendInt(buffer, d.Generation)
+	buffer = wire.AppendBytes(buffer, d.Span.Start)
+	buffer = wire.AppendBytes(buffer, d.Span.End)
+	buffer = wire.AppendInt(buffer, d.NextReplicaID)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, d.Incoming), d.Outgoing)
+	buffer = wire.AppendInt(buffer, len(d.Replicas))
+	for _, replica := range d.Replicas {
+		buffer = wire.AppendInt(buffer, replica.NodeID)
+		buffer = wire.AppendBool(buffer, replica.IsLearner)
+		buffer = wire.AppendInt(buffer, replica.ID)
+	}
+	return buffer
+}
+
+// DecodeDescriptor consumes a descriptor. The result does not alias the decoder's buffer.
+func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
+	d := &Descriptor{
+		RangeID:       wire.ReadInt[RangeID](decoder),
+		Generation:    wire.ReadInt[Generation](decoder),
+		Span:          copySpan(decoder.ReadBytes(), decoder.ReadBytes()),
+		NextReplicaID: wire.ReadInt[ReplicaID](decoder),
+		Incoming:      wire.ReadInt[ReplicaID](decoder),
+		Outgoing:      wire.ReadInt[ReplicaID](decoder),
+		Replicas:      make([]Replica, decoder.ReadCount()),
+	}
+	for i := range d.Replicas {
+		d.Replicas[i] = Replica{
+			NodeID:    wire.ReadInt[NodeID](decoder),
+			IsLearner: decoder.ReadBool(),
+			ID:        wire.ReadInt[ReplicaID](decoder),
+		}
+	}
+	return d
+}
+
+// DescriptorParts is the encoding of a descriptor, cut around its keys.
+type DescriptorParts struct {
+	RangeID RangeID
+	Span
+	head, tail []byte
+}
+
+// SplitDescriptor cuts a valid encoding without decoding or allocating. The result aliases it.
+func SplitDescriptor(encoding []byte) (parts DescriptorParts) {
+	decoder := wire.NewDecoder(encoding)
+	parts.RangeID, _ = wire.ReadInt[RangeID](decoder), wire.ReadInt[Generation](decoder)
+	parts.head = encoding[:len(encoding)-decoder.GetRemainingSize()]
+	parts.Start, parts.End, parts.tail = decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadRest()
+	return parts
+}
+
+// AppendWithPrefix is the inverse of SplitDescriptor, and puts prefix before both keys.
+func (p *DescriptorParts) AppendWithPrefix(buffer, prefix []byte) []byte {
+	buffer = append(buffer, p.head...)
+	for _, suffix := range [][]byte{p.Start, p.End} {
+		buffer = append(append(wire.AppendInt(buffer, len(prefix)+len(suffix)), prefix...), suffix...)
+	}
+	return append(buffer, p.tail...)
+}
+
+// RangeInfo is a descriptor with a hint of its leaseholder. Of two values for one range, the higher
+// Generation has the newer descriptor, and the higher LeaseSequence has the newer hint.
+type RangeInfo struct {
+	Descriptor    *Descriptor
+	Leaseholder   NodeID
+	LeaseSequence LeaseSequence
+}
+
+// AppendTo appends the encoding of info to buffer.
+func (info RangeInfo) AppendTo(buffer []byte) []byte {
+	return AppendLeaseHint(info.Descriptor.AppendTo(buffer), info.Leaseholder, info.LeaseSequence)
+}
+
+// AppendLeaseHint turns the encoding of a Descriptor at the end of buffer into that of a RangeInfo.
+func AppendLeaseHint(buffer []byte, leaseholder NodeID, sequence LeaseSequence) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, leaseholder), sequence)
+}
+
+// DecodeRangeInfo consumes a RangeInfo. The result does not alias the decoder's buffer.
+func DecodeRangeInfo(decoder *wire.Decoder) RangeInfo {
+	return RangeInfo{
+		Descriptor:    DecodeDescriptor(decoder),
+		Leaseholder:   wire.ReadInt[NodeID](decoder),
+		LeaseSequence: wire.ReadInt[LeaseSequence](decoder),
+	}
+}

@@ -1,0 +1,65 @@
+package meta
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// Code classifies an Error. A write that failed with any code but CodeOutcomeUnknown has no effect.
+type Code string
+
+// Codes that users see.
+const (
+	CodeInvalidArgument  Code = "invalid_argument"
+	CodeConditionFailed  Code = "condition_failed"
+	CodeTimestampRefused Code = "timestamp_refused"
+	CodeNotClosed        Code = "not_closed"
+	CodeNoLocalReplica   Code = "no_local_replica"
+	CodeHistoryCollected Code = "history_collected"
+	CodeUnavailable      Code = "unavailable"
+	CodeOverloaded       Code = "overloaded"
+	CodeUnauthenticated  Code = "unauthenticated"
+	CodePermissionDenied Code = "permission_denied"
+	CodeOutcomeUnknown   Code = "outcome_unknown"
+)
+
+// Codes that a router handles by retrying.
+const (
+	// CodeNotLeaseholder means that the request needs the leaseholder, and this node is not serving as one.
+	CodeNotLeaseholder Code = "not_leaseholder"
+	// CodeRangeMismatch means that a key is outside the range.
+	CodeRangeMismatch Code = "range_mismatch"
+	// CodeWriteExpired means that Write.Expiration is below the leaseholder's clock, or too far above it.
+	CodeWriteExpired Code = "write_expired"
+)
+
+// CodeRequestIDExpired means that the range may have deleted the record of the write's RequestID.
+// The attempt has no effect, and a router reports CodeOutcomeUnknown without a retry.
+const CodeRequestIDExpired Code = "request_id_expired"
+
+// Error is an expected refusal or failure of a request.
+type Error struct {
+	Code    Code
+	Message string
+	// Timestamp is the closed timestamp for CodeNotClosed, the key's current version for
+	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeWriteExpired.
+	// For CodeTimestampRefused it is nonzero only if the refusal is recorded under the write's Nonce or RequestID.
+	Timestamp hlc.Timestamp
+	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
+	Ranges []RangeInfo
+}
+
+// NewError returns an Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error implements the error interface.
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Is makes errors.Is match errors by their Code.
+func (e *Error) Is(target error) bool {
+	other, isError := target.(*Error)
+	return isError && other.Code == e.Code
+}

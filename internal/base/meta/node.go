@@ -1,0 +1,84 @@
+package meta
+
+import "github.com/tidemark-db/tidemark/internal/base/hlc"
+
+// Membership is a node's administrative state.
+type Membership uint8
+
+// A node is active until an operator, a shutdown or the dead node timeout changes that.
+const (
+	// MembershipActive nodes take replicas and leases.
+	MembershipActive Membership = iota
+	// MembershipDraining nodes keep their replicas and hand over their leases, until they restart.
+	MembershipDraining
+	// MembershipDecommissioning nodes hand over their replicas and their leases.
+	MembershipDecommissioning
+	// MembershipRemoved nodes never return under the same NodeID.
+	MembershipRemoved
+)
+
+// NodeRecord is what every node knows of a node. It changes with epochs, not with heartbeats.
+type NodeRecord struct {
+	ID          NodeID
+	Region      Region
+	Address     string
+	HTTPAddress string
+	Membership  Membership
+	// Epoch is the lowest epoch that has not ended. It starts at 1, and only grows.
+	Epoch Epoch
+	// IsLive is true once the node has sent a heartbeat in Epoch.
+	IsLive bool
+	// EndedExpiration is the highest expiration of all epochs below Epoch.
+	EndedExpiration hlc.Timestamp
+	// IsSystemMember is true if the node holds a replica of the system group.
+	IsSystemMember bool
+}
+
+// IsWrittenOff reports whether the node is removed, or down and being decommissioned, so that nothing waits for it.
+func (r NodeRecord) IsWrittenOff() bool {
+	return r.Membership == MembershipRemoved || r.Membership == MembershipDecommissioning && !r.IsLive
+}
+
+// CanBeWitness reports whether the node has ever had an epoch, without which its ranges take no part in Raft, and is not written off.
+func (r NodeRecord) CanBeWitness() bool {
+	return (r.IsLive || r.EndedExpiration != 0) && !r.IsWrittenOff()
+}
+
+// Liveness is a node's own heartbeat state, as acknowledged by the system group.
+type Liveness struct {
+	// Epoch was started by this process. It is zero before the first acknowledgement.
+	Epoch Epoch
+	// Expiration is above every timestamp that the node may write or close in Epoch.
+	Expiration hlc.Timestamp
+	// ValidUntil is the instant before which the system group does not end Epoch.
+	ValidUntil hlc.Instant
+}
+
+// RangeLoad is the rate of requests that only a range's leaseholder can serve.
+type RangeLoad struct {
+	RangeID           RangeID
+	RequestsPerSecond uint32
+}
+
+// NodeLoad is a node's input to placement decisions.
+type NodeLoad struct {
+	ReplicaCount int
+	LeaseCount   int
+	// RequestsPerSecond is the sum over all leases of the node.
+	RequestsPerSecond uint32
+	// HotRanges lists the busiest leases, in descending order.
+	HotRanges []RangeLoad
+	IsDiskLow bool
+}
+
+// Order tells a range's leaseholder where the range belongs. It is idempotent, and is repeated
+// until the directory shows the result. The leaseholder adds each missing replica as a learner,
+// swaps it for a surplus voter, removes that and transfers the lease. If its own replica is surplus,
+// it transfers the lease first and passes the order on.
+type Order struct {
+	RangeID RangeID
+	// Replicas lists the nodes of all voters. Empty keeps the current replicas.
+	Replicas []NodeID
+	// Leaseholder is zero if any replica may hold the lease.
+	Leaseholder NodeID
+}

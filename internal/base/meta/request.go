@@ -1,0 +1,78 @@
+package meta
+
+import "github.com/tidemark-db/tidemark/internal/base/hlc"
+
+// Limits on requests.
+const (
+	MaxKeyBytes     = 4 << 10
+	MaxValueBytes   = 1 << 20
+	MaxRequestKeys  = 10_000
+	MaxRequestBytes = 16 << 20
+)
+
+// Write is a put or delete of one key.
+type Write struct {
+	Key, Value []byte
+	IsDelete   bool
+	// HasCondition makes the write fail unless the key's current version is IfTimestamp (zero: absent).
+	HasCondition bool
+	IfTimestamp  hlc.Timestamp
+	// MinTimestamp and MaxTimestamp bound the commit timestamp, inclusively. Zero means no bound.
+	MinTimestamp, MaxTimestamp hlc.Timestamp
+	// PreviousCommit is the highest commit timestamp that the sender had been told when the call began.
+	// The write commits above it, unless MaxTimestamp forbids that.
+	PreviousCommit hlc.Timestamp
+
+	// Expiration is the highest timestamp at which the leaseholder may propose the write, shortly after its caller
+	// stops waiting. All attempts that may have an effect carry the same one. It may be zero only without a Nonce.
+	Expiration hlc.Timestamp
+	// Nonce or RequestID, but not both, makes the attempts take effect at most once.
+	Nonce     Nonce
+	RequestID RequestID
+	// IsRetry is true if an earlier attempt with the same Nonce may have taken effect, or may yet.
+	IsRetry bool
+}
+
+// ReadMode says how a read's timestamp is chosen.
+type ReadMode uint8
+
+// The read modes.
+const (
+	// ReadStrong reads at a timestamp at or above every write acknowledged before the read began.
+	ReadStrong ReadMode = iota
+	// ReadExact reads at Read.Timestamp.
+	ReadExact
+	// ReadBounded reads at the replica's closed timestamp, which must be at least Read.Timestamp.
+	ReadBounded
+)
+
+// Read is a read from one range: of Keys if IsScan is false, otherwise of Span.
+// A read that has no keys and is no scan, or a scan with RowLimit zero, only resolves a timestamp.
+type Read struct {
+	RangeID   RangeID
+	Mode      ReadMode
+	Timestamp hlc.Timestamp
+	// TrustsLease makes a ReadStrong rely on the lease and the monotonic clock, instead of asking a majority.
+	TrustsLease bool
+	Keys        [][]byte
+	IsScan      bool
+	Span        Span
+	// A scan stops after RowLimit rows, or after the row with which keys and values reach ByteLimit.
+	RowLimit, ByteLimit int
+}
+
+// RowWriter receives the rows of a read.
+type RowWriter interface {
+	// WriteRow must copy key and value, which are valid only during the call.
+	WriteRow(key, value []byte, timestamp hlc.Timestamp)
+}
+
+// ReadResult describes a successful Read.
+type ReadResult struct {
+	Timestamp     hlc.Timestamp
+	IsLeaseholder bool
+	// Generation is the node's. A recovery can change what a read at a past timestamp returns.
+	Generation ClusterGeneration
+	// ResumeKey is where a scan that stopped at a limit continues. It is nil if the span is exhausted.
+	ResumeKey []byte
+}

@@ -1,0 +1,133 @@
+package directory
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// maxVoterCount is more than a range has while all its replicas are being replaced.
+const maxVoterCount = 8
+
+// voterSet holds ascending node IDs, followed by zeros.
+type voterSet [maxVoterCount]meta.NodeID
+
+// NodeCounts is what the directory assigns to one node. ReplicaCount includes learners.
+type NodeCounts struct {
+	ReplicaCount, LeaseCount int
+}
+
+// HealthCounts classifies ranges by their live voters.
+type HealthCounts struct {
+	// UnderReplicatedCount is the number of ranges with fewer live voters than expected.
+	UnderReplicatedCount int
+	// UnavailableCount is the number of ranges without a live majority.
+	UnavailableCount int
+}
+
+// RedundancyCounts classifies ranges by their number of voters, live or not.
+type RedundancyCounts struct {
+	// NonRedundantCount is the number of ranges that would not survive the loss of a voter.
+	// SoleVoterCount is the part of it with one voter.
+	NonRedundantCount, SoleVoterCount int
+}
+
+// Counts aggregates a directory incrementally, so that no query visits the ranges.
+type Counts struct {
+	byNode      map[meta.NodeID]NodeCounts
+	voterCounts map[meta.NodeID]int
+	byVoters    map[voterSet]int
+	redundancy  RedundancyCounts
+	// boundarySum adds the hash of each range's start key, and subtracts that of its end key.
+	boundarySum uint64
+	hashSeed    maphash.Seed
+}
+
+// NewCounts returns the counts of an empty directory.
+func NewCounts() *Counts {
+	return &Counts{
+		byNode: make(map[meta.NodeID]NodeCounts), voterCounts: make(map[meta.NodeID]int),
+		byVoters: make(map[voterSet]int), hashSeed: maphash.MakeSeed(),
+	}
+}
+
+// ApplyChange accounts for the result of a Merge.
+func (c *Counts) ApplyChange(change Change) {
+	if change.Previous.Descriptor != nil {
+		c.addLease(change.Previous.Leaseholder, -1)
+	}
+	c.addLease(change.Current.Leaseholder, 1)
+	if change.Previous.Descriptor == change.Current.Descriptor {
+		return
+	}
+	if change.Previous.Descriptor != nil {
+		c.addReplicas(change.Previous.Descriptor, -1)
+	}
+	c.addReplicas(change.Current.Descriptor, 1)
+}
+
+func (c *Counts) addLease(nodeID meta.NodeID, delta int) {
+	counts := c.byNode[nodeID]
+	counts.LeaseCount += delta
+	c.byNode[nodeID] = counts
+}
+
+func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
+	var voters voterSet
+	voterCount := 0
+	for _, replica := range descriptor.Replicas {
+		counts := c.byNode[replica.NodeID]
+		counts.ReplicaCount += delta
+		c.byNode[replica.NodeID] = counts
+		if !replica.IsLearner && voterCount < maxVoterCount {
+			voters[voterCount] = replica.NodeID
+			voterCount++
+			c.voterCounts[replica.NodeID] += delta
+		}
+	}
+	c.boundarySum += uint64(delta) * (maphash.Bytes(c.hashSeed, descriptor.Span.Start) - maphash.Bytes(c.hashSeed, descriptor.Span.End))
+	if !descriptor.ToleratesVoterLoss() {
+		c.redundancy.NonRedundantCount += delta
+	}
+	if voterCount == 1 {
+		c.redundancy.SoleVoterCount += delta
+	}
+	slices.Sort(voters[:voterCount])
+	if c.byVoters[voters] += delta; c.byVoters[voters] == 0 {
+		delete(c.byVoters, voters)
+	}
+}
+
+// GetNodeCounts returns the counts of one node.
+func (c *Counts) GetNodeCounts(nodeID meta.NodeID) NodeCounts { return c.byNode[nodeID] }
+
+// GetVoterCount returns the number of ranges in which a node votes.
+func (c *Counts) GetVoterCount(nodeID meta.NodeID) int { return c.voterCounts[nodeID] }
+
+// GetRedundancyCounts costs O(1).
+func (c *Counts) GetRedundancyCounts() RedundancyCounts { return c.redundancy }
+
+// IsContiguous reports whether each range ends where another starts, which is false while only one half of a split is listed.
+// It costs O(1), and errs with a probability of 2^-64.
+func (c *Counts) IsContiguous() bool { return c.boundarySum == 0 }
+
+// CountUnhealthy costs O(distinct voter sets).
+func (c *Counts) CountUnhealthy(expectedVoterCount int, isLive func(meta.NodeID) bool) HealthCounts {
+	var health HealthCounts
+	for voters, rangeCount := range c.byVoters {
+		voterCount, liveCount := 0, 0
+		for ; voterCount < maxVoterCount && voters[voterCount] != 0; voterCount++ {
+			if isLive(voters[voterCount]) {
+				liveCount++
+			}
+		}
+		if liveCount < expectedVoterCount {
+			health.UnderReplicatedCount += rangeCount
+		}
+		if liveCount <= voterCount/2 {
+			health.UnavailableCount += rangeCount
+		}
+	}
+	return health
+}

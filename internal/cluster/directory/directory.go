@@ -1,0 +1,195 @@
+// Package directory maps keys and range IDs to ranges.
+//
+// A directory is a cache of descriptors that the ranges own. Entries arrive in any order, and the
+// result does not depend on that order. Ranges never merge, so a range is identified by its start
+// key as well as by its ID, and entries are never deleted. While only one half of a split has
+// arrived, entries overlap (right half first) or leave a gap (left half first).
+//
+// Entries are kept encoded, in pages, so a range costs less than its encoding and the collector has little to scan.
+// Every query decodes a descriptor of its own.
+package directory
+
+import (
+	"bytes"
+
+	"github.com/google/btree"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// treeDegree keeps the nodes that a write copies after GetSnapshot small.
+const treeDegree = 16
+
+// Snapshot is an immutable directory. It is safe for concurrent use.
+type Snapshot struct {
+	// tree orders the pages by lower bound. It always has the first page.
+	tree       *btree.BTreeG[*page]
+	rangeCount int
+}
+
+// Directory is a modifiable directory. It is not safe for concurrent use.
+// The methods of the embedded Snapshot see every Merge.
+type Directory struct {
+	Snapshot
+	// pages[i] is the current version of page number i+1.
+	pages       []*page
+	pageNumbers meta.RangeTable[pageNumber]
+}
+
+// Change describes the effect of a Merge. Previous.Descriptor is nil for a new range,
+// and the same pointer as Current.Descriptor if only the lease has changed.
+type Change struct {
+	Previous, Current meta.RangeInfo
+}
+
+// New returns an empty directory.
+func New() *Directory {
+	startsBefore := func(a, b *page) bool { return bytes.Compare(a.lowerBound, b.lowerBound) < 0 }
+	d := &Directory{Snapshot: Snapshot{tree: btree.NewG(treeDegree, startsBefore)}, pages: make([]*page, 1)}
+	d.storePage(&page{number: 1})
+	return d
+}
+
+// Combine returns, of two values for one range, the descriptor with the higher generation and,
+// independently, the leaseholder with the higher lease sequence. A tie goes to known.
+func Combine(known, update meta.RangeInfo) meta.RangeInfo {
+	if update.Descriptor.Generation > known.Descriptor.Generation {
+		known.Descriptor = update.Descriptor
+	}
+	if update.LeaseSequence > known.LeaseSequence {
+		known.Leaseholder, known.LeaseSequence = update.Leaseholder, update.LeaseSequence
+	}
+	return known
+}
+
+// Merge adds info, or combines it with the range's entry. It returns false if info holds nothing new,
+// or if it contradicts the start key or the ID of a known range.
+func (d *Directory) Merge(info meta.RangeInfo) (Change, bool) {
+	rangeID, p := info.Descriptor.RangeID, d.findPage(info.Descriptor.Span.Start)
+	index, isStartKnown := p.searchStart(info.Descriptor.Span.Start)
+	if !isStartKnown {
+		if d.pageNumbers.GetValue(rangeID) != 0 {
+			return Change{}, false
+		}
+		d.rangeCount++
+		d.pageNumbers.SetValue(rangeID, p.number)
+		d.storePage(p.replaceEntries(index, index, info))
+		return Change{Current: info}, true
+	}
+	previous := p.decodeEntry(index, info.Descriptor)
+	current := Combine(previous, info)
+	switch {
+	case previous.Descriptor.RangeID != rangeID || current == previous:
+		return Change{}, false
+	case current.Descriptor == previous.Descriptor:
+		d.storePage(p.replaceLease(index, current))
+	default:
+		d.storePage(p.replaceEntries(index, index+1, current))
+	}
+	return Change{Previous: previous, Current: current}, true
+}
+
+// storePage makes p the current version of its page, and splits it if it is too large.
+func (d *Directory) storePage(p *page) {
+	if !p.needsSplit() {
+		d.pages[p.number-1] = p
+		d.tree.ReplaceOrInsert(p)
+		return
+	}
+	d.pages = append(d.pages, nil)
+	left, right := p.splitAt(len(p.slots)/2, pageNumber(len(d.pages)))
+	for index := range right.slots {
+		parts, _ := right.parseEntry(index)
+		d.pageNumbers.SetValue(parts.RangeID, right.number)
+	}
+	d.storePage(left)
+	d.storePage(right)
+}
+
+// FindID returns the range with the given ID.
+func (d *Directory) FindID(rangeID meta.RangeID) (meta.RangeInfo, bool) {
+	number := d.pageNumbers.GetValue(rangeID)
+	if number == 0 {
+		return meta.RangeInfo{}, false
+	}
+	for p, index := d.pages[number-1], 0; ; index++ {
+		if parts, _ := p.parseEntry(index); parts.RangeID == rangeID {
+			return p.decodeEntry(index, nil), true
+		}
+	}
+}
+
+// GetSnapshot returns the current contents in O(1). Later merges copy the tree nodes that they modify.
+func (d *Directory) GetSnapshot() Snapshot {
+	return Snapshot{tree: d.tree.Clone(), rangeCount: d.rangeCount}
+}
+
+// CountRanges returns the number of entries.
+func (s Snapshot) CountRanges() int { return s.rangeCount }
+
+// findPage returns the page to which an entry that starts at key belongs.
+func (s Snapshot) findPage(key []byte) (found *page) {
+	s.tree.DescendLessOrEqual(&page{lowerBound: key}, func(p *page) bool {
+		found = p
+		return false
+	})
+	return found
+}
+
+// FindKey returns the range that contains key. Of overlapping entries, the one that starts last is
+// the newest. If key is in a gap, the result is false, with the entry before the gap if there is one:
+// that range has split, and its replicas probably hold key.
+func (s Snapshot) FindKey(key []byte) (meta.RangeInfo, bool) {
+	p := s.findPage(key)
+	index, isExact := p.searchStart(key)
+	if !isExact {
+		index--
+	}
+	if index < 0 {
+		return meta.RangeInfo{}, false
+	}
+	found := p.decodeEntry(index, nil)
+	return found, found.Descriptor.Span.EndsAfter(key)
+}
+
+// VisitRanges calls visit, in key order and until it returns false, with each range that starts at or after start.
+func (s Snapshot) VisitRanges(start []byte, visit func(meta.RangeInfo) bool) {
+	s.visitEntries(start, func(p *page, index int) bool { return visit(p.decodeEntry(index, nil)) })
+}
+
+// VisitEncodings is VisitRanges without decoding or allocating. An encoding is valid only during its visit.
+func (s Snapshot) VisitEncodings(start []byte, visit func(encoding []byte) bool) {
+	var encoding []byte
+	s.visitEntries(start, func(p *page, index int) bool {
+		encoding = meta.AppendLeaseHint(p.appendDescriptor(encoding[:0], index), p.slots[index].leaseholder, p.slots[index].leaseSequence)
+		return visit(encoding)
+	})
+}
+
+func (s Snapshot) visitEntries(start []byte, visit func(p *page, index int) bool) {
+	s.tree.AscendGreaterOrEqual(s.findPage(start), func(p *page) bool {
+		for index, _ := p.searchStart(start); index < len(p.slots); index++ {
+			if !visit(p, index) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// ListPage returns at most limit ranges in key order, beginning with the one that contains start.
+// nextStart is the start of the next page, or nil after the last page. limit must be positive.
+func (s Snapshot) ListPage(start []byte, limit int) (page []meta.RangeInfo, nextStart []byte) {
+	if first, isFound := s.FindKey(start); isFound {
+		start = first.Descriptor.Span.Start
+	}
+	s.VisitRanges(start, func(info meta.RangeInfo) bool {
+		if len(page) == limit {
+			nextStart = info.Descriptor.Span.Start
+			return false
+		}
+		page = append(page, info)
+		return true
+	})
+	return page, nextStart
+}

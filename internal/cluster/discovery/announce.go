@@ -1,0 +1,89 @@
+package discovery
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// announceTimeout bounds how long an unreachable seed delays a restart.
+const announceTimeout = time.Second
+
+// AnnounceResult holds the node records that the seeds have beyond a node's own.
+type AnnounceResult struct {
+	// View is the newest one known.
+	View *system.View
+	// MovedNodes have only ID, Region and Address set. The system group may not have recorded the addresses yet.
+	MovedNodes []meta.NodeRecord
+}
+
+// AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
+// have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation.
+func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
+	clusterID, _ := s.getState()
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version)}
+	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
+		request.MovedNode = apiconvert.EncodeNode(meta.NodeRecord{ID: nodeID, Region: record.Region, Address: s.config.Self.Address})
+	}
+	result := AnnounceResult{View: view}
+	local, _ := s.Announce(ctx, request)
+	result.addResponse(local)
+
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	responses, _ := callAddresses(ctx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
+	var mismatch error
+	isConfirmed := false
+	for address, response := range responses {
+		if response.GetClusterId() == clusterID {
+			if response.GetGeneration() > request.GetGeneration() {
+				return result, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
+			}
+			isConfirmed = true
+			result.addResponse(response)
+		} else if response.GetClusterId() != "" {
+			mismatch = fmt.Errorf("the data directory belongs to cluster %s, but the --join address %s belongs to another cluster, %s",
+				clusterID, address, response.GetClusterId())
+		}
+	}
+	if isConfirmed {
+		return result, nil
+	}
+	return result, mismatch
+}
+
+func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
+	if view, err := system.DecodeView(response.GetView()); err == nil && view.Version > r.View.Version {
+		r.View = view
+	}
+	for _, moved := range response.GetMovedNodes() {
+		r.MovedNodes = append(r.MovedNodes, meta.NodeRecord{
+			ID: meta.NodeID(moved.GetId()), Region: meta.Region(moved.GetRegion()), Address: moved.GetAddress(),
+		})
+	}
+}
+
+// Announce implements tidemarkv1.ClusterServer.
+func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceRequest) (*tidemarkv1.AnnounceResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID, Generation: uint32(s.generation)}
+	if request.GetClusterId() != s.clusterID || request.GetGeneration() != response.GetGeneration() {
+		return response, nil
+	}
+	if moved := request.GetMovedNode(); moved.GetId() != 0 {
+		s.movedNodes.addValue(meta.NodeID(moved.GetId()), moved)
+	}
+	response.MovedNodes = s.movedNodes.listValues()
+	if s.running != nil {
+		if view := s.running.GetView(); view.Version > system.ViewVersion(request.GetViewVersion()) {
+			response.View = view.Encode()
+		}
+	}
+	return response, nil
+}

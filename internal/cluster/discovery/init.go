@@ -1,0 +1,159 @@
+package discovery
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// reservationDuration covers the time from reserving a node until the coordinator's cluster exists.
+	reservationDuration = 30 * time.Second
+	// formationTimeout bounds the wait for all nodes to join. The cluster exists whether or not they do.
+	formationTimeout = time.Minute
+	clusterIDLength  = 16
+)
+
+// initCommand asks JoinCluster to create the system group.
+type initCommand struct {
+	request system.InitRequest
+	outcome chan<- error
+}
+
+// Init implements the method of the same name of tidemarkv1.AdminServer.
+func (s *Service) Init(ctx context.Context, request *tidemarkv1.InitRequest) (*tidemarkv1.InitResponse, error) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-replyMargin))
+		defer cancel()
+	}
+	if err := placement.ValidateSplitKeys(request.GetSplitKeys()); err != nil {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "%v", err)
+	}
+	created, err := s.createCluster(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	response := &tidemarkv1.InitResponse{ClusterId: created.ClusterID, RangeCount: uint64(len(created.SplitKeys) + 1)}
+	for _, record := range s.waitUntilFormed(ctx) {
+		response.Nodes = append(response.Nodes, apiconvert.EncodeNode(record))
+	}
+	return response, nil
+}
+
+func (s *Service) createCluster(ctx context.Context, request *tidemarkv1.InitRequest) (system.InitRequest, error) {
+	if !s.initMutex.TryLock() {
+		return system.InitRequest{}, newReservedError(s.config.Self.Address)
+	}
+	defer s.initMutex.Unlock()
+	if clusterID, _ := s.getState(); clusterID != "" {
+		return system.InitRequest{}, newInitializedError(s.config.Self.Address, clusterID)
+	}
+	nodes, err := s.findNodes(ctx, int(request.GetExpectedNodeCount()))
+	if err != nil {
+		return system.InitRequest{}, err
+	}
+	if err := s.checkAddresses(nodes); err != nil {
+		return system.InitRequest{}, err
+	}
+	if err := s.reserveNodes(ctx, nodes); err != nil {
+		return system.InitRequest{}, err
+	}
+	created := system.InitRequest{
+		ClusterID:   strings.ToLower(rand.Text()[:clusterIDLength]),
+		Nodes:       nodes,
+		FirstMember: meta.NodeID(slices.Index(nodes, s.config.Self) + 1),
+		SplitKeys:   request.GetSplitKeys(),
+	}
+	outcome := make(chan error, 1)
+	select {
+	case s.initCommands <- initCommand{created, outcome}:
+		return created, <-outcome
+	case <-ctx.Done():
+		return system.InitRequest{}, ctx.Err()
+	}
+}
+
+// checkAddresses expects nodes in address order.
+func (s *Service) checkAddresses(nodes []system.JoinRequest) error {
+	if !slices.Contains(nodes, s.config.Self) {
+		return meta.NewError(meta.CodeInvalidArgument, "this node is not reachable at its --advertise address %s", s.config.Self.Address)
+	}
+	for i := 1; i < len(nodes); i++ {
+		if nodes[i].Address == nodes[i-1].Address {
+			return meta.NewError(meta.CodeInvalidArgument, "two nodes have the --advertise address %s", nodes[i].Address)
+		}
+	}
+	return nil
+}
+
+// reserveNodes reserves the lowest address before the others, so that one of several concurrent calls succeeds.
+func (s *Service) reserveNodes(ctx context.Context, nodes []system.JoinRequest) error {
+	addresses := make([]string, len(nodes))
+	for i, node := range nodes {
+		addresses[i] = node.Address
+	}
+	request := &tidemarkv1.ReserveRequest{CoordinatorAddress: s.config.Self.Address}
+	for _, batch := range [][]string{addresses[:1], addresses[1:]} {
+		if _, failures := callAddresses(ctx, s, batch, tidemarkv1.ClusterClient.Reserve, request); len(failures) > 0 {
+			return failures[0]
+		}
+	}
+	return nil
+}
+
+// Reserve implements tidemarkv1.ClusterServer.
+func (s *Service) Reserve(_ context.Context, request *tidemarkv1.ReserveRequest) (*tidemarkv1.ReserveResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.clusterID != "" {
+		return nil, newInitializedError(s.config.Self.Address, s.clusterID)
+	}
+	if request.GetCoordinatorAddress() != s.coordinatorAddress && time.Now().Before(s.reservedUntil) {
+		return nil, newReservedError(s.coordinatorAddress)
+	}
+	s.coordinatorAddress, s.reservedUntil = request.GetCoordinatorAddress(), time.Now().Add(reservationDuration)
+	select {
+	case s.reserved <- struct{}{}:
+	default:
+	}
+	return &tidemarkv1.ReserveResponse{}, nil
+}
+
+func newReservedError(coordinatorAddress string) error {
+	return meta.NewError(meta.CodeConditionFailed, "the node at %s is already initializing the cluster", coordinatorAddress)
+}
+
+// waitUntilFormed returns the node records once all nodes are live, the system group has
+// grown to its full size and the cluster takes writes, or at a timeout.
+func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecord) {
+	ctx, cancel := context.WithTimeout(ctx, formationTimeout)
+	defer cancel()
+	for retry.SleepFor(ctx, minJoinInterval) == nil {
+		_, running := s.getState()
+		if running == nil {
+			continue
+		}
+		view := running.GetView()
+		records = view.Nodes
+		nodes := make([]placement.Node, len(records))
+		isAllLive := true
+		for i, record := range records {
+			nodes[i].Record = record
+			isAllLive = isAllLive && record.IsLive
+		}
+		if members := view.ListMembers(); isAllLive && running.GetRedundancy().IsSettled() && slices.Equal(members, placement.ChooseSystemMembers(nodes, members)) {
+			break
+		}
+	}
+	return records
+}

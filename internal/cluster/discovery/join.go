@@ -1,0 +1,181 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/server/forward"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	minJoinInterval = 50 * time.Millisecond
+	maxJoinInterval = time.Second
+	// maxHeldJoinDuration leaves most of callTimeout for the join itself.
+	maxHeldJoinDuration = 5 * time.Second
+	// waitingLogInterval is the period at which a node says why it has not joined.
+	waitingLogInterval = 30 * time.Second
+)
+
+// JoinCluster blocks until a cluster admits the node, or until Init is called on it, in which case
+// initialize creates the system group. The error is system.ErrStaleDisk if the store ID has been used.
+func (s *Service) JoinCluster(ctx context.Context, initialize func(system.InitRequest) (system.JoinResult, error)) (system.JoinResult, error) {
+	lastLogTime := time.Now()
+	for interval := minJoinInterval; ; interval = min(2*interval, maxJoinInterval) {
+		result, err := s.requestJoinFromContacts(ctx)
+		if isFinalJoinResult(err) {
+			s.setClusterID(result.ClusterID)
+			return result, err
+		}
+		if time.Since(lastLogTime) >= waitingLogInterval {
+			lastLogTime = time.Now()
+			s.config.Logger.Info("still waiting for init, or for a cluster to admit this node", "reason", err)
+		}
+		select {
+		case command := <-s.initCommands:
+			result, err := initialize(command.request)
+			s.setClusterID(result.ClusterID)
+			command.outcome <- err
+			return result, err
+		case <-s.reserved:
+			interval = minJoinInterval
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return system.JoinResult{}, ctx.Err()
+		}
+	}
+}
+
+func (s *Service) setClusterID(clusterID string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if clusterID != "" {
+		s.clusterID = clusterID
+	}
+}
+
+// isFinalJoinResult reports whether asking again cannot change the answer.
+func isFinalJoinResult(err error) bool {
+	return err == nil || errors.Is(err, system.ErrStaleDisk) || apiconvert.FromStatus(err).Code == meta.CodeInvalidArgument
+}
+
+// listContacts returns the node that is running Init, or else the seeds and one neighbor.
+// The neighbor is how a node without --join finds a cluster that has formed around it.
+func (s *Service) listContacts() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	contacts := s.listSeeds()
+	if neighbors := s.neighbors.listValues(); len(neighbors) > 0 {
+		contacts = append(contacts, neighbors[rand.IntN(len(neighbors))])
+	}
+	switch {
+	case s.coordinatorAddress == "":
+		return contacts
+	case time.Now().Before(s.reservedUntil):
+		return []string{s.coordinatorAddress}
+	default:
+		return append(contacts, s.coordinatorAddress)
+	}
+}
+
+// requestJoinFromContacts asks one contact at a time, so that the node registers with at most one cluster.
+func (s *Service) requestJoinFromContacts(ctx context.Context) (system.JoinResult, error) {
+	request := &tidemarkv1.JoinRequest{Candidate: encodeCandidate(s.config.Self), ClusterId: s.config.ClusterID}
+	var failures []error
+	for _, address := range s.listContacts() {
+		response, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Join, request)
+		if err == nil {
+			s.setGeneration(meta.ClusterGeneration(response.GetGeneration()))
+			return decodeJoinResponse(response)
+		}
+		if isFinalJoinResult(err) {
+			return system.JoinResult{}, err
+		}
+		failures = append(failures, err)
+	}
+	if len(failures) == 0 {
+		return system.JoinResult{}, errors.New("--join names no other node")
+	}
+	return system.JoinResult{}, errors.Join(failures...)
+}
+
+// Join implements tidemarkv1.ClusterServer.
+func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*tidemarkv1.JoinResponse, error) {
+	candidate, err := decodeCandidate(request.GetCandidate())
+	if err != nil {
+		return nil, err
+	}
+	s.waitWhileInitializing(ctx)
+	clusterID, running := s.getState()
+	if running == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.neighbors.addValue(candidate.Address, candidate.Address)
+		return nil, s.NewNotRunningError()
+	}
+	if !slices.Contains([]string{"", clusterID}, request.GetClusterId()) {
+		return nil, meta.NewError(meta.CodeConditionFailed, "the node belongs to cluster %s, and the caller to cluster %s", clusterID, request.GetClusterId())
+	}
+	return forward.Call[tidemarkv1.JoinResponse]{
+		Forwarder: running.Forwarder, Method: tidemarkv1.Cluster_Join_FullMethodName, Request: request,
+		RunLocally: func(ctx context.Context) (*tidemarkv1.JoinResponse, error) {
+			return s.encodeJoinResponse(eventloop.Await(ctx, func(done func(system.JoinResult, error)) { running.Admit(candidate, done) }))
+		},
+	}.RunOnLeader(ctx)
+}
+
+// waitWhileInitializing holds a call for a while if this node is creating the cluster. All other nodes ask it
+// then, and would repeat their calls, each on a new connection, just when it is busiest.
+func (s *Service) waitWhileInitializing(ctx context.Context) {
+	s.mutex.Lock()
+	isCoordinator := s.coordinatorAddress == s.config.Self.Address && time.Now().Before(s.reservedUntil)
+	s.mutex.Unlock()
+	if isCoordinator {
+		select {
+		case <-s.started:
+		case <-time.After(maxHeldJoinDuration):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// NewNotRunningError returns the answer to requests that arrive before the node has started.
+func (s *Service) NewNotRunningError() *meta.Error {
+	if s.config.ClusterID != "" {
+		return meta.NewError(meta.CodeUnavailable, "the node at %s is starting", s.config.Self.Address)
+	}
+	return meta.NewError(meta.CodeUnavailable, `the node at %s has not joined a cluster yet; a new cluster needs "tidemark init"`, s.config.Self.Address)
+}
+
+func (s *Service) encodeJoinResponse(result system.JoinResult, err error) (*tidemarkv1.JoinResponse, error) {
+	if errors.Is(err, system.ErrStaleDisk) {
+		return &tidemarkv1.JoinResponse{IsStoreStale: true}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &tidemarkv1.JoinResponse{
+		ClusterId: result.ClusterID, NodeId: uint32(result.NodeID), View: result.View.Encode(), Ranges: result.EncodedRanges,
+		Generation: uint32(s.GetGeneration()),
+	}, nil
+}
+
+func decodeJoinResponse(response *tidemarkv1.JoinResponse) (system.JoinResult, error) {
+	if response.GetIsStoreStale() {
+		return system.JoinResult{}, system.ErrStaleDisk
+	}
+	view, err := system.DecodeView(response.GetView())
+	if err != nil {
+		return system.JoinResult{}, fmt.Errorf("decode the reply to Join: %w", err)
+	}
+	return system.JoinResult{
+		ClusterID: response.GetClusterId(), NodeID: meta.NodeID(response.GetNodeId()), View: view, EncodedRanges: response.GetRanges(),
+	}, nil
+}

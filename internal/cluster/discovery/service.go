@@ -1,0 +1,128 @@
+// Package discovery brings nodes into a cluster, through the Cluster gRPC service.
+//
+// A node without an ID keeps asking its --join addresses to admit it, and those that are waiting too
+// remember it as a neighbor. Init walks this graph, reserves every node that it finds, and creates the
+// system group on its own disk alone, so that a cluster either exists or does not. The other nodes then
+// join it like any later node, except that they receive initial ranges.
+package discovery
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/server/forward"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// Config describes the local node.
+type Config struct {
+	Self system.JoinRequest
+	// ClusterID is empty unless the data directory belongs to a cluster.
+	ClusterID  string
+	Generation meta.ClusterGeneration
+	// SeedAddresses are where the node asks to join, and announces itself.
+	SeedAddresses []string
+	// TLS is used for dialling. Nil means plain TCP.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// RunningNode is the local node, once it has started.
+type RunningNode struct {
+	GetView       func() *system.View
+	GetRedundancy func() meta.Redundancy
+	Admit         func(request system.JoinRequest, done func(system.JoinResult, error))
+	Forwarder     *forward.Forwarder
+}
+
+// Service implements the Cluster service and its callers. It is safe for concurrent use.
+type Service struct {
+	tidemarkv1.UnimplementedClusterServer
+	config    Config
+	startTime time.Time
+	// initCommands and reserved are received by JoinCluster.
+	initCommands chan initCommand
+	reserved     chan struct{}
+	// started is closed by SetRunning.
+	started chan struct{}
+	// initMutex serializes calls of Init.
+	initMutex sync.Mutex
+
+	mutex      sync.Mutex
+	clusterID  string
+	generation meta.ClusterGeneration
+	running    *RunningNode
+	// coordinatorAddress is the last node that reserved this one. No other may do so before reservedUntil.
+	coordinatorAddress string
+	reservedUntil      time.Time
+	neighbors          recentSet[string, string]
+	movedNodes         recentSet[meta.NodeID, *tidemarkv1.Node]
+}
+
+// NewService returns the service of a node that has not started yet.
+func NewService(config Config) *Service {
+	return &Service{
+		config:       config,
+		startTime:    time.Now(),
+		initCommands: make(chan initCommand),
+		reserved:     make(chan struct{}, 1),
+		started:      make(chan struct{}),
+		clusterID:    config.ClusterID,
+		generation:   config.Generation,
+	}
+}
+
+// SetRunning lets the service admit other nodes. It is called at most once.
+func (s *Service) SetRunning(running *RunningNode) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.running = running
+	close(s.started)
+}
+
+func (s *Service) getState() (clusterID string, running *RunningNode) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.clusterID, s.running
+}
+
+// GetGeneration returns the node's cluster generation. A node that joins takes that of the cluster.
+func (s *Service) GetGeneration() meta.ClusterGeneration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.generation
+}
+
+func (s *Service) setGeneration(generation meta.ClusterGeneration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.generation = generation
+}
+
+// listSeeds returns the seed addresses other than the node's own.
+func (s *Service) listSeeds() []string {
+	return slices.DeleteFunc(slices.Clone(s.config.SeedAddresses), func(address string) bool { return address == s.config.Self.Address })
+}
+
+func encodeCandidate(request system.JoinRequest) *tidemarkv1.Candidate {
+	return &tidemarkv1.Candidate{
+		StoreId: request.StoreID[:], Region: string(request.Region), Address: request.Address, HttpAddress: request.HTTPAddress,
+	}
+}
+
+func decodeCandidate(candidate *tidemarkv1.Candidate) (system.JoinRequest, error) {
+	if len(candidate.GetStoreId()) != len(system.StoreID{}) || candidate.GetRegion() == "" || candidate.GetAddress() == "" {
+		return system.JoinRequest{}, meta.NewError(meta.CodeInvalidArgument, "candidate {%v} needs a 16-byte store_id, a region and an address", candidate)
+	}
+	return system.JoinRequest{
+		StoreID:     system.StoreID(candidate.GetStoreId()),
+		Region:      meta.Region(candidate.GetRegion()),
+		Address:     candidate.GetAddress(),
+		HTTPAddress: candidate.GetHttpAddress(),
+	}, nil
+}

@@ -1,0 +1,64 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+type stoppedSource struct{}
+
+func (stoppedSource) ReadWall() hlc.Timestamp    { return 1 }
+func (stoppedSource) ReadMonotonic() hlc.Instant { return 1 }
+
+func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
+	const start, ttl, step = hlc.Timestamp(1000 * time.Hour), 3 * time.Second, 2 * time.Second
+	clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
+	clock.SetTime(start, 1)
+	keeper, now := NewTimekeeper(clock, time.Second, ttl, start), hlc.Instant(1)
+	keeper.RecordReport(1, ClockReport{Wall: start.Add(step)}, now)
+	keeper.Update(now, 1)
+	now = now.Add(ttl)
+	keeper.Update(now, 1)
+	before := clock.GetReading(now).Time
+	keeper.HandleCommit(keeper.GetExpiration(now), now, now)
+	if after := clock.GetReading(now).Time; before != start.Add(ttl) || after != before.Add(step) {
+		t.Errorf("the time is %d before the commit and %d after it, expected %d and a step of %v", before, after, start.Add(ttl), step)
+	}
+}
+
+// The cluster has nine nodes, and its last heartbeat was at floor.
+func TestTimekeeperStart(t *testing.T) {
+	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
+	correct, fast, slow := ClockReport{Wall: floor.Add(time.Minute)}, ClockReport{Wall: floor.Add(time.Hour)}, ClockReport{Wall: floor.Add(-time.Hour)}
+	running := floor.Add(time.Second)
+	for _, test := range []struct {
+		name     string
+		reports  []ClockReport
+		waited   time.Duration
+		expected hlc.Timestamp // zero if the time must not start
+	}{
+		{"a majority agrees", []ClockReport{fast, fast, fast, correct, correct, correct, correct, correct}, 0, correct.Wall},
+		{"the first to report are wrong", []ClockReport{fast, fast, fast, correct, correct}, 0, 0},
+		{"no majority reports in time", []ClockReport{fast, correct, correct}, ttl, correct.Wall},
+		{"all are set back", []ClockReport{slow, slow, slow, slow, slow}, 0, floor.Add(2 * ttl)},
+		{"one node is running", []ClockReport{{Wall: fast.Wall, ClusterTime: running, IsRecent: true}}, 0, running},
+		{"one node has run through an outage", []ClockReport{fast, {Wall: fast.Wall, ClusterTime: running}}, ttl, running},
+		{"a running node has missed a step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: slow.Wall}}, ttl, correct.Wall},
+	} {
+		clock, now := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), hlc.Instant(1+test.waited)
+		keeper := NewTimekeeper(clock, time.Second, ttl, floor.Add(ttl))
+		for i, report := range test.reports {
+			keeper.RecordReport(meta.NodeID(i+1), report, now)
+		}
+		var actual hlc.Timestamp
+		if keeper.Update(now, 9); keeper.IsRunning() {
+			actual = keeper.GetReading(now).Time
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the time starts at %d, expected %d", test.name, actual, test.expected)
+		}
+	}
+}

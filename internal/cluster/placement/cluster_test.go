@@ -1,0 +1,342 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// testCluster executes orders in steps, as leaseholders do: one change per range and round.
+type testCluster struct {
+	t      testing.TB
+	random *rand.Rand
+	// nodes and ranges are indexed by ID minus one.
+	nodes  []Node
+	ranges []meta.RangeInfo
+	index  *RangeIndex
+	orders []meta.Order
+
+	roundCount, snapshotCount, transferCount int
+	planDurations                            []time.Duration
+	// sharedRangeCounts counts the ranges of each pair of nodes; peakPeerCount is its widest row so far.
+	sharedRangeCounts map[meta.NodeID]map[meta.NodeID]int
+	peakPeerCount     int
+}
+
+func getRegionName(regionIndex int) meta.Region {
+	return meta.Region(fmt.Sprintf("region-%d", regionIndex))
+}
+
+func makeKey(number int) []byte { return fmt.Appendf(nil, "key/%09d", number) }
+
+func makeSplitKeys(rangeCount int) [][]byte {
+	splitKeys := make([][]byte, rangeCount-1)
+	for i := range splitKeys {
+		splitKeys[i] = makeKey(i + 1)
+	}
+	return splitKeys
+}
+
+// newTestCluster returns an initialized cluster with regionSizes[i] nodes in region i.
+func newTestCluster(tb testing.TB, rangeCount int, regionSizes ...int) *testCluster {
+	tb.Helper()
+	c := newEmptyCluster(tb, regionSizes...)
+	ranges, err := PlaceRanges(c.listRecords(), makeSplitKeys(rangeCount))
+	testkit.RequireNoError(tb, err)
+	c.addRanges(ranges)
+	return c
+}
+
+func newEmptyCluster(tb testing.TB, regionSizes ...int) *testCluster {
+	tb.Helper()
+	c := &testCluster{
+		t: tb, random: rand.New(rand.NewPCG(1, 2)), index: NewRangeIndex(nil),
+		sharedRangeCounts: make(map[meta.NodeID]map[meta.NodeID]int),
+	}
+	c.addNodes(regionSizes...)
+	return c
+}
+
+func (c *testCluster) addNodes(regionSizes ...int) {
+	for regionIndex, size := range regionSizes {
+		for range size {
+			record := meta.NodeRecord{ID: meta.NodeID(len(c.nodes) + 1), Region: getRegionName(regionIndex), IsLive: true}
+			c.nodes = append(c.nodes, Node{Record: record})
+			c.sharedRangeCounts[record.ID] = make(map[meta.NodeID]int)
+		}
+	}
+}
+
+func (c *testCluster) addNodeInRegionOf(nodeID meta.NodeID) {
+	c.addNodes(1)
+	c.nodes[len(c.nodes)-1].Record.Region = c.getNode(nodeID).Record.Region
+}
+
+func (c *testCluster) listRecords() []meta.NodeRecord {
+	var records []meta.NodeRecord
+	for _, node := range c.nodes {
+		records = append(records, node.Record)
+	}
+	return records
+}
+
+func (c *testCluster) getNode(nodeID meta.NodeID) *Node { return &c.nodes[nodeID-1] }
+
+func (c *testCluster) addRanges(ranges []meta.RangeInfo) {
+	for _, info := range ranges {
+		c.ranges = append(c.ranges, meta.RangeInfo{Descriptor: &meta.Descriptor{}})
+		c.setRange(info)
+	}
+}
+
+func (c *testCluster) setRange(info meta.RangeInfo) {
+	stored := &c.ranges[info.Descriptor.RangeID-1]
+	c.countSharedRange(stored.Descriptor, -1)
+	c.countSharedRange(info.Descriptor, 1)
+	*stored = info
+	c.index.UpdateRange(info)
+}
+
+func (c *testCluster) setLeasePreferences(preferences []LeasePreference) {
+	c.index = NewRangeIndex(preferences)
+	for _, info := range c.ranges {
+		c.index.UpdateRange(info)
+	}
+}
+
+func (c *testCluster) countSharedRange(descriptor *meta.Descriptor, delta int) {
+	for _, replica := range descriptor.Replicas {
+		counts := c.sharedRangeCounts[replica.NodeID]
+		for _, peer := range descriptor.Replicas {
+			if counts[peer.NodeID] += delta; counts[peer.NodeID] == 0 || peer == replica {
+				delete(counts, peer.NodeID)
+			}
+		}
+	}
+}
+
+// splitRange adds a range with the replicas and lease of another. Spans are not maintained.
+func (c *testCluster) splitRange(rangeID meta.RangeID) {
+	right := c.ranges[rangeID-1]
+	right.Descriptor = right.Descriptor.CloneNextGeneration()
+	right.Descriptor.RangeID = meta.RangeID(len(c.ranges) + 1)
+	c.addRanges([]meta.RangeInfo{right})
+}
+
+// stopNode makes a node not live, and lets live followers take over its leases.
+func (c *testCluster) stopNode(nodeID meta.NodeID) {
+	c.getNode(nodeID).Record.IsLive = false
+	for _, info := range c.ranges {
+		if info.Leaseholder != nodeID {
+			continue
+		}
+		if voters := c.listLiveVoters(info.Descriptor); len(voters) > info.Descriptor.CountVoters()/2 {
+			info.Leaseholder = voters[c.random.IntN(len(voters))]
+			c.setRange(info)
+		}
+	}
+}
+
+func (c *testCluster) killNode(nodeID meta.NodeID) {
+	c.stopNode(nodeID)
+	c.getNode(nodeID).IsDead = true
+}
+
+func (c *testCluster) listLiveVoters(descriptor *meta.Descriptor) []meta.NodeID {
+	var voters []meta.NodeID
+	for _, replica := range descriptor.Replicas {
+		if !replica.IsLearner && c.getNode(replica.NodeID).Record.IsLive {
+			voters = append(voters, replica.NodeID)
+		}
+	}
+	return voters
+}
+
+// runRound plans once, and advances most orders by one step.
+func (c *testCluster) runRound() {
+	c.t.Helper()
+	start := time.Now()
+	c.orders = Plan(c.index, c.nodes, c.orders)
+	c.planDurations = append(c.planDurations, time.Since(start))
+	c.checkOrders()
+	for _, order := range c.orders {
+		if c.random.IntN(10) > 0 {
+			c.advanceOrder(order)
+		}
+	}
+	c.peakPeerCount = max(c.peakPeerCount, c.getMaxPeerCount())
+	c.roundCount++
+}
+
+func (c *testCluster) checkOrders() {
+	c.t.Helper()
+	hasOrder := make(map[meta.RangeID]bool)
+	replicaOrderCount, receivedCounts := 0, make(map[meta.NodeID]int)
+	for _, order := range c.orders {
+		descriptor := c.ranges[order.RangeID-1].Descriptor
+		if hasOrder[order.RangeID] || len(c.listLiveVoters(descriptor)) <= descriptor.CountVoters()/2 {
+			c.t.Fatalf("order %+v is a duplicate, or range %+v has no quorum", order, descriptor)
+		}
+		hasOrder[order.RangeID] = true
+		if !c.getNode(order.Leaseholder).isAvailable() {
+			c.t.Fatalf("order %+v names an unavailable leaseholder", order)
+		}
+		replicaOrderCount += min(1, len(order.Replicas))
+		for _, nodeID := range order.Replicas {
+			if _, exists := descriptor.FindNode(nodeID); exists {
+				continue
+			}
+			receivedCounts[nodeID]++
+			if node := c.getNode(nodeID); !node.isAvailable() || node.Load.IsDiskLow || receivedCounts[nodeID] > maxReplicaOrdersPerNode {
+				c.t.Fatalf("order %+v adds replica number %d to node %+v", order, receivedCounts[nodeID], node)
+			}
+		}
+	}
+	if replicaOrderCount > maxReplicaOrders {
+		c.t.Fatalf("%d replica orders, expected at most %d", replicaOrderCount, maxReplicaOrders)
+	}
+}
+
+// advanceOrder adds the learners, promotes them, or else transfers the lease and removes the surplus replicas.
+func (c *testCluster) advanceOrder(order meta.Order) {
+	info := c.ranges[order.RangeID-1]
+	descriptor := info.Descriptor.CloneNextGeneration()
+	isChanged := false
+	for _, nodeID := range order.Replicas {
+		i := slices.IndexFunc(descriptor.Replicas, func(replica meta.Replica) bool { return replica.NodeID == nodeID })
+		if i < 0 {
+			descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, IsLearner: true})
+			c.snapshotCount++
+			isChanged = true
+		} else if descriptor.Replicas[i].IsLearner {
+			descriptor.Replicas[i].IsLearner = false
+			isChanged = true
+		}
+	}
+	if !isChanged {
+		if info.Leaseholder != order.Leaseholder {
+			c.transferCount++
+		}
+		info.Leaseholder = order.Leaseholder
+		descriptor.Replicas = slices.DeleteFunc(descriptor.Replicas, func(replica meta.Replica) bool {
+			return len(order.Replicas) > 0 && !slices.Contains(order.Replicas, replica.NodeID)
+		})
+	}
+	info.Descriptor = descriptor
+	c.setRange(info)
+}
+
+// runUntilStable runs rounds until Plan orders nothing, which is a fixed point because Plan is pure.
+func (c *testCluster) runUntilStable() {
+	c.t.Helper()
+	const maxRoundCount = 1000
+	for range maxRoundCount {
+		if c.runRound(); len(c.orders) == 0 {
+			return
+		}
+	}
+	c.t.Fatalf("%d orders after %d rounds, the first is %+v", len(c.orders), maxRoundCount, c.orders[0])
+}
+
+// getMaxPeerCount counts the live peers of live nodes, learners included.
+func (c *testCluster) getMaxPeerCount() int {
+	maxPeerCount := 0
+	for nodeID, counts := range c.sharedRangeCounts {
+		peerCount := 0
+		for peerID := range counts {
+			if c.getNode(nodeID).Record.IsLive && c.getNode(peerID).Record.IsLive {
+				peerCount++
+			}
+		}
+		maxPeerCount = max(maxPeerCount, peerCount)
+	}
+	return maxPeerCount
+}
+
+func countByNode(ranges []meta.RangeInfo) (replicaCounts, leaseCounts map[meta.NodeID]int) {
+	replicaCounts, leaseCounts = make(map[meta.NodeID]int), make(map[meta.NodeID]int)
+	for _, info := range ranges {
+		leaseCounts[info.Leaseholder]++
+		for _, replica := range info.Descriptor.Replicas {
+			replicaCounts[replica.NodeID]++
+		}
+	}
+	return replicaCounts, leaseCounts
+}
+
+// getImbalance returns the largest relative distance of an available node's count from the mean of
+// its region (isPerRegion) or of the cluster. A distance below 1 cannot be avoided, and counts as zero.
+func (c *testCluster) getImbalance(counts map[meta.NodeID]int, isPerRegion bool) float64 {
+	countsByRegion := make(map[meta.Region][]int)
+	for _, node := range c.nodes {
+		if !isPerRegion {
+			node.Record.Region = ""
+		}
+		if node.isAvailable() {
+			countsByRegion[node.Record.Region] = append(countsByRegion[node.Record.Region], counts[node.Record.ID])
+		}
+	}
+	imbalance := 0.0
+	for regionCounts := range maps.Values(countsByRegion) {
+		mean := 0.0
+		for _, count := range regionCounts {
+			mean += float64(count) / float64(len(regionCounts))
+		}
+		for _, count := range regionCounts {
+			if distance := math.Abs(float64(count) - mean); distance >= 1 {
+				imbalance = max(imbalance, distance/mean)
+			}
+		}
+	}
+	return imbalance
+}
+
+// checkReplicas checks that every range is on members only, with the right voter and region counts.
+func (c *testCluster) checkReplicas() {
+	c.t.Helper()
+	memberCount, memberRegions := 0, make(map[meta.Region]bool)
+	for _, node := range c.nodes {
+		if node.isMember() {
+			memberCount++
+			memberRegions[node.Record.Region] = true
+		}
+	}
+	for _, info := range c.ranges {
+		regions := make(map[meta.Region]bool)
+		for _, replica := range info.Descriptor.Replicas {
+			if replica.IsLearner || !c.getNode(replica.NodeID).isMember() {
+				c.t.Fatalf("range %+v has a learner, or a replica on a node that is no member", info.Descriptor)
+			}
+			regions[c.getNode(replica.NodeID).Record.Region] = true
+		}
+		_, hasLeaseholder := info.Descriptor.FindNode(info.Leaseholder)
+		if len(info.Descriptor.Replicas) != min(3, memberCount) || len(regions) != min(3, len(memberRegions)) || !hasLeaseholder {
+			c.t.Fatalf("range %+v with leaseholder %d is in %d regions; the cluster has %d nodes in %d regions",
+				info.Descriptor, info.Leaseholder, len(regions), memberCount, len(memberRegions))
+		}
+	}
+}
+
+// checkBalance checks the replicas, the peer bound, and that replicas and leases are within maxImbalance of even.
+func (c *testCluster) checkBalance(maxImbalance float64) {
+	c.t.Helper()
+	c.checkReplicas()
+	replicaCounts, leaseCounts := countByNode(c.ranges)
+	replicaImbalance, leaseImbalance := c.getImbalance(replicaCounts, true), c.getImbalance(leaseCounts, false)
+	c.t.Logf("%d rounds, %d snapshots, %d transfers; imbalance: replicas %.1f%%, leases %.1f%%; peers %d, at peak %d",
+		c.roundCount, c.snapshotCount, c.transferCount, 100*replicaImbalance, 100*leaseImbalance, c.getMaxPeerCount(), c.peakPeerCount)
+	if max(replicaImbalance, leaseImbalance) > maxImbalance {
+		c.t.Errorf("replica imbalance %.3f, lease imbalance %.3f, expected at most %.3f", replicaImbalance, leaseImbalance, maxImbalance)
+	}
+	if peerCount := c.getMaxPeerCount(); peerCount > MaxPeers {
+		c.t.Errorf("a node has %d peers, expected at most %d", peerCount, MaxPeers)
+	}
+	c.roundCount, c.snapshotCount, c.transferCount, c.peakPeerCount = 0, 0, 0, 0
+}

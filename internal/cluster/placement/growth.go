@@ -1,0 +1,34 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// CompleteCopyset returns the voters of descriptor, followed by other nodes up to ReplicationFactor if there are enough.
+// A leaseholder uses it when a write cannot wait for its range's turn in Plan, which corrects the balance later.
+// The ranges of one copyset get the same nodes, which keeps the peers few.
+func CompleteCopyset(nodes []meta.NodeRecord, descriptor *meta.Descriptor) []meta.NodeID {
+	var chosen []meta.NodeID
+	regions := make(map[meta.Region]bool)
+	var candidates []meta.NodeRecord
+	for _, record := range nodes {
+		if member, isMember := descriptor.FindNode(record.ID); isMember && !member.IsLearner {
+			chosen, regions[record.Region] = append(chosen, record.ID), true
+		} else if record.Membership <= meta.MembershipDraining {
+			candidates = append(candidates, record)
+		}
+	}
+	for len(chosen) > 0 && len(chosen) < ReplicationFactor && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b meta.NodeRecord) int {
+			// The unsigned difference orders the IDs cyclically, from the last chosen one.
+			last := chosen[len(chosen)-1]
+			return cmp.Or(compareTrueFirst(a.IsLive, b.IsLive), compareTrueFirst(!regions[a.Region], !regions[b.Region]), cmp.Compare(a.ID-last, b.ID-last))
+		})
+		chosen, regions[best.Region] = append(chosen, best.ID), true
+		candidates = slices.DeleteFunc(candidates, func(record meta.NodeRecord) bool { return record.ID == best.ID })
+	}
+	return chosen
+}

@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// RangeIndex groups the ranges of the directory by their placement, so that Plan costs
+// O(copysets) and not O(ranges). It is not safe for concurrent use.
+type RangeIndex struct {
+	preferences []LeasePreference
+	rangeCount  int
+	entries     meta.RangeTable[indexEntry]
+	groups      map[groupKey]*rangeGroup
+}
+
+// rangeGroup holds the ranges that placement cannot tell apart. It is never empty.
+type rangeGroup struct {
+	key    groupKey
+	ranges []meta.RangeID
+}
+
+type groupKey struct {
+	voters          copyset
+	hasLearner      bool
+	leaseholder     meta.NodeID
+	preferredRegion meta.Region
+}
+
+// indexEntry locates a range at group.ranges[position]. group is nil for an unknown range.
+type indexEntry struct {
+	group    *rangeGroup
+	position int
+}
+
+// NewRangeIndex returns an empty index. It keeps no keys, so other preferences need a new index.
+func NewRangeIndex(preferences []LeasePreference) *RangeIndex {
+	return &RangeIndex{preferences: preferences, groups: make(map[groupKey]*rangeGroup)}
+}
+
+// UpdateRange adds or replaces a range in O(1). Call it with every change of the directory.
+func (x *RangeIndex) UpdateRange(info meta.RangeInfo) {
+	descriptor := info.Descriptor
+	key := groupKey{leaseholder: info.Leaseholder, preferredRegion: x.findPreferredRegion(descriptor.Span)}
+	for _, replica := range descriptor.Replicas {
+		if replica.IsLearner {
+			key.hasLearner = true
+		} else {
+			key.voters = key.voters.addNode(replica.NodeID)
+		}
+	}
+	x.removeRange(descriptor.RangeID)
+	group := x.groups[key]
+	if group == nil {
+		group = &rangeGroup{key: key}
+		x.groups[key] = group
+	}
+	x.entries.SetValue(descriptor.RangeID, indexEntry{group: group, position: len(group.ranges)})
+	group.ranges = append(group.ranges, descriptor.RangeID)
+	x.rangeCount++
+}
+
+// removeRange takes a range out of its group. The caller replaces its entry.
+func (x *RangeIndex) removeRange(rangeID meta.RangeID) {
+	entry := x.entries.GetValue(rangeID)
+	if entry.group == nil {
+		return
+	}
+	group, lastPosition := entry.group, len(entry.group.ranges)-1
+	lastID := group.ranges[lastPosition]
+	group.ranges[entry.position] = lastID
+	x.entries.SetValue(lastID, entry)
+	if group.ranges = group.ranges[:lastPosition]; len(group.ranges) == 0 {
+		delete(x.groups, group.key)
+	}
+	x.rangeCount--
+}
+
+// findPreferredRegion returns the region of the longest prefix that any key of span can have.
+func (x *RangeIndex) findPreferredRegion(span meta.Span) meta.Region {
+	var best LeasePreference
+	for _, preference := range x.preferences {
+		isMatch := bytes.HasPrefix(span.Start, preference.Prefix) || span.ContainsKey(preference.Prefix)
+		if isMatch && (best.Region == "" || len(preference.Prefix) > len(best.Prefix)) {
+			best = preference
+		}
+	}
+	return best.Region
+}
+
+// listGroups returns the groups in an order that does not depend on map iteration.
+func (x *RangeIndex) listGroups() []*rangeGroup {
+	return slices.SortedFunc(maps.Values(x.groups), func(a, b *rangeGroup) int {
+		return cmp.Compare(a.ranges[0], b.ranges[0])
+	})
+}

@@ -1,0 +1,93 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// maxSystemMembers voters over three regions survive the loss of a region, or of any two nodes.
+const maxSystemMembers = 5
+
+// ChooseSystemMembers returns the sorted nodes that should vote in the system group: five, or
+// three in a cluster of three or four, or one, spread evenly over the regions. It keeps as many
+// of the current voters as it can. current is empty for a new cluster, whose nodes must be
+// marked as live.
+func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
+	var candidates []Node
+	for _, node := range nodes {
+		if node.isAvailable() || node.isMember() && slices.Contains(current, node.Record.ID) {
+			candidates = append(candidates, node)
+		}
+	}
+	// Removing a dead voter without a replacement would tolerate no more failures, and it may return.
+	if len(candidates) < max(1, min(ReplicationFactor, len(current))) {
+		return slices.Sorted(slices.Values(current))
+	}
+	// An even number of voters tolerates no more failures than one fewer.
+	memberCount := min(maxSystemMembers, len(candidates)-1+len(candidates)%2)
+	var members []meta.NodeID
+	countByRegion := make(map[meta.Region]int)
+	for range memberCount {
+		best := slices.MinFunc(candidates, func(a, b Node) int {
+			return cmp.Or(
+				cmp.Compare(countByRegion[a.Record.Region], countByRegion[b.Record.Region]),
+				compareTrueFirst(slices.Contains(current, a.Record.ID), slices.Contains(current, b.Record.ID)),
+				compareTrueFirst(a.isAvailable(), b.isAvailable()),
+				cmp.Compare(a.Record.ID, b.Record.ID))
+		}).Record
+		members = append(members, best.ID)
+		countByRegion[best.Region]++
+		candidates = slices.DeleteFunc(candidates, func(node Node) bool { return node.Record.ID == best.ID })
+	}
+	slices.Sort(members)
+	return members
+}
+
+// CheckDecommission returns an error if decommissioning nodeIDs would leave the ranges with
+// fewer replicas, or in fewer regions, than the cluster can give them now.
+func CheckDecommission(nodes []Node, nodeIDs ...meta.NodeID) error {
+	for _, nodeID := range nodeIDs {
+		if !slices.ContainsFunc(nodes, func(node Node) bool { return node.Record.ID == nodeID }) {
+			return fmt.Errorf("node %d is not in the cluster", nodeID)
+		}
+	}
+	var before, after []meta.NodeRecord
+	nodeCount := 0
+	for _, node := range nodes {
+		// Dead and decommissioning nodes count: their replicas need a destination too.
+		if node.Record.Membership != meta.MembershipRemoved {
+			nodeCount++
+		}
+		if node.isMember() {
+			before = append(before, node.Record)
+			if !slices.Contains(nodeIDs, node.Record.ID) {
+				after = append(after, node.Record)
+			}
+		}
+	}
+	if replicaCount := min(ReplicationFactor, nodeCount); len(after) < replicaCount {
+		return fmt.Errorf("decommissioning nodes %v would leave %d nodes for %d replicas of each range; add a node first",
+			nodeIDs, len(after), replicaCount)
+	}
+	expectedCount := min(ReplicationFactor, len(groupByRegion(before)))
+	if regionCount := len(groupByRegion(after)); regionCount < expectedCount {
+		return fmt.Errorf("decommissioning nodes %v would leave %d regions for ranges that are stored in %d; add a node to the region first",
+			nodeIDs, regionCount, expectedCount)
+	}
+	return nil
+}
+
+// compareTrueFirst orders true before false.
+func compareTrueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,44 @@
+// Package placement decides which nodes hold each range's replicas and lease.
+//
+// Every node sends periodic updates to each peer, a node with which it shares a range. To bound
+// the peers, ranges are stored on a small number of copysets: sets of nodes, one per region.
+// PlaceRanges lays out a new cluster, and Plan keeps a running one repaired and balanced.
+//
+// All functions are deterministic, and perform no I/O.
+package placement
+
+import "github.com/tidemark-db/tidemark/internal/base/meta"
+
+const (
+	// ReplicationFactor is the number of voters of a range, in a cluster with enough nodes.
+	ReplicationFactor = 3
+	// MaxPeers bounds the peers of a node, where the sizes of the regions allow it.
+	MaxPeers = 16
+)
+
+// Node is what placement knows of a node.
+type Node struct {
+	Record meta.NodeRecord
+	// IsDead is true if the node has not been live for the dead node timeout. A node that is
+	// neither live nor dead is expected to return: it keeps its replicas, and gets no more.
+	IsDead bool
+	// Load is the node's latest report. Replica and lease counts come from the RangeIndex instead.
+	Load meta.NodeLoad
+}
+
+// LeasePreference keeps in Region the leases of the ranges whose keys have Prefix.
+// The longest matching prefix applies.
+type LeasePreference struct {
+	Prefix []byte
+	Region meta.Region
+}
+
+// isMember reports whether the node is expected to hold replicas from now on.
+func (n *Node) isMember() bool {
+	return !n.IsDead && (n.Record.Membership == meta.MembershipActive || n.Record.Membership == meta.MembershipDraining)
+}
+
+// isAvailable reports whether the node can take a lease or a new role now.
+func (n *Node) isAvailable() bool {
+	return n.Record.IsLive && !n.IsDead && n.Record.Membership == meta.MembershipActive
+}

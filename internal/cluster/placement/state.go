@@ -1,0 +1,226 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// planner is the working state of one call. Its counts include the effect of all its orders.
+type planner struct {
+	index *RangeIndex
+	// members lists the nodes that are expected to hold replicas, in the caller's order.
+	members   []*nodeState
+	nodesByID map[meta.NodeID]*nodeState
+	// regions holds the regions that have a member.
+	regions map[meta.Region]bool
+	// replicaCount and regionCount are the size of a valid copyset, and its number of regions.
+	replicaCount, regionCount int
+
+	copysets      []*copysetState
+	copysetsByKey map[copyset]*copysetState
+	groups        []*groupState
+	groupsByKey   map[groupKey]*groupState
+	// hotRanges holds the request rates that the nodes have reported.
+	hotRanges map[meta.RangeID]float64
+
+	orders []meta.Order
+	// orderedLeaseholders has an entry for each range with an order.
+	orderedLeaseholders                map[meta.RangeID]*nodeState
+	replicaOrderCount, leaseOrderCount int
+}
+
+type nodeState struct {
+	Node
+	replicaCount, leaseCount int
+	// evenReplicaCount is the node's share of the replicas. It is zero unless the node is a member.
+	evenReplicaCount float64
+	peerLimit        int
+	// peers lists the members that share at least one range with the node.
+	peers    []peerLink
+	copysets []*copysetState
+	// contacts lists the live nodes that share a range with the node now, or will during an order.
+	contacts []*nodeState
+
+	snapshotsSent, snapshotsReceived int
+	leaseOrderCount                  int
+}
+
+type copysetState struct {
+	nodes      []*nodeState
+	rangeCount int
+	groups     []*groupState
+	hasQuorum  bool
+	// isAvailable is true if every node is.
+	isAvailable bool
+	// isValid is true if the nodes are members, of the right number, in the right number of regions.
+	isValid bool
+	// isRetiring is true if the copyset is being emptied, to free a node of a peer.
+	isRetiring bool
+}
+
+type groupState struct {
+	*rangeGroup
+	copyset     *copysetState
+	leaseholder *nodeState
+	// freeCount is the number of ranges that have no order.
+	freeCount int
+}
+
+func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Order) *planner {
+	p := &planner{
+		index:               index,
+		nodesByID:           make(map[meta.NodeID]*nodeState, len(nodes)),
+		regions:             make(map[meta.Region]bool),
+		copysetsByKey:       make(map[copyset]*copysetState),
+		groupsByKey:         make(map[groupKey]*groupState, len(index.groups)),
+		hotRanges:           make(map[meta.RangeID]float64),
+		orderedLeaseholders: make(map[meta.RangeID]*nodeState, len(inFlight)),
+	}
+	p.addNodes(nodes)
+	for _, group := range index.listGroups() {
+		p.addGroup(group)
+	}
+	for _, order := range inFlight {
+		if group := p.findGroup(order.RangeID); group != nil && p.isOrderPending(group, order) {
+			p.addOrder(group, order)
+		}
+	}
+	return p
+}
+
+func (p *planner) addNodes(nodes []Node) {
+	var memberRecords []meta.NodeRecord
+	for _, node := range nodes {
+		state := &nodeState{Node: node}
+		p.nodesByID[node.Record.ID] = state
+		if node.isMember() {
+			p.members = append(p.members, state)
+			memberRecords = append(memberRecords, node.Record)
+		}
+		for _, load := range node.Load.HotRanges {
+			p.hotRanges[load.RangeID] = max(p.hotRanges[load.RangeID], float64(load.RequestsPerSecond))
+		}
+	}
+	regions := groupByRegion(memberRecords)
+	p.replicaCount, p.regionCount = min(ReplicationFactor, len(p.members)), min(ReplicationFactor, len(regions))
+	minNodeShare := 1.0
+	for _, region := range regions {
+		minNodeShare = min(minNodeShare, region.getNodeShare())
+	}
+	for _, region := range regions {
+		p.regions[region.name] = true
+		// A node of a small region must share ranges with many nodes of a large one: at least
+		// two peers for each multiple of the smallest share. It is allowed twice that.
+		peerLimit := max(MaxPeers, int(math.Round(4*region.getNodeShare()/minNodeShare)))
+		for _, nodeID := range region.nodes {
+			p.nodesByID[nodeID].evenReplicaCount = region.getNodeShare() * float64(p.index.rangeCount)
+			p.nodesByID[nodeID].peerLimit = peerLimit
+		}
+	}
+}
+
+func (p *planner) addGroup(group *rangeGroup) {
+	state := &groupState{
+		rangeGroup:  group,
+		copyset:     p.getCopyset(group.key.voters),
+		leaseholder: p.getNode(group.key.leaseholder),
+		freeCount:   len(group.ranges),
+	}
+	p.groups = append(p.groups, state)
+	p.groupsByKey[group.key] = state
+	state.copyset.groups = append(state.copyset.groups, state)
+	state.copyset.addRanges(len(group.ranges))
+	addContacts(state.copyset.nodes, state.copyset.nodes)
+	state.leaseholder.leaseCount += len(group.ranges)
+}
+
+// getNode returns the state of a node. A node without a record counts as dead.
+func (p *planner) getNode(nodeID meta.NodeID) *nodeState {
+	node := p.nodesByID[nodeID]
+	if node == nil {
+		node = &nodeState{Node: Node{Record: meta.NodeRecord{ID: nodeID}, IsDead: true}}
+		p.nodesByID[nodeID] = node
+	}
+	return node
+}
+
+// getCopyset returns the state of a copyset, which starts with no ranges.
+func (p *planner) getCopyset(key copyset) *copysetState {
+	if set := p.copysetsByKey[key]; set != nil {
+		return set
+	}
+	set := &copysetState{nodes: make([]*nodeState, len(key.listNodes()))}
+	for i, nodeID := range key.listNodes() {
+		node := p.getNode(nodeID)
+		node.copysets = append(node.copysets, set)
+		set.nodes[i] = node
+	}
+	set.hasQuorum = countLiveNodes(set.nodes) > len(set.nodes)/2
+	set.isAvailable = !slices.ContainsFunc(set.nodes, func(node *nodeState) bool { return !node.isAvailable() })
+	set.isValid = p.isValidCopyset(set.nodes)
+	p.copysets = append(p.copysets, set)
+	p.copysetsByKey[key] = set
+	return set
+}
+
+// findGroup returns nil if the range is not in the index.
+func (p *planner) findGroup(rangeID meta.RangeID) *groupState {
+	if entry := p.index.entries.GetValue(rangeID); entry.group != nil {
+		return p.groupsByKey[entry.group.key]
+	}
+	return nil
+}
+
+func (p *planner) isValidCopyset(nodes []*nodeState) bool {
+	return len(nodes) == p.replicaCount && countRegions(nodes) == p.regionCount &&
+		!slices.ContainsFunc(nodes, func(node *nodeState) bool { return !node.isMember() })
+}
+
+// addRanges changes the range count of the copyset, of its nodes and of their links by delta.
+func (c *copysetState) addRanges(delta int) {
+	c.rangeCount += delta
+	for _, node := range c.nodes {
+		node.replicaCount += delta
+		for _, peer := range c.nodes {
+			if peer != node && peer.isMember() {
+				node.addSharedRanges(peer, delta)
+			}
+		}
+	}
+}
+
+func hasRegion(nodes []*nodeState, name meta.Region) bool {
+	return slices.ContainsFunc(nodes, func(node *nodeState) bool { return node.Record.Region == name })
+}
+
+func countRegions(nodes []*nodeState) int {
+	regionCount := 0
+	for i, node := range nodes {
+		if !hasRegion(nodes[:i], node.Record.Region) {
+			regionCount++
+		}
+	}
+	return regionCount
+}
+
+func countLiveNodes(nodes []*nodeState) int {
+	liveCount := 0
+	for _, node := range nodes {
+		if node.Record.IsLive && !node.IsDead && node.Record.Membership != meta.MembershipRemoved {
+			liveCount++
+		}
+	}
+	return liveCount
+}
+
+// listNodeIDs returns the IDs of nodes in ascending order.
+func listNodeIDs(nodes []*nodeState) []meta.NodeID {
+	nodeIDs := make([]meta.NodeID, len(nodes))
+	for i, node := range nodes {
+		nodeIDs[i] = node.Record.ID
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}

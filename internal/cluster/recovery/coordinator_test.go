@@ -1,0 +1,198 @@
+package recovery
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+var errUnreachable = errors.New("unreachable")
+
+// fakeNode is a node without storage. It implements Disk.
+type fakeNode struct {
+	report    Report
+	suspended *SuspendedNode
+	plan      []byte
+	// applied is the last plan that the node has committed.
+	applied *NodePlan
+}
+
+func (n *fakeNode) GetGeneration() meta.ClusterGeneration { return n.report.Generation }
+func (n *fakeNode) ReadPlan() ([]byte, error)             { return n.plan, nil }
+func (n *fakeNode) RemovePlan() error                     { return errors.ErrUnsupported }
+func (n *fakeNode) WriteNodes([]byte) error               { return errors.ErrUnsupported }
+
+func (n *fakeNode) SetGeneration(generation meta.ClusterGeneration) (err error) {
+	n.applied, err = LoadPlan(n)
+	n.report.Generation, n.report.View, n.plan, n.suspended = generation, n.applied.View, nil, nil
+	return err
+}
+
+func (n *fakeNode) WritePlan(encoded []byte) error {
+	n.plan = slices.Clone(encoded)
+	return nil
+}
+
+// fakeCluster implements Endpoints. Reports pass through their encoding.
+type fakeCluster struct {
+	nodes map[string]*fakeNode
+	// beforeCommit, if set, can fail the commit of a node.
+	beforeCommit func(address string) error
+}
+
+func newFakeCluster(reports ...*Report) *fakeCluster {
+	c := &fakeCluster{nodes: map[string]*fakeNode{}}
+	for _, report := range reports {
+		c.nodes[report.Self.Address] = &fakeNode{report: *report}
+	}
+	return c
+}
+
+func (c *fakeCluster) Inspect(address string, _ bool) (*Report, error) {
+	n := c.nodes[address]
+	if n == nil {
+		return nil, errUnreachable
+	}
+	report := &n.report
+	if n.suspended != nil {
+		report = n.suspended.GetReport()
+	}
+	encoded, err := Encode(report)
+	if err != nil {
+		return nil, err
+	}
+	return Decode[Report](encoded)
+}
+
+func (c *fakeCluster) Suspend(address string, attempt AttemptID, generation meta.ClusterGeneration) (*Report, error) {
+	n := c.nodes[address]
+	if n.suspended == nil {
+		n.suspended = NewSuspendedNode(&n.report, n, nil)
+	}
+	return n.suspended.Suspend(attempt, generation)
+}
+
+func (c *fakeCluster) Stage(address string, attempt AttemptID, chunk PlanChunk) error {
+	return c.nodes[address].suspended.Stage(attempt, chunk)
+}
+
+func (c *fakeCluster) Commit(address string, attempt AttemptID, generation meta.ClusterGeneration) error {
+	if c.beforeCommit != nil {
+		if err := c.beforeCommit(address); err != nil {
+			return err
+		}
+	}
+	return c.nodes[address].suspended.Commit(attempt, generation)
+}
+
+func (c *fakeCluster) RunAll(count int, task func(int)) {
+	for index := range count {
+		task(index)
+	}
+}
+
+func (c *fakeCluster) recoverFrom(attempt AttemptID, request Request) (*Plan, error) {
+	request.Addresses = []string{"node-1"}
+	coordinator, err := NewCoordinator(c, attempt, request)
+	if err != nil {
+		return nil, err
+	}
+	return coordinator.Recover(coordinator.Preview(), func(*Plan) error { return nil })
+}
+
+// newTwoSurvivors returns nodes 1 and 2 of five.
+func newTwoSurvivors() (*fakeCluster, Request) {
+	view := newView(5)
+	return newFakeCluster(newTestReport(view, 1), newTestReport(view, 2)), Request{LostNodes: []meta.NodeID{3, 4, 5}}
+}
+
+func TestEveryNodeMustAnswerOrBeNamedAsLost(t *testing.T) {
+	for expected, request := range map[string]Request{
+		"node 5 in region-1 does not answer":    {LostNodes: []meta.NodeID{3, 4}},
+		"node 2 is named as lost, but runs":     {LostNodes: []meta.NodeID{4}, LostRegions: []meta.Region{"region-1", "region-2"}},
+		"no survivor has a record of node 6":    {LostNodes: []meta.NodeID{3, 4, 5, 6}},
+		`no node is in region "not-any-region"`: {LostNodes: []meta.NodeID{3, 4, 5}, LostRegions: []meta.Region{"not-any-region"}},
+	} {
+		cluster, _ := newTwoSurvivors()
+		if _, err := cluster.recoverFrom(1, request); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+		if cluster.nodes["node-1"].suspended != nil {
+			t.Errorf("%q: node 1 is suspended", expected)
+		}
+	}
+}
+
+func TestSurvivorsAreFoundInTheNewestRecords(t *testing.T) {
+	newer := newView(4)
+	newer.Version++
+	cluster := newFakeCluster(newTestReport(newView(3), 1), newTestReport(newer, 2), newTestReport(newer, 4))
+	plan, err := cluster.recoverFrom(1, Request{LostNodes: []meta.NodeID{3}})
+	testkit.RequireNoError(t, err)
+	if !slices.Equal(plan.Survivors, []meta.NodeID{1, 2, 4}) {
+		t.Errorf("the survivors are %v, expected 1, 2 and 4", plan.Survivors)
+	}
+}
+
+func TestSurvivorsAreFoundAmongThePeers(t *testing.T) {
+	newer := newView(4)
+	newer.Version++
+	first, moved := newTestReport(newView(3), 1), newTestReport(newView(3), 2)
+	moved.Self.Address, first.PeerAddresses = "elsewhere", map[meta.NodeID]string{2: "elsewhere", 3: "node-3", 4: "node-4"}
+	plan, err := newFakeCluster(first, moved, newTestReport(newer, 4)).recoverFrom(1, Request{LostNodes: []meta.NodeID{3}})
+	testkit.RequireNoError(t, err)
+	if record, _ := plan.nodePlans[1].View.GetNode(2); !slices.Equal(plan.Survivors, []meta.NodeID{1, 2, 4}) || record.Address != "elsewhere" {
+		t.Errorf("the survivors are %v and node 2 is at %q, expected 1, 2 and 4, and its new address", plan.Survivors, record.Address)
+	}
+}
+
+func TestLaterAttemptFencesAnEarlierOne(t *testing.T) {
+	cluster, request := newTwoSurvivors()
+	cluster.beforeCommit = func(address string) error {
+		_, err := cluster.Suspend(address, 2, 0)
+		return err
+	}
+	if _, err := cluster.recoverFrom(1, request); err == nil || cluster.nodes["node-1"].applied != nil || cluster.nodes["node-2"].applied != nil {
+		t.Errorf("the first attempt commits after the second has suspended the nodes (error %v)", err)
+	}
+}
+
+func TestPlanThatOnlyALostNodeCommittedHasItsOwnGeneration(t *testing.T) {
+	cluster, request := newTwoSurvivors()
+	cluster.beforeCommit = func(address string) error { return map[string]error{"node-1": errUnreachable}[address] }
+	if _, err := cluster.recoverFrom(1, request); !errors.Is(err, errUnreachable) {
+		t.Fatalf("the error is %v, expected %v", err, errUnreachable)
+	}
+	lostGeneration := cluster.nodes["node-2"].applied.Generation
+	delete(cluster.nodes, "node-2")
+	cluster.beforeCommit, request.LostNodes = nil, append(request.LostNodes, 2)
+	plan, err := cluster.recoverFrom(2, request)
+	testkit.RequireNoError(t, err)
+	if plan.Generation <= lostGeneration {
+		t.Errorf("the generation is %d, expected above the lost node's, %d", plan.Generation, lostGeneration)
+	}
+}
+
+func TestRecoversOneRegionOfALargeCluster(t *testing.T) {
+	const nodeCount = 450
+	rangeCount := 250_000
+	if testing.Short() {
+		rangeCount /= 10
+	}
+	cluster := newFakeCluster(newRegionReports(t, nodeCount, rangeCount)...)
+	plan, err := cluster.recoverFrom(1, Request{LostRegions: []meta.Region{"region-1", "region-2"}})
+	testkit.RequireNoError(t, err)
+	replicaCount := 0
+	for _, n := range cluster.nodes {
+		replicaCount += len(n.applied.Store.Ranges)
+	}
+	directory := cluster.nodes["node-1"].applied.System.Ranges
+	if len(plan.LostNodes) != nodeCount*2/3 || len(plan.ListEmptyRanges()) > 0 || replicaCount != rangeCount || len(directory) != rangeCount {
+		t.Errorf("%d nodes are lost and %d ranges empty; the survivors have %d replicas and the directory %d entries, expected %d",
+			len(plan.LostNodes), len(plan.ListEmptyRanges()), replicaCount, len(directory), rangeCount)
+	}
+}

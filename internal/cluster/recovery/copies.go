@@ -1,0 +1,146 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/coverage"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+)
+
+// candidate is a copy of a range that a survivor can supply.
+type candidate struct {
+	store.RangeCopy
+	nodeID meta.NodeID
+	// hasMajority means that no lost node can have committed anything beyond this copy.
+	hasMajority bool
+}
+
+func (c *candidate) getSpan() meta.Span { return c.Info.Descriptor.Span }
+
+// compareProgress orders copies that share a key. The generation of a key's range only grows, also across splits,
+// so equal generations mean the same range, and the greater copy has every write of the lesser.
+func compareProgress(a, b *candidate) int {
+	return cmp.Or(cmp.Compare(a.Info.Descriptor.Generation, b.Info.Descriptor.Generation), cmp.Compare(a.Index, b.Index))
+}
+
+// survivors indexes the reports by node and by range.
+type survivors struct {
+	reports  map[meta.NodeID]*Report
+	replicas map[meta.RangeID][]survivingReplica
+}
+
+type survivingReplica struct {
+	*store.ReplicaInventory
+	nodeID meta.NodeID
+}
+
+func indexSurvivors(reports []*Report) *survivors {
+	s := &survivors{reports: map[meta.NodeID]*Report{}, replicas: map[meta.RangeID][]survivingReplica{}}
+	for _, report := range reports {
+		s.reports[report.NodeID] = report
+		for i := range report.Store.Replicas {
+			inventory := &report.Store.Replicas[i]
+			rangeID := inventory.Applied.Info.Descriptor.RangeID
+			s.replicas[rangeID] = append(s.replicas[rangeID], survivingReplica{inventory, report.NodeID})
+		}
+	}
+	return s
+}
+
+func compareLogs(a, b replica.EntryID) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// canWinElection reports whether the survivors would elect a replica with this descriptor and last entry.
+// A voter that has not been created yet has acknowledged nothing, and so counts as an empty log.
+func (s *survivors) canWinElection(descriptor *meta.Descriptor, lastEntry replica.EntryID) bool {
+	return descriptor.HasQuorum(func(voter meta.Replica) bool {
+		report := s.reports[voter.NodeID]
+		return report != nil && report.Store.Destroyed[descriptor.RangeID] < voter.ID &&
+			!slices.ContainsFunc(s.replicas[descriptor.RangeID], func(other survivingReplica) bool {
+				return other.ID == voter.ID && compareLogs(other.LastEntry, lastEntry) > 0
+			})
+	})
+}
+
+// hasElectedLog reports whether r's log is the longest with which a survivor could win an election. Committing it is
+// what that leader would do, and keeps every acknowledged write. Any other log may end with entries that a lost leader
+// has replaced, whose writes may have been refused since.
+func (s *survivors) hasElectedLog(r *store.ReplicaInventory) bool {
+	isElected := false
+	for _, other := range s.replicas[r.Applied.Info.Descriptor.RangeID] {
+		if order := compareLogs(other.LastEntry, r.LastEntry); order >= 0 && s.canWinElection(other.Applied.Info.Descriptor, other.LastEntry) {
+			if order > 0 {
+				return false
+			}
+			isElected = true
+		}
+	}
+	return isElected
+}
+
+// listCandidates returns the copies of one node, and the ranges whose whole log it must apply to have them.
+func (s *survivors) listCandidates(report *Report) (candidates []*candidate, committedRanges []meta.RangeID) {
+	firstEntry := replica.EntryID{Index: replica.InitialIndex, Term: replica.InitialTerm}
+	for i := range report.Store.Replicas {
+		r := &report.Store.Replicas[i]
+		if !s.hasElectedLog(r) {
+			candidates = append(candidates, &candidate{RangeCopy: r.Applied, nodeID: report.NodeID})
+			continue
+		}
+		if len(r.Logged) > 0 {
+			committedRanges = append(committedRanges, r.Applied.Info.Descriptor.RangeID)
+		}
+		for j, logged := range r.ListLogged() {
+			hasMajority := j == 0 || s.canWinElection(logged.Info.Descriptor, firstEntry)
+			candidates = append(candidates, &candidate{RangeCopy: logged, nodeID: report.NodeID, hasMajority: hasMajority})
+		}
+	}
+	return candidates, committedRanges
+}
+
+// segment is an interval of keys whose newest copies are the same.
+type segment struct {
+	span meta.Span
+	// newest holds identical copies, on different nodes. It is empty if no survivor has the keys.
+	newest []*candidate
+	// closed is the timestamp through which they have every write.
+	closed hlc.Timestamp
+}
+
+// coverKeyspace divides the keyspace into segments, in key order. A copy that has missed a split
+// supplies only the keys for which no survivor has a newer one.
+func coverKeyspace(candidates []*candidate) []segment {
+	replicas, candidatesByReplica := make([]coverage.Replica, len(candidates)), map[*coverage.Replica]*candidate{}
+	for i, c := range candidates {
+		replicas[i], candidatesByReplica[&replicas[i]] = coverage.Replica{Span: c.getSpan(), Closed: c.Closed}, c
+	}
+	covered := coverage.Compute(meta.Span{}, replicas)
+	var segments []segment
+	for _, gap := range covered.Gaps {
+		segments = append(segments, segment{span: gap})
+	}
+	for _, part := range covered.Segments {
+		s := segment{span: part.Span, closed: part.GetClosed()}
+		for _, r := range part.Replicas {
+			s.addCopy(candidatesByReplica[r])
+		}
+		segments = append(segments, s)
+	}
+	slices.SortFunc(segments, func(a, b segment) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	return segments
+}
+
+func (s *segment) addCopy(c *candidate) {
+	if len(s.newest) > 0 && compareProgress(c, s.newest[0]) > 0 {
+		s.newest = nil
+	}
+	if len(s.newest) == 0 || compareProgress(c, s.newest[0]) == 0 {
+		s.newest = append(s.newest, c)
+	}
+}

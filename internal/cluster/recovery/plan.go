@@ -1,0 +1,189 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+)
+
+// sequenceMargin exceeds the number of changes that lost nodes can have made to a descriptor, a lease, an epoch or
+// the node records without a survivor's knowledge. Clients may have cached those, and accept only higher numbers.
+const sequenceMargin = 1 << 20
+
+// Plan is the start of a new generation.
+type Plan struct {
+	Generation meta.ClusterGeneration
+	// Survivors and LostNodes are in ascending order.
+	Survivors, LostNodes []meta.NodeID
+	// Ranges covers the keyspace, in key order.
+	Ranges []PlannedRange
+	// CompleteThrough is the timestamp through which every range that is not empty has all its writes.
+	// It is zero if all are empty.
+	CompleteThrough hlc.Timestamp
+	// WriteFloor is below every write of the new generation.
+	WriteFloor hlc.Timestamp
+
+	nodePlans map[meta.NodeID]*NodePlan
+}
+
+// PlannedRange is a range of the new generation.
+type PlannedRange struct {
+	store.RebuiltRange
+	// HasMajority means that the range keeps every committed write, also above Closed.
+	HasMajority bool
+}
+
+// NodePlan is one survivor's part of a Plan.
+type NodePlan struct {
+	Generation meta.ClusterGeneration
+	NodeID     meta.NodeID
+	View       *system.View
+	Store      store.Rebuild
+	// System is nil except on the system group's first member.
+	System *system.Rebuild
+}
+
+// ListEmptyRanges returns the ranges of which no replica has survived.
+func (p *Plan) ListEmptyRanges() (ranges []PlannedRange) {
+	for _, planned := range p.Ranges {
+		if planned.IsEmpty {
+			ranges = append(ranges, planned)
+		}
+	}
+	return ranges
+}
+
+// planner holds what the steps of makePlan share.
+type planner struct {
+	*Plan
+	reports []*Report
+	// firstSequence is the first descriptor generation, lease sequence, epoch and view version.
+	firstSequence uint64
+	nextRangeID   meta.RangeID
+	leaseCounts   map[meta.NodeID]int
+}
+
+// makePlan treats every node without a report as lost. reports is not empty, of one generation, and in ascending order of node ID.
+func makePlan(reports []*Report, minWriteFloor hlc.Timestamp) *Plan {
+	p := planner{Plan: &Plan{WriteFloor: minWriteFloor, nodePlans: map[meta.NodeID]*NodePlan{}}, reports: reports, leaseCounts: map[meta.NodeID]int{}}
+	formerView := findNewestView(reports)
+	p.chooseFloors(formerView)
+	indexed := indexSurvivors(reports)
+	view := p.planView(formerView, indexed.reports)
+	var candidates []*candidate
+	for _, report := range reports {
+		copies, committedRanges := indexed.listCandidates(report)
+		candidates = append(candidates, copies...)
+		p.Survivors = append(p.Survivors, report.NodeID)
+		p.nodePlans[report.NodeID] = &NodePlan{
+			Generation: p.Generation, NodeID: report.NodeID, View: view,
+			Store: store.Rebuild{CommittedRanges: committedRanges, WriteFloor: p.WriteFloor},
+		}
+	}
+	for _, s := range coverKeyspace(candidates) {
+		p.planRange(s)
+	}
+	p.nodePlans[p.Survivors[0]].System = p.planSystemGroup(view)
+	return p.Plan
+}
+
+// chooseFloors puts the new generation's counters and timestamps above all that the survivors know. The lost nodes
+// have stopped, so the present bounds their unknown expirations. The median keeps one wrong clock from stopping writes.
+func (p *planner) chooseFloors(view *system.View) {
+	highestSequence, highestRangeID := uint64(view.Version), meta.RangeID(0)
+	for _, record := range view.Nodes {
+		highestSequence, p.WriteFloor = max(highestSequence, uint64(record.Epoch)), max(p.WriteFloor, record.EndedExpiration)
+	}
+	var maxExpirations []hlc.Timestamp
+	for _, report := range p.reports {
+		// A plan that only lost nodes have committed must not share its generation with this one.
+		p.Generation = max(p.Generation, report.Generation+1, report.StagedGeneration+1)
+		p.WriteFloor = max(p.WriteFloor, report.Store.HighestTimestamp, report.Member.HighestExpiration)
+		maxExpirations = append(maxExpirations, report.MaxExpiration)
+		highestRangeID = max(highestRangeID, report.Member.NextRangeID)
+		for _, r := range report.Store.Replicas {
+			for _, logged := range r.ListLogged() {
+				highestSequence = max(highestSequence, uint64(logged.Info.Descriptor.Generation), uint64(logged.Info.LeaseSequence))
+				highestRangeID = max(highestRangeID, logged.Info.Descriptor.RangeID)
+			}
+		}
+	}
+	slices.Sort(maxExpirations)
+	p.WriteFloor = max(p.WriteFloor, maxExpirations[(len(maxExpirations)-1)/2])
+	p.firstSequence, p.nextRangeID = highestSequence+sequenceMargin, highestRangeID+1
+}
+
+// planView removes the lost nodes, ends every epoch, and makes the first survivor the system group's only member.
+func (p *planner) planView(former *system.View, reports map[meta.NodeID]*Report) *system.View {
+	view := &system.View{Version: system.ViewVersion(p.firstSequence), Nodes: slices.Clone(former.Nodes), HistoryHold: former.HistoryHold}
+	for i := range view.Nodes {
+		record := &view.Nodes[i]
+		record.Epoch, record.IsLive, record.EndedExpiration = meta.Epoch(p.firstSequence), false, p.WriteFloor
+		record.IsSystemMember = record.ID == p.reports[0].NodeID
+		if report := reports[record.ID]; report != nil {
+			record.Membership, record.Address, record.HTTPAddress = meta.MembershipActive, report.Self.Address, report.Self.HTTPAddress
+		} else if record.Membership != meta.MembershipRemoved {
+			record.Membership, p.LostNodes = meta.MembershipRemoved, append(p.LostNodes, record.ID)
+		}
+	}
+	return view
+}
+
+// planRange makes a range of s, whose voters are the nodes with its newest copy. An older copy is deleted:
+// two of them could outvote the newest.
+func (p *planner) planRange(s segment) {
+	descriptor := &meta.Descriptor{Generation: meta.Generation(p.firstSequence), Span: s.span}
+	planned := PlannedRange{RebuiltRange: store.RebuiltRange{Closed: s.closed, IsEmpty: len(s.newest) == 0}}
+	var voters []meta.NodeID
+	for _, c := range s.newest[:min(len(s.newest), placement.ReplicationFactor)] {
+		voters, planned.HasMajority = append(voters, c.nodeID), planned.HasMajority || c.hasMajority
+		if bytes.Equal(c.getSpan().Start, s.span.Start) {
+			descriptor.RangeID = c.Info.Descriptor.RangeID
+		}
+	}
+	if planned.IsEmpty {
+		voters = []meta.NodeID{p.chooseLeaseholder(p.Survivors)}
+	} else if p.CompleteThrough == 0 || s.closed < p.CompleteThrough {
+		p.CompleteThrough = max(s.closed, 1)
+	}
+	if descriptor.RangeID == 0 {
+		descriptor.RangeID, p.nextRangeID = p.nextRangeID, p.nextRangeID+1
+	}
+	for i, nodeID := range voters {
+		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, ID: meta.ReplicaID(i + 1)})
+	}
+	descriptor.NextReplicaID = meta.ReplicaID(len(voters) + 1)
+	planned.Info = meta.RangeInfo{Descriptor: descriptor, Leaseholder: p.chooseLeaseholder(voters), LeaseSequence: meta.LeaseSequence(p.firstSequence)}
+	p.leaseCounts[planned.Info.Leaseholder]++
+	p.Ranges = append(p.Ranges, planned)
+	for _, nodeID := range voters {
+		rebuild := &p.nodePlans[nodeID].Store
+		rebuild.Ranges = append(rebuild.Ranges, planned.RebuiltRange)
+	}
+}
+
+func (p *planner) chooseLeaseholder(nodeIDs []meta.NodeID) meta.NodeID {
+	return slices.MinFunc(nodeIDs, func(a, b meta.NodeID) int { return cmp.Compare(p.leaseCounts[a], p.leaseCounts[b]) })
+}
+
+// planSystemGroup needs no former member. If there is one, the newest supplies the settings.
+func (p *planner) planSystemGroup(view *system.View) *system.Rebuild {
+	newest := slices.MaxFunc(p.reports, func(a, b *Report) int { return cmp.Compare(a.Member.AppliedIndex, b.Member.AppliedIndex) })
+	rebuild := &system.Rebuild{
+		ClusterID: newest.ClusterID, View: view, StoreIDs: map[meta.NodeID]system.StoreID{},
+		NextRangeID: p.nextRangeID, EncodedCore: newest.Member.EncodedCore,
+	}
+	for _, report := range p.reports {
+		rebuild.StoreIDs[report.NodeID] = report.Self.StoreID
+	}
+	for _, planned := range p.Ranges {
+		rebuild.Ranges = append(rebuild.Ranges, planned.Info)
+	}
+	return rebuild
+}

@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/server/node"
+)
+
+// Identity says which node a survivor is, and where it runs.
+type Identity struct {
+	ClusterID  string
+	Generation meta.ClusterGeneration
+	NodeID     meta.NodeID
+	Self       system.JoinRequest
+}
+
+// Report is what one survivor knows.
+type Report struct {
+	Identity
+	IsSuspended bool
+	// PeerAddresses is where a running node reaches its peers. Without a system group, View lacks nodes that are new or have moved.
+	PeerAddresses map[meta.NodeID]string
+	// StagedGeneration is that of the plan that the node has staged and not committed, or zero.
+	StagedGeneration meta.ClusterGeneration
+	// MaxExpiration is the furthest that any node can have extended its epoch by now, according to this node's clock.
+	MaxExpiration hlc.Timestamp
+	View          *system.View
+	Store         store.Inventory
+	Member        system.Inventory
+}
+
+// NewReport returns a node's report without its inventories, which belong to the node's two threads.
+func NewReport(identity Identity, view *system.View, config system.Config, now hlc.Timestamp) *Report {
+	return &Report{Identity: identity, View: view, MaxExpiration: now.Add(config.LivenessTTL)}
+}
+
+// TakeInventories completes the report of a node whose threads are not running.
+func (r *Report) TakeInventories(stopped *node.Node) (err error) {
+	r.Member = stopped.Member.TakeInventory()
+	r.Store, err = stopped.Store.TakeInventory()
+	return err
+}
+
+// Encode returns the encoding of a report or a plan.
+func Encode[T Report | NodePlan](value *T) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := gob.NewEncoder(&buffer).Encode(value)
+	return buffer.Bytes(), err
+}
+
+// Decode is the inverse of Encode.
+func Decode[T Report | NodePlan](encoded []byte) (*T, error) {
+	value := new(T)
+	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(value); err != nil {
+		return nil, fmt.Errorf("decode %d bytes as a %T: %w", len(encoded), *value, err)
+	}
+	return value, nil
+}
+
+// findNewestView returns the node records with the highest version. reports is not empty.
+func findNewestView(reports []*Report) *system.View {
+	newest := reports[0].View
+	for _, report := range reports {
+		for _, view := range []*system.View{report.View, report.Member.View} {
+			if view != nil && view.Version > newest.Version {
+				newest = view
+			}
+		}
+	}
+	return newest
+}

@@ -1,0 +1,165 @@
+package system
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/directory"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+// maxHoldTTL bounds how long an abandoned hold blocks garbage collection.
+const maxHoldTTL = time.Hour
+
+// HoldID is a random identifier that the owner of a history hold chooses.
+type HoldID [16]byte
+
+// NodeSummary describes one node.
+type NodeSummary struct {
+	Record meta.NodeRecord
+	// IsDead is true while the node's replicas are being, or have been, replaced.
+	IsDead        bool
+	IsSystemVoter bool
+	// Counts comes from the directory, and is the progress of a drain or a decommission.
+	Counts directory.NodeCounts
+	// Load is the node's last report, without HotRanges.
+	Load meta.NodeLoad
+}
+
+// Summary describes the cluster, as one member knows it.
+type Summary struct {
+	// Leader is zero if no leader is known.
+	Leader     meta.NodeID
+	RangeCount int
+	directory.HealthCounts
+	// Nodes[i].Record.ID is i+1.
+	Nodes            []NodeSummary
+	LeasePreferences []placement.LeasePreference
+}
+
+// SetMembership drains a node, decommissions it, or returns it to service.
+//
+// It is safe for concurrent use. done is called at most once, from any goroutine, and must not block;
+// it is not called after the system thread has stopped. Its error is a *NotLeaderError or a *meta.Error.
+func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, done func(NodeSummary, error)) {
+	if nodeID == 0 || membership >= meta.MembershipRemoved {
+		done(NodeSummary{}, meta.NewError(meta.CodeInvalidArgument, "cannot set membership %d on node %d", membership, nodeID))
+		return
+	}
+	refuse := func(err error) { done(NodeSummary{}, err) }
+	m.runOnLeader(refuse, func(l *leader) {
+		l.proposals.enqueueUrgently(l.state.chooseMembershipCommand(nodeID, membership), func(err error) {
+			if err != nil {
+				refuse(err)
+				return
+			}
+			done(l.state.summarizeNode(l.state.getNode(nodeID)), nil)
+		})
+	})
+}
+
+// SetLeasePreference replaces the preference of a prefix. An empty Region removes it.
+// It follows the calling convention of SetMembership.
+func (m *Member) SetLeasePreference(preference placement.LeasePreference, done func(error)) {
+	if len(preference.Prefix) > meta.MaxKeyBytes || len(preference.Region) > maxNameBytes {
+		done(meta.NewError(meta.CodeInvalidArgument, "prefix has %d bytes and region has %d, expected at most %d and %d",
+			len(preference.Prefix), len(preference.Region), meta.MaxKeyBytes, maxNameBytes))
+		return
+	}
+	m.proposeCommand(setPreferenceCommand{preference}, func(_ *state, err error) { done(err) })
+}
+
+// SetHistoryHold creates or renews a hold that keeps timestamp readable for ttl. A ttl of zero releases it.
+// It follows the calling convention of SetMembership.
+func (m *Member) SetHistoryHold(id HoldID, timestamp hlc.Timestamp, ttl time.Duration, done func(error)) {
+	if timestamp < 0 || ttl < 0 || ttl > maxHoldTTL {
+		done(meta.NewError(meta.CodeInvalidArgument, "hold has timestamp %d and ttl %v, expected a ttl from 0 to %v and no negative timestamp",
+			timestamp, ttl, maxHoldTTL))
+		return
+	}
+	m.runOnLeader(done, func(l *leader) { l.setHold(historyHold{id: id, timestamp: timestamp, ttl: ttl}, done) })
+}
+
+// GetSummary answers from local state, with no quorum. It fails if this node holds no replica of the group.
+// It follows the calling convention of SetMembership.
+func (m *Member) GetSummary(done func(Summary, error)) {
+	m.Executor.Post(func() {
+		if !m.hasState() {
+			done(Summary{}, &NotLeaderError{})
+			return
+		}
+		summary := m.replica.state.buildSummary()
+		summary.Leader = m.GetLeader()
+		done(summary, nil)
+	})
+}
+
+// GetDirectory returns the local directory, or false if this node holds no replica of the group.
+// It is safe for concurrent use.
+func (m *Member) GetDirectory() (directory.Snapshot, bool) {
+	if snapshot := m.publishedDirectory.Load(); snapshot != nil {
+		return *snapshot, true
+	}
+	return directory.Snapshot{}, false
+}
+
+// IsDirectoryOutdated reports whether this member has applied no entry for longer than a failover takes.
+// Heartbeats keep the log growing, so it has then lost its leader or its disk. It is safe for concurrent use.
+func (m *Member) IsDirectoryOutdated() bool {
+	return m.Time.ReadMonotonic().Sub(hlc.Instant(m.lastAppliedAt.Load())) > 2*m.config.StallTimeout
+}
+
+// GetLeader returns the leader that this member knows, or zero. It is safe for concurrent use.
+func (m *Member) GetLeader() meta.NodeID { return meta.NodeID(m.publishedLeader.Load()) }
+
+// CanHandOverLeadership reports whether this node leads the group and another voter could.
+// A shutdown waits until it is false. It is safe for concurrent use.
+func (m *Member) CanHandOverLeadership() bool { return m.hasSuccessor.Load() }
+
+// IsGroupForming reports whether this node leads a group that still waits for initial nodes or changes its
+// membership. It is safe for concurrent use.
+func (m *Member) IsGroupForming() bool { return m.isForming.Load() }
+
+func (m *Member) runOnLeader(refuse func(error), task func(*leader)) {
+	m.Executor.Post(func() {
+		if m.replica == nil || m.replica.leader == nil {
+			refuse(&NotLeaderError{Leader: m.GetLeader()})
+			return
+		}
+		task(m.replica.leader)
+	})
+}
+
+// proposeCommand passes done the state right after c has applied, unless there is an error.
+func (m *Member) proposeCommand(c command, done func(*state, error)) {
+	m.runOnLeader(func(err error) { done(nil, err) }, func(l *leader) {
+		l.proposals.enqueueUrgently(c, func(err error) { done(l.state, err) })
+	})
+}
+
+func (s *state) buildSummary() Summary {
+	summary := Summary{RangeCount: s.directory.CountRanges(), LeasePreferences: s.preferences}
+	remainingCount := 0
+	for _, node := range s.nodes {
+		summary.Nodes = append(summary.Nodes, s.summarizeNode(node))
+		if node.membership <= meta.MembershipDraining && !node.isReplaced() {
+			remainingCount++
+		}
+	}
+	summary.HealthCounts = s.counts.CountUnhealthy(min(placement.ReplicationFactor, remainingCount), func(nodeID meta.NodeID) bool {
+		node := s.getNode(nodeID)
+		return node != nil && node.liveness.IsLive
+	})
+	return summary
+}
+
+func (s *state) summarizeNode(node *nodeState) NodeSummary {
+	return NodeSummary{
+		Record:        node.getRecord(),
+		IsDead:        node.isDead,
+		IsSystemVoter: node.isVoter(),
+		Counts:        s.counts.GetNodeCounts(node.id),
+		Load:          node.report.load,
+	}
+}

@@ -1,0 +1,270 @@
+package system
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+)
+
+// LocalStore is the part of store.Store that an Agent uses.
+type LocalStore interface {
+	HandleNodeChange(nodeID meta.NodeID)
+	HandleOrder(order meta.Order)
+	HandleDirectoryEntry(info meta.RangeInfo)
+	GetBootCounter() meta.DiskCounter
+	SyncDisk(done func(meta.DiskCounter))
+	GetLoad() meta.NodeLoad
+}
+
+// AgentDependencies are an Agent's connections to time, network and the rest of the node.
+type AgentDependencies struct {
+	Time    hlc.Source
+	Clock   *hlc.ClusterClock
+	Network meta.Network
+	Logger  *slog.Logger
+	// Ages is what the previous process saved, or empty.
+	Ages hlc.AgeLog
+	// View is the last one that the node knows.
+	View *View
+	// OnViewChange may be nil. mustPersist is true if an address or the group's membership has changed.
+	OnViewChange func(view *View, mustPersist bool)
+}
+
+// Agent is a node's client of the system group. It implements store.Cluster.
+// Unless stated, methods are called on the store's thread.
+type Agent struct {
+	dependencies AgentDependencies
+	config       Config
+	random       *rand.Rand
+	store        LocalStore
+	route        route
+	publisher    publisher
+	time         timeFollower
+	view         atomic.Pointer[View]
+	err          error
+
+	incarnation liveness.Incarnation
+	holder      *liveness.Holder
+	validUntil  atomic.Int64 // a copy of the holder's, for other goroutines
+	// heartbeat is the latest one. Its nodeID is zero before the first.
+	heartbeat     heartbeatCommand
+	hotRanges     []meta.RangeLoad
+	nextHeartbeat hlc.Instant
+	isSyncing     bool
+	isDraining    bool
+	disk          diskVerdict
+	lastOutcome   heartbeatOutcome
+	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
+	epochEnds []epochEndRequest
+
+	redundancy      redundancyReport
+	redundancyLevel atomic.Uint32 // a copy for other goroutines
+}
+
+// NewAgent returns an agent that needs SetStore before any other call but those of store.Cluster.
+func NewAgent(config Config, dependencies AgentDependencies) *Agent {
+	a := &Agent{dependencies: dependencies, config: config, random: newRandom(config, dependencies.Time)}
+	a.incarnation = liveness.Incarnation(a.random.Uint64() | 1)
+	a.holder = liveness.NewHolder(a.incarnation, config.LivenessTTL, config.ClockRateMargin)
+	a.time = newTimeFollower(config, dependencies)
+	a.view.Store(dependencies.View)
+	return a
+}
+
+// SetStore connects the agent to the store that was opened with it.
+func (a *Agent) SetStore(store LocalStore) { a.store = store }
+
+// GetView returns the latest view. It is safe for concurrent use.
+func (a *Agent) GetView() *View { return a.view.Load() }
+
+// IsLive reports whether the node's epoch is valid now. It is safe for concurrent use.
+func (a *Agent) IsLive() bool {
+	return a.dependencies.Time.ReadMonotonic() < hlc.Instant(a.validUntil.Load())
+}
+
+// GetLiveness implements store.Cluster.
+func (a *Agent) GetLiveness() meta.Liveness { return a.holder.GetLiveness() }
+
+// GetNode implements store.Cluster.
+func (a *Agent) GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool) {
+	return a.GetView().GetNode(nodeID)
+}
+
+// GetHistoryHold implements store.Cluster.
+func (a *Agent) GetHistoryHold() hlc.Timestamp { return a.GetView().HistoryHold }
+
+// ListSystemMembers implements store.Cluster.
+func (a *Agent) ListSystemMembers() []meta.NodeID { return a.GetView().ListMembers() }
+
+// RequestEpochEnd implements store.Cluster.
+func (a *Agent) RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch) {
+	record, _ := a.GetNode(nodeID)
+	if nodeID == 0 || epoch < record.Epoch {
+		return
+	}
+	// An epoch that the view does not have yet is known from a lease, whose holder has been live in it.
+	request := epochEndRequest{nodeID: nodeID, epoch: epoch, wasLive: record.IsLive || epoch > record.Epoch}
+	if index := slices.IndexFunc(a.epochEnds, func(other epochEndRequest) bool { return other.nodeID == nodeID }); index < 0 {
+		a.epochEnds = append(a.epochEnds, request)
+	} else if epoch >= a.epochEnds[index].epoch {
+		a.epochEnds[index] = request
+	}
+}
+
+// StartDraining makes the node's record MembershipDraining, with a heartbeat that is sent at once.
+func (a *Agent) StartDraining() { a.isDraining, a.nextHeartbeat = true, 0 }
+
+// StartHeartbeat starts the synced write of a heartbeat if one is due. It is called before the store's Process.
+func (a *Agent) StartHeartbeat() {
+	now := a.dependencies.Time.ReadMonotonic()
+	if a.isSyncing || now < a.nextHeartbeat {
+		return
+	}
+	a.nextHeartbeat = now.Add(a.config.HeartbeatInterval)
+	if a.disk != diskAccepted {
+		a.createHeartbeat(0) // A disk query; see write_off.go.
+		return
+	}
+	a.isSyncing = true
+	a.store.SyncDisk(a.createHeartbeat)
+}
+
+// Process sends and repeats requests, and returns the next deadline. It is called after the store's Process.
+func (a *Agent) Process() (hlc.Instant, error) {
+	now := a.dependencies.Time.ReadMonotonic()
+	next := a.nextHeartbeat
+	if a.isSyncing {
+		next = now.Add(a.config.HeartbeatInterval) // The end of the sync wakes the thread.
+	}
+	if a.route.deadline != 0 && now >= a.route.deadline {
+		a.route.chooseRelay(a.GetView(), a.random)
+		a.route.deadline = 0
+		a.sendHeartbeat(now)
+	}
+	a.processBatch(now)
+	for _, deadline := range []hlc.Instant{a.route.deadline, a.publisher.deadline} {
+		if deadline != 0 {
+			next = min(next, deadline)
+		}
+	}
+	return next, a.err
+}
+
+func (a *Agent) createHeartbeat(counter meta.DiskCounter) {
+	now := a.dependencies.Time.ReadMonotonic()
+	a.isSyncing = false
+	a.heartbeat = heartbeatCommand{
+		nodeID:     a.config.NodeID,
+		heartbeat:  a.holder.CreateHeartbeat(a.store.GetBootCounter(), counter, now),
+		heldEpoch:  a.GetLiveness().Epoch,
+		isDraining: a.isDraining,
+		report:     nodeReport{load: a.store.GetLoad()},
+	}
+	a.hotRanges = slices.Clone(a.heartbeat.report.load.HotRanges)
+	if a.heartbeat.heldEpoch == 0 {
+		a.heartbeat.address, a.heartbeat.httpAddress = a.config.Address, a.config.HTTPAddress
+	}
+	a.sendHeartbeat(now)
+}
+
+func (a *Agent) sendHeartbeat(now hlc.Instant) {
+	if a.route.leader == 0 && a.route.relay == 0 {
+		a.route.chooseRelay(a.GetView(), a.random)
+	}
+	if a.route.deadline == 0 {
+		a.route.deadline = now.Add(a.config.RequestTimeout)
+	}
+	clocks := a.time.createReport(now)
+	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
+		a.sendRequest(to, &request{
+			isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds,
+			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld,
+		})
+	}
+	a.epochEnds = nil
+}
+
+func (a *Agent) sendRequest(to meta.NodeID, r *request) {
+	if to != 0 {
+		r.origin, r.viewVersion = a.config.NodeID, a.GetView().Version
+		a.dependencies.Network.Send(to, meta.ChannelSystemRequest, r.encodeRequest())
+	}
+}
+
+// HandleReply takes a message of ChannelSystemReply.
+func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
+	r, err := decodeReply(payload)
+	if err != nil {
+		a.dependencies.Logger.Warn("dropped a system reply", "from", from, "error", err)
+		return
+	}
+	if r.destination != a.config.NodeID {
+		if from == r.leader {
+			a.dependencies.Network.Send(r.destination, meta.ChannelSystemReply, payload)
+		}
+		return
+	}
+	// The liveness comes first: a store that sees its own epoch end then already has the next one.
+	previousEpoch := a.GetLiveness().Epoch
+	isNewLeader := a.route.updateLeader(r.leader, r.term)
+	if r.outcome != outcomeNone && r.incarnation == a.incarnation {
+		a.route.recordAnswer(from)
+		a.handleOutcome(r)
+	}
+	a.updateRedundancy(r.redundancy)
+	a.updateView(r.view)
+	if a.GetLiveness().Epoch != previousEpoch {
+		a.store.HandleNodeChange(a.config.NodeID)
+	}
+	if isNewLeader && a.route.deadline != 0 {
+		a.route.deadline = 0
+		a.sendHeartbeat(a.dependencies.Time.ReadMonotonic())
+	}
+	a.handleBatchReply(r)
+	for _, order := range r.orders {
+		a.store.HandleOrder(order)
+	}
+}
+
+func (a *Agent) handleOutcome(r *reply) {
+	switch r.outcome {
+	case outcomeApplied:
+		a.time.handleAnswer(r)
+		a.holder.Acknowledge(r.record)
+		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
+	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff:
+		a.handleDiskOutcome(r)
+	case outcomeReplaced:
+		a.err = ErrNodeReplaced
+	case outcomeDecommissioned:
+		a.err = ErrDecommissioned
+	case outcomeEpochEnding:
+		if a.lastOutcome != r.outcome {
+			a.dependencies.Logger.Warn("this node's epoch is not extended, because its peers cannot reach it", "epoch", r.record.Epoch)
+		}
+	case outcomeNone:
+	}
+	a.lastOutcome = r.outcome
+}
+
+func (a *Agent) updateView(update viewUpdate) {
+	previous := a.GetView()
+	view, isApplied := previous.applyUpdate(update)
+	if !isApplied {
+		return
+	}
+	a.view.Store(view)
+	if a.dependencies.OnViewChange != nil {
+		a.dependencies.OnViewChange(view, !view.hasSameTopology(previous))
+	}
+	for _, record := range update.nodes {
+		if previousRecord, _ := previous.GetNode(record.ID); previousRecord != record {
+			a.store.HandleNodeChange(record.ID)
+		}
+	}
+}

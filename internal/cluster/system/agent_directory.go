@@ -1,0 +1,115 @@
+package system
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/directory"
+)
+
+const (
+	maxBatchBytes   = 128 << 10
+	maxBatchLookups = 1000
+)
+
+// publisher queues an agent's directory work. One batch is in flight at a time, and is repeated until
+// it is acknowledged. Each queue has at most one element per range.
+type publisher struct {
+	ranges  rangeQueue[meta.RangeInfo]
+	lookups rangeQueue[struct{}]
+	// inFlight.id and deadline are zero if no batch is in flight.
+	inFlight directoryBatch
+	deadline hlc.Instant
+	// timeout doubles with each attempt, because the leader proposes every copy of a batch that reaches it.
+	timeout time.Duration
+	// The node's pool of range IDs is [nextRangeID, endRangeID).
+	nextRangeID, endRangeID meta.RangeID
+}
+
+// rangeQueue is a first-in, first-out queue with one value per range. Its zero value is empty.
+type rangeQueue[T any] struct {
+	order  []meta.RangeID
+	values map[meta.RangeID]T
+}
+
+func (q *rangeQueue[T]) putValue(rangeID meta.RangeID, value T) {
+	if q.values == nil {
+		q.values = make(map[meta.RangeID]T)
+	}
+	if _, isQueued := q.values[rangeID]; !isQueued {
+		q.order = append(q.order, rangeID)
+	}
+	q.values[rangeID] = value
+}
+
+func (q *rangeQueue[T]) popValue() (meta.RangeID, T) {
+	rangeID := q.order[0]
+	value := q.values[rangeID]
+	delete(q.values, rangeID)
+	if q.order = q.order[1:]; len(q.order) == 0 {
+		*q = rangeQueue[T]{} // A map never shrinks, and a start fills this one with every lease.
+	}
+	return rangeID, value
+}
+
+// PublishRange implements store.Cluster.
+func (a *Agent) PublishRange(info meta.RangeInfo) {
+	if queued, isQueued := a.publisher.ranges.values[info.Descriptor.RangeID]; isQueued {
+		info = directory.Combine(queued, info)
+	}
+	a.publisher.ranges.putValue(info.Descriptor.RangeID, info)
+}
+
+// LookUpRange implements store.Cluster.
+func (a *Agent) LookUpRange(rangeID meta.RangeID) { a.publisher.lookups.putValue(rangeID, struct{}{}) }
+
+// AllocateRangeID implements store.Cluster.
+func (a *Agent) AllocateRangeID() (meta.RangeID, bool) {
+	p := &a.publisher
+	if p.nextRangeID == p.endRangeID {
+		return 0, false
+	}
+	p.nextRangeID++
+	return p.nextRangeID - 1, true
+}
+
+func (a *Agent) processBatch(now hlc.Instant) {
+	p := &a.publisher
+	if p.inFlight.id == 0 {
+		needsRangeIDs := p.endRangeID-p.nextRangeID < rangeIDBlockSize/4
+		if a.GetLiveness().Epoch == 0 || !needsRangeIDs && len(p.ranges.order) == 0 && len(p.lookups.order) == 0 {
+			return
+		}
+		p.inFlight = directoryBatch{id: batchID(a.random.Uint64() | 1), update: updateDirectoryCommand{allocatesRangeIDs: needsRangeIDs}}
+		for sizeBytes := 0; sizeBytes < maxBatchBytes && len(p.ranges.order) > 0; {
+			_, info := p.ranges.popValue()
+			p.inFlight.update.ranges = append(p.inFlight.update.ranges, info)
+			sizeBytes += estimateRangeBytes(info)
+		}
+		for len(p.inFlight.lookups) < maxBatchLookups && len(p.lookups.order) > 0 {
+			rangeID, _ := p.lookups.popValue()
+			p.inFlight.lookups = append(p.inFlight.lookups, rangeID)
+		}
+	}
+	if now >= p.deadline {
+		// The jitter spreads the retries of nodes whose batches an overloaded leader dropped together.
+		p.timeout = min(max(2*p.timeout, a.config.RequestTimeout), a.config.LivenessTTL)
+		p.deadline = now.Add(p.timeout) + hlc.Instant(a.random.Int64N(int64(p.timeout)))
+		a.sendRequest(a.route.getTarget(), &request{batch: p.inFlight})
+	}
+}
+
+func (a *Agent) handleBatchReply(r *reply) {
+	p := &a.publisher
+	if r.batchID == 0 || r.batchID != p.inFlight.id {
+		return
+	}
+	p.inFlight, p.deadline, p.timeout = directoryBatch{}, 0, 0
+	if r.firstRangeID != 0 {
+		p.nextRangeID, p.endRangeID = r.firstRangeID, r.firstRangeID+rangeIDBlockSize
+	}
+	for _, info := range r.entries {
+		a.store.HandleDirectoryEntry(info)
+	}
+}

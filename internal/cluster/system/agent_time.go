@@ -1,0 +1,65 @@
+package system
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+)
+
+// timeFollower keeps a node's clock on the cluster time, with the round trips of its heartbeats.
+type timeFollower struct {
+	config Config
+	source hlc.Source
+	clock  *hlc.ClusterClock
+	logger *slog.Logger
+	wall   liveness.WallFilter
+	ages   hlc.AgeLog
+	// isWallWrong is what the log said last.
+	isWallWrong bool
+}
+
+func newTimeFollower(config Config, dependencies AgentDependencies) timeFollower {
+	return timeFollower{
+		config: config, source: dependencies.Time, clock: dependencies.Clock, logger: dependencies.Logger, ages: dependencies.Ages,
+		wall: liveness.NewWallFilter(config.MaxClockOffset, config.ClockStepDelay),
+	}
+}
+
+func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
+	report := liveness.ClockReport{Wall: f.wall.FilterReading(f.source.ReadWall(), now).Add(f.clock.GetOneWayDelay())}
+	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
+		report.ClusterTime, report.IsRecent = reading.Time, reading.CanMeasure(f.config.LivenessTTL)
+	}
+	return report
+}
+
+// handleAnswer takes the answer to a heartbeat that has applied.
+func (f *timeFollower) handleAnswer(r *reply) {
+	now := f.source.ReadMonotonic()
+	if r.leader == f.config.NodeID {
+		f.clock.Confirm(r.time)
+	} else {
+		f.clock.Synchronize(r.time, now)
+	}
+	// Unlike the sample's, this time is committed, so no later leader starts below it.
+	f.ages.RecordTime(r.record.Expiration.Add(-f.config.LivenessTTL), now)
+
+	switch offset, isWithinBound := f.clock.MeasureWallOffset(); {
+	case !f.isWallWrong && !isWithinBound:
+		f.isWallWrong = true
+		f.logger.Warn("the wall clock differs from the cluster time; check time synchronization", "offset", offset, "bound", f.config.MaxClockOffset)
+	case f.isWallWrong && offset.Abs() <= f.config.MaxClockOffset/2:
+		f.isWallWrong = false
+		f.logger.Info("the wall clock agrees with the cluster time again")
+	}
+}
+
+// GetAgedTimestamp implements store.Cluster. A node that has missed a step goes on writing below it until its expiration.
+func (a *Agent) GetAgedTimestamp(age time.Duration) hlc.Timestamp {
+	return a.time.ages.GetAgedTimestamp(age+a.config.LivenessTTL+a.config.MaxClockOffset, a.dependencies.Time.ReadMonotonic())
+}
+
+// EncodeAgeLog returns what hlc.DecodeAgeLog turns into the next process's AgentDependencies.Ages.
+func (a *Agent) EncodeAgeLog() []byte { return a.time.ages.Encode() }

@@ -1,0 +1,93 @@
+package system
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// BenchmarkGroup runs five real members against real agents whose stores, disks and network are stand-ins.
+// Times in seconds are simulated. CPU is the real time spent in the leader's code, without system calls.
+func BenchmarkGroup(b *testing.B) {
+	for _, size := range []struct{ agentCount, rangeCount int }{{45, 25_000}, {150, 83_000}, {450, 250_000}, {1000, 1_000_000}} {
+		b.Run(fmt.Sprintf("agents=%d/ranges=%d", size.agentCount, size.rangeCount), func(b *testing.B) {
+			for b.Loop() {
+				c := newTestCluster(b, 1, size.agentCount, size.rangeCount, nil)
+				c.checker = nil
+				measureStart(b, c)
+				measureRepublication(b, c)
+				measureIdle(b, c)
+				measureFailover(b, c)
+			}
+		})
+	}
+}
+
+func measureStart(b *testing.B, c *testCluster) {
+	start := c.now
+	for _, node := range c.nodes[1:] {
+		c.scheduleEvent(c.now.Add(c.drawDuration(time.Second)), node.startProcess)
+	}
+	peakCount := 0
+	for c.now.Sub(start) < 2*time.Second || len(c.listVoters()) < 5 {
+		c.messageCounts = [meta.ChannelCount]int{}
+		c.runFor(500 * time.Millisecond)
+		peakCount = max(peakCount, sumCounts(c.messageCounts))
+	}
+	b.ReportMetric(c.now.Sub(start).Seconds(), "s-to-five-voters")
+	b.ReportMetric(float64(2*peakCount), "start-peak-msgs/s")
+	c.waitUntilHealthy()
+}
+
+// measureRepublication changes every lease at once, as a restart of the whole cluster does.
+func measureRepublication(b *testing.B, c *testCluster) {
+	leader := c.getLeaderNode().process
+	leader.systemLoop.cpu = 0
+	c.getState().directory.VisitRanges(nil, func(info meta.RangeInfo) bool {
+		info.LeaseSequence++
+		c.getNode(info.Leaseholder).process.agent.PublishRange(info)
+		return true
+	})
+	elapsed := c.waitUntil("all ranges are published", 5*time.Minute, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+			return node.process.agent.publisher.inFlight.id != 0 || len(node.process.agent.publisher.ranges.order) > 0
+		})
+	})
+	b.ReportMetric(elapsed.Seconds(), "s-to-republish")
+	b.ReportMetric(leader.systemLoop.cpu.Seconds(), "republish-cpu-s")
+	c.runFor(10 * time.Second)
+	b.ReportMetric(leader.systemLoop.longestStep.Seconds()*1000, "longest-step-ms")
+	b.ReportMetric(float64(c.largestMessageBytes)/1024, "largest-msg-KiB")
+}
+
+func measureIdle(b *testing.B, c *testCluster) {
+	const seconds = 30
+	runtime.GC()
+	leader := c.getLeaderNode().process
+	leader.systemLoop.cpu, leader.backgroundCPU = 0, 0
+	c.messageCounts, c.byteCounts = [meta.ChannelCount]int{}, [meta.ChannelCount]int{}
+	c.runFor(seconds * time.Second)
+	b.ReportMetric((leader.systemLoop.cpu+leader.backgroundCPU).Seconds()/seconds, "idle-leader-cores")
+	b.ReportMetric(float64(sumCounts(c.messageCounts))/seconds, "idle-msgs/s")
+	b.ReportMetric(float64(sumCounts(c.byteCounts))/seconds/1024, "idle-KiB/s")
+}
+
+func measureFailover(b *testing.B, c *testCluster) {
+	former, killedAt := c.getLeaderNode(), c.now
+	former.killProcess()
+	c.getLeaderNode()
+	b.ReportMetric(c.now.Sub(killedAt).Seconds(), "s-to-new-leader")
+	c.requireContinuousLiveness(5*time.Second, former)
+}
+
+// BenchmarkEncodeInitialRanges is the leader's work for one node that joins a new cluster.
+func BenchmarkEncodeInitialRanges(b *testing.B) {
+	initial := newTestCluster(b, 1, 450, 250_000, nil).nodes[0].getReplica().state.initialRanges
+	for nodeID := meta.NodeID(0); b.Loop(); nodeID++ {
+		initial.encodeForNode(1 + nodeID%450)
+	}
+}

@@ -1,0 +1,347 @@
+package system
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+const (
+	// rangeIDBlockSize is the number of range IDs that a node receives at a time.
+	rangeIDBlockSize = 100
+	// The next two keep the first chunk of a snapshot small.
+	maxPreferenceCount = 100
+	maxHoldCount       = 1000
+)
+
+// command is a change of the state. A log entry is a concatenation of commands.
+type command interface {
+	// appendTo appends the command's kind and its fields.
+	appendTo(buffer []byte) []byte
+	// applyTo returns an error if the command is refused, which leaves the state unchanged.
+	applyTo(s *state) error
+}
+
+type commandKind uint8
+
+const (
+	kindHeartbeat commandKind = iota
+	kindEndEpoch
+	kindMarkDead
+	kindRemoveNode
+	kindUpdateDirectory
+	kindJoin
+	kindSetMembership
+	kindSetPreference
+	kindSetHold
+	kindWriteOff
+)
+
+func decodeCommand(decoder *wire.Decoder) command {
+	switch decodeEnum(decoder, kindWriteOff) {
+	case kindHeartbeat:
+		return decodeHeartbeatFields(decoder)
+	case kindEndEpoch:
+		return endEpochCommand{decodeNodeID(decoder), wire.ReadInt[meta.Epoch](decoder), wire.ReadInt[meta.DiskCounter](decoder)}
+	case kindMarkDead:
+		return markDeadCommand{decodeNodeID(decoder)}
+	case kindRemoveNode:
+		return removeNodeCommand{decodeNodeID(decoder)}
+	case kindUpdateDirectory:
+		return updateDirectoryCommand{decodeList(decoder, meta.DecodeRangeInfo), decoder.ReadBool()}
+	case kindJoin:
+		return joinCommand{decodeJoinRequest(decoder)}
+	case kindSetMembership:
+		return setMembershipCommand{decodeNodeID(decoder), decodeEnum(decoder, meta.MembershipDecommissioning)}
+	case kindWriteOff:
+		return writeOffCommand{decodeNodeID(decoder), wire.ReadInt[meta.DiskCounter](decoder)}
+	case kindSetPreference:
+		return setPreferenceCommand{decodePreference(decoder)}
+	default:
+		return setHoldCommand{decodeHistoryHold(decoder)}
+	}
+}
+
+// updateNode runs update on a node, and gives it a new version if that changed what other nodes see.
+func (s *state) updateNode(nodeID meta.NodeID, update func(node *nodeState) error) error {
+	node := s.getNode(nodeID)
+	if node == nil {
+		return meta.NewError(meta.CodeInvalidArgument, "node %d is not in the cluster", nodeID)
+	}
+	record, isDead := node.getRecord(), node.isDead
+	err := update(node)
+	if node.getRecord() != record || node.isDead != isDead {
+		s.markChanged(node)
+		s.releaseInitialRanges()
+	}
+	return err
+}
+
+// nodeReport is what a heartbeat says of a node's condition.
+type nodeReport struct {
+	load meta.NodeLoad // without HotRanges, which only the leader needs
+}
+
+type heartbeatCommand struct {
+	nodeID    meta.NodeID
+	heartbeat liveness.Heartbeat
+	// heldEpoch is the last epoch acknowledged to the process. address and httpAddress are empty unless it is zero.
+	heldEpoch            meta.Epoch
+	address, httpAddress string
+	isDraining           bool
+	report               nodeReport
+}
+
+func (c heartbeatCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		if node.membership == meta.MembershipRemoved {
+			if node.isReplaced() {
+				return ErrNodeReplaced
+			}
+			return ErrDecommissioned
+		}
+		previous := node.liveness
+		if !node.liveness.ApplyHeartbeat(c.heartbeat) {
+			return ErrStaleDisk
+		}
+		if node.liveness == previous {
+			return nil
+		}
+		if node.liveness.Incarnation != previous.Incarnation {
+			if c.address != "" {
+				node.identity.Address, node.identity.HTTPAddress = c.address, c.httpAddress
+			}
+			if node.membership == meta.MembershipDraining {
+				node.membership = meta.MembershipActive
+			}
+		}
+		if c.heldEpoch >= node.returnEpoch {
+			node.returnEpoch = 0
+		}
+		if c.isDraining && node.membership == meta.MembershipActive {
+			node.membership = meta.MembershipDraining
+		}
+		node.isDead, node.report = false, c.report
+		return nil
+	})
+}
+
+func (c heartbeatCommand) appendTo(buffer []byte) []byte {
+	return c.appendFields(wire.AppendInt(buffer, kindHeartbeat))
+}
+
+func (c heartbeatCommand) appendFields(buffer []byte) []byte {
+	buffer = wire.AppendInt(buffer, c.nodeID)
+	buffer = c.heartbeat.AppendTo(buffer)
+	buffer = wire.AppendInt(buffer, c.heldEpoch)
+	buffer = wire.AppendBytes(buffer, c.address)
+	buffer = wire.AppendBytes(buffer, c.httpAddress)
+	buffer = wire.AppendBool(buffer, c.isDraining)
+	buffer = wire.AppendInt(buffer, c.report.load.ReplicaCount)
+	buffer = wire.AppendInt(buffer, c.report.load.LeaseCount)
+	buffer = wire.AppendInt(buffer, c.report.load.RequestsPerSecond)
+	buffer = wire.AppendBool(buffer, c.report.load.IsDiskLow)
+	return wire.AppendBool(buffer, false) // Reserved.
+}
+
+func decodeHeartbeatFields(decoder *wire.Decoder) heartbeatCommand {
+	c := heartbeatCommand{
+		nodeID:      decodeNodeID(decoder),
+		heartbeat:   liveness.DecodeHeartbeat(decoder),
+		heldEpoch:   wire.ReadInt[meta.Epoch](decoder),
+		address:     decoder.ReadString(),
+		httpAddress: decoder.ReadString(),
+		isDraining:  decoder.ReadBool(),
+		report: nodeReport{
+			load: meta.NodeLoad{
+				ReplicaCount:      wire.ReadInt[int](decoder),
+				LeaseCount:        wire.ReadInt[int](decoder),
+				RequestsPerSecond: wire.ReadInt[uint32](decoder),
+				IsDiskLow:         decoder.ReadBool(),
+			},
+		},
+	}
+	decoder.ReadBool() // Reserved: stored logs have a flag here.
+	return c
+}
+
+type endEpochCommand struct {
+	nodeID      meta.NodeID
+	epoch       meta.Epoch
+	lastCounter meta.DiskCounter
+}
+
+func (c endEpochCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		node.liveness.EndEpoch(c.epoch, c.lastCounter)
+		return nil
+	})
+}
+
+func (c endEpochCommand) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(buffer, kindEndEpoch), c.nodeID)
+	return wire.AppendInt(wire.AppendInt(buffer, c.epoch), c.lastCounter)
+}
+
+type markDeadCommand struct{ nodeID meta.NodeID }
+
+func (c markDeadCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		node.isDead = !node.liveness.IsLive
+		return nil
+	})
+}
+
+func (c markDeadCommand) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, kindMarkDead), c.nodeID)
+}
+
+type removeNodeCommand struct{ nodeID meta.NodeID }
+
+// canRemove reports whether a node is leaving the cluster and holds nothing.
+func (s *state) canRemove(node *nodeState) bool {
+	isLeaving := node.membership == meta.MembershipDecommissioning ||
+		node.isReplaced() && node.isDead && node.membership != meta.MembershipRemoved
+	return isLeaving && node.memberID == 0 && s.counts.GetNodeCounts(node.id).ReplicaCount == 0
+}
+
+func (c removeNodeCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		if s.canRemove(node) {
+			node.membership = meta.MembershipRemoved
+		}
+		return nil
+	})
+}
+
+func (c removeNodeCommand) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, kindRemoveNode), c.nodeID)
+}
+
+type updateDirectoryCommand struct {
+	ranges []meta.RangeInfo
+	// allocatesRangeIDs reserves the rangeIDBlockSize IDs below the resulting nextRangeID.
+	allocatesRangeIDs bool
+}
+
+func (c updateDirectoryCommand) applyTo(s *state) error {
+	for _, info := range c.ranges {
+		if entry, isChanged := s.mergeRange(info); isChanged {
+			s.directoryChanges = append(s.directoryChanges, entry)
+		}
+	}
+	if c.allocatesRangeIDs {
+		s.nextRangeID += rangeIDBlockSize
+	}
+	return nil
+}
+
+func (c updateDirectoryCommand) appendTo(buffer []byte) []byte {
+	buffer = appendList(wire.AppendInt(buffer, kindUpdateDirectory), c.ranges, meta.RangeInfo.AppendTo)
+	return wire.AppendBool(buffer, c.allocatesRangeIDs)
+}
+
+type joinCommand struct{ request JoinRequest }
+
+func (c joinCommand) applyTo(s *state) error {
+	joined := s.findStore(c.request.StoreID)
+	if joined == nil {
+		joined = s.addNode(c.request)
+	} else if joined.hasStarted() || joined.membership == meta.MembershipRemoved {
+		return ErrStaleDisk
+	}
+	for _, node := range s.nodes {
+		if node.membership != meta.MembershipRemoved && c.request.Address != "" && node.identity.Address == c.request.Address {
+			node.markReplaced()
+		}
+	}
+	return s.updateNode(joined.id, func(node *nodeState) error {
+		node.identity, node.returnEpoch = c.request, 0
+		return nil
+	})
+}
+
+func (c joinCommand) appendTo(buffer []byte) []byte {
+	return c.request.appendTo(wire.AppendInt(buffer, kindJoin))
+}
+
+type setMembershipCommand struct {
+	nodeID     meta.NodeID
+	membership meta.Membership
+}
+
+func (c setMembershipCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		switch {
+		case node.membership == meta.MembershipRemoved && c.membership == meta.MembershipActive:
+			return meta.NewError(meta.CodeConditionFailed, "node %d has been removed and cannot return", node.id)
+		case c.membership != meta.MembershipActive && c.membership <= node.membership:
+			return nil // The node has already gone at least as far.
+		case c.membership == meta.MembershipDecommissioning:
+			// Checking at apply makes concurrent decommissions see each other.
+			if err := placement.CheckDecommission(s.listPlacementNodes(), node.id); err != nil {
+				return meta.NewError(meta.CodeConditionFailed, "%v", err)
+			}
+		}
+		node.membership = c.membership
+		return nil
+	})
+}
+
+func (c setMembershipCommand) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, kindSetMembership), c.nodeID), c.membership)
+}
+
+type setPreferenceCommand struct{ preference placement.LeasePreference }
+
+func (c setPreferenceCommand) applyTo(s *state) error {
+	preferences := slices.Clone(s.preferences)
+	index, isPresent := slices.BinarySearchFunc(preferences, c.preference.Prefix,
+		func(preference placement.LeasePreference, prefix []byte) int {
+			return bytes.Compare(preference.Prefix, prefix)
+		})
+	if isPresent {
+		preferences = slices.Delete(preferences, index, index+1)
+	}
+	if region := c.preference.Region; region != "" {
+		if !slices.ContainsFunc(s.nodes, func(node *nodeState) bool { return node.identity.Region == region }) {
+			return meta.NewError(meta.CodeInvalidArgument, "no node is in region %q", region)
+		}
+		if len(preferences) >= maxPreferenceCount {
+			return meta.NewError(meta.CodeInvalidArgument, "the cluster has %d lease preferences, which is the limit", len(preferences))
+		}
+		preferences = slices.Insert(preferences, index, c.preference)
+	}
+	s.preferences = preferences
+	return nil
+}
+
+func (c setPreferenceCommand) appendTo(buffer []byte) []byte {
+	return appendPreference(c.preference, wire.AppendInt(buffer, kindSetPreference))
+}
+
+// setHoldCommand releases the hold if its ttl is zero.
+type setHoldCommand struct{ hold historyHold }
+
+func (c setHoldCommand) applyTo(s *state) error {
+	previousLowest := s.getHistoryHold()
+	s.holds = slices.DeleteFunc(s.holds, func(hold historyHold) bool { return hold.id == c.hold.id })
+	if c.hold.ttl > 0 {
+		if len(s.holds) >= maxHoldCount {
+			return meta.NewError(meta.CodeOverloaded, "the cluster has %d history holds, which is the limit", len(s.holds))
+		}
+		s.holds = append(s.holds, c.hold)
+	}
+	if s.getHistoryHold() != previousLowest {
+		s.viewVersion++
+	}
+	return nil
+}
+
+func (c setHoldCommand) appendTo(buffer []byte) []byte {
+	return c.hold.appendTo(wire.AppendInt(buffer, kindSetHold))
+}

@@ -1,0 +1,205 @@
+package system
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func (c *testCluster) runCommand(call func(*Member, func(error))) error {
+	c.t.Helper()
+	_, err := callLeader(c, func(m *Member, done func(struct{}, error)) { call(m, func(err error) { done(struct{}{}, err) }) })
+	return err
+}
+
+func (c *testCluster) callJoin(request JoinRequest) (JoinResult, error) {
+	c.t.Helper()
+	return callLeader(c, func(m *Member, done func(JoinResult, error)) { m.Join(request, done) })
+}
+
+// splitRange returns both halves of info, split at its start key plus one byte.
+func splitRange(info meta.RangeInfo, rightID meta.RangeID) (left, right meta.RangeInfo) {
+	left, right = info, info
+	left.Descriptor, right.Descriptor = info.Descriptor.CloneNextGeneration(), info.Descriptor.CloneNextGeneration()
+	key := append(slices.Clone(info.Descriptor.Span.Start), 1)
+	left.Descriptor.Span.End, right.Descriptor.Span.Start, right.Descriptor.RangeID = key, key, rightID
+	return left, right
+}
+
+func TestInitializeRefusesBadRequests(t *testing.T) {
+	first, second := JoinRequest{StoreID: StoreID{1}, Region: "a"}, JoinRequest{StoreID: StoreID{2}, Region: "a"}
+	for name, request := range map[string]InitRequest{
+		"no nodes":            {FirstMember: 1},
+		"unknown member":      {Nodes: []JoinRequest{first, second}, FirstMember: 3},
+		"duplicate store ID":  {Nodes: []JoinRequest{first, first}, FirstMember: 1},
+		"no region":           {Nodes: []JoinRequest{{StoreID: StoreID{1}}}, FirstMember: 1},
+		"unsorted split keys": {Nodes: []JoinRequest{first}, FirstMember: 1, SplitKeys: [][]byte{{2}, {1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := memlog.New()
+			var failure error
+			Initialize(log, request, func(_ JoinResult, err error) { failure = err })
+			requireCode(t, failure, meta.CodeInvalidArgument)
+			requireEqual(t, "the number of records written", log.GetUnsyncedCount(), 0)
+		})
+	}
+}
+
+func TestInitializeRefusesALogThatIsInUse(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1, nil)
+	log := c.nodes[0].copyDisk().systemLog
+	var failure error
+	Initialize(log, InitRequest{Nodes: []JoinRequest{c.nodes[0].identity}, FirstMember: 1}, func(_ JoinResult, err error) { failure = err })
+	if failure == nil || log.GetUnsyncedCount() > 0 {
+		t.Fatalf("the error is %v and %d records were written, expected an error and none", failure, log.GetUnsyncedCount())
+	}
+}
+
+func TestJoinKeepsInitialRangesUntilTheFirstHeartbeat(t *testing.T) {
+	c := newTestCluster(t, 1, 6, 60, nil)
+	late := c.nodes[5]
+	for _, node := range c.nodes[1:5] {
+		node.startProcess()
+	}
+	c.waitUntilHealthy()
+	first, err := c.callJoin(late.identity)
+	testkit.RequireNoError(t, err)
+	requireEqual(t, "the node ID", first.NodeID, late.id)
+	requireEqual(t, "the cluster ID", first.ClusterID, "test")
+	ranges, err := first.DecodeRanges()
+	testkit.RequireNoError(t, err)
+	requireEqual(t, "the initial range count", len(ranges), 30)
+
+	// The answer is the same from another leader, and after one of the ranges has split.
+	left, _ := splitRange(ranges[0], 1000)
+	c.nodes[1].runOnStore(func(agent *Agent) { agent.PublishRange(left) })
+	c.runFor(time.Second)
+	c.getLeaderNode().killProcess()
+	second, err := c.callJoin(late.identity)
+	testkit.RequireNoError(t, err)
+	if second.NodeID != late.id || !bytes.Equal(second.EncodedRanges, first.EncodedRanges) {
+		t.Fatalf("the repeated join returned node %d and other ranges", second.NodeID)
+	}
+
+	late.startProcess()
+	c.waitUntilHealthy()
+	requireEqual(t, "the number of initial ranges kept", c.getState().initialRanges.countRanges(), 0)
+	_, err = c.callJoin(late.identity)
+	requireErrorIs(t, err, ErrStaleDisk)
+}
+
+func TestGroupFinishesFormingAfterANodeIsRemovedBeforeItsFirstHeartbeat(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 10, nil)
+	// The join precedes the heartbeats of nodes 2 and 3, so the state still has the initial ranges.
+	joined := c.joinNode("us-east", "new:7400")
+	joined.killProcess()
+	for _, node := range c.nodes[1:3] {
+		node.startProcess()
+	}
+	c.waitUntilHealthy()
+	requireEqual(t, "the initial range count before the removal", c.getState().initialRanges.countRanges(), 10)
+
+	_, err := c.setMembership(joined, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+	c.waitUntilRemoved(joined)
+	c.waitUntilHealthy()
+	requireEqual(t, "the initial range count after the removal", c.getState().initialRanges.countRanges(), 0)
+	requireEqual(t, "IsGroupForming", c.getLeaderNode().process.member.IsGroupForming(), false)
+}
+
+func TestFollowerNamesTheLeaderAndAnswersReads(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	follower, other := c.listFollowers()[0].process.member, c.listNonMembers()[0].process.member
+	var joinErr, summaryErr error
+	var summary Summary
+	follower.Join(c.newIdentity("us-east", "new:7400"), func(_ JoinResult, err error) { joinErr = err })
+	other.GetSummary(func(_ Summary, err error) { summaryErr = err })
+	c.nodes[8].process.store.load = meta.NodeLoad{LeaseCount: 7, RequestsPerSecond: 1234}
+	c.runFor(2 * time.Second)
+	follower.GetSummary(func(result Summary, _ error) { summary = result })
+	c.runFor(time.Millisecond)
+
+	if refusal, _ := errors.AsType[*NotLeaderError](joinErr); refusal == nil || refusal.Leader != c.getLeaderNode().id {
+		t.Fatalf("the error is %v, expected one that names node %d", joinErr, c.getLeaderNode().id)
+	}
+	requireEqual(t, "whether a non-member refuses a summary", isNotLeader(summaryErr), true)
+	requireEqual(t, "the range count", summary.RangeCount, 10)
+	requireEqual(t, "the reported request rate", summary.Nodes[8].Load.RequestsPerSecond, 1234)
+}
+
+func TestPublishedRangesSurviveLossAndFailover(t *testing.T) {
+	const rangeCount = 6000 // several batches
+	c := startTestCluster(t, 9, rangeCount, nil)
+	ranges, _ := c.getState().directory.ListPage(nil, rangeCount)
+	publisher := c.listNonMembers()[0]
+	c.lossFraction = 0.1
+	publisher.runOnStore(func(agent *Agent) {
+		for i, info := range ranges {
+			left, right := splitRange(info, meta.RangeID(100_000+i))
+			agent.PublishRange(right)
+			agent.PublishRange(left)
+			agent.PublishRange(info)
+		}
+		agent.LookUpRange(1)
+	})
+	c.runFor(300 * time.Millisecond)
+	c.getLeaderNode().killProcess()
+	c.waitUntil("all batches are acknowledged", time.Minute, func() bool { return publisher.process.agent.publisher.inFlight.id == 0 })
+	requireEqual(t, "the range count", c.getSummary().RangeCount, 2*rangeCount)
+	c.getState().directory.VisitRanges(nil, func(info meta.RangeInfo) bool {
+		requireEqual(t, "the generation", info.Descriptor.Generation, 2)
+		return true
+	})
+	if entries := publisher.process.store.entries; len(entries) != 1 || entries[0].Descriptor.Generation != 2 {
+		t.Fatalf("the lookup returned %+v, expected one entry of generation 2", entries)
+	}
+}
+
+func TestLeasePreferenceMovesLeases(t *testing.T) {
+	c := startTestCluster(t, 9, 90, nil)
+	c.enableRanges()
+	setPreference := func(region meta.Region) error {
+		return c.runCommand(func(m *Member, done func(error)) {
+			m.SetLeasePreference(placement.LeasePreference{Prefix: []byte("shipment/"), Region: region}, done)
+		})
+	}
+	requireCode(t, setPreference("nowhere"), meta.CodeInvalidArgument)
+	c.runFor(10 * time.Second)
+	testkit.RequireNoError(t, setPreference("eu-west"))
+	c.lossFraction = 0.2 // Orders are repeated.
+	c.waitUntil("all leases are in the region", time.Minute, func() bool {
+		return !slices.ContainsFunc(c.ranges, func(info meta.RangeInfo) bool { return c.getNode(info.Leaseholder).identity.Region != "eu-west" })
+	})
+	testkit.RequireNoError(t, setPreference(""))
+	requireEqual(t, "the preference count", len(c.getSummary().LeasePreferences), 0)
+}
+
+func TestHistoryHoldIsRenewedReleasedAndExpires(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	agent := c.listNonMembers()[0].process.agent
+	setHold := func(id byte, timestamp hlc.Timestamp, ttl time.Duration) error {
+		defer c.runFor(300 * time.Millisecond)
+		return c.runCommand(func(m *Member, done func(error)) { m.SetHistoryHold(HoldID{id}, timestamp, ttl, done) })
+	}
+	requireCode(t, setHold(1, 100, 2*maxHoldTTL), meta.CodeInvalidArgument)
+	testkit.RequireNoError(t, setHold(1, 100, time.Minute))
+	for range 5 {
+		testkit.RequireNoError(t, setHold(2, 200, 5*time.Second))
+		c.runFor(3 * time.Second)
+	}
+	requireEqual(t, "the lowest of two holds", agent.GetHistoryHold(), 100)
+	testkit.RequireNoError(t, setHold(1, 0, 0))
+	requireEqual(t, "the renewed hold", agent.GetHistoryHold(), 200)
+	c.getLeaderNode().killProcess()
+	c.runFor(4 * time.Second)
+	requireEqual(t, "the hold after a failover", agent.GetHistoryHold(), 200)
+	c.waitUntil("the hold expires", 5*time.Second, func() bool { return agent.GetHistoryHold() == hlc.MaxTimestamp })
+}

@@ -1,0 +1,77 @@
+package system
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// Config holds the settings of a node's Agent and Member. Start from NewConfig.
+type Config struct {
+	NodeID meta.NodeID
+	// Address and HTTPAddress replace those in the node's record when the process registers.
+	Address, HTTPAddress string
+	// RandomSeed seeds election jitter and the process's incarnation. It differs between processes.
+	RandomSeed uint64
+
+	// HeartbeatInterval is the period of a node's heartbeats.
+	HeartbeatInterval time.Duration
+	// LivenessTTL is how long one heartbeat extends an epoch. It is the same on all nodes.
+	LivenessTTL time.Duration
+	// ClockRateMargin is the part of LivenessTTL that a node does not rely on,
+	// because its monotonic clock may be slower than the leader's.
+	ClockRateMargin time.Duration
+	// MaxClockOffset is the clock bound.
+	MaxClockOffset time.Duration
+	// ClockStepDelay is how long a step of the wall clock must last before the node reports it to the leader.
+	ClockStepDelay time.Duration
+	// RequestTimeout is how long an agent waits for a reply before it tries other members.
+	RequestTimeout time.Duration
+	// DeadNodeTimeout is how long a node is not live before its replicas are replaced. The leader's value applies.
+	DeadNodeTimeout time.Duration
+
+	// TickInterval is the period of the leader's Raft heartbeats and of its batches of node heartbeats.
+	TickInterval time.Duration
+	// ElectionTimeout is the shortest silence of the leader after which a voter campaigns.
+	// Each further voter waits ElectionStagger longer, which avoids split votes.
+	ElectionTimeout, ElectionStagger time.Duration
+	// StallTimeout is how long a leader tolerates an unfinished sync or a missing quorum.
+	StallTimeout time.Duration
+
+	// PlanInterval is the shortest time between two runs of the placement planner.
+	PlanInterval time.Duration
+	// OrderRepeatInterval is the period at which unfinished orders are sent again.
+	OrderRepeatInterval time.Duration
+
+	// CheckpointBytes is the least log growth after which the state is written and older segments are removed.
+	CheckpointBytes int
+	// RetainedEntryCount is the number of applied entries that every member keeps in memory, in case it has to lead.
+	// The leader keeps all that a follower lacks, until its next checkpoint.
+	RetainedEntryCount int
+	// ChunkBytes is the size of one message or log record of a snapshot, and of one message of Raft entries.
+	ChunkBytes int
+}
+
+// NewConfig returns the default settings.
+func NewConfig(nodeID meta.NodeID) Config {
+	return Config{
+		NodeID:              nodeID,
+		RandomSeed:          uint64(nodeID),
+		HeartbeatInterval:   500 * time.Millisecond,
+		LivenessTTL:         3 * time.Second,
+		ClockRateMargin:     100 * time.Millisecond,
+		MaxClockOffset:      500 * time.Millisecond,
+		ClockStepDelay:      time.Minute,
+		RequestTimeout:      600 * time.Millisecond,
+		DeadNodeTimeout:     5 * time.Minute,
+		TickInterval:        100 * time.Millisecond,
+		ElectionTimeout:     600 * time.Millisecond,
+		ElectionStagger:     200 * time.Millisecond,
+		StallTimeout:        time.Second,
+		PlanInterval:        200 * time.Millisecond,
+		OrderRepeatInterval: 2 * time.Second,
+		CheckpointBytes:     8 << 20,
+		RetainedEntryCount:  50,
+		ChunkBytes:          768 << 10,
+	}
+}

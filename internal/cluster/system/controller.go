@@ -1,0 +1,144 @@
+package system
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+// maxQueuedChanges bounds the directory changes that wait for the planner. Beyond it, the index is rebuilt.
+const maxQueuedChanges = 1 << 16
+
+// controller runs the placement planner in the background, and delivers its orders.
+// It does nothing while no input has changed and no order is unfinished.
+type controller struct {
+	leader *leader
+	// index is nil before the first run. It belongs to the background task while isRunning.
+	index                      *placement.RangeIndex
+	isRunning                  bool
+	nextRun, nextLoadBalancing hlc.Instant
+	// changes holds the directory entries that index lacks, unless needsRebuild.
+	changes      []meta.RangeInfo
+	needsRebuild bool
+
+	// The inputs and the result of the last run.
+	nodes       []placement.Node
+	preferences []placement.LeasePreference
+	orders      []meta.Order
+	deliveries  map[meta.RangeID]delivery
+}
+
+type delivery struct {
+	order  meta.Order
+	to     meta.NodeID
+	sentAt hlc.Instant
+}
+
+func (c *controller) recordChanges(changes []meta.RangeInfo) {
+	if c.index == nil || c.needsRebuild {
+		return
+	}
+	if c.changes = append(c.changes, changes...); len(c.changes) > maxQueuedChanges {
+		c.changes, c.needsRebuild = nil, true
+	}
+}
+
+func (c *controller) handleTick(now hlc.Instant) {
+	if c.isRunning || now < c.nextRun {
+		return
+	}
+	l := c.leader
+	c.nextRun = now.Add(l.config.PlanInterval)
+	isRebuild, isLoadDue := c.index == nil || c.needsRebuild || c.hasChangedPreferences(), c.isLoadBalancingDue(now)
+	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.orders) == 0 && !c.hasChangedNodes() {
+		return
+	}
+	if isRebuild {
+		c.index, c.changes = placement.NewRangeIndex(l.state.preferences), nil
+	}
+	c.nodes, c.preferences = make([]placement.Node, len(l.state.nodes)), l.state.preferences
+	for i, node := range l.state.nodes {
+		c.nodes[i] = c.describeNode(node)
+	}
+	index, nodes, orders, changes := c.index, c.nodes, c.orders, c.changes
+	snapshot := l.publishedDirectory.Load()
+	c.isRunning, c.changes, c.needsRebuild = true, nil, false
+	l.Executor.Go(func() {
+		if isRebuild {
+			snapshot.VisitRanges(nil, func(info meta.RangeInfo) bool {
+				index.UpdateRange(info)
+				return true
+			})
+		}
+		for _, info := range changes {
+			index.UpdateRange(info)
+		}
+		planned := placement.Plan(index, nodes, orders)
+		if isLoadDue {
+			planned = placement.BalanceLoad(index, nodes, planned)
+		}
+		l.Executor.Post(func() {
+			c.isRunning, c.orders = false, planned
+			if l.isCurrent() {
+				c.deliverOrders(l.Time.ReadMonotonic())
+			}
+		})
+	})
+}
+
+// isLoadBalancingDue is true once per placement.LoadInterval, unless no node has a hot range.
+func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
+	if now < c.nextLoadBalancing {
+		return false
+	}
+	c.nextLoadBalancing = now.Add(placement.LoadInterval)
+	return slices.ContainsFunc(c.leader.sessions, func(s *session) bool { return len(s.hotRanges) > 0 })
+}
+
+func (c *controller) describeNode(node *nodeState) placement.Node {
+	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, Load: node.report.load}
+	described.Load.HotRanges = c.leader.getSession(node.id).hotRanges
+	return described
+}
+
+func (c *controller) hasChangedPreferences() bool {
+	return !slices.EqualFunc(c.preferences, c.leader.state.preferences, func(a, b placement.LeasePreference) bool {
+		return a.Region == b.Region && slices.Equal(a.Prefix, b.Prefix)
+	})
+}
+
+func (c *controller) hasChangedNodes() bool {
+	return !slices.EqualFunc(c.nodes, c.leader.state.nodes, func(planned placement.Node, node *nodeState) bool {
+		current := c.describeNode(node)
+		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow
+	})
+}
+
+// deliverOrders sends each order that is new, has a new leaseholder or is due to be repeated, in one message per node.
+func (c *controller) deliverOrders(now hlc.Instant) {
+	l := c.leader
+	deliveries := make(map[meta.RangeID]delivery, len(c.orders))
+	ordersByNode := make(map[meta.NodeID][]meta.Order)
+	for _, order := range c.orders {
+		info, _ := l.state.directory.FindID(order.RangeID)
+		if l.state.getNode(info.Leaseholder) == nil {
+			continue
+		}
+		last := c.deliveries[order.RangeID]
+		isSent := last.to == info.Leaseholder && last.order.Leaseholder == order.Leaseholder && slices.Equal(last.order.Replicas, order.Replicas)
+		if !isSent || now.Sub(last.sentAt) >= l.config.OrderRepeatInterval {
+			last = delivery{order: order, to: info.Leaseholder, sentAt: now}
+			ordersByNode[last.to] = append(ordersByNode[last.to], order)
+		}
+		deliveries[order.RangeID] = last
+	}
+	c.deliveries = deliveries
+	for _, nodeID := range slices.Sorted(maps.Keys(ordersByNode)) {
+		// The records travel with the orders, so that the leaseholder knows every node that they name.
+		session := l.getSession(nodeID)
+		l.sendReply(session.route, &reply{destination: nodeID, orders: ordersByNode[nodeID]}, session.sentVersion)
+	}
+}

@@ -1,0 +1,252 @@
+package system
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
+)
+
+// diskCheck keeps a replica that may have forgotten a vote or an acknowledgement to what its witnesses report; see
+// package witness. That is every recovered replica, and every new one, which an old disk may have held before.
+// The check lasts until the replica has applied what the witnesses have reported.
+type diskCheck struct {
+	replica *replica
+	floor   witness.Floor
+	// reports has the latest report of each node.
+	reports map[meta.NodeID]*memberReport
+	// newest is the report with the highest applied index, this replica's own included.
+	// The recovered voters may have left the group, and would never answer.
+	newest *memberReport
+	// leaderLast is where a leader's log ended after this process had started, or zero. isBypassed is true once a later
+	// entry has applied. The quorum of that entry lacks this replica, so it outvotes whatever this replica has forgotten.
+	leaderLast witness.Position
+	isBypassed bool
+	// awaited are the witnesses that have not answered, or once the check has passed those whose log is ahead.
+	awaited []meta.NodeID
+	// overridden are the nodes that an operator has declared lost.
+	overridden []meta.NodeID
+	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
+	hasPassed            bool
+	startedAt, nextProbe hlc.Instant
+}
+
+func newDiskCheck(r *replica) *diskCheck {
+	own := r.buildReport(r.id)
+	return &diskCheck{
+		replica: r, floor: witness.NewFloor(own.Term), startedAt: r.Time.ReadMonotonic(),
+		reports: map[meta.NodeID]*memberReport{r.config.NodeID: own}, newest: own,
+	}
+}
+
+func (r *replica) isAwaitingWitnesses() bool { return r.diskCheck != nil && !r.diskCheck.hasPassed }
+
+// isBehindWitness reports whether the replica must not campaign.
+func (r *replica) isBehindWitness() bool {
+	return r.diskCheck != nil && len(r.diskCheck.floor.ListAhead(r.GetLastPosition())) > 0
+}
+
+func (c *diskCheck) addReport(from meta.NodeID, report *memberReport) {
+	c.reports[from] = report
+	if report.Applied.Index > c.newest.Applied.Index {
+		c.newest = report
+	}
+	switch {
+	case !report.isLeader:
+	case report.Last.Term > c.leaderLast.Term:
+		c.leaderLast = report.Last
+	case report.Last.Term == c.leaderLast.Term && report.Applied.Index > c.leaderLast.Index:
+		c.isBypassed = true
+	}
+}
+
+// listWitnesses returns the other nodes that may be voters, apart from those that an operator has ruled out.
+// The value is the member ID, or zero if it is unknown.
+func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
+	r, view := c.replica, c.replica.GetView()
+	ids := c.newest.voters.listAll()
+	witnesses := map[meta.NodeID]memberID{}
+	if slices.Equal(ids, []memberID{r.id}) && r.state != nil {
+		// A sole voter adds other voters alone, so any node may have become one.
+		for _, record := range slices.Concat(view.Nodes, r.state.getView().Nodes) {
+			if record.CanBeWitness() {
+				witnesses[record.ID] = 0
+			}
+		}
+	}
+	for _, report := range c.reports {
+		for _, promotion := range report.promotions {
+			if promotion.index > c.newest.Applied.Index {
+				ids = append(ids, promotion.id)
+			}
+		}
+	}
+	for _, id := range ids {
+		witnesses[id.getNodeID()] = max(witnesses[id.getNodeID()], id)
+	}
+	maps.DeleteFunc(witnesses, func(nodeID meta.NodeID, _ memberID) bool {
+		record, _ := view.GetNode(nodeID)
+		return nodeID == r.config.NodeID || record.IsWrittenOff() || slices.Contains(c.overridden, nodeID)
+	})
+	return witnesses
+}
+
+// listAwaited returns the witnesses that have not answered, or none if the others suffice.
+func (c *diskCheck) listAwaited(witnesses []meta.NodeID) []meta.NodeID {
+	awaited := slices.DeleteFunc(slices.Clone(witnesses), func(nodeID meta.NodeID) bool { return c.reports[nodeID] != nil })
+	if c.isBypassed || len(awaited) == 1 && c.isExclusionConfirmed(awaited[0], witnesses) {
+		return nil
+	}
+	return awaited
+}
+
+// isExclusionConfirmed reports whether the other witnesses know that the node has been excluded since before the disk
+// was last written. One of them must have passed its own check, because two old disks would confirm each other.
+func (c *diskCheck) isExclusionConfirmed(excluded meta.NodeID, witnesses []meta.NodeID) (isConfirmed bool) {
+	for _, nodeID := range witnesses {
+		if report := c.reports[nodeID]; report != nil && report.standing != standingConfirmed {
+			return false
+		} else if report != nil && report.hasPassedCheck {
+			isConfirmed = true
+		}
+	}
+	return isConfirmed && c.replica.exclusion.wasExcluded(excluded)
+}
+
+// updateFloor omits the logs of the nodes that this replica could not vote for. Had an excluded node committed
+// anything since, its report would have ended the exclusion. A learner matters only if it has applied what a sole voter has lost.
+func (c *diskCheck) updateFloor(witnesses map[meta.NodeID]memberID) {
+	r := c.replica
+	for _, nodeID := range slices.Sorted(maps.Keys(witnesses)) {
+		if report := c.reports[nodeID]; report != nil {
+			c.floor.AddReport(nodeID, report.Report, r)
+		}
+	}
+	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool {
+		id, isWitness := witnesses[nodeID]
+		hasLostApplied := len(c.newest.voters.listAll()) == 1 && c.reports[nodeID].Applied.Index > r.GetLastPosition().Index
+		return !isWitness || c.newest.voters.getRole(id) == roleNonVoter && !hasLostApplied || r.exclusion.isExcluded(nodeID)
+	})
+}
+
+// advanceCheck returns its next deadline.
+func (r *replica) advanceCheck(now hlc.Instant) hlc.Instant {
+	c := r.diskCheck
+	if c == nil {
+		return hlc.Never
+	}
+	ids := c.listWitnesses()
+	witnesses := slices.Sorted(maps.Keys(ids))
+	c.updateFloor(ids)
+	awaited := c.listAwaited(witnesses)
+	if !c.hasPassed && len(awaited) == 0 && c.newest.Applied.Index > 0 {
+		c.hasPassed = true
+		r.scheduleElection(now, 0)
+	}
+	if c.hasPassed {
+		r.enterTerm(c.floor.GetTerm())
+		awaited = c.floor.ListAhead(r.GetLastPosition())
+	}
+	c.awaited = awaited
+	if c.hasPassed && c.floor.IsReached(r) {
+		r.diskCheck = nil
+		return hlc.Never
+	}
+	// The reports that are in hand are repeated too: a witness that restarts may lose the unsynced end of its log.
+	if now >= c.nextProbe {
+		c.nextProbe = now.Add(r.config.TickInterval)
+		if !c.hasPassed || len(awaited) > 0 {
+			c.probeNodes(witnesses, ids)
+		}
+	}
+	return c.nextProbe
+}
+
+// probeNodes also asks the members in the view, which may have succeeded all the voters that the replica knows.
+func (c *diskCheck) probeNodes(witnesses []meta.NodeID, ids map[meta.NodeID]memberID) {
+	r := c.replica
+	for _, nodeID := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(witnesses, r.GetView().ListMembers())))) {
+		if nodeID != r.config.NodeID {
+			r.requestReport(nodeID, ids[nodeID])
+		}
+	}
+}
+
+// admitMessage reports whether the replica may handle a message that is addressed to it.
+func (r *replica) admitMessage(from meta.NodeID, message *memberMessage) bool {
+	switch c := r.diskCheck; {
+	case r.exclusion.isExcluded(from):
+		return false
+	case c == nil:
+		return true
+	case c.hasPassed:
+		return !c.floor.IsForbiddenVote(&message.raft, r)
+	case c.reports[from] == nil:
+		r.requestReport(from, memberID(message.raft.From))
+	}
+	return false
+}
+
+// enterTerm makes the replica a follower in term, unless it has reached that term.
+// RawNode has no such call, but any message of a higher term has that effect.
+func (r *replica) enterTerm(term meta.Term) {
+	if r.raft.BasicStatus().Term < uint64(term) {
+		r.stepMessage(raftpb.Message{Type: raftpb.MsgForgetLeader, Term: uint64(term)})
+	}
+}
+
+// OverrideWait ends every member's present wait for a node, at the risk of losing what only that node holds.
+// It needs no leader, because that wait may be what prevents one. It is safe for concurrent use.
+func (m *Member) OverrideWait(nodeID meta.NodeID) {
+	m.Executor.Post(func() {
+		for _, record := range m.GetView().Nodes {
+			if record.IsSystemMember || record.ID == m.config.NodeID {
+				m.sendToMember(record.ID, &memberMessage{kind: messageOverride, nonce: uint64(nodeID)})
+			}
+		}
+	})
+}
+
+func (m *Member) handleOverride(nodeID meta.NodeID) {
+	if !slices.Contains(m.ListAwaitedNodes(), nodeID) {
+		return
+	}
+	m.Logger.Warn("no longer waiting for a node, because it is being decommissioned", "node", nodeID)
+	if m.replica.findReadmitter(m.Time.ReadMonotonic()) == nodeID {
+		m.exclusion.current = absence{}
+	}
+	if c := m.replica.diskCheck; c != nil {
+		c.overridden = append(c.overridden, nodeID)
+	}
+}
+
+// publishAwaited omits a check that ends within a round trip, and a replica that is only catching up.
+func (r *replica) publishAwaited(now hlc.Instant) {
+	var awaited []meta.NodeID
+	if c := r.diskCheck; c != nil && now.Sub(c.startedAt) >= r.config.ElectionTimeout {
+		awaited = slices.DeleteFunc(slices.Clone(c.awaited), func(nodeID meta.NodeID) bool { return !r.isSilent(nodeID, now) })
+	}
+	if readmitter := r.findReadmitter(now); readmitter != 0 && !slices.Contains(awaited, readmitter) {
+		awaited = append(awaited, readmitter)
+	}
+	if !slices.Equal(awaited, r.ListAwaitedNodes()) {
+		published := slices.Clone(awaited)
+		r.publishedAwaited.Store(&published)
+	}
+}
+
+func (r *replica) isSilent(nodeID meta.NodeID, now hlc.Instant) bool {
+	return now.Sub(r.getContact(nodeID).receivedAt) >= r.config.ElectionTimeout
+}
+
+// ListAwaitedNodes returns the nodes without which this member cannot vote or campaign. It is safe for concurrent use.
+func (h *host) ListAwaitedNodes() []meta.NodeID {
+	if awaited := h.publishedAwaited.Load(); awaited != nil {
+		return *awaited
+	}
+	return nil
+}

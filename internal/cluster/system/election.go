@@ -1,0 +1,170 @@
+package system
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+)
+
+// maxElectionBackoff bounds the multiple of ElectionTimeout that a candidate waits for votes.
+const maxElectionBackoff = 8
+
+// election replaces Raft's own election timer and quorum check, whose jitter cannot be seeded.
+// A voter that loses contact with a working leader cannot depose it: the log grows every tick,
+// so that voter is behind by the time it campaigns, and loses the pre-vote.
+type election struct {
+	// deadline is when this replica campaigns, unless it leads.
+	deadline hlc.Instant
+	// failureCount is the number of consecutive elections that this replica entered and did not finish.
+	failureCount int
+	// wasCandidate is true from a candidacy to the next campaign or leader. Raft makes a rejected candidate a follower.
+	wasCandidate bool
+	// lastLeader is the last other replica that was seen to lead.
+	lastLeader memberID
+	// leaderHeartbeat is the last heartbeat of lastLeader's node that was seen in the applied state.
+	leaderHeartbeat observedHeartbeat
+	receivedAt      map[memberID]hlc.Instant
+	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
+	nextTick hlc.Instant
+	// unpausedSince is the start of the time in which the leader has run without a pause.
+	// Silence before it says nothing about other nodes.
+	unpausedSince hlc.Instant
+}
+
+// observedHeartbeat identifies a heartbeat that was sent before observedAt.
+type observedHeartbeat struct {
+	nodeID     meta.NodeID
+	counter    meta.DiskCounter
+	observedAt hlc.Instant
+}
+
+// observeHeartbeat returns an instant after the sending of the heartbeat in the record of lastLeader's node.
+func (e *election) observeHeartbeat(node *nodeState, now hlc.Instant) hlc.Instant {
+	if observed := &e.leaderHeartbeat; observed.nodeID != node.id || observed.counter != node.liveness.Counter {
+		*observed = observedHeartbeat{nodeID: node.id, counter: node.liveness.Counter, observedAt: now}
+	}
+	return e.leaderHeartbeat.observedAt
+}
+
+// findLastLeader returns the node of the last other replica that was seen to lead, or nil.
+func (r *replica) findLastLeader() *nodeState {
+	if r.state == nil {
+		return nil
+	}
+	return r.state.getNode(r.election.lastLeader.getNodeID())
+}
+
+// resetFailures ends the backoff once the group has a leader.
+func (e *election) resetFailures() { e.failureCount, e.wasCandidate = 0, false }
+
+func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
+	r.election.receivedAt[memberID(message.From)] = now
+	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
+		r.election.lastLeader = memberID(message.From)
+		if node := r.findLastLeader(); node != nil {
+			r.election.observeHeartbeat(node, now)
+		}
+		r.election.resetFailures()
+		r.scheduleElection(now, r.config.ElectionTimeout)
+	}
+}
+
+// scheduleElection staggers the voters by rank, so that one has won before the next campaigns.
+func (r *replica) scheduleElection(now hlc.Instant, timeout time.Duration) {
+	rank := 0
+	for _, id := range r.voters.listAll() {
+		if id < r.id && id != r.election.lastLeader {
+			rank++
+		}
+	}
+	// Voters that disagree about the last leader can share a rank, and then split the vote until jitter parts them.
+	maxJitter := r.config.ElectionStagger/8 + r.config.ElectionTimeout*time.Duration(min(r.election.failureCount, 1))
+	jitter := time.Duration(r.random.Int64N(int64(maxJitter) + 1))
+	r.election.deadline = now.Add(timeout + time.Duration(rank)*r.config.ElectionStagger + jitter)
+}
+
+// processElection campaigns or ticks, and returns the next deadline.
+func (r *replica) processElection(now hlc.Instant) hlc.Instant {
+	e := &r.election
+	role := r.raft.BasicStatus().RaftState
+	if role == raft.StateLeader {
+		if now >= e.nextTick {
+			r.tickLeader(now)
+		}
+		return e.nextTick
+	}
+	e.nextTick, e.unpausedSince = 0, 0
+	e.wasCandidate = e.wasCandidate || role == raft.StateCandidate
+	if now < e.deadline {
+		return e.deadline
+	}
+	// A replica with a stalled disk would be a useless leader.
+	if r.voters.getRole(r.id) != roleNonVoter && r.writer.getSyncDuration(now) < r.config.TickInterval && !r.isBehindWitness() {
+		if e.wasCandidate {
+			e.failureCount++ // The vote was split, or the voters' disks are slower than the timeout.
+			e.wasCandidate = false
+		}
+		r.recordFatalError(r.raft.Campaign())
+	}
+	r.scheduleElection(now, r.config.ElectionTimeout*time.Duration(min(1+e.failureCount, maxElectionBackoff)))
+	return e.deadline
+}
+
+func (r *replica) tickLeader(now hlc.Instant) {
+	e := &r.election
+	if e.nextTick == 0 || now.Sub(e.nextTick) > r.config.HeartbeatInterval {
+		e.unpausedSince = now
+	}
+	e.nextTick = now.Add(r.config.TickInterval)
+	e.resetFailures()
+	r.scheduleElection(now, r.config.ElectionTimeout)
+	r.raft.Tick()
+	switch {
+	case now.Sub(e.unpausedSince) > r.config.StallTimeout && !r.hasQuorum(r.voters, now):
+		r.stepDown("no majority of voters answers")
+	case r.leader != nil:
+		r.leader.handleTick(now)
+	case len(r.voters.current) > 1 && r.writer.getSyncDuration(now) > r.config.StallTimeout:
+		r.stepDown("the disk stalled before the term's first entry applied")
+	}
+}
+
+func (r *replica) isResponsive(id memberID, now hlc.Instant) bool {
+	receivedAt, isKnown := r.election.receivedAt[id]
+	return id == r.id || isKnown && now.Sub(receivedAt) <= r.config.StallTimeout
+}
+
+func (r *replica) hasQuorum(voters voterConfig, now hlc.Instant) bool {
+	return voters.hasQuorum(func(id memberID) bool { return r.isResponsive(id, now) })
+}
+
+// commitLoggedChange commits the log through the entry that the sender of a pre-vote or its reply has applied,
+// if that includes a membership change. raftutil.AttachApplied says why.
+func (r *replica) commitLoggedChange(message *raftpb.Message) {
+	r.handleReady()
+	index, term := raftutil.GetApplied(message)
+	logTerm, err := r.storage.Term(index)
+	if err != nil || logTerm != term || index <= r.hardState.Commit || r.raft.BasicStatus().RaftState == raft.StateLeader {
+		return
+	}
+	entries, err := r.storage.Entries(r.hardState.Commit+1, index+1, math.MaxUint64)
+	if r.recordFatalError(err); slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }) {
+		// Raft takes a commit index only from a leader.
+		r.stepMessage(raftpb.Message{Type: raftpb.MsgHeartbeat, From: message.From, Term: r.hardState.Term, Commit: index})
+		r.stepMessage(raftpb.Message{Type: raftpb.MsgForgetLeader})
+	}
+}
+
+// stepDown ends this leader's term. RawNode has no such call, but any message of a higher term has that effect.
+func (r *replica) stepDown(reason string) {
+	r.Logger.Warn("gave up leadership of the system group", "reason", reason)
+	r.stepMessage(raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(r.id), To: uint64(r.id), Term: r.hardState.Term + 1})
+	r.stopLeading()
+}

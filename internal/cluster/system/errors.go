@@ -1,0 +1,35 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+)
+
+// Errors that stop a node. They are returned, wrapped, by Agent.Process and Member.Process.
+var (
+	// ErrStaleDisk means that the data directory is an old copy. The node sets it aside and joins under a new ID.
+	ErrStaleDisk = store.ErrStaleDisk
+	// ErrNodeReplaced means that another node has joined at this node's address and the ID has been
+	// removed. The node sets its data aside and joins under a new ID.
+	ErrNodeReplaced = errors.New("this node has been replaced and removed from the cluster")
+	// ErrDecommissioned means that an operator has removed the node. It does not join again by itself.
+	ErrDecommissioned = errors.New("this node has been decommissioned")
+)
+
+// NotLeaderError is the result of a command on a member that is not the leader, or that lost
+// leadership while the command was in flight. All commands are idempotent: repeat it on the leader.
+type NotLeaderError struct {
+	// Leader is zero if no leader is known.
+	Leader meta.NodeID
+}
+
+// Error implements the error interface.
+func (e *NotLeaderError) Error() string {
+	if e.Leader == 0 {
+		return "the system group has no known leader"
+	}
+	return fmt.Sprintf("node %d leads the system group", e.Leader)
+}

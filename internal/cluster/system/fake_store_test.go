@@ -1,0 +1,78 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// testStore implements LocalStore. If its cluster has ranges, it executes orders and takeovers at once.
+type testStore struct {
+	process      *testProcess
+	bootCounter  meta.DiskCounter
+	load         meta.NodeLoad
+	changedNodes []meta.NodeID
+	orders       []meta.Order
+	entries      []meta.RangeInfo
+}
+
+// enableRanges makes the stores act on the ranges that the directory holds now.
+func (c *testCluster) enableRanges() {
+	c.ranges, _ = c.getState().directory.ListPage(nil, c.getState().directory.CountRanges())
+}
+
+func (s *testStore) GetBootCounter() meta.DiskCounter { return s.bootCounter }
+func (s *testStore) GetLoad() meta.NodeLoad           { return s.load }
+
+func (s *testStore) HandleDirectoryEntry(info meta.RangeInfo) { s.entries = append(s.entries, info) }
+
+func (s *testStore) SyncDisk(done func(meta.DiskCounter)) {
+	s.process.runAfterSync(func() {
+		s.process.node.disk.storeCounter++
+		counter := s.process.node.disk.storeCounter
+		s.process.storeLoop.Post(func() { done(counter) })
+	})
+}
+
+func (s *testStore) HandleNodeChange(nodeID meta.NodeID) {
+	node := s.process.node
+	if node.cluster.checker != nil {
+		s.changedNodes = append(s.changedNodes, nodeID)
+	}
+	if record, _ := s.process.agent.GetNode(nodeID); record.IsLive {
+		return
+	}
+	for _, info := range node.cluster.ranges {
+		if _, isReplica := info.Descriptor.FindNode(node.id); isReplica && info.Leaseholder == nodeID {
+			s.executeOrder(meta.Order{RangeID: info.Descriptor.RangeID, Leaseholder: node.id})
+		}
+	}
+}
+
+func (s *testStore) HandleOrder(order meta.Order) {
+	s.orders = append(s.orders, order)
+	if node := s.process.node; node.cluster.ranges != nil && node.cluster.ranges[order.RangeID-1].Leaseholder == node.id {
+		s.executeOrder(order)
+	}
+}
+
+func (s *testStore) executeOrder(order meta.Order) {
+	info := &s.process.node.cluster.ranges[order.RangeID-1]
+	if len(order.Replicas) > 0 {
+		descriptor := info.Descriptor.CloneNextGeneration()
+		descriptor.Replicas = nil
+		for _, nodeID := range order.Replicas {
+			descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, ID: descriptor.NextReplicaID})
+			descriptor.NextReplicaID++
+		}
+		info.Descriptor = descriptor
+		if order.Leaseholder == 0 && !slices.Contains(order.Replicas, info.Leaseholder) {
+			order.Leaseholder = order.Replicas[0]
+		}
+	}
+	if order.Leaseholder != 0 {
+		info.Leaseholder = order.Leaseholder
+		info.LeaseSequence++
+	}
+	s.process.agent.PublishRange(*info)
+}

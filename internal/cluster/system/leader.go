@@ -1,0 +1,190 @@
+package system
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+)
+
+// leader is the state of one leadership. None of it is replicated: a new leader restarts every timeout.
+type leader struct {
+	*replica
+	term       meta.Term
+	startedAt  hlc.Instant
+	proposals  proposals
+	controller controller
+	timekeeper *liveness.Timekeeper
+	growth     growth
+	sessions   []*session // sessions[i] belongs to node i+1
+	// nextExpiry is no later than the first instant at which an epoch is due to end.
+	nextExpiry    hlc.Instant
+	holdRenewedAt map[HoldID]hlc.Instant
+
+	// pushedView is the view at the last check for urgent changes, and nextPush limits the rate of pushes.
+	pushedView *View
+	nextPush   hlc.Instant
+
+	// settledVersion is the view version at which the group's membership last needed no change.
+	settledVersion ViewVersion
+	// isSurplus is true if the leader's own replica is the next to be demoted.
+	isSurplus    bool
+	nextTransfer hlc.Instant
+}
+
+// session is what the leader knows of a node's agent.
+type session struct {
+	// route is the node itself, or the member that relayed its last heartbeat.
+	route meta.NodeID
+	// sentVersion is the view version that the node has if no message was lost. Zero means unknown.
+	sentVersion ViewVersion
+	// renewedAt is no earlier than the sending of the heartbeat in the node's record.
+	renewedAt hlc.Instant
+	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
+	// proposed and answered, so a leader that has fallen behind catches up in one tick.
+	directHeartbeat, relayedHeartbeat *receivedHeartbeat
+	// endingEpoch is not extended, at another node's request.
+	endingEpoch meta.Epoch
+	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
+	isChangePending bool
+	// hotRanges and isStoreEmpty come from the last heartbeat.
+	hotRanges    []meta.RangeLoad
+	isStoreEmpty bool
+}
+
+func newLeader(r *replica, term meta.Term) *leader {
+	now := r.Time.ReadMonotonic()
+	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
+	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
+	l.timekeeper = newTimekeeper(r)
+	l.startGrowth(now)
+	l.Logger.Info("leading the system group", "term", term)
+	for _, node := range r.state.nodes {
+		if node.membership != meta.MembershipRemoved {
+			l.sendReply(l.getSession(node.id).route, &reply{destination: node.id}, r.state.viewVersion)
+		}
+	}
+	// All other nodes get a full TTL to find this leader. The previous leader has been silent since before
+	// the election, and counting that time lets writes to its leases resume as soon as after any other failure.
+	// If its disk had stalled, it went on appending the heartbeats of others after its own last one.
+	if previous := r.findLastLeader(); previous != nil && now.Sub(r.logChangedAt) < r.config.LivenessTTL {
+		l.getSession(previous.id).renewedAt = min(r.logChangedAt, r.election.observeHeartbeat(previous, now))
+	}
+	return l
+}
+
+// isCurrent is false once this leadership has ended.
+func (l *leader) isCurrent() bool { return l.leader == l }
+
+// getSession takes the ID of a node in the state.
+func (l *leader) getSession(nodeID meta.NodeID) *session {
+	for len(l.sessions) < int(nodeID) {
+		l.sessions = append(l.sessions, &session{route: meta.NodeID(len(l.sessions) + 1), renewedAt: l.Time.ReadMonotonic()})
+	}
+	return l.sessions[nodeID-1]
+}
+
+// handleTick runs every TickInterval, and costs O(nodes).
+func (l *leader) handleTick(now hlc.Instant) {
+	l.updateClusterTime(now)
+	l.checkNodes(now)
+	l.expireHolds(now)
+	for _, session := range l.sessions {
+		l.enqueueHeartbeats(session)
+	}
+	l.proposals.proposeQueued(l.raft)
+	l.repairMembership(now)
+	l.updateRedundancy(now)
+	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges.countRanges() > 0)
+	l.considerTransfer(now)
+	l.controller.handleTick(now)
+}
+
+// processEvents runs after every batch of events, and returns the next deadline.
+func (l *leader) processEvents(now hlc.Instant) hlc.Instant {
+	if now >= l.nextExpiry {
+		l.checkNodes(now)
+	}
+	if l.proposals.isUrgent {
+		l.proposals.proposeQueued(l.raft)
+	}
+	return l.nextExpiry
+}
+
+func (l *leader) handleRequest(from meta.NodeID, r *request) {
+	node := l.state.getNode(r.origin)
+	switch {
+	case node == nil:
+	case r.isHeartbeat:
+		l.handleHeartbeat(from, node, r)
+	case l.proposals.pendingBytes <= maxPendingDirectoryBytes: // Otherwise the agent repeats it.
+		l.handleDirectoryBatch(from, r)
+	}
+}
+
+func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
+	l.proposals.enqueueCommand(r.batch.update, func(err error) {
+		if err != nil {
+			return
+		}
+		answer := &reply{destination: r.origin, batchID: r.batch.id}
+		if r.batch.update.allocatesRangeIDs {
+			answer.firstRangeID = l.state.nextRangeID - rangeIDBlockSize
+		}
+		remainingBytes := l.config.ChunkBytes
+		for _, rangeID := range r.batch.lookups {
+			if info, isKnown := l.state.directory.FindID(rangeID); isKnown && remainingBytes > 0 {
+				answer.entries = append(answer.entries, info)
+				remainingBytes -= estimateRangeBytes(info)
+			}
+		}
+		l.sendReply(from, answer, r.viewVersion)
+	})
+}
+
+// sendReply completes answer with the leader's identity, the cluster's redundancy and the records that changed after baseVersion.
+func (l *leader) sendReply(route meta.NodeID, answer *reply, baseVersion ViewVersion) {
+	answer.leader, answer.term, answer.view = l.config.NodeID, l.term, l.state.getViewUpdate(baseVersion)
+	answer.redundancy = l.getReportFor(answer.destination)
+	l.Network.Send(route, meta.ChannelSystemReply, answer.encodeReply())
+}
+
+// pushView sends urgent changes to all live nodes, at most once per tick. That a node has become live is
+// not urgent, so a starting cluster learns of its nodes from the replies to its heartbeats alone.
+func (l *leader) pushView(now hlc.Instant) {
+	if l.pushedView.Version == l.state.viewVersion || now < l.nextPush {
+		return
+	}
+	previous := l.pushedView
+	l.pushedView = l.state.getView()
+	if !l.pushedView.hasUrgentChange(previous) {
+		return
+	}
+	l.nextPush = now.Add(l.config.TickInterval)
+	for _, node := range l.state.nodes {
+		session := l.getSession(node.id)
+		if node.liveness.IsLive && session.sentVersion != 0 && session.sentVersion < l.state.viewVersion {
+			l.sendReply(session.route, &reply{destination: node.id}, session.sentVersion)
+			session.sentVersion = l.state.viewVersion
+		}
+	}
+}
+
+func (l *leader) expireHolds(now hlc.Instant) {
+	for _, hold := range l.state.holds {
+		if now.Sub(max(l.startedAt, l.holdRenewedAt[hold.id])) >= hold.ttl {
+			l.setHold(historyHold{id: hold.id}, func(error) {})
+		}
+	}
+}
+
+// setHold restarts the hold's timeout before proposing, so that no release is queued behind a renewal.
+func (l *leader) setHold(hold historyHold, done func(error)) {
+	now := l.Time.ReadMonotonic()
+	l.holdRenewedAt[hold.id] = now
+	l.proposals.enqueueUrgently(setHoldCommand{hold}, func(err error) {
+		if (hold.ttl == 0 || err != nil) && l.holdRenewedAt[hold.id] == now {
+			delete(l.holdRenewedAt, hold.id)
+		}
+		done(err)
+	})
+}

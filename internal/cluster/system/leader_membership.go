@@ -1,0 +1,156 @@
+package system
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+const (
+	// minVoterCount is the least number of voters that tolerates a failure.
+	minVoterCount = 3
+	// maxLearnerLagEntries is how far a learner may be behind when it is promoted.
+	maxLearnerLagEntries = 32
+)
+
+// listTargetMembers returns the nodes that should vote.
+func (s *state) listTargetMembers() []meta.NodeID {
+	var current []meta.NodeID
+	for _, node := range s.nodes {
+		if node.isVoter() || node.memberID != 0 && node.liveness.IsLive {
+			current = append(current, node.id)
+		}
+	}
+	return placement.ChooseSystemMembers(s.listPlacementNodes(), current)
+}
+
+// repairMembership proposes the next step toward the target membership. Raft drops the proposal if the previous one has not applied.
+//
+// Only learners are added and removed. Raft changes its quorum at apply, so others may still need the vote of
+// a demoted replica; the entry that removes it tells a majority, durably, of the demotion.
+func (l *leader) repairMembership(now hlc.Instant) {
+	if l.settledVersion == l.state.viewVersion {
+		return
+	}
+	l.isSurplus = false
+	if l.voters.isJoint() {
+		// An outgoing voter that has won an election hands over first, which saves another election.
+		if l.isSurplus = l.voters.getRole(l.id) == roleOutgoing && l.findSuccessor(false, now) != 0; !l.isSurplus {
+			l.proposeMemberChange(raftpb.ConfChangeV2{})
+		}
+		return
+	}
+	target := l.state.listTargetMembers()
+	var learners, surplusVoters []memberID
+	for _, node := range l.state.nodes {
+		switch isTarget := slices.Contains(target, node.id); {
+		case node.isVoter() && !isTarget:
+			surplusVoters = append(surplusVoters, node.memberID)
+		case node.isVoter():
+		case node.memberID != 0 && !isTarget:
+			l.proposeMemberChange(raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(node.memberID)})
+			return
+		case node.memberID != 0:
+			learners = append(learners, node.memberID)
+		case isTarget:
+			l.proposeMemberChange(raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(newMemberID(node.id, l.state.viewVersion))})
+			return
+		}
+	}
+	if len(learners) > 0 || len(surplusVoters) > 0 {
+		l.changeVoters(learners, surplusVoters, len(target), now)
+	} else if l.state.appliedIndex > l.lastIndexAtChange {
+		l.settledVersion = l.state.viewVersion
+	}
+}
+
+// changeVoters promotes the learners that are ready and demotes surplus voters, in one joint configuration.
+// Separate steps would pass through an even number of voters, whose quorum may need a node that the others do not.
+func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount int, now hlc.Instant) {
+	learners = slices.DeleteFunc(learners, func(id memberID) bool { return !l.isCaughtUp(id, now) })
+	next := slices.Concat(l.voters.current, learners)
+	if len(next) < minVoterCount {
+		return
+	}
+	change := raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit}
+	for _, id := range learners {
+		change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(id)})
+	}
+	// Unresponsive voters go first. The leader's own replica is left to its successor.
+	keptCount := max(minVoterCount, min(targetCount, len(next)-1+len(next)%2))
+	for _, isResponsive := range []bool{false, true} {
+		for _, id := range surplusVoters {
+			if len(next) > keptCount && id != l.id && l.isResponsive(id, now) == isResponsive {
+				next = slices.DeleteFunc(next, func(other memberID) bool { return other == id })
+				change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode, NodeID: uint64(id)})
+			}
+		}
+	}
+	if len(change.Changes) == 0 {
+		l.isSurplus = len(next) > keptCount && slices.Contains(surplusVoters, l.id)
+	} else if l.hasQuorum(voterConfig{current: next}, now) {
+		l.proposeMemberChange(change)
+	}
+}
+
+// proposeMemberChange ignores a refusal during a leadership transfer: the next tick tries again.
+func (l *leader) proposeMemberChange(change raftpb.ConfChangeI) { _ = l.raft.ProposeConfChange(change) }
+
+// getProgress returns zeros unless the replica is the Raft leader.
+func (r *replica) getProgress(id memberID) (found tracker.Progress) {
+	r.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if memberID(raftID) == id {
+			found = progress
+		}
+	})
+	return found
+}
+
+func (l *leader) isCaughtUp(id memberID, now hlc.Instant) bool {
+	progress := l.getProgress(id)
+	return l.isResponsive(id, now) && progress.State == tracker.StateReplicate && progress.Match+maxLearnerLagEntries >= l.state.appliedIndex
+}
+
+// considerTransfer hands leadership to another voter if this node should not lead.
+func (l *leader) considerTransfer(now hlc.Instant) {
+	isStalled := l.writer.getSyncDuration(now) > l.config.StallTimeout
+	successor := l.findSuccessor(isStalled, now)
+	l.hasSuccessor.Store(successor != 0)
+	var reason string
+	switch {
+	case successor == 0 || now < l.nextTransfer:
+		return
+	case isStalled:
+		reason = "the disk is stalled"
+	case l.isDraining || l.isSurplus || l.state.getNode(l.config.NodeID).membership > meta.MembershipDraining:
+		reason = "the node is leaving"
+	default:
+		return
+	}
+	l.Logger.Info("handing over leadership of the system group", "successor", successor.getNodeID(), "reason", reason)
+	// Proposals flow for at least as long as a failed transfer blocks them.
+	l.nextTransfer = now.Add(2 * transferTimeoutTicks * l.config.TickInterval)
+	l.raft.TransferLeader(uint64(successor))
+}
+
+// findSuccessor returns the eligible voter with the longest log, or zero. If the leader's disk is stalled,
+// its node records are out of date, and any voter whose disk has got further is eligible.
+func (l *leader) findSuccessor(isStalled bool, now hlc.Instant) (successor memberID) {
+	var bestMatch uint64
+	if isStalled {
+		bestMatch = l.getProgress(l.id).Match
+	}
+	for _, id := range l.voters.current {
+		isEligible := id != l.id && l.isCaughtUp(id, now) && (isStalled || l.state.getNode(id.getNodeID()).isAvailable())
+		if match := l.getProgress(id).Match; isEligible && match > bestMatch {
+			successor, bestMatch = id, match
+		}
+	}
+	return successor
+}

@@ -1,0 +1,236 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/directory"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+)
+
+// idleWakeInterval is the timer of a member that has nothing to wait for.
+const idleWakeInterval = time.Hour
+
+// MemberDependencies are a Member's connections to time, disk, network and threads.
+type MemberDependencies struct {
+	Time     hlc.Source
+	Clock    *hlc.ClusterClock
+	Log      Log
+	Network  meta.Network
+	Executor eventloop.Executor
+	Logger   *slog.Logger
+	// GetView returns the view of the node's Agent. It is safe for concurrent use.
+	GetView func() *View
+	// IsPortClosed reports whether a node refuses connections. A wrong answer costs only availability. It is called by Process.
+	IsPortClosed func(meta.NodeID) bool
+	// RaftObserver may be nil.
+	RaftObserver raftutil.Observer
+}
+
+// host is what all parts of a member share. It outlives the replicas.
+type host struct {
+	MemberDependencies
+	config Config
+	random *rand.Rand
+	writer *logWriter
+	// incarnation identifies this process to other members.
+	incarnation liveness.Incarnation
+	contacts    map[meta.NodeID]*memberContact
+	exclusion   exclusion
+	isDraining  bool
+	// err is the first fatal error. After it, the member sends nothing.
+	err error
+
+	// The next fields are read by other goroutines.
+	publishedDirectory atomic.Pointer[directory.Snapshot]
+	publishedLeader    atomic.Uint32
+	publishedAwaited   atomic.Pointer[[]meta.NodeID]
+	lastAppliedAt      atomic.Int64 // an hlc.Instant
+	hasSuccessor       atomic.Bool
+	isForming          atomic.Bool
+}
+
+// Member is a node's part of the system group. It is inactive until the leader sends it a replica,
+// and again after that replica has been removed. Unless stated, methods are called on the system thread.
+type Member struct {
+	*host
+	replica *replica // nil while inactive
+	// lastMemberID is the ID of the latest replica. Messages for a lower or a removed ID are dropped.
+	lastMemberID memberID
+}
+
+// OpenMember recovers a member from its log.
+func OpenMember(config Config, dependencies MemberDependencies) (*Member, error) {
+	var recovered recovery
+	err := dependencies.Log.Replay(dependencies.Log.GetOldestSegment(), recovered.replayRecord)
+	if err == nil {
+		err = errors.Join(recovered.checkOwner(config.NodeID), recovered.checkConsistency())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("replay the system log: %w", err)
+	}
+	h := &host{
+		MemberDependencies: dependencies,
+		config:             config,
+		random:             newRandom(config, dependencies.Time),
+		contacts:           map[meta.NodeID]*memberContact{},
+		exclusion:          exclusion{current: recovered.absence, recovered: recovered.absence},
+	}
+	h.writer, h.incarnation = &logWriter{host: h}, liveness.Incarnation(h.random.Uint64()|1)
+	m := &Member{host: h, lastMemberID: recovered.memberID}
+	if !recovered.isPresent {
+		return m, nil
+	}
+	if m.replica = newReplica(h, &recovered); h.err != nil {
+		return nil, h.err
+	}
+	return m, nil
+}
+
+// newRandom mixes in the wall clock, so that two processes differ even if their seeds do not.
+func newRandom(config Config, source hlc.Source) *rand.Rand {
+	return rand.New(rand.NewPCG(config.RandomSeed, uint64(source.ReadWall())))
+}
+
+// Process is the eventloop.ProcessFunc of the system thread.
+func (m *Member) Process() (hlc.Instant, error) {
+	now := m.Time.ReadMonotonic()
+	next := now.Add(idleWakeInterval)
+	if m.err != nil {
+		return next, m.err
+	}
+	if m.replica != nil && m.replica.isRemoved() {
+		m.Logger.Info("left the system group")
+		m.replaceReplica(m.replica.id, false)
+	}
+	if r := m.replica; r != nil {
+		if next = min(next, r.updateExclusion(now), r.advanceCheck(now)); !r.isAwaitingWitnesses() {
+			next = min(next, r.processEvents(now))
+		}
+		r.publishAwaited(now)
+	}
+	if m.writer.needsSync() {
+		m.Log.Append(encodeExclusionRecord(m.exclusion.current))
+		m.writer.startSync(now)
+	}
+	return next, m.err
+}
+
+// StartDraining makes the member hand over leadership, now and whenever it gains it.
+func (m *Member) StartDraining() { m.isDraining = true }
+
+// HandleRequest takes a message of ChannelSystemRequest.
+func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
+	request, err := decodeRequest(payload)
+	if err != nil {
+		m.Logger.Warn("dropped a system request", "from", from, "error", err)
+		return
+	}
+	if m.err != nil {
+		return
+	}
+	if m.replica != nil && m.replica.leader != nil {
+		m.replica.leader.handleRequest(from, request)
+		return
+	}
+	if from != request.origin {
+		return
+	}
+	// The agent may be unable to reach the leader itself, so its request is passed on.
+	redirect := reply{destination: from, leader: m.GetLeader()}
+	if redirect.leader != 0 {
+		redirect.term = meta.Term(m.replica.hardState.Term)
+		m.Network.Send(redirect.leader, meta.ChannelSystemRequest, payload)
+	}
+	if m.hasState() {
+		redirect.view = m.replica.state.getViewUpdate(request.viewVersion)
+	} else if view := m.GetView(); view.Version > request.viewVersion {
+		redirect.view = view.getFullUpdate()
+	}
+	if redirect.leader != 0 || redirect.view.version != 0 {
+		m.Network.Send(from, meta.ChannelSystemReply, redirect.encodeReply())
+	}
+}
+
+// HandleMemberMessage takes a message of ChannelSystemRaft.
+func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
+	message, err := decodeMemberMessage(payload)
+	if err != nil {
+		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
+		return
+	}
+	if m.err != nil || !m.recordSender(from, message) {
+		return
+	}
+	switch message.kind {
+	case messageProbe:
+		m.answerProbe(from, message)
+	case messageProbeReply:
+		m.handleProbeReply(from, message)
+	case messageOverride:
+		m.handleOverride(meta.NodeID(message.nonce))
+	case messageRaft, messageChunk, messageChunkAck:
+		m.routeToReplica(from, message)
+	}
+}
+
+func (m *Member) routeToReplica(from meta.NodeID, message *memberMessage) {
+	// A leader addresses a higher ID only after the removal of all lower ones has committed.
+	to, isFromLeader := memberID(message.raft.To), message.raft.Type == raftpb.MsgApp || message.raft.Type == raftpb.MsgHeartbeat
+	if isFromLeader && to > m.lastMemberID && to.getNodeID() == m.config.NodeID {
+		m.Logger.Info("joining the system group", "leader", from)
+		m.replaceReplica(to, true)
+	}
+	if m.replica != nil && m.replica.id == to && m.replica.admitMessage(from, message) {
+		m.replica.handleMessage(message)
+	}
+}
+
+func (m *Member) hasState() bool { return m.replica != nil && m.replica.state != nil }
+
+// replaceReplica discards the current replica, if any, and creates an empty one if isPresent.
+func (m *Member) replaceReplica(id memberID, isPresent bool) {
+	if m.replica != nil {
+		m.replica.stopLeading()
+	}
+	m.replica, m.lastMemberID, m.exclusion = nil, id, exclusion{}
+	m.publishedAwaited.Store(nil)
+	m.publishedDirectory.Store(nil)
+	m.publishedLeader.Store(0)
+	m.writer.removeWhenDurable(m.startSegment(id, isPresent))
+	if isPresent {
+		m.replica = newReplica(m.host, &recovery{memberID: id})
+	}
+}
+
+// startSegment rotates the log and returns the new segment.
+func (h *host) startSegment(id memberID, isPresent bool) uint64 {
+	segment := h.Log.Rotate()
+	h.writer.appendDurably(encodeMemberRecord(id, isPresent))
+	return segment
+}
+
+func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
+	if h.err != nil {
+		return
+	}
+	message.incarnation = h.incarnation
+	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
+}
+
+// recordFatalError stops the member, unless err is nil.
+func (h *host) recordFatalError(err error) {
+	if h.err == nil {
+		h.err = err
+	}
+}

@@ -1,0 +1,74 @@
+package system
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+)
+
+type memberMessageKind uint8
+
+const (
+	// messageRaft has a raft message.
+	messageRaft memberMessageKind = iota
+	// messageChunk has a part of a snapshot, and the transfer's ID as nonce.
+	messageChunk
+	// messageChunkAck has the nonce and the chunkIndex of a chunk that is durable.
+	messageChunkAck
+	// messageProbe has the sender's exclusion as absence. messageProbeReply repeats that, and has a report and the prober's incarnation as nonce.
+	messageProbe
+	messageProbeReply
+	// messageOverride has a node that nothing should wait for as nonce.
+	messageOverride
+)
+
+// memberMessage goes from one member to another.
+type memberMessage struct {
+	kind memberMessageKind
+	// incarnation is that of the sender.
+	incarnation liveness.Incarnation
+
+	// raft has only From, To and Term, unless kind is messageRaft.
+	raft       raftpb.Message
+	nonce      uint64
+	chunkIndex int
+	chunk      []byte
+	absence    absence
+	report     memberReport
+}
+
+func (m *memberMessage) encodeMessage() []byte {
+	buffer := wire.AppendInt(make([]byte, 0, 128+m.raft.Size()+len(m.chunk)), m.kind)
+	buffer = wire.AppendInt(buffer, m.incarnation)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, m.raft.From), m.raft.To)
+	if m.kind == messageRaft {
+		return raftutil.AppendMessage(buffer, &m.raft)
+	}
+	buffer = wire.AppendInt(buffer, m.raft.Term)
+	buffer = wire.AppendInt(buffer, m.nonce)
+	buffer = wire.AppendInt(buffer, m.chunkIndex)
+	buffer = wire.AppendBytes(buffer, m.chunk)
+	return m.report.appendTo(m.absence.appendTo(buffer))
+}
+
+func decodeMemberMessage(payload []byte) (*memberMessage, error) {
+	decoder := wire.NewDecoder(payload)
+	m := &memberMessage{
+		kind:        decodeEnum(decoder, messageOverride),
+		incarnation: wire.ReadInt[liveness.Incarnation](decoder),
+	}
+	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)
+	if m.kind == messageRaft {
+		m.raft = raftutil.DecodeMessage(decoder)
+	} else {
+		m.raft.Term = wire.ReadInt[uint64](decoder)
+		m.nonce = wire.ReadInt[uint64](decoder)
+		m.chunkIndex = wire.ReadInt[int](decoder)
+		m.chunk = decoder.ReadBytes()
+		m.absence, m.report = decodeAbsence(decoder), decodeMemberReport(decoder)
+	}
+	m.raft.From, m.raft.To = from, to
+	return m, decoder.Finish()
+}

@@ -1,0 +1,199 @@
+package system
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+)
+
+// request goes from an agent to the leader, directly or through one other member.
+// It holds a heartbeat or a directory batch.
+type request struct {
+	origin      meta.NodeID
+	viewVersion ViewVersion
+
+	isHeartbeat bool
+	heartbeat   heartbeatCommand
+	hotRanges   []meta.RangeLoad
+	epochEnds   []epochEndRequest
+	isDiskOld   bool
+	// sentAt, on the origin's monotonic clock, returns in the reply.
+	sentAt hlc.Instant
+	clocks liveness.ClockReport
+	// redundancy is the last report that the agent has received.
+	redundancy redundancyReport
+
+	batch directoryBatch
+}
+
+// epochEndRequest asks that an epoch not be extended.
+type epochEndRequest struct {
+	nodeID meta.NodeID
+	epoch  meta.Epoch
+	// wasLive is what the requester knew. A request made before the node had started does not apply once it has.
+	wasLive bool
+}
+
+// batchID is random, so that a reply cannot be taken for that of another batch or process. Zero means none.
+type batchID uint64
+
+type directoryBatch struct {
+	id      batchID
+	update  updateDirectoryCommand
+	lookups []meta.RangeID
+}
+
+// heartbeatOutcome is the leader's answer to a heartbeat.
+type heartbeatOutcome uint8
+
+const (
+	outcomeNone heartbeatOutcome = iota
+	outcomeApplied
+	outcomeEpochEnding
+	outcomeDiskAccepted
+	outcomeStaleDisk
+	outcomeWrittenOff
+	outcomeReplaced
+	outcomeDecommissioned
+)
+
+// reply goes from a member to an agent, directly or through one other member. Most parts are usually empty.
+// The leader also sends replies unasked: to announce itself, to push node records, and to deliver orders.
+type reply struct {
+	destination meta.NodeID
+	// leader is zero if the sender knows of none.
+	leader meta.NodeID
+	term   meta.Term
+	view   viewUpdate
+	// redundancy is set in all replies of the leader.
+	redundancy redundancyReport
+
+	outcome heartbeatOutcome
+	// incarnation is that of the heartbeat. record is the node's committed record.
+	incarnation liveness.Incarnation
+	record      liveness.Record
+	// time is zero unless the heartbeat has applied.
+	time hlc.Sample
+
+	batchID      batchID
+	firstRangeID meta.RangeID // of a new block, or zero
+	entries      []meta.RangeInfo
+
+	orders []meta.Order
+}
+
+func (r *request) encodeRequest() []byte {
+	buffer := wire.AppendInt(make([]byte, 0, 96), r.origin)
+	buffer = wire.AppendInt(buffer, r.viewVersion)
+	buffer = wire.AppendBool(buffer, r.isHeartbeat)
+	if r.isHeartbeat {
+		buffer = wire.AppendBool(r.heartbeat.appendFields(buffer), r.isDiskOld)
+		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
+		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
+		buffer = r.redundancy.appendTo(buffer)
+		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
+	}
+	buffer = wire.AppendInt(buffer, r.batch.id)
+	buffer = appendList(buffer, r.batch.update.ranges, meta.RangeInfo.AppendTo)
+	buffer = wire.AppendBool(buffer, r.batch.update.allocatesRangeIDs)
+	return appendList(buffer, r.batch.lookups, appendInt)
+}
+
+// IsHeartbeat reports whether a message on ChannelSystemRequest is a heartbeat, which should overtake directory batches.
+func IsHeartbeat(payload []byte) bool {
+	return decodeRequestHeader(wire.NewDecoder(payload)).isHeartbeat
+}
+
+func decodeRequestHeader(decoder *wire.Decoder) request {
+	return request{origin: decodeNodeID(decoder), viewVersion: wire.ReadInt[ViewVersion](decoder), isHeartbeat: decoder.ReadBool()}
+}
+
+func decodeRequest(payload []byte) (*request, error) {
+	decoder := wire.NewDecoder(payload)
+	r := decodeRequestHeader(decoder)
+	if r.isHeartbeat {
+		r.heartbeat, r.isDiskOld = decodeHeartbeatFields(decoder), decoder.ReadBool()
+		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
+		r.hotRanges = decodeList(decoder, decodeRangeLoad)
+		r.redundancy = decodeRedundancyReport(decoder)
+		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
+		if r.heartbeat.nodeID != r.origin {
+			decoder.Fail()
+		}
+	} else {
+		r.batch = directoryBatch{
+			id:      wire.ReadInt[batchID](decoder),
+			update:  updateDirectoryCommand{decodeList(decoder, meta.DecodeRangeInfo), decoder.ReadBool()},
+			lookups: decodeList(decoder, wire.ReadInt[meta.RangeID]),
+		}
+	}
+	return &r, decoder.Finish()
+}
+
+func (r *reply) encodeReply() []byte {
+	buffer := wire.AppendInt(make([]byte, 0, 128), r.destination)
+	buffer = wire.AppendInt(buffer, r.leader)
+	buffer = wire.AppendInt(buffer, r.term)
+	buffer = r.view.appendTo(buffer)
+	buffer = r.redundancy.appendTo(buffer)
+	buffer = wire.AppendInt(buffer, r.outcome)
+	buffer = wire.AppendInt(buffer, r.incarnation)
+	buffer = r.record.AppendTo(buffer)
+	buffer = wire.AppendInt(wire.AppendInt(meta.AppendReading(buffer, r.time.Reading), r.time.SentAt), r.time.Held)
+	buffer = wire.AppendInt(buffer, r.batchID)
+	buffer = wire.AppendInt(buffer, r.firstRangeID)
+	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
+	return appendList(buffer, r.orders, appendOrder)
+}
+
+func decodeReply(payload []byte) (*reply, error) {
+	decoder := wire.NewDecoder(payload)
+	r := &reply{
+		destination:  decodeNodeID(decoder),
+		leader:       wire.ReadInt[meta.NodeID](decoder),
+		term:         wire.ReadInt[meta.Term](decoder),
+		view:         decodeViewUpdate(decoder),
+		redundancy:   decodeRedundancyReport(decoder),
+		outcome:      decodeEnum(decoder, outcomeDecommissioned),
+		incarnation:  wire.ReadInt[liveness.Incarnation](decoder),
+		record:       liveness.DecodeRecord(decoder),
+		time:         hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
+		batchID:      wire.ReadInt[batchID](decoder),
+		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
+		entries:      decodeList(decoder, meta.DecodeRangeInfo),
+		orders:       decodeList(decoder, decodeOrder),
+	}
+	return r, decoder.Finish()
+}
+
+func (r epochEndRequest) appendTo(buffer []byte) []byte {
+	return wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, r.nodeID), r.epoch), r.wasLive)
+}
+
+func decodeEpochEndRequest(decoder *wire.Decoder) epochEndRequest {
+	return epochEndRequest{nodeID: decodeNodeID(decoder), epoch: wire.ReadInt[meta.Epoch](decoder), wasLive: decoder.ReadBool()}
+}
+
+func appendRangeLoad(load meta.RangeLoad, buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, load.RangeID), load.RequestsPerSecond)
+}
+
+func decodeRangeLoad(decoder *wire.Decoder) meta.RangeLoad {
+	return meta.RangeLoad{RangeID: wire.ReadInt[meta.RangeID](decoder), RequestsPerSecond: wire.ReadInt[uint32](decoder)}
+}
+
+func appendOrder(order meta.Order, buffer []byte) []byte {
+	buffer = appendList(wire.AppendInt(buffer, order.RangeID), order.Replicas, appendInt)
+	return wire.AppendInt(buffer, order.Leaseholder)
+}
+
+func decodeOrder(decoder *wire.Decoder) meta.Order {
+	return meta.Order{
+		RangeID:     wire.ReadInt[meta.RangeID](decoder),
+		Replicas:    decodeList(decoder, decodeNodeID),
+		Leaseholder: wire.ReadInt[meta.NodeID](decoder),
+	}
+}

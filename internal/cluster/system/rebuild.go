@@ -1,0 +1,99 @@
+package system
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+)
+
+// NewLostNodeError returns the error that stops a node when it meets one of a later cluster generation.
+// A recovery suspends all survivors before it starts the first, so a node that still runs was named as lost.
+func NewLostNodeError(generation meta.ClusterGeneration) error {
+	return fmt.Errorf(`%w: "tidemark recover" has started cluster generation %d without it; to add this machine again, start it on an empty data directory`,
+		ErrDecommissioned, generation)
+}
+
+// Inventory is what a replica of the group holds, as input to a recovery from a minority. It is zero on other nodes.
+type Inventory struct {
+	AppliedIndex meta.LogIndex
+	View         *View
+	// HighestExpiration is at or above every expiration that the replica has applied.
+	HighestExpiration hlc.Timestamp
+	NextRangeID       meta.RangeID
+	// EncodedCore is the state without its ranges.
+	EncodedCore []byte
+}
+
+// TakeInventory describes the member's replica. It changes nothing.
+func (m *Member) TakeInventory() Inventory {
+	if !m.hasState() {
+		return Inventory{}
+	}
+	s := m.replica.state
+	inventory := Inventory{AppliedIndex: meta.LogIndex(s.appliedIndex), View: s.getView(), NextRangeID: s.nextRangeID, EncodedCore: s.encodeCore()}
+	for _, node := range s.nodes {
+		inventory.HighestExpiration = max(inventory.HighestExpiration, node.liveness.Expiration, node.liveness.EndedExpiration)
+	}
+	return inventory
+}
+
+// Rebuild is the group's state at the start of a new cluster generation.
+type Rebuild struct {
+	ClusterID string
+	// View has the records of all nodes, exactly one of which is a member.
+	View     *View
+	StoreIDs map[meta.NodeID]StoreID
+	// Ranges is the whole directory.
+	Ranges      []meta.RangeInfo
+	NextRangeID meta.RangeID
+	// EncodedCore is that of an Inventory, or empty. It supplies the lease preferences and the history holds.
+	EncodedCore []byte
+}
+
+// Rebuild durably discards the member's replica. If rebuild is not nil, the member becomes the sole voter of a new group.
+// It blocks, and is called instead of Process on a member that has just been opened, which is unusable afterwards.
+// After a crash it can be repeated with the same result.
+func (m *Member) Rebuild(rebuild *Rebuild) error {
+	segment := m.Log.Rotate()
+	m.Log.Append(encodeMemberRecord(0, false))
+	if rebuild != nil {
+		s, err := rebuild.buildState(m.config.NodeID)
+		if err != nil {
+			return err
+		}
+		appendFirstState(m.Log, s, m.config.NodeID)
+	}
+	if err := store.SyncLog(m.Log); err != nil {
+		return err
+	}
+	return m.Log.RemoveBefore(segment)
+}
+
+func (r *Rebuild) buildState(firstMember meta.NodeID) (*state, error) {
+	s := newState()
+	if len(r.EncodedCore) > 0 {
+		decoder := wire.NewDecoder(r.EncodedCore)
+		former := decodeCore(decoder)
+		if err := decoder.Finish(); err != nil {
+			return nil, fmt.Errorf("decode the former state of the system group: %w", err)
+		}
+		s.preferences, s.holds = former.preferences, former.holds
+	}
+	s.clusterID, s.appliedIndex, s.appliedTerm = r.ClusterID, 1, 1
+	s.viewVersion, s.nextRangeID = r.View.Version, r.NextRangeID
+	for _, record := range r.View.Nodes {
+		node := s.addNode(JoinRequest{StoreID: r.StoreIDs[record.ID], Region: record.Region, Address: record.Address, HTTPAddress: record.HTTPAddress})
+		node.membership, node.isDead = record.Membership, record.Membership == meta.MembershipRemoved
+		node.liveness.Epoch, node.liveness.EndedExpiration = record.Epoch, record.EndedExpiration
+	}
+	s.setMembers(&raftpb.ConfState{Voters: []uint64{uint64(newMemberID(firstMember, s.viewVersion))}})
+	for _, info := range r.Ranges {
+		s.mergeRange(info)
+	}
+	return s, nil
+}

@@ -1,0 +1,115 @@
+package system
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+)
+
+// recovery accumulates the records of the system log. Its zero value is an empty log.
+type recovery struct {
+	memberID  memberID
+	isPresent bool
+	absence   absence
+	hardState raftpb.HardState
+	state     *state // nil before the first snapshot
+	entries   []raftpb.Entry
+	snapshot  snapshotDecoder
+	// logBytes is the size of the records after the last snapshot, and snapshotBytes is the size of its chunks.
+	logBytes, snapshotBytes int
+}
+
+func (r *recovery) replayRecord(record []byte) error {
+	decoder := wire.NewDecoder(record)
+	r.logBytes += len(record)
+	switch decodeEnum(decoder, recordExclusion) {
+	case recordMember:
+		if id, isPresent := wire.ReadInt[memberID](decoder), decoder.ReadBool(); id != r.memberID || isPresent != r.isPresent {
+			*r = recovery{memberID: id, isPresent: isPresent}
+		}
+	case recordCounters:
+		decoder.ReadRest()
+	case recordExclusion:
+		r.absence = decodeAbsence(decoder)
+	case recordRaft:
+		use, hardState := decodeEnum(decoder, snapshotInstall), raftutil.DecodeHardState(decoder)
+		entries := raftutil.DecodeEntries(decoder)
+		if hardState != (raftpb.HardState{}) {
+			r.hardState = hardState
+		}
+		if err := r.adoptSnapshot(use); err != nil {
+			return err
+		}
+		if err := r.appendEntries(entries); err != nil {
+			return err
+		}
+	case recordChunk:
+		chunkIndex, chunk := wire.ReadInt[int](decoder), decoder.ReadBytes()
+		if chunkIndex == 0 {
+			r.snapshot, r.snapshotBytes = snapshotDecoder{}, 0
+		}
+		if chunkIndex != r.snapshot.chunkCount {
+			return fmt.Errorf("found snapshot chunk %d, expected chunk %d", chunkIndex, r.snapshot.chunkCount)
+		}
+		r.snapshotBytes += len(chunk)
+		if err := r.snapshot.decodeChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return decoder.Finish()
+}
+
+func (r *recovery) adoptSnapshot(use snapshotUse) error {
+	if use == snapshotUnused {
+		return nil
+	}
+	if !r.snapshot.isComplete {
+		return fmt.Errorf("the snapshot is incomplete after %d chunks", r.snapshot.chunkCount)
+	}
+	r.state, r.snapshot, r.logBytes = r.snapshot.state, snapshotDecoder{}, 0
+	for len(r.entries) > 0 && (use == snapshotInstall || r.entries[0].Index <= r.state.appliedIndex) {
+		r.entries = r.entries[1:]
+	}
+	return nil
+}
+
+func (r *recovery) appendEntries(entries []raftpb.Entry) error {
+	for _, entry := range entries {
+		for len(r.entries) > 0 && r.entries[len(r.entries)-1].Index >= entry.Index {
+			r.entries = r.entries[:len(r.entries)-1]
+		}
+		if len(r.entries) > 0 && r.entries[len(r.entries)-1].Index+1 != entry.Index {
+			return fmt.Errorf("entry %d follows entry %d", entry.Index, r.entries[len(r.entries)-1].Index)
+		}
+		r.entries = append(r.entries, entry)
+	}
+	return nil
+}
+
+// checkOwner refuses a log that was written under another node ID, such as this node's former one.
+// The node's own log is then lost, and with it any votes that it held.
+func (r *recovery) checkOwner(nodeID meta.NodeID) error {
+	if owner := r.memberID.getNodeID(); owner != 0 && owner != nodeID {
+		return fmt.Errorf("%w: the system log is that of node %d, expected node %d", ErrStaleDisk, owner, nodeID)
+	}
+	return nil
+}
+
+// checkConsistency checks that the snapshot, the entries and the hard state fit together.
+func (r *recovery) checkConsistency() error {
+	var snapshotIndex uint64
+	if r.state != nil {
+		snapshotIndex = r.state.appliedIndex
+	}
+	if len(r.entries) > 0 && (r.state == nil || r.entries[0].Index != snapshotIndex+1) {
+		return fmt.Errorf("entry %d follows a snapshot at index %d", r.entries[0].Index, snapshotIndex)
+	}
+	if lastIndex := snapshotIndex + uint64(len(r.entries)); r.hardState.Commit < snapshotIndex || r.hardState.Commit > lastIndex {
+		return fmt.Errorf("commit index %d is outside [%d, %d]", r.hardState.Commit, snapshotIndex, lastIndex)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package system
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestNodeIsNotRemovedWhileARightHalfIsUnlisted(t *testing.T) {
+	c := startTestCluster(t, 9, 1, nil)
+	whole, _ := c.getState().directory.FindID(1)
+	leaving := c.listNodes(func(node *nodeState) bool {
+		_, isReplica := whole.Descriptor.FindNode(node.id)
+		return node.memberID == 0 && !isReplica
+	})[0]
+	left, right := whole, whole
+	left.Descriptor, right.Descriptor = whole.Descriptor.CloneNextGeneration(), whole.Descriptor.CloneNextGeneration()
+	left.Descriptor.Span.End, right.Descriptor.Span.Start, right.Descriptor.RangeID = []byte("m"), []byte("m"), 2
+
+	publisher := c.getLeaderNode()
+	publisher.runOnStore(func(agent *Agent) { agent.PublishRange(left) })
+	c.runFor(time.Second)
+	_, err := c.setMembership(leaving, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+	c.runFor(5 * time.Second)
+	requireEqual(t, "the membership", c.getSummary().Nodes[leaving.id-1].Record.Membership, meta.MembershipDecommissioning)
+	publisher.runOnStore(func(agent *Agent) { agent.PublishRange(right) })
+	c.waitUntilRemoved(leaving)
+}
+
+func TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 1, nil)
+	c.startAll()
+	first := c.nodes[0]
+	for deadline := c.now.Add(time.Minute); !first.getReplica().voters.toleratesVoterLoss(); c.runFor(time.Millisecond) {
+		requireEqual(t, "the timeout of the group's growth", c.now > deadline, false)
+	}
+	for _, node := range c.nodes[1:] {
+		node.killProcess()
+	}
+	c.runFor(time.Second)
+	requireEqual(t, "the redundancy", first.process.agent.GetRedundancy(), meta.RedundancyPending)
+	c.startAll()
+	c.waitUntil("the group is redundant", time.Minute, func() bool { return first.process.agent.GetRedundancy() >= meta.RedundancyOfSystemGroup })
+}
+
+func TestThirdNodeIsNotPostponedWhileANodeIsDead(t *testing.T) {
+	c := startTestCluster(t, 1, 1, func(config *Config) { config.DeadNodeTimeout = 5 * time.Second })
+	c.joinNode("us-west", "dead:7400").killProcess()
+	c.runFor(20 * time.Second)
+	c.joinNode("us-west", "second:7400")
+	// The stores execute no orders, so the second node never gets its copy.
+	c.joinNode("eu-west", "third:7400")
+	requireEqual(t, "the number of counted nodes", len(c.getState().listCountedNodes()), 3)
+}

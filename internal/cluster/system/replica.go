@@ -1,0 +1,360 @@
+package system
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
+)
+
+const (
+	// transferTimeoutTicks is how long a leadership transfer may block proposals. Only leaders tick.
+	transferTimeoutTicks = 6
+	// maxInflightAppends and maxInflightChunks bound, in messages and in ChunkBytes, what a follower has not acknowledged.
+	maxInflightAppends = 64
+	maxInflightChunks  = 4
+)
+
+// replica drives one Raft node with asynchronous storage writes, so that a sync never blocks the thread.
+type replica struct {
+	*host
+	id        memberID
+	raft      *raft.RawNode
+	storage   *raft.MemoryStorage
+	hardState raftpb.HardState
+	state     *state      // nil until the first snapshot
+	voters    voterConfig // of state
+	// lastIndexAtChange is where the log ended when voters last changed. A replica that holds a later entry knows of that change.
+	lastIndexAtChange uint64
+	election          election
+	diskCheck         *diskCheck // nil once it has ended
+	// leader is set from when this replica has applied an entry of its own term as Raft leader.
+	leader    *leader
+	snapshots snapshots
+	// appendSentAt has the time of the last append to each follower.
+	appendSentAt map[memberID]hlc.Instant
+	// logChangedAt is later than the sending of every node heartbeat in the log or the state.
+	logChangedAt hlc.Instant
+}
+
+// raftStorage describes a snapshot of the applied state. Its contents are sent separately, in chunks.
+type raftStorage struct {
+	*raft.MemoryStorage
+	replica *replica
+}
+
+func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{Metadata: s.replica.state.getSnapshotMetadata()}, nil
+}
+
+func newReplica(h *host, recovered *recovery) *replica {
+	r := &replica{host: h, id: recovered.memberID, storage: raft.NewMemoryStorage(), hardState: recovered.hardState}
+	r.logChangedAt = h.Time.ReadMonotonic()
+	r.election.receivedAt, r.appendSentAt = make(map[memberID]hlc.Instant), make(map[memberID]hlc.Instant)
+	r.snapshots = snapshots{logBytes: recovered.logBytes, snapshotBytes: recovered.snapshotBytes}
+	if recovered.state != nil {
+		r.installState(recovered.state)
+	}
+	r.recordFatalError(r.storage.SetHardState(r.hardState))
+	r.recordFatalError(r.storage.Append(recovered.entries))
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.id),
+		ElectionTick:              transferTimeoutTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{MemoryStorage: r.storage, replica: r},
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             uint64(h.config.ChunkBytes),
+		MaxCommittedSizePerReady:  math.MaxUint64,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightChunks * uint64(h.config.ChunkBytes),
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftutil.Logger,
+	})
+	r.recordFatalError(err)
+	r.handleReady()
+	r.diskCheck = newDiskCheck(r)
+	return r
+}
+
+// processEvents runs the replica's timers and output, and returns its next deadline.
+func (r *replica) processEvents(now hlc.Instant) hlc.Instant {
+	r.handleReady()
+	next := r.processElection(now)
+	if r.leader != nil {
+		next = min(next, r.leader.processEvents(now))
+	}
+	r.processSnapshots(now)
+	r.handleReady()
+	if r.leader != nil {
+		r.leader.pushView(now)
+	}
+	return next
+}
+
+// isRemoved reports whether this replica's removal has committed. The leader sends nothing to a
+// removed replica, so it may learn that only from the agent's view.
+func (r *replica) isRemoved() bool {
+	if r.state == nil {
+		return false
+	}
+	view := r.GetView()
+	record, _ := view.GetNode(r.config.NodeID)
+	return r.state.getNode(r.config.NodeID).memberID != r.id || view.Version > r.state.viewVersion && !record.IsSystemMember
+}
+
+func (r *replica) handleMessage(message *memberMessage) {
+	now := r.Time.ReadMonotonic()
+	switch message.kind {
+	case messageRaft:
+		r.handleRaftMessage(message.raft, now)
+	case messageChunk:
+		r.handleChunk(message, now)
+	case messageChunkAck:
+		r.handleChunkAck(message, now)
+	case messageProbe, messageProbeReply, messageOverride:
+	}
+}
+
+func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
+	switch message.Type {
+	case raftpb.MsgHeartbeat:
+		if witness.RevealsLostEntries(&message, r) {
+			r.enterTerm(meta.Term(message.Term) + 1)
+		}
+	case raftpb.MsgApp:
+		if r.writer.isFull() {
+			return
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if r.state == nil || r.writer.isFull() {
+			return
+		}
+	default:
+	}
+	if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
+		r.commitLoggedChange(&message)
+	}
+	r.recordContact(&message, now)
+	r.stepMessage(message)
+}
+
+// stepMessage ignores Raft's errors, which concern only responses from removed members.
+func (r *replica) stepMessage(message raftpb.Message) { _ = r.raft.Step(message) }
+
+func (r *replica) getLastIndex() uint64 {
+	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails.
+	return lastIndex
+}
+
+func (r *replica) handleReady() {
+	for r.err == nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		status := r.raft.BasicStatus()
+		if status.RaftState != raft.StateLeader {
+			r.stopLeading()
+		}
+		// All that a new leader appends before it accepts requests is an empty entry.
+		isNewLeader := status.RaftState == raft.StateLeader && r.leader == nil
+		if len(ready.Entries) > 0 && !isNewLeader || !raft.IsEmptySnap(ready.Snapshot) {
+			r.logChangedAt = r.Time.ReadMonotonic()
+		}
+		var afterSync []raftpb.Message
+		for i := range ready.Messages {
+			switch message := &ready.Messages[i]; message.Type {
+			case raftpb.MsgStorageAppend:
+				r.saveReady(&ready)
+				afterSync = append(afterSync, message.Responses...)
+			case raftpb.MsgStorageApply:
+				r.applyEntries(message.Entries, &status)
+				r.deliverMessages(message.Responses)
+			case raftpb.MsgSnap:
+				r.startTransfer(message)
+			default:
+				if !canPrecedeSync(message.Type) {
+					afterSync = append(afterSync, *message)
+				} else if !r.skipEmptyAppend(message) {
+					r.deliverMessages(ready.Messages[i : i+1])
+				}
+			}
+		}
+		if len(afterSync) > 0 {
+			r.writer.runWhenDurable(func() { r.deliverMessages(afterSync) })
+		}
+		// A leader is announced only once it accepts requests.
+		var leaderID memberID
+		if r.state != nil && r.state.appliedTerm == status.Term {
+			leaderID = memberID(status.Lead)
+		}
+		r.publishedLeader.Store(uint32(leaderID.getNodeID()))
+	}
+}
+
+// canPrecedeSync reports whether a message stays true if its sender loses all unsynced records.
+//
+// etcd/raft would also send MsgVote at once, and elect a candidate on the votes of the others alone.
+// That candidate could lose its term in a crash, win the term again, and append other entries in it.
+func canPrecedeSync(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow:
+		return true // A leader's term is durable, and its own entries count toward a commit only once they are.
+	case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:
+		return true // Neither counts toward an election or a commit.
+	default:
+		return false
+	}
+}
+
+// skipEmptyAppend drops most of the appends without entries that Raft sends to a follower that keeps up. The next tick's
+// heartbeat carries their commit index, and the next entry reveals a lost one. They were two thirds of an entry's messages.
+func (r *replica) skipEmptyAppend(message *raftpb.Message) bool {
+	if message.Type != raftpb.MsgApp {
+		return false
+	}
+	now, to := r.Time.ReadMonotonic(), memberID(message.To)
+	isReplicating := false
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isReplicating = isReplicating || id == message.To && progress.State == tracker.StateReplicate
+	})
+	if len(message.Entries) == 0 && isReplicating && now.Sub(r.appendSentAt[to]) < r.config.HeartbeatInterval {
+		return true
+	}
+	r.appendSentAt[to] = now
+	return false
+}
+
+func (r *replica) saveReady(ready *raft.Ready) {
+	use, isVoteChanged := snapshotUnused, false
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		use = snapshotInstall
+		r.installState(r.snapshots.incoming.decoder.state)
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		isVoteChanged = raft.MustSync(ready.HardState, r.hardState, 0)
+		r.hardState = ready.HardState
+	}
+	r.recordFatalError(r.storage.Append(ready.Entries))
+	record := encodeRaftRecord(use, ready.HardState, ready.Entries)
+	r.snapshots.logBytes += len(record)
+	if use != snapshotUnused || isVoteChanged || len(ready.Entries) > 0 {
+		r.writer.appendDurably(record)
+	} else if !raft.IsEmptyHardState(ready.HardState) {
+		r.Log.Append(record) // A commit index can be learned again.
+	}
+	if use == snapshotInstall {
+		r.finishSnapshot()
+	}
+}
+
+func (r *replica) deliverMessages(messages []raftpb.Message) {
+	for i := range messages {
+		message := &messages[i]
+		if memberID(message.To) == r.id {
+			r.stepMessage(*message)
+			continue
+		}
+		if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
+			raftutil.AttachApplied(message, r.state.appliedIndex, r.state.appliedTerm)
+		}
+		if message.Type == raftpb.MsgVoteResp && !message.Reject {
+			r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
+		}
+		if r.RaftObserver != nil {
+			r.RaftObserver.ObserveSend(raftutil.SystemGroupID, message)
+		}
+		r.sendToMember(memberID(message.To).getNodeID(), &memberMessage{kind: messageRaft, raft: *message})
+	}
+}
+
+func (r *replica) installState(s *state) {
+	r.state = s
+	metadata := s.getSnapshotMetadata()
+	r.recordFatalError(r.storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
+	r.voters = newVoterConfig(&metadata.ConfState)
+	r.publishDirectory()
+}
+
+func (r *replica) publishDirectory() {
+	snapshot := r.state.directory.GetSnapshot()
+	r.publishedDirectory.Store(&snapshot)
+}
+
+func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus) {
+	for i := range entries {
+		entry := &entries[i]
+		if r.RaftObserver != nil {
+			r.RaftObserver.ObserveApply(raftutil.SystemGroupID, entry)
+		}
+		if err := r.applyEntry(entry); err != nil {
+			r.recordFatalError(fmt.Errorf("apply entry %d of the system log: %w", entry.Index, err))
+			return
+		}
+		r.state.appliedIndex, r.state.appliedTerm = entry.Index, entry.Term
+		if r.leader == nil && status.RaftState == raft.StateLeader && entry.Term == status.Term {
+			r.leader = newLeader(r, meta.Term(entry.Term))
+		}
+	}
+	if len(entries) > 0 {
+		r.lastAppliedAt.Store(int64(r.Time.ReadMonotonic()))
+	}
+	if len(r.state.directoryChanges) > 0 {
+		if r.leader != nil {
+			r.leader.controller.recordChanges(r.state.directoryChanges)
+		}
+		r.state.directoryChanges = nil
+		r.publishDirectory()
+	}
+}
+
+func (r *replica) applyEntry(entry *raftpb.Entry) error {
+	if entry.Type != raftpb.EntryNormal {
+		return r.applyMemberChange(entry)
+	}
+	for decoder := wire.NewDecoder(entry.Data); decoder.HasMore(); {
+		command := decodeCommand(decoder)
+		if err := decoder.Err(); err != nil {
+			return err
+		}
+		if refusal := command.applyTo(r.state); r.leader != nil {
+			r.leader.proposals.finishNext(refusal)
+		}
+	}
+	return nil
+}
+
+func (r *replica) applyMemberChange(entry *raftpb.Entry) error {
+	var change interface {
+		raftpb.ConfChangeI
+		Unmarshal(data []byte) error
+	} = &raftpb.ConfChangeV2{}
+	if entry.Type == raftpb.EntryConfChange {
+		change = &raftpb.ConfChange{}
+	}
+	if err := change.Unmarshal(entry.Data); err != nil {
+		return err
+	}
+	config := r.raft.ApplyConfChange(change)
+	r.state.setMembers(config)
+	r.voters, r.lastIndexAtChange = newVoterConfig(config), r.getLastIndex()
+	return nil
+}
+
+func (r *replica) stopLeading() {
+	r.snapshots.transfers = nil
+	r.hasSuccessor.Store(false)
+	r.isForming.Store(false)
+	if leader := r.leader; leader != nil {
+		r.leader = nil
+		leader.proposals.failAll(&NotLeaderError{})
+	}
+}

@@ -1,0 +1,84 @@
+package system
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+// encodeCore encodes everything but the ranges.
+func (s *state) encodeCore() []byte {
+	buffer := wire.AppendInt(nil, s.appliedIndex)
+	buffer = wire.AppendInt(buffer, s.appliedTerm)
+	buffer = wire.AppendBytes(buffer, s.clusterID)
+	buffer = wire.AppendInt(buffer, s.viewVersion)
+	buffer = wire.AppendInt(buffer, s.nextRangeID)
+	buffer = appendList(buffer, s.nodes, (*nodeState).appendTo)
+	buffer = appendList(buffer, s.preferences, appendPreference)
+	return appendList(buffer, s.holds, historyHold.appendTo)
+}
+
+func decodeCore(decoder *wire.Decoder) *state {
+	s := newState()
+	s.appliedIndex = wire.ReadInt[uint64](decoder)
+	s.appliedTerm = wire.ReadInt[uint64](decoder)
+	s.clusterID = decoder.ReadString()
+	s.viewVersion = wire.ReadInt[ViewVersion](decoder)
+	s.nextRangeID = wire.ReadInt[meta.RangeID](decoder)
+	s.nodes = decodeList(decoder, decodeNodeState)
+	s.preferences = decodeList(decoder, decodePreference)
+	s.holds = decodeList(decoder, decodeHistoryHold)
+	for i, node := range s.nodes {
+		node.id = meta.NodeID(i + 1)
+	}
+	return s
+}
+
+func (n *nodeState) appendTo(buffer []byte) []byte {
+	buffer = n.identity.appendTo(buffer)
+	buffer = wire.AppendInt(buffer, n.membership)
+	buffer = n.liveness.AppendTo(buffer)
+	buffer = wire.AppendBool(buffer, n.isDead)
+	buffer = wire.AppendInt(buffer, n.returnEpoch)
+	buffer = wire.AppendInt(buffer, n.memberID)
+	buffer = wire.AppendInt(buffer, n.role)
+	return wire.AppendInt(buffer, n.version)
+}
+
+func decodeNodeState(decoder *wire.Decoder) *nodeState {
+	return &nodeState{
+		identity:    decodeJoinRequest(decoder),
+		membership:  decodeEnum(decoder, meta.MembershipRemoved),
+		liveness:    liveness.DecodeRecord(decoder),
+		isDead:      decoder.ReadBool(),
+		returnEpoch: wire.ReadInt[meta.Epoch](decoder),
+		memberID:    wire.ReadInt[memberID](decoder),
+		role:        decodeEnum(decoder, roleOutgoing),
+		version:     wire.ReadInt[ViewVersion](decoder),
+	}
+}
+
+func appendPreference(preference placement.LeasePreference, buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(buffer, preference.Prefix), preference.Region)
+}
+
+func decodePreference(decoder *wire.Decoder) placement.LeasePreference {
+	return placement.LeasePreference{Prefix: bytes.Clone(decoder.ReadBytes()), Region: meta.Region(decoder.ReadString())}
+}
+
+func (h historyHold) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(append(buffer, h.id[:]...), h.timestamp), h.ttl)
+}
+
+func decodeHistoryHold(decoder *wire.Decoder) historyHold {
+	return historyHold{
+		id:        decodeRandomID(decoder),
+		timestamp: wire.ReadInt[hlc.Timestamp](decoder),
+		ttl:       wire.ReadInt[time.Duration](decoder),
+	}
+}

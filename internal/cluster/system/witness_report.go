@@ -1,0 +1,182 @@
+package system
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
+)
+
+// memberReport answers a probe. It is zero if the node has no state of the group.
+type memberReport struct {
+	witness.Report
+	// voters is as of Applied, and promotions are in the entries after it.
+	voters     voterConfig
+	promotions []promotion
+
+	isLeader, hasPassedCheck bool
+	// standing is that of the exclusion in the probe.
+	standing standing
+}
+
+// promotion is a log entry that makes a learner a voter.
+type promotion struct {
+	index meta.LogIndex
+	id    memberID
+}
+
+func (m *memberReport) appendTo(buffer []byte) []byte {
+	buffer = m.voters.appendTo(m.AppendTo(buffer))
+	buffer = appendList(buffer, m.promotions, func(p promotion, buffer []byte) []byte { return wire.AppendInt(wire.AppendInt(buffer, p.index), p.id) })
+	return wire.AppendInt(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standing)
+}
+
+func decodeMemberReport(decoder *wire.Decoder) memberReport {
+	return memberReport{
+		Report: witness.DecodeReport(decoder),
+		voters: decodeVoterConfig(decoder),
+		promotions: decodeList(decoder, func(decoder *wire.Decoder) promotion {
+			return promotion{index: wire.ReadInt[meta.LogIndex](decoder), id: wire.ReadInt[memberID](decoder)}
+		}),
+		isLeader:       decoder.ReadBool(),
+		hasPassedCheck: decoder.ReadBool(),
+		standing:       decodeEnum(decoder, standingEnded),
+	}
+}
+
+// memberContact is what a member knows of the process on another node.
+type memberContact struct {
+	// incarnation is that of the last probe or reply, or zero.
+	incarnation liveness.Incarnation
+	receivedAt  hlc.Instant
+	// unrecorded is the last absence during which that node ran on a disk without its record.
+	unrecorded absence
+}
+
+func (h *host) getContact(nodeID meta.NodeID) *memberContact {
+	if h.contacts[nodeID] == nil {
+		h.contacts[nodeID] = &memberContact{}
+	}
+	return h.contacts[nodeID]
+}
+
+// sendProbe asks only for a sign of life.
+func (h *host) sendProbe(to meta.NodeID) { h.sendToMember(to, &memberMessage{kind: messageProbe}) }
+
+// requestReport takes a zero ID for a replica that is unknown or does not exist.
+func (r *replica) requestReport(to meta.NodeID, toID memberID) {
+	r.sendToMember(to, &memberMessage{
+		kind: messageProbe, raft: raftpb.Message{From: uint64(r.id), To: uint64(toID)}, absence: r.exclusion.current,
+		report: memberReport{Report: witness.Report{Applied: r.GetAppliedPosition()}},
+	})
+}
+
+// commitReportedChange does for a probe or its reply what commitLoggedChange does for a pre-vote, which a replica that is behind
+// does not send. The replica with the longest log may not know yet that it votes.
+func (r *replica) commitReportedChange(message *memberMessage) {
+	if applied := message.report.Applied; r.state != nil && !r.isAwaitingWitnesses() && message.raft.From != 0 {
+		notice := raftpb.Message{From: message.raft.From}
+		raftutil.AttachApplied(&notice, uint64(applied.Index), uint64(applied.Term))
+		r.commitLoggedChange(&notice)
+	}
+}
+
+// recordSender reports whether message is from the sender's current process. A delayed acknowledgement of an earlier one
+// would be missing from the report that the current one relies on.
+func (h *host) recordSender(from meta.NodeID, message *memberMessage) bool {
+	contact := h.getContact(from)
+	contact.receivedAt = h.Time.ReadMonotonic()
+	if message.kind == messageProbe || message.kind == messageProbeReply {
+		contact.incarnation = message.incarnation
+	}
+	if contact.incarnation != 0 && contact.incarnation != message.incarnation && message.kind != messageOverride {
+		h.sendProbe(from) // The reply names the current process.
+		return false
+	}
+	return true
+}
+
+// answerProbe needs no check of its own, so members that restart together do not wait for each other.
+func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
+	reply := memberMessage{kind: messageProbeReply, nonce: uint64(probe.incarnation)}
+	if to := memberID(probe.raft.To); m.hasState() {
+		m.replica.commitReportedChange(probe)
+		m.replica.handleReady()
+		reply.raft.From = uint64(m.replica.id)
+		reply.report = *m.replica.buildReport(memberID(probe.raft.From))
+		reply.report.standing = m.replica.judgeExclusion(from, probe)
+	} else if to != 0 && (to < m.lastMemberID || to == m.lastMemberID && m.replica == nil) {
+		return // That replica's log is gone. The sender must learn which voters have succeeded it.
+	}
+	reply.absence = probe.absence
+	m.sendToMember(from, &reply)
+}
+
+func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
+	if reply.nonce != uint64(m.incarnation) || reply.absence != m.exclusion.current {
+		return
+	}
+	if reply.report.standing == standingEnded {
+		m.exclusion.current = absence{}
+	}
+	if m.replica != nil && m.replica.diskCheck != nil {
+		m.replica.diskCheck.addReport(from, &reply.report)
+		m.replica.commitReportedChange(reply)
+	}
+}
+
+func (r *replica) buildReport(requester memberID) *memberReport {
+	report := &memberReport{
+		Report:   witness.Report{Term: meta.Term(r.hardState.Term), Last: r.GetLastPosition(), Applied: r.GetAppliedPosition()},
+		voters:   r.voters,
+		isLeader: r.leader != nil, hasPassedCheck: !r.isAwaitingWitnesses(),
+	}
+	report.Acknowledged = r.GetPosition(meta.LogIndex(r.getProgress(requester).Match))
+	for _, entry := range r.listUnappliedEntries() {
+		var change raftpb.ConfChangeV2
+		if entry.Type != raftpb.EntryConfChangeV2 || change.Unmarshal(entry.Data) != nil {
+			continue
+		}
+		for _, single := range change.Changes {
+			if single.Type == raftpb.ConfChangeAddNode {
+				report.promotions = append(report.promotions, promotion{index: meta.LogIndex(entry.Index), id: memberID(single.NodeID)})
+			}
+		}
+	}
+	return report
+}
+
+func (r *replica) listUnappliedEntries() []raftpb.Entry {
+	first, end := uint64(r.GetAppliedPosition().Index)+1, r.getLastIndex()+1
+	if first >= end {
+		return nil
+	}
+	entries, err := r.storage.Entries(first, end, math.MaxUint64)
+	r.recordFatalError(err)
+	return entries
+}
+
+// GetLastPosition implements witness.Log.
+func (r *replica) GetLastPosition() witness.Position {
+	return r.GetPosition(meta.LogIndex(r.getLastIndex()))
+}
+
+// GetPosition implements witness.Log.
+func (r *replica) GetPosition(index meta.LogIndex) witness.Position {
+	term, _ := r.storage.Term(uint64(index)) // The term is zero with an error.
+	return witness.Position{Term: meta.Term(term), Index: index}
+}
+
+// GetAppliedPosition implements witness.Log.
+func (r *replica) GetAppliedPosition() witness.Position {
+	if r.state == nil {
+		return witness.Position{}
+	}
+	return witness.Position{Term: meta.Term(r.state.appliedTerm), Index: meta.LogIndex(r.state.appliedIndex)}
+}

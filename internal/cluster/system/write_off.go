@@ -1,0 +1,88 @@
+package system
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// A starting agent first sends disk queries: heartbeats with a zero Counter, which follow no sync. So restarts do not
+// raise the counter of a disk that is behind the node's record.
+//
+// A node on such a disk gives up its ID, and will never again answer as a witness. It therefore first has the ID
+// written off, which ends every wait for it, and stays in the system group while the group needs its vote.
+
+// handleDiskQuery answers from the applied state. isDiskOld means that the process has received outcomeStaleDisk,
+// and so is not an earlier process whose query was delayed.
+func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDiskOld bool) {
+	outcome, record := outcomeStaleDisk, node.liveness
+	hasQuorumWithout := func() bool {
+		return l.voters.hasQuorum(func(id memberID) bool { return id != node.memberID && l.isResponsive(id, query.receivedAt) })
+	}
+	switch {
+	case !isDiskOld && !node.hasGivenUpID() && record.ApplyHeartbeat(query.command.heartbeat):
+		outcome = outcomeDiskAccepted
+	case !isDiskOld || record.IsLive:
+	case !node.getRecord().IsWrittenOff():
+		l.changeNode(node, writeOffCommand{nodeID: node.id, lastCounter: record.Counter})
+	case len(l.voters.listAll()) < minVoterCount || hasQuorumWithout():
+		outcome = outcomeWrittenOff
+	}
+	l.answerHeartbeat(query, outcome)
+}
+
+// hasGivenUpID reports whether the node is written off in favour of a new ID at its address.
+func (n *nodeState) hasGivenUpID() bool { return n.isReplaced() && n.getRecord().IsWrittenOff() }
+
+// chooseMembershipCommand writes off a node that another has replaced. That needs no check of the
+// remaining nodes, because its replicas are being moved anyway.
+func (s *state) chooseMembershipCommand(nodeID meta.NodeID, membership meta.Membership) command {
+	if node := s.getNode(nodeID); membership == meta.MembershipDecommissioning && node != nil && node.isReplaced() && !node.liveness.IsLive {
+		return writeOffCommand{nodeID: nodeID, lastCounter: node.liveness.Counter}
+	}
+	return setMembershipCommand{nodeID: nodeID, membership: membership}
+}
+
+// writeOffCommand decommissions a node whose machine goes on under a new ID, unless a later heartbeat than lastCounter has applied.
+type writeOffCommand struct {
+	nodeID      meta.NodeID
+	lastCounter meta.DiskCounter
+}
+
+func (c writeOffCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		if node.liveness.Counter == c.lastCounter && node.membership < meta.MembershipDecommissioning {
+			node.membership = meta.MembershipDecommissioning
+			node.markReplaced()
+		}
+		return nil
+	})
+}
+
+func (c writeOffCommand) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, kindWriteOff), c.nodeID), c.lastCounter)
+}
+
+// diskVerdict is what the system group has said of the disk with which a process started.
+type diskVerdict uint8
+
+const (
+	diskUnchecked diskVerdict = iota
+	diskAccepted
+	diskOld
+)
+
+// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk or outcomeWrittenOff.
+func (a *Agent) handleDiskOutcome(r *reply) {
+	switch {
+	case r.outcome == outcomeWrittenOff:
+		a.err = fmt.Errorf("%w: it had disk counter %d at start, and the system group has seen %d", ErrStaleDisk, a.store.GetBootCounter(), r.record.Counter)
+	case r.outcome == outcomeDiskAccepted && a.disk == diskUnchecked:
+		a.disk, a.nextHeartbeat = diskAccepted, 0
+	case r.outcome == outcomeStaleDisk && a.disk != diskOld:
+		a.dependencies.Logger.Warn("the data directory is an old copy; it is set aside once the system group can do without this node",
+			"disk_counter", a.store.GetBootCounter(), "recorded_disk_counter", r.record.Counter)
+		a.disk, a.nextHeartbeat = diskOld, 0
+	}
+}

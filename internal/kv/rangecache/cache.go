@@ -1,0 +1,225 @@
+// Package rangecache maps keys to the last known location of their range.
+//
+// The cache is a partition of the keyspace into entries, held in a two-level copy-on-write tree.
+// A lookup takes no lock, and compares 8-byte abbreviations instead of following pointers to keys.
+package rangecache
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+)
+
+// MaxVoters is the most voters that an entry records. A range has four while a replica moves.
+const MaxVoters = 5
+
+// Entry is the newest information about the keys of Span. Span is part of the range's span at Generation,
+// and is smaller if the rest is known to have split off.
+type Entry struct {
+	// RangeID is zero if nothing is known about Span.
+	RangeID       meta.RangeID
+	Generation    meta.Generation
+	LeaseSequence meta.LeaseSequence
+	Leaseholder   meta.NodeID
+	// voters is padded with zeros.
+	voters [MaxVoters]meta.NodeID
+	Span   meta.Span
+}
+
+// NewEntry returns the entry for the whole span of a range.
+func NewEntry(info meta.RangeInfo) Entry {
+	descriptor := info.Descriptor
+	entry := Entry{
+		RangeID: descriptor.RangeID, Generation: descriptor.Generation, Span: descriptor.Span,
+		Leaseholder: info.Leaseholder, LeaseSequence: info.LeaseSequence,
+	}
+	voterCount := 0
+	for _, replica := range descriptor.Replicas {
+		if !replica.IsLearner && voterCount < MaxVoters {
+			entry.voters[voterCount] = replica.NodeID
+			voterCount++
+		}
+	}
+	return entry
+}
+
+// GetVoters returns the nodes that hold a voting replica.
+func (e *Entry) GetVoters() []meta.NodeID {
+	if voterCount := slices.Index(e.voters[:], 0); voterCount >= 0 {
+		return e.voters[:voterCount]
+	}
+	return e.voters[:]
+}
+
+// mergeUpdate returns the newer parts of e and update, which describe the same keys, and whether they differ from e.
+// The generation of the range that holds a key only grows, also across splits.
+func (e *Entry) mergeUpdate(update *Entry) (merged Entry, isChanged bool) {
+	merged = *e
+	if e.RangeID == 0 || update.Generation > e.Generation {
+		merged, isChanged = *update, true
+	}
+	if e.RangeID != update.RangeID {
+		return merged, isChanged
+	}
+	if update.LeaseSequence > e.LeaseSequence {
+		merged.Leaseholder, merged.LeaseSequence = update.Leaseholder, update.LeaseSequence
+		return merged, true
+	}
+	merged.Leaseholder, merged.LeaseSequence = e.Leaseholder, e.LeaseSequence
+	return merged, isChanged
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	root atomic.Pointer[root]
+	// mutex serializes updates.
+	mutex sync.Mutex
+}
+
+// New returns a cache that knows no range.
+func New() *Cache {
+	cache := &Cache{}
+	cache.root.Store(newRoot([]*leaf{newLeaf([]Entry{{}})}))
+	return cache
+}
+
+// Find returns the entry that contains key. It is never nil, and is never modified.
+func (c *Cache) Find(key []byte) *Entry {
+	tree := c.root.Load()
+	return tree.leaves[tree.findLeaf(key)].Load().findEntry(key)
+}
+
+// FindMany sets entries[i] to the result of Find for keys[i]. It overlaps the cache misses of the lookups,
+// and those of the caller's first use of each entry.
+func (c *Cache) FindMany(entries []*Entry, keys [][]byte) {
+	tree := c.root.Load()
+	var leaves [prefetch.GroupSize]*leaf
+	for group := range slices.Chunk(keys, len(leaves)) {
+		for i, key := range group {
+			leaves[i] = tree.leaves[tree.findLeaf(key)].Load()
+			prefetch.LoadObject(leaves[i])
+		}
+		for i, key := range group {
+			entries[i] = leaves[i].findEntry(key)
+			prefetch.LoadObject(entries[i])
+		}
+		entries = entries[len(group):]
+	}
+}
+
+// Update records whatever ranges says that is newer than the cache. It keeps the spans' keys.
+func (c *Cache) Update(ranges ...meta.RangeInfo) {
+	var batch *batch
+	for _, info := range ranges {
+		update := NewEntry(info)
+		if update.RangeID == 0 || !update.Span.EndsAfter(update.Span.Start) {
+			continue
+		}
+		if batch == nil {
+			// Most updates come with redirects and repeat what is known, so they take no lock.
+			if c.isKnown(&update) {
+				continue
+			}
+			c.mutex.Lock()
+			batch = newBatch(c.root.Load())
+		}
+		batch.applyUpdate(&update)
+	}
+	if batch != nil {
+		c.root.Store(batch.publishLeaves())
+		c.mutex.Unlock()
+	}
+}
+
+func (c *Cache) isKnown(update *Entry) bool {
+	entry := c.Find(update.Span.Start)
+	_, isChanged := entry.mergeUpdate(update)
+	return !isChanged && entry.Span.ContainsSpan(update.Span)
+}
+
+// batch collects the modified copies of leaves.
+type batch struct {
+	tree *root
+	// modified maps the index of a leaf to its new entries.
+	modified map[int][]Entry
+}
+
+func newBatch(tree *root) *batch { return &batch{tree: tree, modified: map[int][]Entry{}} }
+
+// applyUpdate merges update into every entry that it overlaps.
+func (b *batch) applyUpdate(update *Entry) {
+	for key := update.Span.Start; ; {
+		key = b.applyToEntry(key, update)
+		if len(key) == 0 || !update.Span.EndsAfter(key) {
+			return
+		}
+	}
+}
+
+// applyToEntry merges update into the entry that contains key, from key on, and returns that entry's end.
+func (b *batch) applyToEntry(key []byte, update *Entry) []byte {
+	leafIndex := b.tree.findLeaf(key)
+	entries, isCopy := b.modified[leafIndex]
+	if !isCopy {
+		entries = b.tree.leaves[leafIndex].Load().entries
+	}
+	index, isStart := slices.BinarySearchFunc(entries, key, func(entry Entry, key []byte) int {
+		return bytes.Compare(entry.Span.Start, key)
+	})
+	if !isStart {
+		index--
+	}
+	old := entries[index]
+	merged, isChanged := old.mergeUpdate(update)
+	if !isChanged {
+		return old.Span.End
+	}
+	merged.Span = old.Span
+	replacements := make([]Entry, 0, 3)
+	if !isStart {
+		before := old
+		before.Span.End, merged.Span.Start = key, key
+		replacements = append(replacements, before)
+	}
+	if end := update.Span.End; len(end) > 0 && old.Span.EndsAfter(end) {
+		after := old
+		merged.Span.End, after.Span.Start = end, end
+		replacements = append(replacements, merged, after)
+	} else {
+		replacements = append(replacements, merged)
+	}
+	if !isCopy {
+		entries = slices.Clone(entries)
+	}
+	b.modified[leafIndex] = slices.Replace(entries, index, index+1, replacements...)
+	return old.Span.End
+}
+
+// publishLeaves publishes the modified leaves, and returns a new root if one of them had to split.
+func (b *batch) publishLeaves() *root {
+	for index, entries := range b.modified {
+		if len(entries) <= maxLeafEntries {
+			b.tree.leaves[index].Store(newLeaf(entries))
+			delete(b.modified, index)
+		}
+	}
+	if len(b.modified) == 0 {
+		return b.tree
+	}
+	leaves := make([]*leaf, 0, len(b.tree.leaves)+len(b.modified))
+	for index := range b.tree.leaves {
+		entries, isOversized := b.modified[index]
+		if !isOversized {
+			leaves = append(leaves, b.tree.leaves[index].Load())
+			continue
+		}
+		for chunk := range slices.Chunk(entries, maxLeafEntries*3/4) {
+			leaves = append(leaves, newLeaf(slices.Clone(chunk)))
+		}
+	}
+	return newRoot(leaves)
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// RequestKey names the record of a caller's request ID. The record belongs to the range that holds Key.
+type RequestKey struct {
+	Key    []byte
+	Digest meta.RequestDigest
+}
+
+// GetSizeBytes returns what the record adds to State.SizeBytes.
+func (k RequestKey) GetSizeBytes() int64 {
+	const overheadBytes = 48
+	return int64(len(k.Key) + overheadBytes)
+}
+
+// RequestRecord is the first result of a request ID.
+type RequestRecord struct {
+	Result Result
+	// RecordedAt is the timestamp of the write that made the record.
+	RecordedAt hlc.Timestamp
+	// IssuedAt is as in meta.RequestID.
+	IssuedAt hlc.Timestamp
+}
+
+// GetRetentionStart returns the timestamp from which the record's age counts. An ID from a fast clock is kept longer,
+// since deleting its record raises the floor to its IssuedAt, which must not reject other callers' new IDs.
+func (r *RequestRecord) GetRetentionStart() hlc.Timestamp { return max(r.RecordedAt, r.IssuedAt) }
+
+// RequestRecords is the storage of RequestRecords under a Machine. Like the rest of Data, it may be ahead of the machine,
+// but not by a CommandExpireRequests: the caller must save the machine atomically with that command's deletions.
+type RequestRecords interface {
+	FindRequest(key RequestKey) (record RequestRecord, isFound bool, err error)
+	WriteRequest(key RequestKey, record RequestRecord)
+	DeleteRequest(key RequestKey)
+}
+
+// RequestState is the replicated summary of a range's RequestRecords.
+type RequestState struct {
+	// Floor is the highest IssuedAt of any deleted record. An ID that was issued at or below it, and has no record, is rejected.
+	Floor hlc.Timestamp
+	// Oldest is at or below the retention start of every record. It is zero only if there is none.
+	Oldest hlc.Timestamp
+}
+
+// RequestExpiry deletes records that the leaseholder has found to be older than the retention.
+// Deleting through the log keeps the records of all replicas identical, and spares the followers the search.
+type RequestExpiry struct {
+	Keys []RequestKey
+	// Floor is the highest IssuedAt of the deleted records.
+	Floor hlc.Timestamp
+	// ScannedThrough is zero unless the command ends a scan of the whole range. Then that scan has seen all records
+	// up to this timestamp, and Oldest is the lowest retention start of those that remain, or zero.
+	ScannedThrough, Oldest hlc.Timestamp
+}
+
+// applyRequest applies a write that has a request ID.
+func (m *Machine) applyRequest(write *StampedWrite, data Data) (Result, error) {
+	id := write.RequestID
+	if result, isRepeat := m.Retries.findResult(convertVersion1ID(id.Digest), write.Timestamp, false); isRepeat {
+		return result, nil
+	}
+	key := RequestKey{Key: write.Key, Digest: id.Digest}
+	record, isFound, err := data.FindRequest(key)
+	// A replay finds the record that this very write has made.
+	if err != nil || isFound && record.RecordedAt < write.Timestamp {
+		return record.Result, err
+	}
+	if id.IssuedAt != 0 && id.IssuedAt <= m.Requests.Floor {
+		return Result{Outcome: OutcomeRequestIDExpired, Timestamp: m.Requests.Floor}, nil
+	}
+	result, err := m.evaluateWrite(write, data)
+	if err != nil {
+		return result, err
+	}
+	data.WriteRequest(key, RequestRecord{Result: result, RecordedAt: write.Timestamp, IssuedAt: id.IssuedAt})
+	m.State.SizeBytes += key.GetSizeBytes()
+	m.Requests.Oldest = GetEarlier(m.Requests.Oldest, write.Timestamp)
+	return result, nil
+}
+
+func (m *Machine) applyExpiry(expiry *RequestExpiry, data Data) {
+	for _, key := range expiry.Keys {
+		data.DeleteRequest(key)
+		m.State.SizeBytes = max(m.State.SizeBytes-key.GetSizeBytes(), 0)
+	}
+	m.Requests.Floor = max(m.Requests.Floor, expiry.Floor)
+	if expiry.ScannedThrough == 0 {
+		return
+	}
+	m.Requests.Oldest = expiry.Oldest
+	if m.State.LastWrite > expiry.ScannedThrough {
+		m.Requests.Oldest = GetEarlier(expiry.Oldest, expiry.ScannedThrough+1)
+	}
+}
+
+// GetEarlier returns the lower of oldest and timestamp, where an oldest of zero means none.
+func GetEarlier(oldest, timestamp hlc.Timestamp) hlc.Timestamp {
+	if oldest == 0 {
+		return timestamp
+	}
+	return min(oldest, timestamp)
+}
+
+func (e *RequestExpiry) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.Floor), e.ScannedThrough), e.Oldest)
+	buffer = wire.AppendInt(buffer, len(e.Keys))
+	for _, key := range e.Keys {
+		buffer = append(wire.AppendBytes(buffer, key.Key), key.Digest[:]...)
+	}
+	return buffer
+}
+
+func decodeRequestExpiry(decoder *wire.Decoder) *RequestExpiry {
+	expiry := &RequestExpiry{
+		Floor:          wire.ReadInt[hlc.Timestamp](decoder),
+		ScannedThrough: wire.ReadInt[hlc.Timestamp](decoder),
+		Oldest:         wire.ReadInt[hlc.Timestamp](decoder),
+	}
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		expiry.Keys = append(expiry.Keys, RequestKey{Key: decoder.ReadBytes(), Digest: meta.DecodeRequestDigest(decoder)})
+	}
+	return expiry
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// RetryRecords holds the results of a range's unexpired writes by meta.Nonce. The zero value is empty.
+//
+// No write is proposed above its expiration, and timestamps follow the log. So the range's last write is a
+// replicated floor: every attempt of a write that expires at or below it is refused, and its record is released.
+// Lookups ignore expired records, so the moment of the release changes no result.
+//
+// A first attempt can repeat only a retry that overtook it. While the range has seen no retry,
+// there is nothing to look up, and a write costs one append.
+type RetryRecords struct {
+	// encoded holds the records in log order. Bytes are appended and dropped, but never modified.
+	encoded      []byte
+	droppedBytes int
+	// index is nil only if no unexpired record is that of a retry.
+	index *retryIndex
+}
+
+// retryIndex locates all of a range's records.
+type retryIndex struct {
+	// offsets count from the first byte ever appended.
+	offsets map[meta.Nonce]int
+	// neededUntil is at least the expiration of every retry's record.
+	neededUntil hlc.Timestamp
+}
+
+type retryRecord struct {
+	nonce      meta.Nonce
+	expiration hlc.Timestamp
+	result     Result
+	isRetry    bool
+}
+
+// A record is its nonce, its expiration and its result's timestamp in 8 bytes each, and one byte with the rest.
+const (
+	retryRecordBytes = 25
+	retryRecordFlag  = 1 << 7
+)
+
+func (r *retryRecord) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(r.nonce.AppendTo(buffer), uint64(r.expiration))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.result.Timestamp))
+	if r.isRetry {
+		return append(buffer, byte(r.result.Outcome)|retryRecordFlag)
+	}
+	return append(buffer, byte(r.result.Outcome))
+}
+
+func decodeRetryRecord(encoded []byte) retryRecord {
+	return retryRecord{
+		nonce:      meta.Nonce(binary.LittleEndian.Uint64(encoded)),
+		expiration: hlc.Timestamp(binary.LittleEndian.Uint64(encoded[8:])),
+		result:     Result{Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(encoded[16:])), Outcome: Outcome(encoded[24] &^ retryRecordFlag)},
+		isRetry:    encoded[24]&retryRecordFlag != 0,
+	}
+}
+
+// retainIndex builds the index if there is none, and keeps it through the given timestamp.
+func (r *RetryRecords) retainIndex(until hlc.Timestamp) {
+	if r.index == nil {
+		r.index = &retryIndex{offsets: make(map[meta.Nonce]int, len(r.encoded)/retryRecordBytes)}
+		for position := 0; position < len(r.encoded); position += retryRecordBytes {
+			r.index.offsets[decodeRetryRecord(r.encoded[position:]).nonce] = r.droppedBytes + position
+		}
+	}
+	r.index.neededUntil = max(r.index.neededUntil, until)
+}
+
+// findResult returns the result that an attempt at the given timestamp repeats. A first attempt matches only
+// the record of a retry even if there is an index, because replicas may differ in whether they have one.
+func (r *RetryRecords) findResult(nonce meta.Nonce, at hlc.Timestamp, isRetry bool) (Result, bool) {
+	if isRetry {
+		r.retainIndex(at)
+	} else if r.index == nil {
+		return Result{}, false
+	}
+	offset, isFound := r.index.offsets[nonce]
+	if !isFound {
+		return Result{}, false
+	}
+	record := decodeRetryRecord(r.encoded[offset-r.droppedBytes:])
+	if isRetry {
+		// Retries come in bursts, which must share one index.
+		r.retainIndex(record.expiration)
+	}
+	return record.result, at <= record.expiration && (isRetry || record.isRetry)
+}
+
+func (r *RetryRecords) addRecord(record retryRecord) {
+	if record.isRetry {
+		r.retainIndex(record.expiration)
+	}
+	if r.index != nil {
+		r.index.offsets[record.nonce] = r.GetEndOffset()
+	}
+	r.encoded = record.appendTo(r.encoded)
+}
+
+// ReleaseExpired releases the oldest records, up to the first that a write above closed can repeat.
+// The replica must have applied all writes at or below closed.
+func (r *RetryRecords) ReleaseExpired(closed hlc.Timestamp) {
+	if r.index != nil && r.index.neededUntil <= closed {
+		r.index = nil
+	}
+	for len(r.encoded) > 0 {
+		record := decodeRetryRecord(r.encoded)
+		if record.expiration > closed {
+			return
+		}
+		if r.index != nil && r.index.offsets[record.nonce] == r.droppedBytes {
+			delete(r.index.offsets, record.nonce)
+		}
+		r.encoded, r.droppedBytes = r.encoded[retryRecordBytes:], r.droppedBytes+retryRecordBytes
+	}
+	r.encoded = nil
+}
+
+// cloneRecords returns the records of a split's right half. A record has no key, so both halves keep all of them.
+func (r *RetryRecords) cloneRecords() (clone RetryRecords) {
+	clone.addEncoded(r.encoded)
+	return clone
+}
+
+// addEncoded takes a whole number of records.
+func (r *RetryRecords) addEncoded(encoded []byte) {
+	for record := range slices.Chunk(encoded, retryRecordBytes) {
+		r.addRecord(decodeRetryRecord(record))
+	}
+}
+
+// IsEmpty reports whether all records have been released.
+func (r *RetryRecords) IsEmpty() bool { return len(r.encoded) == 0 }
+
+// GetSizeBytes returns what the records add to a snapshot.
+func (r *RetryRecords) GetSizeBytes() int { return len(r.encoded) }
+
+// GetStartOffset returns the position of the first record that has not been released.
+func (r *RetryRecords) GetStartOffset() int { return r.droppedBytes }
+
+// GetEndOffset returns the position after the last record, for a later call of Machine.AppendRecords.
+func (r *RetryRecords) GetEndOffset() int { return r.droppedBytes + len(r.encoded) }

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// groupStorage is a Group as raft.Storage.
+type groupStorage Group
+
+func (s *groupStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+	return s.hardState, DescribeSnapshot(s.state).ConfState, nil
+}
+
+func (s *groupStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
+	return s.Log.getSlice(meta.LogIndex(low), meta.LogIndex(high), maxBytes)
+}
+
+func (s *groupStorage) Term(index uint64) (uint64, error) {
+	term, err := s.Log.getTerm(meta.LogIndex(index))
+	return uint64(term), err
+}
+
+func (s *groupStorage) LastIndex() (uint64, error) { return uint64(s.Log.GetLastIndex()), nil }
+
+func (s *groupStorage) FirstIndex() (uint64, error) { return uint64(s.Log.compactedIndex) + 1, nil }
+
+// Snapshot returns no data. The store answers the resulting message by streaming the current state.
+func (s *groupStorage) Snapshot() (raftpb.Snapshot, error) {
+	return raftpb.Snapshot{Metadata: DescribeSnapshot(s.state)}, nil
+}

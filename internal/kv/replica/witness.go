@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
+)
+
+// GetLastPosition implements witness.Log.
+func (g *Group) GetLastPosition() witness.Position { return g.GetPosition(g.Log.GetLastIndex()) }
+
+// GetPosition implements witness.Log.
+func (g *Group) GetPosition(index meta.LogIndex) witness.Position {
+	term, _ := g.Log.getTerm(index) // The term is zero with an error.
+	return witness.Position{Term: term, Index: index}
+}
+
+// GetAppliedPosition implements witness.Log.
+func (g *Group) GetAppliedPosition() witness.Position {
+	return witness.Position{Term: g.state.AppliedTerm, Index: g.state.AppliedIndex}
+}
+
+// BuildReport describes the group to a replica that may have lost part of its state.
+func (g *Group) BuildReport(requester meta.ReplicaID) witness.Report {
+	term, isLeader := g.GetRole()
+	report := witness.Report{Term: term, Last: g.GetLastPosition(), Applied: g.GetAppliedPosition()}
+	if isLeader {
+		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if meta.ReplicaID(id) == requester {
+				report.Acknowledged = g.GetPosition(meta.LogIndex(progress.Match))
+			}
+		})
+	}
+	return report
+}
+
+// ListLoggedDescriptors returns the descriptors of the unapplied replica changes, which may be committed.
+func (g *Group) ListLoggedDescriptors() (descriptors []*meta.Descriptor) {
+	var command Command
+	for _, entry := range g.Log.GetEntriesAfter(g.state.AppliedIndex) {
+		if entry.Type == raftpb.EntryConfChangeV2 && DecodeEntry(&entry, &command) == nil {
+			descriptors = append(descriptors, command.Descriptor)
+		}
+	}
+	return descriptors
+}
+
+// EnterTerm makes the replica a follower in term, unless it has reached that term.
+// etcd/raft has no call for that, so the replica is shown a reply from that term.
+func (g *Group) EnterTerm(term meta.Term) {
+	if current, _ := g.GetRole(); current < term {
+		g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(g.id), Term: uint64(term)})
+	}
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// Config holds a store's settings. Start from NewConfig.
+type Config struct {
+	NodeID meta.NodeID
+	// Generation is reported with every read.
+	Generation meta.ClusterGeneration
+	// RandomSeed seeds election jitter.
+	RandomSeed uint64
+	// CloseInterval is the period of closed timestamp updates, which double as node heartbeats between peers.
+	CloseInterval time.Duration
+	// PeerTimeout is the silence after which a peer's ranges elect other leaders.
+	PeerTimeout time.Duration
+	// MaxClockOffset is the clock bound.
+	MaxClockOffset time.Duration
+	// Retention is how long overwritten and deleted versions stay readable.
+	Retention time.Duration
+	// RequestRetention is the elapsed time for which the record of a caller's request ID is kept.
+	RequestRetention time.Duration
+	// ExpiryPageBytes bounds the request records that one log entry deletes.
+	ExpiryPageBytes int64
+	// SplitBytes is the size, all versions and request records included, above which a range splits.
+	SplitBytes int64
+	// MaxRangeBytes is the size above which a range that cannot split refuses puts. It bounds a snapshot.
+	MaxRangeBytes int64
+	// SplitRequestsPerSecond is the load on one replica above which its range splits.
+	SplitRequestsPerSecond int
+	// A checkpoint starts when the log has grown by CheckpointBytes, or the write buffer holds BufferBytes.
+	// Two write buffers exist while it runs.
+	CheckpointBytes, BufferBytes int64
+	// MaxGenerationCount is that of history.Config.
+	MaxGenerationCount int
+	// MergeStepBytes is the input of one step of a merge.
+	MergeStepBytes int64
+	// RetainedLogBytes bounds the applied entries kept in memory for followers that are behind.
+	RetainedLogBytes int64
+	// PendingBytes bounds the requests that are accepted and not yet answered.
+	PendingBytes int64
+	// MinWindowBytes is the lowest limit on the writes that are proposed and not yet replicated.
+	MinWindowBytes int64
+	// CacheBytes is the memory of the read cache, which is outside the Go heap.
+	CacheBytes int64
+	// IncomingSnapshotBytes bounds the snapshots being assembled in memory. A larger one is accepted when it is the only one.
+	IncomingSnapshotBytes int64
+	// SnapshotChunkBytes is the size of one message of a snapshot.
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond limits all outgoing snapshots together.
+	SnapshotBytesPerSecond int64
+}
+
+// NewConfig returns the default settings.
+func NewConfig(nodeID meta.NodeID) Config {
+	return Config{
+		NodeID:                 nodeID,
+		RandomSeed:             uint64(nodeID),
+		CloseInterval:          200 * time.Millisecond,
+		PeerTimeout:            time.Second,
+		MaxClockOffset:         500 * time.Millisecond,
+		Retention:              10 * time.Minute,
+		RequestRetention:       24 * time.Hour,
+		ExpiryPageBytes:        64 << 10,
+		SplitBytes:             16 << 20,
+		MaxRangeBytes:          512 << 20,
+		SplitRequestsPerSecond: 20_000,
+		CheckpointBytes:        128 << 20,
+		BufferBytes:            128 << 20,
+		MaxGenerationCount:     32,
+		MergeStepBytes:         32 << 20,
+		RetainedLogBytes:       64 << 20,
+		PendingBytes:           64 << 20,
+		MinWindowBytes:         8 << 20,
+		CacheBytes:             1 << 20,
+		IncomingSnapshotBytes:  128 << 20,
+		SnapshotChunkBytes:     1 << 20,
+		SnapshotBytesPerSecond: 32 << 20,
+	}
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// confirmations holds the strong reads that wait for proof that their leader had not been replaced when they began.
+//
+// The leader asks its voters for their term, in a round that starts after the read has. If a quorum has seen no
+// higher term, no other leader existed when the read began. No clock takes part, and nothing is written.
+// The reads of one pass share a round, and the rounds of all ranges share one message per peer.
+type confirmations struct {
+	// waiting is in ascending order of round.
+	waiting []pendingConfirmation
+	// sentRound is the last round that has started, at sentAt.
+	sentRound replica.ConfirmationRound
+	sentAt    hlc.Instant
+}
+
+type pendingConfirmation struct {
+	round   replica.ConfirmationRound
+	addedAt hlc.Instant
+	done    func(*meta.Error)
+}
+
+// confirmLeadership calls done with nil once a quorum has confirmed that this replica led the range at the time of the call.
+func (r *localReplica) confirmLeadership(done func(*meta.Error)) {
+	c := &r.leader.confirmations
+	c.waiting = append(c.waiting, pendingConfirmation{round: c.sentRound + 1, addedAt: r.store.now, done: done})
+	r.store.pipeline.enqueueReplica(r)
+}
+
+// serveConfirmations starts a round if a read needs one or the last is overdue, and fails the reads that have waited too long.
+func (r *localReplica) serveConfirmations() {
+	if r.leader == nil || len(r.leader.confirmations.waiting) == 0 {
+		return
+	}
+	c, now := &r.leader.confirmations, r.store.now
+	if c.waiting[len(c.waiting)-1].round > c.sentRound || now.Sub(c.sentAt) >= retransmitTimeout {
+		c.sentRound, c.sentAt = c.sentRound+1, now
+		for i := range r.leader.followers {
+			if follower := &r.leader.followers[i]; !follower.IsLearner && r.store.peers.isLive(follower.NodeID) {
+				r.sendToReplica(follower.Replica, &envelope{kind: envelopeTermRequest, term: r.leader.term, round: c.sentRound})
+			}
+		}
+		r.finishConfirmedReads() // A sole voter is its own quorum.
+	}
+	for len(c.waiting) > 0 && (now.Sub(c.waiting[0].addedAt) >= waitTimeout || r.mayBeReplaced()) {
+		c.finishOldest(r.newUnavailableError())
+	}
+	if len(c.waiting) > 0 {
+		r.wakeAfter(retransmitTimeout)
+	}
+}
+
+// reportTerm answers without a sync. Every vote that has left this node was synced first, and so is part of its term.
+func (r *localReplica) reportTerm(leader meta.Replica, request *envelope) {
+	term, _ := r.group.GetRole()
+	r.sendToReplica(leader, &envelope{kind: envelopeTerm, term: request.term, round: request.round, hasHigherTerm: term > request.term})
+}
+
+func (r *localReplica) handleTermReport(sender meta.Replica, report *envelope) {
+	switch follower := r.findFollower(sender.ID); {
+	case follower == nil || report.term != r.leader.term:
+	case report.hasHigherTerm:
+		r.stepDown()
+	default:
+		follower.ConfirmedRound = max(follower.ConfirmedRound, report.round)
+		r.finishConfirmedReads()
+	}
+}
+
+func (r *localReplica) finishConfirmedReads() {
+	c := &r.leader.confirmations
+	for len(c.waiting) > 0 && r.leader.followers.HasConfirmed(r.state.Descriptor, c.waiting[0].round) {
+		c.finishOldest(nil)
+	}
+}
+
+// abandonConfirmations fails all waiting reads, at the end of the term.
+func (r *localReplica) abandonConfirmations() {
+	for c := &r.leader.confirmations; len(c.waiting) > 0; {
+		c.finishOldest(r.newNotLeaseholderError())
+	}
+}
+
+func (c *confirmations) finishOldest(refusal *meta.Error) {
+	done := c.waiting[0].done
+	if c.waiting[0], c.waiting = (pendingConfirmation{}), c.waiting[1:]; len(c.waiting) == 0 {
+		c.waiting = nil
+	}
+	done(refusal)
+}
+
+// isLeaseValid is the cheaper substitute for a confirmation. It assumes that the monotonic clock has not stopped.
+// A caller checks it last: a node that was paused before this point may have been replaced, and have missed writes.
+func (s *Store) isLeaseValid() bool {
+	return s.deps.Time.ReadMonotonic() < s.health.liveness.ValidUntil
+}

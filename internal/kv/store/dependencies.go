@@ -1,0 +1,73 @@
+package store
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+)
+
+// Dependencies are all of a store's connections to time, disk, network and threads.
+// A server passes real ones and the simulation passes simulated ones.
+type Dependencies struct {
+	Time     *hlc.ClusterClock
+	Engine   engine.Engine
+	Log      Log
+	Network  meta.Network
+	Cluster  Cluster
+	Executor eventloop.Executor
+	Logger   *slog.Logger
+	// The observers may be nil.
+	RaftObserver    raftutil.Observer
+	StorageObserver history.Observer
+}
+
+// Log is the append-only record log that all replicas of a node share. It is read only at start.
+// A crash keeps a prefix of the records that includes all synced ones.
+type Log interface {
+	// Replay visits the records of firstSegment and all later segments, in order. It is called once, before
+	// any other method. A new log starts at segment 0. A record is valid only during its visit.
+	Replay(firstSegment uint64, visit func(record []byte) error) error
+	// GetCounter returns the counter of the last synced write.
+	GetCounter() meta.DiskCounter
+	// Append buffers a copy of record. It does no I/O.
+	Append(record []byte)
+	// Sync starts making all appended records durable, with a write even if there are none, and calls done
+	// from any goroutine. Calls complete in order. After one error, every later call fails.
+	Sync(done func(counter meta.DiskCounter, err error))
+	// Rotate directs later records to a new segment, and returns its number. It does no I/O.
+	Rotate() uint64
+	// RemoveBefore deletes the segments below segment. It blocks, and is safe for concurrent use.
+	RemoveBefore(segment uint64) error
+}
+
+// Cluster is the store's view of the system group. All methods are called on the store's thread and return at once.
+type Cluster interface {
+	// GetLiveness returns this node's acknowledged heartbeat state.
+	GetLiveness() meta.Liveness
+	// GetNode returns the last known record of a node, this one included.
+	GetNode(nodeID meta.NodeID) (meta.NodeRecord, bool)
+	// GetHistoryHold returns the lowest timestamp that must stay readable, or hlc.MaxTimestamp.
+	GetHistoryHold() hlc.Timestamp
+	// GetAgedTimestamp returns a timestamp that all nodes had passed at least age of elapsed time ago, or zero.
+	GetAgedTimestamp(age time.Duration) hlc.Timestamp
+	// GetRedundancy returns the last report of which groups survive a lost disk.
+	GetRedundancy() meta.Redundancy
+	// CompleteCopyset returns the nodes of the range's voters, and others up to the replication factor.
+	CompleteCopyset(descriptor *meta.Descriptor) []meta.NodeID
+	// RequestEpochEnd asks that an epoch not be extended. It may be called once per range; requests are coalesced.
+	RequestEpochEnd(nodeID meta.NodeID, epoch meta.Epoch)
+	// ListSystemMembers returns the nodes of the system group. Every node that keeps its epoch reaches one of them.
+	ListSystemMembers() []meta.NodeID
+	// PublishRange delivers info to the directory, retrying until it is recorded or superseded.
+	PublishRange(info meta.RangeInfo)
+	// LookUpRange asks for the directory's entry of a range. The answer, if any, goes to Store.HandleDirectoryEntry.
+	LookUpRange(rangeID meta.RangeID)
+	// AllocateRangeID returns an unused RangeID, or false while the node's pool is being refilled.
+	AllocateRangeID() (meta.RangeID, bool)
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+type envelopeKind uint8
+
+const (
+	// envelopeRaft carries a Raft message.
+	envelopeRaft envelopeKind = iota
+	// envelopeApplied only reports the applied index.
+	envelopeApplied
+	// envelopeProbe asks the leader, if the receiver is it, to bring the sender up to date.
+	envelopeProbe
+	// envelopeNotFound answers a message to a replica that the node does not have.
+	envelopeNotFound
+	// envelopeRemoved tells a replica that its range has removed it.
+	envelopeRemoved
+	// envelopeFloorRequest asks a predecessor of the lease for an envelopeFloor.
+	envelopeFloorRequest
+	// envelopeFloor reports the highest timestamp that a predecessor closed before it ceased to serve.
+	envelopeFloor
+	// envelopeOrder passes an order on to the next leaseholder.
+	envelopeOrder
+	// envelopeSplitRequest suggests a split key to the leaseholder.
+	envelopeSplitRequest
+	// envelopeRelayedFloorRequest and envelopeRelayedFloor pass through a third node; see floor_relay.go.
+	envelopeRelayedFloorRequest
+	envelopeRelayedFloor
+	// envelopeTermRequest and envelopeTerm confirm a leadership for strong reads; see confirmation.go.
+	envelopeTermRequest
+	envelopeTerm
+	// envelopeWitnessRequest and envelopeWitnessReport bring a replica that may have lost state up to date; see witness_check.go.
+	envelopeWitnessRequest
+	envelopeWitnessReport
+	envelopeKindCount
+)
+
+// envelope is a message from one replica to another. A ChannelRaft message is the sender's
+// witnessChecks.startEpoch followed by the envelopes of any number of ranges.
+type envelope struct {
+	kind     envelopeKind
+	rangeID  meta.RangeID
+	from, to meta.ReplicaID
+	// applied is the sender's applied index.
+	applied meta.LogIndex
+
+	message raftpb.Message // envelopeRaft
+	// compactable is an index that all replicas have applied, if the sender is the leader.
+	compactable meta.LogIndex // envelopeRaft
+
+	// leaseSequence is the committed lease that names a predecessor.
+	leaseSequence       meta.LeaseSequence // envelopeFloor and the relayed kinds
+	epoch               meta.Epoch         // envelopeFloor and the relayed kinds
+	floor               hlc.Timestamp      // envelopeFloor and the relayed kinds
+	origin, destination meta.NodeID        // the relayed kinds
+
+	// term is the leader's, in the request and in its reply.
+	term          meta.Term                 // envelopeTermRequest and envelopeTerm
+	round         replica.ConfirmationRound // envelopeTermRequest and envelopeTerm
+	hasHigherTerm bool                      // envelopeTerm
+
+	witness *witnessMessage // the witness kinds
+
+	order    meta.Order        // envelopeOrder
+	splitKey []byte            // envelopeSplitRequest
+	splits   []replica.EntryID // envelopeRemoved
+}
+
+func (e *envelope) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(buffer, e.kind), e.rangeID)
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.from), e.to), e.applied)
+	switch e.kind {
+	case envelopeRaft:
+		buffer = raftutil.AppendMessage(wire.AppendInt(buffer, e.compactable), &e.message)
+	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
+		buffer = wire.AppendInt(wire.AppendInt(buffer, e.origin), e.destination)
+		fallthrough
+	case envelopeFloor:
+		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.leaseSequence), e.epoch), e.floor)
+	case envelopeOrder:
+		buffer = wire.AppendInt(wire.AppendInt(buffer, e.order.Leaseholder), len(e.order.Replicas))
+		for _, nodeID := range e.order.Replicas {
+			buffer = wire.AppendInt(buffer, nodeID)
+		}
+	case envelopeTermRequest, envelopeTerm:
+		buffer = wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, e.term), e.round), e.hasHigherTerm)
+	case envelopeWitnessRequest, envelopeWitnessReport:
+		buffer = e.witness.appendTo(buffer)
+	case envelopeSplitRequest:
+		buffer = wire.AppendBytes(buffer, e.splitKey)
+	case envelopeRemoved:
+		buffer = replica.AppendEntryIDs(buffer, e.splits)
+	default:
+	}
+	return buffer
+}
+
+// decodeFrom replaces e. Nothing in it aliases the decoder's buffer.
+func (e *envelope) decodeFrom(decoder *wire.Decoder) {
+	*e = envelope{
+		kind:    wire.ReadInt[envelopeKind](decoder),
+		rangeID: wire.ReadInt[meta.RangeID](decoder),
+		from:    wire.ReadInt[meta.ReplicaID](decoder),
+		to:      wire.ReadInt[meta.ReplicaID](decoder),
+		applied: wire.ReadInt[meta.LogIndex](decoder),
+	}
+	switch e.kind {
+	case envelopeRaft:
+		e.compactable, e.message = wire.ReadInt[meta.LogIndex](decoder), raftutil.DecodeMessage(decoder)
+		e.message.From, e.message.To = uint64(e.from), uint64(e.to)
+	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
+		e.origin, e.destination = wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.NodeID](decoder)
+		fallthrough
+	case envelopeFloor:
+		e.leaseSequence, e.epoch = wire.ReadInt[meta.LeaseSequence](decoder), wire.ReadInt[meta.Epoch](decoder)
+		e.floor = wire.ReadInt[hlc.Timestamp](decoder)
+	case envelopeOrder:
+		e.order = meta.Order{RangeID: e.rangeID, Leaseholder: wire.ReadInt[meta.NodeID](decoder)}
+		for range decoder.ReadCount() {
+			e.order.Replicas = append(e.order.Replicas, wire.ReadInt[meta.NodeID](decoder))
+		}
+	case envelopeTermRequest, envelopeTerm:
+		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[replica.ConfirmationRound](decoder), decoder.ReadBool()
+	case envelopeWitnessRequest, envelopeWitnessReport:
+		e.witness = decodeWitnessMessage(decoder)
+	case envelopeSplitRequest:
+		e.splitKey = bytes.Clone(decoder.ReadBytes())
+	case envelopeRemoved:
+		e.splits = replica.DecodeEntryIDs(decoder)
+	default:
+		if e.kind >= envelopeKindCount {
+			decoder.Fail()
+		}
+	}
+}

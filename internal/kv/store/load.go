@@ -1,0 +1,132 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// loadWindow is the period over which request rates are measured.
+	loadWindow = 5 * time.Second
+	// Load is counted in reads. A write costs its leaseholder about as much as eight.
+	readLoadUnits, writeLoadUnits = 1, 8
+	// unitsPerSample is the load between two sampled keys of a replica.
+	unitsPerSample = 2048
+	maxSampledKeys = 32
+	maxHotRanges   = 8
+)
+
+// loadMeter measures the load on the node's leases, in O(ranges that had requests).
+type loadMeter struct {
+	windowStart hlc.Instant
+	// busy lists the leaders that have had requests in this window.
+	busy []busyLease
+	// The results of the last window.
+	requestsPerSecond uint32
+	hotRanges         []meta.RangeLoad
+	measurements      scanQueue
+}
+
+type busyLease struct {
+	rangeID meta.RangeID
+	leader  *leadership
+}
+
+// loadSampler holds a uniform sample of the keys that one replica has served in a window.
+type loadSampler struct {
+	windowStart hlc.Instant
+	sampleCount int
+	keys        [][]byte
+}
+
+// countLeaseholderRequest counts a request that only the leaseholder can serve.
+func (r *localReplica) countLeaseholderRequest() {
+	if r.leader == nil {
+		return
+	}
+	if r.leader.requestCount++; r.leader.requestCount == 1 {
+		r.store.load.busy = append(r.store.load.busy, busyLease{rangeID: r.getRangeID(), leader: r.leader})
+	}
+}
+
+func (s *Store) rollLoadWindow() {
+	load := &s.load
+	elapsed := s.now.Sub(load.windowStart)
+	if elapsed < loadWindow {
+		return
+	}
+	getRate := func(count uint32) uint32 { return uint32(float64(count) / elapsed.Seconds()) }
+	slices.SortStableFunc(load.busy, func(a, b busyLease) int { return cmp.Compare(b.leader.requestCount, a.leader.requestCount) })
+	var totalCount uint32
+	load.hotRanges = nil
+	for i, busy := range load.busy {
+		if rate := getRate(busy.leader.requestCount); i < maxHotRanges && rate > 0 {
+			load.hotRanges = append(load.hotRanges, meta.RangeLoad{RangeID: busy.rangeID, RequestsPerSecond: rate})
+		}
+		totalCount += busy.leader.requestCount
+		busy.leader.requestCount = 0
+	}
+	load.requestsPerSecond, load.busy, load.windowStart = getRate(totalCount), nil, s.now
+}
+
+// GetLoad returns the node's input to placement decisions.
+func (s *Store) GetLoad() meta.NodeLoad {
+	return meta.NodeLoad{
+		ReplicaCount:      s.replicas.getCount(),
+		LeaseCount:        s.counts.LeaseCount,
+		RequestsPerSecond: s.load.requestsPerSecond,
+		HotRanges:         s.load.hotRanges,
+		IsDiskLow:         s.health.isDiskLow,
+	}
+}
+
+// sampleLoad counts a request, and passes on the key of every few thousandth. It is safe for concurrent use.
+func (r *localReplica) sampleLoad(key []byte, units uint32) {
+	if r.loadUnits.Add(units)%unitsPerSample < units {
+		sample := bytes.Clone(key)
+		r.store.postTask(func() { r.addSample(sample) })
+	}
+}
+
+func (r *localReplica) addSample(key []byte) {
+	s := r.store
+	if r.sampler == nil {
+		r.sampler = &loadSampler{windowStart: s.now}
+	}
+	sampler := r.sampler
+	sampler.sampleCount++
+	if len(sampler.keys) < maxSampledKeys {
+		sampler.keys = append(sampler.keys, key)
+	} else if i := s.random.IntN(sampler.sampleCount); i < maxSampledKeys {
+		sampler.keys[i] = key
+	}
+	elapsed := s.now.Sub(sampler.windowStart)
+	if elapsed < loadWindow {
+		return
+	}
+	r.sampler = nil
+	if float64(sampler.sampleCount*unitsPerSample)/elapsed.Seconds() > float64(s.config.SplitRequestsPerSecond) && !r.isRemoved {
+		if splitKey := findBalancedKey(sampler.keys); splitKey != nil {
+			r.splitForLoad(splitKey)
+		}
+	}
+}
+
+// findBalancedKey returns the key that divides samples most evenly, or nil if every key leaves
+// less than a quarter on one side. Splitting cannot spread the load of a single key.
+func findBalancedKey(samples [][]byte) []byte {
+	slices.SortFunc(samples, bytes.Compare)
+	var best []byte
+	bestSmallerSide := (len(samples) - 1) / 4
+	for i := 1; i < len(samples); i++ {
+		if smallerSide := min(i, len(samples)-i); smallerSide > bestSmallerSide && !bytes.Equal(samples[i-1], samples[i]) {
+			best, bestSmallerSide = samples[i], smallerSide
+		}
+	}
+	return best
+}

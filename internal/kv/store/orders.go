@@ -1,0 +1,103 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// orderTimeout is how long an order stays in force without being repeated.
+const orderTimeout = 20 * time.Second
+
+type activeOrder struct {
+	meta.Order
+	expiresAt hlc.Instant
+}
+
+// reducesRedundancy is true for a delayed order from when the cluster had fewer than three nodes.
+func (o *activeOrder) reducesRedundancy(descriptor *meta.Descriptor) bool {
+	return len(o.Replicas) > 0 && len(o.Replicas) < min(descriptor.CountVoters(), meta.MinRedundantVoterCount)
+}
+
+// HandleOrder starts moving a range, if this node is, or is about to be, its leaseholder.
+func (s *Store) HandleOrder(order meta.Order) {
+	s.readClock()
+	r := s.replicas.getReplica(order.RangeID)
+	if r == nil || !r.isInstalled() {
+		return
+	}
+	if r.leader == nil && r.state.Lease.Holder.NodeID != s.config.NodeID {
+		// The order went by an outdated directory entry.
+		s.deps.Cluster.PublishRange(r.state.GetInfo())
+		return
+	}
+	r.acceptOrder(order)
+}
+
+func (r *localReplica) acceptOrder(order meta.Order) {
+	r.order = &activeOrder{Order: order, expiresAt: r.store.now.Add(orderTimeout)}
+	r.requestReconcile()
+}
+
+// executeOrder takes the next step of the order. Replicas change one at a time, and are added before
+// others are removed, so the range never has fewer copies than it started with.
+func (r *localReplica) executeOrder() {
+	if r.state.Descriptor.IsJoint() {
+		r.leaveJointConfiguration()
+		return
+	}
+	if r.order == nil || r.store.now >= r.order.expiresAt || r.order.reducesRedundancy(r.state.Descriptor) {
+		r.order = nil
+		return
+	}
+	order := r.order.Order
+	r.wakeAfter(retransmitTimeout)
+	if !r.canProposeControl() {
+		return
+	}
+	self := r.store.config.NodeID
+	isSurplus := len(order.Replicas) > 0 && !slices.Contains(order.Replicas, self)
+	isTarget := func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) }
+	// A holder cannot swap itself out. Promoting its replacement would put two of four voters
+	// in its region, whose loss would then stop the range, so a remaining voter does the swap.
+	isSwapPending := isSurplus && slices.ContainsFunc(order.Replicas, func(nodeID meta.NodeID) bool {
+		member, isMember := r.state.Descriptor.FindNode(nodeID)
+		return !isMember || member.IsLearner
+	})
+	if successor := r.chooseSuccessor(isTarget); isSwapPending && successor != nil {
+		r.passOrder(successor.Replica)
+		return
+	}
+	if len(order.Replicas) > 0 {
+		if next, isBlocked := r.planReplicaChange(order.Replicas); next != nil {
+			r.proposeDescriptor(next)
+			return
+		} else if isBlocked {
+			return
+		}
+	}
+	if !isSurplus && (order.Leaseholder == 0 || order.Leaseholder == self) {
+		r.order = nil
+		r.publishToDirectory(r.state.GetInfo())
+		return
+	}
+	successor := r.findEligibleFollower(order.Leaseholder)
+	if successor != nil && !isSurplus && r.store.isWarmingUp(successor.NodeID) {
+		return
+	}
+	if successor == nil && isSurplus {
+		successor = r.chooseSuccessor(isTarget)
+	}
+	if successor != nil {
+		r.passOrder(successor.Replica)
+	}
+}
+
+// passOrder gives the lease, and the rest of the order, to successor.
+func (r *localReplica) passOrder(successor meta.Replica) {
+	r.sendToReplica(successor, &envelope{kind: envelopeOrder, order: r.order.Order})
+	r.order = nil
+	r.startTransfer(successor, nil)
+}

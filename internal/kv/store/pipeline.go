@@ -1,0 +1,268 @@
+package store
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// maxReplicasPerPass bounds one call of Process, so that closing and heartbeats run on time
+// when tens of thousands of ranges wake together.
+const maxReplicasPerPass = 4096
+
+// pipeline moves the ranges that have work through three stages:
+//
+//  1. Take the range's Ready, and append its records to the shared log.
+//  2. Sync the log, once for all ranges. One sync runs at a time; the next collects whatever arrives meanwhile.
+//  3. Apply the committed entries of all ranges in one batch, then publish views, send messages and answer clients.
+//
+// A range has at most one Ready in the pipeline. Its messages leave only in stage 3, so a leader
+// has synced every entry before it sends it, which early commit relies on.
+type pipeline struct {
+	queue []*localReplica
+	// open waits for the next sync, and syncing for the one in progress.
+	open, syncing syncGroup
+	// syncStartedAt is zero while no sync is in progress.
+	syncStartedAt hlc.Instant
+	pacer         syncPacer
+	// durable waits for stage 3.
+	durable syncGroup
+	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
+	delayed []delayedApply
+
+	envelopes [prefetch.GroupSize]envelope
+	batch     applyBatch
+	record    []byte
+	command   replica.Command
+	effect    replica.Effect
+}
+
+type syncGroup struct {
+	readies   []pendingReady
+	callbacks []func()
+}
+
+// moveTo appends the group to other and empties it.
+func (g *syncGroup) moveTo(other *syncGroup) {
+	other.readies = append(other.readies, g.readies...)
+	other.callbacks = append(other.callbacks, g.callbacks...)
+	g.clearGroup()
+}
+
+func (g *syncGroup) clearGroup() {
+	clear(g.readies)
+	g.readies, g.callbacks = g.readies[:0], nil
+}
+
+func (g *syncGroup) isEmpty() bool { return len(g.readies) == 0 && len(g.callbacks) == 0 }
+
+// pendingReady is what remains to be done for a Ready once its records are durable.
+type pendingReady struct {
+	replica *localReplica
+	// isFromRaft is false for a snapshot that creates the replica, and for a delayed apply.
+	isFromRaft  bool
+	snapshot    *snapshot
+	commitIndex meta.LogIndex
+	messages    []raftpb.Message
+	// appliedBefore is the applied index at the start of stage 3.
+	appliedBefore meta.LogIndex
+}
+
+func (p *pendingReady) getReplica() *localReplica { return p.replica }
+
+type delayedApply struct {
+	replica *localReplica
+	index   meta.LogIndex
+	dueAt   hlc.Instant
+}
+
+func (p *pipeline) enqueueReplica(r *localReplica) {
+	if !r.isQueued {
+		r.isQueued = true
+		p.queue = append(p.queue, r)
+	}
+}
+
+// runPipeline advances all stages until nothing more can be done without a sync.
+func (s *Store) runPipeline() {
+	p := &s.pipeline
+	s.releaseDelayedApplies()
+	for budget := maxReplicasPerPass; s.err == nil; {
+		s.finishDurable()
+		s.resumeWrites()
+		count := min(len(p.queue), budget)
+		if count == 0 {
+			break
+		}
+		for r := range visitReplicasPrefetched(p.queue[:count], depthRaft) {
+			r.processQueued()
+			if r.isQueued = false; r.needsReconcile {
+				p.enqueueReplica(r)
+			}
+		}
+		budget -= count
+		p.queue = p.queue[:copy(p.queue, p.queue[count:])]
+	}
+	s.startCheckpoint()
+	s.limitRetainedLog()
+}
+
+// processQueued is stage 1.
+func (r *localReplica) processQueued() {
+	s := r.store
+	if r.isRemoved && !r.isPersisting && !r.isDestroyed {
+		r.applyAllCommitted()
+		s.appendRecord(r, &logRecord{kind: recordDestroy})
+		r.destroyReplica()
+	}
+	if r.isRemoved || !r.isInstalled() {
+		// A removed replica is destroyed only after its sync, which on a stalled disk outlasts the requests' timeouts.
+		r.needsReconcile = false
+		r.serveWaiting()
+		return
+	}
+	if r.needsReconcile {
+		r.reconcileState()
+	}
+	r.serveWaiting()
+	r.serveConfirmations()
+	if s.now < r.heldUntil {
+		s.timers.scheduleWake(r, r.heldUntil)
+	} else if !r.isPersisting && r.group.HasReady() {
+		ready := r.group.TakeReady()
+		r.persistReady(&ready)
+	}
+}
+
+func (r *localReplica) persistReady(ready *replica.Ready) {
+	s := r.store
+	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages, commitIndex: ready.CommitIndex}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		r.applyAllCommitted()
+		pending.snapshot = r.persistSnapshot(ready.Snapshot.Data)
+	}
+	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
+		s.recordFatalError(r.group.Append(ready.HardState, ready.Entries))
+		s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
+	}
+	r.isPersisting = true
+	if ready.MustSync || pending.snapshot != nil {
+		s.pipeline.open.readies = append(s.pipeline.open.readies, pending)
+	} else {
+		s.pipeline.durable.readies = append(s.pipeline.durable.readies, pending)
+	}
+}
+
+// SyncDisk calls done, on the store's thread, after a synced write that begins after this call, and that saves the closed timestamps.
+func (s *Store) SyncDisk(done func(meta.DiskCounter)) {
+	s.deps.Executor.Expedite(func() {
+		s.logWatermarks(false)
+		s.afterSync(func() { done(s.health.diskCounter) })
+	})
+}
+
+// afterSync calls done once everything appended so far is durable and applied.
+func (s *Store) afterSync(done func()) {
+	s.pipeline.open.callbacks = append(s.pipeline.open.callbacks, done)
+}
+
+// startSync is stage 2. It returns when it must be called again, unless a sync completes first.
+func (s *Store) startSync() hlc.Instant {
+	p := &s.pipeline
+	if p.syncStartedAt != 0 || p.open.isEmpty() || s.err != nil {
+		return hlc.Never
+	}
+	if s.now < p.pacer.nextSyncAt {
+		return p.pacer.nextSyncAt
+	}
+	p.pacer.nextSyncAt = s.now.Add(p.pacer.pause)
+	p.open, p.syncing, p.syncStartedAt = p.syncing, p.open, s.now
+	s.deps.Log.Sync(func(counter meta.DiskCounter, err error) {
+		s.deps.Executor.Expedite(func() {
+			if err != nil {
+				// After a failed sync the kernel may have dropped the pages, and a retry would report success.
+				s.recordFatalError(fmt.Errorf("syncing the Raft log: %w", err))
+				return
+			}
+			s.health.diskCounter, p.syncStartedAt = counter, 0
+			p.syncing.moveTo(&p.durable)
+		})
+	})
+	return hlc.Never
+}
+
+// finishDurable is stage 3.
+func (s *Store) finishDurable() {
+	durable := &s.pipeline.durable
+	for ready := range visitPrefetched(durable.readies, depthApply, (*pendingReady).getReplica) {
+		ready.applyCommitted()
+	}
+	if s.commitBatch(); s.err != nil {
+		return
+	}
+	for ready := range visitPrefetched(durable.readies, depthRaft, (*pendingReady).getReplica) {
+		ready.finishReady()
+	}
+	callbacks := durable.callbacks
+	durable.clearGroup()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (p *pendingReady) applyCommitted() {
+	r, s := p.replica, p.replica.store
+	p.appliedBefore = r.state.AppliedIndex
+	if p.snapshot != nil {
+		r.installSnapshot(p.snapshot)
+	}
+	// Raft counts these entries as applied from now on, which is safe to postpone only without a replica change.
+	if delay := s.faults.ApplyDelay; delay > 0 && p.isFromRaft && p.commitIndex != 0 && !r.group.HasPendingConfigChange() {
+		s.pipeline.delayed = append(s.pipeline.delayed, delayedApply{replica: r, index: p.commitIndex, dueAt: s.now.Add(delay)})
+		return
+	}
+	r.applyThrough(p.commitIndex)
+}
+
+func (p *pendingReady) finishReady() {
+	r := p.replica
+	hasApplied := r.state.AppliedIndex != p.appliedBefore || p.snapshot != nil
+	if hasApplied {
+		r.publishView()
+	}
+	hasReported := false
+	for i := range p.messages {
+		hasReported = r.sendRaftMessage(&p.messages[i]) || hasReported
+	}
+	if p.isFromRaft {
+		r.group.Advance()
+		r.observeRole()
+	}
+	if p.isFromRaft || p.snapshot != nil {
+		r.isPersisting = false
+	}
+	if hasApplied && !hasReported && r.leader == nil && r.election.leader.ID != 0 {
+		r.sendToReplica(r.election.leader, &envelope{kind: envelopeApplied})
+	}
+	r.acknowledgeProposals()
+	r.compactLog()
+	if r.waiting != nil || r.isRemoved || r.group.HasReady() {
+		r.store.pipeline.enqueueReplica(r)
+	}
+}
+
+func (s *Store) releaseDelayedApplies() {
+	p := &s.pipeline
+	for len(p.delayed) > 0 && (p.delayed[0].dueAt <= s.now || s.faults.ApplyDelay == 0) {
+		if due := p.delayed[0]; !due.replica.isDestroyed {
+			p.durable.readies = append(p.durable.readies, pendingReady{replica: due.replica, commitIndex: due.index})
+		}
+		p.delayed = p.delayed[1:]
+	}
+}

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// Rebuild says what a store holds at the start of a new cluster generation.
+type Rebuild struct {
+	// CommittedRanges lists the replicas that first apply their whole log. The others discard their unapplied entries.
+	CommittedRanges []meta.RangeID
+	// Ranges is in key order. The store deletes all data outside them.
+	Ranges []RebuiltRange
+	// WriteFloor is below every write of the new generation.
+	WriteFloor hlc.Timestamp
+}
+
+// RebuiltRange starts like a new cluster's range, with the data of the local replica that contains its span.
+type RebuiltRange struct {
+	Info meta.RangeInfo
+	// Closed is the timestamp through which the data is complete.
+	Closed hlc.Timestamp
+	// IsEmpty means that no data of the span has survived. The range has no history below Rebuild.WriteFloor.
+	IsEmpty bool
+}
+
+// Rebuild durably replaces all replicas, in one commit. It blocks, and is called instead of Process on a store
+// that has just been opened, which is unusable afterwards. After a crash it can be repeated with the same result.
+func (s *Store) Rebuild(rebuild *Rebuild) error {
+	for _, rangeID := range rebuild.CommittedRanges {
+		if r := s.replicas.getReplica(rangeID); r != nil {
+			r.applyThrough(r.group.Log.GetLastIndex())
+		}
+	}
+	s.commitBatch()
+	segment := s.deps.Log.Rotate()
+	if s.recordFatalError(SyncLog(s.deps.Log)); s.err != nil {
+		return s.err
+	}
+
+	local := s.local
+	s.recordFatalError(s.local.scanKeys(nil, func(key, _ []byte) error {
+		if key[0] != keyIdentity {
+			local.deleteKey(key)
+		}
+		return nil
+	}))
+	s.recordFatalError(s.clearOutside(rebuild.Ranges))
+	for _, rebuilt := range rebuild.Ranges {
+		s.recordFatalError(s.saveRebuiltRange(rebuilt, rebuild.WriteFloor))
+	}
+	local.setValue([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
+	if s.commitBatch(); s.err != nil {
+		return s.err
+	}
+	if err := s.versions.FlushNow(); err != nil {
+		return err
+	}
+	return s.deps.Log.RemoveBefore(segment)
+}
+
+// SyncLog blocks until all records of log are durable.
+func SyncLog(log Log) error {
+	_, err := eventloop.Await(context.Background(), log.Sync)
+	return err
+}
+
+// clearOutside deletes the data of all keys that are not in one of ranges.
+func (s *Store) clearOutside(ranges []RebuiltRange) error {
+	clearGap := func(gap meta.Span) error {
+		if !s.replicas.overlapsOther(&meta.Descriptor{Span: gap}) {
+			return nil
+		}
+		return s.pipeline.batch.clearData(gap)
+	}
+	var start []byte
+	for _, rebuilt := range ranges {
+		span := rebuilt.Info.Descriptor.Span
+		if len(span.Start) > 0 {
+			if err := clearGap(meta.Span{Start: start, End: span.Start}); err != nil {
+				return err
+			}
+		}
+		if start = span.End; len(start) == 0 {
+			return nil
+		}
+	}
+	return clearGap(meta.Span{Start: start})
+}
+
+func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp) error {
+	descriptor := rebuilt.Info.Descriptor
+	member, isMember := descriptor.FindNode(s.config.NodeID)
+	if !isMember {
+		return fmt.Errorf("range %d has no replica on node %d", descriptor.RangeID, s.config.NodeID)
+	}
+	r := &localReplica{store: s, machine: replica.Machine{State: replica.NewState(rebuilt.Info)}}
+	r.state = &r.machine.State
+	r.state.Lease.Start, r.state.LastWrite = writeFloor, rebuilt.Closed
+	r.group.Init(member.ID, r.state, new(int64))
+	if rebuilt.IsEmpty {
+		r.state.CollectionThreshold = writeFloor
+	} else {
+		source := s.replicas.findPreceding(descriptor.Span.Start)
+		if source == nil || !source.state.Descriptor.Span.ContainsSpan(descriptor.Span) {
+			return fmt.Errorf("node %d has no replica that contains the span of range %d", s.config.NodeID, descriptor.RangeID)
+		}
+		r.state.CollectionThreshold, r.state.SizeBytes = source.state.CollectionThreshold, source.state.SizeBytes
+		if err := r.machine.LoadRecords(source.machine.AppendRecords(nil, 0)); err != nil {
+			return err
+		}
+	}
+	r.saveState()
+	return nil
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+)
+
+type recordKind uint8
+
+const (
+	// recordAppend sets the hard state, and replaces the replica's log from its first entry on.
+	recordAppend recordKind = iota
+	// recordSnapshot replaces the replica, or creates it. Keeping the data in the log makes a
+	// snapshot durable with the next group commit, instead of a flush of the engine.
+	recordSnapshot
+	// recordDestroy deletes the replica.
+	recordDestroy
+	// recordWatermarks saves closed timestamps. It belongs to no replica.
+	recordWatermarks
+	// recordExclusions replaces the excluded nodes. It belongs to no replica.
+	recordExclusions
+)
+
+// maxRetainedRecordBytes bounds the encoding buffer that is kept between records.
+const maxRetainedRecordBytes = 4 << 20
+
+// logRecord is one record of the node's shared log. Replaying the records in order, and applying
+// entries as soon as a hard state commits them, repeats everything that the engine may have lost.
+type logRecord struct {
+	kind      recordKind
+	rangeID   meta.RangeID
+	replicaID meta.ReplicaID
+
+	hardState  raftpb.HardState // recordAppend
+	entries    []raftpb.Entry   // recordAppend
+	snapshot   []byte           // recordSnapshot
+	watermarks closedts.Record  // recordWatermarks
+	exclusions absences         // recordExclusions
+}
+
+func (l *logRecord) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, l.kind), l.rangeID), l.replicaID)
+	switch l.kind {
+	case recordAppend:
+		buffer = raftutil.AppendEntries(raftutil.AppendHardState(buffer, l.hardState), l.entries)
+	case recordSnapshot:
+		buffer = wire.AppendBytes(buffer, l.snapshot)
+	case recordWatermarks:
+		buffer = l.watermarks.AppendTo(buffer)
+	case recordExclusions:
+		buffer = l.exclusions.appendTo(buffer)
+	case recordDestroy:
+	}
+	return buffer
+}
+
+// decodeLogRecord returns a record whose snapshot aliases encoded.
+func decodeLogRecord(encoded []byte) (logRecord, error) {
+	decoder := wire.NewDecoder(encoded)
+	l := logRecord{
+		kind:      wire.ReadInt[recordKind](decoder),
+		rangeID:   wire.ReadInt[meta.RangeID](decoder),
+		replicaID: wire.ReadInt[meta.ReplicaID](decoder),
+	}
+	switch l.kind {
+	case recordAppend:
+		l.hardState, l.entries = raftutil.DecodeHardState(decoder), raftutil.DecodeEntries(decoder)
+	case recordSnapshot:
+		l.snapshot = decoder.ReadBytes()
+	case recordWatermarks:
+		l.watermarks = closedts.DecodeRecord(decoder)
+	case recordExclusions:
+		l.exclusions = decodeAbsences(decoder)
+	case recordDestroy:
+	default:
+		decoder.Fail()
+	}
+	return l, decoder.Finish()
+}
+
+// appendRecord adds a record of r to the log. It becomes durable with the next sync.
+func (s *Store) appendRecord(r *localReplica, record *logRecord) {
+	record.rangeID, record.replicaID = r.getRangeID(), r.group.GetID()
+	s.appendNodeRecord(record)
+	r.markDirty()
+}
+
+func (s *Store) appendNodeRecord(record *logRecord) {
+	encoded := record.appendTo(s.pipeline.record[:0])
+	s.deps.Log.Append(encoded)
+	if cap(encoded) <= maxRetainedRecordBytes {
+		s.pipeline.record = encoded
+	}
+	s.checkpoints.logBytes += int64(len(encoded))
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// leaveJointConfiguration demotes the outgoing voter, if any. If that one has won an election meanwhile, it passes the lease on.
+func (r *localReplica) leaveJointConfiguration() {
+	r.wakeAfter(retransmitTimeout)
+	if !r.canProposeControl() {
+		return
+	}
+	next := r.state.Descriptor.CloneNextGeneration()
+	if self, _ := next.FindReplica(r.group.GetID()); !next.IsNewVoter(self) {
+		if successor := r.chooseSuccessor(func(meta.NodeID) bool { return true }); successor != nil {
+			r.startTransfer(successor.Replica, nil)
+		}
+		return
+	}
+	for i, member := range next.Replicas {
+		next.Replicas[i].IsLearner = !next.IsNewVoter(member)
+	}
+	next.Incoming, next.Outgoing = 0, 0
+	r.proposeDescriptor(next)
+}
+
+// planReplicaChange returns the next descriptor on the way to having voters on exactly the target
+// nodes, this one aside. Without one, isBlocked says whether there is a step that must wait.
+//
+// A voter is demoted before it is removed. Raft changes its quorum only at apply, so others may still
+// need that vote; the entry that removes the learner tells a majority, durably, of the demotion.
+func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Descriptor, isBlocked bool) {
+	s, current := r.store, r.state.Descriptor
+	isSurplus := func(member meta.Replica) bool {
+		return !slices.Contains(targets, member.NodeID) && member.NodeID != s.config.NodeID
+	}
+	next = current.CloneNextGeneration()
+	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isSurplus(member) }); i >= 0 {
+		next.Replicas = slices.Delete(next.Replicas, i, i+1)
+		return next, false
+	}
+	if i := slices.IndexFunc(targets, func(nodeID meta.NodeID) bool { return !hasNode(current, nodeID) }); i >= 0 {
+		next.Replicas = append(next.Replicas, meta.Replica{NodeID: targets[i], ID: next.NextReplicaID, IsLearner: true})
+		next.NextReplicaID++
+		return next, false
+	}
+	if !current.ToleratesVoterLoss() && len(current.Replicas) >= meta.MinRedundantVoterCount {
+		if r.planGrowth(next) {
+			return next, false
+		}
+		return nil, true
+	}
+	for i, member := range current.Replicas {
+		if !member.IsLearner || !r.isCaughtUp(r.findFollower(member.ID)) {
+			continue
+		}
+		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
+		// and removing first would make it need both others if the old one is not.
+		if slices.ContainsFunc(current.Replicas, isSurplus) {
+			if next.Outgoing = r.chooseOutgoing(member, isSurplus); next.Outgoing == 0 {
+				continue
+			}
+			next.Incoming = member.ID
+		}
+		next.Replicas[i].IsLearner = false
+		return next, false
+	}
+	if current.CountVoters() < len(current.Replicas) {
+		return nil, true
+	}
+	for i, member := range current.Replicas {
+		if isSurplus(member) {
+			if next.Replicas[i].IsLearner = true; s.hasLiveQuorum(next) {
+				return next, false
+			}
+			next.Replicas[i].IsLearner, isBlocked = false, true
+		}
+	}
+	return nil, isBlocked
+}
+
+// chooseOutgoing returns the surplus voter that incoming replaces: a failed one, else one of its region, else one that no learner
+// of its own region will replace, else zero. Any other swap would leave two of three voters in one region until the next.
+func (r *localReplica) chooseOutgoing(incoming meta.Replica, isSurplus func(meta.Replica) bool) (outgoing meta.ReplicaID) {
+	s, members := r.store, r.state.Descriptor.Replicas
+	for _, voter := range members {
+		isReplacement := func(member meta.Replica) bool {
+			return member.IsLearner && s.getRegion(member.NodeID) == s.getRegion(voter.NodeID)
+		}
+		switch {
+		case !isSurplus(voter):
+		case !s.peers.isLive(voter.NodeID):
+			return voter.ID
+		case isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement):
+			outgoing = voter.ID
+		}
+	}
+	return outgoing
+}
+
+func (s *Store) getRegion(nodeID meta.NodeID) meta.Region {
+	record, _ := s.deps.Cluster.GetNode(nodeID)
+	return record.Region
+}
+
+// proposeDescriptor tells a removed replica so, because Raft sends it nothing more.
+func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
+	previous := r.state.Descriptor
+	r.proposeCommand(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
+		for _, member := range previous.Replicas {
+			if refusal == nil && next.HasRemoved(member.ID) && r.store.peers.isLive(member.NodeID) {
+				r.sendRemovalNotice(member)
+			}
+		}
+	}})
+}
+
+// planGrowth promotes learners of next, which has too few voters to survive a loss and enough replicas to do so.
+// It reports whether it could.
+//
+// Two copies of the data suffice, so the third voter is promoted before it has its snapshot: the other two were both
+// needed anyway, and the survivor of a loss sends the snapshot as a candidate. A sole voter is joined by two in
+// one joint configuration, because two voters would stop for good at the loss of the new one.
+func (r *localReplica) planGrowth(next *meta.Descriptor) bool {
+	promoteLearner := func(isEligible func(meta.Replica) bool) bool {
+		i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isEligible(member) })
+		if i >= 0 {
+			next.Replicas[i].IsLearner = false
+		}
+		return i >= 0
+	}
+	isCaughtUp := func(member meta.Replica) bool { return r.isCaughtUp(r.findFollower(member.ID)) }
+	if next.CountVoters() == 1 {
+		if !promoteLearner(isCaughtUp) {
+			return false
+		}
+		next.Incoming, next.Outgoing = r.group.GetID(), r.group.GetID()
+	}
+	return promoteLearner(isCaughtUp) || promoteLearner(func(meta.Replica) bool { return true })
+}

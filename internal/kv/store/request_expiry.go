@@ -1,0 +1,97 @@
+package store
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
+)
+
+// expiryScansPerRetention bounds how often a range's request records are read.
+const expiryScansPerRetention = 8
+
+// expiryScan is a leaseholder's search for the request records that are older than the retention. It proposes each page,
+// and reads the next once that has applied. So no record is deleted twice, which could hit a new one under the same ID.
+type expiryScan struct {
+	replica    *localReplica
+	leader     *leadership
+	descriptor *meta.Descriptor
+	// threshold is the highest retention start to delete, and lastWrite the range's when the scan began.
+	threshold, lastWrite hlc.Timestamp
+	// lastKey ended the previous page, or is nil.
+	lastKey *replica.RequestKey
+	// oldest is the lowest retention start of the records that the scan has kept, or zero.
+	oldest hlc.Timestamp
+}
+
+// expireRequests starts a scan if this node holds the lease, and enough may have expired.
+func (r *localReplica) expireRequests() {
+	s, oldest := r.store, r.machine.Requests.Oldest
+	if oldest == 0 || !r.canProposeControl() || r.leader.isExpiringRequests {
+		return
+	}
+	threshold := s.deps.Cluster.GetAgedTimestamp(s.config.RequestRetention)
+	if threshold.Sub(oldest) >= s.config.RequestRetention/expiryScansPerRetention {
+		r.leader.isExpiringRequests = true
+		scan := &expiryScan{replica: r, leader: r.leader, descriptor: r.state.Descriptor, threshold: threshold, lastWrite: r.state.LastWrite}
+		scan.startPage()
+	}
+}
+
+func (e *expiryScan) startPage() {
+	s := e.replica.store
+	s.retention.expiryScans.addJob(s, func() func() {
+		expiry, err := e.readPage(s.requests, s.config.ExpiryPageBytes)
+		return func() {
+			if s.recordFatalError(err); err == nil && e.replica.leader == e.leader {
+				e.replica.addOperation(func() bool { return e.tryPropose(expiry) }, e.finishScan)
+			}
+		}
+	})
+}
+
+func (e *expiryScan) readPage(requests requeststore.Store, maxBytes int64) (*replica.RequestExpiry, error) {
+	cursor, err := requests.OpenCursor(e.descriptor.Span)
+	if err != nil {
+		return nil, err
+	}
+	if e.lastKey != nil {
+		cursor.SkipThrough(*e.lastKey)
+	}
+	expiry, sizeBytes := &replica.RequestExpiry{}, int64(0)
+	for cursor.MoveToNext() {
+		if start := cursor.Record.GetRetentionStart(); start > e.threshold {
+			e.oldest = replica.GetEarlier(e.oldest, start)
+			continue
+		}
+		expiry.Keys, expiry.Floor = append(expiry.Keys, cursor.Key), max(expiry.Floor, cursor.Record.IssuedAt)
+		if sizeBytes += cursor.Key.GetSizeBytes(); sizeBytes >= maxBytes {
+			e.lastKey = new(cursor.Key)
+			return expiry, cursor.Close()
+		}
+	}
+	expiry.ScannedThrough, expiry.Oldest = e.lastWrite, e.oldest
+	return expiry, cursor.Close()
+}
+
+func (e *expiryScan) tryPropose(expiry *replica.RequestExpiry) bool {
+	r := e.replica
+	if r.leader != e.leader || r.state.Descriptor != e.descriptor {
+		e.finishScan(nil)
+		return true
+	}
+	if !r.canProposeControl() {
+		return false
+	}
+	r.proposeCommand(&replica.Command{Kind: replica.CommandExpireRequests, Expiry: expiry}, 0, proposal{done: func(refusal *meta.Error) {
+		if refusal != nil || expiry.ScannedThrough != 0 {
+			e.finishScan(refusal)
+		} else {
+			e.startPage()
+		}
+	}})
+	return true
+}
+
+// finishScan ignores a failure, since the next maintenance visit starts again.
+func (e *expiryScan) finishScan(*meta.Error) { e.leader.isExpiringRequests = false }

@@ -1,0 +1,37 @@
+package requeststore
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// ReadChunk encodes the next records for VisitChunk, up to the one with which the chunk reaches maxBytes.
+func (c *Cursor) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
+	for len(chunk) < max(maxBytes, 1) {
+		if !c.MoveToNext() {
+			return chunk, true, cmp.Or(c.iterator.Err(), c.err)
+		}
+		chunk = appendRecord(append(wire.AppendBytes(chunk, c.Key.Key), c.Key.Digest[:]...), c.Record)
+	}
+	return chunk, false, nil
+}
+
+// VisitChunk visits the records of a chunk, and fails at the first that is malformed or outside span.
+func VisitChunk(span meta.Span, chunk []byte, visit func(replica.RequestKey, replica.RequestRecord)) error {
+	for decoder := wire.NewDecoder(chunk); decoder.HasMore(); {
+		key := replica.RequestKey{Key: decoder.ReadBytes(), Digest: meta.DecodeRequestDigest(decoder)}
+		record := decodeRecord(decoder)
+		if err := decoder.Err(); err != nil {
+			return fmt.Errorf("snapshot chunk of %d bytes of request records: %w", len(chunk), err)
+		}
+		if !span.ContainsKey(key.Key) {
+			return fmt.Errorf("snapshot chunk: the request record of key %q is outside the span [%q, %q)", key.Key, span.Start, span.End)
+		}
+		visit(key, record)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+)
+
+// Status summarizes a store for metrics and operators.
+type Status struct {
+	ReplicaCount int
+	// LeaseCount is the number of ranges that this node serves as leaseholder, or is still handing over.
+	LeaseCount int
+	// WritableLeaseCount is the part of LeaseCount that has no unsettled predecessor.
+	WritableLeaseCount int
+	// ActiveCount is the number of replicas with unfinished work.
+	ActiveCount int
+	// UnservedCount is the number of replicas that no live leaseholder covers.
+	UnservedCount int
+	PeerCount     int
+	LivePeerCount int
+	PendingBytes  int64
+	IsVerified    bool
+	// WallClockOffset is the wall clock minus the cluster time, and IsClockHealthy is true if that is within the clock bound.
+	WallClockOffset time.Duration
+	IsClockHealthy  bool
+	IsDiskLow       bool
+	IsDiskStalled   bool
+	Cache           mvcc.CacheStats
+	// AwaitedNodes are the nodes whose answer some replica needs before it votes, in ascending order.
+	AwaitedNodes []meta.NodeID
+	// FollowerLags covers every follower replica, idle ones included.
+	FollowerLags []LagSample
+	// LaggingRanges lists some of the replicas that are furthest behind, worst first.
+	LaggingRanges []ReplicaStatus
+	// Counts since the process started.
+	ElectionCount, TakeoverCount, TransferCount, SplitCount, SnapshotCount, FullUpdateCount uint64
+}
+
+// LagSample is the closed timestamp lag that ReplicaCount follower replicas share.
+type LagSample struct {
+	Lag          time.Duration
+	ReplicaCount int
+}
+
+// LagCause says why a replica's closed timestamp is behind.
+type LagCause string
+
+// The causes of lag.
+const (
+	LagNone           LagCause = "none"
+	LagNoLease        LagCause = "no_lease"
+	LagMissedUpdate   LagCause = "missed_update"
+	LagUnappliedIndex LagCause = "unapplied_index"
+	LagClock          LagCause = "clock"
+)
+
+// ReplicaStatus describes one replica.
+type ReplicaStatus struct {
+	Range        meta.RangeInfo
+	LeaseEpoch   meta.Epoch
+	IsLeader     bool
+	IsServing    bool
+	Term         meta.Term
+	AppliedIndex meta.LogIndex
+	// AnnouncedIndex is the index in the leaseholder's latest promise, or zero.
+	AnnouncedIndex      meta.LogIndex
+	ClosedTimestamp     hlc.Timestamp
+	CollectionThreshold hlc.Timestamp
+	SizeBytes           int64
+	Lag                 time.Duration
+	Cause               LagCause
+	// Explanation is one sentence on Cause, with the values that led to it.
+	Explanation string
+}

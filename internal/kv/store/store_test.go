@@ -1,0 +1,170 @@
+package store
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
+)
+
+// openFollowerStore returns the store of node 1, which is never run. Range 1 is leased by node 2 and range 2 by
+// node 4, both in epoch 1. Node 3 has a replica of both.
+func openFollowerStore(t *testing.T) *Store {
+	t.Helper()
+	storage := memengine.New()
+	if err := Bootstrap(storage, 1, nil); err != nil {
+		t.Fatal(err)
+	}
+	clock := hlc.NewClusterClock(hlc.NewSystemSource(), time.Second, 0)
+	s, err := Open(NewConfig(1), Dependencies{Time: clock, Engine: storage, Log: memlog.New(), Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, span := range []meta.Span{{End: []byte("m")}, {Start: []byte("m")}} {
+		holder := meta.NodeID(2 + 2*i)
+		state := replica.NewState(meta.RangeInfo{Descriptor: &meta.Descriptor{
+			RangeID: meta.RangeID(i + 1), Span: span,
+			Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: holder, ID: 2}, {NodeID: 3, ID: 3}},
+		}})
+		state.Lease.Holder = lease.Holder{NodeID: holder, Epoch: 1}
+		s.addReplica(1, &replica.Machine{State: state}).publishView()
+	}
+	return s
+}
+
+func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
+	for _, test := range []struct {
+		sender   lease.Holder
+		expected hlc.Timestamp
+	}{
+		{lease.Holder{NodeID: 2, Epoch: 1}, 100},
+		{lease.Holder{NodeID: 2, Epoch: 2}, 0},
+		{lease.Holder{NodeID: 3, Epoch: 1}, 0},
+	} {
+		s := openFollowerStore(t)
+		s.receiveUpdate(s.peers.getPeer(test.sender.NodeID), &closedts.Update{
+			Epoch: test.sender.Epoch, Sequence: 1, Closed: 100, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: replica.InitialIndex}},
+		})
+		if closed := s.replicas.getReplica(1).getClosed(); closed != test.expected {
+			t.Errorf("a promise from %+v closes %d, expected %d", test.sender, closed, test.expected)
+		}
+	}
+}
+
+func TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds(t *testing.T) {
+	r := openFollowerStore(t).replicas.getReplica(1)
+	r.isPersisting = true
+	r.markRemoved()
+	var refusal *meta.Error
+	r.addOperation(func() bool { return false }, func(err *meta.Error) { refusal = err })
+	r.processQueued()
+	if refusal == nil || refusal.Code != meta.CodeNotLeaseholder || r.isDestroyed {
+		t.Errorf("refusal is %v and isDestroyed is %t, expected %v and false", refusal, r.isDestroyed, meta.CodeNotLeaseholder)
+	}
+}
+
+func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
+	s := openFollowerStore(t)
+	failed := s.peers.getPeer(4)
+	failed.isLive = true
+	s.refreshPeer(failed)
+	if queue := s.pipeline.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {
+		t.Errorf("%d replicas are woken, expected only that of range 2", len(queue))
+	}
+}
+
+func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
+	const loggedRightID = 9
+	for offeredID, expected := range map[meta.RangeID]meta.LogIndex{loggedRightID: 2, loggedRightID + 1: 0} {
+		s := openFollowerStore(t)
+		left := s.replicas.getReplica(1)
+		split := replica.Command{Kind: replica.CommandSplit, Split: replica.Split{Key: []byte("g"), RightID: loggedRightID}}
+		if err := left.group.Append(raftpb.HardState{Term: 2}, []raftpb.Entry{{Index: 2, Term: 2, Data: split.AppendTo(nil)}}); err != nil {
+			t.Fatal(err)
+		}
+		right := *left.state.Descriptor
+		right.RangeID, right.Span.Start = offeredID, split.Split.Key
+		offer := snapshotHeader{from: 3, to: 1, state: replica.NewState(meta.RangeInfo{Descriptor: &right})}
+		if isAccepted, err := s.receiveSnapshotMessage(3, &snapshotMessage{kind: snapshotOffer, offer: offer}); isAccepted || err != nil {
+			t.Fatalf("the overlapping snapshot is accepted: %t, error %v", isAccepted, err)
+		}
+		var actual meta.LogIndex
+		if left.group.HasReady() {
+			actual = left.group.TakeReady().CommitIndex
+		}
+		if actual != expected {
+			t.Errorf("an offer of range %d commits index %d, expected %d", offeredID, actual, expected)
+		}
+	}
+}
+
+// stoppedExecutor never runs a task, like a thread that is overloaded.
+type stoppedExecutor struct{}
+
+func (stoppedExecutor) Post(func())     {}
+func (stoppedExecutor) Dispatch(func()) {}
+func (stoppedExecutor) Expedite(func()) {}
+func (stoppedExecutor) Go(func())       {}
+
+func TestPendingReadsAreBounded(t *testing.T) {
+	const admittedCount, readCount = 10, 25
+	s := openFollowerStore(t)
+	s.deps.Executor = stoppedExecutor{}
+	s.admission.updateLimit(s.now, admittedCount*requestOverheadBytes)
+	refusedCount := 0
+	for range readCount {
+		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, refusal *meta.Error) {
+			if refusal.Code == meta.CodeOverloaded {
+				refusedCount++
+			}
+		})
+	}
+	if refusedCount != readCount-admittedCount {
+		t.Errorf("%d of %d reads are refused as overloaded, expected %d", refusedCount, readCount, readCount-admittedCount)
+	}
+}
+
+func TestUnservedReplicasSleepUntilTheNodeCanLead(t *testing.T) {
+	s := openFollowerStore(t)
+	r := s.replicas.getReplica(1)
+	s.now = s.now.Add(time.Hour)
+	s.timers.startWheel(s.now)
+	r.election.unservedSince, s.health.couldLead = s.now.Add(-time.Minute), true
+	r.seekLeader()
+	if delay := r.wakeTick.getInstant().Sub(s.now); delay < maxElectionBackoff {
+		t.Errorf("the replica wakes after %v, expected at least %v", delay, maxElectionBackoff)
+	}
+	s.health.liveness.ValidUntil = s.now.Add(time.Second)
+	if s.resumeElections(); !r.needsReconcile {
+		t.Error("the replica is not woken when the node can lead again")
+	}
+}
+
+func TestRetriesWaitOnlyForABurstOfCampaigns(t *testing.T) {
+	s := openFollowerStore(t)
+	r := s.replicas.getReplica(1)
+	for _, test := range []struct {
+		campaignCount     int
+		isExpectedWaiting bool
+	}{{500, false}, {10_000, true}} {
+		for range test.campaignCount {
+			r.startCampaign()
+		}
+		if isWaiting := r.waitForCampaignBurst(); isWaiting != test.isExpectedWaiting {
+			t.Errorf("waitForCampaignBurst is %t after %d more campaigns", isWaiting, test.campaignCount)
+		}
+	}
+	r.waiting = &waitingRequests{}
+	if r.waitForCampaignBurst() {
+		t.Error("a range with waiting requests waits for the burst")
+	}
+}

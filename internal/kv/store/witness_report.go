@@ -1,0 +1,97 @@
+package store
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
+)
+
+// witnessMessage is the content of an envelopeWitnessRequest or an envelopeWitnessReport.
+type witnessMessage struct {
+	// startEpoch identifies the requester's process, and generation is that of the newest applied descriptor that it knows.
+	startEpoch meta.Epoch
+	generation meta.Generation
+
+	// report has only Applied in a request.
+	report witness.Report
+	// applied is the witness's applied descriptor, or nil unless it is newer than generation.
+	applied *meta.Descriptor
+	logged  []*meta.Descriptor
+}
+
+func (m *witnessMessage) appendTo(buffer []byte) []byte {
+	buffer = m.report.AppendTo(wire.AppendInt(wire.AppendInt(buffer, m.startEpoch), m.generation))
+	if buffer = wire.AppendBool(buffer, m.applied != nil); m.applied != nil {
+		buffer = m.applied.AppendTo(buffer)
+	}
+	buffer = wire.AppendInt(buffer, len(m.logged))
+	for _, descriptor := range m.logged {
+		buffer = descriptor.AppendTo(buffer)
+	}
+	return buffer
+}
+
+func decodeWitnessMessage(decoder *wire.Decoder) *witnessMessage {
+	m := &witnessMessage{startEpoch: wire.ReadInt[meta.Epoch](decoder), generation: wire.ReadInt[meta.Generation](decoder), report: witness.DecodeReport(decoder)}
+	if decoder.ReadBool() {
+		m.applied = meta.DecodeDescriptor(decoder)
+	}
+	for range decoder.ReadCount() {
+		m.logged = append(m.logged, meta.DecodeDescriptor(decoder))
+	}
+	return m
+}
+
+// canExchange reports whether an envelope may pass between this node and another, in either direction.
+func (s *Store) canExchange(nodeID meta.NodeID, kind envelopeKind) bool {
+	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || s.health.isVerified() && !s.exclusions.isExcluded(nodeID)
+}
+
+func (r *localReplica) requestReport(to meta.Replica) {
+	r.sendToReplica(to, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{
+		startEpoch: r.store.checks.startEpoch, generation: r.check.applied.Generation, report: witness.Report{Applied: r.group.GetAppliedPosition()},
+	}})
+}
+
+// commitReportedChange does for a witness envelope what commitLoggedChange does for a pre-vote, which a replica that is behind
+// does not send. The replica with the longest log may not know yet that it votes.
+func (r *localReplica) commitReportedChange(e *envelope) {
+	if applied := e.witness.report.Applied; r.store.health.isVerified() && r.isInstalled() && !r.isRemoved && r.group.HasPendingConfigChange() {
+		r.group.CommitEntry(replica.EntryID{Index: applied.Index, Term: applied.Term}, e.from)
+		r.store.pipeline.enqueueReplica(r)
+	}
+}
+
+// answerWitnessRequest reports on r, the local replica of the range or nil. It needs no epoch and no check of its own,
+// so nodes that restart together do not wait for each other.
+func (s *Store) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
+	answer := &witnessMessage{startEpoch: e.witness.startEpoch}
+	switch {
+	case r == nil && s.wasDestroyed(e.rangeID, e.to):
+		return // Its log is gone. The requester must learn which replicas have succeeded it.
+	case r == nil:
+	case !r.isInstalled() || r.election.leader.NodeID == requester.NodeID && r.group.HasReady():
+		return // Raft may hold an entry of the requester's previous process that the log does not show yet.
+	default:
+		answer.report, answer.logged = r.group.BuildReport(requester.ID), r.group.ListLoggedDescriptors()
+		if r.state.Descriptor.Generation > e.witness.generation {
+			answer.applied = r.state.Descriptor
+		}
+		if r.state.Descriptor.HasRemoved(requester.ID) {
+			r.sendRemovalNotice(requester)
+		}
+		r.commitReportedChange(e)
+	}
+	s.sendEnvelope(requester.NodeID, &envelope{kind: envelopeWitnessReport, rangeID: e.rangeID, from: e.to, to: e.from, witness: answer})
+}
+
+func (r *localReplica) handleWitnessReport(sender meta.NodeID, e *envelope) {
+	if r.check == nil || e.to != r.group.GetID() || e.witness.startEpoch != r.store.checks.startEpoch {
+		return
+	}
+	r.addCheckedDescriptors(e.witness.applied, e.witness.logged)
+	r.check.floor.AddReport(sender, e.witness.report, &r.group)
+	r.commitReportedChange(e)
+	r.requestReconcile()
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+)
+
+// maxWritesPerTask bounds one call of distributeWrites, so that other tasks run in between.
+const maxWritesPerTask = 1024
+
+// writeInbox carries admitted writes to the store's thread, which takes them in groups. Admission bounds it.
+type writeInbox struct {
+	mutex sync.Mutex
+	// writes is empty, or has a call of distributeWrites posted.
+	writes []addressedWrite
+	// taken is the buffer of distributeWrites.
+	taken []addressedWrite
+}
+
+type addressedWrite struct {
+	pendingWrite
+	// rangeID is zero if the range is that of the key.
+	rangeID meta.RangeID
+}
+
+// addWrite reports whether the caller must post distributeWrites. It is safe for concurrent use.
+func (b *writeInbox) addWrite(write addressedWrite) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.writes = append(b.writes, write)
+	return len(b.writes) == 1
+}
+
+// takeWrites returns the oldest writes, which are valid until the next call, and whether more remain.
+func (b *writeInbox) takeWrites() (writes []addressedWrite, hasMore bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.writes) > maxWritesPerTask {
+		writes, b.writes = b.writes[:maxWritesPerTask], b.writes[maxWritesPerTask:]
+		return writes, true
+	}
+	b.taken, b.writes = b.writes, b.taken[:0]
+	return b.taken, false
+}
+
+// distributeWrites queues the inbox's writes at their replicas.
+func (s *Store) distributeWrites() {
+	writes, hasMore := s.inbox.takeWrites()
+	if hasMore {
+		s.postTask(s.distributeWrites)
+	}
+	getReplica := func(w *addressedWrite) *localReplica {
+		prefetch.LoadObject(w.write)
+		return s.replicas.getReplica(w.rangeID)
+	}
+	for w := range visitPrefetched(writes, depthState, getReplica) {
+		prefetch.LoadSlice(w.write.Key)
+		prefetch.LoadSlice(w.write.Value)
+		if r := s.findReplica(w.rangeID, w.write.Key); r != nil {
+			waiting := r.getWaiting()
+			waiting.writes = append(waiting.writes, w.pendingWrite)
+		} else {
+			w.finishWrite(s, 0, s.newNoReplicaError(w.rangeID))
+		}
+	}
+	clear(writes)
+}

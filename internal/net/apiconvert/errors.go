@@ -1,0 +1,87 @@
+package apiconvert
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+type statusPair struct {
+	grpcCode   codes.Code
+	httpStatus int
+}
+
+// statuses has an entry for each code that users see. Proxies and libraries retry on Unavailable and 503,
+// so an unknown outcome must map to neither.
+var statuses = map[meta.Code]statusPair{
+	meta.CodeInvalidArgument:  {codes.InvalidArgument, http.StatusBadRequest},
+	meta.CodeConditionFailed:  {codes.FailedPrecondition, http.StatusPreconditionFailed},
+	meta.CodeTimestampRefused: {codes.OutOfRange, http.StatusConflict},
+	meta.CodeNotClosed:        {codes.Unavailable, http.StatusConflict},
+	meta.CodeNoLocalReplica:   {codes.FailedPrecondition, http.StatusMisdirectedRequest},
+	meta.CodeHistoryCollected: {codes.OutOfRange, http.StatusGone},
+	meta.CodeUnavailable:      {codes.Unavailable, http.StatusServiceUnavailable},
+	meta.CodeOverloaded:       {codes.ResourceExhausted, http.StatusTooManyRequests},
+	meta.CodeUnauthenticated:  {codes.Unauthenticated, http.StatusUnauthorized},
+	meta.CodePermissionDenied: {codes.PermissionDenied, http.StatusForbidden},
+	meta.CodeOutcomeUnknown:   {codes.Unknown, http.StatusGatewayTimeout},
+}
+
+// ToUserError returns err as an error with a code that users see. Any other error becomes CodeUnavailable.
+func ToUserError(err error) *meta.Error {
+	refusal := FromStatus(err)
+	if _, isPublic := statuses[refusal.Code]; !isPublic {
+		return &meta.Error{Code: meta.CodeUnavailable, Message: refusal.Error()}
+	}
+	return refusal
+}
+
+// GetHTTPStatus returns the HTTP status of a code that users see.
+func GetHTTPStatus(code meta.Code) int { return statuses[code].httpStatus }
+
+// EncodeError converts a non-nil error.
+func EncodeError(err error) *tidemarkv1.Error {
+	refusal := ToUserError(err)
+	return &tidemarkv1.Error{
+		Code: string(refusal.Code), Message: strings.ToValidUTF8(refusal.Message, "?"), Timestamp: int64(refusal.Timestamp),
+	}
+}
+
+// ToStatus returns a non-nil err as a gRPC status that has a tidemarkv1.Error as its detail.
+func ToStatus(err error) error {
+	encoded := EncodeError(err)
+	plain := status.New(statuses[meta.Code(encoded.GetCode())].grpcCode, encoded.GetCode()+": "+encoded.GetMessage())
+	detailed, detailErr := plain.WithDetails(encoded)
+	if detailErr != nil {
+		return plain.Err()
+	}
+	return detailed.Err()
+}
+
+// FromStatus returns the meta.Error that a non-nil err wraps, or carries as the detail of a gRPC status.
+// Any other failure, such as a broken connection, becomes CodeUnavailable.
+func FromStatus(err error) *meta.Error {
+	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+		return refusal
+	}
+	failure := status.Convert(err)
+	for _, detail := range failure.Details() {
+		if encoded, isError := detail.(*tidemarkv1.Error); isError {
+			return &meta.Error{Code: meta.Code(encoded.GetCode()), Message: encoded.GetMessage(), Timestamp: hlc.Timestamp(encoded.GetTimestamp())}
+		}
+	}
+	code := meta.CodeUnavailable
+	if failure.Code() == codes.Unauthenticated {
+		code = meta.CodeUnauthenticated
+	} else if failure.Code() == codes.PermissionDenied {
+		code = meta.CodePermissionDenied
+	}
+	return &meta.Error{Code: code, Message: failure.Message()}
+}

@@ -1,0 +1,131 @@
+package dataprotocol
+
+import (
+	"encoding/binary"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// AppendPong appends a KindPong frame.
+func AppendPong(buffer []byte, reading hlc.Reading) []byte {
+	return endFrame(meta.AppendReading(beginFrame(buffer, KindPong, 0), reading), len(buffer))
+}
+
+// DecodePong decodes the body of a KindPong frame.
+func DecodePong(body []byte) (hlc.Reading, error) {
+	decoder := wire.NewDecoder(body)
+	reading := meta.DecodeReading(decoder)
+	return reading, decoder.Finish()
+}
+
+// AppendTimestampReply appends a KindCommitted frame.
+func AppendTimestampReply(buffer []byte, kind Kind, callID CallID, timestamp hlc.Timestamp) []byte {
+	return endFrame(appendTimestamp(beginFrame(buffer, kind, callID), timestamp), len(buffer))
+}
+
+// DecodeTimestampReply decodes the body of a KindCommitted frame.
+func DecodeTimestampReply(body []byte) (hlc.Timestamp, error) {
+	decoder := wire.NewDecoder(body)
+	timestamp := readTimestamp(decoder)
+	return timestamp, decoder.Finish()
+}
+
+// AppendError appends a KindError frame.
+func AppendError(buffer []byte, callID CallID, refusal *meta.Error) []byte {
+	start := len(buffer)
+	buffer = wire.AppendBytes(beginFrame(buffer, KindError, callID), refusal.Code)
+	buffer = appendTimestamp(wire.AppendBytes(buffer, refusal.Message), refusal.Timestamp)
+	return endFrame(appendRanges(buffer, refusal.Ranges), start)
+}
+
+// DecodeError decodes the body of a KindError frame. The result does not alias body.
+func DecodeError(body []byte) (*meta.Error, error) {
+	decoder := wire.NewDecoder(body)
+	refusal := &meta.Error{
+		Code:      meta.Code(decoder.ReadString()),
+		Message:   decoder.ReadString(),
+		Timestamp: readTimestamp(decoder),
+		Ranges:    readRanges(decoder),
+	}
+	return refusal, decoder.Finish()
+}
+
+// rowsLengthBytes is the size of the length that precedes the rows of a KindRows frame.
+const rowsLengthBytes = 4
+
+// BeginRows starts a KindRows frame. The result follows the rows, so that storage can append them in place.
+func BeginRows(buffer []byte, callID CallID) []byte {
+	return append(beginFrame(buffer, KindRows, callID), 0, 0, 0, 0)
+}
+
+// AppendRow appends a row to the frame that BeginRows started.
+func AppendRow(buffer, key, value []byte, timestamp hlc.Timestamp) []byte {
+	return appendTimestamp(wire.AppendBytes(wire.AppendBytes(buffer, key), value), timestamp)
+}
+
+// EndRows completes the frame that BeginRows started at buffer[start].
+func EndRows(buffer []byte, start int, result meta.ReadResult, ranges []meta.RangeInfo) []byte {
+	body := buffer[start+HeaderBytes:]
+	binary.LittleEndian.PutUint32(body, uint32(len(body)-rowsLengthBytes))
+	buffer = wire.AppendInt(wire.AppendBool(appendTimestamp(buffer, result.Timestamp), result.IsLeaseholder), result.Generation)
+	return endFrame(appendRanges(wire.AppendBytes(buffer, result.ResumeKey), ranges), start)
+}
+
+// Rows is a sequence of encoded rows.
+type Rows []byte
+
+// Row is one version of a key.
+type Row struct {
+	Key, Value []byte
+	Timestamp  hlc.Timestamp
+}
+
+// TakeRow consumes the first row, which aliases the encoding.
+func (r *Rows) TakeRow() (Row, error) {
+	decoder := wire.NewDecoder(*r)
+	row := Row{Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Timestamp: readTimestamp(decoder)}
+	*r = decoder.ReadRest()
+	return row, decoder.Err()
+}
+
+// RowsReply is a successful read.
+type RowsReply struct {
+	meta.ReadResult
+	Rows Rows
+	// Ranges answers ReadRequest.ChecksRange.
+	Ranges []meta.RangeInfo
+}
+
+// Decode replaces r with the body of a KindRows frame. Rows and ResumeKey alias body.
+func (r *RowsReply) Decode(body []byte) error {
+	if len(body) < rowsLengthBytes {
+		return wire.ErrMalformed
+	}
+	decoder := wire.NewDecoder(body[rowsLengthBytes:])
+	r.Rows = decoder.ReadFixed(int(binary.LittleEndian.Uint32(body)))
+	r.Timestamp, r.IsLeaseholder, r.Generation = readTimestamp(decoder), decoder.ReadBool(), wire.ReadInt[meta.ClusterGeneration](decoder)
+	// Keys are never empty, so an empty ResumeKey means none.
+	if r.ResumeKey = decoder.ReadBytes(); len(r.ResumeKey) == 0 {
+		r.ResumeKey = nil
+	}
+	r.Ranges = readRanges(decoder)
+	return decoder.Finish()
+}
+
+func appendRanges(buffer []byte, ranges []meta.RangeInfo) []byte {
+	buffer = wire.AppendInt(buffer, len(ranges))
+	for _, info := range ranges {
+		buffer = info.AppendTo(buffer)
+	}
+	return buffer
+}
+
+func readRanges(decoder *wire.Decoder) []meta.RangeInfo {
+	var ranges []meta.RangeInfo
+	for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
+		ranges = append(ranges, meta.DecodeRangeInfo(decoder))
+	}
+	return ranges
+}

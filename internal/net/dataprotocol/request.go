@@ -1,0 +1,203 @@
+package dataprotocol
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// Version changes with every incompatible change of the protocol.
+const Version = 2
+
+// Hello names the node that the client expects at the address, and authenticates the client.
+type Hello struct {
+	Version   uint32
+	ClusterID string
+	NodeID    meta.NodeID
+	Token     string
+}
+
+// AppendTo appends the hello's frame.
+func (h Hello) AppendTo(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = wire.AppendInt(beginFrame(buffer, KindHello, 0), h.Version)
+	buffer = wire.AppendBytes(buffer, h.ClusterID)
+	buffer = wire.AppendInt(buffer, h.NodeID)
+	return endFrame(wire.AppendBytes(buffer, h.Token), start)
+}
+
+// DecodeHello decodes the body of a KindHello frame.
+func DecodeHello(body []byte) (Hello, error) {
+	decoder := wire.NewDecoder(body)
+	hello := Hello{
+		Version:   wire.ReadInt[uint32](decoder),
+		ClusterID: decoder.ReadString(),
+		NodeID:    wire.ReadInt[meta.NodeID](decoder),
+		Token:     decoder.ReadString(),
+	}
+	return hello, decoder.Finish()
+}
+
+// ReadRequest is a read from one range, with what the node may do to answer it.
+type ReadRequest struct {
+	meta.Read
+	// CanClose lets a leaseholder close a timestamp on demand, and so wait. A strong read implies it.
+	CanClose bool
+	// NeedsLeaseholder makes a follower refuse the read.
+	NeedsLeaseholder bool
+	// ChecksRange asks for the range's descriptor and lease if either is newer than the two fields below.
+	ChecksRange   bool
+	Generation    meta.Generation
+	LeaseSequence meta.LeaseSequence
+}
+
+// GetFirstKey returns the key by which the read's range is looked up.
+func (r *ReadRequest) GetFirstKey() []byte {
+	if len(r.Keys) > 0 {
+		return r.Keys[0]
+	}
+	return r.Span.Start
+}
+
+// Clone returns a copy that does not alias the frame from which r was decoded.
+func (r *ReadRequest) Clone() ReadRequest {
+	clone := *r
+	clone.Span = meta.Span{Start: bytes.Clone(r.Span.Start), End: bytes.Clone(r.Span.End)}
+	clone.Keys = make([][]byte, len(r.Keys))
+	storage := slices.Concat(r.Keys...)
+	for i, key := range r.Keys {
+		clone.Keys[i], storage = storage[:len(key):len(key)], storage[len(key):]
+	}
+	return clone
+}
+
+// AppendTo appends the request's frame.
+func (r *ReadRequest) AppendTo(buffer []byte, callID CallID) []byte {
+	start := len(buffer)
+	buffer = wire.AppendInt(beginFrame(buffer, KindRead, callID), r.RangeID)
+	buffer = appendTimestamp(append(buffer, byte(r.Mode)), r.Timestamp)
+	buffer = append(buffer, packFlags(r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange, r.TrustsLease))
+	if r.ChecksRange {
+		buffer = wire.AppendInt(wire.AppendInt(buffer, r.Generation), r.LeaseSequence)
+	}
+	if r.IsScan {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.Span.Start), r.Span.End)
+		return endFrame(wire.AppendInt(wire.AppendInt(buffer, r.RowLimit), r.ByteLimit), start)
+	}
+	buffer = wire.AppendInt(buffer, len(r.Keys))
+	for _, key := range r.Keys {
+		buffer = wire.AppendBytes(buffer, key)
+	}
+	return endFrame(buffer, start)
+}
+
+// Decode replaces r with the body of a KindRead frame. It reuses the Keys slice, and the result aliases body.
+func (r *ReadRequest) Decode(body []byte) error {
+	decoder := wire.NewDecoder(body)
+	*r = ReadRequest{Read: meta.Read{Keys: r.Keys[:0]}}
+	r.RangeID = wire.ReadInt[meta.RangeID](decoder)
+	r.Mode = wire.ReadInt[meta.ReadMode](decoder)
+	r.Timestamp = readTimestamp(decoder)
+	flags := wire.ReadInt[uint8](decoder)
+	r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
+	r.TrustsLease = flags&16 != 0
+	if r.ChecksRange {
+		r.Generation, r.LeaseSequence = wire.ReadInt[meta.Generation](decoder), wire.ReadInt[meta.LeaseSequence](decoder)
+	}
+	if r.IsScan {
+		r.Span = meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}
+		r.RowLimit, r.ByteLimit = wire.ReadInt[int](decoder), wire.ReadInt[int](decoder)
+		return decoder.Finish()
+	}
+	keyCount := decoder.ReadCount()
+	if keyCount > meta.MaxRequestKeys {
+		return wire.ErrMalformed
+	}
+	for range keyCount {
+		r.Keys = append(r.Keys, decoder.ReadBytes())
+	}
+	return decoder.Finish()
+}
+
+// Validate checks the request against the limits.
+func (r *ReadRequest) Validate() *meta.Error {
+	switch {
+	case r.Mode > meta.ReadBounded || r.Timestamp < 0:
+		return meta.NewError(meta.CodeInvalidArgument, "read mode %d with timestamp %s is not valid", r.Mode, r.Timestamp)
+	case !r.IsScan:
+		return meta.ValidateKeys(r.Keys)
+	// A scan asks for one row more than its page holds, to learn where the next page starts.
+	case r.RowLimit < 0 || r.RowLimit > meta.MaxRequestKeys+1 || r.ByteLimit < 0 || r.ByteLimit > meta.MaxRequestBytes:
+		return meta.NewError(meta.CodeInvalidArgument, "scan limits are %d rows and %d bytes, expected 0 to %d and 0 to %d",
+			r.RowLimit, r.ByteLimit, meta.MaxRequestKeys, meta.MaxRequestBytes)
+	}
+	return r.Span.Validate()
+}
+
+// WriteRequest is a write to one range.
+type WriteRequest struct {
+	RangeID meta.RangeID
+	meta.Write
+}
+
+// AppendTo appends the request's frame.
+func (w *WriteRequest) AppendTo(buffer []byte, callID CallID) []byte {
+	start := len(buffer)
+	buffer = wire.AppendInt(beginFrame(buffer, KindWrite, callID), w.RangeID)
+	buffer = append(buffer, packFlags(w.IsDelete, w.HasCondition, w.IsRetry, w.HasRequestID()))
+	for _, timestamp := range [...]hlc.Timestamp{w.IfTimestamp, w.MinTimestamp, w.MaxTimestamp} {
+		buffer = wire.AppendInt(buffer, timestamp)
+	}
+	buffer = w.Nonce.AppendTo(appendTimestamp(appendTimestamp(buffer, w.PreviousCommit), w.Expiration))
+	if w.HasRequestID() {
+		buffer = w.RequestID.AppendTo(buffer)
+	}
+	return endFrame(wire.AppendBytes(wire.AppendBytes(buffer, w.Key), w.Value), start)
+}
+
+// Decode replaces w with the body of a KindWrite frame. The result aliases body.
+func (w *WriteRequest) Decode(body []byte) error {
+	decoder := wire.NewDecoder(body)
+	w.RangeID = wire.ReadInt[meta.RangeID](decoder)
+	flags := wire.ReadInt[uint8](decoder)
+	w.IsDelete, w.HasCondition, w.IsRetry = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	for _, timestamp := range [...]*hlc.Timestamp{&w.IfTimestamp, &w.MinTimestamp, &w.MaxTimestamp} {
+		*timestamp = wire.ReadInt[hlc.Timestamp](decoder)
+	}
+	w.PreviousCommit, w.Expiration, w.Nonce = readTimestamp(decoder), readTimestamp(decoder), meta.DecodeNonce(decoder)
+	if w.RequestID = (meta.RequestID{}); flags&8 != 0 {
+		w.RequestID = meta.DecodeRequestID(decoder)
+	}
+	w.Key, w.Value = decoder.ReadBytes(), decoder.ReadBytes()
+	return decoder.Finish()
+}
+
+// packFlags returns a byte whose bit i is flags[i].
+func packFlags(flags ...bool) byte {
+	var packed byte
+	for i, isSet := range flags {
+		if isSet {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}
+
+// timestampBytes is the size of a fixed-width timestamp, which is shorter and faster than a varint of the present time.
+const timestampBytes = 8
+
+func appendTimestamp(buffer []byte, timestamp hlc.Timestamp) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
+}
+
+func readTimestamp(decoder *wire.Decoder) hlc.Timestamp {
+	encoded := decoder.ReadFixed(timestampBytes)
+	if len(encoded) != timestampBytes {
+		return 0
+	}
+	return hlc.Timestamp(binary.LittleEndian.Uint64(encoded))
+}

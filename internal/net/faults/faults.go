@@ -1,0 +1,79 @@
+// Package faults describes the faults that POST /v1/faults injects, and simulates those of the disk.
+package faults
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// maxClockOffset keeps the shifted clock a valid timestamp.
+	maxClockOffset = 10 * 365 * 24 * time.Hour
+	// maxBlockedNodes bounds each list of nodes.
+	maxBlockedNodes = 10_000
+)
+
+// Faults is the complete set of faults of one node. The zero value is a healthy node.
+type Faults struct {
+	// BlockedNodes are cut off in both directions, BlockedOutgoing and BlockedIncoming in one.
+	BlockedNodes    []meta.NodeID `json:"blocked_nodes,omitempty"`
+	BlockedOutgoing []meta.NodeID `json:"blocked_outgoing,omitempty"`
+	BlockedIncoming []meta.NodeID `json:"blocked_incoming,omitempty"`
+	// DropConnections closes the connections to other nodes, once.
+	DropConnections bool `json:"drop_connections,omitempty"`
+	// ClockOffset is added to the clock that the node was started with.
+	ClockOffset Duration   `json:"clock_offset,omitempty"`
+	HoldWrites  *WriteHold `json:"hold_writes,omitempty"`
+	ApplyDelay  Duration   `json:"apply_delay,omitempty"`
+	// DiskStall blocks every sync.
+	DiskStall bool `json:"disk_stall,omitempty"`
+	// DiskFull makes the node see no free space. Writes to files still succeed.
+	DiskFull bool `json:"disk_full,omitempty"`
+}
+
+// WriteHold holds the replication of a range for Duration, after a write to Key has its timestamp and index.
+type WriteHold struct {
+	Key      string   `json:"key"`
+	Duration Duration `json:"duration"`
+}
+
+// Validate returns an error with meta.CodeInvalidArgument if a field is out of range.
+func (f *Faults) Validate() error {
+	blocked := slices.Concat(f.BlockedNodes, f.BlockedOutgoing, f.BlockedIncoming)
+	switch {
+	case len(blocked) > maxBlockedNodes || slices.Contains(blocked, 0):
+		return meta.NewError(meta.CodeInvalidArgument, "blocked nodes must be at most %d nonzero node IDs", maxBlockedNodes)
+	case time.Duration(f.ClockOffset).Abs() > maxClockOffset:
+		return meta.NewError(meta.CodeInvalidArgument, "clock_offset %s exceeds %s", time.Duration(f.ClockOffset), maxClockOffset)
+	case f.ApplyDelay < 0:
+		return meta.NewError(meta.CodeInvalidArgument, "apply_delay %s is negative", time.Duration(f.ApplyDelay))
+	case f.HoldWrites != nil && (f.HoldWrites.Key == "" || f.HoldWrites.Duration <= 0):
+		return meta.NewError(meta.CodeInvalidArgument, "hold_writes needs a key and a positive duration, and has %q and %s",
+			f.HoldWrites.Key, time.Duration(f.HoldWrites.Duration))
+	}
+	return nil
+}
+
+// ListBlockedNodes returns the nodes to which, and from which, traffic is dropped.
+func (f *Faults) ListBlockedNodes() (outgoing, incoming []meta.NodeID) {
+	return slices.Concat(f.BlockedNodes, f.BlockedOutgoing), slices.Concat(f.BlockedNodes, f.BlockedIncoming)
+}
+
+// Duration is a time.Duration that JSON represents as a string such as "-2s".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil {
+		return fmt.Errorf("%q is not a duration such as 10s or -500ms", text)
+	}
+	*d = Duration(parsed)
+	return nil
+}

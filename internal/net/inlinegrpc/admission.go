@@ -1,0 +1,247 @@
+package inlinegrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"net"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/admission"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+)
+
+const (
+	// callOverheadBytes is what a forwarded call is charged besides its headers and messages.
+	callOverheadBytes = 4 << 10
+	// streamIDHeader is the last header of each forwarded call, because grpc-go does not reveal stream IDs.
+	streamIDHeader = "tidemark-stream-id"
+)
+
+// CheckFunc may refuse a message of a call before the message is received.
+// isWaiting is true if the call is known to wait for a leaseholder.
+type CheckFunc func(method, authorization string, messageBytes int) (isWaiting bool, refusal *meta.Error)
+
+// Call is a call that grpc-go serves. It holds its memory until the last frame of its reply is written,
+// or its stream or connection ends. grpc-go itself would buffer any number of requests and replies.
+type Call struct {
+	table                 *callTable
+	method, authorization string
+	memory                budget.Reservation
+
+	// These fields belong to the reading goroutine. prefix is the start of the next message, and missingBytes the rest of the current one.
+	prefix       [messagePrefixBytes]byte
+	prefixLength int
+	missingBytes int
+
+	// The table's mutex guards these fields.
+	isReceiving, isSending, isEnded bool
+}
+
+// callTable holds the forwarded calls of a connection. It is the connection's remote address, which is how
+// a call's context leads to it. It is safe for concurrent use.
+type callTable struct {
+	net.Addr
+	client  *admission.Conn
+	share   *budget.Share
+	barrier pingBarrier
+
+	mutex sync.Mutex
+	// calls is nil once the connection is closed.
+	calls map[uint32]*Call
+}
+
+type callKey struct{}
+
+// AttachCall is the tap.ServerInHandle of a server whose connections come from NewConn.
+// It gives the call's context to GetCall and budget.GetReservation.
+func AttachCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	caller, _ := peer.FromContext(ctx)
+	values := info.Header[streamIDHeader]
+	streamID, _ := strconv.ParseUint(values[len(values)-1], 10, 32)
+	call := caller.Addr.(*callTable).findCall(uint32(streamID))
+	if call == nil {
+		// The call has ended, and the RST_STREAM that follows tells grpc-go so.
+		call = &Call{isEnded: true, table: caller.Addr.(*callTable)}
+	}
+	return budget.WithReservation(context.WithValue(ctx, callKey{}, call), &call.memory), nil
+}
+
+// GetCall returns the call of a handler's context.
+func GetCall(ctx context.Context) *Call { return ctx.Value(callKey{}).(*Call) }
+
+// BeginReply replaces the charge for the request with that for a reply of replyBytes.
+// It returns false if that exceeds the connection's share and canRefuse is true.
+func (c *Call) BeginReply(replyBytes int, canRefuse bool) bool {
+	c.setPending(&c.isSending, &c.table.client.Sending, true)
+	if replyBytes <= callOverheadBytes/2 || c.memory.Resize(callOverheadBytes+replyBytes) {
+		return true
+	}
+	if !canRefuse {
+		c.memory.Charge(replyBytes)
+	}
+	return !canRefuse
+}
+
+func (c *Call) setPending(isPending *bool, transfer *admission.Transfer, value bool) {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	if !c.isEnded {
+		setPendingLocked(isPending, transfer, value)
+	}
+}
+
+func setPendingLocked(isPending *bool, transfer *admission.Transfer, value bool) {
+	if value && !*isPending {
+		transfer.Begin()
+	} else if !value && *isPending {
+		transfer.End()
+	}
+	*isPending = value
+}
+
+func (t *callTable) findCall(streamID uint32) *Call {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.calls[streamID]
+}
+
+func (t *callTable) addCall(streamID uint32, fields []hpack.HeaderField) *meta.Error {
+	call, sizeBytes := &Call{table: t, memory: t.share.NewReservation()}, callOverheadBytes
+	for _, field := range fields {
+		sizeBytes += int(field.Size())
+		if field.Name == ":path" {
+			call.method = field.Value
+		} else if field.Name == "authorization" && call.authorization == "" {
+			call.authorization = field.Value
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.calls == nil || !call.memory.Reserve(sizeBytes) {
+		return budget.ErrExhausted
+	}
+	t.calls[streamID] = call
+	return nil
+}
+
+// endCall releases a call, and reports whether it was in progress.
+func (t *callTable) endCall(streamID uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	call := t.calls[streamID]
+	if call != nil {
+		delete(t.calls, streamID)
+		call.endLocked()
+	}
+	return call != nil
+}
+
+func (t *callTable) endAllCalls() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, call := range t.calls {
+		call.endLocked()
+	}
+	t.calls = nil
+}
+
+func (c *Call) endLocked() {
+	c.isEnded = true
+	setPendingLocked(&c.isReceiving, &c.table.client.Receiving, false)
+	setPendingLocked(&c.isSending, &c.table.client.Sending, false)
+	c.memory.Close()
+}
+
+// admitData charges each message whose prefix ends in data, which is the next part of the call's input.
+func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
+	wasIncomplete := c.missingBytes > 0
+	for {
+		skippedBytes := min(c.missingBytes, len(data))
+		c.missingBytes, data = c.missingBytes-skippedBytes, data[skippedBytes:]
+		copiedBytes := copy(c.prefix[c.prefixLength:], data)
+		if c.prefixLength, data = c.prefixLength+copiedBytes, data[copiedBytes:]; c.prefixLength < messagePrefixBytes {
+			break
+		}
+		c.prefixLength, c.missingBytes = 0, int(binary.BigEndian.Uint32(c.prefix[1:]))
+		isWaiting, refusal := check(c.method, c.authorization, c.missingBytes)
+		if refusal != nil {
+			return refusal
+		}
+		if isWaiting && !c.memory.MarkWaiting() || !c.memory.Reserve(messagePrefixBytes+c.missingBytes) {
+			return budget.ErrExhausted
+		}
+	}
+	if isIncomplete := c.missingBytes > 0; isIncomplete != wasIncomplete {
+		c.setPending(&c.isReceiving, &c.table.client.Receiving, isIncomplete)
+	}
+	return nil
+}
+
+// forwardCall opens a new stream in grpc-go, unless the call is refused. grpc-go discards the frames of a stream that it has not seen.
+func (c *conn) forwardCall(streamID uint32, fields []hpack.HeaderField, endsStream bool) {
+	if refusal := c.calls.addCall(streamID, fields); refusal != nil {
+		c.writeRefusal(streamID, refusal)
+		return
+	}
+	c.forwarded.writeHeaders(streamID, append(fields, hpack.HeaderField{Name: streamIDHeader, Value: strconv.Itoa(int(streamID))}), endsStream)
+}
+
+// inspectFrame precedes the forwarding of a stream's frame, other than HEADERS.
+func (c *conn) inspectFrame(header http2.FrameHeader, payload []byte) {
+	switch header.Type {
+	case http2.FrameData:
+		if header.Flags.Has(http2.FlagDataPadded) && len(payload) > 0 {
+			payload = payload[1:max(len(payload)-int(payload[0]), 1)]
+		}
+		c.inspectData(header.StreamID, payload)
+	case http2.FrameRSTStream:
+		// grpc-go drops a queued reply only between two writes.
+		c.output.waitForWrite()
+		c.calls.endCall(header.StreamID)
+	}
+}
+
+// inspectData cancels the call in grpc-go if data starts a message that is refused. A unary handler has not run by then.
+func (c *conn) inspectData(streamID uint32, data []byte) {
+	call := c.calls.findCall(streamID)
+	if call == nil {
+		return
+	}
+	if refusal := call.admitData(data, c.config.CheckMessage); refusal != nil && c.calls.endCall(streamID) {
+		c.writeRefusal(streamID, refusal)
+		_ = c.forwarded.frames.WriteRSTStream(streamID, http2.ErrCodeCancel)
+	}
+}
+
+// writeRefusal ends a call with a trailers-only response, and asks the client to stop sending its request.
+func (c *conn) writeRefusal(streamID uint32, refusal *meta.Error) {
+	failure := status.Convert(apiconvert.ToStatus(refusal))
+	details, _ := proto.Marshal(failure.Proto()) // ToStatus has made the text valid UTF-8.
+	block := bytes.NewBuffer(bytes.Clone(replyHeaders))
+	encoder := hpack.NewEncoder(block)
+	for _, field := range [][2]string{
+		{"grpc-status", strconv.Itoa(int(failure.Code()))},
+		{"grpc-message", strings.ReplaceAll(url.PathEscape(failure.Message()), "%20", " ")},
+		{"grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(details)},
+	} {
+		// A sensitive field stays out of the dynamic table.
+		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
+	}
+	_ = c.replyFrames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, streamID, block.Bytes())
+	_ = c.replyFrames.WriteRSTStream(streamID, http2.ErrCodeNo)
+	c.remainingPings = pingsPerReply
+}

@@ -1,0 +1,81 @@
+package inlinegrpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"sync"
+
+	"golang.org/x/net/http2"
+
+	"github.com/tidemark-db/tidemark/internal/net/transport"
+)
+
+// barrierTag is the first byte of a barrier's ping. The other seven are a backlog count.
+const barrierTag = 'b'
+
+// IsCanceled reports whether the client of a handler's context has canceled the call or disconnected.
+// Unlike ctx.Err, it covers a cancellation that has waited behind the request, as during a pause of this process.
+// It takes a round trip to the client if the connection has had a backlog since the last one.
+func IsCanceled(ctx context.Context) bool {
+	call := GetCall(ctx)
+	table := call.table
+	table.barrier.waitForClient(ctx, transport.WaitForInput(ctx, table.client))
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return call.isEnded || ctx.Err() != nil
+}
+
+// pingBarrier learns that the reader has seen all frames that the client had queued by the time of a backlog.
+// It is safe for concurrent use.
+type pingBarrier struct {
+	output *output
+
+	mutex sync.Mutex
+	// sent and acknowledged are the highest backlog counts in a ping and in an acknowledgement.
+	sent, acknowledged transport.BacklogCount
+	// changed is closed at the next acknowledgement. It is nil without a waiter.
+	changed chan struct{}
+}
+
+func (b *pingBarrier) waitForClient(ctx context.Context, count transport.BacklogCount) {
+	for ctx.Err() == nil {
+		changed, needsPing := b.addWaiter(count)
+		if changed == nil {
+			return
+		}
+		if needsPing {
+			var frame bytes.Buffer
+			_ = http2.NewFramer(&frame, nil).WritePing(false, [8]byte(binary.BigEndian.AppendUint64(nil, barrierTag<<56|uint64(count))))
+			_ = b.output.writeFrames(frame.Bytes()) // A failed connection ends ctx.
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// addWaiter returns a nil channel if count is acknowledged.
+func (b *pingBarrier) addWaiter(count transport.BacklogCount) (changed <-chan struct{}, needsPing bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if count <= b.acknowledged {
+		return nil, false
+	}
+	if b.changed == nil {
+		b.changed = make(chan struct{})
+	}
+	needsPing, b.sent = count > b.sent, max(b.sent, count)
+	return b.changed, needsPing
+}
+
+func (b *pingBarrier) handleAcknowledgement(payload []byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.acknowledged = max(b.acknowledged, transport.BacklogCount(binary.BigEndian.Uint64(payload)^barrierTag<<56))
+	if b.changed != nil {
+		close(b.changed)
+		b.changed = nil
+	}
+}

@@ -1,0 +1,93 @@
+package security
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// WrapHandler returns a handler that refuses requests made by web pages of other origins, enforces policy,
+// and passes the remaining requests to next. Clients send a token as "Authorization: Bearer TOKEN" or,
+// so that a browser can prompt for it, as the password of basic authentication.
+func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
+	authorized := next
+	if g.credentials != nil {
+		// A ServeMux resolves the policy, so the policy and next agree on what a path means.
+		mux := http.NewServeMux()
+		for pattern, required := range policy {
+			mux.Handle(pattern, g.requireRole(required, next))
+		}
+		mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+			writeRefusal(writer, newUnlistedError(request.Method+" "+request.URL.Path))
+		})
+		authorized = mux
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		writer.Header().Set("X-Frame-Options", "DENY")
+		if refusal := g.checkOrigin(request); refusal != nil {
+			writeRefusal(writer, refusal)
+			return
+		}
+		authorized.ServeHTTP(writer, request)
+	})
+}
+
+func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		token := parseBearerToken(request.Header.Get("Authorization"))
+		if _, password, isBasic := request.BasicAuth(); isBasic {
+			token = password
+		}
+		if _, refusal := g.authorizeCaller(request.TLS, token, required); refusal != nil {
+			writeRefusal(writer, refusal)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// checkOrigin refuses what a browser sends on behalf of another site. Unlike http.CrossOriginProtection,
+// it covers GET too, because reads have side effects (profiles, load) and observable timing.
+func (g *Guard) checkOrigin(request *http.Request) *meta.Error {
+	if g.credentials == nil && isLoopbackAddress(request.RemoteAddr) && !g.isOwnHost(stripPort(request.Host)) {
+		return meta.NewError(meta.CodePermissionDenied,
+			"the Host header %q does not name this node; use localhost, an IP address or the --advertise host", request.Host)
+	}
+	if origin := request.Header.Get("Origin"); origin != "" {
+		if parsed, err := url.Parse(origin); err != nil || !strings.EqualFold(parsed.Host, request.Host) {
+			return meta.NewError(meta.CodePermissionDenied, "requests from the origin %q are not allowed", origin)
+		}
+	}
+	site := request.Header.Get("Sec-Fetch-Site")
+	isConsoleLink := request.Method == http.MethodGet && request.URL.Path == "/" && request.Header.Get("Sec-Fetch-Dest") == "document"
+	if site != "" && site != "same-origin" && site != "none" && !isConsoleLink {
+		return meta.NewError(meta.CodePermissionDenied, "requests with Sec-Fetch-Site %q are not allowed", site)
+	}
+	return nil
+}
+
+// isOwnHost defeats DNS rebinding, which needs a host name that a third party controls.
+// With TLS, the node's certificate does that.
+func (g *Guard) isOwnHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, g.advertisedHost)
+}
+
+func writeRefusal(writer http.ResponseWriter, refusal *meta.Error) {
+	statusCode := http.StatusForbidden
+	if refusal.Code == meta.CodeUnauthenticated {
+		statusCode = http.StatusUnauthorized
+		writer.Header().Set("WWW-Authenticate", `Basic realm="Tidemark: enter a token as the password"`)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	// An error means that the caller has disconnected.
+	_ = json.NewEncoder(writer).Encode(map[string]map[string]string{
+		"error": {"code": string(refusal.Code), "message": refusal.Message},
+	})
+}

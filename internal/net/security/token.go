@@ -1,0 +1,135 @@
+package security
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/base/atomicfile"
+)
+
+// tokenPrefix lets secret scanners recognize a token.
+const tokenPrefix = "tdm_"
+
+// tokenHash is what nodes store of a token. Tokens are random, so a fast unsalted hash suffices.
+type tokenHash [sha256.Size]byte
+
+func hashToken(token string) tokenHash { return sha256.Sum256([]byte(token)) }
+
+// tokenRecord is one line of the tokens file: "NAME ROLE HASH".
+type tokenRecord struct {
+	name string
+	role Role
+	hash tokenHash
+}
+
+// CreateToken records the hash of a new token in the tokens file of directory, and returns the token.
+func CreateToken(directory, name string, role Role) (string, error) {
+	if err := validateClient(name, role); err != nil {
+		return "", err
+	}
+	token := tokenPrefix + rand.Text()
+	err := updateTokenRecords(directory, func(records []tokenRecord) ([]tokenRecord, error) {
+		if findTokenRecord(records, name) >= 0 {
+			return nil, fmt.Errorf("a token named %q already exists in %s; revoke it first", name, directory)
+		}
+		return append(records, tokenRecord{name: name, role: role, hash: hashToken(token)}), nil
+	})
+	if err != nil {
+		return "", err
+	}
+	return token, nil
+}
+
+// RevokeToken removes the named token from the tokens file of directory.
+func RevokeToken(directory, name string) error {
+	return updateTokenRecords(directory, func(records []tokenRecord) ([]tokenRecord, error) {
+		index := findTokenRecord(records, name)
+		if index < 0 {
+			return nil, fmt.Errorf("no token named %q exists in %s", name, directory)
+		}
+		return slices.Delete(records, index, index+1), nil
+	})
+}
+
+func findTokenRecord(records []tokenRecord, name string) int {
+	return slices.IndexFunc(records, func(record tokenRecord) bool { return record.name == name })
+}
+
+func validateClient(name string, role Role) error {
+	if _, err := ParseClientRole(role.String()); err != nil {
+		return err
+	}
+	return validateName(name)
+}
+
+// updateTokenRecords locks the directory, so that a concurrent update cannot undo a revocation.
+func updateTokenRecords(directory string, update func([]tokenRecord) ([]tokenRecord, error)) error {
+	lock, err := atomicfile.LockDirectory(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	records, err := readTokenRecords(directory)
+	if err != nil {
+		return err
+	}
+	if records, err = update(records); err != nil {
+		return err
+	}
+	var content []byte
+	for _, record := range records {
+		content = fmt.Appendf(content, "%s %s %x\n", record.name, record.role, record.hash)
+	}
+	return atomicfile.Replace(filepath.Join(directory, tokensFileName), content, secretFileMode)
+}
+
+func readTokenRecords(directory string) ([]tokenRecord, error) {
+	path := filepath.Join(directory, tokensFileName)
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	records, err := parseTokenRecords(string(content))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return records, nil
+}
+
+// parseTokenRecords never quotes a line in its error, because a token may have been pasted there.
+func parseTokenRecords(content string) ([]tokenRecord, error) {
+	var records []tokenRecord
+	for index, line := range strings.Split(content, "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		if len(fields) != 3 {
+			return nil, fmt.Errorf("line %d has %d fields, expected a name, a role and a hash", index+1, len(fields))
+		}
+		role, roleErr := ParseClientRole(fields[1])
+		hash, hashErr := hex.DecodeString(fields[2])
+		if roleErr != nil || hashErr != nil || len(hash) != sha256.Size {
+			return nil, fmt.Errorf("line %d needs the role reader, writer or admin, and a hexadecimal SHA-256 hash", index+1)
+		}
+		records = append(records, tokenRecord{name: fields[0], role: role, hash: tokenHash(hash)})
+	}
+	return records, nil
+}
+
+// parseBearerToken returns the token in an Authorization header, or "" if it has another scheme.
+func parseBearerToken(header string) string {
+	scheme, token, _ := strings.Cut(header, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// acknowledgementTimeout ends a connection through a silent partition. TCP would otherwise back off
+	// its retransmissions, and stay silent for up to two minutes after the partition has healed.
+	acknowledgementTimeout = 1500 * time.Millisecond
+	// connectInterval separates overlapping connection attempts. The kernel repeats a lost SYN only after a second.
+	connectInterval = 250 * time.Millisecond
+	connectTimeout  = 2 * time.Second
+)
+
+// connectTCP returns the result of the first attempt that finishes.
+func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results := make(chan result)
+	dialer := net.Dialer{Control: setAcknowledgementTimeout}
+	for {
+		go func() {
+			conn, err := dialer.DialContext(ctx, "tcp", address)
+			select {
+			case results <- result{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			conn, _ := first.conn.(*net.TCPConn)
+			return conn, first.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("connect to %s: %w", address, ctx.Err())
+		case <-time.After(connectInterval):
+		}
+	}
+}
+
+// startSession runs TLS, if it is configured, and the handshake over socket. It closes socket on failure.
+func (t *Transport) startSession(ctx context.Context, socket net.Conn, to *peer, channel meta.Channel) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	cancelClose := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	address := to.endpoint.Load().address
+	conn := socket
+	if t.config.TLS != nil {
+		tlsConfig := t.config.TLS.Clone()
+		if tlsConfig.ServerName == "" {
+			tlsConfig.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		conn = tls.Client(socket, tlsConfig)
+	}
+	err := sendHello(conn, hello{
+		clusterID:  t.config.ClusterID,
+		generation: t.config.Generation,
+		from:       t.config.NodeID,
+		to:         to.id,
+		channel:    channel,
+		endpoint:   endpoint{address: t.config.Address, region: t.config.Region},
+	})
+	if other, isOther := errors.AsType[generationError](err); isOther && other.generation > t.config.Generation && t.config.OnNewerGeneration != nil {
+		t.config.OnNewerGeneration(other.generation)
+	}
+	if !cancelClose() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("connect to node %d at %s: %w", to.id, address, err)
+	}
+	return conn, nil
+}

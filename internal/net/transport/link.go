@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// redialInterval is the least time between two dials of one link.
+const redialInterval = 100 * time.Millisecond
+
+// link is the sending end of one (peer, channel) pair. It has a goroutine only while it is dialling or connected.
+type link struct {
+	transport *Transport
+	peer      *peer
+	channel   meta.Channel
+
+	mutex sync.Mutex
+	// conn writes to socket, through TLS if it is configured. Both are nil unless the link is connected.
+	conn       net.Conn
+	socket     *backlogSocket
+	isDialling bool
+	// waiting holds the messages sent while dialling.
+	waiting      [][]byte
+	waitingBytes int
+	nextDialTime time.Time
+	// isUsed is set by each write, and cleared by each idle check.
+	isUsed bool
+}
+
+func (l *link) sendPayload(payload []byte) {
+	if l.peer.isOutgoingBlocked.Load() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.conn != nil && l.writeLocked(payload) {
+		return
+	}
+	if l.waitingBytes > l.transport.config.BacklogBytes {
+		l.transport.metrics.overflows[l.channel].Inc()
+		l.waiting, l.waitingBytes = nil, 0
+	}
+	l.waiting = append(l.waiting, payload)
+	l.waitingBytes += len(payload) + messageOverheadBytes
+	if !l.isDialling {
+		l.isDialling = true
+		go l.runConnection(time.Until(l.nextDialTime))
+	}
+}
+
+// writeLocked reports whether the link is still connected after the write.
+func (l *link) writeLocked(payload []byte) bool {
+	if l.socket.getBacklogBytes() > l.transport.config.BacklogBytes {
+		l.transport.metrics.overflows[l.channel].Inc()
+	} else if writeFrame(l.conn, payload) == nil {
+		l.isUsed = true
+		l.transport.metrics.countMessage(l.channel, frameHeaderBytes+len(payload))
+		return true
+	}
+	l.resetLocked()
+	return false
+}
+
+func (l *link) resetConnection() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.resetLocked()
+}
+
+func (l *link) resetLocked() {
+	if l.socket != nil {
+		l.socket.abortConnection()
+		l.conn, l.socket = nil, nil
+	}
+}
+
+// runConnection dials after delay, and returns when the connection has ended.
+func (l *link) runConnection(delay time.Duration) {
+	time.Sleep(delay)
+	dialled := l.peer.endpoint.Load()
+	conn, socket, err := l.dialPeer(dialled.address)
+	if err != nil {
+		l.transport.failedDialCount.Add(1)
+	}
+	l.peer.isPortClosed.Store(errors.Is(err, syscall.ECONNREFUSED))
+	var certificateErr *tls.CertificateVerificationError
+	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
+		l.peer.handleRefusal(dialled, l.transport.config.Logger, err)
+	}
+
+	l.mutex.Lock()
+	l.conn, l.socket = conn, socket
+	for _, payload := range l.waiting {
+		if l.conn == nil || !l.writeLocked(payload) {
+			break
+		}
+	}
+	l.isDialling, l.waiting, l.waitingBytes = false, nil, 0
+	l.nextDialTime = time.Now().Add(redialInterval)
+	l.mutex.Unlock()
+
+	if err == nil {
+		defer l.transport.closeOnShutdown(socket)()
+		l.watchConnection(conn)
+	}
+}
+
+func (l *link) dialPeer(address string) (net.Conn, *backlogSocket, error) {
+	tcpConn, err := connectTCP(l.transport.ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket := &backlogSocket{socket: newSocket(tcpConn)}
+	conn, err := l.transport.startSession(l.transport.ctx, socket, l.peer, l.channel)
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, socket, nil
+}
+
+// watchConnection resets the link when the peer closes conn, so that the next message is
+// not written into a dead connection, or when conn has been idle for a whole IdleTimeout.
+func (l *link) watchConnection(conn net.Conn) {
+	for isOpen := true; isOpen; {
+		_ = conn.SetReadDeadline(time.Now().Add(l.transport.config.IdleTimeout))
+		_, err := conn.Read(make([]byte, 1))
+		l.mutex.Lock()
+		if l.conn == conn {
+			if errors.Is(err, os.ErrDeadlineExceeded) && l.isUsed {
+				l.isUsed = false
+			} else {
+				l.resetLocked()
+			}
+		}
+		isOpen = l.conn == conn
+		l.mutex.Unlock()
+	}
+}

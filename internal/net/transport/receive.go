@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// readBufferBytes holds a typical batch. A larger payload is read directly into its own buffer.
+	readBufferBytes = 8 << 10
+	// heartbeatBufferBytes replaces it for the connections that the system group has from every node.
+	heartbeatBufferBytes = 512
+	// receiveWindowBytes is half of what one connection can have waiting in an event loop.
+	receiveWindowBytes = 1 << 20
+	// messageOverheadBytes is charged for each queued message, so that empty ones are bounded too.
+	messageOverheadBytes = 128
+	// From minBatchedCount connections on, requests to the system group are read once per batchInterval.
+	// Most are heartbeats, which wait for the leader's next tick anyway.
+	minBatchedCount = 64
+	batchInterval   = 20 * time.Millisecond
+)
+
+// Receiver takes the messages of one channel.
+type Receiver struct {
+	// Deliver hands a message to Executor, and owns payload.
+	Deliver  func(from meta.NodeID, channel meta.Channel, payload []byte)
+	Executor interface{ Post(task func()) }
+}
+
+// ServeConnection takes an accepted connection that starts with Preamble. The caller has terminated TLS,
+// and has checked that the other end is a node. If the connection comes from DialTunnel, the result is
+// its stream, for the caller to serve. Otherwise ServeConnection blocks until the connection ends, and returns nil.
+func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
+	defer t.closeOnShutdown(conn)()
+	h, err := receiveHello(conn, &t.config)
+	if err != nil {
+		t.config.Logger.Debug("refused peer connection", "remote_address", conn.RemoteAddr(), "error", err)
+		_ = conn.Close()
+		return nil
+	}
+	from := t.getOrAddPeer(h.from)
+	from.endpoint.Store(&h.endpoint)
+	if h.channel == tunnelChannel {
+		return from.addTunnel(conn, t.metrics)
+	}
+	from.replaceIncoming(h.channel, conn)
+	if err := t.receiveFrames(conn, from, h.channel); errors.Is(err, errCorruptFrame) {
+		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", h.channel.String(), "error", err)
+	}
+	_ = conn.Close()
+	return nil
+}
+
+// receiveFrames stops reading while the channel's event loop is behind, and TCP then holds back the sender.
+// It posts a marker after each window of messages, and first waits for the previous marker to run.
+func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channel) error {
+	receiver := t.receivers[channel]
+	pendingMarker := make(chan struct{}, 1)
+	windowBytes := 0
+	var unbatched *socket
+	bufferBytes := readBufferBytes
+	if channel == meta.ChannelSystemRequest {
+		unbatched, bufferBytes = findSocket(conn), heartbeatBufferBytes
+		t.systemRequesterCount.Add(1)
+		defer t.systemRequesterCount.Add(-1)
+	}
+	reader := frameReader{reader: bufio.NewReaderSize(conn, bufferBytes), limitBytes: maxPayloadBytes}
+	for {
+		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {
+			unbatched.moveToPoller(&t.poller)
+			unbatched = nil
+		}
+		payload, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		if from.isIncomingBlocked.Load() {
+			continue
+		}
+		windowBytes += len(payload) + messageOverheadBytes
+		receiver.Deliver(from.id, channel, payload)
+		if windowBytes >= receiveWindowBytes {
+			select {
+			case pendingMarker <- struct{}{}:
+			case <-t.ctx.Done():
+				return t.ctx.Err()
+			}
+			receiver.Executor.Post(func() { <-pendingMarker })
+			windowBytes = 0
+		}
+	}
+}

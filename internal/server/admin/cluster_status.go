@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// deadNodeStatusTimeout is short so that a dead node does not slow every status call.
+	deadNodeStatusTimeout = 400 * time.Millisecond
+	// statusAgePerNode makes a cluster's status reusable for a time proportional to its cost: 0.9 s at 450 nodes.
+	statusAgePerNode = 2 * time.Millisecond
+	// maxLaggingReplicas is how many lagging replicas of each node a cluster's status keeps.
+	maxLaggingReplicas = 3
+)
+
+// statusCache lets any number of consoles share one collection.
+type statusCache struct {
+	mutex          sync.Mutex
+	response       *tidemarkv1.GetClusterStatusResponse
+	expirationTime time.Time
+}
+
+// GetClusterStatus implements tidemarkv1.AdminServer. The caller must not modify the response.
+func (s *Service) GetClusterStatus(context.Context, *tidemarkv1.GetClusterStatusRequest) (*tidemarkv1.GetClusterStatusResponse, error) {
+	callTime := time.Now()
+	cache := &s.clusterStatus
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if callTime.After(cache.expirationTime) {
+		cache.response = s.collectClusterStatus()
+		cache.expirationTime = time.Now().Add(time.Duration(len(cache.response.GetNodes())) * statusAgePerNode)
+	}
+	return cache.response, nil
+}
+
+func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
+	records := s.config.Node.GetView().Nodes
+	answers := make([]*tidemarkv1.GetNodeStatusResponse, len(records))
+	var group sync.WaitGroup
+	for i, record := range records {
+		if record.Membership != meta.MembershipRemoved {
+			group.Go(func() { answers[i] = s.fetchNodeStatus(record) })
+		}
+	}
+	group.Wait()
+	response := &tidemarkv1.GetClusterStatusResponse{ClusterId: s.config.ClusterID, NodeId: uint32(s.config.NodeID)}
+	for _, answer := range answers {
+		if status := answer.GetStatus(); status != nil {
+			status.LaggingReplicas = status.GetLaggingReplicas()[:min(len(status.GetLaggingReplicas()), maxLaggingReplicas)]
+			response.Nodes = append(response.Nodes, status)
+		}
+		if answer.GetSystem() != nil {
+			response.System = answer.GetSystem()
+		}
+	}
+	return response
+}
+
+func (s *Service) fetchNodeStatus(record meta.NodeRecord) *tidemarkv1.GetNodeStatusResponse {
+	timeout := statusTimeout
+	if !record.IsLive {
+		timeout = deadNodeStatusTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	request := &tidemarkv1.GetNodeStatusRequest{}
+	answer, err := newCall(s, tidemarkv1.Admin_GetNodeStatus_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.GetNodeStatusResponse, error) {
+		return s.GetNodeStatus(ctx, request)
+	}).RunOnNode(ctx, record.ID)
+	if err != nil {
+		answer = &tidemarkv1.GetNodeStatusResponse{Status: &tidemarkv1.NodeStatus{Error: s.describeFailure(ctx, err)}}
+	}
+	// A node that is cut off has an outdated record of itself.
+	answer.Status.Node = apiconvert.EncodeNode(record)
+	return answer
+}
+
+// describeFailure says why a call to another node, made with ctx, returned err.
+func (s *Service) describeFailure(ctx context.Context, err error) string {
+	if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+		return fmt.Sprintf("no answer reached node %d before the timeout", s.config.NodeID)
+	}
+	return apiconvert.FromStatus(err).Message
+}

@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	defaultPageRanges = 1000
+	maxPageRanges     = 20_000
+	// maxPageKeyBytes keeps a page below gRPC's default message limit of 4 MiB.
+	maxPageKeyBytes = 2 << 20
+)
+
+// GetTopology implements tidemarkv1.DirectoryServer.
+func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
+	topology := &tidemarkv1.Topology{
+		ClusterId:           s.config.ClusterID,
+		NodeId:              uint32(s.config.NodeID),
+		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
+		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
+	}
+	isLive := s.config.Node.IsLive()
+	for _, record := range s.config.Node.GetView().Nodes {
+		// Without a majority, the system group cannot record that a node has restarted at another address.
+		if !isLive {
+			record.Address = cmp.Or(s.config.FindAddress(record.ID), record.Address)
+		}
+		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
+	}
+	return &tidemarkv1.GetTopologyResponse{Topology: topology}, nil
+}
+
+// ListRanges implements tidemarkv1.DirectoryServer.
+func (s *Service) ListRanges(ctx context.Context, request *tidemarkv1.ListRangesRequest) (*tidemarkv1.ListRangesResponse, error) {
+	return newCall(s, tidemarkv1.Directory_ListRanges_FullMethodName, request, func(context.Context) (*tidemarkv1.ListRangesResponse, error) {
+		return s.listLocalRanges(request)
+	}).RunOnMember(ctx)
+}
+
+func (s *Service) listLocalRanges(request *tidemarkv1.ListRangesRequest) (*tidemarkv1.ListRangesResponse, error) {
+	snapshot, isMember := s.config.Node.Member.GetDirectory()
+	if !isMember {
+		return nil, meta.NewError(meta.CodeUnavailable, "node %d does not hold the range directory", s.config.NodeID)
+	}
+	limit := min(int(request.GetLimit()), maxPageRanges)
+	if limit == 0 {
+		limit = defaultPageRanges
+	}
+	page, _ := snapshot.ListPage(request.GetStartKey(), limit)
+	response := &tidemarkv1.ListRangesResponse{
+		Ranges: make([]*tidemarkv1.Range, 0, len(page)), IsOutdated: s.config.Node.Member.IsDirectoryOutdated(),
+	}
+	keyBytes := 0
+	for _, info := range page {
+		response.Ranges = append(response.Ranges, apiconvert.EncodeRange(info))
+		if keyBytes += len(info.Descriptor.Span.Start) + len(info.Descriptor.Span.End); keyBytes > maxPageKeyBytes {
+			break
+		}
+	}
+	return response, nil
+}
+
+// lookUpRange returns the directory's entry for key. Just after a split, it waits for the entry to arrive.
+func (s *Service) lookUpRange(ctx context.Context, key []byte) (meta.RangeInfo, error) {
+	if err := checkKey("key", key); err != nil {
+		return meta.RangeInfo{}, err
+	}
+	for startTime := time.Now(); ctx.Err() == nil && time.Since(startTime) < publicationTimeout; time.Sleep(publicationInterval) {
+		response, err := s.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: key, Limit: 1})
+		if err != nil {
+			return meta.RangeInfo{}, err
+		}
+		for _, encoded := range response.GetRanges() {
+			if info := apiconvert.DecodeRange(encoded); info.Descriptor.Span.ContainsKey(key) {
+				return info, nil
+			}
+		}
+	}
+	return meta.RangeInfo{}, meta.NewError(meta.CodeUnavailable, "the range of key %.64q has split, and is not in the directory yet", key)
+}
+
+// HoldHistory implements tidemarkv1.DirectoryServer.
+func (s *Service) HoldHistory(ctx context.Context, request *tidemarkv1.HoldHistoryRequest) (*tidemarkv1.HoldHistoryResponse, error) {
+	ttl := request.GetTtl().AsDuration()
+	if request.GetHoldId() == 0 || request.GetTimestamp() < 0 || ttl < 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "hold_id %d must be nonzero, and timestamp %d and ttl %s must not be negative",
+			request.GetHoldId(), request.GetTimestamp(), ttl)
+	}
+	var holdID system.HoldID
+	binary.BigEndian.PutUint64(holdID[:], request.GetHoldId())
+	return newCall(s, tidemarkv1.Directory_HoldHistory_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.HoldHistoryResponse, error) {
+		return &tidemarkv1.HoldHistoryResponse{}, awaitError(ctx, func(done func(error)) {
+			s.config.Node.Member.SetHistoryHold(holdID, hlc.Timestamp(request.GetTimestamp()), ttl, done)
+		})
+	}).RunOnLeader(ctx)
+}

@@ -1,0 +1,200 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/server/httpapi"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// httpRequest is a request with its "encoding" parameter parsed.
+type httpRequest struct {
+	*http.Request
+	writer   http.ResponseWriter
+	encoding httpapi.Encoding
+}
+
+// RegisterHTTP adds /v1/ranges, /v1/status and /v1/admin to mux. The caller authorizes the requests.
+// Replies other than ranges are the gRPC responses in the JSON mapping of Protocol Buffers.
+func (s *Service) RegisterHTTP(mux *http.ServeMux) {
+	mux.HandleFunc("GET /v1/ranges", newJSONHandler(s.serveRanges))
+	mux.HandleFunc("GET /v1/status", newProtoHandler(s.serveClusterStatus))
+	mux.HandleFunc("GET /v1/status/node", newProtoHandler(s.serveNodeStatus))
+	mux.HandleFunc("GET /v1/status/key", newProtoHandler(s.serveDiagnosis))
+	mux.HandleFunc("POST /v1/admin/split", newJSONHandler(s.serveSplit))
+	mux.HandleFunc("POST /v1/admin/transfer-lease", newJSONHandler(s.serveTransferLease))
+	mux.HandleFunc("POST /v1/admin/drain", newProtoHandler(s.serveDrain))
+	mux.HandleFunc("POST /v1/admin/decommission", newProtoHandler(s.serveDecommission))
+	mux.HandleFunc("POST /v1/admin/lease-preference", newProtoHandler(s.serveLeasePreference))
+}
+
+// newJSONHandler writes the reply or the error of serve.
+func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var reply Reply
+		encoding, err := httpapi.ParseEncoding(request.URL.Query().Get("encoding"))
+		if err == nil {
+			reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
+		}
+		if err != nil {
+			httpapi.WriteError(writer, err)
+		} else {
+			httpapi.WriteJSON(writer, reply)
+		}
+	}
+}
+
+// newProtoHandler is newJSONHandler for a reply that is a gRPC response.
+func newProtoHandler[Reply proto.Message](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
+	return newJSONHandler(func(ctx context.Context, request httpRequest) (json.RawMessage, error) {
+		reply, err := serve(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(reply)
+	})
+}
+
+type rangesJSON struct {
+	Ranges []RangeJSON `json:"ranges"`
+	Cursor string      `json:"cursor,omitempty"`
+}
+
+func (r httpRequest) encodeRange(encoded *tidemarkv1.Range) RangeJSON {
+	result, start, end := NewRangeJSON(encoded), encoded.GetStart(), encoded.GetEnd()
+	if r.encoding != httpapi.EncodingBase64 {
+		if utf8.Valid(start) && utf8.Valid(end) {
+			return result
+		}
+		result.Encoding = httpapi.EncodingBase64
+	}
+	result.Start, result.End = base64.StdEncoding.EncodeToString(start), base64.StdEncoding.EncodeToString(end)
+	return result
+}
+
+func (s *Service) serveRanges(ctx context.Context, request httpRequest) (rangesJSON, error) {
+	query := request.URL.Query()
+	if query.Has("key") {
+		key, err := request.encoding.Decode("key", query.Get("key"))
+		if err != nil {
+			return rangesJSON{}, err
+		}
+		found, err := s.lookUpRange(ctx, key)
+		if err != nil {
+			return rangesJSON{}, err
+		}
+		return rangesJSON{Ranges: []RangeJSON{request.encodeRange(apiconvert.EncodeRange(found))}}, nil
+	}
+	startKey, err := base64.RawURLEncoding.DecodeString(query.Get("cursor"))
+	if err != nil {
+		return rangesJSON{}, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q is not from a reply of /v1/ranges", query.Get("cursor"))
+	}
+	limit, err := strconv.ParseUint(query.Get("limit"), 10, 32)
+	if query.Has("limit") && (err != nil || limit == 0) {
+		return rangesJSON{}, meta.NewError(meta.CodeInvalidArgument, "limit is %.64q, expected a positive number", query.Get("limit"))
+	}
+	page, err := s.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+	reply := rangesJSON{Ranges: []RangeJSON{}}
+	for _, encoded := range page.GetRanges() {
+		reply.Ranges = append(reply.Ranges, request.encodeRange(encoded))
+		reply.Cursor = base64.RawURLEncoding.EncodeToString(encoded.GetEnd())
+	}
+	return reply, err
+}
+
+func (s *Service) serveClusterStatus(ctx context.Context, _ httpRequest) (*tidemarkv1.GetClusterStatusResponse, error) {
+	return s.GetClusterStatus(ctx, nil)
+}
+
+func (s *Service) serveNodeStatus(ctx context.Context, _ httpRequest) (*tidemarkv1.GetNodeStatusResponse, error) {
+	return s.GetNodeStatus(ctx, nil)
+}
+
+func (s *Service) serveDiagnosis(ctx context.Context, request httpRequest) (*tidemarkv1.DiagnoseKeyResponse, error) {
+	key, err := request.encoding.Decode("key", request.URL.Query().Get("key"))
+	if err != nil {
+		return nil, err
+	}
+	return s.DiagnoseKey(ctx, &tidemarkv1.DiagnoseKeyRequest{Key: key})
+}
+
+// decodeKeyBody reads the JSON body into body, and returns the decoded value of its field with the given name.
+func (r httpRequest) decodeKeyBody(body any, name string, field **string) ([]byte, error) {
+	if err := httpapi.DecodeBody(r.writer, r.Request, body); err != nil {
+		return nil, err
+	}
+	if *field == nil {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "field %s is missing", name)
+	}
+	return r.encoding.Decode(name, **field)
+}
+
+func (s *Service) serveSplit(ctx context.Context, request httpRequest) (RangeJSON, error) {
+	var body struct {
+		Key *string `json:"key"`
+	}
+	key, err := request.decodeKeyBody(&body, "key", &body.Key)
+	if err != nil {
+		return RangeJSON{}, err
+	}
+	response, err := s.Split(ctx, &tidemarkv1.SplitRequest{Key: key})
+	return request.encodeRange(response.GetRange()), err
+}
+
+func (s *Service) serveTransferLease(ctx context.Context, request httpRequest) (RangeJSON, error) {
+	var body struct {
+		Key    *string     `json:"key"`
+		NodeID meta.NodeID `json:"node_id"`
+	}
+	key, err := request.decodeKeyBody(&body, "key", &body.Key)
+	if err != nil {
+		return RangeJSON{}, err
+	}
+	response, err := s.TransferLease(ctx, &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: uint32(body.NodeID)})
+	return request.encodeRange(response.GetRange()), err
+}
+
+func (s *Service) serveLeasePreference(ctx context.Context, request httpRequest) (*tidemarkv1.SetLeasePreferenceResponse, error) {
+	var body struct {
+		Prefix *string `json:"prefix"`
+		Region string  `json:"region"`
+	}
+	prefix, err := request.decodeKeyBody(&body, "prefix", &body.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	return s.SetLeasePreference(ctx, &tidemarkv1.SetLeasePreferenceRequest{Prefix: prefix, Region: body.Region})
+}
+
+func (s *Service) serveDrain(ctx context.Context, request httpRequest) (*tidemarkv1.DrainResponse, error) {
+	var body struct {
+		NodeID      meta.NodeID `json:"node_id"`
+		IsCheckOnly bool        `json:"is_check_only"`
+	}
+	if err := httpapi.DecodeBody(request.writer, request.Request, &body); err != nil {
+		return nil, err
+	}
+	return s.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: uint32(body.NodeID), IsCheckOnly: body.IsCheckOnly})
+}
+
+func (s *Service) serveDecommission(ctx context.Context, request httpRequest) (*tidemarkv1.DecommissionResponse, error) {
+	var body struct {
+		NodeID      meta.NodeID `json:"node_id"`
+		IsCancelled bool        `json:"is_cancelled"`
+		IsCheckOnly bool        `json:"is_check_only"`
+	}
+	if err := httpapi.DecodeBody(request.writer, request.Request, &body); err != nil {
+		return nil, err
+	}
+	return s.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(body.NodeID), IsCancelled: body.IsCancelled, IsCheckOnly: body.IsCheckOnly})
+}

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// Drain implements tidemarkv1.AdminServer.
+func (s *Service) Drain(ctx context.Context, request *tidemarkv1.DrainRequest) (*tidemarkv1.DrainResponse, error) {
+	request = &tidemarkv1.DrainRequest{NodeId: cmp.Or(request.GetNodeId(), uint32(s.config.NodeID)), IsCheckOnly: request.GetIsCheckOnly()}
+	return newCall(s, tidemarkv1.Admin_Drain_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DrainResponse, error) {
+		progress, err := s.runHandover(ctx, request, meta.MembershipDraining)
+		return &tidemarkv1.DrainResponse{Progress: progress}, err
+	}).RunOnLeader(ctx)
+}
+
+// Decommission implements tidemarkv1.AdminServer.
+func (s *Service) Decommission(ctx context.Context, request *tidemarkv1.DecommissionRequest) (*tidemarkv1.DecommissionResponse, error) {
+	membership := meta.MembershipDecommissioning
+	if request.GetIsCancelled() {
+		if request.GetIsCheckOnly() {
+			return nil, meta.NewError(meta.CodeInvalidArgument, "is_cancelled and is_check_only exclude each other")
+		}
+		membership = meta.MembershipActive
+	} else if !request.GetIsCheckOnly() {
+		s.config.Node.Member.OverrideWait(meta.NodeID(request.GetNodeId()))
+	}
+	return newCall(s, tidemarkv1.Admin_Decommission_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DecommissionResponse, error) {
+		progress, err := s.runHandover(ctx, request, membership)
+		return &tidemarkv1.DecommissionResponse{Progress: progress}, err
+	}).RunOnLeader(ctx)
+}
+
+// handoverRequest is what a drain and a decommission have in common.
+type handoverRequest interface {
+	GetNodeId() uint32
+	GetIsCheckOnly() bool
+}
+
+// runHandover sets or checks the node's membership on the system group's leader, and returns its progress towards it.
+func (s *Service) runHandover(ctx context.Context, request handoverRequest, membership meta.Membership) (*tidemarkv1.Progress, error) {
+	run := s.setMembership
+	if request.GetIsCheckOnly() {
+		run = s.checkMembership
+	}
+	summary, err := run(ctx, meta.NodeID(request.GetNodeId()), membership)
+	if err != nil {
+		return nil, err
+	}
+	return &tidemarkv1.Progress{
+		Node:         apiconvert.EncodeNode(summary.Record),
+		LeaseCount:   uint64(summary.Counts.LeaseCount),
+		ReplicaCount: uint64(summary.Counts.ReplicaCount),
+		IsComplete: membership == meta.MembershipActive || summary.Record.Membership == meta.MembershipRemoved ||
+			membership == meta.MembershipDraining && summary.Counts.LeaseCount == 0,
+	}, nil
+}
+
+func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership) (system.NodeSummary, error) {
+	return eventloop.Await(ctx, func(done func(system.NodeSummary, error)) {
+		s.config.Node.Member.SetMembership(nodeID, membership, done)
+	})
+}
+
+// checkMembership fails unless the node has gone at least as far as membership.
+func (s *Service) checkMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership) (system.NodeSummary, error) {
+	cluster, err := eventloop.Await(ctx, s.config.Node.Member.GetSummary)
+	switch {
+	case err != nil:
+		return system.NodeSummary{}, err
+	case cluster.Leader != s.config.NodeID: // A follower may not have applied the start of the handover.
+		return system.NodeSummary{}, &system.NotLeaderError{Leader: cluster.Leader}
+	case nodeID == 0 || int(nodeID) > len(cluster.Nodes):
+		return system.NodeSummary{}, meta.NewError(meta.CodeInvalidArgument, "node_id %d is not a node of this cluster", nodeID)
+	case cluster.Nodes[nodeID-1].Record.Membership < membership:
+		return system.NodeSummary{}, meta.NewError(meta.CodeConditionFailed, "the handover of node %d was cancelled, or has not been started", nodeID)
+	}
+	return cluster.Nodes[nodeID-1], nil
+}

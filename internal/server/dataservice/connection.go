@@ -1,0 +1,246 @@
+package dataservice
+
+import (
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/net/admission"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	helloTimeout = 10 * time.Second
+	// refreshInterval is how often a busy connection is authorized again.
+	refreshInterval = time.Second
+	// maxPrefetchedRequestBytes spares requests with many keys, which the store prefetches by itself, a second decoding.
+	maxPrefetchedRequestBytes = 256
+	maxHelloBytes             = 16 << 10
+)
+
+// connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
+// which is the backpressure on a slow client.
+type connection struct {
+	service    *Service
+	stream     net.Conn
+	client     *admission.Conn
+	memory     *budget.Share
+	largeReads largeReadQueue
+
+	// Used only by the connection's goroutine.
+	reader             *dataprotocol.FrameReader
+	inline             responder
+	request            dataprotocol.ReadRequest
+	prefetchedKeys     [prefetch.GroupSize][]byte
+	prefetchedRangeIDs [prefetch.GroupSize]meta.RangeID
+	authorize          AuthorizeFunc
+	token              string
+	canWrite           bool
+	authorizedAt       hlc.Instant
+
+	// writeMutex keeps frames whole.
+	writeMutex sync.Mutex
+
+	completions completionQueue
+}
+
+func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
+	client := admission.FindConn(stream)
+	c := &connection{service: service, stream: stream, client: client, memory: client.OpenShare(service.memory), authorize: authorize}
+	c.largeReads.bufferTokens = make(chan struct{}, maxLargeBuffers)
+	inlineMemory, completionMemory := c.memory.NewReservation(), c.memory.NewReservation()
+	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory}
+	c.completions.responder = responder{service: service, store: &service.backgroundReader, memory: &completionMemory}
+	return c
+}
+
+// acceptHello answers the client's first frame, and reports whether requests may follow.
+func (c *connection) acceptHello() bool {
+	_ = c.stream.SetReadDeadline(time.Now().Add(helloTimeout))
+	var preamble [len(dataprotocol.Preamble)]byte
+	if _, err := io.ReadFull(c.stream, preamble[:]); err != nil || string(preamble[:]) != dataprotocol.Preamble {
+		return false
+	}
+	// The client sends nothing more before the answer, so this reader buffers no request.
+	frame, err := dataprotocol.NewFrameReader(c.stream, maxHelloBytes).ReadFrame()
+	if err != nil || frame.Kind != dataprotocol.KindHello {
+		return false
+	}
+	_ = c.stream.SetReadDeadline(time.Time{})
+	c.reader = dataprotocol.NewFrameReader(c.stream, dataprotocol.MaxRequestFrameBytes)
+
+	// The lock keeps a shutdown's KindGoAway from overtaking the answer.
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if refusal := c.checkHello(frame.Body); refusal != nil {
+		c.writeLocked(dataprotocol.AppendError(nil, 0, refusal))
+		return false
+	}
+	return c.writeLocked(c.appendPong(nil))
+}
+
+func (c *connection) checkHello(body []byte) *meta.Error {
+	config := &c.service.config
+	hello, err := dataprotocol.DecodeHello(body)
+	if err != nil || hello.Version != dataprotocol.Version {
+		return meta.NewError(meta.CodeInvalidArgument, "the client's protocol version is %d, expected %d", hello.Version, dataprotocol.Version)
+	}
+	c.token = hello.Token
+	if refusal := c.renewAuthorization(); refusal != nil {
+		return refusal
+	}
+	if hello.NodeID != config.NodeID || hello.ClusterID != config.ClusterID && hello.ClusterID != "" && config.ClusterID != "" {
+		return meta.NewError(meta.CodeUnavailable, "the address belongs to node %d of cluster %q, expected node %d of cluster %.64q",
+			config.NodeID, config.ClusterID, hello.NodeID, hello.ClusterID)
+	}
+	if refusal := c.client.ClaimSlot(); refusal != nil {
+		return refusal
+	}
+	return c.service.addConnection(c)
+}
+
+func (c *connection) renewAuthorization() (refusal *meta.Error) {
+	if now := c.service.config.Time.ReadMonotonic(); c.authorizedAt == 0 || now.Sub(c.authorizedAt) >= refreshInterval {
+		c.authorizedAt = now
+		c.canWrite, refusal = c.authorize(c.token)
+	}
+	return refusal
+}
+
+func (c *connection) appendPong(buffer []byte) []byte {
+	clock := c.service.config.Time
+	return dataprotocol.AppendPong(buffer, clock.GetReading(clock.ReadMonotonic()))
+}
+
+// serveRequests alternates between one read of the stream and one write, until either fails.
+func (c *connection) serveRequests() {
+	defer c.inline.resetBuffer()
+	for {
+		bufferBytes := c.client.GetBufferBytes()
+		c.inline.freeBytes = bufferBytes
+		c.reader.SetMaxBufferBytes(bufferBytes)
+		if frameBytes := c.reader.GetNextFrameBytes(); frameBytes > bufferBytes {
+			if !c.serveLargeFrame(frameBytes) {
+				return
+			}
+		} else if c.reader.Fill() != nil {
+			return
+		}
+		if c.renewAuthorization() != nil {
+			return
+		}
+		for frameCount := c.prefetchKeys(); frameCount > 0; frameCount = c.prefetchKeys() {
+			for range frameCount {
+				frame, _ := c.reader.TakeFrame()
+				if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flushReplies(&c.inline) {
+					return
+				}
+			}
+		}
+		if !c.flushReplies(&c.inline) {
+			return
+		}
+	}
+}
+
+// prefetchKeys lets the store overlap the cache misses of the next frames' reads, and returns how many frames that covers.
+func (c *connection) prefetchKeys() (frameCount int) {
+	rangeIDs, keys := c.prefetchedRangeIDs[:0], c.prefetchedKeys[:0]
+	for frame := range c.reader.PeekFrames {
+		if frame.Kind == dataprotocol.KindRead && len(frame.Body) <= maxPrefetchedRequestBytes &&
+			c.request.Decode(frame.Body) == nil && len(c.request.Keys) > 0 {
+			rangeIDs, keys = append(rangeIDs, c.request.RangeID), append(keys, c.request.Keys[0])
+		}
+		if frameCount++; frameCount == len(c.prefetchedKeys) {
+			break
+		}
+	}
+	if len(keys) > 1 {
+		c.service.config.Store.PrefetchReads(rangeIDs, keys)
+	}
+	clear(keys)
+	return frameCount
+}
+
+// serveLargeFrame receives a frame that needs a buffer of its own, or refuses it unread if memory is short.
+func (c *connection) serveLargeFrame(frameBytes int) bool {
+	if frameBytes > dataprotocol.MaxRequestFrameBytes {
+		return false
+	}
+	c.client.Receiving.Begin()
+	defer c.client.Receiving.End()
+	memory := c.memory.NewReservation()
+	if c.reader.GetNextKind() == dataprotocol.KindWrite {
+		memory = c.memory.NewWaitingReservation()
+	}
+	if !memory.Reserve(frameBytes) {
+		callID, err := c.reader.SkipFrame()
+		c.sendRefusal(callID, budget.ErrExhausted)
+		return err == nil
+	}
+	frame, err := c.reader.ReadFrame()
+	memory.Close()
+	isServed := err == nil && c.renewAuthorization() == nil && c.handleFrame(frame)
+	// The decoded request would keep the frame alive.
+	c.request = dataprotocol.ReadRequest{}
+	return isServed
+}
+
+// handleFrame returns false if the client has violated the protocol.
+func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
+	switch frame.Kind {
+	case dataprotocol.KindRead:
+		c.handleRead(frame)
+	case dataprotocol.KindResolve:
+		c.startResolve(frame)
+	case dataprotocol.KindWrite:
+		c.startWrite(frame)
+	case dataprotocol.KindPing:
+		c.inline.buffer = c.appendPong(c.inline.buffer)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *connection) handleRead(frame dataprotocol.Frame) {
+	if err := c.request.Decode(frame.Body); err != nil {
+		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
+	} else if refusal := c.request.Validate(); refusal != nil {
+		c.sendRefusal(frame.CallID, refusal)
+	} else if isLargeRead(&c.request) || !c.inline.tryRead(frame.CallID, &c.request) {
+		c.deferRead(frame.CallID, len(frame.Body))
+	}
+}
+
+// sendRefusal answers from the connection's goroutine.
+func (c *connection) sendRefusal(callID dataprotocol.CallID, refusal *meta.Error) {
+	c.inline.buffer = dataprotocol.AppendError(c.inline.buffer, callID, refusal)
+}
+
+// flushReplies writes and resets replies, and reports whether the connection is still usable.
+func (c *connection) flushReplies(replies *responder) bool {
+	isWritten := true
+	if len(replies.buffer) > 0 {
+		c.writeMutex.Lock()
+		isWritten = c.writeLocked(replies.buffer)
+		c.writeMutex.Unlock()
+	}
+	replies.resetBuffer()
+	return isWritten
+}
+
+func (c *connection) writeLocked(frames []byte) bool {
+	c.client.Sending.Begin()
+	defer c.client.Sending.End()
+	if _, err := c.stream.Write(frames); err != nil {
+		_ = c.stream.Close()
+		return false
+	}
+	return true
+}

@@ -1,0 +1,73 @@
+package dataservice
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// InlineGetter answers the calls of KV.Get that this node's own replica can serve at once, from and to their
+// encodings. It serves one gRPC connection, and is not safe for concurrent use.
+type InlineGetter struct {
+	service *Service
+	gateway *client.Client
+	// reply grows up to maxReplyLength. isTooLarge is true once a part of the response did not fit.
+	reply          []byte
+	maxReplyLength int
+	isTooLarge     bool
+}
+
+// NewInlineGetter returns a getter whose answers are those of the KV server of gateway.
+func (s *Service) NewInlineGetter(gateway *client.Client) *InlineGetter {
+	return &InlineGetter{service: s, gateway: gateway}
+}
+
+// AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every refusal to the KV server.
+func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []byte, isAnswered bool) {
+	var request tidemarkv1.GetRequest
+	if request.UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > maxSmallReadRows {
+		return nil, false
+	}
+	options, err := decodeReadOptions(request.GetOptions())
+	if err != nil {
+		return nil, false
+	}
+	read, isLocal := g.gateway.PlanLocalRead(request.GetKeys(), options)
+	if !isLocal {
+		return nil, false
+	}
+	g.reply, g.maxReplyLength, g.isTooLarge = reply, len(reply)+inlinegrpc.MaxResponseBytes, false
+	result, refusal := g.service.config.Store.Read(&read, g)
+	if refusal != nil {
+		return nil, false
+	}
+	role, readCount := client.RoleFollower, g.service.metrics.followerReads
+	if result.IsLeaseholder {
+		role, readCount = client.RoleLeaseholder, g.service.metrics.leaseholderReads
+	}
+	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp), ServedBy: encodeServedBy([]client.ServedBy{{
+		RangeID: read.RangeID, NodeID: g.service.config.NodeID, Region: g.gateway.GetRegion(), Role: role, IsFirstAttempt: true,
+	}})})
+	if g.isTooLarge {
+		return nil, false
+	}
+	readCount.Inc()
+	return g.reply, true
+}
+
+// WriteRow implements meta.RowWriter.
+func (g *InlineGetter) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
+	g.appendFields(&tidemarkv1.GetResponse{Items: []*tidemarkv1.Item{{Key: key, Value: value, Timestamp: int64(timestamp)}}})
+}
+
+// appendFields relies on protobuf's rule that concatenated encodings decode as the merged message.
+func (g *InlineGetter) appendFields(part *tidemarkv1.GetResponse) {
+	start, size := len(g.reply), part.SizeVT()
+	if g.isTooLarge = g.isTooLarge || start+size > g.maxReplyLength; !g.isTooLarge {
+		g.reply = slices.Grow(g.reply, size)[:start+size]
+		_, _ = part.MarshalToSizedBufferVT(g.reply[start:]) // It has no failure for this message.
+	}
+}

@@ -1,0 +1,63 @@
+package dataservice_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+func TestInlineGetAgreesWithTheKVServer(t *testing.T) {
+	cluster, kv := startKV(t)
+	var written int64
+	for key, valueBytes := range map[string]int{"a": 1, "b": 0, "large": inlinegrpc.MaxResponseBytes, "z": 1} {
+		put, err := kv.Put(t.Context(), &v1.PutRequest{Key: []byte(key), Value: make([]byte, valueBytes)})
+		testkit.RequireNoError(t, err)
+		written = max(written, put.GetTimestamp())
+	}
+	node, exact := cluster.GetNode(3), &v1.ReadOptions_Timestamp{Timestamp: written}
+	getter := node.GetService().NewInlineGetter(node.GetGateway())
+	for name, test := range map[string]struct {
+		keys     string
+		options  *v1.ReadOptions
+		isInline bool
+	}{
+		"one key":        {"a", &v1.ReadOptions{Time: exact}, true},
+		"several keys":   {"b absent a b", &v1.ReadOptions{Time: exact}, true},
+		"local route":    {"z", &v1.ReadOptions{Time: exact, Route: v1.Route_ROUTE_LOCAL}, true},
+		"staleness":      {"a", &v1.ReadOptions{Time: &v1.ReadOptions_Staleness{Staleness: durationpb.New(time.Minute)}}, true},
+		"bounded":        {"a", &v1.ReadOptions{Time: &v1.ReadOptions_MinTimestamp{MinTimestamp: written}}, true},
+		"strong":         {"a", nil, false},
+		"leaseholder":    {"a", &v1.ReadOptions{Time: exact, Route: v1.Route_ROUTE_LEASEHOLDER}, false},
+		"not closed":     {"a", &v1.ReadOptions{Time: &v1.ReadOptions_Timestamp{Timestamp: written + int64(time.Hour)}}, false},
+		"two ranges":     {"a z", &v1.ReadOptions{Time: exact}, false},
+		"large response": {"a large", &v1.ReadOptions{Time: exact}, false},
+		"empty key":      {"a ", &v1.ReadOptions{Time: exact}, false},
+		"zero timestamp": {"a", &v1.ReadOptions{Time: &v1.ReadOptions_Timestamp{}}, false},
+	} {
+		request := &v1.GetRequest{Keys: bytes.Split([]byte(test.keys), []byte(" ")), Options: test.options}
+		encoded, err := proto.Marshal(request)
+		testkit.RequireNoError(t, err)
+		countReads := func() int { return node.CountReads("ok") + node.CountReads("not_closed") }
+		previousCount := countReads()
+		reply, isAnswered := getter.AppendResponse([]byte("prefix"), encoded)
+		if addedCount := countReads() - previousCount; isAnswered != test.isInline || isAnswered != (addedCount == 1) {
+			t.Errorf("%s: isAnswered is %t with %d reads counted, expected %t", name, isAnswered, addedCount, test.isInline)
+		}
+		if !isAnswered {
+			continue
+		}
+		var response v1.GetResponse
+		testkit.RequireNoError(t, proto.Unmarshal(bytes.TrimPrefix(reply, []byte("prefix")), &response))
+		request.Options.Time = &v1.ReadOptions_Timestamp{Timestamp: response.GetReadTimestamp()}
+		if expected, err := kv.Get(t.Context(), request); err != nil || !proto.Equal(&response, expected) {
+			t.Errorf("%s: the response is %v, expected %v, %v", name, &response, expected, err)
+		}
+	}
+}

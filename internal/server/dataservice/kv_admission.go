@@ -1,0 +1,75 @@
+package dataservice
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// What an element of a batch takes once it is decoded and in progress, besides its key and value.
+const (
+	decodedKeyBytes      = 64
+	decodedMutationBytes = 384
+)
+
+// batchField is GetRequest.keys and WriteRequest.mutations.
+const batchField protowire.Number = 1
+
+// RegisterKVServer is tidemarkv1.RegisterKVServer, except that a batch is admitted before it is decoded:
+// a few bytes of encoding can stand for hundreds in memory. The server must use apiconvert.Codec.
+func RegisterKVServer(registrar grpc.ServiceRegistrar, server tidemarkv1.KVServer) {
+	description := tidemarkv1.KV_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	for i, method := range description.Methods {
+		if elementBytes, isBatch := map[string]int{"Get": decodedKeyBytes, "Write": decodedMutationBytes}[method.MethodName]; isBatch {
+			description.Methods[i].Handler = newBatchHandler(method.Handler, elementBytes)
+		}
+	}
+	registrar.RegisterService(&description, server)
+}
+
+func newBatchHandler(handle grpc.MethodHandler, elementBytes int) grpc.MethodHandler {
+	return func(server any, ctx context.Context, receive func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+		return handle(server, ctx, func(request any) error {
+			// grpc-go would report an error of the codec itself as Internal.
+			var refusal *meta.Error
+			err := receive(apiconvert.DecodeFunc(func(encoded []byte) { refusal = decodeBatch(ctx, encoded, request.(batchRequest), elementBytes) }))
+			if err == nil && refusal != nil {
+				return apiconvert.ToStatus(refusal)
+			}
+			return err
+		}, intercept)
+	}
+}
+
+type batchRequest interface{ UnmarshalVT(encoded []byte) error }
+
+func decodeBatch(ctx context.Context, encoded []byte, request batchRequest, elementBytes int) *meta.Error {
+	elementCount := 0
+	for rest := encoded; len(rest) > 0; {
+		number, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return meta.NewError(meta.CodeInvalidArgument, "request: %v", protowire.ParseError(size))
+		}
+		if rest = rest[size:]; number == batchField {
+			elementCount++
+		}
+	}
+	if refusal := meta.ValidateRequestSize(elementCount, 0); refusal != nil {
+		return refusal
+	}
+	if memory := budget.GetReservation(ctx); memory != nil && !memory.Reserve(elementCount*elementBytes) {
+		return budget.ErrExhausted
+	}
+	if err := request.UnmarshalVT(encoded); err != nil {
+		return meta.NewError(meta.CodeInvalidArgument, "request: %v", err)
+	}
+	return nil
+}

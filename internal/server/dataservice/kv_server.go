@@ -1,0 +1,165 @@
+package dataservice
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// kvServer translates the gRPC KV service to calls of a gateway client.
+type kvServer struct {
+	tidemarkv1.UnimplementedKVServer
+	gateway *client.Client
+}
+
+// NewKVServer returns the public KV service, for RegisterKVServer. The gRPC server authorizes its methods, and admits its replies.
+func NewKVServer(gateway *client.Client) tidemarkv1.KVServer { return &kvServer{gateway: gateway} }
+
+func (s *kvServer) Get(ctx context.Context, request *tidemarkv1.GetRequest) (*tidemarkv1.GetResponse, error) {
+	options, err := decodeReadOptions(request.GetOptions())
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	result, err := s.gateway.GetMany(ctx, request.GetKeys(), options)
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	return &tidemarkv1.GetResponse{
+		ReadTimestamp: int64(result.ReadTimestamp), Items: encodeItems(result.Items), ServedBy: encodeServedBy(result.ServedBy),
+	}, nil
+}
+
+func (s *kvServer) Scan(ctx context.Context, request *tidemarkv1.ScanRequest) (*tidemarkv1.ScanResponse, error) {
+	options, err := decodeReadOptions(request.GetOptions())
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	page, err := s.gateway.ScanPage(ctx, client.ScanRequest{
+		Prefix: request.GetPrefix(), Start: request.GetStart(), End: request.GetEnd(), Limit: int(request.GetLimit()), Cursor: request.GetCursor(),
+	}, options)
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	return &tidemarkv1.ScanResponse{
+		ReadTimestamp: int64(page.ReadTimestamp), Items: encodeItems(page.Items), ServedBy: encodeServedBy(page.ServedBy), Cursor: page.Cursor,
+	}, nil
+}
+
+func (s *kvServer) Put(ctx context.Context, request *tidemarkv1.PutRequest) (*tidemarkv1.PutResponse, error) {
+	timestamp, err := s.gateway.Put(ctx, request.GetKey(), request.GetValue(), decodeWriteOptions(request.GetOptions()))
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	return &tidemarkv1.PutResponse{Timestamp: int64(timestamp)}, nil
+}
+
+func (s *kvServer) Delete(ctx context.Context, request *tidemarkv1.DeleteRequest) (*tidemarkv1.DeleteResponse, error) {
+	timestamp, err := s.gateway.Delete(ctx, request.GetKey(), decodeWriteOptions(request.GetOptions()))
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	return &tidemarkv1.DeleteResponse{Timestamp: int64(timestamp)}, nil
+}
+
+func (s *kvServer) Write(ctx context.Context, request *tidemarkv1.WriteRequest) (*tidemarkv1.WriteResponse, error) {
+	writes := make([]client.Write, len(request.GetMutations()))
+	for i, mutation := range request.GetMutations() {
+		if put := mutation.GetPut(); put != nil {
+			writes[i] = client.Write{Key: put.GetKey(), Value: put.GetValue(), WriteOptions: decodeWriteOptions(put.GetOptions())}
+		} else if deletion := mutation.GetDelete(); deletion != nil {
+			writes[i] = client.Write{Key: deletion.GetKey(), IsDelete: true, WriteOptions: decodeWriteOptions(deletion.GetOptions())}
+		} else {
+			return nil, apiconvert.ToStatus(meta.NewError(meta.CodeInvalidArgument, "mutation %d has neither put nor delete", i))
+		}
+	}
+	results, err := s.gateway.WriteBatch(ctx, writes)
+	if err != nil {
+		return nil, apiconvert.ToStatus(err)
+	}
+	response := &tidemarkv1.WriteResponse{Results: make([]*tidemarkv1.WriteResult, len(results))}
+	for i, result := range results {
+		response.Results[i] = &tidemarkv1.WriteResult{Timestamp: int64(result.Timestamp)}
+		if result.Err != nil {
+			response.Results[i].Error = apiconvert.EncodeError(result.Err)
+		}
+	}
+	return response, nil
+}
+
+var routes = [...]client.Route{
+	tidemarkv1.Route_ROUTE_UNSPECIFIED:  client.RouteNearest,
+	tidemarkv1.Route_ROUTE_NEAREST:      client.RouteNearest,
+	tidemarkv1.Route_ROUTE_NEAREST_ONLY: client.RouteNearestOnly,
+	tidemarkv1.Route_ROUTE_LEASEHOLDER:  client.RouteLeaseholder,
+	tidemarkv1.Route_ROUTE_LOCAL:        client.RouteLocal,
+}
+
+// decodeReadOptions keeps a time that is set to zero from turning into a strong read.
+func decodeReadOptions(encoded *tidemarkv1.ReadOptions) (client.ReadOptions, error) {
+	route := encoded.GetRoute()
+	if route < 0 || int(route) >= len(routes) {
+		return client.ReadOptions{}, meta.NewError(meta.CodeInvalidArgument, "route is %d, expected 0 to %d", route, len(routes)-1)
+	}
+	options := client.ReadOptions{Route: routes[route], TrustLease: encoded.GetTrustLease()}
+	switch selected := encoded.GetTime().(type) {
+	case *tidemarkv1.ReadOptions_Staleness:
+		options.Staleness = decodeStaleness(selected.Staleness)
+	case *tidemarkv1.ReadOptions_MaxStaleness:
+		options.MaxStaleness = decodeStaleness(selected.MaxStaleness)
+	case *tidemarkv1.ReadOptions_MinTimestamp:
+		if options.MinTimestamp = client.Timestamp(selected.MinTimestamp); options.MinTimestamp == 0 {
+			options.MinTimestamp = 1
+		}
+	case *tidemarkv1.ReadOptions_Timestamp:
+		if options.Timestamp = client.Timestamp(selected.Timestamp); options.Timestamp == 0 {
+			return options, meta.NewError(meta.CodeInvalidArgument, "timestamp is 0, expected a positive value")
+		}
+	}
+	return options, nil
+}
+
+func decodeStaleness(encoded *durationpb.Duration) time.Duration {
+	if staleness := encoded.AsDuration(); staleness != 0 {
+		return staleness
+	}
+	return time.Nanosecond
+}
+
+func decodeWriteOptions(encoded *tidemarkv1.WriteOptions) client.WriteOptions {
+	if encoded == nil {
+		return client.WriteOptions{}
+	}
+	return client.WriteOptions{
+		IfTimestamp:  (*client.Timestamp)(encoded.IfTimestamp),
+		MinTimestamp: client.Timestamp(encoded.GetMinTimestamp()),
+		MaxTimestamp: client.Timestamp(encoded.GetMaxTimestamp()),
+		RequestID:    encoded.GetRequestId(),
+	}
+}
+
+func encodeItems(items []client.Item) []*tidemarkv1.Item {
+	messages, pointers := make([]tidemarkv1.Item, len(items)), make([]*tidemarkv1.Item, len(items))
+	for i, item := range items {
+		message := &messages[i]
+		message.Key, message.Value, message.Timestamp = item.Key, item.Value, int64(item.Timestamp)
+		pointers[i] = message
+	}
+	return pointers
+}
+
+func encodeServedBy(replicas []client.ServedBy) []*tidemarkv1.ServedBy {
+	messages := make([]*tidemarkv1.ServedBy, len(replicas))
+	for i, replica := range replicas {
+		messages[i] = &tidemarkv1.ServedBy{
+			RangeId: uint64(replica.RangeID), NodeId: uint32(replica.NodeID), Region: string(replica.Region),
+			Role: string(replica.Role), IsFirstAttempt: replica.IsFirstAttempt,
+		}
+	}
+	return messages
+}

@@ -1,0 +1,45 @@
+package dataservice
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// readMetrics is tidemark_reads_total. Responders count successes privately and add them once per batch.
+type readMetrics struct {
+	reads                           *prometheus.CounterVec
+	followerReads, leaseholderReads prometheus.Counter
+}
+
+const (
+	roleFollower    = "follower"
+	roleLeaseholder = "leaseholder"
+	// roleNone is for a read refused by a node that has no replica of the range, or before it looked for one.
+	roleNone  = "none"
+	outcomeOK = "ok"
+)
+
+func newReadMetrics(registerer prometheus.Registerer) *readMetrics {
+	reads := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "tidemark_reads_total",
+		Help: "Per-range reads, by the role of this node's replica, and by outcome: ok or an error code.",
+	}, []string{"role", "outcome"})
+	reads.WithLabelValues(roleFollower, string(meta.CodeNotClosed))
+	return &readMetrics{
+		reads:            reads,
+		followerReads:    reads.WithLabelValues(roleFollower, outcomeOK),
+		leaseholderReads: reads.WithLabelValues(roleLeaseholder, outcomeOK),
+	}
+}
+
+func (m *readMetrics) countRefusal(refusal *meta.Error, nodeID meta.NodeID) {
+	role := roleFollower
+	if len(refusal.Ranges) == 0 || refusal.Code == meta.CodeNoLocalReplica {
+		role = roleNone
+	} else if refusal.Ranges[0].Leaseholder == nodeID {
+		role = roleLeaseholder
+	}
+	m.reads.WithLabelValues(role, string(refusal.Code)).Inc()
+}

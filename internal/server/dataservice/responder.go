@@ -1,0 +1,190 @@
+package dataservice
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	// flushRequestCount replies are written although more requests wait. Otherwise a node whose
+	// reads go to disk would look silent, and its clients would repeat them.
+	flushRequestCount = 256
+	// maxSmallReadRows is the most rows of a read that runs between point reads.
+	maxSmallReadRows = 128
+)
+
+func isLargeRead(request *dataprotocol.ReadRequest) bool {
+	return max(len(request.Keys), request.RowLimit) > maxSmallReadRows
+}
+
+// responder runs reads and collects their reply frames. One goroutine uses it at a time.
+type responder struct {
+	service *Service
+	store   reader
+	memory  *budget.Reservation
+	buffer  []byte
+	// freeBytes is how far buffer grows without a charge. It is written at half of that size.
+	freeBytes int
+	// reservedBytes is zero, or the capacity of a buffer from takeBuffer.
+	reservedBytes int
+	// replyStart is where the current reply begins in buffer, and rowError is why its rows are being dropped.
+	replyStart int
+	rowError   *meta.Error
+	// requestCount counts the calls of needsFlush since the last reset.
+	requestCount int
+	// Successful reads since the last reset.
+	followerReadCount, leaseholderReadCount int
+}
+
+// WriteRow implements meta.RowWriter.
+func (r *responder) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
+	if size := len(r.buffer) + len(key) + len(value); size > max(r.freeBytes, r.reservedBytes) && !r.reserveBuffer(size) {
+		return
+	}
+	r.buffer = dataprotocol.AppendRow(r.buffer, key, value, timestamp)
+}
+
+func (r *responder) reserveBuffer(size int) bool {
+	switch {
+	case r.rowError != nil:
+	case size-r.replyStart > meta.MaxResponseBytes:
+		r.rowError = meta.NewResponseSizeError()
+	case !r.growBuffer(size):
+		r.rowError = budget.ErrExhausted
+	}
+	return r.rowError == nil
+}
+
+// growBuffer moves the replies to a charged buffer of at least size bytes, or returns false.
+func (r *responder) growBuffer(size int) bool {
+	// WriteRow checks the size of the reply only when the buffer is full.
+	capacity := min(roundBufferSize(size), r.replyStart+meta.MaxResponseBytes)
+	if !r.memory.Reserve(capacity - r.reservedBytes) {
+		return false
+	}
+	previous := r.buffer
+	r.buffer, r.reservedBytes = append(takeBuffer(capacity), previous...), capacity
+	recycleBuffer(previous)
+	return true
+}
+
+// needsFlush is called after each request.
+func (r *responder) needsFlush() bool {
+	r.requestCount++
+	return len(r.buffer) >= r.freeBytes/2 || r.requestCount >= flushRequestCount
+}
+
+// resetBuffer empties the buffer after it has been written, and publishes the counts.
+func (r *responder) resetBuffer() {
+	r.buffer = r.buffer[:0]
+	if r.reservedBytes > 0 {
+		r.memory.Release(r.reservedBytes)
+		recycleBuffer(r.buffer)
+		r.buffer, r.reservedBytes = nil, 0
+	}
+	if r.followerReadCount > 0 {
+		r.service.metrics.followerReads.Add(float64(r.followerReadCount))
+	}
+	if r.leaseholderReadCount > 0 {
+		r.service.metrics.leaseholderReads.Add(float64(r.leaseholderReadCount))
+	}
+	r.requestCount, r.followerReadCount, r.leaseholderReadCount = 0, 0, 0
+}
+
+// tryRead appends the reply to a valid request, or returns false if the leaseholder must first close a timestamp.
+func (r *responder) tryRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest) bool {
+	if request.Mode == meta.ReadStrong {
+		return false
+	}
+	refusal := r.appendRows(callID, request, false)
+	if refusal == nil {
+		return true
+	}
+	// A follower refuses without involving the store's thread, which a lagging node would otherwise flood.
+	mayHoldLease := len(refusal.Ranges) == 0 || refusal.Ranges[0].Leaseholder == r.service.config.NodeID
+	if refusal.Code == meta.CodeNotClosed && request.CanClose && mayHoldLease {
+		return false
+	}
+	r.appendRefusal(callID, request, refusal)
+	return true
+}
+
+// finishRead appends the reply to a request for which Store.CloseTimestamp has returned timestamp or refusal.
+func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, timestamp hlc.Timestamp, refusal *meta.Error) {
+	switch {
+	case refusal == nil:
+		request.Mode, request.Timestamp = meta.ReadExact, timestamp
+		refusal = r.appendRows(callID, request, true)
+	case refusal.Code == meta.CodeNotLeaseholder && request.Mode != meta.ReadStrong:
+		// The replica may have caught up meanwhile. If not, it says how far it has closed.
+		refusal = r.appendRows(callID, request, false)
+	case refusal.Code == meta.CodeNotLeaseholder:
+		refusal = r.addClosedTimestamp(refusal, request)
+	}
+	if refusal != nil {
+		r.appendRefusal(callID, request, refusal)
+	}
+}
+
+// addClosedTimestamp lets a client that may not leave this replica report what it could read instead.
+func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotocol.ReadRequest) *meta.Error {
+	result, err := r.store.Read(&meta.Read{RangeID: request.RangeID, Mode: meta.ReadBounded}, r)
+	if err != nil {
+		return refusal
+	}
+	extended := *refusal
+	extended.Timestamp = result.Timestamp
+	return &extended
+}
+
+// appendRows appends a KindRows frame, or nothing. isClosedOnDemand means that this node closed the timestamp
+// for this request, and so answers as the leaseholder even if the lease has moved since.
+func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
+	r.replyStart, r.rowError = len(r.buffer), nil
+	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
+	result, refusal := r.store.Read(&request.Read, r)
+	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
+	switch {
+	case refusal != nil:
+	case r.rowError != nil:
+		refusal = r.rowError
+	case request.NeedsLeaseholder && !result.IsLeaseholder:
+		refusal = meta.NewError(meta.CodeNotLeaseholder, "node %d does not hold the lease of range %d", r.service.config.NodeID, request.RangeID)
+	default:
+		r.buffer = dataprotocol.EndRows(r.buffer, r.replyStart, result, r.findNewerRange(request))
+		r.countSuccess(request, result.IsLeaseholder)
+		return nil
+	}
+	r.buffer = r.buffer[:r.replyStart]
+	return refusal
+}
+
+func (r *responder) findNewerRange(request *dataprotocol.ReadRequest) []meta.RangeInfo {
+	if !request.ChecksRange {
+		return nil
+	}
+	info, isLocal := r.service.config.Store.FindRange(request.GetFirstKey())
+	if !isLocal || info.Descriptor.Generation <= request.Generation && info.LeaseSequence <= request.LeaseSequence {
+		return nil
+	}
+	return []meta.RangeInfo{info}
+}
+
+// countSuccess skips the requests that only resolve a timestamp.
+func (r *responder) countSuccess(request *dataprotocol.ReadRequest, isLeaseholder bool) {
+	switch {
+	case len(request.Keys) == 0 && request.RowLimit == 0:
+	case isLeaseholder:
+		r.leaseholderReadCount++
+	default:
+		r.followerReadCount++
+	}
+}
+
+func (r *responder) appendRefusal(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, refusal *meta.Error) {
+	refusal = r.service.addCurrentRange(refusal, request.GetFirstKey())
+	r.service.metrics.countRefusal(refusal, r.service.config.NodeID)
+	r.buffer = dataprotocol.AppendError(r.buffer, callID, refusal)
+}

@@ -1,0 +1,194 @@
+// Package dataservice serves reads and writes: per-range requests in the data protocol from this node's store,
+// and the public gRPC KV service through a gateway client.
+//
+// A connection's goroutine reads a batch of requests, answers the small reads into one buffer, and writes it.
+// That path has no allocation, lock or goroutine switch per read. Everything that waits or takes long leaves it.
+package dataservice
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const defaultMaxPendingBytes = 256 << 20
+
+// Store is the part of store.Store that serves users. Its methods may be called from any goroutine.
+type Store interface {
+	reader
+	PrefetchReads(rangeIDs []meta.RangeID, keys [][]byte)
+	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
+	ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error))
+	Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error))
+	FindRange(key []byte) (meta.RangeInfo, bool)
+}
+
+// Config holds a service's settings and dependencies.
+type Config struct {
+	// ClusterID and NodeID are compared with what a client expects. An empty ClusterID matches any.
+	ClusterID string
+	NodeID    meta.NodeID
+	Store     Store
+	Time      hlc.ClusterSource
+	// Registerer receives tidemark_reads_total. It may be nil.
+	Registerer prometheus.Registerer
+	// MaxPendingBytes is the limit of the budget.Pool for the requests and replies of all connections. Zero selects 256 MiB.
+	MaxPendingBytes int
+}
+
+// AuthorizeFunc authenticates a connection by the token of its hello, which may be empty.
+// It is called again about once a second while requests arrive, so that a revoked token stops working.
+type AuthorizeFunc func(token string) (canWrite bool, err *meta.Error)
+
+// Service serves per-range requests. It is safe for concurrent use.
+type Service struct {
+	config           Config
+	memory           *budget.Pool
+	metrics          *readMetrics
+	backgroundReader closableReader
+	// largeReadGate leaves processor time for point reads while large reads queue.
+	largeReadGate    budget.Gate
+	inlineResponders sync.Pool
+	// inlineMemory holds the replies of ReadInline for callers without a reservation.
+	inlineMemory budget.Reservation
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	isDraining  bool
+	// drained is closed once the service is draining and has no connection.
+	drained chan struct{}
+}
+
+// New returns a service with no connection.
+func New(config Config) *Service {
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
+	s := &Service{
+		config:        config,
+		memory:        budget.NewPool(config.MaxPendingBytes),
+		metrics:       newReadMetrics(config.Registerer),
+		largeReadGate: budget.NewGate(),
+		connections:   map[*connection]struct{}{},
+		drained:       make(chan struct{}),
+	}
+	s.inlineMemory = s.memory.NewShare().NewReservation()
+	s.backgroundReader.store = config.Store
+	s.inlineResponders.New = func() any {
+		return &responder{service: s, store: &s.backgroundReader, freeBytes: dataprotocol.MaxBufferBytes}
+	}
+	return s
+}
+
+// ServeConnection serves the data protocol, from its preamble on, until the stream ends. It closes stream.
+func (s *Service) ServeConnection(stream net.Conn, authorize AuthorizeFunc) {
+	defer stream.Close()
+	conn := newConnection(s, stream, authorize)
+	defer s.removeConnection(conn)
+	if conn.acceptHello() {
+		conn.serveRequests()
+	}
+}
+
+// Shutdown tells clients to go elsewhere, and waits until they have their replies and disconnect.
+// When ctx ends, it closes the remaining connections.
+func (s *Service) Shutdown(ctx context.Context) {
+	s.mutex.Lock()
+	if !s.isDraining {
+		s.isDraining = true
+		for conn := range s.connections {
+			conn.queueGoAway()
+		}
+		if len(s.connections) == 0 {
+			close(s.drained)
+		}
+	}
+	s.mutex.Unlock()
+	select {
+	case <-s.drained:
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for conn := range s.connections {
+			// Closing a TLS connection may block while it sends its last record.
+			go conn.stream.Close() //nolint:errcheck // The connection's goroutine sees the result.
+		}
+	}
+}
+
+// Close returns once no read uses the store, whose engine may then be closed. The caller has closed all connections.
+func (s *Service) Close() {
+	s.Shutdown(context.Background())
+	s.backgroundReader.closeReader()
+}
+
+func (s *Service) addConnection(conn *connection) *meta.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isDraining {
+		return meta.NewError(meta.CodeUnavailable, "node %d is shutting down", s.config.NodeID)
+	}
+	s.connections[conn] = struct{}{}
+	return nil
+}
+
+func (s *Service) removeConnection(conn *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isAdded := s.connections[conn]; isAdded {
+		delete(s.connections, conn)
+		if s.isDraining && len(s.connections) == 0 {
+			close(s.drained)
+		}
+	}
+}
+
+// Connect implements client.LocalNode. The gateway has already authorized its callers.
+func (s *Service) Connect() net.Conn {
+	clientEnd, serviceEnd := net.Pipe()
+	go s.ServeConnection(serviceEnd, func(string) (bool, *meta.Error) { return true, nil })
+	return clientEnd
+}
+
+// ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
+func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool) {
+	if isLargeRead(request) {
+		s.largeReadGate.Enter()
+		defer s.largeReadGate.Leave()
+	}
+	inline := s.inlineResponders.Get().(*responder)
+	inline.memory = cmp.Or(memory, &s.inlineMemory)
+	isAnswered := inline.tryRead(0, request)
+	buffer = append(buffer, inline.buffer...)
+	inline.resetBuffer()
+	inline.memory = nil
+	s.inlineResponders.Put(inline)
+	return buffer, isAnswered
+}
+
+// GetMemory returns the pool of Config.MaxPendingBytes.
+func (s *Service) GetMemory() *budget.Pool { return s.memory }
+
+// FindRange implements client.LocalNode.
+func (s *Service) FindRange(key []byte) (meta.RangeInfo, bool) { return s.config.Store.FindRange(key) }
+
+// addCurrentRange tells a client whose descriptor is outdated about the local range that does hold key.
+// After a split, that saves it a request to the directory. The store's error is not modified.
+func (s *Service) addCurrentRange(refusal *meta.Error, key []byte) *meta.Error {
+	if refusal.Code != meta.CodeRangeMismatch && refusal.Code != meta.CodeNoLocalReplica && len(refusal.Ranges) > 0 {
+		return refusal
+	}
+	info, isLocal := s.config.Store.FindRange(key)
+	if !isLocal {
+		return refusal
+	}
+	extended := *refusal
+	extended.Ranges = append([]meta.RangeInfo{info}, refusal.Ranges...)
+	return &extended
+}

@@ -1,0 +1,131 @@
+package forward
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+)
+
+const (
+	forwardedHeader = "tidemark-forwarded"
+	// callTimeout outlasts a failover of the system group or of a lease.
+	callTimeout = 10 * time.Second
+	// hedgeDelay is how long an attempt may be silent before the next candidate is tried beside it.
+	hedgeDelay = 400 * time.Millisecond
+	// roundTimeout bounds one pass over the candidates, and retryDelay separates two passes.
+	roundTimeout = 5 * time.Second
+	retryDelay   = 100 * time.Millisecond
+)
+
+// IsForwarded reports whether another node has forwarded the call of ctx, and expects a local answer.
+func IsForwarded(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0
+}
+
+// Call is an idempotent unary call.
+type Call[Response any] struct {
+	Forwarder *Forwarder
+	// Method is the full gRPC method name, and Request its argument.
+	Method  string
+	Request any
+	// RunLocally answers on this node. If the node cannot, its error converts to meta.CodeUnavailable.
+	RunLocally func(ctx context.Context) (*Response, error)
+}
+
+// RunOnNode makes one attempt on one node.
+func (c Call[Response]) RunOnNode(ctx context.Context, nodeID meta.NodeID) (*Response, error) {
+	if nodeID == c.Forwarder.config.NodeID {
+		return c.RunLocally(ctx)
+	}
+	connection, err := c.Forwarder.getConnection(nodeID)
+	if err != nil {
+		return nil, err
+	}
+	response := new(Response)
+	if err := connection.Invoke(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), c.Method, c.Request, response); err != nil {
+		return nil, apiconvert.FromStatus(err)
+	}
+	return response, nil
+}
+
+// RunOnLeader runs the call on the system group's leader.
+func (c Call[Response]) RunOnLeader(ctx context.Context) (*Response, error) {
+	return c.RunOnAny(ctx, "the system group's leader", func(context.Context) ([]meta.NodeID, error) {
+		return c.Forwarder.listMembers(c.Forwarder.config.GetLeader()), nil
+	})
+}
+
+// RunOnMember runs the call on the nearest member of the system group that answers.
+func (c Call[Response]) RunOnMember(ctx context.Context) (*Response, error) {
+	return c.RunOnAny(ctx, "a member of the system group", func(context.Context) ([]meta.NodeID, error) {
+		return c.Forwarder.listMembers(0), nil
+	})
+}
+
+// RunOnAny tries the candidates in order, repeatedly, until one succeeds or fails with a code other
+// than meta.CodeUnavailable. targetName describes the node that can answer, for the error message.
+func (c Call[Response]) RunOnAny(
+	ctx context.Context, targetName string, listCandidates func(context.Context) ([]meta.NodeID, error),
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if IsForwarded(ctx) {
+		return c.RunLocally(ctx)
+	}
+	for {
+		var response *Response
+		candidates, err := listCandidates(ctx)
+		if err == nil {
+			response, err = c.runRound(ctx, candidates)
+		}
+		if isFinal(err) {
+			return response, err
+		}
+		if retry.SleepFor(ctx, retryDelay) != nil {
+			return nil, meta.NewError(meta.CodeUnavailable, "no answer from %s: %s", targetName, apiconvert.FromStatus(err).Message)
+		}
+	}
+}
+
+type outcome[Response any] struct {
+	response *Response
+	err      error
+}
+
+// runRound starts the next candidate when an attempt fails or has been silent for hedgeDelay.
+func (c Call[Response]) runRound(ctx context.Context, candidates []meta.NodeID) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	outcomes := make(chan outcome[Response], len(candidates))
+	last := outcome[Response]{err: meta.NewError(meta.CodeUnavailable, "no candidate is known")}
+	for startedCount, finishedCount := 0, 0; finishedCount < len(candidates); {
+		var hedge <-chan time.Time
+		if startedCount < len(candidates) {
+			nodeID := candidates[startedCount]
+			go func() {
+				response, err := c.RunOnNode(ctx, nodeID)
+				outcomes <- outcome[Response]{response, err}
+			}()
+			startedCount++
+			hedge = time.After(hedgeDelay)
+		}
+		select {
+		case last = <-outcomes:
+			if isFinal(last.err) {
+				return last.response, last.err
+			}
+			finishedCount++
+		case <-hedge:
+		}
+	}
+	return nil, last.err
+}
+
+func isFinal(err error) bool {
+	return err == nil || apiconvert.ToUserError(err).Code != meta.CodeUnavailable
+}

@@ -1,0 +1,117 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/net/admission"
+)
+
+// drainTimeout is how long the rest of a refused request is discarded. Closing a socket with unread input
+// resets the connection, and the client then loses the refusal.
+const drainTimeout = time.Second
+
+// clientConn is an HTTP/1 connection below TLS. It charges a request's header as it arrives, because net/http
+// buffers the whole header before it calls a handler, and a get has its keys there.
+type clientConn struct {
+	net.Conn
+	client *admission.Conn
+	// memory belongs to the current request.
+	memory budget.Reservation
+
+	isPastHeader, isReceiving, needsDrain atomic.Bool
+	// isRefused ends the input, and hasSentRefusal the output.
+	isRefused, hasSentRefusal atomic.Bool
+}
+
+// NewConn returns the connection to give to a server of EnableAdmission, in place of socket.
+func NewConn(socket net.Conn, memory *budget.Pool) net.Conn {
+	client := admission.FindConn(socket)
+	return &clientConn{Conn: socket, client: client, memory: client.OpenShare(memory).NewReservation()}
+}
+
+func findConn(stream net.Conn) *clientConn {
+	if secured, isSecured := stream.(interface{ NetConn() net.Conn }); isSecured {
+		stream = secured.NetConn()
+	}
+	return stream.(*clientConn)
+}
+
+func (c *clientConn) Read(buffer []byte) (int, error) {
+	if c.isRefused.Load() {
+		return 0, io.EOF
+	}
+	size, err := c.Conn.Read(buffer)
+	if size > 0 && !c.isPastHeader.Load() {
+		c.setReceiving(true)
+		if !c.memory.Reserve(size) {
+			c.isRefused.Store(true)
+			return 0, io.EOF
+		}
+	}
+	return size, err
+}
+
+func (c *clientConn) Write(data []byte) (int, error) {
+	if c.hasSentRefusal.Load() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *clientConn) Close() error {
+	c.memory.Close()
+	if !c.needsDrain.Swap(false) {
+		return c.Conn.Close()
+	}
+	_ = c.SetReadDeadline(time.Now().Add(drainTimeout))
+	// http.Server closes its connections one after another.
+	go func() {
+		_, _ = io.Copy(io.Discard, c.Conn)
+		_ = c.Conn.Close()
+	}()
+	return nil
+}
+
+func (c *clientConn) setReceiving(isReceiving bool) {
+	switch wasReceiving := c.isReceiving.Swap(isReceiving); {
+	case isReceiving && !wasReceiving:
+		c.client.Receiving.Begin()
+	case !isReceiving && wasReceiving:
+		c.client.Receiving.End()
+	}
+}
+
+// handleState is the server's ConnState hook. stream is c, or the TLS connection above it.
+func (c *clientConn) handleState(stream net.Conn, state http.ConnState) {
+	switch {
+	case state == http.StateIdle:
+		c.setReceiving(false)
+		c.memory.Reset()
+		c.needsDrain.Store(false)
+		c.isPastHeader.Store(false)
+	case state == http.StateActive && c.isRefused.Load():
+		// net/http has failed to read the header, and would answer "400 Bad Request".
+		c.memory.Close()
+		c.needsDrain.Store(true)
+		_ = writeRefusal(stream)
+		c.hasSentRefusal.Store(true)
+	}
+}
+
+func writeRefusal(stream io.Writer) error {
+	header := http.Header{"Content-Type": {jsonContentType}}
+	status, body := encodeError(header, budget.ErrExhausted)
+	encoded, _ := json.Marshal(body) // It holds only strings.
+	response := http.Response{
+		StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Header: header, Close: true,
+		ContentLength: int64(len(encoded)), Body: io.NopCloser(bytes.NewReader(encoded)),
+	}
+	return response.Write(stream)
+}

@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+)
+
+func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, getParameters)
+	keys, options := q.getKeys(), q.getReadOptions()
+	if q.err != nil {
+		return q.err
+	}
+	if memory := budget.GetReservation(r.Context()); memory != nil && !memory.Reserve(len(keys)*decodedKeyBytes) {
+		return budget.ErrExhausted
+	}
+	ctx, cancel := q.newContext(r)
+	defer cancel()
+	result, err := h.gateway.GetMany(ctx, keys, options)
+	if err != nil {
+		return err
+	}
+	return h.writeReadResult(w, &result, q.encoding)
+}
+
+func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
+	q := parseQuery(r, scanParameters)
+	request, options := q.getScanRequest(), q.getReadOptions()
+	if q.err != nil {
+		return q.err
+	}
+	ctx, cancel := q.newContext(r)
+	defer cancel()
+	page, err := h.gateway.ScanPage(ctx, request, options)
+	if err != nil {
+		return err
+	}
+	return h.writeReadResult(w, &page, q.encoding)
+}
+
+func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResult, encoding Encoding) error {
+	const fieldsBytes, maxUngatedBytes = 128, 16 << 10
+	size := fieldsBytes*(1+len(result.ServedBy)) + len(result.Cursor)
+	for _, item := range result.Items {
+		size += fieldsBytes/2 + (len(item.Key)+len(item.Value))*4/3
+	}
+	if !reserveResponse(w, size) {
+		return budget.ErrExhausted
+	}
+	isLarge := size > maxUngatedBytes
+	if isLarge {
+		h.encodingGate.Enter()
+	}
+	body, err := appendReadResult(make([]byte, 0, size), result, encoding)
+	if isLarge {
+		h.encodingGate.Leave()
+	}
+	if err != nil {
+		return err
+	}
+	// Escapes can make the body several times its estimate.
+	if !reserveResponse(w, cap(body)) {
+		return budget.ErrExhausted
+	}
+	w.Header().Set("Content-Type", jsonContentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	// This fails only if the client has gone.
+	_, _ = w.Write(body)
+	return nil
+}
+
+// appendReadResult writes the JSON by hand: encoding/json would copy every value to a string,
+// and would silently replace bytes that are not UTF-8.
+func appendReadResult(buffer []byte, result *client.ReadResult, encoding Encoding) ([]byte, error) {
+	buffer = strconv.AppendInt(append(buffer, `{"read_timestamp":"`...), int64(result.ReadTimestamp), 10)
+	buffer = append(buffer, `","items":[`...)
+	for i, item := range result.Items {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		var isKeyValid, isValueValid bool
+		buffer, isKeyValid = encoding.appendString(append(buffer, `{"key":`...), item.Key)
+		buffer, isValueValid = encoding.appendString(append(buffer, `,"value":`...), item.Value)
+		if !isKeyValid || !isValueValid {
+			return nil, newArgumentError("key %.64q or its value is not valid UTF-8; use encoding=base64", item.Key)
+		}
+		buffer = append(strconv.AppendInt(append(buffer, `,"timestamp":"`...), int64(item.Timestamp), 10), `"}`...)
+	}
+	buffer = append(buffer, `],"served_by":[`...)
+	for i, replica := range result.ServedBy {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = strconv.AppendUint(append(buffer, `{"range_id":`...), uint64(replica.RangeID), 10)
+		buffer = strconv.AppendUint(append(buffer, `,"node_id":`...), uint64(replica.NodeID), 10)
+		buffer, _ = EncodingText.appendString(append(buffer, `,"region":`...), []byte(replica.Region))
+		buffer = append(append(buffer, `,"role":"`...), replica.Role...)
+		buffer = append(strconv.AppendBool(append(buffer, `","is_first_attempt":`...), replica.IsFirstAttempt), '}')
+	}
+	buffer = append(buffer, ']')
+	if result.Cursor != "" {
+		buffer = append(append(append(buffer, `,"cursor":"`...), result.Cursor...), '"')
+	}
+	return append(buffer, "}\n"...), nil
+}

@@ -1,0 +1,121 @@
+// Package httpapi serves the data operations as HTTP and JSON, through a gateway client.
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+)
+
+const jsonContentType = "application/json"
+
+type errorBody struct {
+	Code    meta.Code `json:"code"`
+	Message string    `json:"message"`
+	// ClosedTimestamp is for not_closed, and CurrentTimestamp for condition_failed.
+	ClosedTimestamp  string `json:"closed_timestamp,omitempty"`
+	CurrentTimestamp string `json:"current_timestamp,omitempty"`
+}
+
+// WriteError sends err with the HTTP status of its code. An error that is neither a *meta.Error
+// nor a gRPC status with such a detail is sent as unavailable.
+func WriteError(w http.ResponseWriter, err error) {
+	status, body := encodeError(w.Header(), err)
+	writeStatusAndJSON(w, status, body)
+}
+
+// encodeError also adds the error's fields to header.
+func encodeError(header http.Header, err error) (status int, wrapped map[string]errorBody) {
+	refusal := apiconvert.ToUserError(err)
+	body := errorBody{Code: refusal.Code, Message: refusal.Message}
+	switch refusal.Code {
+	case meta.CodeNotClosed:
+		body.ClosedTimestamp = refusal.Timestamp.String()
+	case meta.CodeConditionFailed:
+		body.CurrentTimestamp = refusal.Timestamp.String()
+	case meta.CodeOverloaded:
+		header.Set("Retry-After", "1")
+	}
+	return apiconvert.GetHTTPStatus(refusal.Code), map[string]errorBody{"error": body}
+}
+
+// WriteJSON sends body with status 200.
+func WriteJSON(w http.ResponseWriter, body any) { writeStatusAndJSON(w, http.StatusOK, body) }
+
+func writeStatusAndJSON(w http.ResponseWriter, status int, body any) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(body) // Every body is a type that JSON can represent.
+	if status == http.StatusOK && !reserveResponse(w, encoded.Len()) {
+		WriteError(w, budget.ErrExhausted)
+		return
+	}
+	w.Header().Set("Content-Type", jsonContentType)
+	w.WriteHeader(status)
+	// This fails only if the client has gone.
+	_, _ = w.Write(encoded.Bytes())
+}
+
+// maxBodyBytes admits the largest key and value with every byte escaped as \u00XX.
+const maxBodyBytes = 6*(meta.MaxKeyBytes+meta.MaxValueBytes) + 64<<10
+
+// DecodeBody reads one JSON object into target. It refuses unknown fields, trailing data,
+// oversized bodies and text that is not UTF-8, with a *meta.Error.
+func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
+	var body bytes.Buffer
+	var err error
+	if r.ContentLength <= maxBodyBytes {
+		body.Grow(int(r.ContentLength) + bytes.MinRead)
+		_, err = body.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	}
+	if _, isOversized := errors.AsType[*http.MaxBytesError](err); isOversized || r.ContentLength > maxBodyBytes {
+		return newArgumentError("request body exceeds %d bytes; a value may have at most %d bytes", maxBodyBytes, meta.MaxValueBytes)
+	}
+	if errors.Is(err, budget.ErrExhausted) {
+		return err
+	}
+	if err != nil {
+		return newArgumentError("request body: %v", err)
+	}
+	// The decoder below would silently replace invalid text with U+FFFD, and keep the last of repeated fields.
+	if text := jsontext.Value(body.Bytes()); !text.IsValid() {
+		if text.IsValid(jsontext.AllowDuplicateNames(true)) {
+			return newArgumentError("request body repeats a field")
+		}
+		if text.IsValid(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) {
+			return newArgumentError("request body is not valid UTF-8; send binary data with encoding=base64")
+		}
+	}
+	decoder := json.NewDecoder(&body)
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(target)
+	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch {
+		if mismatch.Field == "" {
+			return newArgumentError("request body is a JSON %s, expected an object", mismatch.Value)
+		}
+		return newArgumentError("field %q is a JSON %s, expected %s", mismatch.Field, mismatch.Value, mismatch.Type.Kind())
+	}
+	if errors.Is(err, io.EOF) {
+		return newArgumentError("request body is empty, expected a JSON object")
+	}
+	if err != nil {
+		return newArgumentError("request body: %.200s", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return newArgumentError("request body has data after its JSON object")
+	}
+	return nil
+}
+
+func newArgumentError(format string, arguments ...any) error {
+	return meta.NewError(meta.CodeInvalidArgument, format, arguments...)
+}

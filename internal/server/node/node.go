@@ -1,0 +1,234 @@
+// Package node composes a store with the system group's agent and member. It performs no I/O:
+// the server and the simulation both build their nodes through it.
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+)
+
+// messageOverheadBytes is the memory of a queued message beyond its payload.
+const messageOverheadBytes = 96
+
+// Config holds a node's settings. Start from NewConfig.
+type Config struct {
+	Store  store.Config
+	System system.Config
+	// InboxBytes bounds, per channel, the messages that wait for their thread. Further messages are dropped.
+	InboxBytes int64
+	// IntakeBytes bounds the Raft messages that are accepted between two syncs. Further messages are dropped.
+	IntakeBytes int64
+}
+
+// NewConfig returns the default settings.
+func NewConfig(nodeID meta.NodeID) Config {
+	return Config{Store: store.NewConfig(nodeID), System: system.NewConfig(nodeID), InboxBytes: 64 << 20, IntakeBytes: 64 << 20}
+}
+
+// Dependencies are all of a node's connections to time, disk, network and threads.
+type Dependencies struct {
+	Time hlc.Source
+	// Ages continues the log of Node.EncodeAgeLog. It may be empty or outdated, which delays collection.
+	Ages hlc.AgeLog
+	// Engine has been through store.Bootstrap.
+	Engine engine.Engine
+	// StoreLog and SystemLog are separate logs that have not been replayed. SystemLog stays empty
+	// unless the node becomes a member of the system group.
+	StoreLog  store.Log
+	SystemLog system.Log
+	Network   meta.Network
+	// StoreExecutor runs ProcessStore, and SystemExecutor runs ProcessSystem.
+	StoreExecutor, SystemExecutor eventloop.Executor
+	Logger                        *slog.Logger
+	// IsPortClosed is that of system.MemberDependencies.
+	IsPortClosed func(meta.NodeID) bool
+	// The observers are nil outside the simulation.
+	RaftObserver    raftutil.Observer
+	StorageObserver history.Observer
+	// View comes from the JoinResult, or is the last one that was persisted.
+	View *system.View
+	// OnViewChange, if set, is called on the store's thread and must not block. mustPersist is true
+	// if an address or the system group's membership has changed.
+	OnViewChange func(view *system.View, mustPersist bool)
+}
+
+// Node is one process's share of the cluster.
+type Node struct {
+	Store  *store.Store
+	Member *system.Member
+	Clock  *hlc.ClusterClock
+
+	id                            meta.NodeID
+	agent                         *system.Agent
+	storeExecutor, systemExecutor eventloop.Executor
+	intake                        *intakeLog
+	inboxBytes                    int64
+	queuedBytes                   [meta.ChannelCount]atomic.Int64
+}
+
+// Open recovers a node from its engine and logs.
+func Open(config Config, dependencies Dependencies) (*Node, error) {
+	clock := hlc.NewClusterClock(dependencies.Time, config.System.MaxClockOffset, dependencies.Ages.GetLastTime())
+	agent := system.NewAgent(config.System, system.AgentDependencies{
+		Clock:        clock,
+		Ages:         dependencies.Ages,
+		Time:         dependencies.Time,
+		Network:      dependencies.Network,
+		Logger:       dependencies.Logger,
+		View:         dependencies.View,
+		OnViewChange: dependencies.OnViewChange,
+	})
+	member, err := system.OpenMember(config.System, system.MemberDependencies{
+		Clock:        clock,
+		Time:         dependencies.Time,
+		Log:          dependencies.SystemLog,
+		Network:      dependencies.Network,
+		Executor:     dependencies.SystemExecutor,
+		Logger:       dependencies.Logger,
+		GetView:      agent.GetView,
+		IsPortClosed: dependencies.IsPortClosed,
+		RaftObserver: dependencies.RaftObserver,
+	})
+	if err != nil {
+		return nil, err
+	}
+	intake := &intakeLog{Log: dependencies.StoreLog, limitBytes: config.IntakeBytes}
+	localStore, err := store.Open(config.Store, store.Dependencies{
+		Time:            clock,
+		Engine:          dependencies.Engine,
+		Log:             intake,
+		Network:         dependencies.Network,
+		Cluster:         agent,
+		Executor:        dependencies.StoreExecutor,
+		StorageObserver: dependencies.StorageObserver,
+		RaftObserver:    dependencies.RaftObserver,
+		Logger:          dependencies.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	agent.SetStore(localStore)
+	return &Node{
+		Store:          localStore,
+		Member:         member,
+		Clock:          clock,
+		id:             config.Store.NodeID,
+		agent:          agent,
+		storeExecutor:  dependencies.StoreExecutor,
+		systemExecutor: dependencies.SystemExecutor,
+		intake:         intake,
+		inboxBytes:     config.InboxBytes,
+	}, nil
+}
+
+// ProcessStore is the eventloop.ProcessFunc of the store's thread.
+func (n *Node) ProcessStore() (hlc.Instant, error) {
+	// The store flushes the sync that the agent asks for, and the agent sends what the store publishes.
+	n.agent.StartHeartbeat()
+	storeDeadline, err := n.Store.Process()
+	if err != nil {
+		return 0, err
+	}
+	agentDeadline, err := n.agent.Process()
+	return min(storeDeadline, agentDeadline), err
+}
+
+// ProcessSystem is the eventloop.ProcessFunc of the system thread.
+func (n *Node) ProcessSystem() (hlc.Instant, error) { return n.Member.Process() }
+
+// Deliver hands a message to its channel's thread, and keeps payload. It is safe for concurrent use.
+func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
+	queuedBytes, sizeBytes := &n.queuedBytes[channel], int64(len(payload))+messageOverheadBytes
+	if channel == meta.ChannelRaft && !n.intake.admitMessage(sizeBytes) {
+		return
+	}
+	// An empty inbox takes a message of any size.
+	if total := queuedBytes.Add(sizeBytes); total > max(n.inboxBytes, sizeBytes) {
+		queuedBytes.Add(-sizeBytes)
+		return
+	}
+	handleMessage := func() {
+		queuedBytes.Add(-sizeBytes)
+		switch channel {
+		case meta.ChannelSystemRequest:
+			n.Member.HandleRequest(from, payload)
+		case meta.ChannelSystemRaft:
+			n.Member.HandleMemberMessage(from, payload)
+		case meta.ChannelSystemReply:
+			n.agent.HandleReply(from, payload)
+		default:
+			n.Store.HandleMessage(from, channel, payload)
+		}
+	}
+	// A message from this node arrives on one of its two threads, which must not do the other's work.
+	switch executor := n.GetExecutor(channel); {
+	case from == n.id:
+		executor.Post(handleMessage)
+	case isUrgent(channel, payload):
+		executor.Expedite(handleMessage)
+	default:
+		executor.Dispatch(handleMessage)
+	}
+}
+
+// isUrgent reports whether failure detection depends on a message.
+func isUrgent(channel meta.Channel, payload []byte) bool {
+	if channel == meta.ChannelSystemRequest {
+		return system.IsHeartbeat(payload)
+	}
+	return channel != meta.ChannelRaft && channel != meta.ChannelSnapshot
+}
+
+// GetExecutor returns the executor of the thread that handles a channel.
+func (n *Node) GetExecutor(channel meta.Channel) eventloop.Executor {
+	if channel == meta.ChannelSystemRequest || channel == meta.ChannelSystemRaft {
+		return n.systemExecutor
+	}
+	return n.storeExecutor
+}
+
+// GetView returns the latest node records. It is safe for concurrent use.
+func (n *Node) GetView() *system.View { return n.agent.GetView() }
+
+// EncodeAgeLog returns what hlc.DecodeAgeLog turns into the next process's Dependencies.Ages. It is called on the store's thread.
+func (n *Node) EncodeAgeLog() []byte { return n.agent.EncodeAgeLog() }
+
+// ListAwaitedNodes returns the nodes whose answer the store, as of status, or the member needs before it votes.
+// It is safe for concurrent use.
+func (n *Node) ListAwaitedNodes(status *store.Status) []meta.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.AwaitedNodes, n.Member.ListAwaitedNodes()))))
+}
+
+// IsLive reports whether the node's epoch is valid now. It is safe for concurrent use.
+func (n *Node) IsLive() bool { return n.agent.IsLive() }
+
+// GetRedundancy returns the last report of which groups survive a lost disk. It is safe for concurrent use.
+func (n *Node) GetRedundancy() meta.Redundancy { return n.agent.GetRedundancy() }
+
+// StartDraining prepares a shutdown: the node hands over its leases and the system group's leadership,
+// and its record becomes MembershipDraining until it restarts. It is safe for concurrent use. The handover
+// is complete when the store has no leases and Member.CanHandOverLeadership is false.
+func (n *Node) StartDraining() {
+	n.systemExecutor.Post(n.Member.StartDraining)
+	n.storeExecutor.Post(func() {
+		n.Store.SetDraining(true)
+		n.agent.StartDraining()
+	})
+}
+
+// NeedsNewIdentity reports whether err, from Open or a ProcessFunc, means that the node must set
+// its data aside and join under a new ID.
+func NeedsNewIdentity(err error) bool {
+	return errors.Is(err, store.ErrStaleDisk) || errors.Is(err, system.ErrNodeReplaced)
+}

@@ -1,0 +1,198 @@
+// Package datadir owns the layout of a node's data directory:
+//
+//	identity            format version, cluster, node and store identifiers
+//	nodes               the last persisted node records, with which a restarting node finds its peers
+//	store/engine/       the storage engine
+//	store/log/          the Raft log of all ranges
+//	store/system-log/   the system group's log
+//	store/recovery-plan the node's part of an unfinished recovery
+//	set-aside-*/        former store directories, which are never read or deleted
+//
+// The identity file is the commit point of joining. Until it names a node ID, nothing under store/ counts;
+// from then on, all of it must exist.
+package datadir
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/atomicfile"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	identityName  = "identity"
+	nodesName     = "nodes"
+	agesName      = "ages"
+	planName      = "recovery-plan"
+	storeName     = "store"
+	directoryMode = 0o700
+)
+
+// Directory is a locked data directory.
+type Directory struct {
+	path     string
+	lock     io.Closer
+	identity Identity
+}
+
+// Open creates or locks the directory at path, and checks that it is complete and belongs to region.
+func Open(path string, region meta.Region) (*Directory, error) {
+	if err := atomicfile.CreateDirectory(path, directoryMode); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := atomicfile.LockDirectory(path)
+	if err != nil {
+		return nil, fmt.Errorf("data %w", err)
+	}
+	directory := &Directory{path: path, lock: lock}
+	if err := directory.loadIdentity(region); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+	}
+	return directory, nil
+}
+
+func (d *Directory) loadIdentity(region meta.Region) error {
+	var err error
+	d.identity, err = readIdentity(filepath.Join(d.path, identityName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		if err := d.checkEmpty(); err != nil {
+			return err
+		}
+		return d.ResetIdentity()
+	case err != nil:
+		return err
+	case d.identity.NodeID == 0:
+		return d.setStoreAside("set-aside-unjoined")
+	case d.identity.Region != region:
+		return fmt.Errorf("node %d joined in region %q, but --region is %q", d.identity.NodeID, d.identity.Region, region)
+	}
+	if err := d.checkComplete(); err != nil {
+		return err
+	}
+	// Rewriting the identity raises its format version, before anything that an earlier release would misread is stored.
+	return d.setIdentity(d.identity)
+}
+
+func (d *Directory) checkEmpty() error {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		switch name := entry.Name(); {
+		case name == storeName || name == nodesName:
+			return fmt.Errorf("it holds %q but no %q file; %s", name, identityName, recoveryAdvice)
+		case name != "lost+found" && !strings.HasPrefix(name, "."+identityName):
+			return fmt.Errorf("it is not empty (it holds %q) and is not a Tidemark data directory", name)
+		}
+	}
+	return err
+}
+
+const recoveryAdvice = "restore the directory, or start on an empty one to join under a new node ID"
+
+// checkComplete keeps a node that has lost part of its data from starting afresh under its old ID.
+func (d *Directory) checkComplete() error {
+	for _, path := range []string{d.GetEnginePath(), d.GetLogPath(), d.GetSystemLogPath()} {
+		entries, err := os.ReadDir(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if len(entries) == 0 {
+			return fmt.Errorf("%s of node %d is missing or empty; %s", path, d.identity.NodeID, recoveryAdvice)
+		}
+	}
+	return nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// GetIdentity returns the current identity.
+func (d *Directory) GetIdentity() Identity { return d.identity }
+
+// GetEnginePath returns the storage engine's directory.
+func (d *Directory) GetEnginePath() string { return filepath.Join(d.path, storeName, "engine") }
+
+// GetLogPath returns the directory of the ranges' Raft log.
+func (d *Directory) GetLogPath() string { return filepath.Join(d.path, storeName, "log") }
+
+// GetSystemLogPath returns the directory of the system group's log.
+func (d *Directory) GetSystemLogPath() string { return filepath.Join(d.path, storeName, "system-log") }
+
+// CommitJoin records the node's ID. The caller has made the engine and both logs durable, and has called WriteNodes.
+func (d *Directory) CommitJoin(clusterID string, nodeID meta.NodeID, region meta.Region) error {
+	if err := atomicfile.SyncDirectory(filepath.Join(d.path, storeName)); err != nil {
+		return err
+	}
+	return d.setIdentity(Identity{ClusterID: clusterID, Generation: d.identity.Generation, NodeID: nodeID, StoreID: d.identity.StoreID, Region: region})
+}
+
+// ResetIdentity gives up the node ID, draws a new store ID and sets the data aside. The directory
+// still belongs to its cluster. The engine and the logs must be closed.
+func (d *Directory) ResetIdentity() error {
+	formerNodeID := d.identity.NodeID
+	next := Identity{ClusterID: d.identity.ClusterID}
+	_, _ = rand.Read(next.StoreID[:])
+	if err := d.setIdentity(next); err != nil {
+		return err
+	}
+	return d.setStoreAside(fmt.Sprintf("set-aside-node-%d", formerNodeID))
+}
+
+func (d *Directory) setIdentity(identity Identity) error {
+	if err := writeIdentity(filepath.Join(d.path, identityName), identity); err != nil {
+		return err
+	}
+	d.identity = identity
+	return nil
+}
+
+func (d *Directory) setStoreAside(namePrefix string) error {
+	name := namePrefix + time.Now().UTC().Format("-20060102T150405.000000Z")
+	if err := os.Rename(filepath.Join(d.path, storeName), filepath.Join(d.path, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// WriteNodes durably replaces the encoded node records.
+func (d *Directory) WriteNodes(encoded []byte) error {
+	return writeChecksummed(filepath.Join(d.path, nodesName), encoded)
+}
+
+// ReadNodes returns what WriteNodes wrote last. The error matches fs.ErrNotExist if it was never called.
+func (d *Directory) ReadNodes() ([]byte, error) {
+	return readChecksummed(filepath.Join(d.path, nodesName))
+}
+
+// WriteAges durably replaces the encoded hlc.AgeLog.
+func (d *Directory) WriteAges(encoded []byte) error {
+	return writeChecksummed(filepath.Join(d.path, storeName, agesName), encoded)
+}
+
+// ReadAges returns what WriteAges wrote last. The error matches fs.ErrNotExist if it was never called.
+func (d *Directory) ReadAges() ([]byte, error) {
+	return readChecksummed(filepath.Join(d.path, storeName, agesName))
+}
+
+// Space describes the file system that holds a data directory.
+type Space struct {
+	AvailableBytes, TotalBytes uint64
+}
+
+// MeasureSpace is safe for concurrent use.
+func (d *Directory) MeasureSpace() (Space, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(d.path, &stat); err != nil {
+		return Space{}, fmt.Errorf("measure free space of %s: %w", d.path, err)
+	}
+	return Space{AvailableBytes: stat.Bavail * uint64(stat.Bsize), TotalBytes: stat.Blocks * uint64(stat.Bsize)}, nil
+}

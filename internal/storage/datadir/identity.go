@@ -1,0 +1,54 @@
+package datadir
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// formatVersion covers every file in the directory. All versions keep the identity file's checksum line and version field.
+const formatVersion = 2
+
+// Identity says whose data a directory holds.
+type Identity struct {
+	// ClusterID is empty until the directory joins a cluster, and never changes afterwards.
+	ClusterID string `json:"cluster_id"`
+	// Generation is that of the cluster in which the node has joined, or that a recovery has moved it to.
+	Generation meta.ClusterGeneration `json:"generation,omitempty"`
+	// NodeID is zero until the node has joined, and again after its data was set aside.
+	NodeID meta.NodeID `json:"node_id"`
+	// StoreID is random. It makes joining idempotent.
+	StoreID [16]byte    `json:"store_id"`
+	Region  meta.Region `json:"region"`
+}
+
+type identityFile struct {
+	FormatVersion int `json:"format_version"`
+	Identity
+}
+
+func writeIdentity(path string, identity Identity) error {
+	content, err := json.Marshal(identityFile{formatVersion, identity})
+	if err != nil {
+		return err
+	}
+	return writeChecksummed(path, append(content, '\n'))
+}
+
+func readIdentity(path string) (Identity, error) {
+	content, err := readChecksummed(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	var file identityFile
+	err = json.Unmarshal(content, &file)
+	if file.FormatVersion > formatVersion {
+		return Identity{}, fmt.Errorf("%s has format version %d, and this binary supports up to %d; use a newer release",
+			path, file.FormatVersion, formatVersion)
+	}
+	if err != nil {
+		return Identity{}, fmt.Errorf("%s is corrupt: %w", path, err)
+	}
+	return file.Identity, nil
+}

@@ -1,0 +1,197 @@
+package history
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+)
+
+// position locates a record of a write buffer: its chunk in the upper half, and its offset in the lower.
+// Positions grow in the order of writing. Zero is below all of them.
+type position uint64
+
+const offsetBits = 32
+
+func (p position) getChunk() int  { return int(p >> offsetBits) }
+func (p position) getOffset() int { return int(uint32(p)) }
+
+// A record is the position of the previous one in its hash bucket, the timestamp, the lengths of the value and the key, and then those.
+const (
+	timestampOffset, valueLengthOffset, keyLengthOffset = 8, 16, 20
+	recordHeaderBytes                                   = 22
+	tombstoneLength                                     = math.MaxUint32
+)
+
+// record is a chunk from the start of a record on.
+type record []byte
+
+func (r record) getPrevious() position { return position(binary.NativeEndian.Uint64(r)) }
+
+func (r record) getTimestamp() hlc.Timestamp {
+	return hlc.Timestamp(binary.NativeEndian.Uint64(r[timestampOffset:]))
+}
+
+func (r record) getKey() []byte {
+	return r[recordHeaderBytes:][:binary.NativeEndian.Uint16(r[keyLengthOffset:])]
+}
+
+func (r record) getVersion() Version {
+	length := binary.NativeEndian.Uint32(r[valueLengthOffset:])
+	if length == tombstoneLength {
+		return Version{Timestamp: r.getTimestamp(), IsTombstone: true}
+	}
+	return Version{Timestamp: r.getTimestamp(), Value: r[recordHeaderBytes+len(r.getKey()):][:length]}
+}
+
+func (r record) getSize() int { return recordHeaderBytes + len(r.getKey()) + len(r.getVersion().Value) }
+
+// buffer holds records in the order of writing. A write costs one copy and one store to a hash table.
+// Only the reads of spans need key order, so they pay for it; see buffer_order.go.
+type buffer struct {
+	pool *chunkPool
+	// chunks starts with an unused element. All but the last are cut to their records.
+	chunks atomic.Pointer[[][]byte]
+	// buckets holds the newest committed record of each hash bucket. It is allocated by the first write.
+	buckets   []atomic.Uint64
+	committed atomic.Pointer[bufferCut]
+	order     bufferOrder
+
+	// The writer owns these.
+	bucketCount int
+	pending     bufferCut
+	unlinked    []unlinkedRecord
+	sizeBytes   int64
+	// oldest and newest bound the timestamps. A fence counts as an ancient version, since space waits for its merge.
+	oldest, newest hlc.Timestamp
+}
+
+// bufferCut is the content of a buffer at one commit.
+type bufferCut struct {
+	end    position
+	fences fenceSet
+}
+
+type unlinkedRecord struct {
+	position position
+	bucket   *atomic.Uint64
+}
+
+func newBuffer(pool *chunkPool, bucketCount int) *buffer {
+	b := &buffer{pool: pool, bucketCount: bucketCount, oldest: hlc.MaxTimestamp}
+	b.chunks.Store(&[][]byte{nil})
+	b.committed.Store(&bufferCut{})
+	return b
+}
+
+func (b *buffer) getRecord(at position) record {
+	return (*b.chunks.Load())[at.getChunk()][at.getOffset():]
+}
+
+// getBucket may be called by a reader whose cut has a record.
+func (b *buffer) getBucket(key []byte) *atomic.Uint64 {
+	index, _ := bits.Mul64(xxhash.Sum64(key), uint64(len(b.buckets)))
+	return &b.buckets[index]
+}
+
+func (b *buffer) addVersion(key []byte, v Version) record {
+	sizeBytes := recordHeaderBytes + len(key) + len(v.Value)
+	r := b.getRecord(b.pending.end)
+	if len(r) < sizeBytes {
+		r = b.addChunk(sizeBytes)
+	}
+	valueLength := uint32(len(v.Value))
+	if v.IsTombstone {
+		valueLength = tombstoneLength
+	}
+	binary.NativeEndian.PutUint64(r[timestampOffset:], uint64(v.Timestamp))
+	binary.NativeEndian.PutUint32(r[valueLengthOffset:], valueLength)
+	binary.NativeEndian.PutUint16(r[keyLengthOffset:], uint16(len(key)))
+	copy(r[recordHeaderBytes+copy(r[recordHeaderBytes:], key):], v.Value)
+
+	bucket := b.getBucket(key)
+	prefetch.LoadObject(bucket)
+	b.unlinked = append(b.unlinked, unlinkedRecord{b.pending.end, bucket})
+	b.pending.end += position(sizeBytes)
+	b.sizeBytes += int64(sizeBytes)
+	b.oldest, b.newest = min(b.oldest, v.Timestamp), max(b.newest, v.Timestamp)
+	return r
+}
+
+func (b *buffer) addChunk(minBytes int) []byte {
+	if b.buckets == nil {
+		b.buckets = make([]atomic.Uint64, b.bucketCount)
+	}
+	old, chunk := *b.chunks.Load(), b.pool.takeChunk(minBytes)
+	last := old[len(old)-1]
+	b.sizeBytes += int64(len(last) - b.pending.end.getOffset())
+	chunks := append(old[:len(old)-1:len(old)-1], last[:b.pending.end.getOffset()], chunk)
+	b.chunks.Store(&chunks)
+	b.pending.end = position(len(old)) << offsetBits
+	return chunk
+}
+
+func (b *buffer) addFence(span meta.Span) {
+	b.pending.fences = b.pending.fences.withFence(fence{span, b.pending.end})
+	b.oldest = storedTimestamp
+	b.sizeBytes += int64(recordHeaderBytes + len(span.Start) + len(span.End))
+}
+
+// commitChanges shows the pending records and fences to the readers that start later.
+func (b *buffer) commitChanges() {
+	if b.pending == *b.committed.Load() {
+		return
+	}
+	for _, added := range b.unlinked {
+		binary.NativeEndian.PutUint64(b.getRecord(added.position), added.bucket.Load())
+		added.bucket.Store(uint64(added.position))
+	}
+	b.unlinked = b.unlinked[:0]
+	b.committed.Store(new(b.pending))
+}
+
+// releaseChunks must follow the buffer's last use.
+func (b *buffer) releaseChunks() { b.pool.returnChunks(*b.chunks.Swap(nil)) }
+
+// chunkPool recycles the memory of write buffers, which would otherwise be most of the collector's work. It is safe for concurrent use.
+type chunkPool struct {
+	chunkBytes int
+	mutex      sync.Mutex
+	free       [][]byte
+}
+
+// takeChunk returns uninitialized memory. A large record gets a chunk of its own size.
+func (p *chunkPool) takeChunk(minBytes int) []byte {
+	if minBytes > p.chunkBytes/4 {
+		return make([]byte, minBytes)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.free) == 0 {
+		return make([]byte, p.chunkBytes)
+	}
+	last := len(p.free) - 1
+	chunk := p.free[last]
+	p.free[last], p.free = nil, p.free[:last]
+	return chunk
+}
+
+// returnChunks also drops the free chunks beyond as many as it is given, so that the pool shrinks with the load.
+func (p *chunkPool) returnChunks(chunks [][]byte) {
+	free := make([][]byte, 0, min(len(chunks), chunksPerBuffer))
+	for _, chunk := range chunks {
+		if cap(chunk) == p.chunkBytes && len(free) < cap(free) {
+			free = append(free, chunk[:p.chunkBytes])
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.free = free
+}

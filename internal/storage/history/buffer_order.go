@@ -1,0 +1,130 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// maxRunLength bounds the records that a reader sorts again, and so its delay, to a few milliseconds.
+const maxRunLength = 32 << 10
+
+// bufferOrder holds a buffer's records up to end as sorted runs, for the readers of spans. Each reader sorts
+// the records that have arrived since the last, together with the last runs if those are no larger.
+type bufferOrder struct {
+	mutex sync.Mutex
+	// runs and its elements are immutable.
+	runs [][]position
+	end  position
+}
+
+// getRuns returns sorted runs that hold at least the records before end.
+func (b *buffer) getRuns(end position) [][]position {
+	o := &b.order
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.end >= end {
+		return o.runs
+	}
+	positions, keptCount := b.listPositions(o.end, end), len(o.runs)
+	for ; keptCount > 0; keptCount-- {
+		last := o.runs[keptCount-1]
+		if len(last) > 2*len(positions) || len(last)+len(positions) > maxRunLength {
+			break
+		}
+		positions = append(positions, last...)
+	}
+	b.sortPositions(positions)
+	o.runs, o.end = append(o.runs[:keptCount:keptCount], positions), end
+	return o.runs
+}
+
+func (b *buffer) listPositions(start, end position) (positions []position) {
+	for at := start; at < end; {
+		if r := b.getRecord(at); len(r) > 0 {
+			positions = append(positions, at)
+			at += position(r.getSize())
+		} else {
+			at = position(at.getChunk()+1) << offsetBits
+		}
+	}
+	return positions
+}
+
+// sortKeyBytes is how much of a key one pass of the sort compares.
+const sortKeyBytes = 15
+
+// sortEntry lets a sort compare records without touching them, which would be a cache miss each time.
+type sortEntry struct {
+	// words holds sortKeyBytes of the key, padded with zeros, and then their count, or one more if the key continues.
+	words     [2]uint64
+	timestamp hlc.Timestamp
+	position  position
+}
+
+func (e *sortEntry) hasLongerKey() bool { return uint8(e.words[1]) > sortKeyBytes }
+
+// sortPositions sorts by ascending key, and then by descending timestamp.
+func (b *buffer) sortPositions(positions []position) {
+	entries := make([]sortEntry, len(positions))
+	for i, at := range positions {
+		entries[i].position = at
+	}
+	b.sortEntries(entries, 0)
+	for i := range entries {
+		positions[i] = entries[i].position
+	}
+}
+
+// sortEntries sorts entries whose keys share their first depth bytes.
+func (b *buffer) sortEntries(entries []sortEntry, depth int) {
+	if len(entries) < 2 {
+		return
+	}
+	shared := b.getRecord(entries[0].position).getKey()[depth:]
+	for i := 1; i < len(entries) && len(shared) > 0; i++ {
+		shared = getCommonPrefix(shared, b.getRecord(entries[i].position).getKey()[depth:])
+	}
+	depth += len(shared)
+	for i := range entries {
+		var padded [sortKeyBytes + 1]byte
+		r := b.getRecord(entries[i].position)
+		rest := r.getKey()[depth:]
+		copy(padded[:], rest)
+		padded[sortKeyBytes] = byte(min(len(rest), sortKeyBytes+1))
+		entries[i].words, entries[i].timestamp = [2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, r.getTimestamp()
+	}
+	slices.SortFunc(entries, compareSortEntries)
+	for len(entries) > 0 {
+		count := 1
+		for entries[0].hasLongerKey() && count < len(entries) && entries[count].words == entries[0].words {
+			count++
+		}
+		b.sortEntries(entries[:count], depth+sortKeyBytes)
+		entries = entries[count:]
+	}
+}
+
+func compareSortEntries(a, b sortEntry) int {
+	if a.words[0] != b.words[0] {
+		return cmp.Compare(a.words[0], b.words[0])
+	}
+	if a.words[1] != b.words[1] {
+		return cmp.Compare(a.words[1], b.words[1])
+	}
+	return cmp.Compare(b.timestamp, a.timestamp)
+}
+
+func getCommonPrefix(a, b []byte) []byte {
+	if len(b) >= len(a) && string(b[:len(a)]) == string(a) {
+		return a
+	}
+	length := 0
+	for length < len(b) && a[length] == b[length] {
+		length++
+	}
+	return a[:length]
+}

@@ -1,0 +1,228 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+)
+
+// Limit says which versions of a span may be collected.
+type Limit struct {
+	Span meta.Span
+	// Threshold is the lowest timestamp at which the span is read, also after a crash.
+	Threshold hlc.Timestamp
+	// The merge sets these. Each version that it has moved to the base may have replaced another, which it did not read.
+	DroppedBytes, MovedBytes int64
+}
+
+// Merge replaces consecutive generations by at most one. If they are the oldest and have expired, it moves each key's
+// newest version at or below its Limit into the base, and drops the older ones.
+//
+// Its steps are WriteNext until that is done, Publish and RemoveInputs. One merge runs at a time, beside flushes.
+// Its result is one atomic ingestion, so a crash at any step loses nothing.
+type Merge struct {
+	store *Store
+	// inputs is ordered from the newest to the oldest.
+	inputs   []*generation
+	outputID generationID
+	isExpiry bool
+	// limits holds those that the cursor has not passed.
+	limits []Limit
+
+	cursor    *Cursor // nil before the first step and after the last
+	ingestion engine.Ingestion
+	base      *tableWriter
+	output    *generationWriter
+	// isShadowed is true once the base has a version of the cursor's key.
+	isShadowed bool
+	written    *generation
+}
+
+// GetTimestampBounds covers the versions above the base. Without any, oldest is hlc.MaxTimestamp.
+func (s *Store) GetTimestampBounds() (oldest, newest hlc.Timestamp) {
+	oldest, layers := hlc.MaxTimestamp, s.layers.Load()
+	for _, pair := range layers.buffers {
+		oldest, newest = min(oldest, pair.versions.oldest), max(newest, pair.versions.newest)
+	}
+	for _, g := range layers.generations {
+		oldest, newest = min(oldest, g.oldest), max(newest, g.newest)
+	}
+	return oldest, newest
+}
+
+// NewExpiry returns the merge of the generations that have expired at threshold, or nil.
+// limits is in key order. A key outside them is read only at or above its newest version.
+func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
+	generations := s.layers.Load().generations
+	start := len(generations)
+	for start > 0 && generations[start-1].newest <= threshold {
+		start--
+	}
+	// Under light load a generation spans a whole retention period, and would otherwise stay for another.
+	if start > 0 && generations[start-1].oldest <= threshold {
+		start--
+	}
+	if start == len(generations) {
+		return nil
+	}
+	merge := s.newMerge(generations[start:])
+	merge.isExpiry, merge.limits = true, limits
+	return merge
+}
+
+// NewJoin returns a merge that reduces the number of generations, or nil if that is within its limit.
+// Only a long retention, a history hold or a bulk load leaves so many.
+//
+// It joins those whose largest is the smallest share of their sum. A version's generation then grows by
+// the highest factor each time, so the version is rewritten a logarithmic number of times.
+func (s *Store) NewJoin() *Merge {
+	generations := s.layers.Load().generations
+	if len(generations) <= s.config.MaxGenerationCount {
+		return nil
+	}
+	best, lowestShare := generations[:2], 1.0
+	for start := range generations {
+		var largestBytes, totalBytes int64
+		for index, g := range generations[start:min(start+max(s.config.MaxGenerationCount/2, 2), len(generations))] {
+			largestBytes, totalBytes = max(largestBytes, g.sizeBytes+1), totalBytes+g.sizeBytes+1
+			if share := float64(largestBytes) / float64(totalBytes); share < lowestShare {
+				best, lowestShare = generations[start:start+index+1], share
+			}
+		}
+	}
+	return s.newMerge(best)
+}
+
+func sumSizes(generations []*generation) (sizeBytes int64) {
+	for _, g := range generations {
+		sizeBytes += g.sizeBytes
+	}
+	return sizeBytes
+}
+
+func (s *Store) newMerge(inputs []*generation) *Merge {
+	s.lastID++
+	return &Merge{store: s, inputs: inputs, outputID: s.lastID}
+}
+
+// WriteNext merges about maxBytes, and after the last of them stores the result durably.
+// It blocks, and may run on any goroutine. After an error, the caller calls Discard.
+func (m *Merge) WriteNext(maxBytes int64) (isDone bool, err error) {
+	if m.cursor == nil {
+		if err := m.startMerge(appendGenerations(nil, m.inputs)); err != nil {
+			return false, err
+		}
+	}
+	c := m.cursor
+	for ; c.IsValid && maxBytes > 0; c.MoveToNextVersion() {
+		maxBytes -= GetVersionSize(c.Key, c.Value)
+		m.addVersion(c)
+	}
+	if c.IsValid || c.err != nil {
+		return false, c.err
+	}
+	return true, m.finishMerge()
+}
+
+func (m *Merge) startMerge(inputs []layer) (err error) {
+	if m.cursor, _, err = m.store.openEngineView(meta.Span{}); err != nil {
+		return err
+	}
+	// A merge reads no write buffer, and must not keep one in memory.
+	releaseBuffers(m.cursor.buffers)
+	m.cursor.layers, m.cursor.buffers = inputs, nil
+	m.cursor.SeekKey(nil)
+
+	var outputFences, baseFences fenceSet
+	for _, input := range inputs {
+		for f := range input.getFences().listAll() {
+			outputFences = outputFences.withFence(f)
+		}
+	}
+	if m.isExpiry {
+		outputFences, baseFences = baseFences, outputFences
+	}
+	m.ingestion = m.store.storage.NewIngestion()
+	m.base = newTableWriter(m.ingestion, baseFormat{}, baseFences)
+	m.output = m.store.newGenerationWriter(m.ingestion, m.outputID, m.inputs[0].lastFlushID, outputFences)
+	return nil
+}
+
+func (m *Merge) addVersion(c *Cursor) {
+	if c.IsNewKey {
+		m.isShadowed = false
+	}
+	var limit *Limit
+	if m.limits, limit = findLimit(m.limits, c.Key); !m.isExpiry || limit != nil && c.Timestamp > limit.Threshold {
+		m.output.addVersion(c.Key, c.Version)
+		return
+	}
+	if limit != nil && (m.isShadowed || c.IsTombstone) {
+		limit.DroppedBytes += GetVersionSize(c.Key, c.Value)
+	}
+	if limit != nil && !m.isShadowed {
+		limit.MovedBytes += GetVersionSize(c.Key, c.Value)
+	}
+	if !m.isShadowed {
+		m.isShadowed = true
+		m.base.replaceKey(c.Key, c.Version)
+	}
+}
+
+// findLimit returns the limits that do not end before key, and the one that contains it, or nil.
+func findLimit(limits []Limit, key []byte) (remaining []Limit, found *Limit) {
+	for len(limits) > 0 && !limits[0].Span.EndsAfter(key) {
+		limits = limits[1:]
+	}
+	if len(limits) > 0 && limits[0].Span.ContainsKey(key) {
+		found = &limits[0]
+	}
+	return limits, found
+}
+
+func (m *Merge) finishMerge() (err error) {
+	m.base.finishTables()
+	summaries := m.ingestion.NewTableWriter()
+	for _, input := range slices.SortedFunc(slices.Values(m.inputs), func(a, b *generation) int { return cmp.Compare(a.id, b.id) }) {
+		summaries.Delete(input.id.getSummaryKey())
+	}
+	if m.written, err = m.output.finishGeneration(summaries); err == nil {
+		err = m.ingestion.Commit()
+	}
+	return cmp.Or(err, m.Discard())
+}
+
+// Discard releases the views and files of a merge that is not continued.
+func (m *Merge) Discard() error {
+	c := m.cursor
+	if c == nil {
+		return nil
+	}
+	m.cursor = nil
+	m.ingestion.Discard()
+	return c.Close()
+}
+
+// Publish makes readers use the result in place of the inputs.
+func (m *Merge) Publish() {
+	layers := m.store.layers.Load()
+	generations := slices.Clone(layers.generations)
+	start := slices.Index(generations, m.inputs[0])
+	if generations = slices.Delete(generations, start, start+len(m.inputs)); m.written != nil {
+		generations = slices.Insert(generations, start, m.written)
+	}
+	m.store.publishLayers(layers.buffers, generations)
+}
+
+// RemoveInputs frees the space of the inputs. It blocks, and may run on any goroutine.
+func (m *Merge) RemoveInputs() error {
+	for _, input := range m.inputs {
+		if err := m.store.storage.Excise(input.format.encodeSpan(meta.Span{})); err != nil {
+			return err
+		}
+	}
+	return nil
+}

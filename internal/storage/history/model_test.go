@@ -1,0 +1,339 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// model is the specification of a store.
+type model struct {
+	// versions holds every version that was ever added and not cleared, oldest first.
+	versions    map[string][]Version
+	unversioned map[string]string
+}
+
+func (m model) cloneModel() model { return model{maps.Clone(m.versions), maps.Clone(m.unversioned)} }
+
+// storeMachine interleaves writes, reads, crashes and every step of flushes and merges.
+type storeMachine struct {
+	storage engine.Engine
+	config  Config
+	store   *Store
+	// durable is what a crash leaves, and sealed what the flush in progress will make it.
+	pending, committed, sealed, durable model
+	now                                 hlc.Timestamp
+	// Reads of the keys below and from middleKey stay at or above their threshold.
+	thresholds [2]hlc.Timestamp
+
+	flush *Flush
+	merge *Merge
+	// flushStep and mergeStep are the next steps, or nil.
+	flushStep, mergeStep func(t *rapid.T)
+	// openCursor was opened at an earlier state, cursorModel.
+	openCursor  *Cursor
+	cursorModel model
+}
+
+const middleKey = "a"
+
+// keyGenerator draws from few keys, some with a common prefix that is longer than one pass of the sort.
+var keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
+	prefix := bytes.Repeat([]byte{1}, rapid.SampledFrom([]int{0, 0, 0, sortKeyBytes - 1, 2 * sortKeyBytes}).Draw(t, "prefixLength"))
+	return append(prefix, rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 0, 3).Draw(t, "suffix")...)
+})
+
+func drawSpan(t *rapid.T) meta.Span {
+	return meta.Span{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
+}
+
+func (m *storeMachine) addVersions(t *rapid.T, key []byte, count int, isReversed bool) {
+	versions := make([]Version, count)
+	for i := range versions {
+		m.now++
+		if versions[i] = (Version{Timestamp: m.now, IsTombstone: rapid.IntRange(0, 3).Draw(t, "kind") == 3}); !versions[i].IsTombstone {
+			versions[i].Value = bytes.Repeat(fmt.Append(nil, m.now), rapid.SampledFrom([]int{0, 1, 20, 200}).Draw(t, "repeatCount"))
+		}
+	}
+	m.pending.versions[string(key)] = slices.Concat(m.pending.versions[string(key)], versions)
+	if isReversed {
+		slices.Reverse(versions)
+	}
+	for _, v := range versions {
+		m.store.AddVersion(key, v)
+	}
+}
+
+func (m *storeMachine) WriteKeys(t *rapid.T) {
+	for _, key := range rapid.SliceOfN(keyGenerator, 1, 10).Draw(t, "keys") {
+		m.addVersions(t, key, 1, false)
+	}
+}
+
+func (m *storeMachine) OverwriteKey(t *rapid.T) {
+	m.addVersions(t, keyGenerator.Draw(t, "key"), rapid.SampledFrom([]int{2, 2 * maxStepCount, maxChainLength + 1}).Draw(t, "count"), rapid.Bool().Draw(t, "isReversed"))
+}
+
+func (m *storeMachine) ClearSpan(t *rapid.T) {
+	span := drawSpan(t)
+	m.store.ClearSpan(span)
+	maps.DeleteFunc(m.pending.versions, func(key string, _ []Version) bool { return span.ContainsKey([]byte(key)) })
+}
+
+func (m *storeMachine) ChangeUnversioned(t *rapid.T) {
+	keys := m.store.GetUnversioned()
+	for _, suffix := range rapid.SliceOfN(keyGenerator, 1, 10).Draw(t, "keys") {
+		key := append([]byte{engine.PrefixLocal}, suffix...)
+		switch rapid.IntRange(0, 9).Draw(t, "kind") {
+		case 0:
+			span := meta.Span{Start: key, End: append([]byte{engine.PrefixLocal}, keyGenerator.Draw(t, "end")...)}
+			keys.ClearSpan(span)
+			maps.DeleteFunc(m.pending.unversioned, func(key, _ string) bool { return span.ContainsKey([]byte(key)) })
+		case 1, 2:
+			keys.Delete(key)
+			delete(m.pending.unversioned, string(key))
+		default:
+			m.now++
+			keys.Set(key, fmt.Append(nil, m.now))
+			m.pending.unversioned[string(key)] = fmt.Sprint(m.now)
+		}
+	}
+}
+
+func (m *storeMachine) Commit(*rapid.T) {
+	m.store.Commit()
+	m.committed = m.pending.cloneModel()
+}
+
+func (m *storeMachine) ContinueFlush(t *rapid.T) {
+	if m.flushStep != nil {
+		m.flushStep(t)
+		return
+	}
+	m.Commit(t)
+	m.flush, m.sealed = m.store.Seal(), m.committed
+	m.flushStep = func(t *rapid.T) {
+		testkit.RequireNoError(t, m.flush.Write())
+		m.durable, m.flushStep = m.sealed, func(*rapid.T) { m.flush.Publish(); m.flushStep = nil }
+	}
+}
+
+func (m *storeMachine) CompleteFlush(t *rapid.T) {
+	for m.ContinueFlush(t); m.flushStep != nil; {
+		m.ContinueFlush(t)
+	}
+}
+
+func (m *storeMachine) ContinueMerge(t *rapid.T) {
+	if m.mergeStep != nil {
+		m.mergeStep(t)
+		return
+	}
+	if m.merge = m.store.NewJoin(); m.merge == nil {
+		for i := range m.thresholds {
+			m.thresholds[i] += hlc.Timestamp(rapid.Int64Range(0, int64(m.now-m.thresholds[i])).Draw(t, "advance"))
+		}
+		m.merge = m.store.NewExpiry(max(m.thresholds[0], m.thresholds[1]), []Limit{
+			{Span: meta.Span{End: []byte(middleKey)}, Threshold: m.thresholds[0]}, {Span: meta.Span{Start: []byte(middleKey)}, Threshold: m.thresholds[1]},
+		})
+	}
+	if m.merge == nil {
+		return
+	}
+	removeInputs := func(t *rapid.T) { testkit.RequireNoError(t, m.merge.RemoveInputs()); m.mergeStep = nil }
+	m.mergeStep = func(t *rapid.T) {
+		isDone, err := m.merge.WriteNext(rapid.SampledFrom([]int64{500, math.MaxInt64}).Draw(t, "maxBytes"))
+		if testkit.RequireNoError(t, err); isDone {
+			m.mergeStep = func(*rapid.T) { m.merge.Publish(); m.mergeStep = removeInputs }
+		}
+	}
+}
+
+func (m *storeMachine) AdvanceMergeTwice(t *rapid.T) {
+	m.ContinueMerge(t)
+	m.ContinueMerge(t)
+}
+
+func (m *storeMachine) Crash(t *rapid.T) {
+	if rapid.IntRange(0, 2).Draw(t, "crashes") != 0 {
+		return
+	}
+	m.closeViews(t)
+	var err error
+	m.store, err = Open(m.storage, m.config)
+	testkit.RequireNoError(t, err)
+	m.pending, m.committed, m.flushStep, m.mergeStep = m.durable.cloneModel(), m.durable, nil, nil
+	requireEqual(t, countEntries(t, m.storage, engine.PrefixHistory), countGenerationVersions(t, m.store))
+}
+
+func (m *storeMachine) closeViews(t *rapid.T) {
+	if m.merge != nil {
+		testkit.RequireNoError(t, m.merge.Discard())
+	}
+	if m.openCursor != nil {
+		testkit.RequireNoError(t, m.openCursor.Close())
+	}
+	m.merge, m.openCursor = nil, nil
+}
+
+func (m *storeMachine) getThreshold(key string) hlc.Timestamp {
+	if key < middleKey {
+		return m.thresholds[0]
+	}
+	return m.thresholds[1]
+}
+
+// selectReadable returns, from versions that are newest first, those that decide a read at or above key's threshold.
+func (m *storeMachine) selectReadable(key string, versions []Version) (readable []string) {
+	for _, v := range versions {
+		if v.Timestamp > m.getThreshold(key) || !v.IsTombstone {
+			readable = append(readable, fmt.Sprintf("%q %d %q %t", key, v.Timestamp, v.Value, v.IsTombstone))
+		}
+		if v.Timestamp <= m.getThreshold(key) {
+			break
+		}
+	}
+	return readable
+}
+
+func (m *storeMachine) listExpected(from model, key string) []string {
+	versions := slices.Clone(from.versions[key])
+	slices.Reverse(versions)
+	return m.selectReadable(key, versions)
+}
+
+// readKey reads from the cursor's version to the next key.
+func (m *storeMachine) readKey(t *rapid.T, c *Cursor) []string {
+	key := string(c.Key)
+	var versions []Version
+	for isSameKey := c.IsValid; isSameKey; isSameKey = c.MoveToNextVersion() && !c.IsNewKey {
+		if len(versions) > 0 && c.Timestamp >= versions[len(versions)-1].Timestamp {
+			t.Fatalf("version %d of key %q follows %d", c.Timestamp, key, versions[len(versions)-1].Timestamp)
+		}
+		versions = append(versions, Version{c.Timestamp, bytes.Clone(c.Value), c.IsTombstone})
+	}
+	return m.selectReadable(key, versions)
+}
+
+func (m *storeMachine) checkCursor(t *rapid.T, c *Cursor, expected model) {
+	var actualRows, expectedRows []string
+	for c.SeekKey(nil); c.IsValid; {
+		actualRows = append(actualRows, m.readKey(t, c)...)
+	}
+	for _, key := range slices.Sorted(maps.Keys(expected.versions)) {
+		if c.span.ContainsKey([]byte(key)) {
+			expectedRows = append(expectedRows, m.listExpected(expected, key)...)
+		}
+	}
+	requireEqual(t, strings.Join(actualRows, "\n"), strings.Join(expectedRows, "\n"))
+	for _, key := range rapid.SliceOfN(keyGenerator, 0, 10).Draw(t, "keys") {
+		c.SeekVersion(key, hlc.MaxTimestamp)
+		requireEqual(t, fmt.Sprint(m.readKey(t, c)), fmt.Sprint(m.listExpected(expected, string(key))))
+	}
+	m.checkSnapshot(t, c, expected)
+	testkit.RequireNoError(t, c.Close())
+}
+
+// checkSnapshot scans at one timestamp, which skips versions.
+func (m *storeMachine) checkSnapshot(t *rapid.T, c *Cursor, expected model) {
+	at := hlc.Timestamp(rapid.Int64Range(int64(max(m.thresholds[0], m.thresholds[1])), int64(m.now)).Draw(t, "at"))
+	actualRows, expectedRows := map[string]hlc.Timestamp{}, map[string]hlc.Timestamp{}
+	for c.SeekKey(nil); c.IsValid; {
+		if c.SkipNewerVersions(at) {
+			if !c.IsTombstone {
+				actualRows[string(c.Key)] = c.Timestamp
+			}
+			c.MoveToNextKey()
+		}
+	}
+	for key, versions := range expected.versions {
+		count := sort.Search(len(versions), func(i int) bool { return versions[i].Timestamp > at })
+		if count > 0 && !versions[count-1].IsTombstone && c.span.ContainsKey([]byte(key)) {
+			expectedRows[key] = versions[count-1].Timestamp
+		}
+	}
+	requireEqual(t, fmt.Sprint(actualRows), fmt.Sprint(expectedRows))
+}
+
+// ReadLater opens a cursor, or checks the one that was opened earlier.
+func (m *storeMachine) ReadLater(t *rapid.T) {
+	if c := m.openCursor; c != nil {
+		m.openCursor = nil
+		m.checkCursor(t, c, m.cursorModel)
+		return
+	}
+	var err error
+	m.openCursor, err = m.store.OpenCursor(drawSpan(t))
+	m.cursorModel = m.committed
+	testkit.RequireNoError(t, err)
+}
+
+func (m *storeMachine) Check(t *rapid.T) {
+	// A read of a span sorts the write buffer, so it must not follow every step.
+	if rapid.IntRange(0, 2).Draw(t, "checks") != 0 {
+		return
+	}
+	c, err := m.store.OpenCursor(meta.Span{})
+	testkit.RequireNoError(t, err)
+	m.checkCursor(t, c, m.committed)
+
+	keys, actual := m.store.GetUnversioned(), map[string]string{}
+	testkit.RequireNoError(t, keys.Scan(meta.Span{}, func(key, value []byte) error {
+		actual[string(key)] = string(value)
+		return nil
+	}))
+	requireEqual(t, fmt.Sprint(actual), fmt.Sprint(m.committed.unversioned))
+	key := append([]byte{engine.PrefixLocal}, keyGenerator.Draw(t, "key")...)
+	value, exists, err := keys.Get(key)
+	testkit.RequireNoError(t, err)
+	requireEqual(t, string(value), actual[string(key)])
+	requireEqual(t, exists, len(value) > 0)
+}
+
+func runStoreMachine(t *rapid.T, storage engine.Engine) {
+	empty := model{map[string][]Version{}, map[string]string{}}
+	m := &storeMachine{storage: storage, pending: empty.cloneModel(), committed: empty, durable: empty, config: Config{
+		// The smallest buffer leaves generations without a filter, and joins their intervals.
+		BufferBytes: rapid.SampledFrom([]int64{256, 64 << 10}).Draw(t, "bufferBytes"), MaxGenerationCount: rapid.IntRange(2, 4).Draw(t, "maxGenerationCount"),
+		FindRangeEnd: func(key []byte) []byte { return meta.NewPrefixSpan(key[:min(len(key), 2)]).End },
+	}}
+	var err error
+	m.store, err = Open(storage, m.config)
+	testkit.RequireNoError(t, err)
+	defer m.closeViews(t)
+	for range 3 {
+		t.Repeat(rapid.StateMachineActions(m))
+	}
+}
+
+func TestStoreOnMemoryEngineMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, memengine.New()) })
+}
+
+func TestStoreOnPebbleMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		storage, err := pebbleengine.Open(pebbleengine.Config{
+			FS: vfs.NewMem(), Directory: "engine", MemoryBytes: pebbleengine.MinMemoryBytes, Logger: slog.New(slog.DiscardHandler),
+			OnFatalError: func(err error) { t.Errorf("fatal engine error: %v", err) },
+		})
+		testkit.RequireNoError(t, err)
+		t.Cleanup(func() { testkit.RequireNoError(t, storage.Close()) })
+		runStoreMachine(t, storage)
+	})
+}

@@ -1,0 +1,283 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+)
+
+const (
+	chunksPerBuffer, minChunkBytes = 128, 1 << 10
+	// The buffer of versions has one hash bucket per bytesPerBucket. Unversioned keys are far fewer.
+	bytesPerBucket, bytesPerUnversionedBucket = 256, 2048
+)
+
+// Config holds a store's settings.
+type Config struct {
+	// BufferBytes is the size from which the write buffer should be flushed.
+	BufferBytes int64
+	// MaxGenerationCount is the number of generations above which some are joined. It is at least 2.
+	MaxGenerationCount int
+	// FindRangeEnd returns the end of the range that holds key, or nil. It affects only the cost of reads.
+	FindRangeEnd func(key []byte) []byte
+	// Observer is nil, except in the simulation.
+	Observer Observer
+}
+
+// Observer sees every change of what readers of versions find.
+type Observer interface {
+	// ObserveVersion and ObserveRemoval announce the content of the next change.
+	ObserveVersion(key []byte, v Version)
+	ObserveRemoval()
+	// ObserveChange must call apply, which makes the change.
+	ObserveChange(apply func())
+}
+
+// Store holds the layers. Its methods belong to the writer's thread, unless they say otherwise.
+type Store struct {
+	config  Config
+	storage engine.Engine
+	layers  atomic.Pointer[layerSet]
+
+	versionPool, unversionedPool chunkPool
+	// active is the first buffer of layers.
+	active *bufferPair
+	// lastChange numbers the changes of unversioned keys.
+	lastChange hlc.Timestamp
+	lastID     generationID
+}
+
+// layerSet is immutable. Both lists are ordered from the newest to the oldest.
+type layerSet struct {
+	// buffers holds the active one, and the sealed one while a flush is in progress.
+	buffers     []*bufferPair
+	generations []*generation
+}
+
+// bufferPair is what one flush writes.
+type bufferPair struct {
+	versions, unversioned *buffer
+	// referenceCount counts the cursors, and the store until the flush is published.
+	referenceCount atomic.Int32
+}
+
+func (s *Store) newBufferPair() *bufferPair {
+	pair := &bufferPair{
+		versions:    newBuffer(&s.versionPool, int(s.config.BufferBytes/bytesPerBucket+1)),
+		unversioned: newBuffer(&s.unversionedPool, int(s.config.BufferBytes/bytesPerUnversionedBucket+1)),
+	}
+	pair.referenceCount.Store(1)
+	return pair
+}
+
+func (p *bufferPair) getSizeBytes() int64 { return p.versions.sizeBytes + p.unversioned.sizeBytes }
+
+// tryAcquire fails if the buffers have been released.
+func (p *bufferPair) tryAcquire() bool {
+	for count := p.referenceCount.Load(); count > 0; count = p.referenceCount.Load() {
+		if p.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func releaseBuffers(pairs []*bufferPair) {
+	for _, pair := range pairs {
+		if pair.referenceCount.Add(-1) == 0 {
+			pair.versions.releaseChunks()
+			pair.unversioned.releaseChunks()
+		}
+	}
+}
+
+// Open loads the generations in storage, and removes the tables that a crash has left without a summary.
+func Open(storage engine.Engine, config Config) (*Store, error) {
+	s := &Store{config: config, storage: storage, lastChange: storedTimestamp}
+	if s.config.FindRangeEnd == nil {
+		s.config.FindRangeEnd = func([]byte) []byte { return nil }
+	}
+	chunkBytes := max(int(config.BufferBytes/chunksPerBuffer), minChunkBytes)
+	s.versionPool.chunkBytes, s.unversionedPool.chunkBytes = chunkBytes, chunkBytes
+	generations, err := s.loadGenerations()
+	if err != nil {
+		return nil, err
+	}
+	s.active = s.newBufferPair()
+	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, generations: generations})
+	return s, s.removeOrphans(generations)
+}
+
+func (s *Store) loadGenerations() (generations []*generation, err error) {
+	lower := []byte{engine.PrefixSummary}
+	iterator, err := s.storage.NewIterator(lower, []byte{engine.PrefixSummary + 1})
+	if err != nil {
+		return nil, err
+	}
+	for isValid := iterator.SeekGE(lower); isValid && err == nil; isValid = iterator.Next() {
+		if len(iterator.Key()) != len(s.lastID.getSummaryKey()) {
+			err = fmt.Errorf("%w: %q is not the key of a summary", ErrCorrupt, iterator.Key())
+			break
+		}
+		var loaded *generation
+		s.lastID = generationID(binary.BigEndian.Uint64(iterator.Key()[1:]))
+		loaded, err = decodeSummary(s.lastID, bytes.Clone(iterator.Value()))
+		generations = append(generations, loaded)
+	}
+	if err = cmp.Or(iterator.Close(), err); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(generations, func(a, b *generation) int { return cmp.Compare(b.lastFlushID, a.lastFlushID) })
+	return generations, nil
+}
+
+func (s *Store) removeOrphans(generations []*generation) error {
+	lower := []byte{engine.PrefixHistory}
+	iterator, err := s.storage.NewIterator(lower, []byte{engine.PrefixHistory + 1})
+	if err != nil {
+		return err
+	}
+	for err == nil && iterator.SeekGE(lower) {
+		format := versionFormat(iterator.Key()[:min(len(iterator.Key()), len(s.lastID.getFormat()))])
+		var upper []byte
+		if lower, upper = format.encodeSpan(meta.Span{}); !slices.ContainsFunc(generations, func(g *generation) bool { return g.format == format }) {
+			err = s.storage.Excise(lower, upper)
+		}
+		lower = upper
+	}
+	return cmp.Or(iterator.Close(), err)
+}
+
+// AddVersion adds a version of key, which the store does not hold. It returns its copies of both, which are valid until the next Seal.
+// The version must be newer than those of key that preceded the last Seal, unless ClearSpan has hidden them.
+func (s *Store) AddVersion(key []byte, v Version) ([]byte, Version) {
+	if v.Timestamp <= 0 {
+		panic(fmt.Sprintf("history: write to key %q at timestamp %d, which is not positive", key, v.Timestamp))
+	}
+	if s.config.Observer != nil {
+		s.config.Observer.ObserveVersion(key, v)
+	}
+	added := s.active.versions.addVersion(key, v)
+	return added.getKey(), added.getVersion()
+}
+
+// ClearSpan removes all versions in span, without reading anything.
+func (s *Store) ClearSpan(span meta.Span) {
+	if s.config.Observer != nil {
+		s.config.Observer.ObserveRemoval()
+	}
+	clearBuffer(s.active.versions, span)
+}
+
+func clearBuffer(b *buffer, span meta.Span) {
+	if span.EndsAfter(span.Start) {
+		b.addFence(meta.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+	}
+}
+
+// Commit shows the changes since the last call to the cursors that are opened later. Each sees all or none of those in its kind of keys.
+func (s *Store) Commit() {
+	s.active.unversioned.commitChanges()
+	if s.config.Observer != nil {
+		s.config.Observer.ObserveChange(s.active.versions.commitChanges)
+	} else {
+		s.active.versions.commitChanges()
+	}
+}
+
+// publishLayers must precede the removal of any table that the former layers name.
+func (s *Store) publishLayers(buffers []*bufferPair, generations []*generation) {
+	publish := func() { s.layers.Store(&layerSet{buffers: buffers, generations: generations}) }
+	if s.config.Observer != nil {
+		s.config.Observer.ObserveRemoval()
+		s.config.Observer.ObserveChange(publish)
+	} else {
+		publish()
+	}
+}
+
+// OpenCursor returns a cursor over the versions in span. It is safe for concurrent use.
+func (s *Store) OpenCursor(span meta.Span) (*Cursor, error) {
+	c, layers, err := s.openEngineView(span)
+	if err != nil {
+		return nil, err
+	}
+	c.layers = make([]layer, 0, len(layers.buffers)+len(layers.generations)+1)
+	for _, pair := range layers.buffers {
+		c.layers = append(c.layers, pair.versions.getLayer())
+	}
+	c.layers = append(appendGenerations(c.layers, layers.generations), tableLayer{baseFormat{}})
+	return c, nil
+}
+
+func (b *buffer) getLayer() *bufferLayer { return &bufferLayer{buffer: b, cut: b.committed.Load()} }
+
+func appendGenerations(layers []layer, generations []*generation) []layer {
+	for _, g := range generations {
+		layers = append(layers, g)
+	}
+	return layers
+}
+
+// openEngineView returns a cursor without layers, and layers that its view of the engine holds in full. The view may
+// also hold the result of a flush or merge of those layers, which changes no read at or above the merge's limits.
+func (s *Store) openEngineView(span meta.Span) (*Cursor, *layerSet, error) {
+	for {
+		layers := s.layers.Load()
+		iterator, err := s.storage.NewIterator(nil, []byte{engine.PrefixHistory + 1})
+		if err != nil {
+			return nil, nil, err
+		}
+		c := &Cursor{span: span}
+		c.lookup = tableSource{view: &c.view, iterator: iterator}
+		for _, pair := range layers.buffers {
+			if !pair.tryAcquire() {
+				break
+			}
+			c.buffers = layers.buffers[:len(c.buffers)+1]
+		}
+		if s.layers.Load() == layers {
+			return c, layers, nil
+		}
+		if err := c.Close(); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// Stats describes the layers above the base.
+type Stats struct {
+	BufferBytes, GenerationBytes int64
+	GenerationCount              int
+}
+
+// GetStats returns the current sizes.
+func (s *Store) GetStats() Stats {
+	layers := s.layers.Load()
+	stats := Stats{GenerationCount: len(layers.generations), GenerationBytes: sumSizes(layers.generations)}
+	for _, pair := range layers.buffers {
+		stats.BufferBytes += pair.getSizeBytes()
+	}
+	return stats
+}
+
+// NeedsFlush reports whether the write buffer has reached Config.BufferBytes.
+func (s *Store) NeedsFlush() bool { return s.active.getSizeBytes() >= s.config.BufferBytes }
+
+// IsOverloaded reports whether flushes, merges or the engine's compactions are so far behind that writes should wait.
+func (s *Store) IsOverloaded() bool {
+	layers := s.layers.Load()
+	return len(layers.buffers) > 1 && s.NeedsFlush() || len(layers.generations) > 2*s.config.MaxGenerationCount || s.storage.IsOverloaded()
+}
+
+// IsFull reports whether the write buffer has doubled during one flush. It should then get no more.
+func (s *Store) IsFull() bool {
+	return s.active.getSizeBytes() >= 2*s.config.BufferBytes && len(s.layers.Load().buffers) > 1
+}

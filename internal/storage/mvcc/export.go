@@ -1,0 +1,79 @@
+package mvcc
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+)
+
+// Exporter reads all versions in a span, as of its creation, in chunks for Batch.Import.
+// It may be handed to another goroutine.
+//
+// A chunk is a sequence of versions, each one a key, a timestamp, a tombstone flag and, unless that is
+// set, a value, in package wire's encoding.
+type Exporter struct {
+	cursor    *history.Cursor
+	isStarted bool
+}
+
+// NewExporter opens a view of span. It reads nothing yet.
+func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
+	c, err := s.versions.OpenCursor(span)
+	if err != nil {
+		return nil, err
+	}
+	return &Exporter{cursor: c}, nil
+}
+
+// ReadChunk returns the next versions, up to the one with which the chunk reaches maxBytes.
+// The caller owns the chunk. Only a last chunk can be empty.
+func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
+	c := e.cursor
+	if !e.isStarted {
+		e.isStarted = true
+		c.SeekKey(nil)
+	}
+	for ; c.IsValid && len(chunk) < max(maxBytes, 1); c.MoveToNextVersion() {
+		chunk = wire.AppendBytes(chunk, c.Key)
+		chunk = wire.AppendInt(chunk, c.Timestamp)
+		chunk = wire.AppendBool(chunk, c.IsTombstone)
+		if !c.IsTombstone {
+			chunk = wire.AppendBytes(chunk, c.Value)
+		}
+	}
+	if err := c.Err(); err != nil {
+		return nil, false, err
+	}
+	return chunk, !c.IsValid, nil
+}
+
+// Close releases the view.
+func (e *Exporter) Close() error { return e.cursor.Close() }
+
+// ValidateChunk returns an error unless chunk is well formed and all its keys are in span.
+func ValidateChunk(span meta.Span, chunk []byte) error {
+	return visitChunk(span, chunk, func([]byte, history.Version) {})
+}
+
+func visitChunk(span meta.Span, chunk []byte, visit func(key []byte, v history.Version)) error {
+	for decoder := wire.NewDecoder(chunk); decoder.HasMore(); {
+		key := decoder.ReadBytes()
+		v := history.Version{Timestamp: wire.ReadInt[hlc.Timestamp](decoder), IsTombstone: decoder.ReadBool()}
+		if !v.IsTombstone {
+			v.Value = decoder.ReadBytes()
+		}
+		switch {
+		case decoder.Err() != nil:
+			return fmt.Errorf("snapshot chunk of %d bytes: %w", len(chunk), decoder.Err())
+		case v.Timestamp <= 0:
+			return fmt.Errorf("snapshot chunk: key %q has timestamp %d, which is not positive", key, v.Timestamp)
+		case !span.ContainsKey(key):
+			return fmt.Errorf("snapshot chunk: key %q is outside the span [%q, %q)", key, span.Start, span.End)
+		}
+		visit(key, v)
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+// Package raftlog is the append-only record log that all replicas of a node share.
+//
+// One goroutine writes. Everything that was appended while the previous sync ran goes into one checksummed
+// block, with one write and one fdatasync. A crash keeps a prefix of the records that includes all synced ones.
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+var errNotWritable = errors.New("the Raft log is closed or has not been replayed")
+
+// Log implements store.Log in one directory, which the caller has locked. It is safe for concurrent use.
+type Log struct {
+	fs             vfs.FS
+	directory      string
+	segmentsAtOpen []uint64
+	removalMutex   sync.Mutex
+
+	// The writer goroutine owns writer once Replay has returned.
+	writer     segmentWriter
+	writerDone sync.WaitGroup
+
+	mutex         sync.Mutex
+	hasWork       sync.Cond // signalled by Sync and Close
+	pending       group
+	appendSegment uint64           // receives the next record
+	segmentEnd    uint64           // one above the newest segment on disk
+	counter       meta.DiskCounter // of the last completed sync
+	isWritable    bool
+	isClosed      bool
+}
+
+// group is the work of one group commit. Its size is bounded by the caller's limit on pending requests.
+type group struct {
+	records []byte
+	// rotations holds, for each Rotate, the length that records had.
+	rotations []int
+	callbacks []func(meta.DiskCounter, error)
+}
+
+// Open opens the log in directory, which it creates if needed. No file is created before the first Sync.
+func Open(fs vfs.FS, directory string) (*Log, error) {
+	l := &Log{fs: fs, directory: directory, writer: segmentWriter{fs: fs, directory: directory}}
+	l.hasWork.L = &l.mutex
+	err := cmp.Or(fs.MkdirAll(directory, 0o700), syncDirectory(fs, fs.PathDir(directory)))
+	if err == nil {
+		l.segmentsAtOpen, err = l.listSegments()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open Raft log in %s: %w", directory, err)
+	}
+	l.writerDone.Go(l.runWriter)
+	return l, nil
+}
+
+// GetCounter returns the counter of the last synced write.
+func (l *Log) GetCounter() meta.DiskCounter {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.counter
+}
+
+// Append buffers a copy of record. It does no I/O and wakes no goroutine.
+func (l *Log) Append(record []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pending.records = wire.AppendBytes(l.pending.records, record)
+}
+
+// Rotate directs later records to a new segment, and returns its number. The next Sync creates the segment.
+func (l *Log) Rotate() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pending.rotations = append(l.pending.rotations, len(l.pending.records))
+	l.appendSegment++
+	return l.appendSegment
+}
+
+// Sync starts making all appended records durable, with a write even if there are none. It calls done on the
+// writer goroutine, in the order of the calls; done must not block. After one error, every later call fails.
+func (l *Log) Sync(done func(counter meta.DiskCounter, err error)) {
+	l.mutex.Lock()
+	isWritable := l.isWritable && !l.isClosed
+	if isWritable {
+		l.pending.callbacks = append(l.pending.callbacks, done)
+	}
+	l.mutex.Unlock()
+	if !isWritable {
+		done(0, errNotWritable)
+		return
+	}
+	l.hasWork.Signal()
+}
+
+// Close completes the pending syncs and releases the file. Records that no Sync followed may be lost.
+func (l *Log) Close() error {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	l.hasWork.Signal()
+	l.writerDone.Wait()
+	return l.writer.closeSegment()
+}
+
+func (l *Log) runWriter() {
+	var work group
+	var failure error // final: a retried fdatasync can report success for pages that the kernel has dropped
+	for l.swapGroup(&work) {
+		if failure == nil {
+			if err := l.writeGroup(&work); err != nil {
+				failure = fmt.Errorf("write Raft log in %s: %w", l.directory, err)
+			}
+		}
+		counter := l.GetCounter()
+		for _, done := range work.callbacks {
+			done(counter, failure)
+		}
+		clear(work.callbacks)
+		if !wire.IsWorthReusing(work.records) {
+			work.records = nil
+		}
+		work = group{work.records[:0], work.rotations[:0], work.callbacks[:0]}
+	}
+}
+
+// swapGroup waits for a Sync and exchanges the pending group with the empty one. It returns false after Close.
+func (l *Log) swapGroup(empty *group) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.pending.callbacks) == 0 && !l.isClosed {
+		l.hasWork.Wait()
+	}
+	l.pending, *empty = *empty, l.pending
+	return len(empty.callbacks) > 0
+}
+
+func (l *Log) writeGroup(work *group) error {
+	counterBefore, segmentEnd := l.writer.counter, l.segmentEnd
+	start := 0
+	for index := range len(work.rotations) + 1 {
+		if index > 0 || l.writer.file == nil {
+			if err := l.writer.createSegment(segmentEnd); err != nil {
+				return err
+			}
+			segmentEnd++
+		}
+		end := len(work.records)
+		if index < len(work.rotations) {
+			end = work.rotations[index]
+		}
+		if end > start {
+			if err := l.writer.writeBlock(work.records[start:end]); err != nil {
+				return err
+			}
+		}
+		start = end
+	}
+	if l.writer.counter == counterBefore {
+		if err := l.writer.writeSlot(); err != nil {
+			return err
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.counter, l.segmentEnd = l.writer.counter, segmentEnd
+	return nil
+}

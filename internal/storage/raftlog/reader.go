@@ -1,0 +1,147 @@
+package raftlog
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+const readBufferBytes = 256 << 10
+
+// segmentReader reads one segment's blocks in order.
+type segmentReader struct {
+	file      vfs.File
+	fileBytes int64
+	header    segmentHeader
+	// end and counter are those of the last intact block.
+	end     int64
+	counter meta.DiskCounter
+}
+
+func newSegmentReader(file vfs.File, number uint64) (*segmentReader, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() < firstBlockStart {
+		return nil, fmt.Errorf("%w: the file is truncated to %d bytes", ErrCorrupt, info.Size())
+	}
+	var data [segmentHeaderBytes]byte
+	if _, err := file.ReadAt(data[:], 0); err != nil {
+		return nil, err
+	}
+	header, err := decodeSegmentHeader(&data)
+	if err != nil {
+		return nil, err
+	}
+	if header.number != number {
+		return nil, fmt.Errorf("%w: the header names segment %d", ErrCorrupt, header.number)
+	}
+	return &segmentReader{file: file, fileBytes: info.Size(), header: header, end: firstBlockStart, counter: header.counter}, nil
+}
+
+// replayBlocks visits the records of the blocks below limit, up to the first block that is not intact.
+func (r *segmentReader) replayBlocks(limit int64, visit func(record []byte) error) error {
+	limit = min(limit, r.fileBytes)
+	input := bufio.NewReaderSize(io.NewSectionReader(r.file, r.end, limit-r.end), readBufferBytes)
+	var headerData [blockHeaderBytes]byte
+	var payload []byte
+	for r.end+blockHeaderBytes <= limit {
+		if _, err := io.ReadFull(input, headerData[:]); err != nil {
+			return err
+		}
+		header, isIntact := decodeBlockHeader(headerData[:], r.header.marker)
+		if !isIntact || header.counter <= r.counter || header.end <= r.end+blockHeaderBytes || header.end > limit {
+			return nil
+		}
+		payloadBytes := int(header.end - r.end - blockHeaderBytes)
+		payload = slices.Grow(payload[:0], payloadBytes)[:payloadBytes]
+		if _, err := io.ReadFull(input, payload); err != nil {
+			return err
+		}
+		if computeChecksum(payload) != header.payloadChecksum {
+			return nil
+		}
+		if err := visitRecords(payload, visit); err != nil {
+			return fmt.Errorf("block at offset %d: %w", r.end, err)
+		}
+		r.end, r.counter = header.end, header.counter
+	}
+	return nil
+}
+
+func visitRecords(payload []byte, visit func(record []byte) error) error {
+	for decoder := wire.NewDecoder(payload); decoder.HasMore(); {
+		record := decoder.ReadBytes()
+		if err := decoder.Err(); err != nil {
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaySealed replays a segment whose successor says that its blocks end at expectedEnd.
+func (r *segmentReader) replaySealed(expectedEnd int64, visit func(record []byte) error) error {
+	if err := r.replayBlocks(expectedEnd, visit); err != nil {
+		return err
+	}
+	if r.end != expectedEnd {
+		return r.newDamageError()
+	}
+	return nil
+}
+
+// replayNewest replays the last segment. Whatever follows its intact blocks is a torn write,
+// unless a slot or a later block shows that it was synced.
+func (r *segmentReader) replayNewest(visit func(record []byte) error) error {
+	if err := r.replayBlocks(r.fileBytes, visit); err != nil {
+		return err
+	}
+	var data [blockHeaderBytes]byte
+	for slot := range int64(slotCount) {
+		if _, err := r.file.ReadAt(data[:], firstSlotOffset+slot*pageBytes); err != nil {
+			return err
+		}
+		if header, isIntact := decodeBlockHeader(data[:], r.header.marker); isIntact {
+			if header.end > r.end {
+				return r.newDamageError()
+			}
+			r.counter = max(r.counter, header.counter)
+		}
+	}
+	return r.checkNoLaterBlock()
+}
+
+// checkNoLaterBlock searches the rest of the file for a block header. A write starts only after the
+// previous one is synced, so even the header of a torn write proves that the block before it was synced.
+func (r *segmentReader) checkNoLaterBlock() error {
+	marker := byteOrder.AppendUint64(nil, r.header.marker)
+	buffer := make([]byte, readBufferBytes+blockHeaderBytes)
+	for offset := r.end + 1; offset < r.fileBytes; offset += readBufferBytes {
+		window := buffer[:min(int64(len(buffer)), r.fileBytes-offset)]
+		if _, err := r.file.ReadAt(window, offset); err != nil {
+			return err
+		}
+		for index := bytes.Index(window, marker); index >= 0; index = bytes.Index(window, marker) {
+			if _, isIntact := decodeBlockHeader(window[index:], r.header.marker); isIntact {
+				return r.newDamageError()
+			}
+			window = window[index+1:]
+		}
+	}
+	return nil
+}
+
+func (r *segmentReader) newDamageError() error {
+	return fmt.Errorf("%w: the synced block at offset %d is damaged or truncated", ErrCorrupt, r.end)
+}

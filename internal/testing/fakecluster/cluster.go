@@ -1,0 +1,171 @@
+// Package fakecluster is test support: nodes with the real data service on loopback sockets, over one in-memory
+// database without replication. A test decides where ranges and leases are, how far each node has closed,
+// and how nodes fail.
+package fakecluster
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
+)
+
+// Config describes a cluster.
+type Config struct {
+	// Regions has the region of each node. Node IDs count from 1. The first three nodes are system members,
+	// and hold all replicas at first. Node 1 holds all leases.
+	Regions    []meta.Region
+	SplitKeys  []string
+	RoundTrips transport.RoundTrips
+	// MaxPendingBytes is that of each data service.
+	MaxPendingBytes int
+}
+
+// ThreeRegions is the usual value of Config.Regions.
+var ThreeRegions = []meta.Region{"us-east", "us-west", "eu-west"}
+
+// Cluster is safe for concurrent use.
+type Cluster struct {
+	config Config
+	nodes  []*Node
+
+	mutex sync.Mutex
+	// ranges partitions the keyspace. frozenDirectories is what the system members that it lists report instead.
+	ranges            []meta.RangeInfo
+	frozenDirectories map[meta.NodeID][]meta.RangeInfo
+	startKeys         map[meta.RangeID][]byte
+	// floors is, for each range, the highest timestamp that was written or read.
+	floors    map[meta.RangeID]hlc.Timestamp
+	threshold hlc.Timestamp
+	// keys is sorted, and lists the keys of versions.
+	keys     []string
+	versions map[string][]version
+	results  map[writeIdentity]writeResult
+	holds    map[uint64]hlc.Timestamp
+}
+
+// Start starts a cluster, which the caller must close. It panics if it cannot listen on loopback.
+func Start(config Config) *Cluster {
+	c := &Cluster{
+		config: config, floors: map[meta.RangeID]hlc.Timestamp{}, versions: map[string][]version{},
+		results: map[writeIdentity]writeResult{}, holds: map[uint64]hlc.Timestamp{}, startKeys: map[meta.RangeID][]byte{},
+	}
+	first := &meta.Descriptor{RangeID: 1, Generation: 1}
+	for i, region := range config.Regions {
+		c.nodes = append(c.nodes, newNode(c, meta.NodeID(i+1), region))
+		if i < 3 {
+			c.nodes[i].SetSystemMember(true)
+			first.Replicas = append(first.Replicas, meta.Replica{NodeID: meta.NodeID(i + 1)})
+		}
+	}
+	c.ranges = []meta.RangeInfo{{Descriptor: first, Leaseholder: 1, LeaseSequence: 1}}
+	for _, key := range config.SplitKeys {
+		c.Split(key)
+	}
+	for _, node := range c.nodes {
+		node.Start()
+	}
+	return c
+}
+
+// Close stops all nodes.
+func (c *Cluster) Close() {
+	for _, node := range c.nodes {
+		node.Kill()
+	}
+}
+
+// GetNode returns a node by its ID.
+func (c *Cluster) GetNode(nodeID meta.NodeID) *Node { return c.nodes[nodeID-1] }
+
+// Dial returns a client in the region of a node, which is also the node of client.RouteLocal.
+func (c *Cluster) Dial(nodeID meta.NodeID) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	return client.Dial(ctx, client.Config{Addresses: []string{c.GetNode(nodeID).GetAddress()}})
+}
+
+// Split starts a new range at key.
+func (c *Cluster) Split(key string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := findRangeIndex(c.ranges, []byte(key))
+	left, right := c.ranges[index], c.ranges[index]
+	left.Descriptor, right.Descriptor = left.Descriptor.CloneNextGeneration(), left.Descriptor.CloneNextGeneration()
+	left.Descriptor.Span.End, right.Descriptor.Span.Start = []byte(key), []byte(key)
+	right.Descriptor.RangeID = meta.RangeID(len(c.ranges) + 1)
+	c.startKeys[right.Descriptor.RangeID] = []byte(key)
+	c.floors[right.Descriptor.RangeID] = c.floors[left.Descriptor.RangeID]
+	c.ranges = slices.Replace(c.ranges, index, index+1, left, right)
+}
+
+// MoveLease gives the lease of the range of key to a node.
+func (c *Cluster) MoveLease(key string, nodeID meta.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info := &c.ranges[findRangeIndex(c.ranges, []byte(key))]
+	info.Leaseholder = nodeID
+	info.LeaseSequence++
+}
+
+// MoveReplicas replaces the replicas of the range of key.
+func (c *Cluster) MoveReplicas(key string, nodeIDs ...meta.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info := &c.ranges[findRangeIndex(c.ranges, []byte(key))]
+	info.Descriptor = info.Descriptor.CloneNextGeneration()
+	info.Descriptor.Replicas = nil
+	for _, nodeID := range nodeIDs {
+		info.Descriptor.Replicas = append(info.Descriptor.Replicas, meta.Replica{NodeID: nodeID})
+	}
+}
+
+// FreezeDirectory keeps later changes of ranges out of the directories of nodeIDs, which report them as outdated.
+func (c *Cluster) FreezeDirectory(nodeIDs ...meta.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.frozenDirectories = map[meta.NodeID][]meta.RangeInfo{}
+	for _, nodeID := range nodeIDs {
+		c.frozenDirectories[nodeID] = slices.Clone(c.ranges)
+	}
+}
+
+// CollectHistory makes reads below threshold fail.
+func (c *Cluster) CollectHistory(threshold hlc.Timestamp) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.threshold = threshold
+	for _, held := range c.holds {
+		c.threshold = min(c.threshold, held)
+	}
+}
+
+// Load stores a version directly, an hour in the past.
+func (c *Cluster) Load(key, value string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addVersionLocked(key, version{value: []byte(value), timestamp: hlc.FromTime(time.Now().Add(-time.Hour))})
+}
+
+// CountVersions returns how many writes to key have taken effect.
+func (c *Cluster) CountVersions(key string) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.versions[key])
+}
+
+func findRangeIndex(ranges []meta.RangeInfo, key []byte) int {
+	index, isStart := slices.BinarySearchFunc(ranges, key, func(info meta.RangeInfo, key []byte) int {
+		return bytes.Compare(info.Descriptor.Span.Start, key)
+	})
+	if isStart {
+		return index
+	}
+	return index - 1
+}

@@ -1,0 +1,64 @@
+package fakecluster
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const clusterID = "fake"
+
+// directory is one node's Directory service.
+type directory struct {
+	tidemarkv1.UnimplementedDirectoryServer
+	node *Node
+}
+
+func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
+	topology := &tidemarkv1.Topology{
+		ClusterId: clusterID, NodeId: uint32(d.node.id), Clock: int64(d.node.time.ReadWall()),
+		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(d.node.cluster.config.RoundTrips),
+	}
+	for _, node := range d.node.cluster.nodes {
+		if node.isUnlisted.Load() {
+			continue
+		}
+		record := meta.NodeRecord{ID: node.id, Region: node.region, Address: node.GetAddress(), IsSystemMember: node.isSystemMember.Load()}
+		if node.isRemoved.Load() {
+			record.Membership = meta.MembershipRemoved
+		}
+		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
+	}
+	return &tidemarkv1.GetTopologyResponse{Topology: topology}, nil
+}
+
+func (d directory) ListRanges(_ context.Context, request *tidemarkv1.ListRangesRequest) (*tidemarkv1.ListRangesResponse, error) {
+	c := d.node.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	d.node.pageCount.Add(1)
+	ranges, isFrozen := c.frozenDirectories[d.node.id]
+	if !isFrozen {
+		ranges = c.ranges
+	}
+	ranges = ranges[findRangeIndex(ranges, request.GetStartKey()):]
+	response := &tidemarkv1.ListRangesResponse{IsOutdated: isFrozen}
+	for _, info := range ranges[:min(len(ranges), int(request.GetLimit()))] {
+		response.Ranges = append(response.Ranges, apiconvert.EncodeRange(info))
+	}
+	return response, nil
+}
+
+func (d directory) HoldHistory(_ context.Context, request *tidemarkv1.HoldHistoryRequest) (*tidemarkv1.HoldHistoryResponse, error) {
+	c := d.node.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.holds[request.GetHoldId()] = hlc.Timestamp(request.GetTimestamp())
+	if request.GetTtl().AsDuration() == 0 {
+		delete(c.holds, request.GetHoldId())
+	}
+	return &tidemarkv1.HoldHistoryResponse{}, nil
+}

@@ -1,0 +1,225 @@
+package fakecluster
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/server/dataservice"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// WriteInterceptor decides what a node does with a write, and answers it. apply runs the write.
+type WriteInterceptor func(write *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error)
+
+// Node is one member of a Cluster. It is safe for concurrent use.
+type Node struct {
+	cluster     *Cluster
+	id          meta.NodeID
+	region      meta.Region
+	time        *clock
+	lag         atomic.Int64
+	readDelay   atomic.Int64
+	pageCount   atomic.Int64
+	isPaused    atomic.Bool
+	interceptor atomic.Pointer[WriteInterceptor]
+	process     atomic.Pointer[process]
+
+	hasLostLiveness atomic.Bool
+	isTokenRevoked  atomic.Bool
+	isUnlisted      atomic.Bool
+	isRemoved       atomic.Bool
+	isSystemMember  atomic.Bool
+}
+
+// process is a node from one Start to the next Kill.
+type process struct {
+	address  string
+	service  *dataservice.Service
+	gateway  *client.Client
+	registry *prometheus.Registry
+	lifetime context.Context
+	kill     func()
+	// grpcConns takes the connections that do not start with the data protocol's preamble.
+	grpcConns chan net.Conn
+	listener  net.Listener
+}
+
+func newNode(cluster *Cluster, id meta.NodeID, region meta.Region) *Node {
+	return &Node{cluster: cluster, id: id, region: region, time: newClock()}
+}
+
+// Start starts the node on a new port.
+func (n *Node) Start() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	p := &process{address: listener.Addr().String(), registry: prometheus.NewRegistry(), grpcConns: make(chan net.Conn), listener: listener}
+	p.service = dataservice.New(dataservice.Config{
+		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
+	})
+	p.gateway = client.NewGateway(client.GatewayConfig{
+		NodeID: n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
+		IsLive: func() bool { return !n.hasLostLiveness.Load() },
+		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes))
+	tidemarkv1.RegisterDirectoryServer(server, directory{node: n})
+	dataservice.RegisterKVServer(server, dataservice.NewKVServer(p.gateway))
+	var cancel context.CancelFunc
+	p.lifetime, cancel = context.WithCancel(context.Background())
+	p.kill = sync.OnceFunc(func() {
+		cancel()
+		_ = listener.Close()
+		p.gateway.Close()
+		server.Stop()
+	})
+	n.process.Store(p)
+	go server.Serve(grpcListener{p}) //nolint:errcheck // It ends with the process.
+	go n.acceptConnections(p)
+}
+
+// Kill closes the node's listener and connections.
+func (n *Node) Kill() { n.process.Load().kill() }
+
+// SetPaused makes the node stop reading and writing its connections, which stay open.
+func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
+
+// SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
+func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }
+
+// Remove kills the node, and marks it as removed in the topology.
+func (n *Node) Remove() {
+	n.isRemoved.Store(true)
+	n.isSystemMember.Store(false)
+	n.Kill()
+}
+
+// SetSystemMember sets what the topology says of the node. Every node answers for the directory, as a real one does by forwarding.
+func (n *Node) SetSystemMember(isMember bool) { n.isSystemMember.Store(isMember) }
+
+// LoseLiveness tells the node's gateway that its heartbeats are no longer acknowledged.
+func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
+
+// RevokeToken makes the node refuse every remote client, on open connections too.
+func (n *Node) RevokeToken() { n.isTokenRevoked.Store(true) }
+
+func (n *Node) authorizeClient(string) (canWrite bool, refusal *meta.Error) {
+	if n.isTokenRevoked.Load() {
+		return false, meta.NewError(meta.CodeUnauthenticated, "the token is revoked")
+	}
+	return true, nil
+}
+
+// SetLag sets how far the node's closed timestamp is behind the true time. It is zero at first.
+func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }
+
+// SetReadDelay makes each read take this long.
+func (n *Node) SetReadDelay(delay time.Duration) { n.readDelay.Store(int64(delay)) }
+
+// InterceptWrites passes the node's writes to intercept, or to none if that is nil.
+func (n *Node) InterceptWrites(intercept WriteInterceptor) { n.interceptor.Store(&intercept) }
+
+// GetAddress returns the address of the gRPC services and the data protocol.
+func (n *Node) GetAddress() string { return n.process.Load().address }
+
+// GetService returns the node's data service.
+func (n *Node) GetService() *dataservice.Service { return n.process.Load().service }
+
+// GetGateway returns the node's own client.
+func (n *Node) GetGateway() *client.Client { return n.process.Load().gateway }
+
+// CountReads returns tidemark_reads_total for one outcome, over all roles.
+func (n *Node) CountReads(outcome string) int {
+	families, _ := n.process.Load().registry.Gather()
+	count := 0
+	for _, metric := range families[0].GetMetric() {
+		// Labels are sorted by name.
+		if metric.GetLabel()[0].GetValue() == outcome {
+			count += int(metric.GetCounter().GetValue())
+		}
+	}
+	return count
+}
+
+// CountDirectoryPages returns how many pages of the directory the node has served.
+func (n *Node) CountDirectoryPages() int { return int(n.pageCount.Load()) }
+
+func (n *Node) acceptConnections(p *process) {
+	for {
+		accepted, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		context.AfterFunc(p.lifetime, func() { _ = accepted.Close() })
+		go func() {
+			conn := &pausableConn{Conn: accepted, reader: bufio.NewReader(accepted), node: n, process: p}
+			if start, _ := conn.reader.Peek(len(dataprotocol.Preamble)); string(start) == dataprotocol.Preamble {
+				p.service.ServeConnection(conn, n.authorizeClient)
+				return
+			}
+			select {
+			case p.grpcConns <- conn:
+			case <-p.lifetime.Done():
+			}
+		}()
+	}
+}
+
+type grpcListener struct{ *process }
+
+func (l grpcListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.grpcConns:
+		return conn, nil
+	case <-l.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l grpcListener) Close() error   { return nil }
+func (l grpcListener) Addr() net.Addr { return l.listener.Addr() }
+
+type pausableConn struct {
+	net.Conn
+	reader  *bufio.Reader
+	node    *Node
+	process *process
+}
+
+func (c *pausableConn) Read(buffer []byte) (int, error) {
+	size, err := c.reader.Read(buffer)
+	if !c.waitWhilePaused() {
+		return 0, net.ErrClosed
+	}
+	return size, err
+}
+
+func (c *pausableConn) Write(data []byte) (int, error) {
+	if !c.waitWhilePaused() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
+// waitWhilePaused returns false if the node has been killed.
+func (c *pausableConn) waitWhilePaused() bool {
+	for c.node.isPaused.Load() && c.process.lifetime.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return c.process.lifetime.Err() == nil
+}

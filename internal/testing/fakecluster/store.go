@@ -1,0 +1,222 @@
+package fakecluster
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const maxClockOffset = 500 * time.Millisecond
+
+type version struct {
+	value     []byte
+	isDeleted bool
+	timestamp hlc.Timestamp
+}
+
+type writeIdentity struct {
+	nonce     meta.Nonce
+	requestID meta.RequestID
+}
+
+type writeResult struct {
+	timestamp hlc.Timestamp
+	refusal   *meta.Error
+}
+
+func (c *Cluster) addVersionLocked(key string, added version) {
+	if index, isKnown := slices.BinarySearch(c.keys, key); !isKnown {
+		c.keys = slices.Insert(c.keys, index, key)
+	}
+	c.versions[key] = append(c.versions[key], added)
+}
+
+// findVersionLocked returns the zero version if key is absent.
+func (c *Cluster) findVersionLocked(key string, at hlc.Timestamp) version {
+	for _, candidate := range slices.Backward(c.versions[key]) {
+		if candidate.timestamp <= at {
+			if candidate.isDeleted {
+				break
+			}
+			return candidate
+		}
+	}
+	return version{}
+}
+
+// store is one node's dataservice.Store.
+type store struct{ *Node }
+
+func (s store) PrefetchReads([]meta.RangeID, [][]byte) {}
+
+func (s store) FindRange(key []byte) (meta.RangeInfo, bool) {
+	s.cluster.mutex.Lock()
+	defer s.cluster.mutex.Unlock()
+	info := s.cluster.ranges[findRangeIndex(s.cluster.ranges, key)]
+	_, isLocal := info.Descriptor.FindNode(s.id)
+	return info, isLocal
+}
+
+// findReplicaLocked returns the local replica of rangeID if it holds everything that read names.
+func (s store) findReplicaLocked(read *meta.Read) (meta.RangeInfo, *meta.Error) {
+	info := s.cluster.ranges[findRangeIndex(s.cluster.ranges, s.cluster.startKeys[read.RangeID])]
+	if _, isLocal := info.Descriptor.FindNode(s.id); !isLocal || info.Descriptor.RangeID != read.RangeID {
+		return meta.RangeInfo{}, meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of range %d", s.id, read.RangeID)
+	}
+	span := info.Descriptor.Span
+	if read.IsScan && !span.ContainsSpan(read.Span) || slices.ContainsFunc(read.Keys, func(key []byte) bool { return !span.ContainsKey(key) }) {
+		return info, &meta.Error{Code: meta.CodeRangeMismatch, Message: "a key is outside the range", Ranges: []meta.RangeInfo{info}}
+	}
+	return info, nil
+}
+
+func (s store) checkLeaseLocked(read *meta.Read) *meta.Error {
+	info, refusal := s.findReplicaLocked(read)
+	if refusal == nil && info.Leaseholder != s.id {
+		refusal = &meta.Error{Code: meta.CodeNotLeaseholder, Message: "the lease is elsewhere", Ranges: []meta.RangeInfo{info}}
+	}
+	return refusal
+}
+
+func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	time.Sleep(time.Duration(s.readDelay.Load()))
+	c := s.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	info, refusal := s.findReplicaLocked(read)
+	if refusal != nil {
+		return meta.ReadResult{}, refusal
+	}
+	result := meta.ReadResult{Timestamp: read.Timestamp, IsLeaseholder: info.Leaseholder == s.id}
+	closed := hlc.FromTime(time.Now().Add(-time.Duration(s.lag.Load())))
+	if result.IsLeaseholder {
+		closed = max(closed, c.floors[read.RangeID])
+	}
+	if read.Mode == meta.ReadBounded {
+		result.Timestamp = max(closed, read.Timestamp)
+	}
+	switch {
+	case result.Timestamp > closed:
+		return result, &meta.Error{Code: meta.CodeNotClosed, Message: "not closed", Timestamp: closed, Ranges: []meta.RangeInfo{info}}
+	case result.Timestamp < c.threshold:
+		return result, &meta.Error{Code: meta.CodeHistoryCollected, Message: "history collected", Timestamp: c.threshold}
+	}
+	c.floors[read.RangeID] = max(c.floors[read.RangeID], result.Timestamp)
+	for _, key := range read.Keys {
+		if found := c.findVersionLocked(string(key), result.Timestamp); found.timestamp != 0 {
+			rows.WriteRow(key, found.value, found.timestamp)
+		}
+	}
+	if read.IsScan && read.RowLimit > 0 {
+		result.ResumeKey = c.scanLocked(read, result.Timestamp, rows)
+	}
+	return result, nil
+}
+
+func (c *Cluster) scanLocked(read *meta.Read, at hlc.Timestamp, rows meta.RowWriter) (resumeKey []byte) {
+	rowCount, byteCount := 0, 0
+	first, _ := slices.BinarySearch(c.keys, string(read.Span.Start))
+	for _, key := range c.keys[first:] {
+		if !read.Span.EndsAfter([]byte(key)) {
+			break
+		}
+		if rowCount == read.RowLimit || byteCount >= read.ByteLimit {
+			return []byte(key)
+		}
+		if found := c.findVersionLocked(key, at); found.timestamp != 0 {
+			rows.WriteRow([]byte(key), found.value, found.timestamp)
+			rowCount, byteCount = rowCount+1, byteCount+len(key)+len(found.value)
+		}
+	}
+	return nil
+}
+
+func (s store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
+	timestamp, refusal := s.closeTimestamp(read)
+	go done(timestamp, refusal)
+}
+
+func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {
+	s.cluster.mutex.Lock()
+	defer s.cluster.mutex.Unlock()
+	refusal := s.checkLeaseLocked(read)
+	timestamp := read.Timestamp
+	switch clock := s.time.ReadWall(); {
+	case refusal != nil:
+	case read.Mode == meta.ReadStrong:
+		timestamp = max(clock, s.cluster.floors[read.RangeID])
+	case timestamp > max(clock.Add(maxClockOffset), s.cluster.floors[read.RangeID]):
+		refusal = meta.NewError(meta.CodeTimestampRefused, "timestamp %s is beyond the clock bound", timestamp)
+	}
+	if refusal == nil {
+		s.cluster.floors[read.RangeID] = max(s.cluster.floors[read.RangeID], timestamp)
+	}
+	return timestamp, refusal
+}
+
+// ResolveTimestamp merges what Read or CloseTimestamp answer for each range.
+func (s store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error)) {
+	var result meta.ResolveResult
+	for index, named := range request.Ranges {
+		read := &meta.Read{RangeID: named.RangeID, Mode: request.Mode, Timestamp: request.Timestamp}
+		s.cluster.mutex.Lock()
+		info, refusal := s.findReplicaLocked(read)
+		s.cluster.mutex.Unlock()
+		var proposed meta.ReadResult
+		if refusal == nil && request.Mode == meta.ReadBounded {
+			proposed, refusal = s.Read(read, nil)
+		} else if refusal == nil {
+			proposed.Timestamp, refusal = s.closeTimestamp(read)
+		}
+		if refusal != nil || info.Descriptor.Generation != named.Generation {
+			result.SkippedIndexes = append(result.SkippedIndexes, index)
+		} else if result.Timestamp == 0 || (request.Mode == meta.ReadStrong) == (proposed.Timestamp > result.Timestamp) {
+			result.Timestamp = proposed.Timestamp
+		}
+	}
+	done(result, nil)
+}
+
+func (s store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
+	apply := func() (hlc.Timestamp, *meta.Error) { return s.applyWrite(rangeID, write) }
+	go func() {
+		if intercept := s.interceptor.Load(); intercept != nil && *intercept != nil {
+			done((*intercept)(write, apply))
+		} else {
+			done(apply())
+		}
+	}()
+}
+
+func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestamp, *meta.Error) {
+	c := s.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if refusal := s.checkLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); refusal != nil {
+		return 0, refusal
+	}
+	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp, write.GetOrderFloor()+1)
+	if refusal := write.CheckExpiration(timestamp); refusal != nil {
+		return 0, refusal
+	}
+	identity := writeIdentity{write.Nonce, write.RequestID}
+	result, isRepeat := c.results[identity]
+	current := c.findVersionLocked(string(write.Key), hlc.MaxTimestamp).timestamp
+	switch {
+	case isRepeat:
+	case write.HasCondition && write.IfTimestamp != current:
+		result.refusal = &meta.Error{Code: meta.CodeConditionFailed, Message: "the version differs", Timestamp: current}
+	case write.MaxTimestamp != 0 && timestamp > write.MaxTimestamp:
+		result.refusal = &meta.Error{Code: meta.CodeTimestampRefused, Message: "above max_timestamp", Timestamp: timestamp}
+	default:
+		result.timestamp, c.floors[rangeID] = timestamp, timestamp
+		c.addVersionLocked(string(write.Key), version{bytes.Clone(write.Value), write.IsDelete, timestamp})
+	}
+	if identity != (writeIdentity{}) {
+		c.results[identity] = result
+	}
+	return result.timestamp, result.refusal
+}

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// requireClusterOffset fails unless the cluster time of every running node is true time plus expected, within the clock bound.
+func (s *scenario) requireClusterOffset(expected time.Duration) {
+	for _, p := range s.listProcesses() {
+		offset := p.readClock().Time.Sub(s.readTrueTime())
+		oracle.Require((offset-expected).Abs() <= s.parameters.node.Store.MaxClockOffset,
+			"the cluster time of node %d is true time %+v, expected %+v", p.nodeID, offset, expected)
+	}
+}
+
+// writeFor demands a write and a strong read every half second, for duration. A step may expire one attempt.
+func (s *scenario) writeFor(duration time.Duration) {
+	for end := s.now + duration; s.now < end; s.runFor(250 * time.Millisecond) {
+		s.requireWritable(time.Second, s.listRanges())
+	}
+}
+
+func (s *scenario) restartAll(downtime time.Duration) {
+	for _, m := range s.machines {
+		m.restartAfter(downtime)
+	}
+	s.runFor(downtime + time.Millisecond)
+}
+
+func (s *scenario) requireAllLive() {
+	for _, m := range s.machines {
+		s.requireEvent(progressTimeout, "a live node", m.process.node.IsLive)
+	}
+}
+
+func TestBriefStepOfAllClocksLeavesNoTrace(t *testing.T) {
+	for _, machineCount := range []int{1, 3} {
+		for _, step := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
+			runScenario(t, newParameters(machineCount), func(s *scenario) {
+				s.stepAllClocks(step)
+				s.writeFor(40 * time.Second)
+				oracle.Require(!s.holder.process.node.Store.GetStatus().IsClockHealthy, "%v does not report its wall clock", s.holder)
+				s.stepAllClocks(-step)
+				s.writeFor(30 * time.Second)
+				oracle.Require(s.getLeaseholder(0) == s.holder && s.holder.getEpoch() == 1, "%v has lost its lease or its epoch", s.holder)
+				s.requireClusterOffset(0)
+			})
+		}
+	}
+}
+
+func TestMinorityOfClocksNeverMovesTheClusterTime(t *testing.T) {
+	p := newParameters(5)
+	p.node.System.ClockStepDelay = time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.setClockOffset(s.machines[0], time.Hour)
+		s.setClockOffset(s.machines[1], time.Hour)
+		// The wrong clocks are then a majority of those that the leader hears.
+		for _, m := range s.machines[3:] {
+			s.isolateMachine(m, 1<<meta.ChannelSystemRequest, 10*time.Second)
+		}
+		s.runFor(15 * time.Second)
+		s.requireClusterOffset(0)
+		s.restartAll(10 * time.Second)
+		s.requireAllLive()
+		s.requireClusterOffset(0)
+	})
+}
+
+// The oracle checks the retention, and the staleness on the node that misses the step.
+func TestLastingStepMovesTheClusterTimeAndHidesNothing(t *testing.T) {
+	p := newParameters(3)
+	p.node.Store.Retention, p.node.System.ClockStepDelay = 20*time.Second, 5*time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.writeFor(30 * time.Second)
+		s.stepAllClocks(time.Hour)
+		s.writeFor(6500 * time.Millisecond)
+		s.isolateMachine(s.findSystemFollower(), systemChannels, 15*time.Second)
+		s.runFor(time.Second)
+		s.writeFor(time.Minute)
+		s.requireClusterOffset(time.Hour)
+		threshold := s.follower.getReplicaStatus(0).CollectionThreshold
+		oracle.Require(threshold > startTimestamp.Add(time.Hour), "the collection threshold %d has not passed the step", threshold)
+	})
+}
+
+// findSystemFollower returns a replica of the first range that neither holds its lease nor leads the system group.
+func (s *scenario) findSystemFollower() *machine {
+	if s.findSystemLeader() == s.follower.process {
+		return s.otherFollower
+	}
+	return s.follower
+}
+
+func TestClusterTimeSlewsBackToTheWallClocks(t *testing.T) {
+	p := newParameters(3)
+	p.node.System.ClockStepDelay = time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.stepAllClocks(-time.Second)
+		s.writeFor(2 * time.Minute)
+		s.requireClusterOffset(-time.Second)
+	})
+}
+
+func TestRestartFollowsTheWallClocksAtOnceAndExpiresNothing(t *testing.T) {
+	p := newParameters(3)
+	p.node.Store.Retention = 20 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		s.writeFor(15 * time.Second)
+		s.stepAllClocks(time.Hour)
+		s.restartAll(time.Second)
+		s.requireAllLive()
+		s.requireClusterOffset(time.Hour)
+		// The time before the restart counts: without it, nothing would be collected yet.
+		s.runFor(20 * time.Second)
+		oracle.Require(s.follower.getReplicaStatus(0).CollectionThreshold > 0, "%v has collected nothing", s.follower)
+	})
+}
+
+func TestRestartWithAllClocksSetBackHidesNoWrite(t *testing.T) {
+	for _, machineCount := range []int{1, 3} {
+		runScenario(t, newParameters(machineCount), func(s *scenario) {
+			s.requirePut(s.holder)
+			s.stepAllClocks(-time.Hour)
+			s.restartAll(10 * time.Second)
+			s.requireAllLive()
+			timestamp, written := s.holder.process.readClock().Time.Add(-followerReadAge), s.model.GetVersionTimestamp(0)
+			oracle.Require(timestamp >= written, "a read at %d misses the write at %d", timestamp, written)
+			s.requireProgress()
+		})
+	}
+}
+
+func TestRestartedLeaderContinuesTheRunningClusterTime(t *testing.T) {
+	runScenario(t, newParameters(2), func(s *scenario) {
+		s.stepAllClocks(time.Hour)
+		s.findSystemLeader().machine.restartAfter(10 * time.Second)
+		s.runFor(20 * time.Second)
+		s.requireClusterOffset(0)
+	})
+}
+
+func TestSuspendedLeaderCatchesUpWithTheOtherNodes(t *testing.T) {
+	runScenario(t, newParameters(2), func(s *scenario) {
+		s.suspendMachine(s.findSystemLeader().machine, 2*time.Second)
+		s.runFor(4 * time.Second)
+		s.requireClusterOffset(0)
+	})
+}

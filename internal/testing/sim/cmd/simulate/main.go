@@ -1,0 +1,70 @@
+// Simulate runs seeds of the deterministic simulation in parallel, or replays one with a trace.
+package main
+
+import (
+	"bufio"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/sim"
+)
+
+// garbageCollectionPercent trades memory for speed: a run allocates much and keeps little.
+const garbageCollectionPercent = 2000
+
+func main() {
+	var batch sim.Batch
+	firstSeed := flag.Uint64("seed", 1, "first seed")
+	flag.IntVar(&batch.SeedCount, "count", 1000, "number of seeds")
+	flag.IntVar(&batch.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
+	flag.IntVar(&batch.MaxFailureCount, "max-failures", 10, "number of failures after which to stop")
+	isTraced := flag.Bool("trace", false, "run only the first seed, and print its trace")
+	flag.Parse()
+	batch.FirstSeed = sim.Seed(*firstSeed)
+	debug.SetGCPercent(garbageCollectionPercent)
+
+	var err error
+	switch {
+	case min(batch.SeedCount, batch.WorkerCount, batch.MaxFailureCount) < 1 || flag.NArg() > 0:
+		err = errors.New("-count, -workers and -max-failures must be positive, and there are no positional arguments")
+	case *isTraced:
+		err = traceSeed(batch.FirstSeed)
+	default:
+		err = runBatch(batch)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func traceSeed(seed sim.Seed) error {
+	output := bufio.NewWriter(os.Stdout)
+	result := sim.Run(seed, output)
+	return errors.Join(result.Err, output.Flush())
+}
+
+func runBatch(batch sim.Batch) error {
+	startedAt := time.Now()
+	summary := sim.RunBatch(batch)
+	elapsed := time.Since(startedAt)
+	for _, counter := range slices.Sorted(maps.Keys(summary.Counts)) {
+		fmt.Printf("%12d %s\n", summary.Counts[counter], counter)
+	}
+	for _, failure := range summary.Failures {
+		fmt.Printf("seed %d: %v\n", failure.Seed, failure.Err)
+	}
+	fmt.Printf("%d seeds from %d, %d failed; %.1f simulated hours in %v on %d workers\n",
+		summary.RunCount, batch.FirstSeed, len(summary.Failures), summary.SimulatedTime.Hours(), elapsed.Round(time.Second/10), batch.WorkerCount)
+	if len(summary.Failures) > 0 {
+		return fmt.Errorf("replay the first failure with -trace -seed %d", summary.Failures[0].Seed)
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// Counters of recoveries from a minority.
+const (
+	CounterRecovery             Counter = "recovery committed"
+	CounterFinishedCommit       Counter = "recovery finished by a later attempt"
+	CounterInterruptedRebuild   Counter = "crash during a rebuild"
+	CounterRecoveryWithoutState Counter = "recovery without a system member"
+	CounterMajorityRange        Counter = "range recovered from a majority"
+	CounterMinorityRange        Counter = "range recovered from a minority"
+	CounterEmptiedRange         Counter = "range without a survivor"
+	CounterDroppedWrite         Counter = "committed write dropped by a recovery"
+)
+
+const (
+	disasterPercent = 12
+	// faultyAttemptCount attempts may meet crashes, and one of the next maxAttemptCount must succeed.
+	faultyAttemptCount, maxAttemptCount = 6, 12
+)
+
+// disaster is the permanent loss of any number of nodes, and the operator's recovery from it.
+type disaster struct {
+	*simulation
+	suspended map[*machine]*suspendedMachine
+	// plan is the last one that an attempt has made, and generation that of the last one that a node has committed.
+	plan       *recovery.Plan
+	generation meta.ClusterGeneration
+	// failurePercent is the probability of each kind of crash at each step of the current attempt.
+	failurePercent int
+	// isCommandDead makes the remaining calls of the current attempt fail.
+	isCommandDead bool
+}
+
+// runDisaster loses nodes at the end of a fault phase, when replicas differ most, and recovers.
+// It demands progress from the survivors, and again with new nodes on the lost machines.
+func (s *simulation) runDisaster() {
+	s.injectFaults()
+	d := &disaster{simulation: s, suspended: map[*machine]*suspendedMachine{}}
+	formerlyRetired := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.isRetired })
+	if d.loseMachines() {
+		s.removeFaults()
+		d.recoverCluster()
+		s.requireProgress()
+		for _, m := range s.machines {
+			if m.isRetired && !slices.Contains(formerlyRetired, m) {
+				m.disk, m.isRetired, m.isDecommissioning, m.hasOldDisk = newDisk(), false, false, false
+				m.startProcess()
+			}
+		}
+		// The cluster grows no further in a phase that loses a disk, and its first node may be gone.
+		s.growth = growth{isComplete: true}
+		if s.requireProgress(); s.random.drawChance(20) {
+			s.injectFaults()
+		}
+	}
+	s.finishFaultPhase()
+}
+
+// loseMachines leaves at least one, and reports whether it could. Some of the survivors lose power at the same moment.
+func (d *disaster) loseMachines() bool {
+	canSurvive := func(m *machine) bool {
+		return m.disk.nodeID != 0 && !m.isRetired && !m.isDecommissioning && !m.hasOldDisk
+	}
+	survivor := d.drawMachine()
+	if !canSurvive(survivor) {
+		return false
+	}
+	lossPercent, restartPercent := drawElement(d.random, 30, 60, 100), drawElement(d.random, 0, 50, 100, 100)
+	for _, m := range d.machines {
+		switch {
+		case m != survivor && (!canSurvive(m) || d.random.drawChance(lossPercent)):
+			d.loseMachine(m)
+		case m.process != nil && d.random.drawChance(restartPercent):
+			m.restartAfter(d.random.drawDuration(0, time.Second))
+		}
+	}
+	return true
+}
+
+func (d *disaster) loseMachine(m *machine) {
+	d.tracef("%v: is lost", m)
+	if m.process != nil {
+		m.crashProcess()
+	}
+	m.isRetired = true
+	delete(d.suspended, m)
+}
+
+func (d *disaster) listSurvivors() []*machine {
+	return slices.DeleteFunc(slices.Clone(d.machines), func(m *machine) bool { return m.isRetired })
+}
+
+// recoverCluster repeats the command until it finds nothing more to do.
+func (d *disaster) recoverCluster() {
+	failurePercent := drawElement(d.random, 0, 3, 10)
+	for attempt := 1; ; attempt++ {
+		if d.failurePercent, d.isCommandDead = failurePercent, false; attempt > faultyAttemptCount {
+			d.failurePercent = 0
+		}
+		d.runFor(d.random.drawSkewedDuration(5*time.Second, 4))
+		d.loseAnotherMachine()
+		err := d.runCommand(recovery.AttemptID(attempt))
+		d.tracef("recover: error %v", err)
+		if err == nil {
+			return
+		}
+		oracle.Require(attempt < faultyAttemptCount+maxAttemptCount, "the recovery fails without any fault: %v", err)
+	}
+}
+
+// loseAnotherMachine spares the only node that has committed the current plan, because the model has followed that plan.
+func (d *disaster) loseAnotherMachine() {
+	survivors := d.listSurvivors()
+	m := drawElement(d.random, survivors...)
+	isReplaceable := slices.ContainsFunc(survivors, func(other *machine) bool { return other != m && other.disk.generation >= m.disk.generation })
+	if isReplaceable && d.random.drawChance(d.failurePercent) {
+		d.loseMachine(m)
+	}
+}
+
+// runCommand does what tidemark recover does.
+func (d *disaster) runCommand(attempt recovery.AttemptID) error {
+	request := recovery.Request{Addresses: []string{drawElement(d.random, d.listSurvivors()...).getAddress()}, LostNodes: d.listLostNodes()}
+	coordinator, err := recovery.NewCoordinator(d, attempt, request)
+	if err == nil && coordinator.IsCommitUnfinished() {
+		d.counts[CounterFinishedCommit]++
+		err = coordinator.FinishCommit()
+	}
+	if err != nil {
+		return err
+	}
+	preview := coordinator.Preview()
+	if preview == nil {
+		return nil
+	}
+	_, err = coordinator.Recover(preview, func(plan *recovery.Plan) error {
+		d.plan = plan
+		return nil
+	})
+	return err
+}
+
+// listLostNodes returns the nodes that some survivor knows of, other than the survivors.
+func (d *disaster) listLostNodes() (lost []meta.NodeID) {
+	survivors, nodeCount := d.listSurvivors(), 0
+	for _, m := range survivors {
+		nodeCount = max(nodeCount, len(d.describeMachine(m).View.Nodes))
+		if view := d.describeMachine(m).Member.View; view != nil {
+			nodeCount = max(nodeCount, len(view.Nodes))
+		}
+	}
+	for nodeID := meta.NodeID(1); int(nodeID) <= nodeCount; nodeID++ {
+		if !slices.ContainsFunc(survivors, func(m *machine) bool { return m.disk.nodeID == nodeID }) {
+			lost = append(lost, nodeID)
+		}
+	}
+	return lost
+}
+
+// observeCommit checks a plan when the first node commits it, and moves the model to the new generation.
+func (d *disaster) observeCommit(generation meta.ClusterGeneration) {
+	if generation == d.generation {
+		return
+	}
+	plan := d.plan
+	oracle.Require(generation == plan.Generation, "a node commits generation %d, and the last plan has %d", generation, plan.Generation)
+	d.generation, d.raftModel = generation, oracle.NewRaftModel()
+	d.counts[CounterRecovery]++
+	hasMember, presentBound := false, hlc.MaxTimestamp
+	for _, m := range d.listSurvivors() {
+		suspended := d.suspended[m]
+		oracle.Require(suspended != nil, "%v runs while another node commits generation %d", m, generation)
+		hasMember = hasMember || suspended.GetReport().Member.View != nil
+		presentBound = min(presentBound, suspended.wall.Add(d.parameters.node.System.LivenessTTL))
+	}
+	d.model.ForgetUnknowablePromises(presentBound, plan.WriteFloor)
+	if !hasMember {
+		d.counts[CounterRecoveryWithoutState]++
+	}
+	for _, planned := range plan.Ranges {
+		d.observeRange(planned)
+	}
+}
+
+func (d *disaster) observeRange(planned recovery.PlannedRange) {
+	descriptor := planned.Info.Descriptor
+	d.tracef("recovers %s through %d: empty %t, majority %t", describeRange(descriptor), planned.Closed, planned.IsEmpty, planned.HasMajority)
+	for _, m := range d.listSurvivors() {
+		d.suspended[m].stopped.Store.VisitViews(func(info meta.RangeInfo, closed, _ hlc.Timestamp) {
+			oracle.Require(!info.Descriptor.Span.Overlaps(descriptor.Span) || !planned.IsEmpty && planned.Closed >= closed,
+				"%s is recovered through %d, and %v has it through %d", describeRange(descriptor), planned.Closed, m, closed)
+		})
+	}
+	if planned.IsEmpty {
+		d.counts[CounterEmptiedRange]++
+		d.model.EmptySpan(descriptor.Span, d.plan.WriteFloor)
+		return
+	}
+	oracle.Require(max(planned.Closed, 1) >= d.plan.CompleteThrough, "%s is complete through %d, and the recovery reports %d",
+		describeRange(descriptor), planned.Closed, d.plan.CompleteThrough)
+	droppedCount := d.model.RecoverSpan(descriptor.Span, planned.Closed)
+	d.counts[CounterDroppedWrite] += uint64(droppedCount)
+	if !planned.HasMajority {
+		d.counts[CounterMinorityRange]++
+		return
+	}
+	d.counts[CounterMajorityRange]++
+	oracle.Require(droppedCount == 0, "%s keeps a majority, and loses %d committed writes", describeRange(descriptor), droppedCount)
+}

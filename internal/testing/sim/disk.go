@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
+)
+
+var errInjectedSync = errors.New("injected sync failure")
+
+// disk is a data directory.
+type disk struct {
+	// nodeID is zero until the node has joined.
+	nodeID              meta.NodeID
+	view                *system.View
+	ages                []byte
+	engine              *memengine.Engine
+	storeLog, systemLog *memlog.Log
+	generation          meta.ClusterGeneration
+	// plan is an encoded recovery.NodePlan, or nil.
+	plan []byte
+	// savedClosed is not stored. It is what a process on this disk must restore.
+	savedClosed closedSample
+}
+
+func newDisk() *disk {
+	return &disk{engine: memengine.New(), storeLog: memlog.New(), systemLog: memlog.New()}
+}
+
+func (d *disk) cloneDisk() *disk {
+	clone := *d
+	clone.engine, clone.storeLog, clone.systemLog = d.engine.Clone(), d.storeLog.Clone(), d.systemLog.Clone()
+	return &clone
+}
+
+// losePower keeps an independent prefix of what each log has not made durable.
+func (d *disk) losePower(r random) {
+	drawKeptCount := func(count int) int { return drawElement(r, 0, count, r.IntN(count+1)) }
+	d.storeLog.Crash(drawKeptCount(d.storeLog.GetUnsyncedCount()))
+	d.systemLog.Crash(drawKeptCount(d.systemLog.GetUnsyncedCount()))
+}
+
+// attachLog makes the syncs of log complete after the disk's latency, and after any stall.
+func (p *process) attachLog(log *memlog.Log, owner *thread) {
+	m, s := p.machine, p.machine.simulation
+	var completeSync func()
+	completeSync = func() {
+		if s.now < m.diskStalledUntil {
+			p.scheduleTask(m.diskStalledUntil-s.now, completeSync)
+			return
+		}
+		if p.failsNextSync {
+			s.counts[CounterFailedSync]++
+			p.failsNextSync, owner.hasFailedSync = false, true
+			log.FailSyncs(errInjectedSync)
+		}
+		log.CompleteSync()
+	}
+	log.OnSync = func() {
+		latency := s.parameters.syncLatency
+		if s.now < m.diskSlowUntil {
+			latency = 400 * time.Millisecond
+		}
+		p.scheduleTask(s.random.drawDuration(latency/4, latency), completeSync)
+	}
+	if owner == &p.storeThread {
+		p.watchClosedTimestamps(log)
+	}
+}

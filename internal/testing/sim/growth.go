@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+)
+
+const (
+	// growthPercent is the share of fault phases in which a cluster of one or two nodes grows to three.
+	growthPercent      = 70
+	growthPollInterval = 10 * time.Millisecond
+)
+
+// growth records what a cluster has promised on its way to surviving the loss of any disk.
+type growth struct {
+	// isComplete is true once a node has had the report on which its readiness rests. Every range must then survive.
+	isComplete bool
+	// probes are writes that began while the cluster had three nodes. The range of an acknowledged one must survive.
+	probes []*writer
+	// hasDeadNode ends the probes, because a dead node without replicas does not count toward the three.
+	hasDeadNode bool
+	// lostNodeID is the node that lost its disk before isComplete, or zero.
+	lostNodeID meta.NodeID
+}
+
+// startGrowth runs at the start of a fault phase. It adds machines to a small cluster, and may aim
+// the loss of a disk at the first acknowledgement, at the first readiness or at the time before them.
+func (s *simulation) startGrowth() {
+	r, g := s.random, &s.growth
+	if s.updateGrowth(); g.isComplete || len(s.machines) < placement.ReplicationFactor && !r.drawChance(growthPercent) {
+		return
+	}
+	for range placement.ReplicationFactor - len(s.machines) {
+		s.scheduleEvent(r.drawSkewedDuration(s.parameters.faultPhase/2, 5), func() {
+			if len(s.machines) < placement.ReplicationFactor {
+				s.addMachine().startProcess()
+				s.canLoseNode = len(s.machines) == placement.ReplicationFactor
+			}
+		})
+	}
+	isLossDue := drawElement(r,
+		func() bool { return len(s.listPromisedRanges()) > 0 },
+		func() bool { return g.isComplete },
+		func() bool { return len(s.machinesByNode) >= placement.ReplicationFactor && r.drawChance(2) },
+		func() bool { return false })
+	var poll func()
+	poll = func() {
+		if !s.isInjectingFaults || g.lostNodeID != 0 {
+			return
+		}
+		s.updateGrowth()
+		if m := drawElement(r, s.machines[0], s.drawMachine()); s.canLoseNode && m.process != nil && isLossDue() {
+			s.loseDisk(m, s.drawFaultDuration())
+		} else if !g.isComplete {
+			s.startProbe()
+			s.scheduleEvent(growthPollInterval, poll)
+		}
+	}
+	poll()
+}
+
+func (s *simulation) updateGrowth() {
+	g := &s.growth
+	g.isComplete = g.isComplete || slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return p.node.GetRedundancy() == meta.RedundancyComplete })
+	if first := s.machines[0].process; first != nil && !g.isComplete {
+		first.node.Member.GetSummary(func(summary system.Summary, _ error) {
+			g.hasDeadNode = g.hasDeadNode || slices.ContainsFunc(summary.Nodes, func(node system.NodeSummary) bool { return node.IsDead })
+		})
+	}
+}
+
+func (s *simulation) startProbe() {
+	if key := s.drawKey(); len(s.machinesByNode) >= placement.ReplicationFactor && s.random.drawChance(30) {
+		s.growth.probes = append(s.growth.probes, s.startPut(s.getLeaseholder(key), key))
+	}
+}
+
+// listPromisedRanges returns the ranges with an acknowledged probe.
+func (s *simulation) listPromisedRanges() []rangeState {
+	return slices.DeleteFunc(s.listRanges(), func(r rangeState) bool {
+		return s.growth.hasDeadNode || !slices.ContainsFunc(s.growth.probes, func(w *writer) bool {
+			return w.acknowledgedAt != 0 && r.Descriptor.Span.ContainsKey(w.write.Key)
+		})
+	})
+}
+
+// isLossTolerated reports whether m is known not to be a majority of any group.
+func (s *simulation) isLossTolerated(m *machine) bool {
+	return s.growth.isComplete || s.parameters.machineCount >= placement.ReplicationFactor && m.index != 0
+}
+
+// hasLostMajority reports whether the lost disk was a majority of a group that had promised nothing yet: that of the node which
+// received init, before a new cluster's first acknowledgement, or one that a cluster of one or two nodes depended on.
+func (s *simulation) hasLostMajority() bool {
+	lostNodeID := s.growth.lostNodeID
+	if lostNodeID == 0 || s.parameters.machineCount >= placement.ReplicationFactor {
+		return lostNodeID == 1 && s.counts[CounterAcknowledgedWrite] == 0
+	}
+	// The lost node may still be promoted until its peers notice.
+	s.runFor(2 * s.parameters.node.Store.PeerTimeout)
+	isNeeded := lostNodeID == 1
+	for _, p := range s.listProcesses() {
+		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
+			isNeeded = isNeeded || !info.Descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != lostNodeID })
+		})
+	}
+	return isNeeded
+}

@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/server/node"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+const (
+	maxMachineCount = 8
+	// joinRetryInterval is the pause between two attempts to join.
+	joinRetryInterval = 300 * time.Millisecond
+)
+
+// machine is a host. It outlives its processes and disks, and so may run as several nodes in turn.
+type machine struct {
+	simulation *simulation
+	index      int
+	region     meta.Region
+	clock      clock
+	disk       *disk
+	links      [maxMachineCount][meta.ChannelCount]link
+	// process is nil while the machine is down or joining.
+	process *process
+
+	pausedUntil, diskSlowUntil, diskStalledUntil time.Duration
+	// hasOldDisk is true from the restore of an old copy until the node gives up its ID, or the system group accepts the copy.
+	hasOldDisk bool
+	// isDecommissioning is true once the operator has asked for it, and isRetired once the process has exited permanently.
+	isDecommissioning, isRetired bool
+}
+
+// process is one run of a node.
+type process struct {
+	machine                   *machine
+	nodeID                    meta.NodeID
+	generation                meta.ClusterGeneration
+	node                      *node.Node
+	engine                    observedStorage
+	checker                   *oracle.ProcessChecker
+	storeThread, systemThread thread
+	failsNextSync             bool
+	// tracedReplicas holds the last line traced for each replica.
+	tracedReplicas map[meta.RangeID]string
+}
+
+func (s *simulation) addMachine() *machine {
+	index := len(s.machines)
+	m := &machine{simulation: s, index: index, region: meta.Region(fmt.Sprint("region-", index%s.parameters.regionCount)), disk: newDisk()}
+	m.clock = clock{scheduler: &s.scheduler, rateErrorPPM: s.random.drawDuration(-maxRateErrorPPM, maxRateErrorPPM)}
+	s.correctClock(m)
+	s.machines = append(s.machines, m)
+	return m
+}
+
+func (m *machine) String() string { return fmt.Sprintf("n%d", m.disk.nodeID) }
+
+func (m *machine) getAddress() string { return fmt.Sprint("machine-", m.index) }
+
+// getRunningProcess returns nil if the machine is down or paused.
+func (m *machine) getRunningProcess() *process {
+	if m.simulation.now < m.pausedUntil {
+		return nil
+	}
+	return m.process
+}
+
+func (m *machine) makeJoinRequest() system.JoinRequest {
+	request := system.JoinRequest{Region: m.region, Address: m.getAddress(), HTTPAddress: m.getAddress()}
+	binary.BigEndian.PutUint64(request.StoreID[:], m.simulation.random.Uint64())
+	return request
+}
+
+// joinCluster repeats request on the system group's leader until the machine's empty disk has an identity.
+func (m *machine) joinCluster(request system.JoinRequest) {
+	s, emptyDisk := m.simulation, m.disk
+	var attempt func()
+	attempt = func() {
+		if emptyDisk.nodeID != 0 || m.disk != emptyDisk || m.isRetired {
+			return
+		}
+		s.scheduleEvent(joinRetryInterval, attempt)
+		if leader := s.findSystemLeader(); leader != nil {
+			leader.node.Member.Join(request, func(result system.JoinResult, err error) {
+				s.scheduleEvent(0, func() {
+					if err == nil && emptyDisk.nodeID == 0 && m.disk == emptyDisk {
+						emptyDisk.generation = leader.generation
+						m.bootstrapDisk(result)
+					}
+				})
+			})
+		}
+	}
+	attempt()
+}
+
+func (m *machine) bootstrapDisk(result system.JoinResult) {
+	ranges, err := result.DecodeRanges()
+	if err == nil {
+		err = store.Bootstrap(m.disk.engine, result.NodeID, ranges)
+	}
+	oracle.Require(err == nil, "bootstrapping node %d: %v", result.NodeID, err)
+	m.disk.nodeID, m.disk.view = result.NodeID, result.View
+	m.simulation.machinesByNode[result.NodeID] = m
+	m.startProcess()
+}
+
+// startProcess runs a new process on the machine's disk.
+func (m *machine) startProcess() {
+	s, d := m.simulation, m.disk
+	if m.isRetired {
+		return
+	}
+	if d.nodeID == 0 {
+		s.scheduleEvent(operatorDelay, s.decommissionAwaitedNodes)
+		m.joinCluster(m.makeJoinRequest())
+		return
+	}
+	s.tracef("%v: starts on %s", m, m.getAddress())
+	m.clock.origin = hlc.Instant(s.random.drawDuration(time.Hour, 2*time.Hour))
+	p := &process{machine: m, nodeID: d.nodeID, generation: d.generation, checker: s.model.NewProcessChecker(d.nodeID)}
+	p.engine = observedStorage{Engine: d.engine, owner: p}
+	p.storeThread.owner, p.systemThread.owner, m.process = p, p, p
+	p.attachLog(d.storeLog, &p.storeThread)
+	p.attachLog(d.systemLog, &p.systemThread)
+
+	config := s.parameters.node
+	config.Store.NodeID, config.Store.RandomSeed = d.nodeID, s.random.Uint64()
+	config.System.NodeID, config.System.RandomSeed = d.nodeID, s.random.Uint64()
+	config.System.Address, config.System.HTTPAddress = m.getAddress(), m.getAddress()
+	ages, err := hlc.DecodeAgeLog(d.ages)
+	oracle.Require(err == nil, "node %d: %v", d.nodeID, err)
+	opened, err := node.Open(config, node.Dependencies{
+		Time: &m.clock, Ages: ages, Engine: &p.engine, StoreLog: d.storeLog, SystemLog: d.systemLog, Network: p,
+		StoreExecutor: &p.storeThread, SystemExecutor: &p.systemThread, Logger: s.newLogger(m), View: d.view,
+		RaftObserver: p.newRaftObserver(), IsPortClosed: func(nodeID meta.NodeID) bool { return s.findProcess(nodeID) == nil },
+		StorageObserver: &p.engine,
+		OnViewChange: func(view *system.View, mustPersist bool) {
+			if mustPersist {
+				d.view = view
+			}
+		},
+	})
+	if err != nil {
+		m.handleExit(err, false)
+		return
+	}
+	p.node, p.storeThread.process, p.systemThread.process = opened, opened.ProcessStore, opened.ProcessSystem
+	p.checkViews()
+	p.storeThread.Post(func() {})
+	p.systemThread.Post(func() {})
+}
+
+// crashProcess ends the process with a loss of power.
+func (m *machine) crashProcess() {
+	m.simulation.tracef("%v: crashes", m)
+	m.process.collectCounts()
+	if m.process.node != nil {
+		m.disk.ages = m.process.node.EncodeAgeLog()
+	}
+	m.process, m.pausedUntil = nil, 0
+	m.disk.engine.SetOverloaded(false)
+	m.disk.losePower(m.simulation.random)
+}
+
+func (m *machine) restartAfter(downtime time.Duration) {
+	m.crashProcess()
+	m.simulation.recordFault(downtime)
+	m.simulation.scheduleEvent(downtime, m.startProcess)
+}
+
+// handleExit does what the server does after a fatal error, and fails the run if no injected fault explains the error.
+func (m *machine) handleExit(err error, hasFailedSync bool) {
+	s := m.simulation
+	s.tracef("%v: exits: %v", m, err)
+	switch {
+	case hasFailedSync && errors.Is(err, errInjectedSync):
+		m.restartAfter(s.drawFaultDuration())
+	case m.hasOldDisk && node.NeedsNewIdentity(err):
+		s.counts[CounterOldDiskDetected]++
+		m.restartAfter(0)
+		m.disk, m.hasOldDisk = newDisk(), false
+	case m.isDecommissioning && errors.Is(err, system.ErrDecommissioned):
+		s.counts[CounterDecommission]++
+		m.crashProcess()
+		m.isRetired = true
+	default:
+		oracle.Fail("node %d stops: %v", m.disk.nodeID, err)
+	}
+}
+
+// scheduleTask runs task after delay and any pause, unless the process has ended by then.
+func (p *process) scheduleTask(delay time.Duration, task func()) {
+	m, s := p.machine, p.machine.simulation
+	s.scheduleEvent(delay, func() {
+		switch {
+		case m.process != p:
+		case s.now < m.pausedUntil:
+			p.scheduleTask(m.pausedUntil-s.now+s.random.drawDuration(0, time.Millisecond), task)
+		default:
+			task()
+		}
+	})
+}
+
+// checkViews does nothing during recovery, when the process has no readers yet.
+func (p *process) checkViews() {
+	if p.node != nil {
+		p.checker.CheckViews(p.node.Store)
+	}
+}
+
+// findSystemLeader returns a running process that believes that it leads the system group, or nil.
+func (s *simulation) findSystemLeader() *process {
+	offset := s.random.IntN(len(s.machines))
+	for i := range s.machines {
+		if p := s.machines[(offset+i)%len(s.machines)].getRunningProcess(); p != nil && p.node.Member.GetLeader() == p.nodeID {
+			return p
+		}
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+package mutation
+
+var earlyVoteRequest = newEdit("cluster/system/replica.go", "case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:", "case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:")
+
+// durabilityMutations removes the syncs, and the checks of storage, that acknowledgements rest on.
+var durabilityMutations = []Mutation{
+	newMutation("A member of the system group leads a term that is not on its disk", inPackage("cluster/system", "TestReplicaLeadsOnlyADurableTerm"), earlyVoteRequest),
+	newMutation("A member of the system group is elected twice in one term", randomSeeds, earlyVoteRequest,
+		newEdit("cluster/system/disk_check.go", "r.enterTerm(c.floor.GetTerm())", "")),
+	newMutation("An asynchronous write of the log is not synced", inPackage("storage/raftlog", "TestAsyncWriterOpensItsFileForSyncedWrites"),
+		newEdit("storage/raftlog/aio_linux.go", "|unix.O_DSYNC", "")),
+	newMutation("The log relies on a sync flag on any file system", inPackage("storage/raftlog", "TestOtherFileSystemGetsAnExplicitSyncPerWrite"),
+		newEdit("storage/raftlog/aio_linux.go", "!isSyncFlagReliable(path)", "false")),
+	newMutation("The ancestors of a new data directory are not synced", inPackage("storage/datadir", "TestOpenSyncsTheAncestorsOfANewDirectory"),
+		newEdit("storage/datadir/directory.go", "atomicfile.CreateDirectory(", "os.MkdirAll(")),
+	newMutation("A node starts on the system log of its former ID", inPackage("cluster/system", "TestSystemLogOfAFormerNodeIDIsAStaleDisk"),
+		newEdit("cluster/system/recovery.go", "owner != 0 && owner != nodeID", "false")),
+	newMutation("The engine refuses writes for a backlog that no compaction works on", inPackage("storage/engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
+		newEdit("storage/engine/pebbleengine/pebbleengine.go", "metrics.Compact.NumInProgress > 0 && hasBacklog", "hasBacklog || levelZero.Sublevels >= overloadSublevelCount")),
+	newMutation("The engine refuses ascending keys during every compaction", inPackage("storage/engine/pebbleengine", "TestOnlyABacklogOfCompactionsIsAnOverload"),
+		newEdit("storage/engine/pebbleengine/pebbleengine.go", " && levelZero.FillFactor >= overloadFillFactor", "")),
+	newMutation("Ascending keys add hundreds of sublevels", inPackage("storage/engine/pebbleengine", "TestOverloadEndsAfterAscendingKeys"),
+		newEdit("storage/engine/pebbleengine/options.go", " maxLevelZeroFileCount,\n", " 1000,\n")),
+}

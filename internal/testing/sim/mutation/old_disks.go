@@ -1,0 +1,53 @@
+package mutation
+
+var (
+	onlyWitness       = inPackage("testing/sim", "TestOldDiskWaitsForTheOnlyWitness")
+	witnessLog        = inPackage("testing/sim", "TestOldDiskVotesOnlyForTheLogOfItsWitness")
+	copyBeforeSplit   = inPackage("testing/sim", "TestOldDiskCopiedBeforeASplitWaitsInTheRightHalf")
+	restartWithOneOut = inPackage("testing/sim", "TestRollingRestartWithOneNodeDown")
+	memberWitnessLog  = inPackage("cluster/system", "TestOldDiskVotesOnlyForTheLogOfItsWitness")
+	memberExclusion   = inPackage("cluster/system", "TestOldExclusionIsNoEvidence")
+)
+
+// oldDiskMutations removes what keeps a node on an old copy of its disk from voting, and what keeps that cheap.
+var oldDiskMutations = []Mutation{
+	newMutation("A replica on an old disk takes part in Raft without a check", randomSeeds,
+		newEdit("kv/store/witness_check.go", "r.startCheck(true)", "_ = r")),
+	newMutation("A replica on an old disk waits for only one of its witnesses", onlyWitness,
+		newEdit("kv/store/witness_check.go", "len(r.listAwaited(witnesses)) > 0", "len(r.listAwaited(witnesses)) > 1")),
+	newMutation("A replica on an old disk votes for a shorter log than its witness's", witnessLog,
+		newEdit("kv/witness/floor.go", " || len(f.ListAhead(candidate)) > 0", "")),
+	newMutation("A replica on an old disk campaigns with a shorter log than its witness's", witnessLog,
+		newEdit("kv/store/election.go", " && !r.isBehindWitness()", "")),
+	newMutation("A replica on an old disk does not learn of new voters", inPackage("testing/sim", "TestOldDiskCopiedBeforeAReplicaChangeWaitsForTheNewVoter"),
+		newEdit("kv/store/witness_check.go", "applied != nil && applied.Generation > c.applied.Generation", "false")),
+	newMutation("A split that an old disk has forgotten creates an unchecked replica", copyBeforeSplit,
+		newEdit("kv/store/split.go", "r.checkRightHalf(right)", "")),
+	newMutation("A snapshot recreates a replica that an old disk has forgotten, unchecked", copyBeforeSplit,
+		newEdit("kv/store/snapshot_receive.go", "r.checkCreatedReplica()", "")),
+	newMutation("A witness commits a delayed append of a process that has since restarted on an old disk", inPackage("testing/sim", "TestDelayedAppendOfALostProcessIsDropped"),
+		newEdit("kv/store/messaging.go", "startEpoch < p.startEpoch", "false")),
+	newMutation("An old disk relies on the exclusion of a node that has returned", inPackage("testing/sim", "TestOldExclusionIsNoEvidence"),
+		newEdit("kv/store/exclusions.go", "e.recovered[nodeID] == e.current[nodeID]", "e.recovered[nodeID] != 0")),
+	newMutation("A restarted replica waits for a node that was down before, as if it had an old disk", restartWithOneOut,
+		newEdit("kv/store/witness_check.go", " || c.isRecovered && s.exclusions.wasExcluded(member.NodeID)", "")),
+	newMutation("A checkpoint drops the exclusions, so that a restart looks like an old disk", restartWithOneOut,
+		newEdit("kv/store/checkpoint.go", "s.logExclusions()", "")),
+	newMutation("An old disk gives up its ID while other nodes wait for it", inPackage("testing/sim", "TestPowerLossOnAllNodesWithOneOldDisk"),
+		newEdit("cluster/system/write_off.go", "case r.outcome == outcomeWrittenOff:", "case r.outcome != outcomeDiskAccepted:")),
+	newMutation("A system voter on an old disk waits for only one of its witnesses", inPackage("cluster/system", "TestOldDiskWaitsForTheOnlyWitness"),
+		newEdit("cluster/system/disk_check.go", "len(awaited) == 1 && c.isExclusionConfirmed(awaited[0], witnesses)", "len(awaited) == 1")),
+	newMutation("A system voter on an old disk campaigns with a shorter log than its witness's", memberWitnessLog,
+		newEdit("cluster/system/election.go", " && !r.isBehindWitness()", "")),
+	newMutation("A system voter on an old disk votes for a shorter log than its witness's", memberWitnessLog,
+		newEdit("cluster/system/disk_check.go", "return !c.floor.IsForbiddenVote(&message.raft, r)", "return true")),
+	newMutation("Two system voters on old disks confirm each other's exclusion", memberExclusion,
+		newEdit("cluster/system/disk_check.go", "report != nil && report.hasPassedCheck", "report != nil")),
+	newMutation("A system voter on an old disk relies on an exclusion that has ended", memberExclusion,
+		newEdit("cluster/system/exclusion.go", "case claimed.isEndedIn(r.state):\n\t\treturn standingEnded", "case claimed.isEndedIn(r.state):\n\t\treturn standingConfirmed")),
+	newMutation("A system voter that is only cut off is excluded, as if to guard against an old disk", inPackage("cluster/system", "TestCutOffVoterReturnsWhileAnotherIsDown"),
+		newEdit("cluster/system/exclusion.go", "r.IsPortClosed(found.nodeID)", "true")),
+	newMutation("A leader keeps counting what a system voter's old disk has lost", inPackage("cluster/system", "TestLeaderThatCountsALostAcknowledgementIsDeposed"),
+		newEdit("kv/witness/floor.go", "report.isAcknowledgementLost(log)", "false"),
+		newEdit("cluster/system/replica.go", "witness.RevealsLostEntries(&message, r)", "witness.RevealsLostEntries(&message, r) && false")),
+}

@@ -1,0 +1,33 @@
+package mutation
+
+var (
+	disasters     = inPackage("testing/sim", "TestRecoveryFromAMinority")
+	plannedCopies = inPackage("cluster/recovery", "TestPlanChoosesCopies")
+)
+
+// recoveryMutations removes what makes a recovery from a minority safe.
+var recoveryMutations = []Mutation{
+	newMutation("A recovery keeps an older copy of a range", disasters,
+		newEdit("cluster/recovery/copies.go", "compareProgress(c, s.newest[0]) > 0", "compareProgress(c, s.newest[0]) < 0")),
+	newMutation("A copy that has missed a split outranks the right half", plannedCopies,
+		newEdit("cluster/recovery/copies.go", "cmp.Compare(a.Info.Descriptor.Generation, b.Info.Descriptor.Generation), ", "")),
+	newMutation("A recovered majority discards entries that it does not know to be committed", plannedCopies,
+		newEdit("cluster/recovery/copies.go", "for j, logged := range r.ListLogged() {", "for j, logged := range []store.RangeCopy{r.Applied} {"),
+		newEdit("cluster/recovery/copies.go", "len(r.Logged) > 0", "false")),
+	newMutation("A recovered minority commits entries that a lost leader has replaced", plannedCopies,
+		newEdit("cluster/recovery/copies.go", "if !s.hasElectedLog(r) {", "if false {")),
+	newMutation("A destroyed replica votes in a recovery", plannedCopies,
+		newEdit("cluster/recovery/copies.go", "report.Store.Destroyed[descriptor.RangeID] < voter.ID &&", "")),
+	newMutation("A new generation writes below the expirations of lost nodes", inPackage("cluster/recovery", "TestWriteFloorIsAboveEveryKnownExpiration"),
+		newEdit("cluster/recovery/plan.go", ", report.Store.HighestTimestamp, report.Member.HighestExpiration)", ")")),
+	newMutation("A range without a survivor answers past reads with no rows", disasters,
+		newEdit("kv/store/rebuild.go", "r.state.CollectionThreshold = writeFloor", "r.state.CollectionThreshold = 0")),
+	newMutation("A node removes its plan before its rebuilt ranges are durable", disasters,
+		newEdit("kv/store/rebuild.go", "if err := s.versions.FlushNow(); err != nil {", "if err := error(nil); err != nil {")),
+	newMutation("A superseded recover command commits its plan", inPackage("cluster/recovery", "TestLaterAttemptFencesAnEarlierOne"),
+		newEdit("cluster/recovery/node.go", "attempt == 0 || attempt != n.attempt", "attempt == 0")),
+	newMutation("Two plans share a generation", inPackage("cluster/recovery", "TestPlanThatOnlyALostNodeCommittedHasItsOwnGeneration"),
+		newEdit("cluster/recovery/plan.go", ", report.StagedGeneration+1", "")),
+	newMutation("A lost node connects to the new generation", inPackage("net/transport", "TestHandshakeRefusesOtherGeneration"),
+		newEdit("net/transport/handshake.go", "case h.generation != local.Generation:", "case false:")),
+}

@@ -1,0 +1,33 @@
+package mutation
+
+// requestMutations break the records of retries and request IDs, and the order of one sender's writes.
+var requestMutations = []Mutation{
+	newMutation("A first attempt that its retry has overtaken applies again", randomSeeds,
+		newEdit("kv/replica/retries.go", "(isRetry || record.isRetry)", "isRetry")),
+	newMutation("A restart forgets the results of unexpired writes", inPackage("testing/sim", "TestRetryGetsItsResultAfterAnOutage"),
+		newEdit("kv/store/saved_requests.go", "if offset < endOffset {", "if false {")),
+	newMutation("A repeat of a request ID applies again", randomSeeds,
+		newEdit("kv/replica/requests.go", "isFound && record.RecordedAt < write.Timestamp", "isFound && false")),
+	newMutation("A replayed write takes its own record for that of an earlier write", inPackage("kv/replica", "TestReplayRewritesAVersionWhoseRecordIsInTheData"),
+		newEdit("kv/replica/requests.go", " && record.RecordedAt < write.Timestamp", "")),
+	newMutation("A UUIDv7 applies again after its record is deleted", randomSeeds,
+		newEdit("kv/replica/requests.go", "id.IssuedAt != 0 && id.IssuedAt <= m.Requests.Floor", "false")),
+	newMutation("A UUIDv7 from a fast clock raises the floor above new IDs", randomSeeds,
+		newEdit("kv/replica/requests.go", "max(r.RecordedAt, r.IssuedAt)", "r.RecordedAt")),
+	newMutation("A split drops the right half's floor", randomSeeds,
+		newEdit("kv/replica/machine.go", ", Requests: m.Requests}", "}")),
+	newMutation("A restart forgets the floor", inPackage("testing/sim", "TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted"),
+		newEdit("kv/store/saved_requests.go", "if saved.state != r.machine.Requests {", "if false {")),
+	newMutation("A snapshot omits the records of request IDs", randomSeeds,
+		newEdit("kv/store/snapshot.go", "requeststore.VisitChunk(span, chunk, ", "requeststore.VisitChunk(span, chunk[:0], ")),
+	newMutation("A clock step expires request IDs", inPackage("testing/sim", "TestRequestRetentionCountsElapsedTime"),
+		newEdit("kv/store/request_expiry.go", "s.deps.Cluster.GetAgedTimestamp(s.config.RequestRetention)", "r.getClosed().Add(-s.config.RequestRetention)")),
+	newMutation("Request records do not count toward a split", inPackage("testing/sim", "TestRangeSplitsForItsRequestRecords"),
+		newEdit("kv/store/request_records.go", "versionBytes + requestBytes", "versionBytes")),
+	newMutation("A gateway that resumes starts the writes of callers that have gone", inPackage("net/transport", "TestWaitForInputOutlastsUnreadInput"),
+		newEdit("net/transport/drain.go", "if !s.drain.isEmpty.Load() {", "if false {")),
+	newMutation("A write commits below its sender's previous write", randomSeeds,
+		newEdit("kv/store/write.go", "previous > floor &&", "false &&")),
+	newMutation("A client does not remember its last commit", Test{"client", "TestWritesOfOneClientHaveRisingTimestamps"},
+		Edit{"client/write.go", "w.client.lastCommit.Raise(timestamp)", ""}),
+}

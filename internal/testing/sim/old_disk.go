@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+)
+
+const (
+	// CounterOldDiskAccepted counts the copies that were too recent for the system group to refuse.
+	CounterOldDiskAccepted Counter = "old disk accepted"
+	// CounterOverride counts the decommissions of a lost node that a restarted one was waiting for.
+	CounterOverride Counter = "wait overridden"
+	// operatorDelay is the period at which the operator looks for waits that cannot end by themselves.
+	operatorDelay = 5 * time.Second
+)
+
+// injectOldDisk copies the disk, and restores the copy after anything from one sync to several seconds. It may cut off
+// a second node from the copy on, and stop or cut off a third at the restore, which is then the only witness.
+func injectOldDisk(s *simulation, p *process, duration time.Duration) {
+	m, r := p.machine, s.random
+	if s.updateGrowth(); !s.canLoseNode || !s.isLossTolerated(m) {
+		return
+	}
+	backup, age := m.copyDisk(), r.drawSkewedDuration(s.parameters.maxFaultDuration, 8)
+	s.tracef("%v: the disk is copied", m)
+	if lagging := s.drawMachine(); lagging != m && r.drawChance(70) {
+		s.isolateMachine(lagging, drawElement(r, allChannels, storeChannels, systemChannels), age)
+	}
+	s.recordFault(age)
+	s.scheduleEvent(age, func() {
+		if !s.isInjectingFaults || !s.canLoseNode || m.process == nil || m.disk.nodeID != backup.nodeID {
+			return
+		}
+		m.restoreDisk(backup, r.drawSkewedDuration(duration, 4))
+		if witness := s.drawFaultTarget(); witness != nil && r.drawChance(70) {
+			witnessFaultDuration := 2 * s.drawFaultDuration()
+			drawElement(r, injectCrash, injectIsolation, injectQuickRestart)(s, witness, witnessFaultDuration)
+			s.recordFault(witnessFaultDuration)
+		}
+	})
+}
+
+// copyDisk returns what a snapshot of the block device would hold.
+func (m *machine) copyDisk() *disk {
+	backup := m.disk.cloneDisk()
+	backup.losePower(m.simulation.random)
+	return backup
+}
+
+// restoreDisk restarts a running machine on a copy of its disk.
+func (m *machine) restoreDisk(backup *disk, downtime time.Duration) {
+	m.simulation.tracef("%v: gets an old disk", m)
+	m.restartAfter(downtime)
+	m.simulation.canLoseNode, m.hasOldDisk, m.disk = false, true, backup
+}
+
+// checkWitnessWaits checks that no node waits for another.
+func (s *simulation) checkWitnessWaits() error {
+	for _, p := range s.listProcesses() {
+		if awaited := p.listAwaitedNodes(); len(awaited) > 0 {
+			return fmt.Errorf("%v is waiting for nodes %v", p.machine, awaited)
+		}
+		if p.machine.hasOldDisk && p.node.IsLive() {
+			p.machine.hasOldDisk = false
+			s.counts[CounterOldDiskAccepted]++
+		}
+	}
+	return nil
+}
+
+func (p *process) listAwaitedNodes() []meta.NodeID {
+	status := p.node.Store.GetStatus()
+	return p.node.ListAwaitedNodes(&status)
+}
+
+// decommissionAwaitedNodes is the operator's answer to a wait for a node whose disk is gone.
+// It repeats until every such node has been removed.
+func (s *simulation) decommissionAwaitedNodes() {
+	isPending := false
+	for _, p := range s.listProcesses() {
+		isLost := func(nodeID meta.NodeID) bool {
+			m := s.machinesByNode[nodeID]
+			return m != nil && m.disk.nodeID != nodeID
+		}
+		isPending = isPending || slices.ContainsFunc(p.node.GetView().Nodes, func(record meta.NodeRecord) bool {
+			return isLost(record.ID) && record.Membership != meta.MembershipRemoved
+		})
+		for _, nodeID := range p.listAwaitedNodes() {
+			if isLost(nodeID) {
+				s.decommissionLostNode(p, nodeID)
+			}
+		}
+	}
+	if isPending || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil && !m.isRetired }) {
+		s.scheduleEvent(operatorDelay, s.decommissionAwaitedNodes)
+	}
+}
+
+// decommissionLostNode does what the admin service of p does.
+func (s *simulation) decommissionLostNode(p *process, nodeID meta.NodeID) {
+	s.tracef("%v: waits for the lost node n%d, which is decommissioned", p.machine, nodeID)
+	s.counts[CounterOverride]++
+	p.node.Member.OverrideWait(nodeID)
+	if leader := s.findSystemLeader(); leader != nil {
+		leader.node.Member.SetMembership(nodeID, meta.MembershipDecommissioning, func(system.NodeSummary, error) {})
+	}
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// operation is something that an operator or the placement planner may ask for, here at the range of key.
+type operation func(s *simulation, key oracle.KeyIndex)
+
+// listOperations repeats the operations that should be more frequent.
+func listOperations() []operation {
+	return []operation{requestSplit, requestTransfer, requestTransfer, requestMove, requestMove, requestMembershipChange, requestLeasePreference}
+}
+
+// requestSplit never splits at the first key, because the checks find ranges by their keys.
+func requestSplit(s *simulation, key oracle.KeyIndex) {
+	if p := s.drawRoute(key).getRunningProcess(); p != nil && key > 0 {
+		p.node.Store.Split(key.GetKey(), func(refusal *meta.Error) { s.tracef("%v: split at %s: error %v", p.machine, key, refusal) })
+	}
+}
+
+func requestTransfer(s *simulation, key oracle.KeyIndex) {
+	if p := s.drawRoute(key).getRunningProcess(); p != nil {
+		p.transferLease(key, drawElement(s.random, s.model.GetRange(key).Descriptor.Replicas...).NodeID)
+	}
+}
+
+func (p *process) transferLease(key oracle.KeyIndex, target meta.NodeID) {
+	p.node.Store.TransferLease(key.GetKey(), target, func(refusal *meta.Error) {
+		p.machine.simulation.tracef("%v: transfer of key %s to n%d: error %v", p.machine, key, target, refusal)
+	})
+}
+
+// requestMove orders a range onto random nodes. The planner usually disagrees, and orders it back.
+func requestMove(s *simulation, key oracle.KeyIndex) {
+	var targets []meta.NodeID
+	for _, index := range s.random.Perm(len(s.machines)) {
+		if m := s.machines[index]; m.disk.nodeID != 0 && !m.isDecommissioning && len(targets) < placement.ReplicationFactor {
+			targets = append(targets, m.disk.nodeID)
+		}
+	}
+	if p := s.getLeaseholder(key).process; p != nil && len(targets) == placement.ReplicationFactor {
+		p.orderMove(key, targets...)
+	}
+}
+
+func (p *process) orderMove(key oracle.KeyIndex, targets ...meta.NodeID) {
+	s := p.machine.simulation
+	order := meta.Order{RangeID: s.model.GetRange(key).Descriptor.RangeID, Replicas: targets}
+	s.tracef("%v: order %+v", p.machine, order)
+	p.storeThread.Post(func() { p.node.Store.HandleOrder(order) })
+}
+
+func requestLeasePreference(s *simulation, key oracle.KeyIndex) {
+	if leader := s.findSystemLeader(); leader != nil {
+		preference := placement.LeasePreference{Prefix: drawElement(s.random, nil, key.GetKey()), Region: s.drawMachine().region}
+		s.tracef("lease preference %+v", preference)
+		leader.node.Member.SetLeasePreference(preference, func(error) {})
+	}
+}
+
+// requestMembershipChange adds a node, at most once in a run, or decommissions one.
+func requestMembershipChange(s *simulation, _ oracle.KeyIndex) {
+	m := s.drawMachine()
+	others := slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool { return other == m || other.isRetired })
+	isReplaceable := len(others) >= placement.ReplicationFactor &&
+		slices.ContainsFunc(others, func(other *machine) bool { return other.region == m.region })
+	switch {
+	case s.random.drawChance(70):
+	case len(s.machines) == s.parameters.machineCount && s.random.drawChance(50):
+		s.addMachine().startProcess()
+	case isReplaceable && m.process != nil && s.canLoseNode:
+		s.tracef("%v: is to be decommissioned", m)
+		s.canLoseNode, m.isDecommissioning = false, true
+		s.decommissionMachine(m)
+	}
+}
+
+// decommissionMachine repeats the request until the node has exited.
+func (s *simulation) decommissionMachine(m *machine) {
+	if m.isRetired {
+		return
+	}
+	if leader := s.findSystemLeader(); leader != nil {
+		leader.node.Member.SetMembership(m.disk.nodeID, meta.MembershipDecommissioning, func(system.NodeSummary, error) {})
+	}
+	s.scheduleEvent(time.Second, func() { s.decommissionMachine(m) })
+}

@@ -1,0 +1,79 @@
+package oracle
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+type row struct {
+	key, value string
+	timestamp  hlc.Timestamp
+}
+
+// ReadCall is one read of a client. It implements meta.RowWriter.
+type ReadCall struct {
+	model *Model
+	read  meta.Read
+	keys  []KeyIndex
+	// lastCommit is the newest write to any of keys that had committed when the call began.
+	lastCommit hlc.Timestamp
+	rows       []row
+}
+
+// BeginRead registers a call.
+func (m *Model) BeginRead(read meta.Read) *ReadCall {
+	call := &ReadCall{model: m, read: read}
+	for _, key := range read.Keys {
+		call.keys = append(call.keys, getKeyIndex(key))
+	}
+	if read.IsScan {
+		for key, end := m.ListKeys(read.Span); key < end; key++ {
+			call.keys = append(call.keys, key)
+		}
+	}
+	for _, key := range call.keys {
+		versions := m.keys[key].versions
+		call.lastCommit = max(call.lastCommit, versions[len(versions)-1].timestamp)
+	}
+	return call
+}
+
+// WriteRow implements meta.RowWriter.
+func (c *ReadCall) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
+	c.rows = append(c.rows, row{string(key), string(value), timestamp})
+}
+
+// CheckResult checks that the rows are exactly the model's at one timestamp (P2, P5), and that no later write changes them (P3).
+// A strong read must see every write that committed before it began, which makes the commit a write's linearization point.
+func (c *ReadCall) CheckResult(result meta.ReadResult) {
+	switch at := result.Timestamp; c.read.Mode {
+	case meta.ReadStrong:
+		Require(at >= c.lastCommit, "P5: a strong read of keys %v at %d misses the write at %d", c.keys, at, c.lastCommit)
+	case meta.ReadExact:
+		Require(at == c.read.Timestamp, "an exact read at %d is served at %d", c.read.Timestamp, at)
+	case meta.ReadBounded:
+		Require(at >= c.read.Timestamp, "a read bounded by %d is served at %d", c.read.Timestamp, at)
+	}
+	var expected []row
+	var expectedResumeKey []byte
+	for _, key := range c.keys {
+		history := &c.model.keys[key]
+		history.closed = max(history.closed, result.Timestamp)
+		v := history.versions[history.findVersion(result.Timestamp)]
+		if v.getVisibleTimestamp() == 0 {
+			continue
+		}
+		if c.read.IsScan && len(expected) == c.read.RowLimit {
+			expectedResumeKey = key.GetKey()
+			break
+		}
+		expected = append(expected, row{key.String(), string(v.value), v.timestamp})
+	}
+	if !slices.Equal(c.rows, expected) || !bytes.Equal(result.ResumeKey, expectedResumeKey) {
+		Fail("P2: a read of keys %v at %d returns %v and resume key %q, expected %v and %q",
+			c.keys, result.Timestamp, c.rows, result.ResumeKey, expected, expectedResumeKey)
+	}
+}

@@ -1,0 +1,54 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// RecoverSpan drops the writes above completeThrough, which a recovery from a minority has given up, and returns their number.
+// The other checks then demand that all earlier writes are present, that no dropped or refused write appears,
+// and that new writes are above every timestamp that a lost node has closed.
+func (m *Model) RecoverSpan(span meta.Span, completeThrough hlc.Timestamp) (droppedCount int) {
+	for key, end := m.ListKeys(span); key < end; key++ {
+		history := &m.keys[key]
+		keptCount := history.findVersion(completeThrough) + 1
+		for _, v := range history.versions[keptCount:] {
+			history.dropped, droppedCount = append(history.dropped, v.timestamp), droppedCount+1
+		}
+		history.versions = history.versions[:keptCount]
+	}
+	return droppedCount
+}
+
+// ForgetUnknowablePromises lowers the closed timestamps that are above presentBound to writeFloor. presentBound is the lowest
+// wall clock of a survivor plus what a recovery adds to it. A timestamp beyond that is known only to nodes that have seen it.
+func (m *Model) ForgetUnknowablePromises(presentBound, writeFloor hlc.Timestamp) {
+	for i := range m.keys {
+		if history := &m.keys[i]; history.closed > presentBound {
+			history.closed = min(history.closed, writeFloor)
+		}
+	}
+}
+
+// NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.
+func (m *Model) NewStoppedChecker(nodeID meta.NodeID) *ProcessChecker {
+	c := m.NewProcessChecker(nodeID)
+	c.isStopped = true
+	return c
+}
+
+func (c *ProcessChecker) isReplayOfDropped(key KeyIndex, v version) bool {
+	return c.isStopped && slices.Contains(c.model.keys[key].dropped, v.timestamp)
+}
+
+// EmptySpan drops all writes of a span that has no surviving replica, which refuses reads below threshold from now on.
+func (m *Model) EmptySpan(span meta.Span, threshold hlc.Timestamp) {
+	m.RecoverSpan(span, 0)
+	for key, end := m.ListKeys(span); key < end; key++ {
+		history := &m.keys[key]
+		Require(threshold >= history.closed, "key %s restarts empty at %d, where it has been served up to %d", key, threshold, history.closed)
+		history.emptiedAt = threshold
+	}
+}

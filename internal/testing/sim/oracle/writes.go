@@ -1,0 +1,107 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// WriteCall is one write of a client, with all its attempts.
+type WriteCall struct {
+	model *Model
+	key   KeyIndex
+	write meta.Write
+	// startIndex is the key's current version when the call began.
+	startIndex int
+	// committedAt is zero until the write commits.
+	committedAt hlc.Timestamp
+	isRefused   bool
+}
+
+// CanWriteWithoutValue reports whether a delete or an empty value may be written to key.
+// Versions are matched to calls by value, so each key has at most one undecided call without a value.
+func (m *Model) CanWriteWithoutValue(key KeyIndex) bool {
+	call := m.keys[key].valuelessCall
+	return call == nil || call.committedAt != 0 || call.isRefused
+}
+
+// GetLastCommit returns the highest commit timestamp so far, which a client may have been told.
+func (m *Model) GetLastCommit() (last hlc.Timestamp) {
+	for i := range m.keys {
+		versions := m.keys[i].versions
+		last = max(last, versions[len(versions)-1].timestamp)
+	}
+	return last
+}
+
+// BeginWrite registers a call. A value that is not empty must be unique.
+func (m *Model) BeginWrite(write meta.Write) *WriteCall {
+	key := getKeyIndex(write.Key)
+	call := &WriteCall{model: m, key: key, write: write, startIndex: len(m.keys[key].versions) - 1}
+	if len(write.Value) == 0 {
+		m.keys[key].valuelessCall = call
+	} else {
+		m.callsByValue[string(write.Value)] = call
+	}
+	return call
+}
+
+func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
+	write := &c.write
+	Require(c.committedAt == 0, "P5: the write of %q to key %s commits twice, at %d and %d", write.Value, c.key, c.committedAt, timestamp)
+	Require(!c.isRefused, "the write of %q to key %s commits at %d after it was refused", write.Value, c.key, timestamp)
+	Require(timestamp >= write.MinTimestamp && (write.MaxTimestamp == 0 || timestamp <= write.MaxTimestamp),
+		"a write to key %s commits at %d, outside [%d, %d]", c.key, timestamp, write.MinTimestamp, write.MaxTimestamp)
+	Require(timestamp > write.PreviousCommit || write.MaxTimestamp != 0 && write.MaxTimestamp <= write.PreviousCommit,
+		"a write to key %s commits at %d, not above its sender's acknowledged write at %d", c.key, timestamp, write.PreviousCommit)
+	Require(!write.HasCondition || write.IfTimestamp == previous.getVisibleTimestamp(),
+		"a write to key %s with if_timestamp %d commits over version %d", c.key, write.IfTimestamp, previous.getVisibleTimestamp())
+	c.committedAt = timestamp
+}
+
+// IsInHistory reports whether the write has committed, and no recovery has dropped it.
+func (c *WriteCall) IsInHistory() bool {
+	history := &c.model.keys[c.key]
+	return c.committedAt != 0 && history.versions[history.findVersion(c.committedAt)].timestamp == c.committedAt
+}
+
+// CheckAcknowledgement checks P1 at the moment of the acknowledgement. descriptor is the range as the leaseholder has applied it.
+func (c *WriteCall) CheckAcknowledgement(timestamp hlc.Timestamp, descriptor *meta.Descriptor) {
+	Require(timestamp == c.committedAt, "P1: the write of %q to key %s is acknowledged at %d, and committed at %d",
+		c.write.Value, c.key, timestamp, c.committedAt)
+	// A joint configuration is two configurations, each of which lacks one of the voters, unless a sole voter is joined by all others.
+	omissions := []func(meta.ReplicaID) bool{
+		func(id meta.ReplicaID) bool { return id == descriptor.Incoming },
+		func(id meta.ReplicaID) bool { return id == descriptor.Outgoing },
+	}
+	if soleVoter := descriptor.Incoming; soleVoter != 0 && soleVoter == descriptor.Outgoing {
+		omissions[0], omissions[1] = func(id meta.ReplicaID) bool { return id != soleVoter }, func(meta.ReplicaID) bool { return false }
+	}
+	for _, isOmitted := range omissions {
+		appliedCount, voterCount := 0, 0
+		for _, member := range descriptor.Replicas {
+			if member.IsLearner || isOmitted(member.ID) {
+				continue
+			}
+			if voterCount++; c.model.keys[c.key].closedByNode[member.NodeID] >= timestamp {
+				appliedCount++
+			}
+		}
+		Require(2*appliedCount > voterCount, "P1: the write to key %s at %d is acknowledged when %d of %d voters have applied it",
+			c.key, timestamp, appliedCount, voterCount)
+	}
+}
+
+// CheckRefusal checks the final refusal of a call, after which the write must never commit.
+func (c *WriteCall) CheckRefusal(refusal *meta.Error) {
+	Require(c.committedAt == 0, "the write of %q to key %s committed at %d, and is refused with %v", c.write.Value, c.key, c.committedAt, refusal)
+	c.isRefused = true
+	if refusal.Code == meta.CodeConditionFailed {
+		wasCurrent := slices.ContainsFunc(c.model.keys[c.key].versions[c.startIndex:], func(v version) bool {
+			return v.getVisibleTimestamp() == refusal.Timestamp
+		})
+		Require(wasCurrent && refusal.Timestamp != c.write.IfTimestamp,
+			"if_timestamp %d of key %s fails on version %d, which never contradicted it during the call", c.write.IfTimestamp, c.key, refusal.Timestamp)
+	}
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// maxReadSuspension bounds the time for which a read is held in the middle.
+const maxReadSuspension = 2 * time.Second
+
+// startRandomRead sends a read of any kind to any machine.
+func (s *simulation) startRandomRead() {
+	r, key := s.random, s.drawKey()
+	read := s.drawRead(key)
+	if read.Mode != meta.ReadStrong && r.drawChance(75) {
+		if p := s.drawMachine().getRunningProcess(); p != nil {
+			_ = p.serveRead(s.model.BeginRead(read), read) // Any replica may refuse.
+		}
+	} else if p := s.drawRoute(key).process; p != nil {
+		p.startLeaseholderRead(read, func(*meta.Error) {})
+	}
+}
+
+func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
+	r := s.random
+	read := meta.Read{Mode: drawElement(r, meta.ReadStrong, meta.ReadExact, meta.ReadExact, meta.ReadBounded)}
+	if read.Mode == meta.ReadStrong {
+		read.TrustsLease = s.drawLeaseTrust()
+	} else {
+		// Timestamps gather at the edges: around the retention, the collection threshold that trails it,
+		// the closed timestamp and the clock bound.
+		retention := s.parameters.node.Store.Retention
+		age := drawElement(r, retention, retention+5*time.Second, 3*time.Second, 300*time.Millisecond, 0, -300*time.Millisecond, -2*time.Second)
+		read.Timestamp = s.readClusterTime().Add(r.drawDuration(-200*time.Millisecond, 200*time.Millisecond) - age)
+	}
+	if r.drawChance(50) {
+		read.RangeID = s.model.GetRange(key).Descriptor.RangeID
+	}
+	end := min(key+1+oracle.KeyIndex(drawElement(r, 0, 0, 1, 4)), oracle.KeyIndex(s.parameters.keyCount))
+	if read.IsScan = r.drawChance(30); read.IsScan {
+		read.Span, read.RowLimit = meta.Span{Start: key.GetKey(), End: end.GetKey()}, drawElement(r, 1, 2, 100)
+		return read
+	}
+	for ; key < end; key++ {
+		read.Keys = append(read.Keys, key.GetKey())
+	}
+	return read
+}
+
+// startLeaseholderRead has the timestamp closed on demand, then reads, and calls done with the outcome.
+func (p *process) startLeaseholderRead(read meta.Read, done func(*meta.Error)) {
+	s := p.machine.simulation
+	call := s.model.BeginRead(read)
+	p.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, refusal *meta.Error) {
+		if refusal != nil {
+			s.counts[getErrorCounter(refusal.Code)]++
+			done(refusal)
+			return
+		}
+		p.scheduleTask(0, func() {
+			exact := read
+			exact.Mode, exact.Timestamp = meta.ReadExact, timestamp
+			refusal := p.serveRead(call, exact)
+			switch {
+			case refusal != nil:
+				oracle.Require(refusal.Code != meta.CodeNotClosed, "node %d has closed %d on demand, and refuses the read: %v", p.nodeID, timestamp, refusal)
+			case read.Mode == meta.ReadStrong:
+				s.counts[CounterStrongRead]++
+			default:
+				s.counts[CounterOnDemandRead]++
+			}
+			done(refusal)
+		})
+	})
+}
+
+// serveRead runs a read as a client's goroutine would, and checks the result. While faults are injected, one read at
+// a time is suspended just before or after it opens storage, until the store has deleted something.
+func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) *meta.Error {
+	s := p.machine.simulation
+	wasSuspended := false
+	if s.isInjectingFaults && !s.isReadSuspended {
+		p.engine.onNextIterator = func(open func()) {
+			wasSuspended = true
+			if s.random.drawChance(25) {
+				open()
+				p.suspendRead()
+			} else {
+				p.suspendRead()
+				open()
+			}
+		}
+	}
+	result, refusal := p.node.Store.Read(&read, call)
+	p.engine.onNextIterator = nil
+	if s.trace != nil {
+		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, refusal)
+	}
+	switch {
+	case p.machine.process != p:
+		return meta.NewError(meta.CodeUnavailable, "node %d crashed during the read", p.nodeID)
+	case refusal != nil && wasSuspended:
+		s.counts[CounterReadInvalidated]++
+	case refusal != nil:
+		s.counts[getErrorCounter(refusal.Code)]++
+	default:
+		call.CheckResult(result)
+		if !result.IsLeaseholder {
+			s.counts[CounterFollowerRead]++
+		}
+	}
+	return refusal
+}
+
+func (p *process) suspendRead() {
+	s, deletionCount := p.machine.simulation, p.engine.deletionCount
+	s.isReadSuspended = true
+	if s.waitUntil(s.random.drawDuration(0, maxReadSuspension), func() bool { return p.engine.deletionCount > deletionCount }) {
+		s.counts[CounterReadAcrossDeletion]++
+	}
+	s.isReadSuspended = false
+}

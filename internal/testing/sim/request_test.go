@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+const testRequestRetention = 2 * time.Minute
+
+func newRequestParameters() parameters {
+	p := newParameters(3)
+	p.node.Store.RequestRetention, p.node.Store.ExpiryPageBytes = testRequestRetention, 100
+	return p
+}
+
+// newNamedWriter returns a put with a request ID, which is opaque if issuedAt is zero.
+func (s *scenario) newNamedWriter(key oracle.KeyIndex, issuedAt hlc.Timestamp) *writer {
+	write := s.makePut(key)
+	replaceNonce(&write, issuedAt)
+	return s.newWriter(key, write)
+}
+
+// requireAcknowledgement sends one attempt to the leaseholder. The oracle checks that a repeat gets the first timestamp.
+func (s *scenario) requireAcknowledgement(w *writer) {
+	w.acknowledgedAt = 0
+	w.sendAttempt(s.getLeaseholder(w.key), 0, func() {})
+	s.requireEvent(time.Second, "an acknowledgement", func() bool { return w.acknowledgedAt != 0 })
+}
+
+func (s *scenario) requireWriteRefusal(w *writer, code meta.Code) {
+	before := s.counts[getErrorCounter(code)]
+	w.sendAttempt(s.getLeaseholder(w.key), 0, func() {})
+	s.requireEvent(time.Second, string(code), func() bool { return s.counts[getErrorCounter(code)] > before })
+}
+
+func (s *scenario) restartAllMachines(downtime time.Duration) {
+	for _, m := range s.machines {
+		m.restartAfter(downtime)
+	}
+	s.runFor(downtime + s.parameters.node.System.LivenessTTL)
+	s.requireProgress()
+}
+
+func (m *machine) measureRequestRecords() int64 {
+	sizeBytes, _, err := requeststore.New(m.process.node.Store.GetHistory().GetUnversioned()).MeasureSpan(meta.Span{})
+	oracle.Require(err == nil, "%v: %v", m, err)
+	return sizeBytes
+}
+
+func TestRequestRetentionCountsElapsedTime(t *testing.T) {
+	runScenario(t, newRequestParameters(), func(s *scenario) {
+		start, unnamed := s.now, s.newWriter(0, s.makePut(0))
+		writers := []*writer{s.newNamedWriter(0, 0), s.newNamedWriter(0, s.readClusterTime())}
+		for _, w := range append(writers, unnamed) {
+			s.requireAcknowledgement(w)
+		}
+		s.clusterClockOffset += 48 * time.Hour
+		for _, m := range s.machines {
+			s.correctClock(m)
+		}
+		s.runFor(start + testRequestRetention - time.Second - s.now)
+		oracle.Require(s.readClusterTime().Sub(unnamed.acknowledgedAt) > 48*time.Hour, "the cluster time has not followed the clocks")
+		for _, w := range writers {
+			s.requireAcknowledgement(w)
+		}
+		s.requireWriteRefusal(unnamed, meta.CodeWriteExpired)
+	})
+}
+
+func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
+	runScenario(t, newRequestParameters(), func(s *scenario) {
+		// Releasing the records of the setup's writes saves the state, which must not happen between the steps below.
+		s.runFor(2 * meta.MaxNonceLifetime)
+		now := s.readClusterTime()
+		// Nothing has expired yet, so the age of an ID is no reason to reject it.
+		old, future := s.newNamedWriter(0, now.Add(-48*time.Hour)), s.newNamedWriter(0, now.Add(48*time.Hour))
+		recent := s.newNamedWriter(0, now)
+		for _, w := range []*writer{old, future, recent, s.newNamedWriter(1, 0), s.newNamedWriter(2, 0)} {
+			s.requireAcknowledgement(w)
+		}
+		recordBytes := s.holder.measureRequestRecords() / 5
+		// The split saves the state, so a replay from there would meet this repeat without the first attempt.
+		s.holder.startSplit(splitKey)
+		s.runFor(2 * time.Second)
+		s.requireAcknowledgement(recent)
+		s.runFor(2 * testRequestRetention)
+		for _, m := range s.machines {
+			oracle.Require(m.measureRequestRecords() == recordBytes, "%v has %d bytes of records, expected %d", m, m.measureRequestRecords(), recordBytes)
+		}
+		s.restartAllMachines(time.Second)
+		s.requireWriteRefusal(old, meta.CodeRequestIDExpired)
+		s.requireWriteRefusal(recent, meta.CodeRequestIDExpired)
+		s.requireAcknowledgement(future)
+		s.requireAcknowledgement(s.newNamedWriter(0, now+1))
+	})
+}
+
+func TestRetryGetsItsResultAfterAnOutage(t *testing.T) {
+	p := newRequestParameters()
+	p.node.Store.CheckpointBytes = 1
+	runScenario(t, p, func(s *scenario) {
+		unnamed, named := s.newWriter(0, s.makePut(0)), s.newNamedWriter(0, 0)
+		s.requireAcknowledgement(unnamed)
+		s.requireAcknowledgement(named)
+		s.runFor(time.Second)
+		s.restartAllMachines(30 * time.Second)
+		s.requireAcknowledgement(unnamed)
+		s.restartAllMachines(48 * time.Hour)
+		s.requireAcknowledgement(named)
+	})
+}
+
+// The versions alone stay below SplitBytes.
+func TestRangeSplitsForItsRequestRecords(t *testing.T) {
+	p := newRequestParameters()
+	p.node.Store.SplitBytes = 300
+	runScenario(t, p, func(s *scenario) {
+		var writers []*writer
+		for key := range oracle.KeyIndex(6) {
+			writers = append(writers, s.newNamedWriter(key, 0))
+			s.requireAcknowledgement(writers[key])
+			s.runFor(2 * time.Second)
+		}
+		oracle.Require(len(s.listRanges()) > 1, "the range has not split")
+		for _, w := range writers {
+			s.requireAcknowledgement(w)
+		}
+	})
+}
+
+func TestWriteFollowsACommitBeyondTheClockBound(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		write := s.makePut(0)
+		// The commit stands for one at a leaseholder whose clock is ahead by the bound.
+		s.highestClusterOffset += s.parameters.node.Store.MaxClockOffset
+		write.PreviousCommit = s.readClusterTime().Add(s.parameters.node.Store.MaxClockOffset * 19 / 10)
+		start := s.now
+		s.requireAcknowledgement(s.newWriter(0, write))
+		oracle.Require(s.now-start < 200*time.Millisecond, "the write has waited %v", s.now-start)
+	})
+}

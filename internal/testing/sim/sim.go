@@ -1,0 +1,183 @@
+// Package sim runs a whole cluster of production nodes on one thread, against a simulated network,
+// disks and clocks, and has package oracle check every step. A run is determined by its seed.
+//
+// A run boots a cluster, injects faults under load, heals, and demands progress. Some runs repeat
+// that, and some then impose one lasting fault and demand that the ranges stay available.
+// Others lose any number of nodes for good, and recover from the rest.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// Result is the outcome of one run.
+type Result struct {
+	Seed Seed
+	// Err is nil if every check has passed.
+	Err    error
+	Counts Counts
+	// SimulatedTime is the length of the run.
+	SimulatedTime time.Duration
+	// Fingerprint is a checksum of all messages and the times at which they were sent.
+	Fingerprint uint32
+}
+
+type simulation struct {
+	scheduler
+	random     random
+	parameters parameters
+	model      *oracle.Model
+	raftModel  *oracle.RaftModel
+	// trace is nil unless the run is traced.
+	trace       io.Writer
+	counts      Counts
+	fingerprint uint32
+
+	machines       []*machine
+	machinesByNode map[meta.NodeID]*machine
+	noise          networkNoise
+	// rangeMessageCount counts the Raft and snapshot messages of all stores.
+	rangeMessageCount int
+	// clusterClockOffset is what correct wall clocks add to true time, and highestClusterOffset the most that any cluster time has added.
+	clusterClockOffset, highestClusterOffset time.Duration
+	time                                     timeChecker
+
+	isInjectingFaults bool
+	// faults is the subset that the current fault phase uses.
+	faults []fault
+	// faultsEndAt is when the last fault injected so far ends.
+	faultsEndAt time.Duration
+	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
+	canLoseNode     bool
+	growth          growth
+	isReadSuspended bool
+	writeCount      uint64
+}
+
+// Run runs one seed. If trace is not nil, it receives one line per fault, request and change of a replica.
+func Run(seed Seed, trace io.Writer) Result {
+	r := newRandom(seed)
+	s := newSimulation(r, drawParameters(r), trace)
+	err := s.runScript(func() {
+		for range s.parameters.roundCount {
+			if s.injectFaults(); !s.finishFaultPhase() {
+				return
+			}
+		}
+		if leader := s.findSystemLeader(); leader != nil && s.random.drawChance(availabilityTestPercent) {
+			systemVoters := s.listSystemVoters(leader)
+			s.imposeLastingFault()
+			s.requireAvailability(systemVoters)
+		} else if s.random.drawChance(disasterPercent) {
+			s.runDisaster()
+		}
+	})
+	return Result{Seed: seed, Err: err, Counts: s.counts, SimulatedTime: s.now, Fingerprint: s.fingerprint}
+}
+
+// finishFaultPhase heals the cluster and demands its recovery. If it has lost a majority while
+// growing, only the ranges with a promise must recover, and the result is false.
+func (s *simulation) finishFaultPhase() bool {
+	if s.removeFaults(); s.hasLostMajority() {
+		s.requireWritable(progressTimeout, s.listPromisedRanges())
+		return false
+	}
+	s.requireProgress()
+	s.growth.lostNodeID = 0
+	return true
+}
+
+func newSimulation(r random, p parameters, trace io.Writer) *simulation {
+	s := &simulation{random: r, parameters: p, trace: trace, counts: Counts{}, machinesByNode: map[meta.NodeID]*machine{}}
+	s.model = oracle.NewModel(p.keyCount, p.node.Store.Retention, s.getClockLimit)
+	s.raftModel = oracle.NewRaftModel()
+	s.tracef("parameters: %+v", p)
+	return s
+}
+
+// runScript boots the cluster and runs script. It returns the first violation, or the first panic of a node.
+func (s *simulation) runScript(script func()) (err error) {
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case oracle.ViolationError:
+			err = fmt.Errorf("at %v: %w", s.now, failure)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, failure, debug.Stack())
+		}
+	}()
+	s.checkTimePeriodically()
+	s.bootCluster()
+	script()
+	for _, p := range s.listProcesses() {
+		p.collectCounts()
+	}
+	return nil
+}
+
+// bootCluster initializes a cluster, and returns once every machine runs a node.
+func (s *simulation) bootCluster() {
+	request := system.InitRequest{ClusterID: "simulation", FirstMember: 1}
+	for range s.parameters.machineCount {
+		request.Nodes = append(request.Nodes, s.addMachine().makeJoinRequest())
+	}
+	for i := 1; i < s.parameters.initialRangeCount; i++ {
+		request.SplitKeys = append(request.SplitKeys, oracle.KeyIndex(i*s.parameters.keyCount/s.parameters.initialRangeCount).GetKey())
+	}
+	first := s.machines[0]
+	first.disk.systemLog.OnSync = func() { s.scheduleEvent(0, func() { first.disk.systemLog.CompleteSync() }) }
+	system.Initialize(first.disk.systemLog, request, func(result system.JoinResult, err error) {
+		oracle.Require(err == nil, "initializing the cluster: %v", err)
+		s.scheduleEvent(0, func() { first.bootstrapDisk(result) })
+	})
+	for _, m := range s.machines[1:] {
+		m.joinCluster(request.Nodes[m.index])
+	}
+	hasJoined := s.waitUntil(progressTimeout, func() bool { return len(s.machinesByNode) == len(s.machines) })
+	oracle.Require(hasJoined, "%d of %d nodes have joined a new cluster", len(s.machinesByNode), len(s.machines))
+}
+
+// listProcesses returns the processes of the machines that are up, paused ones included.
+func (s *simulation) listProcesses() []*process {
+	var processes []*process
+	for _, m := range s.machines {
+		if m.process != nil {
+			processes = append(processes, m.process)
+		}
+	}
+	return processes
+}
+
+// findProcess returns the process that runs as a node, or nil.
+func (s *simulation) findProcess(nodeID meta.NodeID) *process {
+	if m := s.machinesByNode[nodeID]; m != nil && m.disk.nodeID == nodeID {
+		return m.process
+	}
+	return nil
+}
+
+func (s *simulation) drawMachine() *machine { return drawElement(s.random, s.machines...) }
+
+func (s *simulation) drawKey() oracle.KeyIndex {
+	return oracle.KeyIndex(s.random.IntN(s.parameters.keyCount))
+}
+
+// getLeaseholder returns the machine that holds the newest lease of key's range.
+func (s *simulation) getLeaseholder(key oracle.KeyIndex) *machine {
+	return s.machinesByNode[s.model.GetRange(key).Leaseholder]
+}
+
+// drawRoute returns the machine to which a client with a somewhat outdated cache sends a request for the leaseholder.
+func (s *simulation) drawRoute(key oracle.KeyIndex) *machine {
+	if s.random.drawChance(30) {
+		return s.drawMachine()
+	}
+	return s.getLeaseholder(key)
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"runtime"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+var seedCount = flag.Int("seeds", 1500, "number of seeds that TestRandomSeeds runs")
+
+// TestRandomSeeds also requires the seeds to reach every rare path, since a check that never runs cannot fail.
+func TestRandomSeeds(t *testing.T) {
+	batch := Batch{FirstSeed: 1, SeedCount: *seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 1}
+	if testing.Short() {
+		batch.SeedCount /= 10
+	}
+	summary := RunBatch(batch)
+	for _, failure := range summary.Failures {
+		t.Fatalf("seed %d: %v\nreplay with: go run ./internal/testing/sim/cmd/simulate -trace -seed %d", failure.Seed, failure.Err, failure.Seed)
+	}
+	expected := []Counter{
+		CounterAcknowledgedWrite, CounterAmbiguousWrite, CounterFollowerRead, CounterStrongRead, CounterOnDemandRead,
+		CounterReadAcrossDeletion, CounterReadInvalidated, CounterElection, CounterTakeover, CounterTransfer, CounterSplit,
+		CounterSnapshot, CounterFullUpdate, CounterDeletion, CounterExcision, CounterCheckpoint, CounterFailedSync, CounterEmptyDisk,
+		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterKeptClosedTimestamp, CounterSyncWindowCrash,
+	}
+	for _, code := range []meta.Code{
+		meta.CodeConditionFailed, meta.CodeTimestampRefused, meta.CodeNotClosed, meta.CodeNoLocalReplica, meta.CodeHistoryCollected,
+		meta.CodeUnavailable, meta.CodeOverloaded, meta.CodeOutcomeUnknown, meta.CodeNotLeaseholder, meta.CodeRangeMismatch,
+		meta.CodeWriteExpired, meta.CodeRequestIDExpired,
+	} {
+		expected = append(expected, getErrorCounter(code))
+	}
+	for _, counter := range expected {
+		if summary.Counts[counter] == 0 {
+			t.Errorf("%d seeds never reached %q", summary.RunCount, counter)
+		}
+	}
+}
+
+func TestSeedReplaysIdentically(t *testing.T) {
+	fingerprints := map[uint32]bool{}
+	const replayCount = 10
+	for seed := range Seed(replayCount) {
+		var firstTrace, secondTrace bytes.Buffer
+		untraced, first, second := Run(seed, nil), Run(seed, &firstTrace), Run(seed, &secondTrace)
+		if first.Fingerprint != untraced.Fingerprint || second.Fingerprint != untraced.Fingerprint {
+			t.Errorf("seed %d has the fingerprints %x, %x and %x", seed, untraced.Fingerprint, first.Fingerprint, second.Fingerprint)
+		}
+		if !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+			t.Errorf("seed %d has two traces, of %d and %d bytes", seed, firstTrace.Len(), secondTrace.Len())
+		}
+		fingerprints[untraced.Fingerprint] = true
+	}
+	if len(fingerprints) != replayCount {
+		t.Errorf("%d seeds have %d distinct fingerprints", replayCount, len(fingerprints))
+	}
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// injectSuspension pauses a machine as a hypervisor does: its monotonic clock stands still too.
+// Its wall clock is either set forward when it resumes, or corrected later.
+func injectSuspension(s *simulation, p *process, duration time.Duration) {
+	m := p.machine
+	if !s.parameters.hasSuspensions || s.now < m.pausedUntil {
+		return
+	}
+	duration += drawElement(s.random, 0, s.parameters.node.System.LivenessTTL, s.parameters.node.System.LivenessTTL)
+	s.recordFault(duration)
+	s.suspendMachine(m, duration)
+	// Strong reads that arrived during the suspension race with the peers' messages, whose connections may have broken.
+	if s.random.drawChance(70) {
+		s.isolateMachine(m, allChannels, duration)
+	}
+	s.scheduleEvent(duration, func() {
+		for key := range oracle.KeyIndex(s.parameters.keyCount) {
+			if m.process == p {
+				p.startLeaseholderRead(meta.Read{Keys: [][]byte{key.GetKey()}}, func(*meta.Error) {})
+			}
+		}
+	})
+	if s.random.drawChance(80) {
+		s.setClockOffset(m, m.clock.offset-duration)
+		s.scheduleEvent(2*duration, func() { s.correctClock(m) })
+		s.recordFault(2 * duration)
+	}
+}
+
+func (s *simulation) suspendMachine(m *machine, duration time.Duration) {
+	s.tracef("%v: is suspended for %v", m, duration)
+	m.pausedUntil = s.now + duration
+	m.clock.stoppedDuration += duration
+	// Staleness assumes running monotonic clocks. The machine trusts its cluster time for one more TTL.
+	m.clock.unreliableUntil = max(m.clock.unreliableUntil, m.pausedUntil+s.parameters.node.System.LivenessTTL)
+	s.time.timeline.ExcuseStaleness(m.clock.unreliableUntil)
+}
+
+// drawLeaseTrust chooses whether a strong read trusts the lease. That option assumes running monotonic clocks,
+// so it is used only in runs whose machines are never suspended.
+func (s *simulation) drawLeaseTrust() bool {
+	return !s.parameters.hasSuspensions && s.random.drawChance(50)
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// thread is one event loop of a process. It implements eventloop.Executor.
+type thread struct {
+	owner   *process
+	process eventloop.ProcessFunc
+	// tasks wait for the next step. spareTasks is the buffer of the previous one.
+	tasks, spareTasks []func()
+	// deadline is the instant for which a timer is set, or zero.
+	deadline hlc.Instant
+	// hasFailedSync is true once a sync of the thread's log has reported an error.
+	hasFailedSync bool
+}
+
+// Post implements eventloop.Executor.
+func (t *thread) Post(task func()) {
+	if t.tasks = append(t.tasks, task); len(t.tasks) == 1 {
+		s := t.owner.machine.simulation
+		t.owner.scheduleTask(s.random.drawDuration(time.Microsecond, s.parameters.threadLatency), t.runIteration)
+	}
+}
+
+// Dispatch implements eventloop.Executor.
+func (t *thread) Dispatch(task func()) { t.Post(task) }
+
+// Expedite implements eventloop.Executor.
+func (t *thread) Expedite(task func()) { t.Post(task) }
+
+// Go implements eventloop.Executor. The task runs in one piece, possibly much later.
+func (t *thread) Go(task func()) {
+	s := t.owner.machine.simulation
+	delay := time.Millisecond
+	if s.isInjectingFaults {
+		delay = s.random.drawSkewedDuration(s.parameters.backgroundLatency, 10)
+	}
+	t.owner.scheduleTask(delay, task)
+}
+
+// runIteration is one iteration of the event loop.
+func (t *thread) runIteration() {
+	s := t.owner.machine.simulation
+	batch, changeCount := t.tasks, s.model.CountRangeChanges()
+	t.tasks = t.spareTasks[:0]
+	for _, task := range batch {
+		task()
+	}
+	t.spareTasks = batch
+	next, err := t.process()
+	if t == &t.owner.storeThread {
+		t.owner.checkViews()
+		t.owner.traceReplicas()
+	}
+	if err != nil {
+		t.owner.machine.handleExit(err, t.hasFailedSync)
+		return
+	}
+	if t.hasFailedSync {
+		oracle.Fail("node %d keeps running after a failed sync", t.owner.nodeID)
+	}
+	if s.model.CountRangeChanges() > changeCount {
+		s.injectFaultAfterChange(t.owner)
+	}
+	if t.deadline == 0 || next < t.deadline {
+		t.setTimer(next)
+	}
+}
+
+func (t *thread) setTimer(deadline hlc.Instant) {
+	t.deadline = deadline
+	t.owner.scheduleTask(t.owner.machine.clock.getDelay(deadline), func() {
+		if t.deadline == deadline {
+			t.deadline = 0
+			t.runIteration()
+		}
+	})
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+const (
+	maxWriteAttempts = 6
+	// maxAttemptTimeout bounds a client's wait for an answer. Shorter timeouts make attempts overlap.
+	maxAttemptTimeout = 4 * time.Second
+)
+
+// writer is a client with one write to make.
+type writer struct {
+	simulation *simulation
+	key        oracle.KeyIndex
+	write      meta.Write
+	call       *oracle.WriteCall
+	// attemptCount counts all attempts, and ambiguousCount those that are unanswered or may still commit.
+	attemptCount, ambiguousCount int
+	// isDecided is true once the client knows the outcome, and acknowledgedAt is not zero if that was success.
+	isDecided      bool
+	acknowledgedAt hlc.Timestamp
+	// isAbandoned is true if the client has ended the call without any attempt having been evaluated.
+	isAbandoned bool
+	// recoveryCount is that of the simulation when the call began.
+	recoveryCount uint64
+}
+
+// makePut returns an unconditional put of a unique value, with a unique nonce.
+func (s *simulation) makePut(key oracle.KeyIndex) meta.Write {
+	s.writeCount++
+	return meta.Write{
+		Key: key.GetKey(), Value: strconv.AppendUint([]byte("v"), s.writeCount, 10),
+		Nonce: meta.Nonce(s.writeCount), Expiration: s.readClusterTime().Add(meta.MaxNonceLifetime),
+	}
+}
+
+// replaceNonce gives a write from makePut a caller's request ID instead, which is opaque if issuedAt is zero.
+func replaceNonce(write *meta.Write, issuedAt hlc.Timestamp) {
+	write.RequestID = meta.NewRequestID(write.Key, strconv.FormatUint(uint64(write.Nonce), 10))
+	write.RequestID.IssuedAt, write.Nonce, write.Expiration = issuedAt, 0, 0
+}
+
+func (s *simulation) newWriter(key oracle.KeyIndex, write meta.Write) *writer {
+	return &writer{simulation: s, key: key, write: write, call: s.model.BeginWrite(write), recoveryCount: s.counts[CounterRecovery]}
+}
+
+// startPut sends a single attempt to one machine.
+func (s *simulation) startPut(m *machine, key oracle.KeyIndex) *writer {
+	w := s.newWriter(key, s.makePut(key))
+	w.sendAttempt(m, 0, func() {})
+	return w
+}
+
+func (s *simulation) startRandomWrite() {
+	r, key := s.random, s.drawKey()
+	write, now := s.makePut(key), s.readClusterTime()
+	if r.drawChance(25) && s.model.CanWriteWithoutValue(key) {
+		write.Value, write.IsDelete = nil, r.drawChance(75)
+	}
+	if r.drawChance(25) {
+		write.HasCondition = true
+		write.IfTimestamp = drawElement(r, s.model.GetVersionTimestamp(key), s.model.GetVersionTimestamp(key), 0)
+	}
+	switch r.IntN(12) {
+	case 0:
+		write.MinTimestamp = now.Add(drawElement(r, -time.Second, 200*time.Millisecond, 2*time.Second, time.Hour))
+	case 1:
+		write.MaxTimestamp = now.Add(r.drawDuration(-100*time.Millisecond, 500*time.Millisecond))
+	}
+	if r.drawChance(50) {
+		write.PreviousCommit = s.model.GetLastCommit()
+	}
+	s.drawIdentity(&write, now)
+	w := s.newWriter(key, write)
+	w.retryWrite()
+	if write.HasRequestID() || write.Nonce != 0 && r.drawChance(30) {
+		s.scheduleEvent(r.drawDuration(0, s.parameters.faultPhase), w.repeatWrite)
+	}
+}
+
+// drawIdentity chooses how a write from makePut is recognized. Its sender's clock may be wrong by any amount.
+func (s *simulation) drawIdentity(write *meta.Write, now hlc.Timestamp) {
+	r := s.random
+	senderClock := now.Add(drawElement(r, 0, 0, 0, 0, 0, -48*time.Hour, -3*time.Second, 3*time.Second, 48*time.Hour))
+	switch kind := r.IntN(8); {
+	case kind == 0:
+		write.Nonce, write.Expiration = 0, 0
+	case kind == 1 && s.parameters.node.Store.RequestRetention >= 24*time.Hour:
+		// With a shorter retention, a late repeat would rightly be a new write.
+		replaceNonce(write, 0)
+	case kind <= 2:
+		replaceNonce(write, senderClock)
+	default:
+		write.Expiration = senderClock.Add(drawElement(r, 300*time.Millisecond, 2*time.Second, 6*time.Second, meta.MaxNonceLifetime))
+	}
+}
+
+// repeatWrite sends an attempt whatever the client knows, like a gateway that resumes after a pause.
+// A recovery from a minority can give up a write together with its record, which makes a repeat a new write.
+func (w *writer) repeatWrite() {
+	s := w.simulation
+	hasRecord := w.recoveryCount == s.counts[CounterRecovery] || w.call.IsInHistory()
+	if s.isInjectingFaults && !w.isAbandoned && hasRecord {
+		w.sendAttempt(s.drawRoute(w.key), time.Millisecond, func() {})
+	}
+}
+
+// retryWrite makes the next attempt. A write without a nonce or request ID is never repeated after an ambiguous attempt.
+func (w *writer) retryWrite() {
+	s := w.simulation
+	isRepeatable := w.ambiguousCount == 0 || w.write.Nonce != 0 || w.write.HasRequestID()
+	if w.isDecided || w.attemptCount == maxWriteAttempts || !isRepeatable || !s.isInjectingFaults {
+		return
+	}
+	w.attemptCount++
+	attempt := w.attemptCount
+	retryOnce := func() {
+		if w.attemptCount == attempt {
+			w.retryWrite()
+		}
+	}
+	delay := time.Millisecond
+	if s.random.drawChance(3) {
+		delay = s.drawFaultDuration()
+	}
+	w.sendAttempt(s.drawRoute(w.key), delay, func() { s.scheduleEvent(s.random.drawSkewedDuration(time.Second, 6), retryOnce) })
+	s.scheduleEvent(s.random.drawSkewedDuration(maxAttemptTimeout, 4), retryOnce)
+}
+
+// sendAttempt hands the write to a machine after delay, and calls onAnswer if the machine answers.
+func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
+	p, write := m.process, w.write
+	if p == nil {
+		onAnswer()
+		return
+	}
+	write.IsRetry = w.ambiguousCount > 0 || w.isDecided
+	w.ambiguousCount++
+	p.scheduleTask(delay, func() {
+		// The range is fixed now: by the time of the answer, a split may have moved the key to another.
+		var rangeID meta.RangeID
+		if info, isLocal := p.node.Store.FindRange(write.Key); isLocal {
+			rangeID = info.Descriptor.RangeID
+		}
+		isAnswered := false
+		p.node.Store.Write(rangeID, &write, func(timestamp hlc.Timestamp, refusal *meta.Error) {
+			oracle.Require(!isAnswered, "node %d answers a write twice", p.nodeID)
+			isAnswered = true
+			w.simulation.tracef("%v: write of %q to key %s: timestamp %d, error %v", m, write.Value, w.key, timestamp, refusal)
+			if refusal == nil {
+				w.handleAcknowledgement(p, rangeID, timestamp)
+			} else {
+				w.handleRefusal(refusal)
+			}
+			onAnswer()
+		})
+	})
+}
+
+func (w *writer) handleAcknowledgement(p *process, rangeID meta.RangeID, timestamp hlc.Timestamp) {
+	p.checkViews()
+	p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
+		if info.Descriptor.RangeID == rangeID || rangeID == 0 && info.Descriptor.Span.ContainsKey(w.write.Key) {
+			w.call.CheckAcknowledgement(timestamp, info.Descriptor)
+		}
+	})
+	w.isDecided, w.acknowledgedAt = true, timestamp
+	w.simulation.counts[CounterAcknowledgedWrite]++
+	if w.ambiguousCount--; w.ambiguousCount > 0 {
+		w.simulation.counts[CounterAmbiguousWrite]++
+	}
+}
+
+func (w *writer) handleRefusal(refusal *meta.Error) {
+	w.simulation.counts[getErrorCounter(refusal.Code)]++
+	if s := w.simulation; refusal.Code == meta.CodeRequestIDExpired {
+		issuedAt := w.write.RequestID.IssuedAt
+		oracle.Require(issuedAt != 0 && issuedAt <= s.getClockLimit().Add(-s.parameters.node.Store.RequestRetention),
+			"the request ID of %q, issued at %d, is rejected within the retention", w.write.Value, issuedAt)
+	}
+	if refusal.Code == meta.CodeOutcomeUnknown {
+		return
+	}
+	w.ambiguousCount--
+	isCertain := w.ambiguousCount == 0 && !w.isDecided
+	// A refusal that is recorded under the nonce or request ID is final even after an ambiguous attempt.
+	isRecorded := refusal.Code == meta.CodeConditionFailed || refusal.Code == meta.CodeTimestampRefused && refusal.Timestamp != 0
+	switch {
+	case isRecorded, isCertain && (refusal.Code == meta.CodeTimestampRefused || w.attemptCount == maxWriteAttempts):
+		w.call.CheckRefusal(refusal)
+		w.isDecided, w.isAbandoned = true, !isRecorded
+	case isCertain && refusal.Code == meta.CodeWriteExpired:
+		w.write.Expiration = refusal.Timestamp.Add(maxAttemptTimeout)
+	}
+}

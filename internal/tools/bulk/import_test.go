@@ -1,0 +1,177 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// fakeWriter applies writes after random delays. It needs the fake clock of synctest.
+type fakeWriter struct {
+	// chooseError returns the result of an attempt. One whose outcome is unknown arrives much later.
+	chooseError func(client.Write) error
+
+	mutex         sync.Mutex
+	values        map[string]string
+	versions      map[string]client.Timestamp
+	delayedWrites sync.WaitGroup
+}
+
+func newFakeWriter(chooseError func(client.Write) error) *fakeWriter {
+	return &fakeWriter{chooseError: chooseError, values: map[string]string{}, versions: map[string]client.Timestamp{}}
+}
+
+func (*fakeWriter) ReadClock() client.Timestamp { return hlc.FromTime(time.Now()) }
+
+func (w *fakeWriter) WriteBatch(_ context.Context, writes []client.Write) ([]client.WriteResult, error) {
+	time.Sleep(rand.N(100 * time.Millisecond))
+	results := make([]client.WriteResult, len(writes))
+	for i, write := range writes {
+		switch results[i].Err = w.chooseError(write); {
+		case results[i].Err == nil:
+			results[i].Err = w.applyWrite(write)
+		case errors.Is(results[i].Err, client.ErrOutcomeUnknown):
+			w.delayedWrites.Go(func() {
+				time.Sleep(rand.N(3 * attemptTimeout))
+				_ = w.applyWrite(write)
+			})
+		}
+	}
+	return results, nil
+}
+
+func (w *fakeWriter) applyWrite(write client.Write) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if write.MaxTimestamp != 0 && w.ReadClock() > write.MaxTimestamp {
+		return client.ErrTimestampRefused
+	}
+	if _, exists := w.values[string(write.Key)]; exists && write.IfTimestamp != nil {
+		return &client.Error{Code: meta.CodeConditionFailed, Timestamp: w.versions[string(write.Key)]}
+	}
+	w.values[string(write.Key)], w.versions[string(write.Key)] = string(write.Value), w.ReadClock()
+	return nil
+}
+
+func openText(t *testing.T, input string) *Reader {
+	t.Helper()
+	rows, err := NewReader(strings.NewReader(input), InputOptions{})
+	testkit.RequireNoError(t, err)
+	return rows
+}
+
+// importText checks checkedInput, keeping the last row of each key, and then writes input.
+func importText(t *testing.T, writer *fakeWriter, checkedInput, input string, options ImportOptions) (*Plan, ImportResult, error) {
+	t.Helper()
+	plan, err := PlanImport(t.Context(), openText(t, checkedInput), PlanOptions{KeepsLast: true})
+	testkit.RequireNoError(t, err)
+	defer plan.Close()
+	result, err := Import(t.Context(), writer, openText(t, input), plan, options)
+	writer.delayedWrites.Wait()
+	return plan, result, err
+}
+
+func TestDuplicateKeysAreRefused(t *testing.T) {
+	// The first rows of this input are no longer in memory when the last is read.
+	large, padding := []byte("key,value\n"), strings.Repeat("x", 4000)
+	const largeRowCount = sorterBytes / 3000
+	for i := range largeRowCount {
+		large = fmt.Appendf(large, "%d%s,v\n", i, padding)
+	}
+	for input, expected := range map[string]string{
+		"key,value\nz,1\na,2\nz,1\na,4\nz,5\n":                     `line 4: key "z" is also on line 2 (rows that repeat a key: 3)`,
+		`{"key":7,"value":""}` + "\n\n" + `{"key":"7","value":""}`: `line 3: key "7" is also on line 1 (rows that repeat a key: 1)`,
+		"key,value,encoding\na,1,\nYQ==,Mg==,base64\n":             `line 3: key "a" is also on line 2`,
+		string(large) + "5" + padding + ",w\n":                     fmt.Sprintf(`line %d: key "5%s" is also on line 7`, largeRowCount+2, padding[:199]),
+	} {
+		if _, err := PlanImport(t.Context(), openText(t, input), PlanOptions{}); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("input %.60q: error is %v, expected %q", input, err, expected)
+		}
+	}
+}
+
+func TestLastRowWinsAndCountsAreTrueDespiteFailures(t *testing.T) {
+	const rowCount, existingCount = 30_000, 100
+	input, last, existing := []byte("key,value\n"), map[string]string{}, map[string]string{}
+	for i := range rowCount {
+		key, value := fmt.Sprint(rand.IntN(5000)), fmt.Sprint(i)
+		input = fmt.Appendf(input, "%s,%s\n", key, value)
+		if last[key] = value; len(existing) < existingCount {
+			existing[key] = "existing"
+		}
+	}
+	failures := map[int]error{0: client.ErrOutcomeUnknown, 1: client.ErrOverloaded, 2: client.ErrUnavailable}
+	for skipExisting, expectedSkippedCount := range map[bool]int64{false: 0, true: existingCount} {
+		synctest.Test(t, func(t *testing.T) {
+			writer, expected := newFakeWriter(func(client.Write) error { return failures[rand.IntN(100)] }), maps.Clone(last)
+			if maps.Copy(writer.values, existing); skipExisting {
+				maps.Copy(expected, existing)
+			}
+			plan, result, err := importText(t, writer, string(input), string(input), ImportOptions{SkipExisting: skipExisting})
+			expectedResult := ImportResult{WrittenCount: int64(len(last)) - expectedSkippedCount, SkippedCount: expectedSkippedCount, LastLine: rowCount + 1}
+			if err != nil || result != expectedResult || plan.RowCount != rowCount || plan.ReplacedCount != int64(rowCount-len(last)) {
+				t.Errorf("SkipExisting %t: result %+v with %d of %d rows replaced and error %v, expected %+v",
+					skipExisting, result, plan.ReplacedCount, plan.RowCount, err, expectedResult)
+			}
+			if !maps.Equal(writer.values, expected) {
+				t.Errorf("SkipExisting %t: the values differ from those of the last rows", skipExisting)
+			}
+		})
+	}
+}
+
+func TestDelayedAttemptDoesNotOverwriteAWriteAfterTheImport(t *testing.T) {
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			const input = "key,value\na,imported\n"
+			failures := []error{client.ErrOutcomeUnknown, nil}
+			writer := newFakeWriter(func(client.Write) (err error) { err, failures = failures[0], failures[1:]; return err })
+			plan, err := PlanImport(t.Context(), openText(t, input), PlanOptions{})
+			testkit.RequireNoError(t, err)
+			_, err = Import(t.Context(), writer, openText(t, input), plan, ImportOptions{})
+			testkit.RequireNoError(t, errors.Join(err, writer.applyWrite(client.Write{Key: []byte("a"), Value: []byte("later")})))
+			if writer.delayedWrites.Wait(); writer.values["a"] != "later" {
+				t.Errorf("the value is %q, expected the later write", writer.values["a"])
+			}
+		})
+	}
+}
+
+func TestImportReportsWhereItStopped(t *testing.T) {
+	input := "key,value\n"
+	for i := range 2500 {
+		input += fmt.Sprintf("%d,value\n", i)
+	}
+	for _, test := range []struct {
+		failure          error
+		appendedText     string
+		expectedMessage  string
+		expectedLastLine int
+	}{
+		{nil, ",value\n", "line 2502: the key is empty", 0},
+		{nil, "7,again\n", "the input has changed since it was checked", 0},
+		{client.ErrPermissionDenied, "", `line 1502: writing key "1500": permission_denied`, 1001},
+		{client.ErrUnavailable, "", `line 1502: writing key "1500": unavailable`, 1001},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			writer := newFakeWriter(func(write client.Write) error { return map[string]error{"1500": test.failure}[string(write.Key)] })
+			_, result, err := importText(t, writer, input, input+test.appendedText, ImportOptions{})
+			if err == nil || !strings.HasPrefix(err.Error(), test.expectedMessage) || result.LastLine != test.expectedLastLine ||
+				len(writer.values) < int(result.WrittenCount) {
+				t.Errorf("result %+v with %d keys and error %v, expected line %d and %q", result, len(writer.values), err, test.expectedLastLine, test.expectedMessage)
+			}
+		})
+	}
+}

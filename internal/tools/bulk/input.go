@@ -1,0 +1,152 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// lookaheadBytes is the part of the input in which the format and the header must be found.
+	lookaheadBytes = 256 << 10
+	// maxRecordBytes holds the largest key and value with every byte escaped.
+	maxRecordBytes = 8 << 20
+)
+
+var errNotUTF8 = errors.New("the text is not valid UTF-8; name its character set, for example with --charset windows-1252")
+
+// Format is the syntax of an input.
+type Format string
+
+// The formats.
+const (
+	// FormatAuto is JSON Lines if the first character is a brace or a bracket, and CSV otherwise.
+	FormatAuto      Format = "auto"
+	FormatCSV       Format = "csv"
+	FormatJSONLines Format = "jsonl"
+)
+
+// InputOptions says how to read rows. The zero value reads key and value columns from UTF-8,
+// or from UTF-16 with a byte order mark.
+type InputOptions struct {
+	Format Format
+	// Charset is a WHATWG encoding name, such as windows-1252. A byte order mark overrides it.
+	Charset string
+	// KeyColumns and ValueColumn match names whatever their case, spaces and punctuation.
+	// The cells of several KeyColumns are joined with slashes; see appendKey.
+	KeyColumns  []string
+	ValueColumn string
+	// IsWholeRow makes the value a JSON object of all columns, even if one is named "value".
+	IsWholeRow bool
+	// KeyPrefix is prepended to every key.
+	KeyPrefix string
+	// IsBase64 says that the key and value columns are in base64.
+	IsBase64 bool
+
+	// Columns names the columns of a CSV input that has no header.
+	Columns []string
+	// TrimSpaces removes the white space around each CSV cell.
+	TrimSpaces bool
+	// LazyQuotes accepts a quote inside an unquoted CSV cell.
+	LazyQuotes bool
+}
+
+func (o *InputOptions) listKeyColumns() []string {
+	if len(o.KeyColumns) == 0 {
+		return []string{columnKey}
+	}
+	return o.KeyColumns
+}
+
+// recordSource is the part of a Reader that depends on the format.
+type recordSource interface {
+	// readRow returns a row that is valid until the next call, or io.EOF.
+	readRow() (Row, error)
+	describeInput() string
+}
+
+// Reader streams the rows of an input.
+type Reader struct {
+	source    recordSource
+	keyPrefix string
+	key       []byte
+}
+
+// NewReader reads the start of input, to find its format and its header.
+func NewReader(input io.Reader, options InputOptions) (*Reader, error) {
+	var decoder transform.Transformer = transform.Nop
+	if options.Charset != "" {
+		charset, err := htmlindex.Get(options.Charset)
+		if err != nil {
+			return nil, fmt.Errorf("--charset is %q, expected a name such as windows-1252 or utf-16le", options.Charset)
+		}
+		// The decoder of UTF-8 would replace invalid bytes, which must be reported instead.
+		if charset != unicode.UTF8 {
+			decoder = charset.NewDecoder()
+		}
+	}
+	// A transform.Reader would read the input only 4 KiB at a time.
+	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(input, lookaheadBytes), unicode.BOMOverride(decoder)), lookaheadBytes)
+	start, err := text.Peek(lookaheadBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	source, err := newRecordSource(text, start, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{source: source, keyPrefix: options.KeyPrefix}, nil
+}
+
+func newRecordSource(text *bufio.Reader, start []byte, options InputOptions) (recordSource, error) {
+	content := bytes.TrimSpace(start)
+	if len(content) == 0 {
+		return nil, errors.New("the input is empty")
+	}
+	if bytes.IndexByte(content[:min(len(content), 16)], 0) >= 0 {
+		return nil, errors.New("the input is not UTF-8 text; decompress it, save a workbook as CSV, or pass --charset utf-16le")
+	}
+	switch options.Format {
+	case "", FormatAuto:
+		if content[0] != '{' && content[0] != '[' {
+			return newCSVSource(text, start, options)
+		}
+	case FormatCSV:
+		return newCSVSource(text, start, options)
+	case FormatJSONLines:
+	default:
+		return nil, fmt.Errorf("--format is %q, expected auto, csv or jsonl", options.Format)
+	}
+	return newJSONSource(text, options), nil
+}
+
+// ReadRow returns the next row, which is valid until the next call. It returns io.EOF after the
+// last row, and for an export only once the export has proved to be complete.
+func (r *Reader) ReadRow() (Row, error) {
+	row, err := r.source.readRow()
+	if err != nil {
+		return Row{}, err
+	}
+	if len(row.Key) == 0 {
+		return Row{}, newLineError(row.Line, errors.New("the key is empty"))
+	}
+	if r.keyPrefix != "" {
+		r.key = append(append(r.key[:0], r.keyPrefix...), row.Key...)
+		row.Key = r.key
+	}
+	if err := (&meta.Write{Key: row.Key, Value: row.Value}).Validate(); err != nil {
+		return Row{}, newLineError(row.Line, errors.New(err.Message))
+	}
+	return row, nil
+}
+
+// DescribeInput says how the input has been interpreted. It is complete after the last row.
+func (r *Reader) DescribeInput() string { return r.source.describeInput() }

@@ -1,0 +1,38 @@
+package bulk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestSorterSortsWithinItsMemoryLimit(t *testing.T) {
+	temporaryDirectory := t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	for _, limitBytes := range []int{1, 100, 5000, 1 << 20} {
+		sorter, expected := keySorter{limitBytes: limitBytes}, []keyedLine{}
+		for _, line := range rand.Perm(1000) {
+			entry := keyedLine{key: fmt.Append(nil, rand.IntN(300))[1:], line: line}
+			expected = append(expected, entry)
+			testkit.RequireNoError(t, sorter.addEntry(entry.key, entry.line))
+			if len(sorter.entries)*keyedLineBytes > limitBytes {
+				t.Fatalf("%d entries are in memory, above the limit of %d bytes", len(sorter.entries), limitBytes)
+			}
+		}
+		slices.SortFunc(expected, compareKeyedLines)
+		for entry, err := range sorter.iterateSorted() {
+			if err != nil || compareKeyedLines(entry, expected[0]) != 0 {
+				t.Fatalf("limit %d: the entry is %v with error %v, expected %v", limitBytes, entry, err, expected[0])
+			}
+			expected = expected[1:]
+		}
+		if files, err := os.ReadDir(temporaryDirectory); len(expected) > 0 || len(files) > 0 || err != nil {
+			t.Errorf("limit %d: %d entries are missing, and the temporary files are %v: %v", limitBytes, len(expected), files, err)
+		}
+		sorter.closeFile()
+	}
+}

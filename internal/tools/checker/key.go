@@ -1,0 +1,266 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/tools/sample"
+)
+
+// version is one state of a key, with the write that produced it.
+type version struct {
+	write event
+	// firstReturned and lastInvoked are the extreme strong reads of this version, or nil.
+	firstReturned, lastInvoked *event
+}
+
+// getTimestamp returns the timestamp that reads and conditions name the version by.
+func (v *version) getTimestamp() hlc.Timestamp {
+	if !v.write.hasAnyFlag(flagPresent) {
+		return 0
+	}
+	return v.write.timestamp
+}
+
+func (v *version) matchesRead(read *event) bool {
+	return read.version == v.getTimestamp() &&
+		(read.version == 0 || read.hasAnyFlag(flagConditional) || v.write.hasAnyFlag(flagConditional) && !v.write.hasAnyFlag(flagWrite) || read.id == v.write.id)
+}
+
+// keyChecker checks one key at a time. Its slices are reused between keys.
+type keyChecker struct {
+	run runAssumptions
+	// reads and committed ascend by timestamp. A committed conditional write also counts as
+	// a read, directly below its own timestamp, of the version that it required.
+	reads, committed []event
+	// unacknowledged holds the failed puts, and the puts with an unknown outcome that no read has seen.
+	unacknowledged   map[sample.WriteID]*event
+	failedConditions []*event
+	// unknownDeletes holds the invocation times of the deletes with an unknown outcome.
+	unknownDeletes []Time
+	// inferredDeletes holds the reads that only such a delete explains.
+	inferredDeletes []*event
+	// timeline starts with the state before the run, and ascends by timestamp.
+	timeline []version
+	// hasUnseenWrites is true if a write may have committed that is missing from the timeline.
+	hasUnseenWrites bool
+}
+
+// checkKey returns the first violation among the events of one key, which ascend by timestamp.
+func (c *keyChecker) checkKey(events []event, result *Result) *Violation {
+	c.classifyEvents(events, result)
+	if violation := c.resolveUnknownPuts(); violation != nil {
+		return violation
+	}
+	c.addConditionReads()
+	if violation := c.buildTimeline(result); violation != nil {
+		return violation
+	}
+	if violation := cmp.Or(c.checkInferredDeletes(), checkRealTimeOrder(c.timeline)); violation != nil || c.hasUnseenWrites {
+		return violation
+	}
+	return checkFailedConditions(c.timeline, c.failedConditions)
+}
+
+func (c *keyChecker) classifyEvents(events []event, result *Result) {
+	*c = keyChecker{run: c.run, reads: c.reads[:0], committed: c.committed[:0], timeline: c.timeline[:0]}
+	for i := range events {
+		e := &events[i]
+		if e.hasAnyFlag(flagWrite) {
+			result.CheckedWriteCount++
+		} else if e.hasAnyFlag(flagFirstKey) {
+			result.CheckedReadCount++
+		}
+		if e.hasAnyFlag(flagConditionFailed) {
+			c.failedConditions = append(c.failedConditions, e)
+		}
+		switch {
+		case !e.hasAnyFlag(flagWrite):
+			c.reads = append(c.reads, *e)
+		case !e.hasAnyFlag(flagFailed | flagOutcomeUnknown):
+			c.committed = append(c.committed, *e)
+		case e.hasAnyFlag(flagPresent):
+			if c.unacknowledged == nil {
+				c.unacknowledged = map[sample.WriteID]*event{}
+			}
+			c.unacknowledged[e.id] = e
+		case e.hasAnyFlag(flagOutcomeUnknown):
+			c.unknownDeletes = append(c.unknownDeletes, e.Invoked)
+		}
+	}
+}
+
+// resolveUnknownPuts commits each put with an unknown outcome at the timestamp at which a read first saw it.
+func (c *keyChecker) resolveUnknownPuts() *Violation {
+	c.hasUnseenWrites = len(c.unknownDeletes) > 0
+	if len(c.unacknowledged) == 0 {
+		return nil
+	}
+	for i := range c.reads {
+		read := &c.reads[i]
+		write, isFound := c.unacknowledged[read.id]
+		if !isFound {
+			continue
+		}
+		if write.hasAnyFlag(flagFailed) {
+			return newViolation(FailedWriteVisible, "%v saw the failed %v", read, write)
+		}
+		resolved := *write
+		resolved.timestamp, resolved.Returned = read.version, endOfTime
+		c.committed = append(c.committed, resolved)
+		delete(c.unacknowledged, read.id)
+	}
+	for _, write := range c.unacknowledged {
+		c.hasUnseenWrites = c.hasUnseenWrites || write.hasAnyFlag(flagOutcomeUnknown)
+	}
+	slices.SortFunc(c.committed, compareTimestamps)
+	return nil
+}
+
+func (c *keyChecker) addConditionReads() {
+	readCount := len(c.reads)
+	for _, write := range c.committed {
+		if write.hasAnyFlag(flagConditional) {
+			read := event{key: write.key, flags: flagConditional, timestamp: write.timestamp - 1, version: write.version, Interval: write.Interval}
+			if write.version != 0 {
+				read.flags |= flagPresent
+			}
+			c.reads = append(c.reads, read)
+		}
+	}
+	if len(c.reads) > readCount {
+		slices.SortFunc(c.reads, compareTimestamps)
+	}
+}
+
+// buildTimeline merges the writes with the reads, and compares each read with the version that precedes it.
+func (c *keyChecker) buildTimeline(result *Result) *Violation {
+	reads, violation := c.inferInitialVersion(result)
+	if violation != nil {
+		return violation
+	}
+	for writes := c.committed; len(reads)+len(writes) > 0; {
+		if len(writes) == 0 || len(reads) > 0 && reads[0].timestamp < writes[0].timestamp {
+			if violation := c.checkRead(&reads[0]); violation != nil {
+				return violation
+			}
+			reads = reads[1:]
+			continue
+		}
+		if len(writes) > 1 && writes[0].timestamp == writes[1].timestamp {
+			return newViolation(SharedTimestamp, "%v and %v", &writes[0], &writes[1])
+		}
+		c.timeline = append(c.timeline, version{write: writes[0]})
+		writes = writes[1:]
+	}
+	return nil
+}
+
+// inferInitialVersion starts the timeline with what the first read at or above the fence saw.
+// It returns the reads that remain to be checked. A read below the fence may have seen an
+// older state, of which the history says nothing.
+func (c *keyChecker) inferInitialVersion(result *Result) ([]event, *Violation) {
+	initial := version{write: event{flags: flagPresent, Interval: Interval{beginningOfTime, beginningOfTime}}}
+	witnessIndex := -1
+	for i := range c.reads {
+		read := &c.reads[i]
+		if len(c.committed) > 0 && read.timestamp >= c.committed[0].timestamp {
+			break
+		}
+		if read.version >= c.run.Fence || slices.Contains(c.run.writers, read.id.Writer) {
+			return nil, c.explainMismatch(read, &initial)
+		}
+		if witnessIndex = i; read.timestamp >= c.run.Fence {
+			break
+		}
+	}
+	if witnessIndex < 0 {
+		// No read saw the initial version, so no condition can name it.
+		initial.write.timestamp = -1
+		c.timeline = append(c.timeline, initial)
+		return c.reads, nil
+	}
+
+	witness := &c.reads[witnessIndex]
+	initial.write.flags = witness.flags & (flagPresent | flagConditional)
+	initial.write.id, initial.write.timestamp = witness.id, witness.version
+	if !witness.hasAnyFlag(flagPresent) && witness.timestamp >= c.run.Fence && int(witness.key) < c.run.LoadedKeyCount {
+		if len(c.unknownDeletes) == 0 {
+			return nil, newViolation(WrongInitialValue, "%v, but the key was loaded and never deleted", witness)
+		}
+		c.inferredDeletes = append(c.inferredDeletes, witness)
+	}
+	c.timeline = append(c.timeline, initial)
+	for i := range c.reads[:witnessIndex] {
+		read := &c.reads[i]
+		if initial.matchesRead(read) || witness.version > 0 && witness.version <= read.timestamp {
+			if violation := c.checkRead(read); violation != nil {
+				return nil, violation
+			}
+		} else if read.hasAnyFlag(flagFirstKey) {
+			result.CheckedReadCount--
+		}
+	}
+	return c.reads[witnessIndex:], nil
+}
+
+// checkRead compares a read with the last version of the timeline.
+func (c *keyChecker) checkRead(read *event) *Violation {
+	current := &c.timeline[len(c.timeline)-1]
+	if current.write.Invoked > read.Returned && !read.hasAnyFlag(flagConditional) {
+		return newViolation(WriteBelowRead, "%v began after %v", &current.write, read)
+	}
+	if !current.matchesRead(read) {
+		if read.hasAnyFlag(flagPresent) || len(c.inferredDeletes) == len(c.unknownDeletes) {
+			return c.explainMismatch(read, current)
+		}
+		c.inferredDeletes = append(c.inferredDeletes, read)
+		c.timeline = append(c.timeline, version{write: event{
+			flags: flagWrite | flagOutcomeUnknown, timestamp: read.timestamp, Interval: Interval{beginningOfTime, endOfTime},
+		}})
+		current = &c.timeline[len(c.timeline)-1]
+	}
+	if read.hasAnyFlag(flagStrong) {
+		if current.firstReturned == nil || read.Returned < current.firstReturned.Returned {
+			current.firstReturned = read
+		}
+		if current.lastInvoked == nil || read.Invoked > current.lastInvoked.Invoked {
+			current.lastInvoked = read
+		}
+	}
+	return nil
+}
+
+// explainMismatch classifies a read that did not see the expected version.
+func (c *keyChecker) explainMismatch(read *event, expected *version) *Violation {
+	if read.hasAnyFlag(flagConditional) {
+		return newViolation(WrongCondition, "the %v committed after %v", read, &expected.write)
+	}
+	sourceIndex := slices.IndexFunc(c.committed, func(write event) bool { return write.hasAnyFlag(flagPresent) && write.id == read.id })
+	switch {
+	case sourceIndex >= 0 && c.committed[sourceIndex].timestamp > read.timestamp:
+		return newViolation(TooNewValue, "%v saw %v", read, &c.committed[sourceIndex])
+	case sourceIndex >= 0 && c.committed[sourceIndex].timestamp != read.version:
+		return newViolation(DuplicateWrite, "%v saw %v", read, &c.committed[sourceIndex])
+	case sourceIndex < 0 && (read.version >= c.run.Fence || slices.Contains(c.run.writers, read.id.Writer)):
+		return newViolation(UnknownValue, "%v matches no write of the history", read)
+	case !expected.write.hasAnyFlag(flagWrite):
+		return newViolation(WrongInitialValue, "%v, but another read saw value %v with version %v", read, expected.write.id, expected.getTimestamp())
+	case read.hasAnyFlag(flagReadBack):
+		return newViolation(LostWrite, "the final %v lacks %v", read, &expected.write)
+	}
+	return newViolation(MissedWrite, "%v lacks %v", read, &expected.write)
+}
+
+// checkInferredDeletes matches each inferred delete with a distinct delete that was invoked early enough.
+func (c *keyChecker) checkInferredDeletes() *Violation {
+	slices.Sort(c.unknownDeletes)
+	slices.SortFunc(c.inferredDeletes, func(a, b *event) int { return cmp.Compare(a.Returned, b.Returned) })
+	for i, read := range c.inferredDeletes {
+		if c.unknownDeletes[i] > read.Returned {
+			return newViolation(MissedWrite, "%v, before any delete that could explain it was invoked", read)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	handoverPollInterval = 250 * time.Millisecond
+	handoverStallTimeout = 15 * time.Second
+	// maxFailedPolls lets a handover outlast an election of the system group.
+	maxFailedPolls = 40
+)
+
+type handoverView struct {
+	Node         nodeView `json:"node"`
+	LeaseCount   uint64   `json:"lease_count"`
+	ReplicaCount uint64   `json:"replica_count"`
+	IsComplete   bool     `json:"is_complete"`
+}
+
+// handover is a drain or a decommission, as the command follows it.
+type handover struct {
+	// requestProgress starts the handover unless isCheckOnly, and reports on it.
+	requestProgress func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID, isCheckOnly bool) (*tidemarkv1.Progress, error)
+	movesReplicas   bool
+	stage           string
+	conclusion      string
+
+	isJSON, isCancelled, isDetached bool
+}
+
+func newDrainCommand() *cobra.Command {
+	return newHandoverCommand(&cobra.Command{
+		Use:   "drain [NODE_ID]",
+		Short: "Move all leases off a node, before maintenance",
+		Long: `Move all leases off a node (by default the one at --host), and wait until it has none.
+The node keeps its replicas and serves follower reads. It takes leases again after a restart or --cancel.
+SIGTERM drains a node too, so an ordinary restart does not need this command.`,
+		Example: "  tidemark drain 4\n  tidemark drain 4 --cancel",
+		Args:    requireArguments("[NODE_ID]"),
+	}, &handover{
+		stage: "Draining", conclusion: "holds no leases and can be stopped",
+		requestProgress: func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID, isCheckOnly bool) (*tidemarkv1.Progress, error) {
+			response, err := node.Drain(ctx, &tidemarkv1.DrainRequest{NodeId: uint32(nodeID), IsCheckOnly: isCheckOnly})
+			return response.GetProgress(), err
+		},
+	})
+}
+
+func newDecommissionCommand() *cobra.Command {
+	return newHandoverCommand(&cobra.Command{
+		Use:   "decommission NODE_ID",
+		Short: "Move all replicas off a node and remove it from the cluster",
+		Long: `Move all replicas off a node, live or dead, and remove it for good. The command is refused if too few
+nodes would remain. Interrupting it does not stop the decommission; run it again to follow the progress.`,
+		Example: "  tidemark decommission 4\n  tidemark decommission 4 --cancel",
+		Args:    requireArguments("NODE_ID"),
+	}, &handover{
+		stage: "Decommissioning", conclusion: "is removed; its process and data directory are no longer needed", movesReplicas: true,
+		requestProgress: func(ctx context.Context, node *rpcclient.Client, nodeID meta.NodeID, isCheckOnly bool) (*tidemarkv1.Progress, error) {
+			response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(nodeID), IsCheckOnly: isCheckOnly})
+			return response.GetProgress(), err
+		},
+	})
+}
+
+func newHandoverCommand(command *cobra.Command, h *handover) *cobra.Command {
+	addJSONFlag(command, &h.isJSON)
+	command.Flags().BoolVar(&h.isCancelled, "cancel", false, "return the node to service")
+	command.Flags().BoolVar(&h.isDetached, "no-wait", false, "start or check the handover, and return at once")
+	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
+		nodeID, err := resolveNodeID(command.Context(), node, arguments)
+		if err != nil {
+			return err
+		}
+		progress, err := h.runHandover(command, node, nodeID)
+		if err != nil {
+			return err
+		}
+		return h.printResult(command, progress)
+	})
+	return command
+}
+
+// resolveNodeID returns the ID in the optional argument, or else that of the connected node.
+func resolveNodeID(ctx context.Context, node *rpcclient.Client, arguments []string) (meta.NodeID, error) {
+	if len(arguments) > 0 {
+		return parseNodeID(arguments[0])
+	}
+	response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+	return meta.NodeID(response.GetTopology().GetNodeId()), err
+}
+
+func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, nodeID meta.NodeID) (*tidemarkv1.Progress, error) {
+	ctx := command.Context()
+	if h.isCancelled {
+		response, err := node.Decommission(ctx, &tidemarkv1.DecommissionRequest{NodeId: uint32(nodeID), IsCancelled: true})
+		return response.GetProgress(), err
+	}
+	progress, err := h.requestProgress(ctx, node, nodeID, false)
+	if err != nil || h.isDetached {
+		return progress, err
+	}
+	line := newProgressLine(command.ErrOrStderr())
+	defer line.eraseLine()
+	remainder, changedAt := "", time.Now()
+	for failedPollCount := 0; !progress.GetIsComplete(); {
+		details := h.describeRemainder(progress)
+		if details != remainder {
+			remainder, changedAt = details, time.Now()
+		} else if time.Since(changedAt) > handoverStallTimeout {
+			details += "; stalled: no other node takes them"
+		}
+		line.showProgress(fmt.Sprintf("%s node %d", h.stage, nodeID), details)
+		time.Sleep(handoverPollInterval)
+		// Repeating the first request would undo a --cancel from another terminal.
+		switch latest, err := h.requestProgress(ctx, node, nodeID, true); {
+		case err == nil:
+			progress, failedPollCount = latest, 0
+		case errors.Is(err, client.ErrUnavailable) && failedPollCount < maxFailedPolls:
+			failedPollCount++
+		case errors.Is(err, client.ErrConditionFailed):
+			return nil, err
+		default:
+			return nil, fmt.Errorf("node %d had %s; run the command again to follow it: %w", nodeID, remainder, err)
+		}
+	}
+	return progress, nil
+}
+
+func (h *handover) describeRemainder(progress *tidemarkv1.Progress) string {
+	leases := formatQuantity(progress.GetLeaseCount(), "lease")
+	if h.movesReplicas {
+		return formatQuantity(progress.GetReplicaCount(), "replica") + " and " + leases + " left"
+	}
+	return leases + " left"
+}
+
+func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Progress) error {
+	view := handoverView{
+		Node: newNodeView(progress.GetNode()), LeaseCount: progress.GetLeaseCount(),
+		ReplicaCount: progress.GetReplicaCount(), IsComplete: progress.GetIsComplete(),
+	}
+	switch output := command.OutOrStdout(); {
+	case h.isJSON:
+		return printJSON(output, view)
+	case h.isCancelled:
+		return printLine(output, "Node %d is in service.", view.Node.ID)
+	case view.IsComplete:
+		return printLine(output, "Node %d %s.", view.Node.ID, h.conclusion)
+	default:
+		return printLine(output, "%s node %d: %s.", h.stage, view.Node.ID, h.describeRemainder(progress))
+	}
+}

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const rangePageSize = 5000
+
+type rangeListView struct {
+	Ranges []rangeView `json:"ranges"`
+	// NextStart is the --start of the next page, if there is one.
+	NextStart string `json:"next_start,omitempty"`
+}
+
+func newRangesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "ranges",
+		Short:   "List ranges with their replicas and leaseholders",
+		Long:    "List ranges in key order, as the directory knows them. 'tidemark status --key KEY' asks the replicas themselves.",
+		Example: "  tidemark ranges --limit 10\n  tidemark ranges --key shipment/0000000042 --json",
+		Args:    requireArguments(),
+	}
+	var output outputFlags
+	output.registerFlags(command)
+	keyText := command.Flags().String("key", "", "list only the range that holds this `key`")
+	startText := command.Flags().String("start", "", "start with the range that holds this `key`")
+	limit := command.Flags().Uint("limit", 1000, "most `ranges` to list; 0 means all")
+	command.MarkFlagsMutuallyExclusive("key", "start")
+	runWithNode(command, adminTimeout, func(node *rpcclient.Client, _ []string) error {
+		startKey, err := output.encoding.decodeArgument("key", cmp.Or(*keyText, *startText))
+		if err != nil {
+			return err
+		}
+		isOneRange := command.Flags().Changed("key")
+		if isOneRange {
+			*limit = 1
+		}
+		list, err := listRanges(command.Context(), node, startKey, *limit, output)
+		if err != nil {
+			return err
+		}
+		if isOneRange {
+			list.NextStart = ""
+		}
+		return printRanges(command, list, output.isJSON)
+	})
+	return command
+}
+
+func listRanges(ctx context.Context, node *rpcclient.Client, startKey []byte, limit uint, output outputFlags) (rangeListView, error) {
+	var list rangeListView
+	for {
+		pageSize := uint(rangePageSize)
+		if limit > 0 {
+			pageSize = min(pageSize, limit-uint(len(list.Ranges)))
+		}
+		page, err := node.Directory.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(pageSize)})
+		if err != nil || len(page.GetRanges()) == 0 {
+			return list, err
+		}
+		for _, location := range page.GetRanges() {
+			view, err := newRangeView(location, output)
+			if err != nil {
+				return list, err
+			}
+			list.Ranges, list.NextStart, startKey = append(list.Ranges, view), view.End, location.GetEnd()
+		}
+		if len(startKey) == 0 || uint(len(list.Ranges)) == limit {
+			return list, nil
+		}
+	}
+}
+
+func printRanges(command *cobra.Command, list rangeListView, isJSON bool) error {
+	if isJSON {
+		return printJSON(command.OutOrStdout(), list)
+	}
+	if err := printRangeTable(command.OutOrStdout(), list.Ranges...); err != nil || list.NextStart == "" {
+		return err
+	}
+	return printLine(command.ErrOrStderr(), "More ranges follow: pass --start %s, or --limit 0 for all.", list.NextStart)
+}
+
+func printRangeTable(output io.Writer, ranges ...rangeView) error {
+	rows := newTable(output, "RANGE", "START", "END", "LEASEHOLDER", "REPLICAS")
+	for _, view := range ranges {
+		leaseholder := "unknown"
+		if view.Leaseholder != 0 {
+			leaseholder = formatNumber(view.Leaseholder)
+		}
+		rows.addRow(formatNumber(view.RangeID), cmp.Or(view.Start, "(first key)"), cmp.Or(view.End, "(no end)"),
+			leaseholder, strings.Trim(fmt.Sprint(view.Replicas), "[]"))
+	}
+	return rows.flushRows()
+}
+
+func printRange(output io.Writer, encoded *tidemarkv1.Range, flags outputFlags) error {
+	view, err := newRangeView(encoded, flags)
+	if err != nil {
+		return err
+	}
+	if flags.isJSON {
+		return printJSON(output, view)
+	}
+	return printRangeTable(output, view)
+}
+
+func newSplitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "split KEY",
+		Short:   "Make a key the start of a range",
+		Long:    "Split the range that holds KEY, and print the range that starts at KEY. Ranges also split by themselves, and never merge.",
+		Example: "  tidemark split shipment/0000000050",
+		Args:    requireArguments("KEY"),
+	}
+	var output outputFlags
+	output.registerFlags(command)
+	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
+		key, err := output.encoding.decodeArgument("key", arguments[0])
+		if err != nil {
+			return err
+		}
+		response, err := node.Split(command.Context(), &tidemarkv1.SplitRequest{Key: key})
+		if err != nil {
+			return err
+		}
+		return printRange(command.OutOrStdout(), response.GetRange(), output)
+	})
+	return command
+}
+
+func newTransferLeaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "transfer-lease KEY NODE_ID",
+		Short: "Move a range's lease to another of its replicas",
+		Long: `Move the lease of the range that holds KEY to a node that has a replica of it.
+Rebalancing may move it again; 'tidemark lease-preference' keeps leases in a region.`,
+		Example: "  tidemark ranges --key shipment/0000000042\n  tidemark transfer-lease shipment/0000000042 3",
+		Args:    requireArguments("KEY", "NODE_ID"),
+	}
+	var output outputFlags
+	output.registerFlags(command)
+	runWithNode(command, adminTimeout, func(node *rpcclient.Client, arguments []string) error {
+		key, keyErr := output.encoding.decodeArgument("key", arguments[0])
+		nodeID, nodeIDErr := parseNodeID(arguments[1])
+		if err := errors.Join(keyErr, nodeIDErr); err != nil {
+			return err
+		}
+		response, err := node.TransferLease(command.Context(), &tidemarkv1.TransferLeaseRequest{Key: key, NodeId: uint32(nodeID)})
+		if err != nil {
+			return err
+		}
+		return printRange(command.OutOrStdout(), response.GetRange(), output)
+	})
+	return command
+}

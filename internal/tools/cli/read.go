@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const readHelp = `
+Rows go to standard output as KEY<tab>VALUE, with control characters escaped. The timestamp and the replicas
+that answered go to standard error. Without a time flag the read is strong, and the leaseholder answers.`
+
+// readFlags select a read's timestamp and route.
+type readFlags struct {
+	outputFlags
+	staleness, maxStaleness time.Duration
+	timestamp, minTimestamp timestampValue
+	route                   client.Route
+	trustsLease             bool
+}
+
+func (f *readFlags) registerFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.DurationVar(&f.staleness, "staleness", 0, "read exactly this long ago; from 3s on, a nearby follower answers")
+	flags.Var(&f.timestamp, "timestamp", "read at exactly this time, in Unix nanoseconds or RFC 3339")
+	flags.DurationVar(&f.maxStaleness, "max-staleness", 0, "read the newest data that the nearest replicas have, at most this old")
+	flags.Var(&f.minTimestamp, "min-timestamp", "read the newest data that the nearest replicas have, at or after this time")
+	flags.BoolVar(&f.trustsLease, "trust-lease", false, "save a strong read one round trip; it can then miss writes after a pause of the leaseholder's machine")
+	command.MarkFlagsMutuallyExclusive("staleness", "timestamp", "max-staleness", "min-timestamp", "trust-lease")
+	addChoiceFlag(command, &f.route, "route", "which replica answers, as seen from --host",
+		client.RouteNearest, client.RouteNearestOnly, client.RouteLeaseholder, client.RouteLocal)
+	f.outputFlags.registerFlags(command)
+}
+
+func (f *readFlags) buildOptions(command *cobra.Command) *tidemarkv1.ReadOptions {
+	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
+	options.TrustLease = f.trustsLease
+	switch {
+	case command.Flags().Changed("staleness"):
+		options.Time = &tidemarkv1.ReadOptions_Staleness{Staleness: durationpb.New(f.staleness)}
+	case command.Flags().Changed("max-staleness"):
+		options.Time = &tidemarkv1.ReadOptions_MaxStaleness{MaxStaleness: durationpb.New(f.maxStaleness)}
+	case f.timestamp.isSet:
+		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(f.timestamp.timestamp)}
+	case f.minTimestamp.isSet:
+		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(f.minTimestamp.timestamp)}
+	}
+	return options
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get KEY...",
+		Short: "Read keys at one timestamp",
+		Long:  "Read keys at one timestamp. Absent keys have no row, and are not an error except with --raw.\n" + readHelp,
+		Example: `  tidemark get shipment/0000000042 --staleness 3s
+  tidemark get shipment/0000000001 shipment/0000009999 --json
+  tidemark get label/42 --raw > label.pdf`,
+		Args: requireArguments("KEY..."),
+	}
+	var flags readFlags
+	flags.registerFlags(command)
+	isRaw := command.Flags().Bool("raw", false, "print only the value of one key, unaltered except on a terminal")
+	command.MarkFlagsMutuallyExclusive("raw", "json")
+	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
+		if *isRaw && len(arguments) > 1 {
+			return newUsageError("--raw takes one key, got %d", len(arguments))
+		}
+		request := &tidemarkv1.GetRequest{Options: flags.buildOptions(command)}
+		for _, argument := range arguments {
+			key, err := flags.encoding.decodeArgument("key", argument)
+			if err != nil {
+				return err
+			}
+			request.Keys = append(request.Keys, key)
+		}
+		printer := newReadPrinter(command, flags.outputFlags)
+		response, err := node.Get(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		if *isRaw {
+			return printRawValue(command, arguments[0], response.GetItems())
+		}
+		if err := printer.addPage(response); err != nil {
+			return err
+		}
+		return printer.printSummary(fmt.Sprintf("%d of %s", len(response.GetItems()), formatQuantity(len(arguments), "key")), "")
+	})
+	return command
+}
+
+func printRawValue(command *cobra.Command, key string, items []*tidemarkv1.Item) error {
+	if len(items) == 0 {
+		return fmt.Errorf("key %q does not exist", key)
+	}
+	if isTerminal(command.OutOrStdout()) {
+		return printLine(command.OutOrStdout(), "%s", items[0].GetValue())
+	}
+	_, err := command.OutOrStdout().Write(items[0].GetValue())
+	return err
+}
+
+type scanFlags struct {
+	readFlags
+	prefix, start, end, cursor string
+	rowLimit                   uint
+}
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scan [PREFIX]",
+		Short: "Read a key prefix or interval at one timestamp",
+		Long:  "Read the keys with a prefix, or from --start up to but not including --end, in key order and at one timestamp.\n" + readHelp,
+		Example: `  tidemark scan shipment/ --limit 5 --staleness 3s
+  tidemark scan --start shipment/0000000100 --end shipment/0000000200 --json`,
+		Args: requireArguments("[PREFIX]"),
+	}
+	var flags scanFlags
+	command.Flags().StringVar(&flags.prefix, "prefix", "", "the same as the argument")
+	command.Flags().StringVar(&flags.start, "start", "", "first `key` of the interval")
+	command.Flags().StringVar(&flags.end, "end", "", "`key` after the interval (default: the end of the keyspace)")
+	command.Flags().UintVar(&flags.rowLimit, "limit", 1000, "most `rows` to print; 0 means all")
+	command.Flags().StringVar(&flags.cursor, "cursor", "", "continue the scan that printed this `cursor`, at its timestamp")
+	flags.registerFlags(command)
+	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
+		if len(arguments) > 0 {
+			if flags.prefix != "" {
+				return newUsageError("--prefix %q and the argument %q exclude each other", flags.prefix, arguments[0])
+			}
+			flags.prefix = arguments[0]
+		}
+		return runScan(command, node, &flags)
+	})
+	return command
+}
+
+func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) error {
+	prefix, prefixErr := flags.encoding.decodeArgument("prefix", flags.prefix)
+	start, startErr := flags.encoding.decodeArgument("--start", flags.start)
+	end, endErr := flags.encoding.decodeArgument("--end", flags.end)
+	if err := errors.Join(prefixErr, startErr, endErr); err != nil {
+		return err
+	}
+	request := &tidemarkv1.ScanRequest{Prefix: prefix, Start: start, End: end, Cursor: flags.cursor, Options: flags.buildOptions(command)}
+	printer := newReadPrinter(command, flags.outputFlags)
+	for rowCount := uint(0); ; {
+		request.Limit = meta.MaxRequestKeys
+		if flags.rowLimit > 0 {
+			request.Limit = uint32(min(flags.rowLimit-rowCount, meta.MaxRequestKeys))
+		}
+		response, err := node.Scan(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		if err := printer.addPage(response); err != nil {
+			return err
+		}
+		rowCount += uint(len(response.GetItems()))
+		if response.GetCursor() == "" || flags.rowLimit > 0 && rowCount >= flags.rowLimit {
+			return printer.printSummary(formatQuantity(uint64(rowCount), "row"), response.GetCursor())
+		}
+		request = &tidemarkv1.ScanRequest{Cursor: response.GetCursor(), Options: &tidemarkv1.ReadOptions{Route: request.GetOptions().GetRoute()}}
+	}
+}

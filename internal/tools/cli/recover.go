@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+)
+
+// recoveryTimeout allows for a node that replays its log and deletes outdated replicas.
+const recoveryTimeout = 5 * time.Minute
+
+// recoverRun is one run of the recover command.
+type recoverRun struct {
+	host                               hostFlags
+	output                             outputFlags
+	lostNodes, lostRegions, otherHosts []string
+	isConfirmed, allowsEmptyRanges     bool
+
+	command *cobra.Command
+}
+
+func newRecoverCommand() *cobra.Command {
+	r := &recoverRun{}
+	r.command = &cobra.Command{
+		Use:   "recover",
+		Short: "Continue a cluster whose majority is lost for good",
+		Long: `Continue a cluster from the nodes that survive, when the others will never return. It can give up acknowledged writes.
+
+Name every node that does not answer as lost. The command then shows through which timestamp the survivors have all data,
+and the ranges without a survivor. It changes nothing until you add --confirm-stopped.
+
+All survivors restart within their processes, in a new cluster generation that rejects the lost nodes.
+The command connects to each of them. If it is interrupted or fails, run it again.`,
+		Example: `  tidemark recover --lost-regions us-west,eu-west
+  tidemark recover --lost-regions us-west,eu-west --lost-nodes 7 --confirm-stopped`,
+		Args: requireArguments(),
+		RunE: func(*cobra.Command, []string) error { return r.recoverCluster() },
+	}
+	r.host.registerFlags(r.command, recoveryTimeout)
+	r.output.registerFlags(r.command)
+	flags := r.command.Flags()
+	flags.Lookup("host").Usage = "gRPC `address` of any surviving node"
+	flags.StringSliceVar(&r.lostNodes, "lost-nodes", nil, "`IDs` of lost nodes")
+	flags.StringSliceVar(&r.lostRegions, "lost-regions", nil, "`regions` whose nodes are all lost")
+	flags.StringSliceVar(&r.otherHosts, "other-hosts", nil, "`addresses` of survivors that no other survivor knows")
+	flags.BoolVar(&r.isConfirmed, "confirm-stopped", false, "confirm that the lost nodes are stopped and stay so, and recover")
+	flags.BoolVar(&r.allowsEmptyRanges, "allow-empty-ranges", false, "restart the ranges without a survivor empty")
+	return r.command
+}
+
+func (r *recoverRun) newCoordinator() (*recovery.Coordinator, error) {
+	config, err := r.host.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	request := recovery.Request{Addresses: append([]string{config.Address}, r.otherHosts...)}
+	for _, text := range r.lostNodes {
+		nodeID, err := parseNodeID(text)
+		if err != nil {
+			return nil, err
+		}
+		request.LostNodes = append(request.LostNodes, nodeID)
+	}
+	for _, region := range r.lostRegions {
+		request.LostRegions = append(request.LostRegions, meta.Region(region))
+	}
+	return recovery.NewCoordinator(rpcclient.NewRecoveryEndpoints(r.command.Context(), config), recovery.AttemptID(rand.Uint64()|1), request)
+}
+
+func (r *recoverRun) recoverCluster() error {
+	coordinator, err := r.newCoordinator()
+	if err != nil {
+		return err
+	}
+	if coordinator.IsCommitUnfinished() {
+		if !r.isConfirmed {
+			return meta.NewError(meta.CodeConditionFailed, "only some survivors have started cluster generation %d; add --confirm-stopped to finish that recovery", coordinator.GetGeneration())
+		}
+		if err := coordinator.FinishCommit(); err != nil {
+			return newUnfinishedError(err)
+		}
+	}
+	preview := coordinator.Preview()
+	if preview == nil {
+		return r.printNothingToDo(coordinator.GetGeneration())
+	}
+	if !r.isConfirmed {
+		return r.printPlan(preview, false)
+	}
+	if err := r.checkPlan(preview); err != nil {
+		return err
+	}
+	line := newProgressLine(r.command.ErrOrStderr())
+	line.showProgress("Recovering", formatQuantity(len(preview.Survivors), "node")+" will restart")
+	plan, err := coordinator.Recover(preview, r.checkPlan)
+	if line.eraseLine(); err != nil {
+		return newUnfinishedError(err)
+	}
+	return r.printPlan(plan, true)
+}
+
+func (r *recoverRun) checkPlan(plan *recovery.Plan) error {
+	if emptyCount := len(plan.ListEmptyRanges()); emptyCount > 0 && !r.allowsEmptyRanges {
+		return meta.NewError(meta.CodeConditionFailed,
+			"no replica of %s survives; list them without --confirm-stopped, and add --allow-empty-ranges to give up their data", formatQuantity(emptyCount, "range"))
+	}
+	return nil
+}
+
+func newUnfinishedError(cause error) error {
+	return fmt.Errorf("the recovery is unfinished, and nodes may be suspended until you run the command again: %w", cause)
+}

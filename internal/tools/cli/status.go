@@ -1,0 +1,256 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// Without --all, these limits keep the status of any cluster within about one screen.
+const (
+	maxListedNodes    = 20
+	maxListedWarnings = 10
+	maxListedReplicas = 5
+)
+
+const stateServing = "serving"
+
+var errNoSystemLeader = meta.NewError(meta.CodeUnavailable, "no leader of the system group answered")
+
+type clusterView struct {
+	ClusterID string `json:"cluster_id"`
+	// System is nil if no leader of the system group answered.
+	System  *systemView      `json:"system"`
+	Regions []regionView     `json:"regions"`
+	Nodes   []nodeStatusView `json:"nodes"`
+	// LaggingReplicas is ordered by descending lag.
+	LaggingReplicas []replicaView `json:"lagging_replicas"`
+}
+
+type systemView struct {
+	Leader                    meta.NodeID `json:"leader"`
+	RangeCount                uint64      `json:"range_count"`
+	UnderReplicatedRangeCount uint64      `json:"under_replicated_range_count"`
+	UnavailableRangeCount     uint64      `json:"unavailable_range_count"`
+}
+
+type regionView struct {
+	Region       string       `json:"region"`
+	NodeCount    int          `json:"node_count"`
+	ServingCount int          `json:"serving_node_count"`
+	ReplicaCount uint64       `json:"replica_count"`
+	LeaseCount   uint64       `json:"lease_count"`
+	LagMax       milliseconds `json:"lag_max_ms"`
+}
+
+type nodeStatusView struct {
+	nodeView
+	State              string       `json:"state"`
+	Error              string       `json:"error,omitempty"`
+	Warnings           []string     `json:"warnings,omitempty"`
+	Version            string       `json:"version"`
+	Uptime             milliseconds `json:"uptime_ms"`
+	ReplicaCount       uint64       `json:"replica_count"`
+	LeaseCount         uint64       `json:"lease_count"`
+	PeerCount          uint32       `json:"peer_count"`
+	LivePeerCount      uint32       `json:"live_peer_count"`
+	LagP50             milliseconds `json:"lag_p50_ms"`
+	LagP99             milliseconds `json:"lag_p99_ms"`
+	LagMax             milliseconds `json:"lag_max_ms"`
+	DiskAvailableBytes uint64       `json:"disk_available_bytes"`
+}
+
+// milliseconds is a duration that JSON shows as a number of milliseconds.
+type milliseconds time.Duration
+
+func (m milliseconds) MarshalJSON() ([]byte, error) {
+	return fmt.Appendf(nil, "%.3f", time.Duration(m).Seconds()*1000), nil
+}
+
+func (m milliseconds) String() string { return formatDuration(time.Duration(m)) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the cluster, or why a key's followers are behind",
+		Long: `Show the cluster's regions, nodes and warnings, and the replicas that are furthest behind.
+In a large cluster only the nodes that need attention are listed.
+
+With --key, show each replica of the key's range, its closed timestamp, and the cause of any lag:
+no_lease, missed_update, unapplied_index or clock.`,
+		Example: "  tidemark status\n  tidemark status --key shipment/0000000042",
+		Args:    requireArguments(),
+	}
+	var output outputFlags
+	output.registerFlags(command)
+	keyText := command.Flags().String("key", "", "diagnose the range that holds this `key`")
+	isComplete := command.Flags().Bool("all", false, "list every node, warning and reported replica")
+	runWithNode(command, adminTimeout, func(node *rpcclient.Client, _ []string) error {
+		if command.Flags().Changed("key") {
+			return diagnoseKey(command, node, *keyText, output)
+		}
+		response, err := node.GetClusterStatus(command.Context(), &tidemarkv1.GetClusterStatusRequest{})
+		if err != nil {
+			return err
+		}
+		if output.isJSON {
+			return printJSON(command.OutOrStdout(), newClusterView(response))
+		}
+		return statusPrinter{output: command.OutOrStdout(), isComplete: *isComplete}.printCluster(newClusterView(response))
+	})
+	return command
+}
+
+func newClusterView(response *tidemarkv1.GetClusterStatusResponse) clusterView {
+	view := clusterView{ClusterID: response.GetClusterId(), LaggingReplicas: []replicaView{}}
+	if system := response.GetSystem(); system != nil {
+		view.System = &systemView{
+			Leader: meta.NodeID(system.GetLeader()), RangeCount: system.GetRangeCount(),
+			UnderReplicatedRangeCount: system.GetUnderReplicatedRangeCount(), UnavailableRangeCount: system.GetUnavailableRangeCount(),
+		}
+	}
+	regions := map[string]regionView{}
+	for _, status := range response.GetNodes() {
+		node := newNodeStatusView(status)
+		view.Nodes = append(view.Nodes, node)
+		regions[node.Region] = regions[node.Region].addNode(node)
+		for _, replica := range status.GetLaggingReplicas() {
+			if replica.GetCause() != causeNone {
+				view.LaggingReplicas = append(view.LaggingReplicas, newReplicaView(replica))
+			}
+		}
+	}
+	view.Regions = slices.SortedFunc(maps.Values(regions), func(a, b regionView) int { return cmp.Compare(a.Region, b.Region) })
+	slices.SortStableFunc(view.LaggingReplicas, func(a, b replicaView) int { return cmp.Compare(b.Lag, a.Lag) })
+	return view
+}
+
+func (r regionView) addNode(node nodeStatusView) regionView {
+	r.Region = node.Region
+	r.NodeCount++
+	if node.State == stateServing {
+		r.ServingCount++
+	}
+	r.ReplicaCount += node.ReplicaCount
+	r.LeaseCount += node.LeaseCount
+	r.LagMax = max(r.LagMax, node.LagMax)
+	return r
+}
+
+func newNodeStatusView(status *tidemarkv1.NodeStatus) nodeStatusView {
+	view := nodeStatusView{
+		nodeView: newNodeView(status.GetNode()), State: stateServing, Error: status.GetError(), Warnings: status.GetWarnings(),
+		Version: status.GetVersion(), Uptime: milliseconds(status.GetUptime().AsDuration()),
+		ReplicaCount: status.GetReplicaCount(), LeaseCount: status.GetLeaseCount(),
+		PeerCount: status.GetPeerCount(), LivePeerCount: status.GetLivePeerCount(),
+		LagP50: milliseconds(status.GetLagP50().AsDuration()), LagP99: milliseconds(status.GetLagP99().AsDuration()),
+		LagMax: milliseconds(status.GetLagMax().AsDuration()), DiskAvailableBytes: status.GetDiskAvailableBytes(),
+	}
+	switch {
+	case !view.IsLive:
+		view.State = "dead"
+	case view.Error != "":
+		view.State = "unreachable"
+	case status.GetNode().GetMembership() != tidemarkv1.Membership_MEMBERSHIP_ACTIVE:
+		view.State = view.Membership
+	case !status.GetIsReady():
+		view.State = "not ready"
+	}
+	return view
+}
+
+// statusPrinter prints a clusterView as text. A broken output shows as an error of the next table.
+type statusPrinter struct {
+	output     io.Writer
+	isComplete bool
+}
+
+func (p statusPrinter) printCluster(view clusterView) error {
+	summary := errNoSystemLeader.Message
+	if system := view.System; system != nil {
+		summary = fmt.Sprintf("%s, %s under-replicated, %s unavailable; node %d leads the system group", formatQuantity(system.RangeCount, "range"),
+			formatCount(system.UnderReplicatedRangeCount), formatCount(system.UnavailableRangeCount), system.Leader)
+	}
+	fmt.Fprintf(p.output, "Cluster %s\n%s\n\n", escapeText(view.ClusterID), summary)
+	rows := newTable(p.output, "REGION", "SERVING", "REPLICAS", "LEASES", "LAG MAX")
+	for _, region := range view.Regions {
+		rows.addRow(region.Region, fmt.Sprintf("%d of %d", region.ServingCount, region.NodeCount),
+			formatCount(region.ReplicaCount), formatCount(region.LeaseCount), region.LagMax.String())
+	}
+	if err := rows.flushRows(); err != nil {
+		return err
+	}
+	if err := p.printNodes(view.Nodes); err != nil {
+		return err
+	}
+	var warnings, lags []string
+	for _, node := range view.Nodes {
+		for _, warning := range node.Warnings {
+			warnings = append(warnings, fmt.Sprintf("node %d: %s", node.ID, warning))
+		}
+	}
+	for _, replica := range view.LaggingReplicas {
+		lags = append(lags, fmt.Sprintf("range %d on node %d is %s behind (%s): %s", replica.RangeID, replica.NodeID, replica.Lag, replica.Cause, replica.Explanation))
+	}
+	p.printList("Warnings", warnings, maxListedWarnings)
+	p.printList("Furthest behind", lags, maxListedReplicas)
+	return nil
+}
+
+func (p statusPrinter) printNodes(nodes []nodeStatusView) error {
+	listed := nodes
+	if !p.isComplete && len(nodes) > maxListedNodes {
+		listed = slices.DeleteFunc(slices.Clone(nodes), func(node nodeStatusView) bool { return node.State == stateServing && len(node.Warnings) == 0 })
+	}
+	healthyCount := len(nodes) - len(listed)
+	if !p.isComplete && len(listed) > maxListedNodes {
+		// Warnings have their own list, so the rows go to the nodes that do not serve.
+		notServing := slices.DeleteFunc(slices.Clone(listed), func(node nodeStatusView) bool { return node.State == stateServing })
+		listed = notServing[:min(len(notServing), maxListedNodes)]
+	}
+	fmt.Fprintln(p.output)
+	if len(listed) > 0 {
+		rows := newTable(p.output, "NODE", "REGION", "ADDRESS", "STATE", "REPLICAS", "LEASES", "PEERS", "LAG P99", "DISK FREE", "UPTIME")
+		for _, node := range listed {
+			measurements := slices.Repeat([]string{"-"}, 6)
+			if node.Error == "" {
+				measurements = []string{
+					formatCount(node.ReplicaCount), formatCount(node.LeaseCount), fmt.Sprintf("%d of %d", node.LivePeerCount, node.PeerCount),
+					node.LagP99.String(), humanize.IBytes(node.DiskAvailableBytes), node.Uptime.String(),
+				}
+			}
+			rows.addRow(append([]string{formatNumber(node.ID), node.Region, node.Address, node.State}, measurements...)...)
+		}
+		if err := rows.flushRows(); err != nil {
+			return err
+		}
+	}
+	if omittedCount := len(nodes) - len(listed); omittedCount > 0 {
+		fmt.Fprintf(p.output, "Not listed: %s, of which %d serve without warnings. Pass --all to list them.\n", formatQuantity(omittedCount, "node"), healthyCount)
+	}
+	return nil
+}
+
+func (p statusPrinter) printList(title string, lines []string, limit int) {
+	if len(lines) == 0 {
+		return
+	}
+	fmt.Fprintf(p.output, "\n%s:\n", title)
+	for i, line := range lines {
+		if i == limit && !p.isComplete {
+			fmt.Fprintf(p.output, "  and %s more; pass --all to list them\n", formatCount(len(lines)-limit))
+			return
+		}
+		fmt.Fprintln(p.output, " ", escapeText(line))
+	}
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const writeHelp = `
+The command prints the commit timestamp once the write is durable and applied on a majority of replicas.
+Exit code 5 means that the outcome is unknown. After any other failure the write never takes effect.`
+
+// writeFlags hold a write's conditions.
+type writeFlags struct {
+	outputFlags
+	ifTimestamp, minTimestamp, maxTimestamp timestampValue
+	requestID                               string
+}
+
+func (f *writeFlags) registerFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Var(&f.ifTimestamp, "if-timestamp", "write only if this is the key's current version; 0 means only if it is absent")
+	flags.Var(&f.minTimestamp, "min-timestamp", "commit at or after this time, in Unix nanoseconds or RFC 3339")
+	flags.Var(&f.maxTimestamp, "max-timestamp", "fail rather than commit after this time")
+	flags.StringVar(&f.requestID, "request-id", "", "for 24 hours, a repeat with the same `ID` and key returns the first result")
+	f.outputFlags.registerFlags(command)
+}
+
+func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
+	if f.maxTimestamp.isSet && f.maxTimestamp.timestamp == 0 {
+		return nil, newUsageError("--max-timestamp 0 is below every commit timestamp")
+	}
+	options := &tidemarkv1.WriteOptions{
+		MinTimestamp: int64(f.minTimestamp.timestamp), MaxTimestamp: int64(f.maxTimestamp.timestamp), RequestId: f.requestID,
+	}
+	if f.ifTimestamp.isSet {
+		options.IfTimestamp = new(int64(f.ifTimestamp.timestamp))
+	}
+	return options, nil
+}
+
+// printCommit fails with outcome_unknown, because any other exit code says that the write had no effect.
+func (f *writeFlags) printCommit(command *cobra.Command, timestamp int64) (err error) {
+	if f.isJSON {
+		err = printJSON(command.OutOrStdout(), commitView{Timestamp: timestamp})
+	} else {
+		err = printLine(command.OutOrStdout(), "%d", timestamp)
+	}
+	if err != nil {
+		return meta.NewError(meta.CodeOutcomeUnknown, "the write committed at %d, but printing that failed: %v", timestamp, err)
+	}
+	return nil
+}
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Set a key",
+		Long:  "Set a key to VALUE, or to the content of --value-file. Put -- before a key or value that starts with a dash.\n" + writeHelp,
+		Example: `  tidemark put shipment/0000000042 delivered
+  tidemark put lock/nightly-report host-7 --if-timestamp 0
+  tidemark put label/42 --value-file label.pdf`,
+		Args: requireArguments("KEY", "[VALUE]"),
+	}
+	var flags writeFlags
+	flags.registerFlags(command)
+	valuePath := command.Flags().String("value-file", "", "`file` whose bytes are the value; - is standard input")
+	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
+		key, keyErr := flags.encoding.decodeArgument("key", arguments[0])
+		value, valueErr := readValue(command, arguments[1:], *valuePath, flags.encoding)
+		options, optionsErr := flags.buildOptions()
+		if err := errors.Join(keyErr, valueErr, optionsErr); err != nil {
+			return err
+		}
+		response, err := node.Put(command.Context(), &tidemarkv1.PutRequest{Key: key, Value: value, Options: options})
+		if err != nil {
+			return err
+		}
+		return flags.printCommit(command, response.GetTimestamp())
+	})
+	return command
+}
+
+func readValue(command *cobra.Command, arguments []string, path string, encoding byteEncoding) ([]byte, error) {
+	if (len(arguments) == 0) == (path == "") {
+		return nil, newUsageError("put needs either the argument VALUE or --value-file")
+	}
+	if path == "" {
+		return encoding.decodeArgument("value", arguments[0])
+	}
+	value, err := readInput(command, path, meta.MaxValueBytes)
+	if err != nil {
+		return nil, newUsageError("--value-file %s: %w", path, err)
+	}
+	return value, nil
+}
+
+func newDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "delete KEY",
+		Short:   "Delete a key",
+		Long:    "Delete a key. Deleting an absent key succeeds.\n" + writeHelp,
+		Example: "  tidemark delete shipment/0000000042",
+		Args:    requireArguments("KEY"),
+	}
+	var flags writeFlags
+	flags.registerFlags(command)
+	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
+		key, keyErr := flags.encoding.decodeArgument("key", arguments[0])
+		options, optionsErr := flags.buildOptions()
+		if err := errors.Join(keyErr, optionsErr); err != nil {
+			return err
+		}
+		response, err := node.Delete(command.Context(), &tidemarkv1.DeleteRequest{Key: key, Options: options})
+		if err != nil {
+			return err
+		}
+		return flags.printCommit(command, response.GetTimestamp())
+	})
+	return command
+}

@@ -1,0 +1,125 @@
+package rpcclient
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// lostNodeTimeout is how long a node that is named as lost may take to show that it runs.
+	lostNodeTimeout = 3 * time.Second
+	// reconnectTimeout is how long a survivor may refuse connections. It reopens its ports when it is suspended or resumes.
+	reconnectTimeout      = 5 * time.Second
+	recoveryRetryInterval = 100 * time.Millisecond
+	maxConcurrentNodes    = 256
+)
+
+// recoveryEndpoints implements recovery.Endpoints with the gRPC Recovery service.
+type recoveryEndpoints struct {
+	ctx    context.Context //nolint:containedctx // It lives for one command, whose coordinator knows no contexts.
+	config Config
+}
+
+// NewRecoveryEndpoints returns the endpoints of a recovery. config has the credentials, and the timeout of one step on one node.
+func NewRecoveryEndpoints(ctx context.Context, config Config) recovery.Endpoints {
+	return recoveryEndpoints{ctx, config}
+}
+
+type recoveryCall func(ctx context.Context, service tidemarkv1.RecoveryClient) error
+
+// callOnce makes a connection of its own, which is not subject to gRPC's reconnection backoff.
+func (e recoveryEndpoints) callOnce(address string, timeout time.Duration, call recoveryCall) error {
+	config := e.config
+	config.Address, config.Timeout = address, timeout
+	node, err := New(config)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	return call(e.ctx, node.Recovery)
+}
+
+// callUntilAvailable repeats call while the node is stopping or starting.
+func (e recoveryEndpoints) callUntilAvailable(address string, call recoveryCall) error {
+	for startedAt, connectedAt := time.Now(), time.Now(); ; {
+		err := e.callOnce(address, e.config.Timeout, call)
+		if _, isConnectError := errors.AsType[*ConnectError](err); !isConnectError {
+			connectedAt = time.Now()
+		}
+		if !errors.Is(err, &meta.Error{Code: meta.CodeUnavailable}) || time.Since(startedAt) > e.config.Timeout || time.Since(connectedAt) > reconnectTimeout {
+			return err
+		}
+		if err := retry.SleepFor(e.ctx, recoveryRetryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// anyReportSize lifts the limit on a response, since a report grows with the node's replicas.
+var anyReportSize = grpc.MaxCallRecvMsgSize(math.MaxInt32)
+
+func (e recoveryEndpoints) Inspect(address string, isAnswerExpected bool) (*recovery.Report, error) {
+	var response *tidemarkv1.InspectResponse
+	inspect := func(ctx context.Context, service tidemarkv1.RecoveryClient) (err error) {
+		response, err = service.Inspect(ctx, &tidemarkv1.InspectRequest{}, anyReportSize)
+		return err
+	}
+	var err error
+	if isAnswerExpected {
+		err = e.callUntilAvailable(address, inspect)
+	} else {
+		err = e.callOnce(address, lostNodeTimeout, inspect)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return recovery.Decode[recovery.Report](response.GetReport())
+}
+
+func (e recoveryEndpoints) Suspend(address string, attempt recovery.AttemptID, generation meta.ClusterGeneration) (*recovery.Report, error) {
+	var response *tidemarkv1.SuspendResponse
+	err := e.callUntilAvailable(address, func(ctx context.Context, service tidemarkv1.RecoveryClient) (err error) {
+		response, err = service.Suspend(ctx, &tidemarkv1.SuspendRequest{AttemptId: uint64(attempt), Generation: uint32(generation)}, anyReportSize)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return recovery.Decode[recovery.Report](response.GetReport())
+}
+
+func (e recoveryEndpoints) Stage(address string, attempt recovery.AttemptID, chunk recovery.PlanChunk) error {
+	return e.callUntilAvailable(address, func(ctx context.Context, service tidemarkv1.RecoveryClient) error {
+		_, err := service.Stage(ctx, &tidemarkv1.StageRequest{AttemptId: uint64(attempt), Offset: chunk.Offset, Chunk: chunk.Bytes, IsLast: chunk.IsLast})
+		return err
+	})
+}
+
+func (e recoveryEndpoints) Commit(address string, attempt recovery.AttemptID, generation meta.ClusterGeneration) error {
+	return e.callUntilAvailable(address, func(ctx context.Context, service tidemarkv1.RecoveryClient) error {
+		_, err := service.Commit(ctx, &tidemarkv1.CommitRequest{AttemptId: uint64(attempt), Generation: uint32(generation)})
+		return err
+	})
+}
+
+func (recoveryEndpoints) RunAll(count int, task func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentNodes)
+	for index := range count {
+		group.Go(func() error {
+			task(index)
+			return nil
+		})
+	}
+	_ = group.Wait()
+}

@@ -1,0 +1,126 @@
+// Package rpcclient calls the unary gRPC methods of one node, which forwards them where it must.
+// Commands that make few calls use it instead of the Go client, which needs a route to every node.
+package rpcclient
+
+import (
+	"context"
+	"crypto/tls"
+	"strings"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// maxResponseBytes exceeds the largest page of a scan and the status of 1,000 nodes.
+const maxResponseBytes = 64 << 20
+
+// boilerplateRemover shortens gRPC's description of a failed connection.
+var boilerplateRemover = strings.NewReplacer("connection error: desc = ", "", "transport: ", "", "Error while dialing: ", "", `\"`, "'", `"`, "")
+
+// Config says how to reach a node.
+type Config struct {
+	Address string
+	// TLS is nil for a node without TLS.
+	TLS   *tls.Config
+	Token string
+	// Timeout bounds each call. Zero means no bound.
+	Timeout time.Duration
+}
+
+// Client is a connection to one node. A failed call returns a *meta.Error, or context.Canceled.
+type Client struct {
+	tidemarkv1.KVClient
+	tidemarkv1.AdminClient
+	Directory  tidemarkv1.DirectoryClient
+	Recovery   tidemarkv1.RecoveryClient
+	connection *grpc.ClientConn
+}
+
+// New returns a client that connects at its first call.
+func New(config Config) (*Client, error) {
+	transportCredentials := insecure.NewCredentials()
+	if config.TLS != nil {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+config.Address,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithPerRPCCredentials(apiconvert.Token(config.Token)),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithUnaryInterceptor(config.interceptCall))
+	if err != nil {
+		return nil, err
+	}
+	return &Client{
+		KVClient:    tidemarkv1.NewKVClient(connection),
+		AdminClient: tidemarkv1.NewAdminClient(connection),
+		Directory:   tidemarkv1.NewDirectoryClient(connection),
+		Recovery:    tidemarkv1.NewRecoveryClient(connection),
+		connection:  connection,
+	}, nil
+}
+
+// Close closes the connection.
+func (c *Client) Close() error { return c.connection.Close() }
+
+func (c Config) interceptCall(
+	ctx context.Context, method string, request, response any,
+	connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if c.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+	}
+	var remote peer.Peer
+	err := invoke(ctx, method, request, response, connection, append(options, grpc.Peer(&remote))...)
+	if err == nil {
+		return nil
+	}
+	failure := apiconvert.FromStatus(err)
+	isAnswered := len(status.Convert(err).Details()) > 0 || failure.Code != meta.CodeUnavailable
+	switch isSent := remote.Addr != nil; {
+	case isAnswered:
+		return failure
+	case isSent && isWrite(method):
+		return meta.NewError(meta.CodeOutcomeUnknown, "%s did not answer, so the write may or may not take effect: %s", c.Address, failure.Message)
+	case ctx.Err() == context.Canceled:
+		return context.Canceled
+	case isSent:
+		return meta.NewError(meta.CodeUnavailable, "%s did not answer: %s", c.Address, failure.Message)
+	default:
+		return &ConnectError{Address: c.Address, Reason: boilerplateRemover.Replace(status.Convert(err).Message())}
+	}
+}
+
+func isWrite(method string) bool {
+	return method == tidemarkv1.KV_Put_FullMethodName || method == tidemarkv1.KV_Delete_FullMethodName ||
+		method == tidemarkv1.KV_Write_FullMethodName
+}
+
+// ConnectError means that a call was not sent. It unwraps to a *meta.Error with CodeUnavailable.
+type ConnectError struct {
+	Address string
+	// Reason is gRPC's description, the only form in which it reports the cause.
+	Reason string
+}
+
+// IsRefused reports whether nothing listens at the address.
+func (e *ConnectError) IsRefused() bool {
+	return strings.Contains(e.Reason, syscall.ECONNREFUSED.Error())
+}
+
+func (e *ConnectError) Error() string { return e.Unwrap().Error() }
+
+func (e *ConnectError) Unwrap() error {
+	return meta.NewError(meta.CodeUnavailable, "cannot connect to %s: %s", e.Address, e.Reason)
+}

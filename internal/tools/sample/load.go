@@ -1,0 +1,88 @@
+package sample
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+)
+
+const (
+	maxBatchRows  = 500
+	maxBatchBytes = 128 << 10
+	// DefaultLoadConcurrency keeps 32 MiB in flight, which fills a 150 ms round trip at 200 MB/s.
+	DefaultLoadConcurrency = 256
+)
+
+// Row is one key with its value.
+type Row struct {
+	Key, Value []byte
+}
+
+// PutRowsFunc stores all rows, or returns an error. It is called concurrently, and again after an error.
+type PutRowsFunc func(ctx context.Context, rows []Row) error
+
+// Load describes the keys [FirstKey, FirstKey+KeyCount) of Shape, with values of ValueBytes bytes.
+type Load struct {
+	Shape      KeyShape
+	FirstKey   KeyIndex
+	KeyCount   int
+	ValueBytes int
+	// Concurrency is the number of batches in flight. Zero selects a default.
+	Concurrency int
+	// ReportProgress, if not nil, is called concurrently with the number of rows stored so far.
+	ReportProgress func(rowCount int)
+}
+
+// Run stores the rows with putRows. It is idempotent.
+func (l Load) Run(ctx context.Context, putRows PutRowsFunc) error {
+	if err := l.Shape.Validate(int(l.FirstKey) + l.KeyCount); err != nil {
+		return err
+	}
+	if l.ValueBytes < MinValueBytes || l.ValueBytes > meta.MaxValueBytes {
+		return fmt.Errorf("value size is %d bytes, expected %d to %d", l.ValueBytes, MinValueBytes, meta.MaxValueBytes)
+	}
+	batchRows := min(maxBatchRows, max(maxBatchBytes/l.ValueBytes, 1))
+	workerCount := l.Concurrency
+	if workerCount <= 0 {
+		workerCount = DefaultLoadConcurrency
+	}
+	workerCount = min(workerCount, (l.KeyCount+batchRows-1)/batchRows)
+
+	// Each worker has its own contiguous part, so the batches in flight are spread over all ranges.
+	var storedCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range workerCount {
+		group.Go(func() error {
+			end := (worker + 1) * l.KeyCount / workerCount
+			for offset := worker * l.KeyCount / workerCount; offset < end; offset += batchRows {
+				rows := l.buildRows(l.FirstKey+KeyIndex(offset), min(batchRows, end-offset))
+				if err := retry.RepeatAttempt(ctx, func(error) bool { return true }, func() error { return putRows(ctx, rows) }); err != nil {
+					return fmt.Errorf("loading %d rows from key %q: %w", len(rows), rows[0].Key, err)
+				}
+				if rowCount := storedCount.Add(int64(len(rows))); l.ReportProgress != nil {
+					l.ReportProgress(int(rowCount))
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (l Load) buildRows(firstKey KeyIndex, rowCount int) []Row {
+	rows := make([]Row, rowCount)
+	buffer := make([]byte, 0, rowCount*(len(l.Shape.AppendKey(nil, firstKey))+l.ValueBytes))
+	for i := range rows {
+		keyStart := len(buffer)
+		buffer = l.Shape.AppendKey(buffer, firstKey+KeyIndex(i))
+		valueStart := len(buffer)
+		buffer = AppendValue(buffer, buffer[keyStart:], WriteID{}, l.ValueBytes)
+		rows[i] = Row{Key: buffer[keyStart:valueStart:valueStart], Value: buffer[valueStart:len(buffer):len(buffer)]}
+	}
+	return rows
+}

@@ -1,0 +1,167 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// replyGracePeriod lets a gateway's own timeout error, which has a definite code, arrive before the driver times out.
+const replyGracePeriod = time.Second
+
+// httpDriver sends each request to a random node of its region. A batch of writes is one request per write.
+type httpDriver struct {
+	clusterClock
+	httpClient *http.Client
+	baseURLs   []string
+	timeout    time.Duration
+}
+
+// httpReply is the union of the bodies that a node sends.
+type httpReply struct {
+	ReadTimestamp hlc.Timestamp `json:"read_timestamp,string"`
+	Items         []struct {
+		Key       string        `json:"key"`
+		Value     string        `json:"value"`
+		Timestamp hlc.Timestamp `json:"timestamp,string"`
+	} `json:"items"`
+	ServedBy []struct {
+		Region         meta.Region `json:"region"`
+		Role           client.Role `json:"role"`
+		IsFirstAttempt bool        `json:"is_first_attempt"`
+	} `json:"served_by"`
+	Cursor    string        `json:"cursor"`
+	Timestamp hlc.Timestamp `json:"timestamp,string"`
+	Error     *struct {
+		Code    meta.Code `json:"code"`
+		Message string    `json:"message"`
+	} `json:"error"`
+}
+
+type httpWrite struct {
+	Key         string         `json:"key"`
+	Value       string         `json:"value,omitempty"`
+	IfTimestamp *hlc.Timestamp `json:"if_timestamp,string,omitempty"`
+}
+
+func (d *httpDriver) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	StartBlockingRead(request, receiver, d.readPages)
+}
+
+func (d *httpDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
+	path, query := "/v1/get", url.Values{"route": {string(request.Route)}}
+	switch request.Mode {
+	case meta.ReadExact:
+		query.Set("timestamp", request.Bound.String())
+	case meta.ReadBounded:
+		query.Set("min_timestamp", request.Bound.String())
+	case meta.ReadStrong:
+		query.Set("trust_lease", strconv.FormatBool(request.TrustsLease))
+	}
+	for _, key := range request.Keys {
+		query.Add("key", string(key))
+	}
+	if request.IsScan {
+		path = "/v1/scan"
+		query.Set("start", string(request.Span.Start))
+		query.Set("end", string(request.Span.End))
+	}
+	for {
+		if request.IsScan {
+			query.Set("limit", strconv.Itoa(request.getPageLimit(answer)))
+		}
+		page, err := d.sendRequest(http.MethodGet, path, query, nil)
+		if err != nil {
+			return err
+		}
+		var servedBy []client.ServedBy
+		for _, replica := range page.ServedBy {
+			servedBy = append(servedBy, client.ServedBy{Region: replica.Region, Role: replica.Role, IsFirstAttempt: replica.IsFirstAttempt})
+		}
+		answer.AddPage(page.ReadTimestamp, servedBy...)
+		for _, item := range page.Items {
+			answer.AddRow([]byte(item.Key), []byte(item.Value), item.Timestamp)
+		}
+		if !request.needsNextPage(answer, page.Cursor) {
+			return nil
+		}
+		query = url.Values{"route": {string(request.Route)}, "cursor": {page.Cursor}}
+	}
+}
+
+func (d *httpDriver) StartWrite(call *WriteCall) {
+	go func() {
+		var writers sync.WaitGroup
+		for i, write := range call.Writes {
+			writers.Go(func() { call.Results[i] = d.sendWrite(write) })
+		}
+		writers.Wait()
+		call.Finish()
+	}()
+}
+
+func (d *httpDriver) sendWrite(write client.Write) client.WriteResult {
+	path := "/v1/put"
+	if write.IsDelete {
+		path = "/v1/delete"
+	}
+	body, err := json.Marshal(httpWrite{string(write.Key), string(write.Value), write.IfTimestamp})
+	if err != nil {
+		return client.WriteResult{Err: err}
+	}
+	reply, err := d.sendRequest(http.MethodPost, path, url.Values{}, body)
+	return client.WriteResult{Timestamp: reply.Timestamp, Err: err}
+}
+
+func (d *httpDriver) sendRequest(method, path string, query url.Values, body []byte) (httpReply, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), d.timeout+replyGracePeriod)
+	defer cancel()
+	query.Set("timeout", d.timeout.String())
+	request, err := http.NewRequestWithContext(ctx, method, d.baseURLs[rand.N(len(d.baseURLs))]+path+"?"+query.Encode(), bytes.NewReader(body))
+	if err != nil {
+		return httpReply{}, err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := d.httpClient.Do(request)
+	if err != nil {
+		return httpReply{}, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	var reply httpReply
+	switch {
+	case err != nil:
+		return httpReply{}, err
+	case json.Unmarshal(content, &reply) != nil || reply.Error == nil && response.StatusCode != http.StatusOK:
+		return httpReply{}, fmt.Errorf("%s %s: %s with the body %.100q", method, path, response.Status, content)
+	case reply.Error != nil:
+		return httpReply{}, &meta.Error{Code: reply.Error.Code, Message: reply.Error.Message}
+	}
+	return reply, nil
+}
+
+// tokenTransport adds a bearer token to each request.
+type tokenTransport struct {
+	next  http.RoundTripper
+	token string
+}
+
+func (t tokenTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", "Bearer "+t.token)
+	return t.next.RoundTrip(request)
+}

@@ -1,0 +1,96 @@
+package workload
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/sample"
+)
+
+type storedVersion struct {
+	timestamp hlc.Timestamp
+	value     []byte
+}
+
+// memoryStore is a correct multi-version store, unless one of its defects is set.
+type memoryStore struct {
+	// followerLag makes stale reads ignore the newest writes, and dropEvery acknowledges every nth write without applying it.
+	followerLag time.Duration
+	dropEvery   int
+
+	mutex      sync.Mutex
+	versions   map[string][]storedVersion
+	last       hlc.Timestamp
+	writeCount int
+}
+
+func newMemoryStore() *memoryStore {
+	store := &memoryStore{versions: map[string][]storedVersion{}}
+	for index := range sample.KeyIndex(testKeyCount) {
+		key := sample.Shipments.AppendKey(nil, index)
+		store.versions[string(key)] = []storedVersion{{1, sample.AppendValue(nil, key, sample.WriteID{}, 32)}}
+	}
+	return store
+}
+
+func (*memoryStore) GetTimestamp(offset time.Duration) hlc.Timestamp {
+	return hlc.FromTime(time.Now().Add(offset))
+}
+
+func (s *memoryStore) findVersion(key []byte, at hlc.Timestamp) storedVersion {
+	for _, version := range slices.Backward(s.versions[string(key)]) {
+		if version.timestamp <= at && version.value != nil {
+			return version
+		} else if version.timestamp <= at {
+			break
+		}
+	}
+	return storedVersion{}
+}
+
+func (s *memoryStore) StartRead(request *ReadRequest, receiver ReadReceiver) {
+	answer := acquireAnswer()
+	s.mutex.Lock()
+	timestamp, visible := request.Bound, request.Bound.Add(-s.followerLag)
+	if request.Mode == meta.ReadStrong {
+		timestamp = max(s.last, s.GetTimestamp(0))
+		visible = timestamp
+	}
+	s.last = max(s.last, timestamp)
+	keys := slices.Clone(request.Keys)
+	if request.IsScan {
+		first, _ := sample.Shipments.ParseKey(request.Span.Start)
+		end, _ := sample.Shipments.ParseKey(request.Span.End)
+		for index := first; index < end; index++ {
+			keys = append(keys, sample.Shipments.AppendKey(nil, index))
+		}
+	}
+	for _, key := range keys {
+		if version := s.findVersion(key, visible); version.value != nil {
+			answer.AddRow(key, version.value, version.timestamp)
+		}
+	}
+	s.mutex.Unlock()
+	answer.AddPage(timestamp, client.ServedBy{Region: "east", Role: client.RoleFollower, IsFirstAttempt: true})
+	answer.deliverTo(receiver, nil)
+}
+
+func (s *memoryStore) StartWrite(call *WriteCall) {
+	s.mutex.Lock()
+	for i, write := range call.Writes {
+		s.last, s.writeCount = max(s.last+1, s.GetTimestamp(0)), s.writeCount+1
+		call.Results[i] = client.WriteResult{Timestamp: s.last, Region: "east"}
+		if write.IfTimestamp != nil && *write.IfTimestamp != s.findVersion(write.Key, s.last).timestamp {
+			call.Results[i] = client.WriteResult{Err: client.ErrConditionFailed}
+		} else if s.dropEvery == 0 || s.writeCount%s.dropEvery != 0 {
+			s.versions[string(write.Key)] = append(s.versions[string(write.Key)], storedVersion{s.last, bytes.Clone(write.Value)})
+		}
+	}
+	s.mutex.Unlock()
+	call.Finish()
+}
