@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/tools/recoveryclient"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -249,7 +250,7 @@ func commitOnFirstNodeOnly(t *testing.T, survivors, lost []*localcluster.Process
 	for _, process := range lost {
 		request.LostNodes = append(request.LostNodes, process.GetNode().ID)
 	}
-	endpoints := rpcclient.NewRecoveryEndpoints(t.Context(), rpcclient.Config{Timeout: clustertest.Timeout})
+	endpoints := recoveryclient.NewEndpoints(t.Context(), rpcclient.Config{Timeout: clustertest.Timeout})
 	coordinator, err := recovery.NewCoordinator(dyingEndpoints{endpoints, request.Addresses[0]}, 1, request)
 	testkit.RequireNoError(t, err)
 	if _, err := coordinator.Recover(coordinator.Preview(), func(*recovery.Plan) error { return nil }); !errors.Is(err, errCommandDied) {

@@ -28,8 +28,8 @@ const etcdStartTimeout = time.Minute
 
 // etcdFlags are all that differs from etcd's defaults, which include an fsync before each acknowledgement.
 var etcdFlags = []string{
-	"--quota-backend-bytes=17179869184",                                  // The default of 2 GiB would end the run.
-	"--auto-compaction-mode=periodic", "--auto-compaction-retention=10m", // Tidemark's retention.
+	"--quota-backend-bytes=17179869184", // The default of 2 GiB would end the run.
+	"--auto-compaction-mode=periodic",
 	"--max-txn-ops=1000",                                                                      // For the data load only.
 	"--log-level=error", "--warning-apply-duration=1m", "--warning-unary-request-duration=1m", // No CPU goes to logging slow requests.
 }
@@ -71,6 +71,7 @@ func (c *comparison) startEtcd(ctx context.Context) (*etcdCluster, error) {
 		member := exec.Command(executable, append([]string{
 			"--name", name, "--data-dir", filepath.Join(c.Directory, name), "--initial-cluster", strings.Join(peers, ","),
 			"--listen-client-urls", url, "--advertise-client-urls", url, "--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
+			"--auto-compaction-retention", c.retention.String(),
 		}, etcdFlags...)...)
 		member.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(c.coresPerNode), "GOGC="+strconv.Itoa(c.etcdGCPercent))
 		member.Stderr, member.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}

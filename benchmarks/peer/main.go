@@ -36,11 +36,11 @@ const (
 // comparison is one execution of the command.
 type comparison struct {
 	*harness.Environment
-	keyCount, rangeCount, coresPerNode int
-	searchStepCount, repeatCount       int
-	searchDuration, duration           time.Duration
-	etcdGCPercent                      int
-	etcdExecutable, rowNames           string
+	keyCount, rangeCount, coresPerNode  int
+	searchStepCount, repeatCount        int
+	searchDuration, duration, retention time.Duration
+	etcdGCPercent                       int
+	etcdExecutable, rowNames            string
 
 	etcd, tidemark, tidemarkUnary *store
 	// etcdRates caches the result of each search, because two rows share one.
@@ -71,7 +71,8 @@ func main() {
 	flags.IntVar(&c.searchStepCount, "search-steps", 5, "`number` of bisection steps in the search for the highest rate")
 	flags.DurationVar(&c.searchDuration, "search-duration", 2*time.Second, "length of one step")
 	flags.IntVar(&c.repeatCount, "repeats", 3, "`number` of alternating runs at the rates found")
-	flags.DurationVar(&c.duration, "duration", 5*time.Second, "length of one such run")
+	flags.DurationVar(&c.duration, "duration", 5*time.Second, "length of one such run without writes")
+	flags.DurationVar(&c.retention, "retention", 5*time.Second, "Tidemark's retention, and the period of etcd's compactions; a run with writes lasts four of them, after a warm-up of three")
 	flags.IntVar(&c.etcdGCPercent, "etcd-gogc", 400, "etcd's GOGC; above the default of 100, it trades memory for CPU")
 	flags.StringVar(&c.etcdExecutable, "etcd", "", "`path` of the etcd binary (default: built from this module's dependencies)")
 	flags.StringVar(&c.rowNames, "rows", "mix,reads,writes,unary,scans", "`names` of the rows to measure")
@@ -93,8 +94,8 @@ func (c *comparison) runComparison(ctx context.Context, environment *harness.Env
 		return fmt.Errorf("--cores-per-node is %d on %d cores, --repeats is %d and --search-steps is %d; each must be positive and leave the generator a core",
 			c.coresPerNode, runtime.NumCPU(), c.repeatCount, c.searchStepCount)
 	}
-	c.Table.Setup = fmt.Sprintf("peer: 3 nodes with %d ranges and 3 etcd members, %d cores each, %d keys of %d bytes; median (range) of %d runs of %s",
-		c.rangeCount, c.coresPerNode, c.keyCount, workload.DefaultValueBytes, c.repeatCount, c.duration)
+	c.Table.Setup = fmt.Sprintf("peer: 3 nodes with %d ranges and 3 etcd members, %d cores each, %d keys of %d bytes; median (range) of %d runs of %s, or of %s with writes; retention %s",
+		c.rangeCount, c.coresPerNode, c.keyCount, workload.DefaultValueBytes, c.repeatCount, c.duration, measuredCycleCount*c.retention, c.retention)
 
 	etcd, err := c.startEtcd(ctx)
 	defer etcd.stopMembers()
@@ -137,7 +138,7 @@ func (c *comparison) startTidemark(ctx context.Context) (*localcluster.Cluster, 
 	return localcluster.Start(ctx, localcluster.Config{
 		Executable: c.Executable, Directory: filepath.Join(c.Directory, "cluster"), NodeCount: nodeCount,
 		Sample:        localcluster.Sample{KeyCount: c.keyCount, RangeCount: c.rangeCount, ValueBytes: workload.DefaultValueBytes},
-		NodeArguments: append([]string{"--max-procs", strconv.Itoa(c.coresPerNode)}, c.NodeArguments...),
+		NodeArguments: append([]string{"--max-procs", strconv.Itoa(c.coresPerNode), "--retention", c.retention.String()}, c.NodeArguments...),
 	})
 }
 

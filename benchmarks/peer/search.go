@@ -18,6 +18,8 @@ const (
 	// A run that misses the latency bound is repeated at backOffFactor times the rate, maxAttemptCount times in all.
 	backOffFactor   = 0.7
 	maxAttemptCount = 3
+	// A measured run with writes includes their deferred work: whole retention periods, in which as many versions expire as arrive.
+	warmUpCycleCount, measuredCycleCount = 3, 4
 )
 
 type workloadName string
@@ -38,11 +40,11 @@ type row struct {
 }
 
 var rows = []row{
-	{"mix", "Reads per CPU-second, 12.5:1 mix", workloadMix, false, 10},
-	{"reads", "Reads per CPU-second, no writes", workloadReads, false, 20},
-	{"writes", "Writes per CPU-second, closed loop", workloadWrites, false, 4},
+	{"mix", "Reads per CPU-second, 12.5:1 mix", workloadMix, false, 40},
+	{"reads", "Reads per CPU-second, no writes", workloadReads, false, 60},
+	{"writes", "Writes per CPU-second, closed loop", workloadWrites, false, 8},
 	{"unary", "Unary gRPC reads per CPU-second", workloadReads, true, 2},
-	{"scans", "100-key scans per CPU-second", workloadScans, false, 10},
+	{"scans", "100-key scans per CPU-second", workloadScans, false, 15},
 }
 
 // trial is one run.
@@ -68,15 +70,14 @@ func (c *comparison) runTrial(ctx context.Context, s *store, name workloadName, 
 	switch name {
 	case workloadMix:
 		config.WritesPerSecond = rate / harness.ReadsPerWrite
-		if duration > c.searchDuration {
-			// Measured reads then see the versions that this run wrote.
-			config.WarmUp = workload.DefaultStaleness
-		}
 	case workloadWrites:
 		config.ReadsPerSecond, config.WritesPerSecond = 0, rate
 	case workloadScans:
 		config.Spec.Reads = []workload.ReadSpec{{RequestSpec: workload.RequestSpec{Operation: workload.OperationScan, KeyCount: workload.IntRange{Min: 100, Max: 100}}}}
 	case workloadReads:
+	}
+	if config.WritesPerSecond != 0 && duration > c.searchDuration {
+		config.WarmUp, config.Duration = warmUpCycleCount*c.retention, measuredCycleCount*c.retention
 	}
 	label := fmt.Sprintf("%s, %s at %.0f", s.name, name, float64(rate))
 	if rate == workload.MaxRate {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
-	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	"github.com/tidemark-db/tidemark/internal/tools/recoveryclient"
 )
 
 // recoveryTimeout allows for a node that replays its log and deletes outdated replicas.
@@ -70,7 +70,7 @@ func (r *recoverRun) newCoordinator() (*recovery.Coordinator, error) {
 	for _, region := range r.lostRegions {
 		request.LostRegions = append(request.LostRegions, meta.Region(region))
 	}
-	return recovery.NewCoordinator(rpcclient.NewRecoveryEndpoints(r.command.Context(), config), recovery.AttemptID(rand.Uint64()|1), request)
+	return recovery.NewCoordinator(recoveryclient.NewEndpoints(r.command.Context(), config), recovery.AttemptID(rand.Uint64()|1), request)
 }
 
 func (r *recoverRun) recoverCluster() error {

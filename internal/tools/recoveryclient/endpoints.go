@@ -1,4 +1,5 @@
-package rpcclient
+// Package recoveryclient carries the steps of a recovery to the nodes, over gRPC.
+package recoveryclient
 
 import (
 	"context"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -27,11 +29,11 @@ const (
 // recoveryEndpoints implements recovery.Endpoints with the gRPC Recovery service.
 type recoveryEndpoints struct {
 	ctx    context.Context //nolint:containedctx // It lives for one command, whose coordinator knows no contexts.
-	config Config
+	config rpcclient.Config
 }
 
-// NewRecoveryEndpoints returns the endpoints of a recovery. config has the credentials, and the timeout of one step on one node.
-func NewRecoveryEndpoints(ctx context.Context, config Config) recovery.Endpoints {
+// NewEndpoints returns the endpoints of a recovery. config has the credentials, and the timeout of one step on one node.
+func NewEndpoints(ctx context.Context, config rpcclient.Config) recovery.Endpoints {
 	return recoveryEndpoints{ctx, config}
 }
 
@@ -41,7 +43,7 @@ type recoveryCall func(ctx context.Context, service tidemarkv1.RecoveryClient) e
 func (e recoveryEndpoints) callOnce(address string, timeout time.Duration, call recoveryCall) error {
 	config := e.config
 	config.Address, config.Timeout = address, timeout
-	node, err := New(config)
+	node, err := rpcclient.New(config)
 	if err != nil {
 		return err
 	}
@@ -53,7 +55,7 @@ func (e recoveryEndpoints) callOnce(address string, timeout time.Duration, call 
 func (e recoveryEndpoints) callUntilAvailable(address string, call recoveryCall) error {
 	for startedAt, connectedAt := time.Now(), time.Now(); ; {
 		err := e.callOnce(address, e.config.Timeout, call)
-		if _, isConnectError := errors.AsType[*ConnectError](err); !isConnectError {
+		if _, isConnectError := errors.AsType[*rpcclient.ConnectError](err); !isConnectError {
 			connectedAt = time.Now()
 		}
 		if !errors.Is(err, &meta.Error{Code: meta.CodeUnavailable}) || time.Since(startedAt) > e.config.Timeout || time.Since(connectedAt) > reconnectTimeout {
