@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -169,4 +171,16 @@ func decodeWrite(decoder *wire.Decoder) (w StampedWrite) {
 		w.Nonce, w.Expiration, w.IsRetry = convertVersion1ID(meta.DecodeRequestDigest(decoder)), w.Timestamp.Add(version1Lifetime), true
 	}
 	return w
+}
+
+// DecodeEntry replaces command with the content of entry.
+func DecodeEntry(entry *raftpb.Entry, command *Command) error {
+	if entry.Type != raftpb.EntryConfChangeV2 {
+		return command.Decode(entry.Data)
+	}
+	var change raftpb.ConfChangeV2
+	if err := change.Unmarshal(entry.Data); err != nil {
+		return err
+	}
+	return command.Decode(change.Context)
 }

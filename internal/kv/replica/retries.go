@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
 // RetryRecords holds the results of a range's unexpired writes by meta.Nonce. The zero value is empty.
@@ -147,3 +148,11 @@ func (r *RetryRecords) GetStartOffset() int { return r.droppedBytes }
 
 // GetEndOffset returns the position after the last record, for a later call of Machine.AppendRecords.
 func (r *RetryRecords) GetEndOffset() int { return r.droppedBytes + len(r.encoded) }
+
+// PrefetchRecords prefetches the two ends of the records, which is all that a first attempt touches.
+func (r *RetryRecords) PrefetchRecords() {
+	if !r.IsEmpty() {
+		prefetch.LoadObject(&r.encoded[0])
+		prefetch.LoadSlice(r.encoded[len(r.encoded):min(len(r.encoded)+retryRecordBytes, cap(r.encoded))])
+	}
+}

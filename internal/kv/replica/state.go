@@ -1,4 +1,4 @@
-// Package replica is the replicated state machine of one range and its Raft group. It does no I/O.
+// Package replica is the replicated state machine of one range. It does no I/O.
 package replica
 
 import (

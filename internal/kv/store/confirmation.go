@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // confirmations holds the strong reads that wait for proof that their leader had not been replaced when they began.
@@ -15,12 +15,12 @@ type confirmations struct {
 	// waiting is in ascending order of round.
 	waiting []pendingConfirmation
 	// sentRound is the last round that has started, at sentAt.
-	sentRound replica.ConfirmationRound
+	sentRound raftdriver.ConfirmationRound
 	sentAt    hlc.Instant
 }
 
 type pendingConfirmation struct {
-	round   replica.ConfirmationRound
+	round   raftdriver.ConfirmationRound
 	addedAt hlc.Instant
 	done    func(*meta.Error)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
@@ -65,9 +66,9 @@ type envelope struct {
 	origin, destination meta.NodeID        // the relayed kinds
 
 	// term is the leader's, in the request and in its reply.
-	term          meta.Term                 // envelopeTermRequest and envelopeTerm
-	round         replica.ConfirmationRound // envelopeTermRequest and envelopeTerm
-	hasHigherTerm bool                      // envelopeTerm
+	term          meta.Term                    // envelopeTermRequest and envelopeTerm
+	round         raftdriver.ConfirmationRound // envelopeTermRequest and envelopeTerm
+	hasHigherTerm bool                         // envelopeTerm
 
 	witness *witnessMessage // the witness kinds
 
@@ -130,7 +131,7 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 			e.order.Replicas = append(e.order.Replicas, wire.ReadInt[meta.NodeID](decoder))
 		}
 	case envelopeTermRequest, envelopeTerm:
-		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[replica.ConfirmationRound](decoder), decoder.ReadBool()
+		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[raftdriver.ConfirmationRound](decoder), decoder.ReadBool()
 	case envelopeWitnessRequest, envelopeWitnessReport:
 		e.witness = decodeWitnessMessage(decoder)
 	case envelopeSplitRequest:

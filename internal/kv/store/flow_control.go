@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 const (
@@ -133,7 +133,7 @@ func (e inflightEntry) isReplicated() bool {
 	if len(leader.proposals) > 0 && leader.proposals[0].index <= e.index {
 		return false
 	}
-	return !s.admission.isLimiting(s.now) || !slices.ContainsFunc(leader.followers, func(follower replica.Follower) bool {
+	return !s.admission.isLimiting(s.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {
 		p := s.peers.getPeer(follower.NodeID)
 		return follower.Applied < e.index && !follower.IsLearner && (p.isLive || p.hasFailedRecently(s.now))
 	})

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // fillWindow makes this node the leader of a range with one entry as large as the window. Node 3 has not applied it, and the other follower has.
 func fillWindow(s *Store, rangeID meta.RangeID) *leadership {
 	r := s.replicas.getReplica(rangeID)
-	r.leader = &leadership{followers: replica.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
+	r.leader = &leadership{followers: raftdriver.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
 	r.leader.followers[0].Applied = r.group.GetLastIndex()
 	r.recordInflightEntry(s.config.MinWindowBytes)
 	return r.leader

@@ -5,13 +5,13 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // leadership is the state of one term as Raft leader.
 type leadership struct {
 	term      meta.Term
-	followers replica.Followers
+	followers raftdriver.Followers
 	// proposals are in log order, and the first appliedCount of them are applied.
 	proposals     []proposal
 	appliedCount  int
@@ -42,7 +42,7 @@ func (r *localReplica) observeRole() {
 		r.requestReconcile()
 	}
 	if r.leader == nil && isLeader {
-		r.leader = &leadership{term: term, followers: replica.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
+		r.leader = &leadership{term: term, followers: raftdriver.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
 		for i := range r.leader.followers {
 			r.leader.followers[i].WaitingSince = r.store.now
 		}
@@ -139,7 +139,7 @@ func (r *localReplica) reconcileLeader() {
 // three voters. That voter ignores candidates while it hears the leader, and their quorum may need it.
 func (r *localReplica) isBlockingElection() bool {
 	s := r.store
-	return !s.hasLiveQuorum(r.state.Descriptor) && slices.ContainsFunc(r.leader.followers, func(follower replica.Follower) bool {
+	return !s.hasLiveQuorum(r.state.Descriptor) && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
 		return !follower.IsLearner && s.peers.isLive(follower.NodeID)
 	})
 }

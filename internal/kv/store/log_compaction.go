@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // compactLog drops the entries that every replica has applied.
@@ -41,7 +41,7 @@ func (s *Store) limitRetainedLog() {
 // or has yet to apply the entries that committed during the transfer.
 func (r *localReplica) hasFollowerRestoringSnapshot() bool {
 	s := r.store
-	return s.outgoing.isSending(r) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower replica.Follower) bool {
+	return s.outgoing.isSending(r) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
 		return follower.Applied < follower.CatchUpIndex && s.peers.isLive(follower.NodeID)
 	})
 }

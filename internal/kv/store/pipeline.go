@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -140,7 +141,7 @@ func (r *localReplica) processQueued() {
 	}
 }
 
-func (r *localReplica) persistReady(ready *replica.Ready) {
+func (r *localReplica) persistReady(ready *raftdriver.Ready) {
 	s := r.store
 	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages, commitIndex: ready.CommitIndex}
 	if !raft.IsEmptySnap(ready.Snapshot) {

@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -18,7 +19,7 @@ type localReplica struct {
 	store           *Store
 	machine         replica.Machine
 	state           *replica.State // &machine.State
-	group           replica.Group
+	group           raftdriver.Group
 	history         closedts.History
 	loggedWatermark loggedWatermark
 

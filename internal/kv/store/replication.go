@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // retransmitTimeout is how long a live replica may be behind without progress before it is contacted again.
@@ -15,7 +15,7 @@ const retransmitTimeout = 400 * time.Millisecond
 // maxCaughtUpEntries covers what a busy range appends in one long round trip.
 const maxCaughtUpEntries = 1024
 
-func (r *localReplica) findFollower(id meta.ReplicaID) *replica.Follower {
+func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
 	if r.leader == nil {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (r *localReplica) prepareLeaderMessage(message *raftpb.Message, to meta.Rep
 }
 
 // isCaughtUp reports whether a follower is live and close enough to the log's end to vote or lead.
-func (r *localReplica) isCaughtUp(follower *replica.Follower) bool {
+func (r *localReplica) isCaughtUp(follower *raftdriver.Follower) bool {
 	s := r.store
 	isAdvancing := follower.Applied >= r.group.Log.GetCompactedIndex() && follower.Applied+maxCaughtUpEntries >= r.group.GetLastIndex()
 	return s.peers.isLive(follower.NodeID) && isAdvancing

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -171,7 +172,7 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 		}
 		r.stepMessage(&raftpb.Message{
 			Type: raftpb.MsgSnap, From: uint64(header.from), To: uint64(header.to), Term: uint64(header.leaderTerm),
-			Snapshot: &raftpb.Snapshot{Metadata: replica.DescribeSnapshot(&decoded.state), Data: transfer.encoded},
+			Snapshot: &raftpb.Snapshot{Metadata: raftdriver.DescribeSnapshot(&decoded.state), Data: transfer.encoded},
 		})
 	}
 	r.election.recordLeader(sender, s.now)

@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
-	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // handoverTimeout is how long a transfer may take before a new term resolves it.
@@ -54,7 +54,7 @@ func (r *localReplica) tryTransfer(key []byte, target meta.NodeID, done func(*me
 }
 
 // findEligibleFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
-func (r *localReplica) findEligibleFollower(nodeID meta.NodeID) *replica.Follower {
+func (r *localReplica) findEligibleFollower(nodeID meta.NodeID) *raftdriver.Follower {
 	member, _ := r.state.Descriptor.FindNode(nodeID)
 	follower := r.findFollower(member.ID)
 	if follower == nil || follower.IsLearner || !r.store.isAcceptingLeases(nodeID) || r.store.now >= r.store.getSuspicionTime(nodeID) {
@@ -68,8 +68,8 @@ func (r *localReplica) findEligibleFollower(nodeID meta.NodeID) *replica.Followe
 }
 
 // chooseSuccessor returns an eligible follower among those that accept allows, or nil. Ranges choose differently.
-func (r *localReplica) chooseSuccessor(accept func(meta.NodeID) bool) *replica.Follower {
-	var best *replica.Follower
+func (r *localReplica) chooseSuccessor(accept func(meta.NodeID) bool) *raftdriver.Follower {
+	var best *raftdriver.Follower
 	for _, member := range r.state.Descriptor.Replicas {
 		follower := r.findEligibleFollower(member.NodeID)
 		if follower != nil && accept(member.NodeID) && (best == nil || r.getPriority(follower.NodeID) > r.getPriority(best.NodeID)) {

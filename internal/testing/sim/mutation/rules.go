@@ -78,19 +78,19 @@ var ruleMutations = []Mutation{
 	newMutation("A leader sends an entry before it has synced it", randomSeeds,
 		newEdit("kv/store/pipeline.go", "if ready.MustSync || pending.snapshot != nil {", "if ready.MustSync && r.leader == nil || pending.snapshot != nil {")),
 	newMutation("A learner commits early", earlyCommitConditions,
-		newEdit("kv/replica/followers.go", "!follower.IsLearner && descriptor", "descriptor")),
+		newEdit("kv/raftdriver/followers.go", "!follower.IsLearner && descriptor", "descriptor")),
 	newMutation("An entry of an earlier term commits early", earlyCommitConditions,
-		newEdit("kv/replica/followers.go", "syncedTerm == term", "syncedTerm <= term")),
+		newEdit("kv/raftdriver/followers.go", "syncedTerm == term", "syncedTerm <= term")),
 	newMutation("An entry commits early with more than three voters", earlyCommitConditions,
-		newEdit("kv/replica/followers.go", "descriptor.CountVoters() == 3", "descriptor.CountVoters() >= 3")),
+		newEdit("kv/raftdriver/followers.go", "descriptor.CountVoters() == 3", "descriptor.CountVoters() >= 3")),
 	newMutation("An entry commits early while a replica change is pending", earlyCommitConditions,
-		newEdit("kv/replica/followers.go", " && !g.HasPendingConfigChange()", "")),
+		newEdit("kv/raftdriver/followers.go", " && !g.HasPendingConfigChange()", "")),
 
 	// Appends that bypass the Raft node.
-	newMutation("A follower appends after an entry of another term", inPackage("kv/replica", "TestAppendAfterAnEntryOfAnotherTermIsRejected"),
-		newEdit("kv/replica/direct_append.go", "previous != last ||", "previous.Index != last.Index ||")),
-	newMutation("A follower commits beyond the entries of an append", inPackage("kv/replica", "TestDirectAppendCommitsNoFurtherThanItsEntries"),
-		newEdit("kv/replica/direct_append.go", "last.Index+meta.LogIndex(len(message.Entries))", "1<<62")),
+	newMutation("A follower appends after an entry of another term", inPackage("kv/raftdriver", "TestAppendAfterAnEntryOfAnotherTermIsRejected"),
+		newEdit("kv/raftdriver/direct_append.go", "previous != last ||", "previous.Index != last.Index ||")),
+	newMutation("A follower commits beyond the entries of an append", inPackage("kv/raftdriver", "TestDirectAppendCommitsNoFurtherThanItsEntries"),
+		newEdit("kv/raftdriver/direct_append.go", "last.Index+meta.LogIndex(len(message.Entries))", "1<<62")),
 
 	// Early takeover.
 	newMutation("An unsettled lease writes", randomSeeds,
@@ -107,4 +107,4 @@ var ruleMutations = []Mutation{
 		newEdit("kv/store/floor_relay.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
 }
 
-var earlyCommitConditions = inPackage("kv/replica", "TestEarlyCommitConditions")
+var earlyCommitConditions = inPackage("kv/raftdriver", "TestEarlyCommitConditions")

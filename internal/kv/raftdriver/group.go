@@ -1,4 +1,5 @@
-package replica
+// Package raftdriver runs one replica's side of a range's Raft group. It does no I/O.
+package raftdriver
 
 import (
 	"math"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // Flow control of one follower.
@@ -26,7 +28,7 @@ type Group struct {
 	Log Log
 	id  meta.ReplicaID
 	// state is the replica's applied state.
-	state     *State
+	state     *replica.State
 	hardState raftpb.HardState
 	// node is nil until it is needed, and again whenever a follower has applied its whole log.
 	node *raft.RawNode
@@ -42,7 +44,7 @@ type Group struct {
 }
 
 // Init starts the group with an empty log after state. logBytes accounts for the entries in memory.
-func (g *Group) Init(id meta.ReplicaID, state *State, logBytes *int64) {
+func (g *Group) Init(id meta.ReplicaID, state *replica.State, logBytes *int64) {
 	*g = Group{id: id, state: state, Log: Log{totalBytes: logBytes}}
 	g.ResetLog(state.AppliedIndex, state.AppliedTerm)
 }
@@ -86,7 +88,7 @@ func (g *Group) GetLastIndex() meta.LogIndex { return g.lastIndex }
 
 // CommitEntry commits a follower's log through id, which informer knows to be committed.
 // It returns false if the log does not hold that entry, or has applied it.
-func (g *Group) CommitEntry(id EntryID, informer meta.ReplicaID) bool {
+func (g *Group) CommitEntry(id replica.EntryID, informer meta.ReplicaID) bool {
 	term, isLeader := g.GetRole()
 	if logTerm, err := g.Log.getTerm(id.Index); err != nil || logTerm != id.Term || id.Index <= g.state.AppliedIndex || isLeader {
 		return false
@@ -181,9 +183,9 @@ func (g *Group) Advance() {
 }
 
 // Propose appends command to the leader's log and returns its index, or false if Raft refuses it.
-func (g *Group) Propose(command *Command, sizeHint int) (meta.LogIndex, bool) {
+func (g *Group) Propose(command *replica.Command, sizeHint int) (meta.LogIndex, bool) {
 	data := command.AppendTo(make([]byte, 0, sizeHint))
-	if command.Kind != CommandChangeReplicas {
+	if command.Kind != replica.CommandChangeReplicas {
 		return g.finishProposal(g.node.Propose(data))
 	}
 	change := describeChange(g.state.Descriptor, command.Descriptor)
@@ -199,18 +201,6 @@ func (g *Group) finishProposal(err error) (meta.LogIndex, bool) {
 	}
 	g.lastIndex++
 	return g.lastIndex, true
-}
-
-// DecodeEntry replaces command with the content of entry.
-func DecodeEntry(entry *raftpb.Entry, command *Command) error {
-	if entry.Type != raftpb.EntryConfChangeV2 {
-		return command.Decode(entry.Data)
-	}
-	var change raftpb.ConfChangeV2
-	if err := change.Unmarshal(entry.Data); err != nil {
-		return err
-	}
-	return command.Decode(change.Context)
 }
 
 // Campaign starts an election with a pre-vote, which cannot disturb a leader that others follow.

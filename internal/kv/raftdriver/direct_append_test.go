@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import (
 	"reflect"
@@ -7,12 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // testFollower drives a group as the store does.
 type testFollower struct {
-	state State
+	state replica.State
 	group Group
 	// pending is the Ready that is taken and not finished.
 	pending *Ready
@@ -61,7 +63,7 @@ func (l *testLeader) drawAppend(t *rapid.T) raftpb.Message {
 		l.term++
 		l.terms = l.terms[:rapid.IntRange(int(l.commit)+1, len(l.terms)).Draw(t, "keptCount")]
 	}
-	previous := max(len(l.terms)-1-rapid.SampledFrom([]int{0, 0, 0, 1, 4}).Draw(t, "repeatedCount"), int(InitialIndex))
+	previous := max(len(l.terms)-1-rapid.SampledFrom([]int{0, 0, 0, 1, 4}).Draw(t, "repeatedCount"), int(replica.InitialIndex))
 	for range rapid.IntRange(0, 2).Draw(t, "newCount") {
 		l.terms = append(l.terms, l.term)
 	}
@@ -97,7 +99,7 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 	directCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		actual, expected := newTestFollower(), newTestFollower()
-		leader := testLeader{term: uint64(InitialTerm), commit: uint64(InitialIndex), terms: []uint64{0, uint64(InitialTerm)}}
+		leader := testLeader{term: uint64(replica.InitialTerm), commit: uint64(replica.InitialIndex), terms: []uint64{0, uint64(replica.InitialTerm)}}
 		for range 30 {
 			message := leader.drawAppend(t)
 			if rapid.IntRange(0, 3).Draw(t, "isHeartbeat") == 3 {
@@ -127,4 +129,11 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 	if directCount == 0 {
 		t.Error("no append was direct")
 	}
+}
+
+func newTestState() replica.State {
+	return replica.NewState(meta.RangeInfo{Leaseholder: 1, LeaseSequence: 1, Descriptor: &meta.Descriptor{
+		RangeID: 1, Generation: 1, NextReplicaID: 4,
+		Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: 2, ID: 2}, {NodeID: 3, ID: 3}},
+	}})
 }

@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import "github.com/tidemark-db/tidemark/internal/base/prefetch"
 
@@ -27,12 +27,4 @@ func (g *Group) GetNextEntryData() []byte {
 		return entries[0].Data
 	}
 	return nil
-}
-
-// PrefetchRecords prefetches the two ends of the records, which is all that a first attempt touches.
-func (r *RetryRecords) PrefetchRecords() {
-	if !r.IsEmpty() {
-		prefetch.LoadObject(&r.encoded[0])
-		prefetch.LoadSlice(r.encoded[len(r.encoded):min(len(r.encoded)+retryRecordBytes, cap(r.encoded))])
-	}
 }

@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import (
 	"go.etcd.io/raft/v3"
@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
@@ -39,9 +40,9 @@ func (g *Group) BuildReport(requester meta.ReplicaID) witness.Report {
 
 // ListLoggedDescriptors returns the descriptors of the unapplied replica changes, which may be committed.
 func (g *Group) ListLoggedDescriptors() (descriptors []*meta.Descriptor) {
-	var command Command
+	var command replica.Command
 	for _, entry := range g.Log.GetEntriesAfter(g.state.AppliedIndex) {
-		if entry.Type == raftpb.EntryConfChangeV2 && DecodeEntry(&entry, &command) == nil {
+		if entry.Type == raftpb.EntryConfChangeV2 && replica.DecodeEntry(&entry, &command) == nil {
 			descriptors = append(descriptors, command.Descriptor)
 		}
 	}

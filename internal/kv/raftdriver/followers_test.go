@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -95,7 +96,7 @@ func TestCommitEntryDoesNotCommitAReplacement(t *testing.T) {
 		if isReplaced {
 			group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 2, Term: 4, Index: 1, LogTerm: 1, Entries: []raftpb.Entry{{Index: 2, Term: 4}}})
 		}
-		group.CommitEntry(EntryID{Index: 2, Term: 3}, 3)
+		group.CommitEntry(replica.EntryID{Index: 2, Term: 3}, 3)
 		if commit := group.TakeReady().Commit; commit != expectedCommit {
 			t.Errorf("entry replaced: %t; commit index %d, expected %d", isReplaced, commit, expectedCommit)
 		}

@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // entryOverheadBytes is the memory of an entry apart from its data.
@@ -31,10 +32,10 @@ func (l *Log) GetCompactedIndex() meta.LogIndex { return l.compactedIndex }
 // GetLastIndex returns the index of the last entry.
 func (l *Log) GetLastIndex() meta.LogIndex { return l.compactedIndex + meta.LogIndex(len(l.entries)) }
 
-func (l *Log) getLastEntryID() EntryID {
+func (l *Log) getLastEntryID() replica.EntryID {
 	index := l.GetLastIndex()
 	term, _ := l.getTerm(index) // The last index always has a term.
-	return EntryID{Index: index, Term: term}
+	return replica.EntryID{Index: index, Term: term}
 }
 
 // GetEntriesAfter returns the entries above index that the log holds.

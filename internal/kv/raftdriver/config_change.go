@@ -1,9 +1,10 @@
-package replica
+package raftdriver
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.
@@ -54,7 +55,7 @@ func describeChange(previous, next *meta.Descriptor) raftpb.ConfChangeV2 {
 }
 
 // DescribeSnapshot returns the Raft metadata of a snapshot of state.
-func DescribeSnapshot(state *State) raftpb.SnapshotMetadata {
+func DescribeSnapshot(state *replica.State) raftpb.SnapshotMetadata {
 	metadata := raftpb.SnapshotMetadata{Index: uint64(state.AppliedIndex), Term: uint64(state.AppliedTerm)}
 	config, descriptor := &metadata.ConfState, state.Descriptor
 	for _, member := range descriptor.Replicas {

@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // directAppend is what a follower without a Raft node has accepted since its last Ready.
@@ -42,10 +43,10 @@ func (g *Group) tryDirectAppend(message *raftpb.Message) bool {
 	}
 	last := g.Log.getLastEntryID()
 	if count := len(direct.entries); count > 0 {
-		last = EntryID{Index: last.Index + meta.LogIndex(count), Term: meta.Term(direct.entries[count-1].Term)}
+		last = replica.EntryID{Index: last.Index + meta.LogIndex(count), Term: meta.Term(direct.entries[count-1].Term)}
 	}
 	isConfigChange := func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }
-	previous := EntryID{Index: meta.LogIndex(message.Index), Term: meta.Term(message.LogTerm)}
+	previous := replica.EntryID{Index: meta.LogIndex(message.Index), Term: meta.Term(message.LogTerm)}
 	if previous != last || g.HasPendingConfigChange() || slices.ContainsFunc(message.Entries, isConfigChange) {
 		return false
 	}

@@ -1,4 +1,4 @@
-package replica
+package raftdriver
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
