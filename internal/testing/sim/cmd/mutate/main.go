@@ -3,11 +3,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/mutation"
 )
@@ -15,46 +20,71 @@ import (
 func main() {
 	filter := flag.String("run", "", "run only the mutations whose description contains this text")
 	isList := flag.Bool("list", false, "print the mutations as Markdown tables, and run nothing")
+	workerCount := flag.Int("workers", 1, "number of mutations that run at a time")
+	shardCount := flag.Int("shards", 1, "number of machines that share the mutations")
+	shardIndex := flag.Int("shard", 0, "index of this machine, from 0")
 	flag.Parse()
-	if *isList {
+
+	var err error
+	switch {
+	case *isList:
 		fmt.Print(mutation.FormatTables())
-	} else if err := runMutations(*filter); err != nil {
+	case *workerCount < 1 || *shardIndex < 0 || *shardIndex >= *shardCount:
+		err = errors.New("-workers must be positive, and -shard must be at least 0 and less than -shards")
+	default:
+		err = runMutations(selectMutations(*filter, *shardIndex, *shardCount), *workerCount)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runMutations(filter string) error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
-	runCount, caughtCount := 0, 0
-	passingTests := map[mutation.Test]bool{}
+func selectMutations(filter string, shardIndex, shardCount int) (selected []mutation.Mutation) {
 	for _, group := range mutation.ListGroups() {
-		for _, m := range group.Mutations {
-			if !strings.Contains(m.Defect, filter) {
-				continue
-			}
-			if !passingTests[m.Test] {
-				if err := m.Test.CheckPasses(ctx, "."); err != nil {
-					return err
-				}
-				passingTests[m.Test] = true
-			}
-			runCount++
-			switch message, err := m.Run(ctx, "."); {
-			case ctx.Err() != nil:
-				return ctx.Err()
-			case err != nil:
-				fmt.Printf("MISSED  %s\n        %v\n", m.Defect, err)
-			default:
-				caughtCount++
-				fmt.Printf("caught  %s\n        %.200s\n", m.Defect, message)
+		for i, m := range group.Mutations {
+			if strings.Contains(m.Defect, filter) && i%shardCount == shardIndex {
+				selected = append(selected, m)
 			}
 		}
 	}
-	fmt.Printf("%d of %d mutations were caught\n", caughtCount, runCount)
-	if runCount == 0 || caughtCount < runCount {
-		return fmt.Errorf("%d mutations match -run %q, and %d were missed", runCount, filter, runCount-caughtCount)
+	return selected
+}
+
+func runMutations(mutations []mutation.Mutation, workerCount int) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	var caughtCount atomic.Int64
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	baselineChecks := map[mutation.Test]func() error{}
+	for _, m := range mutations {
+		if baselineChecks[m.Test] == nil {
+			baselineChecks[m.Test] = sync.OnceValue(func() error { return m.Test.CheckPasses(ctx, ".") })
+		}
+		checkBaseline := baselineChecks[m.Test]
+		workers.Go(func() error {
+			message, err := m.Run(ctx, ".")
+			if err == nil {
+				err = checkBaseline()
+			}
+			switch {
+			case ctx.Err() != nil:
+			case err != nil:
+				fmt.Printf("MISSED  %s\n        %v\n", m.Defect, err)
+			default:
+				caughtCount.Add(1)
+				fmt.Printf("caught  %s\n        %.200s\n", m.Defect, message)
+			}
+			return ctx.Err()
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	fmt.Printf("%d of %d mutations were caught\n", caughtCount.Load(), len(mutations))
+	if missedCount := len(mutations) - int(caughtCount.Load()); len(mutations) == 0 || missedCount > 0 {
+		return fmt.Errorf("%d mutations were selected, and %d were missed", len(mutations), missedCount)
 	}
 	return nil
 }
