@@ -66,14 +66,15 @@ func (r *clusterRun) startCluster(ctx context.Context, directory string) (stop f
 	}, r.NodeArguments...)...)
 	var output bytes.Buffer
 	demo.Stderr, demo.Cancel = &output, func() error { return demo.Process.Signal(syscall.SIGTERM) }
-	exited := make(chan error, 1)
-	go func() { exited <- demo.Run() }()
+	var exitError error
+	exited := make(chan struct{})
+	go func() { exitError = demo.Run(); close(exited) }()
 	r.manifestPath = filepath.Join(directory, localcluster.ManifestName)
 	for {
 		select {
-		case err := <-exited:
+		case <-exited:
 			cancel()
-			return nil, fmt.Errorf("the demo ended: %w\n%s", err, output.Bytes())
+			return nil, fmt.Errorf("the demo ended: %w\n%s", exitError, output.Bytes())
 		case <-time.After(200 * time.Millisecond):
 		}
 		if r.manifest, err = localcluster.ReadManifest(r.manifestPath); err == nil {

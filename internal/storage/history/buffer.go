@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -132,7 +133,7 @@ func (b *buffer) addChunk(minBytes int) []byte {
 	old, chunk := *b.chunks.Load(), b.pool.takeChunk(minBytes)
 	last := old[len(old)-1]
 	b.sizeBytes += int64(len(last) - b.pending.end.getOffset())
-	chunks := append(old[:len(old)-1:len(old)-1], last[:b.pending.end.getOffset()], chunk)
+	chunks := slices.Concat(old[:len(old)-1], [][]byte{last[:b.pending.end.getOffset()], chunk})
 	b.chunks.Store(&chunks)
 	b.pending.end = position(len(old)) << offsetBits
 	return chunk

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -97,7 +98,7 @@ func (b *buffer) sortEntries(entries []sortEntry, depth int) {
 		padded[sortKeyBytes] = byte(min(len(rest), sortKeyBytes+1))
 		entries[i].words, entries[i].timestamp = [2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, r.getTimestamp()
 	}
-	slices.SortFunc(entries, compareSortEntries)
+	sortByWords(entries, 0)
 	for len(entries) > 0 {
 		count := 1
 		for entries[0].hasLongerKey() && count < len(entries) && entries[count].words == entries[0].words {
@@ -105,6 +106,48 @@ func (b *buffer) sortEntries(entries []sortEntry, depth int) {
 		}
 		b.sortEntries(entries[:count], depth+sortKeyBytes)
 		entries = entries[count:]
+	}
+}
+
+// minRadixCount is the number of entries from which a pass of the radix sort is cheaper than comparisons.
+const minRadixCount = 48
+
+// sortByWords is an in-place radix sort, from the most significant byte in which the entries differ.
+func sortByWords(entries []sortEntry, wordIndex int) {
+	if len(entries) < minRadixCount || wordIndex == len(entries[0].words) {
+		slices.SortFunc(entries, compareSortEntries)
+		return
+	}
+	var differences uint64
+	for i := range entries {
+		differences |= entries[i].words[wordIndex] ^ entries[0].words[wordIndex]
+	}
+	if differences == 0 {
+		sortByWords(entries, wordIndex+1)
+		return
+	}
+	shift := (bits.Len64(differences) - 1) &^ 7
+	var starts, ends [256]int
+	for i := range entries {
+		ends[uint8(entries[i].words[wordIndex]>>shift)]++
+	}
+	for digit := 1; digit < len(ends); digit++ {
+		starts[digit], ends[digit] = ends[digit-1], ends[digit-1]+ends[digit]
+	}
+	start := 0
+	for digit, end := range ends {
+		for index := starts[digit]; index < end; {
+			if target := uint8(entries[index].words[wordIndex] >> shift); int(target) == digit {
+				index++
+			} else {
+				entries[index], entries[starts[target]] = entries[starts[target]], entries[index]
+				starts[target]++
+			}
+		}
+		if end-start > 1 {
+			sortByWords(entries[start:end], wordIndex)
+		}
+		start = end
 	}
 }
 

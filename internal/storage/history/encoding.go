@@ -119,8 +119,9 @@ func unescapeKey(escaped []byte, scratch *[]byte) (key []byte, isValid bool) {
 		}
 		key, escaped = append(key, escaped[:index+1]...), escaped[index+2:]
 	}
-	*scratch = append(key, escaped...)
-	return *scratch, true
+	key = append(key, escaped...)
+	*scratch = key
+	return key, true
 }
 
 // baseFormat holds one version per key, which is never a tombstone. The engine key is engine.PrefixBase and the

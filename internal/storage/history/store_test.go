@@ -86,7 +86,7 @@ func openCountedStore(t *testing.T) (*Store, *countingEngine) {
 	return s, storage
 }
 
-func runMerge(t *testing.T, merge *Merge) {
+func runMerge(t testing.TB, merge *Merge) {
 	t.Helper()
 	_, err := merge.WriteNext(math.MaxInt64)
 	testkit.RequireNoError(t, err)

@@ -18,6 +18,8 @@ const (
 	stagingName = "staging"
 	// A table of versions is never compacted, so it can be large.
 	maxTableBytes, maxVersionTableBytes = 16 << 20, 64 << 20
+	// versionBlockBytes is four times Pebble's default, because most versions are written and never read.
+	versionBlockBytes = 16 << 10
 )
 
 type ingestion struct {
@@ -112,7 +114,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
 	if w.freeBytes = maxTableBytes; hasVersions {
-		w.freeBytes = maxVersionTableBytes
+		w.freeBytes, options.BlockSize = maxVersionTableBytes, versionBlockBytes
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)

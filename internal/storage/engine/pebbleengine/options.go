@@ -103,6 +103,8 @@ func (e *Engine) newOptions() *pebble.Options {
 	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
 	}
+	// The writer of columnar tables wakes another goroutine for each block, which adds half to the cost of a flush.
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
 	options.EnsureDefaults()

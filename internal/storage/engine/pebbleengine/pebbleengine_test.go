@@ -128,9 +128,10 @@ func TestDeletedRangeMayOutlastAFullTable(t *testing.T) {
 	ingestion := e.NewIngestion()
 	w := ingestion.NewTableWriter()
 	for index := range keyCount {
-		if index == 1 {
+		switch index {
+		case 1:
 			w.DeleteRange([]byte(formatKey(index)), []byte(formatKey(keyCount/2)))
-		} else if index == keyCount-5 {
+		case keyCount - 5:
 			w.DeleteRange([]byte(formatKey(index)), []byte(formatKey(keyCount+10)))
 		}
 		w.Set([]byte(formatKey(index)), makeValue(index))
