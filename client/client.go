@@ -1,132 +1,115 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"net"
-	"sync"
-	"time"
+	"iter"
 
-	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
-
-// Defaults of Config.
-const (
-	DefaultTimeout         = 5 * time.Second
-	DefaultMaxPendingBytes = 256 << 20
-)
-
-// Config holds a client's settings. Only Addresses is required.
-type Config struct {
-	// Addresses lists host:port of any nodes of the cluster. They are tried in order.
-	// Include one in the client's region: while that is cut off, it leads to the region's current system member.
-	Addresses []string
-	// Region is where the caller runs. The default is the region of the first node that answers.
-	Region Region
-	// TLS enables TLS, with a client certificate if it has one.
-	TLS *tls.Config
-	// Token is a bearer token. It needs TLS.
-	Token string
-	// Timeout bounds each asynchronous call, and each call whose context has no deadline.
-	Timeout time.Duration
-	// MaxPendingBytes bounds the memory of calls in progress. Beyond it, calls fail with ErrOverloaded.
-	MaxPendingBytes int
-}
 
 // Client is a connection to a cluster. It is safe for concurrent use.
-type Client struct {
-	config Config
-	time   hlc.Source
-	// gateway is nil unless the client runs inside a node.
-	gateway *GatewayConfig
-	// homeNodeID is the node of RouteLocal.
-	homeNodeID NodeID
-	// replicaSeed spreads clients over replicas that are equally near.
-	replicaSeed uint64
-
-	ranges     *rangecache.Cache
-	nodes      nodeTable
-	directory  directory
-	monitor    monitor
-	congestion congestion
-	scans      scanLimiter
-	memory     *budget.Budget
-	// clock follows the pongs of all nodes.
-	clock *hlc.ClusterClock
-	// lastCommit covers the acknowledged writes. Later writes commit above it.
-	lastCommit highestTimestamp
-
-	// lifetime ends at Close.
-	lifetime    context.Context
-	endLifetime context.CancelFunc
-	readCalls   sync.Pool
-	getBatches  sync.Pool
-	writeCalls  sync.Pool
-}
+type Client struct{ router *router.Client }
 
 // Dial learns the cluster's nodes from the first of config.Addresses that answers.
 // Connections to nodes are opened when calls need them.
 func Dial(ctx context.Context, config Config) (*Client, error) {
-	switch {
-	case len(config.Addresses) == 0:
-		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Addresses is empty, expected host:port of at least one node")
-	case config.Token != "" && config.TLS == nil:
-		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Token is set without Config.TLS, and would be sent unencrypted")
-	case config.Timeout < 0 || config.MaxPendingBytes < 0:
-		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Timeout %s and Config.MaxPendingBytes %d must not be negative",
-			config.Timeout, config.MaxPendingBytes)
+	dialed, err := router.Dial(ctx, config)
+	if err != nil {
+		return nil, err
 	}
-	for _, address := range config.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return nil, meta.NewError(meta.CodeInvalidArgument, "address %q is not host:port", address)
-		}
-	}
-	c := newClient(config, hlc.NewSystemSource())
-	if err := c.directory.joinCluster(ctx); err != nil {
-		c.Close()
-		return nil, addContextError(ctx, err)
-	}
-	return c, nil
-}
-
-func newClient(config Config, source hlc.Source) *Client {
-	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	c := &Client{
-		config: config,
-		time:   source,
-		clock:  hlc.NewClientClock(source),
-		ranges: rangecache.New(),
-		memory: budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
-	}
-	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	c.nodes.initializeTable(c)
-	c.directory.initializeDirectory(c)
-	c.monitor.client, c.congestion.client = c, c
-	c.readCalls.New = newGetCall
-	c.getBatches.New = newGetBatch
-	c.writeCalls.New = newWriteCall
-	return c
+	return &Client{dialed}, nil
 }
 
 // Close ends all calls in progress and closes all connections.
-func (c *Client) Close() {
-	c.endLifetime()
-	c.directory.closeEndpoints()
+func (c *Client) Close() { c.router.Close() }
+
+// Get reads one key. An absent key is not an error.
+func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
+	return c.router.Get(ctx, key, options)
 }
+
+// GetMany reads up to 10,000 keys at one timestamp, and returns those that exist, in request order.
+func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
+	return c.router.GetMany(ctx, keys, options)
+}
+
+// GetAsync is Get without a goroutine, a context or an allocation per call. It copies key, and calls done
+// exactly once, possibly before it returns. The result's key and value are valid only until done returns.
+// done must not block, because it delays the other replies of its connection.
+func (c *Client) GetAsync(key []byte, options ReadOptions, done func(GetResult, error)) {
+	c.router.GetAsync(key, options, done)
+}
+
+// GetAsyncBatch is GetAsync for each of keys, at a fraction of the CPU time, and with one packet for each node.
+// The reads are independent: unlike those of GetMany, they may fail separately, and have different timestamps
+// unless options fix one. done is called once with each index of keys, in any order and possibly concurrently.
+func (c *Client) GetAsyncBatch(keys [][]byte, options ReadOptions, done func(index int, result GetResult, err error)) {
+	c.router.GetAsyncBatch(keys, options, done)
+}
+
+// Scan iterates over the selected keys in order, at one timestamp, a page at a time.
+// It ends after yielding an error. Without a deadline in ctx, each page has Config.Timeout.
+func (c *Client) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
+	return c.router.Scan(ctx, request, options)
+}
+
+// ScanPage reads one page. A page that reaches 3 MiB, or that has crossed thousands of ranges,
+// has a cursor although it has fewer than Limit items.
+func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
+	return c.router.ScanPage(ctx, request, options)
+}
+
+// Put sets a key, and returns the commit timestamp once the write is durable and applied on a majority.
+// That timestamp is above those of all writes that this client has acknowledged before the call.
+func (c *Client) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
+	return c.router.Put(ctx, key, value, options)
+}
+
+// Delete removes a key, and returns the commit timestamp. Deleting an absent key succeeds.
+func (c *Client) Delete(ctx context.Context, key []byte, options WriteOptions) (Timestamp, error) {
+	return c.router.Delete(ctx, key, options)
+}
+
+// WriteBatch runs up to 10,000 independent writes of up to 16 MiB concurrently, and returns a result for each.
+// It is neither atomic nor ordered. If it returns an error, no write was attempted.
+func (c *Client) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
+	return c.router.WriteBatch(ctx, writes)
+}
+
+// WriteAsync starts a write without a goroutine or a context. It copies the key and value, and calls done
+// exactly once, possibly before it returns. done must not block, because it delays the other replies of its connection.
+func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
+	c.router.WriteAsync(write, done)
+}
+
+// NewSession returns a session that has written nothing.
+func (c *Client) NewSession() *Session { return &Session{c.router.NewSession()} }
+
+// HoldHistory keeps timestamp, which must still be readable, from being garbage collected.
+func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, error) {
+	hold, err := c.router.HoldHistory(ctx, timestamp)
+	if err != nil {
+		return nil, err
+	}
+	return &Hold{hold}, nil
+}
+
+// WarmCache loads the location of every range, so that no later call waits for the directory.
+// The cache takes about 150 bytes per range.
+func (c *Client) WarmCache(ctx context.Context) error { return c.router.WarmCache(ctx) }
+
+// ListRanges returns up to limit ranges in key order, from the one that contains startKey.
+// To continue, pass the last range's End, unless it is empty.
+func (c *Client) ListRanges(ctx context.Context, startKey []byte, limit int) ([]Range, error) {
+	return c.router.ListRanges(ctx, startKey, limit)
+}
+
+// GetTopology returns the cluster's nodes as last fetched. The caller must not modify it.
+func (c *Client) GetTopology() *tidemarkv1.Topology { return c.router.GetTopology() }
 
 // GetRegion returns the region whose replicas the client prefers.
-func (c *Client) GetRegion() Region { return c.config.Region }
+func (c *Client) GetRegion() Region { return c.router.GetRegion() }
 
-// getDeadline returns the instant at which a blocking call ends.
-func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
-	// The bound keeps the sum from overflowing.
-	const maxTimeout = 365 * 24 * time.Hour
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return now.Add(min(time.Until(deadline), maxTimeout))
-	}
-	return now.Add(c.config.Timeout)
-}
+// ReadClock returns an estimate of the cluster time.
+func (c *Client) ReadClock() Timestamp { return c.router.ReadClock() }

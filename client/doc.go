@@ -11,3 +11,5 @@
 // [*Error], and errors.Is matches them with [ErrConditionFailed] and the other sentinels. A write that
 // failed with any error but [ErrOutcomeUnknown] never takes effect.
 package client
+
+//go:generate go test aliases_test.go -update

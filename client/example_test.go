@@ -24,7 +24,7 @@ func startExampleCluster() *fakecluster.Cluster {
 // dialExampleCluster returns a client in eu-west.
 func dialExampleCluster() (db *client.Client, stop func()) {
 	cluster := startExampleCluster()
-	db, err := cluster.Dial(3)
+	db, err := client.Dial(context.Background(), client.Config{Addresses: []string{cluster.GetNode(3).GetAddress()}})
 	if err != nil {
 		log.Panic(err)
 	}

@@ -3,94 +3,55 @@ package client
 import (
 	"context"
 	"iter"
-	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
-
-// highestTimestamp is a running maximum. It is safe for concurrent use.
-type highestTimestamp struct{ value atomic.Int64 }
-
-func (h *highestTimestamp) Load() Timestamp { return Timestamp(h.value.Load()) }
-
-func (h *highestTimestamp) Raise(timestamp Timestamp) {
-	for seen := h.value.Load(); seen < int64(timestamp) && !h.value.CompareAndSwap(seen, int64(timestamp)); {
-		seen = h.value.Load()
-	}
-}
 
 // Session reads its own writes, from followers once they have caught up. It is safe for concurrent use.
 //
 // A session remembers the highest timestamp of its writes. A bounded read takes that as a further bound.
 // A read with a Staleness that would be older reads at that timestamp instead. Strong reads, and reads with
 // a Timestamp or a cursor, are unchanged.
-type Session struct {
-	client    *Client
-	timestamp highestTimestamp
-}
-
-// NewSession returns a session that has written nothing.
-func (c *Client) NewSession() *Session { return &Session{client: c} }
+type Session struct{ session *router.Session }
 
 // GetTimestamp returns the highest timestamp that the session has written or observed.
-func (s *Session) GetTimestamp() Timestamp { return s.timestamp.Load() }
+func (s *Session) GetTimestamp() Timestamp { return s.session.GetTimestamp() }
 
 // ObserveTimestamp makes later reads see everything up to timestamp. It carries a session to another process,
 // and with each ReadTimestamp it makes reads monotonic, at the cost of more reads from leaseholders.
-func (s *Session) ObserveTimestamp(timestamp Timestamp) { s.timestamp.Raise(timestamp) }
-
-func (s *Session) raiseOptions(options ReadOptions) ReadOptions {
-	seen := s.GetTimestamp()
-	switch {
-	case options.validateOptions() != nil:
-	case options.Staleness > 0:
-		options.sessionFloor = seen
-	case options.MaxStaleness > 0 || options.MinTimestamp > 0:
-		options.MinTimestamp = max(options.MinTimestamp, seen)
-	}
-	return options
-}
+func (s *Session) ObserveTimestamp(timestamp Timestamp) { s.session.ObserveTimestamp(timestamp) }
 
 // Get is Client.Get within the session.
 func (s *Session) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
-	return s.client.Get(ctx, key, s.raiseOptions(options))
+	return s.session.Get(ctx, key, options)
 }
 
 // GetMany is Client.GetMany within the session.
 func (s *Session) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
-	return s.client.GetMany(ctx, keys, s.raiseOptions(options))
+	return s.session.GetMany(ctx, keys, options)
 }
 
 // ScanPage is Client.ScanPage within the session.
 func (s *Session) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
-	if request.Cursor == "" {
-		options = s.raiseOptions(options)
-	}
-	return s.client.ScanPage(ctx, request, options)
+	return s.session.ScanPage(ctx, request, options)
 }
 
 // Scan is Client.Scan within the session.
 func (s *Session) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
-	return iterateItems(request, func(request ScanRequest) (ReadResult, error) { return s.ScanPage(ctx, request, options) })
+	return s.session.Scan(ctx, request, options)
 }
 
 // Put is Client.Put within the session.
 func (s *Session) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
-	timestamp, err := s.client.Put(ctx, key, value, options)
-	s.ObserveTimestamp(timestamp)
-	return timestamp, err
+	return s.session.Put(ctx, key, value, options)
 }
 
 // Delete is Client.Delete within the session.
 func (s *Session) Delete(ctx context.Context, key []byte, options WriteOptions) (Timestamp, error) {
-	timestamp, err := s.client.Delete(ctx, key, options)
-	s.ObserveTimestamp(timestamp)
-	return timestamp, err
+	return s.session.Delete(ctx, key, options)
 }
 
 // WriteBatch is Client.WriteBatch within the session.
 func (s *Session) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
-	results, err := s.client.WriteBatch(ctx, writes)
-	for _, result := range results {
-		s.ObserveTimestamp(result.Timestamp)
-	}
-	return results, err
+	return s.session.WriteBatch(ctx, writes)
 }

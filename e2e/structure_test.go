@@ -25,8 +25,9 @@ const modulePrefix = "github.com/tidemark-db/tidemark/"
 var layers = [][]string{
 	{"cmd", "e2e", "benchmarks", "examples"},
 	{"tools", "testing"},
-	{"server", "cluster/discovery"},
 	{"client"},
+	{"server", "cluster/discovery"},
+	{"kv/router"},
 	{"cluster/recovery"},
 	{"server/node"},
 	{"kv", "cluster"},
@@ -39,7 +40,7 @@ var protocolComponents = []string{"cluster/recovery", "server/node", "kv/store",
 
 var (
 	inputOutputPackages   = []string{"net", "os", "syscall", "crypto/rand", "google.golang.org/grpc"}
-	inputOutputComponents = []string{"base/cputime", "storage/datadir", "net/faults", "storage/raftlog", "net/security", "net/transport"}
+	inputOutputComponents = []string{"base/cputime", "storage/datadir", "net/faults", "storage/raftlog", "net/security", "net/socket", "net/transport", "kv/router"}
 	clockFunctions        = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
 )
 

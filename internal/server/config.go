@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // Config holds a node's settings. Start from NewConfig. Error messages name each field by its flag.
@@ -56,7 +56,7 @@ type Config struct {
 	ClockOffset time.Duration
 	// RoundTrips (--simulated-round-trips) delays traffic between regions, so that one machine behaves like
 	// several regions. It is off by default because it only adds latency. See journal/transport.md.
-	RoundTrips transport.RoundTrips
+	RoundTrips socket.RoundTrips
 
 	// ScalesProcessors lets the node lower GOMAXPROCS while its load is light. It needs a process of its own.
 	ScalesProcessors bool

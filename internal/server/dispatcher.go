@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/net/transport"
 )
 
@@ -74,7 +75,7 @@ func (d *dispatcher) serveConnections(ctx context.Context) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		tracked := d.connections.AddConn(transport.NewSocket(conn))
+		tracked := d.connections.AddConn(socket.New(conn))
 		d.handlers.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = tracked.Close() })()
 			d.serveConnection(tracked)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/security"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/console"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 )
@@ -87,12 +87,12 @@ type httpListener struct {
 }
 
 func (l httpListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	socket = transport.NewSocket(socket.(*net.TCPConn))
-	return httpapi.NewConn(l.frontend.connections.AddConn(socket), l.frontend.gatewayMemory), nil
+	conn := socket.New(accepted.(*net.TCPConn))
+	return httpapi.NewConn(l.frontend.connections.AddConn(conn), l.frontend.gatewayMemory), nil
 }
 
 func (f *frontend) serveHTTP(listener net.Listener) {

@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/transport"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
@@ -37,7 +37,7 @@ type runningNode struct {
 	forwarder *forward.Forwarder
 	admin     *admin.Service
 	data      *dataservice.Service
-	gateway   *client.Client
+	gateway   *router.Client
 	kv        tidemarkv1.KVServer
 	httpAPI   *http.ServeMux
 }

@@ -5,8 +5,8 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/console"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
@@ -36,7 +36,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	})
 	p.registerPool(front.registry, "data", r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)
-	r.gateway = client.NewGateway(client.GatewayConfig{
+	r.gateway = router.NewGateway(router.GatewayConfig{
 		NodeID:          r.id,
 		Region:          p.config.Region,
 		Time:            p.time,

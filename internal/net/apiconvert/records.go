@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -63,7 +63,7 @@ func DecodeRange(encoded *tidemarkv1.Range) meta.RangeInfo {
 }
 
 // EncodeRoundTrips converts a demo's simulated round trips.
-func EncodeRoundTrips(roundTrips transport.RoundTrips) []*tidemarkv1.RoundTrip {
+func EncodeRoundTrips(roundTrips socket.RoundTrips) []*tidemarkv1.RoundTrip {
 	encoded := make([]*tidemarkv1.RoundTrip, len(roundTrips))
 	for i, roundTrip := range roundTrips {
 		encoded[i] = &tidemarkv1.RoundTrip{
@@ -74,10 +74,10 @@ func EncodeRoundTrips(roundTrips transport.RoundTrips) []*tidemarkv1.RoundTrip {
 }
 
 // DecodeRoundTrips is the inverse of EncodeRoundTrips.
-func DecodeRoundTrips(encoded []*tidemarkv1.RoundTrip) transport.RoundTrips {
-	roundTrips := make(transport.RoundTrips, len(encoded))
+func DecodeRoundTrips(encoded []*tidemarkv1.RoundTrip) socket.RoundTrips {
+	roundTrips := make(socket.RoundTrips, len(encoded))
 	for i, roundTrip := range encoded {
-		roundTrips[i] = transport.RoundTrip{
+		roundTrips[i] = socket.RoundTrip{
 			RegionA:  meta.Region(roundTrip.GetFirstRegion()),
 			RegionB:  meta.Region(roundTrip.GetSecondRegion()),
 			Duration: roundTrip.GetDuration().AsDuration(),

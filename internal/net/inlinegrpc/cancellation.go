@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // barrierTag is the first byte of a barrier's ping. The other seven are a backlog count.
@@ -20,7 +20,7 @@ const barrierTag = 'b'
 func IsCanceled(ctx context.Context) bool {
 	call := GetCall(ctx)
 	table := call.table
-	table.barrier.waitForClient(ctx, transport.WaitForInput(ctx, table.client))
+	table.barrier.waitForClient(ctx, socket.WaitForInput(ctx, table.client))
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	return call.isEnded || ctx.Err() != nil
@@ -33,12 +33,12 @@ type pingBarrier struct {
 
 	mutex sync.Mutex
 	// sent and acknowledged are the highest backlog counts in a ping and in an acknowledgement.
-	sent, acknowledged transport.BacklogCount
+	sent, acknowledged socket.BacklogCount
 	// changed is closed at the next acknowledgement. It is nil without a waiter.
 	changed chan struct{}
 }
 
-func (b *pingBarrier) waitForClient(ctx context.Context, count transport.BacklogCount) {
+func (b *pingBarrier) waitForClient(ctx context.Context, count socket.BacklogCount) {
 	for ctx.Err() == nil {
 		changed, needsPing := b.addWaiter(count)
 		if changed == nil {
@@ -57,7 +57,7 @@ func (b *pingBarrier) waitForClient(ctx context.Context, count transport.Backlog
 }
 
 // addWaiter returns a nil channel if count is acknowledged.
-func (b *pingBarrier) addWaiter(count transport.BacklogCount) (changed <-chan struct{}, needsPing bool) {
+func (b *pingBarrier) addWaiter(count socket.BacklogCount) (changed <-chan struct{}, needsPing bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if count <= b.acknowledged {
@@ -73,7 +73,7 @@ func (b *pingBarrier) addWaiter(count transport.BacklogCount) (changed <-chan st
 func (b *pingBarrier) handleAcknowledgement(payload []byte) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.acknowledged = max(b.acknowledged, transport.BacklogCount(binary.BigEndian.Uint64(payload)^barrierTag<<56))
+	b.acknowledged = max(b.acknowledged, socket.BacklogCount(binary.BigEndian.Uint64(payload)^barrierTag<<56))
 	if b.changed != nil {
 		close(b.changed)
 		b.changed = nil

@@ -11,9 +11,8 @@ import (
 func (n *testNode) waitForBatchedCount(t *testing.T, expected int) {
 	t.Helper()
 	testkit.WaitUntil(t, testTimeout, "the poller has the expected sockets", func() bool {
-		n.poller.mutex.Lock()
-		defer n.poller.mutex.Unlock()
-		return len(n.poller.readers) == expected && (expected > 0 || n.poller.readers == nil)
+		count, isPolling := n.poller.GetSocketCount()
+		return count == expected && isPolling == (expected > 0)
 	})
 }
 

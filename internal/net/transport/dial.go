@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 const (
@@ -29,7 +31,9 @@ func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 		err  error
 	}
 	results := make(chan result)
-	dialer := net.Dialer{Control: setAcknowledgementTimeout}
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return socket.SetAcknowledgementTimeout(raw, acknowledgementTimeout)
+	}}
 	for {
 		go func() {
 			conn, err := dialer.DialContext(ctx, "tcp", address)

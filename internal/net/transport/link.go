@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // redialInterval is the least time between two dials of one link.
@@ -24,7 +25,7 @@ type link struct {
 	mutex sync.Mutex
 	// conn writes to socket, through TLS if it is configured. Both are nil unless the link is connected.
 	conn       net.Conn
-	socket     *backlogSocket
+	socket     *socket.BacklogConn
 	isDialling bool
 	// waiting holds the messages sent while dialling.
 	waiting      [][]byte
@@ -57,7 +58,7 @@ func (l *link) sendPayload(payload []byte) {
 
 // writeLocked reports whether the link is still connected after the write.
 func (l *link) writeLocked(payload []byte) bool {
-	if l.socket.getBacklogBytes() > l.transport.config.BacklogBytes {
+	if l.socket.GetBacklogBytes() > l.transport.config.BacklogBytes {
 		l.transport.metrics.overflows[l.channel].Inc()
 	} else if writeFrame(l.conn, payload) == nil {
 		l.isUsed = true
@@ -76,7 +77,7 @@ func (l *link) resetConnection() {
 
 func (l *link) resetLocked() {
 	if l.socket != nil {
-		l.socket.abortConnection()
+		l.socket.AbortConnection()
 		l.conn, l.socket = nil, nil
 	}
 }
@@ -112,17 +113,17 @@ func (l *link) runConnection(delay time.Duration) {
 	}
 }
 
-func (l *link) dialPeer(address string) (net.Conn, *backlogSocket, error) {
+func (l *link) dialPeer(address string) (net.Conn, *socket.BacklogConn, error) {
 	tcpConn, err := connectTCP(l.transport.ctx, address)
 	if err != nil {
 		return nil, nil, err
 	}
-	socket := &backlogSocket{socket: newSocket(tcpConn)}
-	conn, err := l.transport.startSession(l.transport.ctx, socket, l.peer, l.channel)
+	backlogConn := &socket.BacklogConn{Conn: socket.New(tcpConn)}
+	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer, l.channel)
 	if err != nil {
 		return nil, nil, err
 	}
-	return conn, socket, nil
+	return conn, backlogConn, nil
 }
 
 // watchConnection resets the link when the peer closes conn, so that the next message is

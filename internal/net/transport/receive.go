@@ -4,9 +4,9 @@ import (
 	"bufio"
 	"errors"
 	"net"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 const (
@@ -18,10 +18,9 @@ const (
 	receiveWindowBytes = 1 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty ones are bounded too.
 	messageOverheadBytes = 128
-	// From minBatchedCount connections on, requests to the system group are read once per batchInterval.
+	// From minBatchedCount connections on, requests to the system group are read through a socket.BatchPoller.
 	// Most are heartbeats, which wait for the leader's next tick anyway.
 	minBatchedCount = 64
-	batchInterval   = 20 * time.Millisecond
 )
 
 // Receiver takes the messages of one channel.
@@ -61,17 +60,17 @@ func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channe
 	receiver := t.receivers[channel]
 	pendingMarker := make(chan struct{}, 1)
 	windowBytes := 0
-	var unbatched *socket
+	var unbatched *socket.Conn
 	bufferBytes := readBufferBytes
 	if channel == meta.ChannelSystemRequest {
-		unbatched, bufferBytes = findSocket(conn), heartbeatBufferBytes
+		unbatched, bufferBytes = socket.FindConn(conn), heartbeatBufferBytes
 		t.systemRequesterCount.Add(1)
 		defer t.systemRequesterCount.Add(-1)
 	}
 	reader := frameReader{reader: bufio.NewReaderSize(conn, bufferBytes), limitBytes: maxPayloadBytes}
 	for {
 		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {
-			unbatched.moveToPoller(&t.poller)
+			unbatched.MoveToPoller(&t.poller)
 			unbatched = nil
 		}
 		payload, err := reader.readFrame()

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // Config describes the local node and the transport's limits.
@@ -28,7 +29,7 @@ type Config struct {
 	Address string
 	// TLS is used for dialling. Nil means plain TCP.
 	TLS        *tls.Config
-	RoundTrips RoundTrips
+	RoundTrips socket.RoundTrips
 	// BacklogBytes bounds the unsent bytes of each (peer, channel) pair. One message may exceed it.
 	BacklogBytes int
 	// IdleTimeout closes a connection after one to two such periods without a message.
@@ -50,7 +51,7 @@ type Transport struct {
 	failedDialCount atomic.Uint64
 	// systemRequesterCount is the number of accepted connections of meta.ChannelSystemRequest.
 	systemRequesterCount atomic.Int64
-	poller               batchPoller
+	poller               socket.BatchPoller
 
 	mutex sync.RWMutex
 	peers map[meta.NodeID]*peer

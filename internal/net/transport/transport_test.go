@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -71,7 +72,7 @@ func (n *testNode) acceptConnections() {
 		}
 		n.acceptCount.Add(1)
 		go func() {
-			if stream := n.ServeConnection(NewSocket(conn.(*net.TCPConn))); stream != nil {
+			if stream := n.ServeConnection(socket.New(conn.(*net.TCPConn))); stream != nil {
 				_, _ = io.Copy(stream, stream)
 			}
 		}()
@@ -278,7 +279,9 @@ func TestBlockedTunnelIsSilentAndNeverResumes(t *testing.T) {
 
 func TestSimulatedDelayKeepsOrder(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
-	sender := startNode(t, 1, func(c *Config) { c.RoundTrips = RoundTrips{{"west", "east", roundTrip}} })
+	sender := startNode(t, 1, func(c *Config) {
+		c.RoundTrips = socket.RoundTrips{{RegionA: "west", RegionB: "east", Duration: roundTrip}}
+	})
 	recipient := startNode(t, 2, func(c *Config) { c.Region = "west" })
 	sender.addPeer(recipient)
 	startTime := time.Now()
@@ -290,25 +293,6 @@ func TestSimulatedDelayKeepsOrder(t *testing.T) {
 	}
 	if elapsed := time.Since(startTime); elapsed < roundTrip/2 {
 		t.Errorf("messages arrived after %s, expected at least %s", elapsed, roundTrip/2)
-	}
-}
-
-func TestDelayedConnAddsRoundTrip(t *testing.T) {
-	const roundTrip = 60 * time.Millisecond
-	near, far := net.Pipe()
-	go func() { _, _ = io.Copy(far, far) }()
-	conn := NewDelayedConn(near, roundTrip)
-	expected := bytes.Repeat([]byte("0123456789"), 10_000)
-	actual := make([]byte, len(expected))
-	startTime := time.Now()
-	_, writeErr := conn.Write(expected)
-	_, readErr := io.ReadFull(conn, actual)
-	if err := errors.Join(writeErr, readErr); err != nil || !bytes.Equal(actual, expected) || time.Since(startTime) < roundTrip {
-		t.Fatalf("echo after %s: error %v, equal %t", time.Since(startTime), err, bytes.Equal(actual, expected))
-	}
-	_ = conn.Close()
-	if _, err := conn.Write(expected); err == nil {
-		t.Error("Write succeeded after Close")
 	}
 }
 

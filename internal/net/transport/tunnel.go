@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // tunnel is a byte stream between two nodes. It is counted and blocked like their other traffic.
@@ -31,7 +32,7 @@ func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Con
 	if err != nil {
 		return nil, err
 	}
-	conn, err := t.startSession(ctx, newSocket(tcpConn), to, tunnelChannel)
+	conn, err := t.startSession(ctx, socket.New(tcpConn), to, tunnelChannel)
 	if err != nil {
 		return nil, err
 	}

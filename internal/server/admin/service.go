@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -23,7 +23,7 @@ type Config struct {
 	StoreExecutor eventloop.Executor
 	Forwarder     *forward.Forwarder
 	Time          hlc.Source
-	RoundTrips    transport.RoundTrips
+	RoundTrips    socket.RoundTrips
 	// FindAddress returns the address at which this node dials another, or "".
 	FindAddress func(meta.NodeID) string
 	// DescribeProcess fills in the fields of a status that the store does not know.

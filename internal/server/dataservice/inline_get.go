@@ -3,8 +3,8 @@ package dataservice
 import (
 	"slices"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -13,7 +13,7 @@ import (
 // encodings. It serves one gRPC connection, and is not safe for concurrent use.
 type InlineGetter struct {
 	service *Service
-	gateway *client.Client
+	gateway *router.Client
 	// reply grows up to maxReplyLength. isTooLarge is true once a part of the response did not fit.
 	reply          []byte
 	maxReplyLength int
@@ -21,7 +21,7 @@ type InlineGetter struct {
 }
 
 // NewInlineGetter returns a getter whose answers are those of the KV server of gateway.
-func (s *Service) NewInlineGetter(gateway *client.Client) *InlineGetter {
+func (s *Service) NewInlineGetter(gateway *router.Client) *InlineGetter {
 	return &InlineGetter{service: s, gateway: gateway}
 }
 
@@ -44,11 +44,11 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []
 	if refusal != nil {
 		return nil, false
 	}
-	role, readCount := client.RoleFollower, g.service.metrics.followerReads
+	role, readCount := router.RoleFollower, g.service.metrics.followerReads
 	if result.IsLeaseholder {
-		role, readCount = client.RoleLeaseholder, g.service.metrics.leaseholderReads
+		role, readCount = router.RoleLeaseholder, g.service.metrics.leaseholderReads
 	}
-	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp), ServedBy: encodeServedBy([]client.ServedBy{{
+	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp), ServedBy: encodeServedBy([]router.ServedBy{{
 		RangeID: read.RangeID, NodeID: g.service.config.NodeID, Region: g.gateway.GetRegion(), Role: role, IsFirstAttempt: true,
 	}})})
 	if g.isTooLarge {

@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -15,11 +15,11 @@ import (
 // kvServer translates the gRPC KV service to calls of a gateway client.
 type kvServer struct {
 	tidemarkv1.UnimplementedKVServer
-	gateway *client.Client
+	gateway *router.Client
 }
 
 // NewKVServer returns the public KV service, for RegisterKVServer. The gRPC server authorizes its methods, and admits its replies.
-func NewKVServer(gateway *client.Client) tidemarkv1.KVServer { return &kvServer{gateway: gateway} }
+func NewKVServer(gateway *router.Client) tidemarkv1.KVServer { return &kvServer{gateway: gateway} }
 
 func (s *kvServer) Get(ctx context.Context, request *tidemarkv1.GetRequest) (*tidemarkv1.GetResponse, error) {
 	options, err := decodeReadOptions(request.GetOptions())
@@ -40,7 +40,7 @@ func (s *kvServer) Scan(ctx context.Context, request *tidemarkv1.ScanRequest) (*
 	if err != nil {
 		return nil, apiconvert.ToStatus(err)
 	}
-	page, err := s.gateway.ScanPage(ctx, client.ScanRequest{
+	page, err := s.gateway.ScanPage(ctx, router.ScanRequest{
 		Prefix: request.GetPrefix(), Start: request.GetStart(), End: request.GetEnd(), Limit: int(request.GetLimit()), Cursor: request.GetCursor(),
 	}, options)
 	if err != nil {
@@ -68,12 +68,12 @@ func (s *kvServer) Delete(ctx context.Context, request *tidemarkv1.DeleteRequest
 }
 
 func (s *kvServer) Write(ctx context.Context, request *tidemarkv1.WriteRequest) (*tidemarkv1.WriteResponse, error) {
-	writes := make([]client.Write, len(request.GetMutations()))
+	writes := make([]router.Write, len(request.GetMutations()))
 	for i, mutation := range request.GetMutations() {
 		if put := mutation.GetPut(); put != nil {
-			writes[i] = client.Write{Key: put.GetKey(), Value: put.GetValue(), WriteOptions: decodeWriteOptions(put.GetOptions())}
+			writes[i] = router.Write{Key: put.GetKey(), Value: put.GetValue(), WriteOptions: decodeWriteOptions(put.GetOptions())}
 		} else if deletion := mutation.GetDelete(); deletion != nil {
-			writes[i] = client.Write{Key: deletion.GetKey(), IsDelete: true, WriteOptions: decodeWriteOptions(deletion.GetOptions())}
+			writes[i] = router.Write{Key: deletion.GetKey(), IsDelete: true, WriteOptions: decodeWriteOptions(deletion.GetOptions())}
 		} else {
 			return nil, apiconvert.ToStatus(meta.NewError(meta.CodeInvalidArgument, "mutation %d has neither put nor delete", i))
 		}
@@ -92,32 +92,32 @@ func (s *kvServer) Write(ctx context.Context, request *tidemarkv1.WriteRequest) 
 	return response, nil
 }
 
-var routes = [...]client.Route{
-	tidemarkv1.Route_ROUTE_UNSPECIFIED:  client.RouteNearest,
-	tidemarkv1.Route_ROUTE_NEAREST:      client.RouteNearest,
-	tidemarkv1.Route_ROUTE_NEAREST_ONLY: client.RouteNearestOnly,
-	tidemarkv1.Route_ROUTE_LEASEHOLDER:  client.RouteLeaseholder,
-	tidemarkv1.Route_ROUTE_LOCAL:        client.RouteLocal,
+var routes = [...]router.Route{
+	tidemarkv1.Route_ROUTE_UNSPECIFIED:  router.RouteNearest,
+	tidemarkv1.Route_ROUTE_NEAREST:      router.RouteNearest,
+	tidemarkv1.Route_ROUTE_NEAREST_ONLY: router.RouteNearestOnly,
+	tidemarkv1.Route_ROUTE_LEASEHOLDER:  router.RouteLeaseholder,
+	tidemarkv1.Route_ROUTE_LOCAL:        router.RouteLocal,
 }
 
 // decodeReadOptions keeps a time that is set to zero from turning into a strong read.
-func decodeReadOptions(encoded *tidemarkv1.ReadOptions) (client.ReadOptions, error) {
+func decodeReadOptions(encoded *tidemarkv1.ReadOptions) (router.ReadOptions, error) {
 	route := encoded.GetRoute()
 	if route < 0 || int(route) >= len(routes) {
-		return client.ReadOptions{}, meta.NewError(meta.CodeInvalidArgument, "route is %d, expected 0 to %d", route, len(routes)-1)
+		return router.ReadOptions{}, meta.NewError(meta.CodeInvalidArgument, "route is %d, expected 0 to %d", route, len(routes)-1)
 	}
-	options := client.ReadOptions{Route: routes[route], TrustLease: encoded.GetTrustLease()}
+	options := router.ReadOptions{Route: routes[route], TrustLease: encoded.GetTrustLease()}
 	switch selected := encoded.GetTime().(type) {
 	case *tidemarkv1.ReadOptions_Staleness:
 		options.Staleness = decodeStaleness(selected.Staleness)
 	case *tidemarkv1.ReadOptions_MaxStaleness:
 		options.MaxStaleness = decodeStaleness(selected.MaxStaleness)
 	case *tidemarkv1.ReadOptions_MinTimestamp:
-		if options.MinTimestamp = client.Timestamp(selected.MinTimestamp); options.MinTimestamp == 0 {
+		if options.MinTimestamp = router.Timestamp(selected.MinTimestamp); options.MinTimestamp == 0 {
 			options.MinTimestamp = 1
 		}
 	case *tidemarkv1.ReadOptions_Timestamp:
-		if options.Timestamp = client.Timestamp(selected.Timestamp); options.Timestamp == 0 {
+		if options.Timestamp = router.Timestamp(selected.Timestamp); options.Timestamp == 0 {
 			return options, meta.NewError(meta.CodeInvalidArgument, "timestamp is 0, expected a positive value")
 		}
 	}
@@ -131,19 +131,19 @@ func decodeStaleness(encoded *durationpb.Duration) time.Duration {
 	return time.Nanosecond
 }
 
-func decodeWriteOptions(encoded *tidemarkv1.WriteOptions) client.WriteOptions {
+func decodeWriteOptions(encoded *tidemarkv1.WriteOptions) router.WriteOptions {
 	if encoded == nil {
-		return client.WriteOptions{}
+		return router.WriteOptions{}
 	}
-	return client.WriteOptions{
-		IfTimestamp:  (*client.Timestamp)(encoded.IfTimestamp),
-		MinTimestamp: client.Timestamp(encoded.GetMinTimestamp()),
-		MaxTimestamp: client.Timestamp(encoded.GetMaxTimestamp()),
+	return router.WriteOptions{
+		IfTimestamp:  (*router.Timestamp)(encoded.IfTimestamp),
+		MinTimestamp: router.Timestamp(encoded.GetMinTimestamp()),
+		MaxTimestamp: router.Timestamp(encoded.GetMaxTimestamp()),
 		RequestID:    encoded.GetRequestId(),
 	}
 }
 
-func encodeItems(items []client.Item) []*tidemarkv1.Item {
+func encodeItems(items []router.Item) []*tidemarkv1.Item {
 	messages, pointers := make([]tidemarkv1.Item, len(items)), make([]*tidemarkv1.Item, len(items))
 	for i, item := range items {
 		message := &messages[i]
@@ -153,7 +153,7 @@ func encodeItems(items []client.Item) []*tidemarkv1.Item {
 	return pointers
 }
 
-func encodeServedBy(replicas []client.ServedBy) []*tidemarkv1.ServedBy {
+func encodeServedBy(replicas []router.ServedBy) []*tidemarkv1.ServedBy {
 	messages := make([]*tidemarkv1.ServedBy, len(replicas))
 	for i, replica := range replicas {
 		messages[i] = &tidemarkv1.ServedBy{

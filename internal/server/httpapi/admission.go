@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 const (
@@ -57,7 +57,7 @@ func EnableAdmission(server *http.Server) {
 // hasClientGone is more prompt than the request's context, which net/http ends on another goroutine.
 func hasClientGone(r *http.Request) bool {
 	conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn)
-	return isAdmitted && transport.HasPeerClosed(conn.client)
+	return isAdmitted && socket.HasPeerClosed(conn.client)
 }
 
 // reserveRequest precedes the reading of r's body. A request with a body is a write, so it waits for a leaseholder.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
 // timeParameters select a read's timestamp, and exclude each other.
@@ -114,7 +114,7 @@ func (q *query) getBool(name string) bool {
 	return value
 }
 
-func (q *query) parseTimestamp(name, text string) client.Timestamp {
+func (q *query) parseTimestamp(name, text string) router.Timestamp {
 	// The "+" of a time zone arrives as a space unless it is escaped.
 	timestamp, err := hlc.ParseTimestamp(strings.Replace(text, " ", "+", 1))
 	if err != nil {
@@ -124,8 +124,8 @@ func (q *query) parseTimestamp(name, text string) client.Timestamp {
 }
 
 // getReadOptions raises a zero to one nanosecond where the Go client would take it for absent.
-func (q *query) getReadOptions() client.ReadOptions {
-	options := client.ReadOptions{Route: client.Route(q.values.Get("route")), TrustLease: q.getBool("trust_lease")}
+func (q *query) getReadOptions() router.ReadOptions {
+	options := router.ReadOptions{Route: router.Route(q.values.Get("route")), TrustLease: q.getBool("trust_lease")}
 	selected := ""
 	for _, name := range timeParameters {
 		if !q.values.Has(name) {
@@ -163,11 +163,11 @@ func (q *query) getKeys() [][]byte {
 	return keys
 }
 
-func (q *query) getScanRequest() client.ScanRequest {
+func (q *query) getScanRequest() router.ScanRequest {
 	if q.values.Has("prefix") && (q.values.Has("start") || q.values.Has("end")) {
 		q.recordError(newArgumentError("parameter prefix excludes start and end"))
 	}
-	request := client.ScanRequest{
+	request := router.ScanRequest{
 		Prefix: q.decodeData("prefix", q.values.Get("prefix")),
 		Start:  q.decodeData("start", q.values.Get("start")),
 		End:    q.decodeData("end", q.values.Get("end")),
@@ -176,7 +176,7 @@ func (q *query) getScanRequest() client.ScanRequest {
 	if q.values.Has("limit") {
 		var err error
 		if request.Limit, err = strconv.Atoi(q.values.Get("limit")); err != nil || request.Limit <= 0 {
-			q.recordError(newArgumentError("limit is %.64q, expected 1 to %d", q.values.Get("limit"), client.MaxScanLimit))
+			q.recordError(newArgumentError("limit is %.64q, expected 1 to %d", q.values.Get("limit"), router.MaxScanLimit))
 		}
 	}
 	return request

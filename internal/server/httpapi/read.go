@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
 func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
@@ -41,7 +41,7 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 	return h.writeReadResult(w, &page, q.encoding)
 }
 
-func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResult, encoding Encoding) error {
+func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding) error {
 	const fieldsBytes, maxUngatedBytes = 128, 16 << 10
 	size := fieldsBytes*(1+len(result.ServedBy)) + len(result.Cursor)
 	for _, item := range result.Items {
@@ -74,7 +74,7 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *client.ReadResu
 
 // appendReadResult writes the JSON by hand: encoding/json would copy every value to a string,
 // and would silently replace bytes that are not UTF-8.
-func appendReadResult(buffer []byte, result *client.ReadResult, encoding Encoding) ([]byte, error) {
+func appendReadResult(buffer []byte, result *router.ReadResult, encoding Encoding) ([]byte, error) {
 	buffer = strconv.AppendInt(append(buffer, `{"read_timestamp":"`...), int64(result.ReadTimestamp), 10)
 	buffer = append(buffer, `","items":[`...)
 	for i, item := range result.Items {

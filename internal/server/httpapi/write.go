@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
 // writeBody is the JSON of a put or a delete. Timestamps are strings, because many JSON libraries
@@ -48,7 +48,7 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	}
 	ctx, cancel := q.newContext(r)
 	defer cancel()
-	results, err := h.gateway.WriteBatch(ctx, []client.Write{write})
+	results, err := h.gateway.WriteBatch(ctx, []router.Write{write})
 	if err == nil {
 		err = results[0].Err
 	}
@@ -61,11 +61,11 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	return nil
 }
 
-func (q *query) getWrite(body *writeBody, isDelete bool) client.Write {
+func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
 	q.mergeField("encoding", body.Encoding)
 	q.mergeField("timeout", body.Timeout)
 	q.parseCommonParameters()
-	write := client.Write{IsDelete: isDelete, WriteOptions: client.WriteOptions{RequestID: body.RequestID}}
+	write := router.Write{IsDelete: isDelete, WriteOptions: router.WriteOptions{RequestID: body.RequestID}}
 	switch {
 	case body.Key == nil:
 		q.recordError(newArgumentError(`field "key" is missing`))

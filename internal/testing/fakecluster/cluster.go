@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // Config describes a cluster.
@@ -22,7 +22,7 @@ type Config struct {
 	// and hold all replicas at first. Node 1 holds all leases.
 	Regions    []meta.Region
 	SplitKeys  []string
-	RoundTrips transport.RoundTrips
+	RoundTrips socket.RoundTrips
 	// MaxPendingBytes is that of each data service.
 	MaxPendingBytes int
 }
@@ -84,11 +84,11 @@ func (c *Cluster) Close() {
 // GetNode returns a node by its ID.
 func (c *Cluster) GetNode(nodeID meta.NodeID) *Node { return c.nodes[nodeID-1] }
 
-// Dial returns a client in the region of a node, which is also the node of client.RouteLocal.
-func (c *Cluster) Dial(nodeID meta.NodeID) (*client.Client, error) {
+// Dial returns a client in the region of a node, which is also the node of router.RouteLocal.
+func (c *Cluster) Dial(nodeID meta.NodeID) (*router.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	return client.Dial(ctx, client.Config{Addresses: []string{c.GetNode(nodeID).GetAddress()}})
+	return router.Dial(ctx, router.Config{Addresses: []string{c.GetNode(nodeID).GetAddress()}})
 }
 
 // Split starts a new range at key.

@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
@@ -47,7 +47,7 @@ type Node struct {
 type process struct {
 	address  string
 	service  *dataservice.Service
-	gateway  *client.Client
+	gateway  *router.Client
 	registry *prometheus.Registry
 	lifetime context.Context
 	kill     func()
@@ -70,7 +70,7 @@ func (n *Node) Start() {
 	p.service = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
 	})
-	p.gateway = client.NewGateway(client.GatewayConfig{
+	p.gateway = router.NewGateway(router.GatewayConfig{
 		NodeID: n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
 		IsLive: func() bool { return !n.hasLostLiveness.Load() },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
@@ -141,7 +141,7 @@ func (n *Node) GetAddress() string { return n.process.Load().address }
 func (n *Node) GetService() *dataservice.Service { return n.process.Load().service }
 
 // GetGateway returns the node's own client.
-func (n *Node) GetGateway() *client.Client { return n.process.Load().gateway }
+func (n *Node) GetGateway() *router.Client { return n.process.Load().gateway }
 
 // CountReads returns tidemark_reads_total for one outcome, over all roles.
 func (n *Node) CountReads(outcome string) int {

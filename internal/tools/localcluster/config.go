@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/tools/sample"
 )
 
@@ -44,7 +44,7 @@ type Config struct {
 	// SkipsLoad creates the ranges of Sample and leaves the shipments to the caller.
 	SkipsLoad bool
 
-	RoundTrips transport.RoundTrips
+	RoundTrips socket.RoundTrips
 	// ClockOffset bounds the offset, in either direction, that each node draws.
 	ClockOffset       time.Duration
 	HasFaultInjection bool
@@ -71,8 +71,8 @@ type Progress struct {
 }
 
 // NewRoundTrips returns the given round-trip times between the default regions.
-func NewRoundTrips(eastToWest, eastToEurope, westToEurope time.Duration) transport.RoundTrips {
-	return transport.RoundTrips{
+func NewRoundTrips(eastToWest, eastToEurope, westToEurope time.Duration) socket.RoundTrips {
+	return socket.RoundTrips{
 		{RegionA: RegionUSEast, RegionB: RegionUSWest, Duration: eastToWest},
 		{RegionA: RegionUSEast, RegionB: RegionEUWest, Duration: eastToEurope},
 		{RegionA: RegionUSWest, RegionB: RegionEUWest, Duration: westToEurope},

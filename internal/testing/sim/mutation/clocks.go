@@ -36,8 +36,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "case recent.Sub(present) > k.maxOffset:", "case recent < 0:")),
 	newMutation("A step of the cluster time shortens the retention period", randomSeeds,
 		newEdit("kv/store/merges.go", "s.deps.Cluster.GetAgedTimestamp(s.config.Retention)", "hlc.ReadTime(s.deps.Time).Add(-s.config.Retention)")),
-	newMutation("An idle client keeps a timestamp from before a step", Test{"client", "TestIdleClientMeasuresStalenessAfterAStep"},
-		Edit{"client/clock.go", "\t\treturn errClockCorrected\n", "\t\treturn nil\n"}),
-	newMutation("A gateway measures staleness on its unconfirmed clock", Test{"client", "TestGatewayWithoutTheClusterTimeHidesNoWrite"},
-		Edit{"client/clock.go", "\t\treturn errClockUnconfirmed\n", "\t\treturn nil\n"}),
+	newMutation("An idle client keeps a timestamp from before a step", inPackage("kv/router", "TestIdleClientMeasuresStalenessAfterAStep"),
+		newEdit("kv/router/clock.go", "\t\treturn errClockCorrected\n", "\t\treturn nil\n")),
+	newMutation("A gateway measures staleness on its unconfirmed clock", inPackage("kv/router", "TestGatewayWithoutTheClusterTimeHidesNoWrite"),
+		newEdit("kv/router/clock.go", "\t\treturn errClockUnconfirmed\n", "\t\treturn nil\n")),
 }

@@ -1,0 +1,306 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	// The pause between rounds is a quarter of the call's age, within these bounds.
+	minBackoff = 2 * time.Millisecond
+	maxBackoff = 200 * time.Millisecond
+	// cutOffTimeout bounds the calls of a gateway whose node has lost its liveness. Such a node is usually cut off,
+	// and finding each replica to be unreachable would take seconds. It covers opening a connection to another region.
+	cutOffTimeout = 750 * time.Millisecond
+	// callOverheadBytes is what a call is charged besides its keys and values.
+	callOverheadBytes = 768
+)
+
+var errReplicasOverloaded = meta.NewError(meta.CodeOverloaded, "no replica on the route has capacity for the read")
+
+// operation is what differs between reading and writing a range.
+type operation interface {
+	// prepareAttempt adapts the request to call.entry and call.target. An error ends the call.
+	prepareAttempt() *Error
+	// runInline appends the reply frame if the gateway's own node can answer at once.
+	runInline(local LocalNode) ([]byte, bool)
+	// appendRequest runs under the connection's mutex.
+	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
+	// handleSuccess ends the call, unless it returns an error because frame is malformed.
+	handleSuccess(frame dataprotocol.Frame) error
+	// failCall ends the call.
+	failCall(cause *Error)
+}
+
+// call routes one request to one range, and retries it. Attempts are grouped in rounds: each round asks
+// the most promising replicas once, without a pause. At any time one goroutine, slot or timer owns the call.
+type call struct {
+	client    *Client
+	operation operation
+	key       []byte
+	route     Route
+	// prefersLeaseholder is true if a follower is not expected to answer, other than with a redirect.
+	prefersLeaseholder bool
+	isWrite            bool
+	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
+	isRepeatable        bool
+	startedAt, deadline hlc.Instant
+	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
+	hasValidTimestamp bool
+	// isServedWhenCutOff is true for a bounded read from the nearest replica, which a cut-off region still serves.
+	isServedWhenCutOff bool
+	measurement        stalenessMeasurement
+	// canceled is closed when the caller has stopped waiting. It may be nil.
+	canceled <-chan struct{}
+
+	entry        *rangecache.Entry
+	target       *node
+	attemptCount int
+	roundCount   int
+	round        round
+	// hasReloadedRange is true once the call has waited for the directory to correct its entry.
+	hasReloadedRange bool
+	// lastError is the most informative failure so far.
+	lastError *Error
+	// isChargedToCaller is true if the gateway's own node answered the last inline attempt within the caller's memory.
+	isChargedToCaller bool
+	// isAmbiguous is true once an attempt of a write may have taken effect.
+	isAmbiguous bool
+}
+
+// dispatchAttempt starts the next attempt, or the pause before the next round, or ends the call.
+func (c *call) dispatchAttempt(now hlc.Instant) {
+	isCutOff := c.client.gateway != nil && !c.client.gateway.IsLive()
+	if isCutOff && !c.measurement.isWaitingForEstimate(c.client, now) {
+		c.deadline = min(c.deadline, now.Add(cutOffTimeout))
+	}
+	previous := c.entry
+	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
+		c.resolveGap(now)
+		return
+	}
+	if previous != nil && c.entry.Generation > previous.Generation {
+		// The earlier attempts named an outdated range, so the nearest replica is worth asking again.
+		c.round = round{}
+	}
+	target := c.chooseTarget(now)
+	if !c.hasReloadedRange && (c.isMisrouted(target) || c.mayBeCutOffFrom(target, isCutOff)) {
+		c.reloadRange(now)
+		return
+	}
+	if c.target = target; target == nil || c.isRetry() && !c.client.congestion.tryRetry() {
+		c.endRound(now)
+		return
+	}
+	if err := c.operation.prepareAttempt(); err != nil {
+		c.operation.failCall(err)
+		return
+	}
+	c.countAttempt()
+	if c.target.isInProcess {
+		if frame, isAnswered := c.operation.runInline(c.client.gateway.Local); isAnswered {
+			c.handleReply(dataprotocol.ParseFrame(frame))
+			return
+		}
+	}
+	conn := c.target.getConnection()
+	if c.measurement.needsSample {
+		conn.requestPing()
+	}
+	if err := conn.sendRequest(c, !c.isWrite, c.getAttemptExpiry(now)); err != nil {
+		c.handleFailure(err, false)
+	}
+}
+
+// isRetry reports whether the next attempt repeats an earlier one, rather than following a replica's redirect.
+func (c *call) isRetry() bool {
+	return c.attemptCount > 0 && (c.round.triedCount == 0 || c.lastError.Code == meta.CodeUnavailable || c.round.isShedding)
+}
+
+func (c *call) countAttempt() {
+	c.attemptCount++
+	c.round.addNode(c.target.id)
+}
+
+func (c *call) prefetchState() { prefetch.LoadObject(c) }
+
+func (c *call) canRepeat() bool { return c.isRepeatable }
+
+func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return c.operation.appendRequest(buffer, callID)
+}
+
+// retryAttempt dispatches again if the caller still waits.
+func (c *call) retryAttempt() {
+	now := c.client.time.ReadMonotonic()
+	select {
+	case <-c.client.lifetime.Done():
+		c.operation.failCall(errClientClosed)
+		return
+	case <-c.canceled:
+	default:
+		if now < c.deadline {
+			c.dispatchAttempt(now)
+			return
+		}
+	}
+	c.failWithLastError(now)
+}
+
+// failWithLastError ends the call with its last error, under a code that users see.
+func (c *call) failWithLastError(now hlc.Instant) {
+	cause := c.lastError
+	switch {
+	case cause == nil:
+		cause = meta.NewError(meta.CodeUnavailable, "no replica of the range of key %.64q is reachable", c.key)
+	case cause.Code == meta.CodeNotClosed:
+	case cause.Code == meta.CodeNoLocalReplica && c.isRestricted():
+	case cause.Code == meta.CodeNotLeaseholder && c.isRestricted():
+		cause = &Error{Code: meta.CodeNotClosed, Message: "a strong read needs the leaseholder: " + cause.Message, Timestamp: cause.Timestamp}
+	default:
+		reason := "is unreachable"
+		if now >= c.deadline {
+			reason = "did not answer before the timeout"
+		}
+		cause = meta.NewError(meta.CodeUnavailable, "the range of key %.64q %s: %s", c.key, reason, cause.Message)
+	}
+	c.operation.failCall(cause)
+}
+
+func (c *call) handleReply(frame dataprotocol.Frame) {
+	if refusal := c.measurement.checkClock(c.client); refusal == errClockCorrected {
+		c.operation.failCall(refusal)
+		return
+	} else if refusal != nil && frame.Kind != dataprotocol.KindError {
+		c.handleRefusal(refusal)
+		return
+	}
+	var err error
+	if frame.Kind != dataprotocol.KindError {
+		if err = c.operation.handleSuccess(frame); err == nil {
+			return
+		}
+	} else {
+		var refusal *Error
+		if refusal, err = dataprotocol.DecodeError(frame.Body); err == nil {
+			c.handleRefusal(refusal)
+			return
+		}
+	}
+	c.handleFailure(meta.NewError(meta.CodeUnavailable, "reply of node %d: %v", c.target.id, err), true)
+}
+
+func (c *call) handleFailure(cause *Error, wasSent bool) {
+	c.isAmbiguous = c.isAmbiguous || c.isWrite && wasSent
+	c.handleRefusal(cause)
+}
+
+func (c *call) handleRefusal(refusal *Error) {
+	c.client.ranges.Update(refusal.Ranges...)
+	switch refusal.Code {
+	case meta.CodeOutcomeUnknown:
+		c.isAmbiguous = true
+	case meta.CodeWriteExpired:
+		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
+	case meta.CodeOverloaded:
+		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet,
+		// and a read that any replica can serve asks each of the others once, unless its caller has no memory for the reply.
+		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal && (!c.isChargedToCaller || !c.target.isInProcess)
+		if !c.round.isShedding && !c.isAmbiguous {
+			c.operation.failCall(refusal)
+			return
+		}
+	case meta.CodeTimestampRefused:
+		// A leaseholder that refuses a valid timestamp has yet to learn of a step of the cluster time.
+		if !c.hasValidTimestamp {
+			c.operation.failCall(refusal)
+			return
+		}
+	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable, meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
+	default:
+		c.operation.failCall(refusal)
+		return
+	}
+	c.recordError(refusal)
+	if c.isAmbiguous && !c.isRepeatable {
+		c.operation.failCall(refusal)
+		return
+	}
+	c.retryAttempt()
+}
+
+// recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.
+func (c *call) recordError(cause *Error) {
+	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && c.target.getDistance() <= regionDistance {
+		c.lastError = cause
+	}
+}
+
+// endRound ends the call if retries cannot succeed, and otherwise pauses.
+func (c *call) endRound(now hlc.Instant) {
+	if c.round.isShedding {
+		c.operation.failCall(errReplicasOverloaded)
+		return
+	}
+	c.client.directory.refreshRange(c.key, now)
+	if c.shouldFailEarly(now) {
+		c.failWithLastError(now)
+		return
+	}
+	c.roundCount++
+	c.round = round{}
+	if err := c.client.reserveMemory(callOverheadBytes); err != nil {
+		c.operation.failCall(err)
+		return
+	}
+	backoff := min(max(now.Sub(c.startedAt)/4, minBackoff), maxBackoff)
+	time.AfterFunc(min(backoff/2+rand.N(backoff/2), c.deadline.Sub(now)), func() {
+		c.client.memory.Release(callOverheadBytes)
+		c.retryAttempt()
+	})
+}
+
+// resolveGap fetches the descriptor of a key that the cache does not know.
+func (c *call) resolveGap(now hlc.Instant) {
+	c.retryAfterFetch(c.deadline.Sub(now), func(ctx context.Context) *Error {
+		_, err := c.client.loadRange(ctx, c.key, c.route)
+		return err
+	})
+}
+
+// reloadRange fetches the descriptor again from the nearest system member, and starts a new round.
+func (c *call) reloadRange(now hlc.Instant) {
+	c.hasReloadedRange, c.round = true, round{}
+	c.retryAfterFetch(min(probeTimeout, c.deadline.Sub(now)), func(ctx context.Context) *Error {
+		// On failure the call continues with the cached entry.
+		_ = c.client.directory.replaceEntry(ctx, c.key, c.entry)
+		return nil
+	})
+}
+
+// retryAfterFetch runs fetch on another goroutine. Its error ends the call.
+func (c *call) retryAfterFetch(timeout time.Duration, fetch func(context.Context) *Error) {
+	const goroutineBytes = 8 << 10
+	if err := c.client.reserveMemory(goroutineBytes); err != nil {
+		c.operation.failCall(err)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(c.client.lifetime, timeout)
+		err := fetch(ctx)
+		cancel()
+		c.client.memory.Release(goroutineBytes)
+		if err != nil {
+			c.operation.failCall(err)
+			return
+		}
+		c.retryAttempt()
+	}()
+}

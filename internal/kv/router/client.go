@@ -1,0 +1,132 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+)
+
+// Defaults of Config.
+const (
+	DefaultTimeout         = 5 * time.Second
+	DefaultMaxPendingBytes = 256 << 20
+)
+
+// Config holds a client's settings. Only Addresses is required.
+type Config struct {
+	// Addresses lists host:port of any nodes of the cluster. They are tried in order.
+	// Include one in the client's region: while that is cut off, it leads to the region's current system member.
+	Addresses []string
+	// Region is where the caller runs. The default is the region of the first node that answers.
+	Region Region
+	// TLS enables TLS, with a client certificate if it has one.
+	TLS *tls.Config
+	// Token is a bearer token. It needs TLS.
+	Token string
+	// Timeout bounds each asynchronous call, and each call whose context has no deadline.
+	Timeout time.Duration
+	// MaxPendingBytes bounds the memory of calls in progress. Beyond it, calls fail with ErrOverloaded.
+	MaxPendingBytes int
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	config Config
+	time   hlc.Source
+	// gateway is nil unless the client runs inside a node.
+	gateway *GatewayConfig
+	// homeNodeID is the node of RouteLocal.
+	homeNodeID NodeID
+	// replicaSeed spreads clients over replicas that are equally near.
+	replicaSeed uint64
+
+	ranges     *rangecache.Cache
+	nodes      nodeTable
+	directory  directory
+	monitor    monitor
+	congestion congestion
+	scans      scanLimiter
+	memory     *budget.Budget
+	// clock follows the pongs of all nodes.
+	clock *hlc.ClusterClock
+	// lastCommit covers the acknowledged writes. Later writes commit above it.
+	lastCommit highestTimestamp
+
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	readCalls   sync.Pool
+	getBatches  sync.Pool
+	writeCalls  sync.Pool
+}
+
+// Dial learns the cluster's nodes from the first of config.Addresses that answers.
+// Connections to nodes are opened when calls need them.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	switch {
+	case len(config.Addresses) == 0:
+		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Addresses is empty, expected host:port of at least one node")
+	case config.Token != "" && config.TLS == nil:
+		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Token is set without Config.TLS, and would be sent unencrypted")
+	case config.Timeout < 0 || config.MaxPendingBytes < 0:
+		return nil, meta.NewError(meta.CodeInvalidArgument, "Config.Timeout %s and Config.MaxPendingBytes %d must not be negative",
+			config.Timeout, config.MaxPendingBytes)
+	}
+	for _, address := range config.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, meta.NewError(meta.CodeInvalidArgument, "address %q is not host:port", address)
+		}
+	}
+	c := newClient(config, hlc.NewSystemSource())
+	if err := c.directory.joinCluster(ctx); err != nil {
+		c.Close()
+		return nil, addContextError(ctx, err)
+	}
+	return c, nil
+}
+
+func newClient(config Config, source hlc.Source) *Client {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	c := &Client{
+		config: config,
+		time:   source,
+		clock:  hlc.NewClientClock(source),
+		ranges: rangecache.New(),
+		memory: budget.New(cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)),
+	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.nodes.initializeTable(c)
+	c.directory.initializeDirectory(c)
+	c.monitor.client, c.congestion.client = c, c
+	c.readCalls.New = newGetCall
+	c.getBatches.New = newGetBatch
+	c.writeCalls.New = newWriteCall
+	return c
+}
+
+// Close implements client.Client.Close.
+func (c *Client) Close() {
+	c.endLifetime()
+	c.directory.closeEndpoints()
+}
+
+// GetRegion implements client.Client.GetRegion.
+func (c *Client) GetRegion() Region { return c.config.Region }
+
+// getDeadline returns the instant at which a blocking call ends.
+func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
+	// The bound keeps the sum from overflowing.
+	const maxTimeout = 365 * 24 * time.Hour
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return now.Add(min(time.Until(deadline), maxTimeout))
+	}
+	return now.Add(c.config.Timeout)
+}

@@ -1,0 +1,91 @@
+package router
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// A read keeps its timestamp while the clock is corrected by at most hlc.MaxSampleError plus this fraction of the staleness.
+	stalenessErrorDivisor = 25
+	// maxRemeasureCount bounds the restarts of a read of several ranges after errClockCorrected.
+	maxRemeasureCount = 2
+)
+
+var (
+	errClockCorrected   = meta.NewError(meta.CodeUnavailable, "the cluster time has stepped during the read")
+	errClockUnconfirmed = meta.NewError(meta.CodeUnavailable, "staleness cannot be measured: no node that answers has had the time from the system group recently")
+)
+
+// ReadClock implements client.Client.ReadClock.
+func (c *Client) ReadClock() Timestamp { return c.getReading(c.time.ReadMonotonic()).Time }
+
+// getReading returns the cluster time at now. A gateway has its node's, unless another node has reported a more recent one.
+func (c *Client) getReading(now hlc.Instant) hlc.Reading {
+	if c.gateway == nil {
+		return c.clock.GetReading(now)
+	}
+	own := c.gateway.Clock.GetReading(now)
+	if !own.CanMeasure(0) {
+		if other := c.clock.GetReading(now); other.Quality == hlc.QualitySynchronized && (own.Quality != other.Quality || other.Notice > own.Notice) {
+			return other
+		}
+	}
+	return own
+}
+
+// stalenessMeasurement turns a read's staleness into a timestamp. The read does not wait for the clock to be confirmed:
+// an idle client sends a ping ahead of it, and checks the measurement when the reply arrives. The zero value always passes.
+type stalenessMeasurement struct {
+	staleness time.Duration
+	isBound   bool
+	// floor is the lowest timestamp, whatever the clock says.
+	floor Timestamp
+	// present is what the cluster time was taken to be at startedAt.
+	startedAt hlc.Instant
+	present   Timestamp
+	// needsSample is true if the clock was not confirmed when present was read.
+	needsSample bool
+}
+
+// measureTimestamp reads the clock, and returns the read's timestamp or bound.
+func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
+	reading := client.getReading(m.startedAt)
+	m.present, m.needsSample = reading.Time, !m.accepts(reading)
+	return max(m.present.Add(-m.staleness), m.floor, 1)
+}
+
+// accepts lets a bound rest on a wall clock, so that a node that has restarted without a majority gives its data back.
+func (m *stalenessMeasurement) accepts(reading hlc.Reading) bool {
+	return reading.CanMeasure(m.staleness) || m.isBound && reading.Quality == hlc.QualityEstimated
+}
+
+// checkClock returns errClockCorrected, errClockUnconfirmed or nil.
+func (m *stalenessMeasurement) checkClock(client *Client) *Error {
+	if m.staleness == 0 {
+		return nil
+	}
+	switch reading := client.getReading(m.startedAt); {
+	case reading.Time.Sub(m.present).Abs() > hlc.MaxSampleError+m.staleness/stalenessErrorDivisor:
+		return errClockCorrected
+	case m.needsSample && !m.accepts(reading):
+		return errClockUnconfirmed
+	}
+	return nil
+}
+
+// isWaitingForEstimate reports whether the read can be served once a node that has just started relies on its wall clock.
+func (m *stalenessMeasurement) isWaitingForEstimate(client *Client, now hlc.Instant) bool {
+	return m.needsSample && m.isBound && client.getReading(now).Quality == hlc.QualityUnknown
+}
+
+// repeatIfClockCorrected runs a read of several ranges, which must start over to change its timestamp.
+func repeatIfClockCorrected(read func() (ReadResult, *Error)) (ReadResult, *Error) {
+	for count := 0; ; count++ {
+		if result, err := read(); err != errClockCorrected || count == maxRemeasureCount {
+			return result, err
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package router_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+)
+
+const shortStaleness = 100 * time.Millisecond
+
+// listReadsOfA returns each way to read the value of key a.
+func listReadsOfA() map[string]func(context.Context, *router.Client, router.ReadOptions) ([]byte, error) {
+	getFirstValue := func(result router.ReadResult, err error) ([]byte, error) {
+		if len(result.Items) == 0 {
+			return nil, err
+		}
+		return result.Items[0].Value, err
+	}
+	return map[string]func(context.Context, *router.Client, router.ReadOptions) ([]byte, error){
+		"Get": func(ctx context.Context, db *router.Client, options router.ReadOptions) ([]byte, error) {
+			return getFirstValue(db.GetMany(ctx, convertToBytes("a"), options))
+		},
+		"GetMany": func(ctx context.Context, db *router.Client, options router.ReadOptions) ([]byte, error) {
+			return getFirstValue(db.GetMany(ctx, convertToBytes("a", "z"), options))
+		},
+		"Session.ScanPage": func(ctx context.Context, db *router.Client, options router.ReadOptions) ([]byte, error) {
+			return getFirstValue(db.NewSession().ScanPage(ctx, router.ScanRequest{}, options))
+		},
+		"GetAsyncBatch": func(_ context.Context, db *router.Client, options router.ReadOptions) (value []byte, err error) {
+			finished := make(chan struct{})
+			db.GetAsyncBatch(convertToBytes("a"), options, func(_ int, result router.GetResult, failure error) {
+				value, err = append(value, result.Value...), failure
+				close(finished)
+			})
+			<-finished
+			return value, err
+		},
+	}
+}
+
+func TestIdleClientMeasuresStalenessAfterAStep(t *testing.T) {
+	for name, read := range listReadsOfA() {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
+			cluster.Load("a", "old")
+			for nodeID := range router.NodeID(3) {
+				cluster.GetNode(nodeID+1).SetClockQuality(hlc.QualitySynchronized, 0)
+			}
+			db, options := dialNode(t, cluster, 3), router.ReadOptions{Staleness: shortStaleness}
+			value, err := read(newContext(t), db, options)
+			expectEqual(t, "error before the step", err, nil)
+			expectEqual(t, "value before the step", string(value), "old")
+
+			for nodeID := range router.NodeID(3) {
+				cluster.GetNode(nodeID + 1).SetClockOffset(time.Hour)
+				cluster.GetNode(nodeID + 1).SetLag(-time.Hour)
+			}
+			putKey(t, dialNode(t, cluster, 1), "a", "new")
+			time.Sleep(3 * shortStaleness)
+			value, err = read(newContext(t), db, options)
+			expectEqual(t, "error", err, nil)
+			expectEqual(t, "value", string(value), "new")
+		})
+	}
+}
+
+func TestGatewayWithoutTheClusterTimeHidesNoWrite(t *testing.T) {
+	for name, read := range listReadsOfA() {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
+			cluster.Load("a", "old")
+			cluster.GetNode(3).SetClockOffset(-time.Minute)
+			cluster.GetNode(3).SetClockQuality(hlc.QualityEstimated, 0)
+			putKey(t, dialNode(t, cluster, 1), "a", "new")
+			time.Sleep(3 * shortStaleness)
+			value, err := read(newContext(t), cluster.GetNode(3).GetGateway(), router.ReadOptions{Staleness: shortStaleness})
+			expectEqual(t, "error", err, nil)
+			expectEqual(t, "value", string(value), "new")
+		})
+	}
+}
+
+func TestRestartedSurvivorServesOnlyBoundedReads(t *testing.T) {
+	for name, isGateway := range map[string]bool{"client": false, "gateway": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			cluster.Load("a", "old")
+			cluster.GetNode(1).Kill()
+			cluster.GetNode(2).Kill()
+			survivor := cluster.GetNode(3)
+			survivor.LoseLiveness()
+			survivor.SetClockQuality(hlc.QualityUnknown, 0)
+			time.AfterFunc(time.Second, func() { survivor.SetClockQuality(hlc.QualityEstimated, 0) })
+			db := survivor.GetGateway()
+			if !isGateway {
+				db = dialNode(t, cluster, 3)
+			}
+			expectEqual(t, "value", string(getKey(t, db, "a", router.ReadOptions{MaxStaleness: time.Minute}).Value), "old")
+
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			_, err := db.Get(ctx, []byte("a"), stale)
+			expectError(t, err, router.ErrUnavailable)
+		})
+	}
+}

@@ -1,0 +1,214 @@
+package router
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+// Bounds on one connection, beyond which calls fail with ErrOverloaded.
+const (
+	maxReadsInFlight    = 16 << 10
+	maxRequestsInFlight = 256 << 10
+	maxQueuedBytes      = 256 << 20
+)
+
+// These are shared, because they are returned at the highest rates.
+var (
+	errQueueFull   = meta.NewError(meta.CodeOverloaded, "the node has too many unanswered requests of this client")
+	errNodeStalled = meta.NewError(meta.CodeUnavailable, "the node has stopped answering")
+)
+
+// attempt is one request on a connection. Exactly one of handleReply and handleFailure is called.
+type attempt interface {
+	// appendRequest runs under the connection's mutex.
+	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
+	// canRepeat reports whether the request may be sent again while this attempt's outcome is unknown.
+	canRepeat() bool
+	// prefetchState precedes handleReply, so that the cache misses of a batch of replies overlap.
+	prefetchState()
+	// handleReply runs on the connection's reader. frame is valid only during the call.
+	handleReply(frame dataprotocol.Frame)
+	// handleFailure means that there is no reply. wasSent is false if the node cannot have received the request.
+	handleFailure(cause *Error, wasSent bool)
+}
+
+// slot is a request that has no reply yet. Its index is its CallID.
+type slot struct {
+	// call is nil if the slot is free, or if the call has stopped waiting. In the second case the slot
+	// stays in use until the reply arrives, so that the reply cannot be taken for that of a later request.
+	call      attempt
+	expiresAt hlc.Instant
+	isInUse   bool
+	isRead    bool
+}
+
+// connection multiplexes calls on one byte stream. Callers append requests to a queue. One goroutine writes
+// whatever has accumulated, and another reads replies and runs the calls' continuations.
+type connection struct {
+	node *node
+	// lifetime ends when the connection is closed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// wakeWriter has a token, or is about to get one, whenever queue is not empty and the writer has not seen that.
+	wakeWriter chan struct{}
+	// readCount is the number of slots that hold reads. It changes only under mutex.
+	readCount atomic.Int32
+
+	mutex sync.Mutex
+	// isEstablished is false until the node accepts the hello. Until then requests are only in slots,
+	// so a write that fails in that time is known to have no effect.
+	isEstablished bool
+	isDraining    bool
+	// failure is why the connection was closed, or nil.
+	failure   *Error
+	queue     []byte
+	slots     []slot
+	freeSlots []dataprotocol.CallID
+	// nextExpiry is at or before the expiresAt of every waiting call.
+	nextExpiry hlc.Instant
+	health     health
+}
+
+func newConnection(target *node) *connection {
+	conn := &connection{node: target, wakeWriter: make(chan struct{}, 1), nextExpiry: math.MaxInt64}
+	conn.lifetime, conn.endLifetime = context.WithCancel(target.client.lifetime)
+	return conn
+}
+
+// sendRequest queues pending. Unless it returns an error, pending is handled later, possibly before sendRequest returns.
+func (c *connection) sendRequest(pending attempt, isRead bool, expiresAt hlc.Instant) *Error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.admitLocked(isRead); err != nil {
+		return err
+	}
+	wasEmpty := len(c.queue) == 0
+	if c.addRequestLocked(pending, isRead, expiresAt); wasEmpty && c.isEstablished {
+		c.signalWriter()
+	}
+	return nil
+}
+
+// tryQueueRead is sendRequest for an established connection only. If needsSignal is true, the caller must
+// call signalWriter, which it delays in order to queue more reads for the same write.
+func (c *connection) tryQueueRead(pending attempt, expiresAt hlc.Instant) (isQueued, needsSignal bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isEstablished || c.admitLocked(true) != nil {
+		return false, false
+	}
+	wasEmpty := len(c.queue) == 0
+	c.addRequestLocked(pending, true, expiresAt)
+	return true, wasEmpty
+}
+
+func (c *connection) addRequestLocked(pending attempt, isRead bool, expiresAt hlc.Instant) {
+	callID := dataprotocol.CallID(len(c.slots))
+	if last := len(c.freeSlots) - 1; last >= 0 {
+		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
+	} else {
+		c.slots = append(c.slots, slot{})
+	}
+	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: isRead}
+	c.nextExpiry = min(c.nextExpiry, expiresAt)
+	c.health.requestCount++
+	if isRead {
+		c.readCount.Add(1)
+	}
+	if c.isEstablished {
+		c.queueRequestLocked(callID)
+	}
+	c.startMonitoringLocked()
+}
+
+func (c *connection) admitLocked(isRead bool) *Error {
+	hasTooManyReads := isRead && (c.health.isOverloaded || c.readCount.Load() >= maxReadsInFlight)
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case !hasTooManyReads && c.countInFlightLocked() < maxRequestsInFlight && len(c.queue) <= maxQueuedBytes:
+		return nil
+	case c.health.silence >= pingSilence:
+		// The queue is full because the node has stopped, so another replica may well have capacity.
+		return errNodeStalled
+	}
+	return errQueueFull
+}
+
+func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
+	queuedBytes := len(c.queue)
+	c.queue = c.slots[callID].call.appendRequest(c.queue, callID)
+	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
+}
+
+func (c *connection) signalWriter() {
+	select {
+	case c.wakeWriter <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) countInFlightLocked() int { return len(c.slots) - len(c.freeSlots) }
+
+// freeSlotLocked returns the call that waits in a slot, if any.
+func (c *connection) freeSlotLocked(callID dataprotocol.CallID) attempt {
+	freed := c.slots[callID]
+	c.slots[callID] = slot{}
+	c.freeSlots = append(c.freeSlots, callID)
+	if freed.isRead {
+		c.readCount.Add(-1)
+	}
+	return freed.call
+}
+
+// abandonCallsLocked stops waiting for the calls that isSelected picks, and returns them.
+func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []attempt {
+	var abandoned []attempt
+	c.nextExpiry = math.MaxInt64
+	for i := range c.slots {
+		waiting := &c.slots[i]
+		switch {
+		case waiting.call == nil:
+		case !isSelected(waiting):
+			c.nextExpiry = min(c.nextExpiry, waiting.expiresAt)
+		case c.isEstablished:
+			abandoned = append(abandoned, waiting.call)
+			waiting.call = nil
+		default:
+			abandoned = append(abandoned, c.freeSlotLocked(dataprotocol.CallID(i)))
+		}
+	}
+	return abandoned
+}
+
+// closeWithCause fails every waiting call with cause. Only the first call has an effect.
+func (c *connection) closeWithCause(cause *Error) {
+	c.mutex.Lock()
+	if c.failure != nil {
+		c.mutex.Unlock()
+		return
+	}
+	c.failure = cause
+	switch now := c.node.client.time.ReadMonotonic(); {
+	case cause.Code == meta.CodeUnavailable && !c.isDraining:
+		// A draining node was marked when it said so, and may be back by now.
+		c.node.markDown(cause, now)
+	case cause.Code == meta.CodeUnauthenticated || cause.Code == meta.CodePermissionDenied:
+		// A node drops the connections of a revoked token. Calls must try it again to receive the reason.
+		c.node.markUp(now)
+	}
+	c.node.detachConnection(c)
+	abandoned, wasSent := c.abandonCallsLocked(func(*slot) bool { return true }), c.isEstablished
+	c.queue = nil
+	c.mutex.Unlock()
+	c.endLifetime()
+	for _, pending := range abandoned {
+		pending.handleFailure(cause, wasSent)
+	}
+}

@@ -1,0 +1,220 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	// dialTimeout bounds connecting, the TLS handshake and the hello together.
+	dialTimeout = 1500 * time.Millisecond
+	// maxRetainedQueueBytes is the largest write buffer that is kept for reuse.
+	maxRetainedQueueBytes = 1 << 20
+	// Writes to a distant node are spaced by its round trip divided by writesPerRoundTrip, up to maxDistantWriteInterval.
+	// A shorter interval than minWriteInterval is ignored, because the runtime's timers would round it up.
+	writesPerRoundTrip      = 32
+	minWriteInterval        = time.Millisecond
+	maxDistantWriteInterval = 2 * time.Millisecond
+)
+
+// runConnection opens the stream and reads replies until the connection is closed.
+func (c *connection) runConnection() {
+	err := c.serveStream()
+	if refusal, isRefusal := err.(*Error); isRefusal { //nolint:errorlint // Refusals are returned unwrapped.
+		c.closeWithCause(refusal)
+	} else if c.node.client.lifetime.Err() != nil {
+		c.closeWithCause(errClientClosed)
+	} else {
+		c.closeWithCause(meta.NewError(meta.CodeUnavailable, "node %d at %s: %v", c.node.id, c.node.location.Load().address, err))
+	}
+}
+
+func (c *connection) serveStream() error {
+	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.getTimeoutExtension()
+	dialTimer := time.AfterFunc(timeout, func() {
+		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
+		c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
+		c.closeWithCause(cause)
+	})
+	defer dialTimer.Stop()
+	stream, err := c.dialStream()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(c.lifetime, func() { _ = stream.Close() })
+	reader := dataprotocol.NewFrameReader(stream, dataprotocol.MaxReplyFrameBytes)
+	if err := c.exchangeHello(stream, reader); err != nil {
+		return err
+	}
+	dialTimer.Stop()
+	c.markEstablished()
+	go c.writeRequests(stream)
+	return c.readReplies(reader)
+}
+
+func (c *connection) dialStream() (net.Conn, error) {
+	if c.node.isInProcess {
+		return c.node.client.gateway.Local.Connect(), nil
+	}
+	return c.node.client.dialNode(c.lifetime, c.node.id, c.node.location.Load(), dataprotocol.ALPN)
+}
+
+func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameReader) error {
+	client := c.node.client
+	hello := dataprotocol.Hello{
+		Version: dataprotocol.Version, ClusterID: client.GetTopology().GetClusterId(), NodeID: c.node.id, Token: client.config.Token,
+	}
+	sentAt := client.time.ReadMonotonic()
+	if _, err := stream.Write(hello.AppendTo([]byte(dataprotocol.Preamble))); err != nil {
+		return err
+	}
+	frame, err := reader.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frame.Kind != dataprotocol.KindPong {
+		refusal, err := dataprotocol.DecodeError(frame.Body)
+		if err != nil {
+			return err
+		}
+		return refusal
+	}
+	reading, err := dataprotocol.DecodePong(frame.Body)
+	if err == nil {
+		c.node.recordPong(reading, sentAt, client.time.ReadMonotonic())
+	}
+	return err
+}
+
+// markEstablished queues the requests that arrived while the stream was opening.
+func (c *connection) markEstablished() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure != nil {
+		return
+	}
+	c.isEstablished = true
+	// The answer to the hello is activity for the monitor to see.
+	c.health.hasReceived.Store(true)
+	c.startMonitoringLocked()
+	c.health.pingedAt = c.node.client.time.ReadMonotonic()
+	c.node.markUp(c.health.pingedAt)
+	for i := range c.slots {
+		if c.slots[i].isInUse {
+			c.queueRequestLocked(dataprotocol.CallID(i))
+		}
+	}
+	c.signalWriter()
+}
+
+// writeRequests sends a request at once unless the previous write was less than getWriteInterval ago.
+// A batch is whatever was queued during that wait, the previous write and this goroutine's wake-up.
+func (c *connection) writeRequests(stream net.Conn) {
+	var batch []byte
+	var writtenAt hlc.Instant
+	for clock := c.node.client.time; ; {
+		select {
+		case <-c.wakeWriter:
+		case <-c.lifetime.Done():
+			return
+		}
+		if interval := c.getWriteInterval(); interval >= minWriteInterval {
+			time.Sleep(interval - clock.ReadMonotonic().Sub(writtenAt))
+		}
+		now := clock.ReadMonotonic()
+		batch = c.takeQueue(batch[:0], now)
+		if len(batch) == 0 {
+			continue
+		}
+		writtenAt = now
+		if _, err := stream.Write(batch); err != nil {
+			// The reader delivers the replies that have arrived, and then sees the same failure.
+			return
+		}
+		if cap(batch) > maxRetainedQueueBytes {
+			batch = nil
+		}
+	}
+}
+
+func (c *connection) getWriteInterval() time.Duration {
+	return max(min(c.node.getRoundTrip()/writesPerRoundTrip, maxDistantWriteInterval), c.node.client.congestion.getWriteInterval())
+}
+
+// takeQueue replaces the queue with spare, and returns it for writing.
+func (c *connection) takeQueue(spare []byte, now hlc.Instant) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) > 0 {
+		c.addSamplingPingLocked(now)
+	}
+	batch := c.queue
+	c.queue = spare
+	return batch
+}
+
+// reply is a frame with the call that waits for it.
+type reply struct {
+	frame dataprotocol.Frame
+	call  attempt
+}
+
+func (c *connection) readReplies(reader *dataprotocol.FrameReader) error {
+	var replies []reply
+	for {
+		var err error
+		replies, err = c.matchReplies(reader, replies[:0])
+		for i := range replies {
+			replies[i].call.handleReply(replies[i].frame)
+		}
+		clear(replies)
+		if err == nil {
+			err = reader.Fill()
+		}
+		if err != nil {
+			return err
+		}
+		c.health.hasReceived.Store(true)
+	}
+}
+
+// matchReplies frees the slots of all received replies under one acquisition of the mutex.
+func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []reply) ([]reply, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		frame, isComplete := reader.TakeFrame()
+		if !isComplete {
+			break
+		}
+		switch {
+		case frame.Kind == dataprotocol.KindPong:
+			if err := c.handlePongLocked(frame); err != nil {
+				return replies, err
+			}
+		case frame.Kind == dataprotocol.KindGoAway:
+			c.isDraining = true
+			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), c.node.client.time.ReadMonotonic())
+			c.node.detachConnection(c)
+		case int(frame.CallID) >= len(c.slots) || !c.slots[frame.CallID].isInUse:
+			return replies, fmt.Errorf("reply to call %d, which is not in flight", frame.CallID)
+		default:
+			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
+				pending.prefetchState()
+				replies = append(replies, reply{frame, pending})
+			}
+		}
+	}
+	if c.isDraining && c.countInFlightLocked() == 0 {
+		// Setting failure under the same lock keeps a late send from being taken for an ambiguous one.
+		c.failure = meta.NewError(meta.CodeUnavailable, "node %d has shut down", c.node.id)
+		c.endLifetime()
+	}
+	return replies, nil
+}

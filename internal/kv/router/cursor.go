@@ -1,0 +1,42 @@
+package router
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// scanCursor is the rest of a scan. Its encoding ends with a checksum, so that a truncated or
+// mistyped cursor is refused instead of skipping rows.
+type scanCursor struct {
+	timestamp Timestamp
+	span      meta.Span
+	// generation is that of the nodes that served the scan so far. The encoding omits zero.
+	generation meta.ClusterGeneration
+}
+
+func (c scanCursor) encodeCursor() string {
+	encoded := wire.AppendBytes(wire.AppendBytes(wire.AppendInt(nil, c.timestamp), c.span.Start), c.span.End)
+	if c.generation != 0 {
+		encoded = wire.AppendInt(encoded, c.generation)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
+}
+
+func decodeCursor(text string) (scanCursor, *Error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if size := len(encoded) - crc32.Size; err == nil && size > 0 && crc32.ChecksumIEEE(encoded[:size]) == binary.BigEndian.Uint32(encoded[size:]) {
+		decoder := wire.NewDecoder(encoded[:size])
+		cursor := scanCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
+		if decoder.HasMore() {
+			cursor.generation = wire.ReadInt[meta.ClusterGeneration](decoder)
+		}
+		if decoder.Finish() == nil && cursor.timestamp > 0 && cursor.span.Validate() == nil {
+			return cursor, nil
+		}
+	}
+	return scanCursor{}, meta.NewError(meta.CodeInvalidArgument, "cursor %.64q was not returned by a scan", text)
+}

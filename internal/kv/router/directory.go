@@ -1,0 +1,276 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	// directoryTimeout bounds one request to one node, which is then tried last for directoryPenalty.
+	directoryTimeout = 2 * time.Second
+	directoryPenalty = 10 * time.Second
+	// directoryIdleTimeout closes gRPC connections, which a client with a warm cache does not need.
+	directoryIdleTimeout = 30 * time.Second
+	// The least intervals between background refreshes.
+	topologyRefreshInterval = 500 * time.Millisecond
+	rangeRefreshInterval    = 100 * time.Millisecond
+	maxDirectoryReplyBytes  = 256 << 20
+)
+
+// errAskNextMember makes callNearest go on to the next node without counting a failure.
+var errAskNextMember = errors.New("the member's directory is outdated")
+
+// directory calls the gRPC Directory service of the nearest system member that answers.
+type directory struct {
+	client *Client
+	// loadTokens bounds the concurrent fetches for cache misses.
+	loadTokens      chan struct{}
+	topologyRefresh backgroundTask
+	rangeRefresh    backgroundTask
+
+	mutex     sync.Mutex
+	endpoints map[string]*endpoint
+}
+
+// endpoint is one address of the service.
+type endpoint struct {
+	// conn is nil before first use and after a failure. A new one is not subject to gRPC's reconnection backoff.
+	conn     *grpc.ClientConn
+	failedAt hlc.Instant
+}
+
+// directoryTarget is a node to ask. nodeID is zero for an address of Config.Addresses.
+type directoryTarget struct {
+	nodeID   NodeID
+	location *location
+	rank     time.Duration
+}
+
+func (d *directory) initializeDirectory(client *Client) {
+	const maxConcurrentLoads = 4
+	d.client = client
+	d.loadTokens = make(chan struct{}, maxConcurrentLoads)
+	d.endpoints = map[string]*endpoint{}
+}
+
+// joinCluster fetches the first topology, and completes the client's configuration from it.
+func (d *directory) joinCluster(ctx context.Context) *Error {
+	c := d.client
+	sentAt := c.time.ReadMonotonic()
+	topology, err := d.fetchTopology(ctx)
+	if err != nil {
+		return err
+	}
+	c.homeNodeID, c.replicaSeed = NodeID(topology.GetNodeId()), rand.Uint64()
+	now := c.time.ReadMonotonic()
+	c.clock.Synchronize(hlc.Sample{Reading: hlc.Reading{Time: Timestamp(topology.GetClock())}, SentAt: sentAt}, now)
+	for _, record := range topology.GetNodes() {
+		if NodeID(record.GetId()) == c.homeNodeID {
+			c.config.Region = cmp.Or(c.config.Region, Region(record.GetRegion()))
+		}
+	}
+	c.nodes.applyTopology(topology)
+	// The connection to the first address has no simulated delay.
+	d.closeEndpoints()
+	return nil
+}
+
+func (d *directory) fetchTopology(ctx context.Context) (*tidemarkv1.Topology, *Error) {
+	request := &tidemarkv1.GetTopologyRequest{}
+	if gateway := d.client.gateway; gateway != nil {
+		response, err := gateway.Directory.GetTopology(ctx, request)
+		if err != nil {
+			return nil, apiconvert.FromStatus(err)
+		}
+		return response.GetTopology(), nil
+	}
+	var topology *tidemarkv1.Topology
+	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
+		response, err := service.GetTopology(ctx, request)
+		topology = response.GetTopology()
+		if known := d.client.GetTopology(); err == nil && known != nil && known.GetClusterId() != topology.GetClusterId() {
+			return meta.NewError(meta.CodeUnavailable, "the node is in cluster %q, expected %q", topology.GetClusterId(), known.GetClusterId())
+		}
+		return err
+	})
+	return topology, err
+}
+
+func (d *directory) loadTopology(ctx context.Context) *Error {
+	topology, err := d.fetchTopology(ctx)
+	if err == nil {
+		d.client.nodes.applyTopology(topology)
+	}
+	return err
+}
+
+// refreshTopology looks for new nodes and changed addresses in the background.
+func (d *directory) refreshTopology(now hlc.Instant) {
+	if d.topologyRefresh.tryStart(now, topologyRefreshInterval) {
+		go func() {
+			defer d.topologyRefresh.markFinished()
+			// On failure the calls that need the topology ask again.
+			_ = d.loadTopology(d.client.lifetime)
+		}()
+	}
+}
+
+// callNearest runs request on one node after another, until one succeeds or refuses it permanently.
+func (d *directory) callNearest(ctx context.Context, request func(context.Context, tidemarkv1.DirectoryClient) error) *Error {
+	// A gateway's own node knows the current members.
+	if d.client.gateway != nil {
+		if err := d.loadTopology(ctx); err != nil {
+			return err
+		}
+	}
+	failure := meta.NewError(meta.CodeUnavailable, "no system member is known")
+	for _, target := range d.listTargets() {
+		err := d.callTarget(ctx, target, request)
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, errAskNextMember) {
+			continue
+		}
+		if failure = apiconvert.FromStatus(err); failure.Code != meta.CodeUnavailable {
+			return failure
+		}
+		failure = meta.NewError(meta.CodeUnavailable, "node at %s: %s", target.location.address, failure.Message)
+		if ctx.Err() != nil {
+			break
+		}
+		d.recordFailure(target.location.address)
+	}
+	return failure
+}
+
+func (d *directory) callTarget(ctx context.Context, target directoryTarget, request func(context.Context, tidemarkv1.DirectoryClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout+4*target.location.simulatedRoundTrip)
+	defer cancel()
+	if gateway := d.client.gateway; gateway != nil && target.nodeID == gateway.NodeID {
+		return request(ctx, inProcessDirectory{gateway.Directory})
+	}
+	conn, err := d.getConn(target)
+	if err != nil {
+		return err
+	}
+	return request(ctx, tidemarkv1.NewDirectoryClient(conn))
+}
+
+// listTargets returns the system members, nearest first, and then the configured addresses. Those in the client's region
+// precede the members in others, because they forward to its current member. Targets that failed recently come last.
+func (d *directory) listTargets() []directoryTarget {
+	const regionSeedRank, seedRank, penaltyRank = regionDistance + 1, time.Minute, time.Hour
+	var targets []directoryTarget
+	for _, member := range d.client.nodes.getAll() {
+		if target := member.location.Load(); target.isSystemMember {
+			rank := member.getDistance()
+			if member.outage.Load() != nil {
+				rank += penaltyRank
+			}
+			targets = append(targets, directoryTarget{member.id, target, rank})
+		}
+	}
+	for _, address := range d.client.config.Addresses {
+		if slices.ContainsFunc(targets, func(t directoryTarget) bool { return t.location.address == address }) {
+			continue
+		}
+		rank := seedRank
+		if slices.ContainsFunc(d.client.nodes.getRegions()[d.client.config.Region], func(n *node) bool { return n.location.Load().address == address }) {
+			rank = regionSeedRank
+		}
+		targets = append(targets, directoryTarget{0, &location{address: address}, rank})
+	}
+	now := d.client.time.ReadMonotonic()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for i, target := range targets {
+		if known := d.endpoints[target.location.address]; known != nil && now.Sub(known.failedAt) < directoryPenalty {
+			targets[i].rank += penaltyRank
+		}
+	}
+	slices.SortStableFunc(targets, func(a, b directoryTarget) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.nodeID, b.nodeID))
+	})
+	return targets
+}
+
+func (d *directory) getConn(target directoryTarget) (*grpc.ClientConn, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.client.lifetime.Err() != nil {
+		return nil, errClientClosed
+	}
+	address := target.location.address
+	if d.endpoints[address] == nil {
+		d.endpoints[address] = &endpoint{}
+	}
+	known := d.endpoints[address]
+	var err error
+	if known.conn == nil {
+		known.conn, err = grpc.NewClient("passthrough:///"+address,
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				return d.client.dialNode(ctx, target.nodeID, target.location, "h2")
+			}),
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithPerRPCCredentials(apiconvert.Token(d.client.config.Token)),
+			grpc.WithIdleTimeout(directoryIdleTimeout),
+			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apiconvert.Codec{}), grpc.MaxCallRecvMsgSize(maxDirectoryReplyBytes)))
+	}
+	return known.conn, err
+}
+
+func (d *directory) recordFailure(address string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if known := d.endpoints[address]; known != nil {
+		known.failedAt = d.client.time.ReadMonotonic()
+		known.closeConn()
+	}
+}
+
+func (d *directory) closeEndpoints() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, known := range d.endpoints {
+		known.closeConn()
+	}
+}
+
+func (e *endpoint) closeConn() {
+	if e.conn != nil {
+		_ = e.conn.Close()
+		e.conn = nil
+	}
+}
+
+// backgroundTask permits one run at a time, at a bounded rate.
+type backgroundTask struct {
+	isRunning atomic.Bool
+	startedAt atomic.Int64
+}
+
+func (t *backgroundTask) tryStart(now hlc.Instant, interval time.Duration) bool {
+	if now.Sub(hlc.Instant(t.startedAt.Load())) < interval || t.isRunning.Load() || !t.isRunning.CompareAndSwap(false, true) {
+		return false
+	}
+	t.startedAt.Store(int64(now))
+	return true
+}
+
+func (t *backgroundTask) markFinished() { t.isRunning.Store(false) }

@@ -1,0 +1,94 @@
+package router
+
+import (
+	"context"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// LocalNode is the data service of the node in which a gateway runs.
+type LocalNode interface {
+	// ReadInline appends the reply frame of a read that needs no wait, and returns false for any other read.
+	// A large reply is charged to memory while it is built, unless that is nil.
+	ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool)
+	// Connect returns an in-process connection that speaks the data protocol.
+	Connect() net.Conn
+	// FindRange returns the node's replica that holds key.
+	FindRange(key []byte) (meta.RangeInfo, bool)
+}
+
+// GatewayConfig connects a client to the node in which it runs. Only Tidemark's server uses it.
+type GatewayConfig struct {
+	NodeID NodeID
+	Region Region
+	Time   hlc.Source
+	// Clock is the node's cluster time, on the monotonic clock of Time.
+	Clock hlc.ClusterSource
+	Local LocalNode
+	// IsLive reports whether the node's heartbeats are acknowledged. It is called for every attempt.
+	IsLive func() bool
+	// MaxPendingBytes is as in Config.
+	MaxPendingBytes int
+	// Directory is the node's own service, which is called in process.
+	Directory tidemarkv1.DirectoryServer
+	// Dial opens an authenticated connection to another node. The client adds the simulated round trip.
+	Dial func(ctx context.Context, nodeID NodeID, address string) (net.Conn, error)
+}
+
+// NewGateway returns the client through which a node serves gRPC and HTTP requests.
+// It does no I/O before the first call, and none while idle.
+func NewGateway(config GatewayConfig) *Client {
+	c := newClient(Config{Region: config.Region, MaxPendingBytes: config.MaxPendingBytes}, config.Time)
+	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
+	c.nodes.addGatewayNode()
+	return c
+}
+
+// PlanLocalRead returns the read with which a gateway's own replica can answer GetMany, or false if the first key's
+// range has no voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
+func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Read, isLocal bool) {
+	plan, err := c.planRead(&options, c.time.ReadMonotonic(), 0)
+	if err != nil || plan.needsLeaseholder() || plan.measurement.needsSample || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
+		return read, false
+	}
+	entry := c.findRange(keys[0], plan.route)
+	read = meta.Read{RangeID: entry.RangeID, Mode: plan.mode, Timestamp: plan.timestamp, Keys: keys}
+	return read, slices.Contains(entry.GetVoters(), c.homeNodeID)
+}
+
+// inProcessDirectory presents a gateway's own Directory service as a gRPC client.
+type inProcessDirectory struct {
+	server tidemarkv1.DirectoryServer
+}
+
+func (d inProcessDirectory) GetTopology(
+	ctx context.Context, request *tidemarkv1.GetTopologyRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.GetTopologyResponse, error) {
+	return d.server.GetTopology(ctx, request)
+}
+
+func (d inProcessDirectory) ListRanges(
+	ctx context.Context, request *tidemarkv1.ListRangesRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.ListRangesResponse, error) {
+	return d.server.ListRanges(ctx, request)
+}
+
+func (d inProcessDirectory) ListReplicas(
+	ctx context.Context, request *tidemarkv1.ListReplicasRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.ListReplicasResponse, error) {
+	return d.server.ListReplicas(ctx, request)
+}
+
+func (d inProcessDirectory) HoldHistory(
+	ctx context.Context, request *tidemarkv1.HoldHistoryRequest, _ ...grpc.CallOption,
+) (*tidemarkv1.HoldHistoryResponse, error) {
+	return d.server.HoldHistory(ctx, request)
+}

@@ -1,0 +1,164 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	// maxPooledBatchKeyBytes is the largest key buffer that a pooled batch keeps.
+	maxPooledBatchKeyBytes = 256 << 10
+	// lookupKeyCount is how many ranges are looked up at once. Their entries stay in the processor's cache until they are used.
+	lookupKeyCount = 64
+)
+
+// GetAsyncBatch implements client.Client.GetAsyncBatch.
+func (c *Client) GetAsyncBatch(keys [][]byte, options ReadOptions, done func(index int, result GetResult, err error)) {
+	now := c.time.ReadMonotonic()
+	plan, err := c.planRead(&options, now, now.Add(c.config.Timeout))
+	if err != nil {
+		for index := range keys {
+			done(index, GetResult{}, exportError(err))
+		}
+		return
+	}
+	batch := c.getBatches.Get().(*getBatch)
+	batch.client, batch.plan, batch.startedAt, batch.done = c, plan, now, done
+	batch.sendReads(keys)
+}
+
+// getBatch is the pooled state of one GetAsyncBatch. A getCall is ten cache lines, which would move between the
+// caller's core and the reader's for every key. So a first attempt is only a batchedGet, and becomes a getCall if it fails.
+type getBatch struct {
+	client    *Client
+	plan      readPlan
+	startedAt hlc.Instant
+	done      func(int, GetResult, error)
+	// keys[i] is in keyStorage. It and entries[i] belong to reads[i].
+	keys       [][]byte
+	keyStorage []byte
+	entries    []*rangecache.Entry
+	reads      []batchedGet
+
+	// router chooses the target and encodes the request of each read in turn. Only sendReads uses it and unsignaled,
+	// the connections whose writers it has yet to wake.
+	router     *getCall
+	unsignaled []*connection
+	// referenceCount counts sendReads and the reads that still need the batch.
+	referenceCount atomic.Int32
+}
+
+func newGetBatch() any { return &getBatch{router: newGetCall().(*getCall)} }
+
+func (b *getBatch) sendReads(keys [][]byte) {
+	b.referenceCount.Store(int32(len(keys)) + 1)
+	b.keys, b.keyStorage = b.keys[:0], b.keyStorage[:0]
+	for _, key := range keys {
+		start := len(b.keyStorage)
+		b.keyStorage = append(b.keyStorage, key...)
+		b.keys = append(b.keys, b.keyStorage[start:])
+	}
+	b.entries, b.reads = slices.Grow(b.entries[:0], len(keys))[:len(keys)], slices.Grow(b.reads[:0], len(keys))[:len(keys)]
+	b.router.initializeCall(b.client, &b.plan, b.startedAt, nil)
+	for index := range b.reads {
+		if index%lookupKeyCount == 0 {
+			b.client.ranges.FindMany(b.entries[index:], b.keys[index:min(index+lookupKeyCount, len(keys))])
+		}
+		read := &b.reads[index]
+		if *read = (batchedGet{batch: b, index: index}); !read.trySend() {
+			read.convertToCall().dispatchIfValid(b.startedAt)
+		}
+	}
+	for _, conn := range b.unsignaled {
+		conn.signalWriter()
+	}
+	clear(b.unsignaled)
+	b.unsignaled = b.unsignaled[:0]
+	b.releaseReference()
+}
+
+func (b *getBatch) releaseReference() {
+	if b.referenceCount.Add(-1) == 0 && cap(b.keyStorage) <= maxPooledBatchKeyBytes {
+		b.done = nil
+		b.client.getBatches.Put(b)
+	}
+}
+
+// batchedGet is the first attempt of one read of a batch.
+type batchedGet struct {
+	batch   *getBatch
+	index   int
+	target  *node
+	rangeID RangeID
+}
+
+// trySend queues the read if its range is cached and its first target has an established connection with capacity.
+func (r *batchedGet) trySend() bool {
+	batch, router := r.batch, r.batch.router
+	router.keys[0], router.entry = batch.keys[r.index], batch.entries[r.index]
+	if batch.client.gateway != nil || batch.plan.measurement.needsSample || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
+		return false
+	}
+	router.round, router.lastError = round{}, nil
+	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.prepareAttempt() != nil {
+		return false
+	}
+	r.target, r.rangeID = router.target, router.entry.RangeID
+	conn := r.target.getConnection()
+	isQueued, needsSignal := conn.tryQueueRead(r, batch.plan.deadline)
+	if needsSignal {
+		batch.unsignaled = append(batch.unsignaled, conn)
+	}
+	return isQueued
+}
+
+func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
+
+func (r *batchedGet) canRepeat() bool { return true }
+
+// appendRequest is called only within trySend, because the connection is established.
+func (r *batchedGet) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return r.batch.router.appendRequest(buffer, callID)
+}
+
+func (r *batchedGet) handleReply(frame dataprotocol.Frame) {
+	var reply dataprotocol.RowsReply
+	if frame.Kind == dataprotocol.KindRows && reply.Decode(frame.Body) == nil && len(reply.Ranges) == 0 && r.batch.plan.measurement.checkClock(r.batch.client) == nil {
+		if result, err := newGetResult(&reply, newServedBy(&reply, r.rangeID, r.target, true)); err == nil {
+			r.batch.done(r.index, result, nil)
+			r.batch.releaseReference()
+			return
+		}
+	}
+	r.resumeAsCall().handleReply(frame)
+}
+
+func (r *batchedGet) handleFailure(cause *Error, wasSent bool) {
+	r.resumeAsCall().handleFailure(cause, wasSent)
+}
+
+// resumeAsCall returns a call in the state that it would have after sending this attempt itself. r is then invalid.
+func (r *batchedGet) resumeAsCall() *getCall {
+	entry, target := r.batch.entries[r.index], r.target
+	get := r.convertToCall()
+	get.entry, get.target, get.request.RangeID = entry, target, entry.RangeID
+	get.countAttempt()
+	return get
+}
+
+// convertToCall returns a call for this read that has made no attempt. r is then invalid.
+func (r *batchedGet) convertToCall() *getCall {
+	batch, index, done := r.batch, r.index, r.batch.done
+	get := batch.client.readCalls.Get().(*getCall)
+	get.done = func(result GetResult, err error) { done(index, result, err) }
+	get.keys[0] = append(get.keys[0][:0], batch.keys[index]...)
+	get.initializeCall(batch.client, &batch.plan, batch.startedAt, nil)
+	batch.releaseReference()
+	return get
+}

@@ -1,0 +1,172 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// GetMany implements client.Client.GetMany.
+func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
+	if len(keys) == 1 {
+		if err := c.admitSingleRead(ctx, &options); err != nil {
+			return ReadResult{}, exportError(err)
+		}
+		single, err := c.Get(ctx, keys[0], options)
+		if err != nil {
+			return ReadResult{}, err
+		}
+		result := ReadResult{ReadTimestamp: single.ReadTimestamp, ServedBy: []ServedBy{single.ServedBy}}
+		if single.IsFound {
+			result.Items = []Item{single.Item}
+		}
+		return result, nil
+	}
+	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) { return c.readKeys(ctx, keys, &options) })
+	if err != nil {
+		return ReadResult{}, addContextError(ctx, exportError(err))
+	}
+	return result, nil
+}
+
+// admitSingleRead is for a gateway, which reads through GetMany. Get reports invalid options.
+func (c *Client) admitSingleRead(ctx context.Context, options *ReadOptions) *Error {
+	if c.gateway == nil {
+		return nil
+	}
+	if plan, err := c.planRead(options, c.time.ReadMonotonic(), 0); err != nil || !plan.needsLeaseholder() {
+		return nil
+	}
+	return c.admitWaitingCall(ctx)
+}
+
+// keyRead is the state of one GetMany.
+type keyRead struct {
+	*multiRead
+	// sortedKeys[i] is a copy of the key at requestIndexes[i] of the request.
+	sortedKeys     [][]byte
+	requestIndexes []int32
+	// result.Items is indexed like the request until the absent keys are removed.
+	result        ReadResult
+	responseBytes int
+}
+
+// keyGroup is the interval [start, end) of sortedKeys.
+type keyGroup struct{ start, end int }
+
+func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptions) (ReadResult, *Error) {
+	if len(keys) == 0 {
+		return ReadResult{}, meta.NewError(meta.CodeInvalidArgument, "request has no key, expected 1 to %d", meta.MaxRequestKeys)
+	}
+	if err := meta.ValidateKeys(keys); err != nil {
+		return ReadResult{}, err
+	}
+	multi, err := c.beginMultiRead(ctx, options)
+	if err != nil {
+		return ReadResult{}, err
+	}
+	read := keyRead{multiRead: multi, result: ReadResult{Items: make([]Item, len(keys))}}
+	read.sortKeys(keys)
+	for groups := []keyGroup{{0, len(keys)}}; len(groups) > 0; read.isRetried = true {
+		if groups, err = read.readGroups(groups); err != nil {
+			return ReadResult{}, err
+		}
+	}
+	read.result.Items = slices.DeleteFunc(read.result.Items, func(item Item) bool { return item.Key == nil })
+	return read.result, nil
+}
+
+// sortKeys copies the keys, because calls in flight may outlive a failed GetMany.
+// A zero byte follows each copy, so that extending a key by one byte gives its successor.
+func (r *keyRead) sortKeys(keys [][]byte) {
+	r.requestIndexes = make([]int32, len(keys))
+	byteCount := 0
+	for i, key := range keys {
+		r.requestIndexes[i] = int32(i)
+		byteCount += len(key) + 1
+	}
+	slices.SortFunc(r.requestIndexes, func(a, b int32) int { return bytes.Compare(keys[a], keys[b]) })
+	r.sortedKeys = make([][]byte, len(keys))
+	storage := make([]byte, byteCount)
+	for i, index := range r.requestIndexes {
+		size := copy(storage, keys[index])
+		r.sortedKeys[i], storage = storage[:size], storage[size+1:]
+	}
+}
+
+// readGroups reads the keys of groups, and returns the groups that a split has made it miss.
+func (r *keyRead) readGroups(groups []keyGroup) ([]keyGroup, *Error) {
+	groups, err := r.splitGroups(groups)
+	if err != nil {
+		return nil, err
+	}
+	if len(groups) > 1 && r.plan.mode != meta.ReadExact {
+		spans := make([]meta.Span, len(groups))
+		for i, group := range groups {
+			lastKey := r.sortedKeys[group.end-1]
+			spans[i] = meta.Span{Start: r.sortedKeys[group.start], End: lastKey[:len(lastKey)+1]}
+		}
+		if err := r.resolveTimestamp(spans); err != nil {
+			return nil, err
+		}
+	}
+	parts := make([]readPart, len(groups))
+	for i, group := range groups {
+		parts[i].request.Keys = r.sortedKeys[group.start:group.end]
+	}
+	if err := r.runParts(parts); err != nil {
+		return nil, err
+	}
+	var missed []keyGroup
+	r.result.ServedBy = slices.Grow(r.result.ServedBy, len(parts))
+	for i, group := range groups {
+		if parts[i].isSplit {
+			missed = append(missed, group)
+		} else if err := r.collectItems(&parts[i], group); err != nil {
+			return nil, err
+		}
+	}
+	return missed, nil
+}
+
+// splitGroups divides groups so that each is in one range.
+func (r *keyRead) splitGroups(groups []keyGroup) ([]keyGroup, *Error) {
+	split := make([]keyGroup, 0, min(len(r.sortedKeys), 64))
+	for _, group := range groups {
+		for start := group.start; start < group.end; {
+			entry, err := r.findRange(r.sortedKeys[start])
+			if err != nil {
+				return nil, err
+			}
+			end := start + 1
+			for end < group.end && entry.Span.EndsAfter(r.sortedKeys[end]) {
+				end++
+			}
+			split, start = append(split, keyGroup{start, end}), end
+		}
+	}
+	return split, nil
+}
+
+func (r *keyRead) collectItems(part *readPart, group keyGroup) *Error {
+	if r.responseBytes += len(part.reply.Rows); r.responseBytes > meta.MaxResponseBytes {
+		return meta.NewResponseSizeError()
+	}
+	r.addServedBy(&r.result, part)
+	for index := group.start; len(part.reply.Rows) > 0; index++ {
+		item, err := part.takeItem()
+		if err != nil {
+			return err
+		}
+		for index < group.end && !bytes.Equal(r.sortedKeys[index], item.Key) {
+			index++
+		}
+		if index == group.end {
+			return meta.NewError(meta.CodeUnavailable, "node %d returned key %.64q, which was not requested", part.target.id, item.Key)
+		}
+		r.result.Items[r.requestIndexes[index]] = item
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+)
+
+// testTimeout only ends a test that hangs.
+const testTimeout = 30 * time.Second
+
+var (
+	stale  = router.ReadOptions{Staleness: 3 * time.Second}
+	strong = router.ReadOptions{}
+)
+
+func newContext(t *testing.T) context.Context {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func startCluster(t *testing.T, config fakecluster.Config) *fakecluster.Cluster {
+	t.Helper()
+	t.Parallel()
+	if config.Regions == nil {
+		config.Regions = fakecluster.ThreeRegions
+	}
+	cluster := fakecluster.Start(config)
+	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+func dialNode(t *testing.T, cluster *fakecluster.Cluster, nodeID router.NodeID) *router.Client {
+	t.Helper()
+	db, err := cluster.Dial(nodeID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(db.Close)
+	return db
+}
+
+// runOnBothClients runs a test in the region of node 3, through a remote client and through that node's gateway.
+func runOnBothClients(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, *router.Client)) {
+	t.Helper()
+	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		test(t, cluster, connect())
+	})
+}
+
+// runWithBothConnectors is runOnBothClients for a test that changes the topology before the client first sees it.
+func runWithBothConnectors(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, func() *router.Client)) {
+	t.Helper()
+	t.Parallel()
+	t.Run("remote", func(t *testing.T) {
+		cluster := startCluster(t, config)
+		test(t, cluster, func() *router.Client { return dialNode(t, cluster, 3) })
+	})
+	t.Run("gateway", func(t *testing.T) {
+		cluster := startCluster(t, config)
+		test(t, cluster, cluster.GetNode(3).GetGateway)
+	})
+}
+
+func putKey(t *testing.T, db *router.Client, key, value string) router.Timestamp {
+	t.Helper()
+	timestamp, err := db.Put(newContext(t), []byte(key), []byte(value), router.WriteOptions{})
+	if err != nil {
+		t.Fatalf("Put(%q): %v", key, err)
+	}
+	return timestamp
+}
+
+func getKey(t *testing.T, db *router.Client, key string, options router.ReadOptions) router.GetResult {
+	t.Helper()
+	result, err := db.Get(newContext(t), []byte(key), options)
+	if err != nil {
+		t.Fatalf("Get(%q, %+v): %v", key, options, err)
+	}
+	return result
+}
+
+func expectError(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+// getErrorTimestamp returns the timestamp of an error of the expected class.
+func getErrorTimestamp(t *testing.T, err, expected error) router.Timestamp {
+	t.Helper()
+	expectError(t, err, expected)
+	typed, _ := errors.AsType[*router.Error](err)
+	return typed.Timestamp
+}
+
+func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+func formatKey(index int) string { return fmt.Sprintf("key/%05d", index) }
+
+// formatKeys returns every step-th key below end, from step on.
+func formatKeys(step, end int) []string {
+	var keys []string
+	for i := step; i < end; i += step {
+		keys = append(keys, formatKey(i))
+	}
+	return keys
+}
+
+func convertToBytes(keys ...string) [][]byte {
+	converted := make([][]byte, len(keys))
+	for i, key := range keys {
+		converted[i] = []byte(key)
+	}
+	return converted
+}
+
+func formatItems(items []router.Item) string {
+	var pairs []string
+	for _, item := range items {
+		pairs = append(pairs, string(item.Key)+"="+string(item.Value))
+	}
+	return fmt.Sprint(pairs)
+}

@@ -1,0 +1,67 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+const (
+	holdTTL             = time.Minute
+	holdRenewalInterval = 10 * time.Second
+)
+
+// Hold implements client.Hold.
+type Hold struct {
+	client       *Client
+	id           uint64
+	timestamp    Timestamp
+	stopRenewing context.CancelFunc
+	// stopped is closed after the last renewal has ended.
+	stopped chan struct{}
+}
+
+// HoldHistory implements client.Client.HoldHistory.
+func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, error) {
+	if timestamp <= 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp is %s, expected a positive value", timestamp)
+	}
+	hold := &Hold{client: c, id: rand.Uint64() | 1, timestamp: timestamp, stopped: make(chan struct{})}
+	if err := hold.setTTL(ctx, holdTTL); err != nil {
+		return nil, err
+	}
+	var renewing context.Context
+	renewing, hold.stopRenewing = context.WithCancel(c.lifetime)
+	go hold.renewPeriodically(renewing)
+	return hold, nil
+}
+
+// Release implements client.Hold.Release.
+func (h *Hold) Release(ctx context.Context) error {
+	h.stopRenewing()
+	<-h.stopped
+	return h.setTTL(ctx, 0)
+}
+
+func (h *Hold) renewPeriodically(ctx context.Context) {
+	defer close(h.stopped)
+	for retry.SleepFor(ctx, holdRenewalInterval) == nil {
+		// The TTL outlasts several failed renewals.
+		_ = h.setTTL(ctx, holdTTL)
+	}
+}
+
+func (h *Hold) setTTL(ctx context.Context, ttl time.Duration) error {
+	request := &tidemarkv1.HoldHistoryRequest{HoldId: h.id, Timestamp: int64(h.timestamp), Ttl: durationpb.New(ttl)}
+	err := h.client.directory.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
+		_, err := service.HoldHistory(ctx, request)
+		return err
+	})
+	return addContextError(ctx, exportError(err))
+}

@@ -1,0 +1,207 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+)
+
+// multiRead is a read of several ranges at one timestamp. It runs on the caller's goroutine,
+// in batches of concurrent per-range calls.
+type multiRead struct {
+	client *Client
+	ctx    context.Context //nolint:containedctx // A multiRead lives for one call.
+	plan   readPlan
+	memory memoryAccount
+	// isRetried is true if some range took more than one attempt to resolve the timestamp, or keys were regrouped.
+	isRetried bool
+	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
+	resolved          Timestamp
+	hasResolvedByNode bool
+	// heldBytes is the charge for the rows of earlier batches.
+	heldBytes int
+}
+
+func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*multiRead, *Error) {
+	if ctx.Err() != nil {
+		return nil, errCanceled
+	}
+	now := c.time.ReadMonotonic()
+	plan, err := c.planRead(options, now, c.getDeadline(ctx, now))
+	return &multiRead{client: c, ctx: ctx, plan: plan, memory: c.getAccount(ctx)}, err
+}
+
+func (m *multiRead) findRange(key []byte) (*rangecache.Entry, *Error) {
+	if entry := m.client.findRange(key, m.plan.route); entry.RangeID != 0 {
+		return entry, nil
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, m.plan.deadline.Sub(m.client.time.ReadMonotonic()))
+	defer cancel()
+	return m.client.loadRange(ctx, key, m.plan.route)
+}
+
+// splitSpan returns the parts of span in its first maxCount ranges, and the start of the rest, or nil.
+func (m *multiRead) splitSpan(span meta.Span, maxCount int) (spans []meta.Span, restStart []byte, err *Error) {
+	for len(spans) < maxCount {
+		entry, err := m.findRange(span.Start)
+		if err != nil {
+			return nil, nil, err
+		}
+		if entry.Span.ContainsSpan(span) {
+			return append(spans, span), nil, nil
+		}
+		spans = append(spans, meta.Span{Start: span.Start, End: entry.Span.End})
+		span.Start = entry.Span.End
+	}
+	return spans, span.Start, nil
+}
+
+// runParts runs parts concurrently. It returns at the first error other than errRangeSplit.
+// After an error, parts must not be touched, because some may still be in flight.
+func (m *multiRead) runParts(parts []readPart) *Error {
+	callerMemory := m.client.findReservation(m.ctx)
+	return m.runBatch(len(parts), 0, func(index int, batch *partBatch) {
+		part := &parts[index]
+		part.batch, part.receiver, part.callerMemory = batch, part, callerMemory
+		part.startCall(m.client, &m.plan, batch.startedAt, batch.finished)
+	})
+}
+
+// runBatch starts callCount calls that hold requestBytes besides their overhead, and waits until they finish the batch.
+func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index int, batch *partBatch)) *Error {
+	if m.plan.needsLeaseholder() {
+		if err := m.client.admitWaitingCall(m.ctx); err != nil {
+			return err
+		}
+	}
+	current := &partBatch{client: m.client, memory: m.memory, startedAt: m.client.time.ReadMonotonic(), finished: make(chan struct{})}
+	defer current.releaseMemory()
+	if err := current.reserveMemory(callCount*callOverheadBytes + requestBytes); err != nil {
+		return err
+	}
+	if current.startedAt >= m.plan.deadline {
+		return meta.NewError(meta.CodeUnavailable, "the read did not cover all its ranges before its timeout")
+	}
+	current.remainingCount.Store(int32(callCount))
+	for index := range callCount {
+		startCall(index, current)
+	}
+	if !waitForCall(m.ctx, current.finished) {
+		current.finishBatch(errCanceled)
+	}
+	return current.err
+}
+
+// addServedBy records who answered a part.
+func (m *multiRead) addServedBy(result *ReadResult, part *readPart) {
+	servedBy := part.getServedBy()
+	servedBy.IsFirstAttempt = servedBy.IsFirstAttempt && !m.isRetried
+	if count := len(result.ServedBy); count == 0 || result.ServedBy[count-1] != servedBy {
+		result.ServedBy = append(result.ServedBy, servedBy)
+	}
+	result.ReadTimestamp = part.reply.Timestamp
+}
+
+// partBatch tracks concurrent parts.
+type partBatch struct {
+	client         *Client
+	memory         memoryAccount
+	startedAt      hlc.Instant
+	remainingCount atomic.Int32
+	finishOnce     sync.Once
+	// finished is closed after err is set.
+	finished chan struct{}
+	err      *Error
+
+	mutex         sync.Mutex
+	reservedBytes int
+	isReleased    bool
+}
+
+func (b *partBatch) finishBatch(cause *Error) {
+	b.finishOnce.Do(func() {
+		b.err = cause
+		close(b.finished)
+	})
+}
+
+func (b *partBatch) finishPart() {
+	if b.remainingCount.Add(-1) == 0 {
+		b.finishBatch(nil)
+	}
+}
+
+func (b *partBatch) reserveMemory(byteCount int) *Error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isReleased {
+		return errCanceled
+	}
+	err := b.client.reserveFrom(b.memory, byteCount)
+	if err == nil {
+		b.reservedBytes += byteCount
+	}
+	return err
+}
+
+func (b *partBatch) releaseMemory() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isReleased = true
+	b.memory.Release(b.reservedBytes)
+}
+
+// readPart is one range's share of a multiRead. After success, reply.Rows is its own copy.
+type readPart struct {
+	readCall
+	batch     *partBatch
+	resumeKey []byte
+	// isSplit is true if the part's keys must be regrouped.
+	isSplit bool
+}
+
+func newScanParts(spans []meta.Span, rowLimit, byteLimit int) []readPart {
+	parts := make([]readPart, len(spans))
+	for i, span := range spans {
+		parts[i].request.Read = meta.Read{IsScan: true, Span: span, RowLimit: rowLimit, ByteLimit: byteLimit}
+	}
+	return parts
+}
+
+func (p *readPart) receiveRows() error {
+	// Small replies are covered by callOverheadBytes.
+	if size := len(p.reply.Rows); size > callOverheadBytes {
+		if err := p.batch.reserveMemory(size); err != nil {
+			p.batch.finishBatch(err)
+			return nil
+		}
+	}
+	p.resumeKey = p.getResumeKey()
+	if !p.target.isInProcess || len(p.inlineBuffer) == 0 {
+		p.reply.Rows = slices.Clone(p.reply.Rows)
+	}
+	p.batch.finishPart()
+	return nil
+}
+
+func (p *readPart) receiveError(cause *Error) {
+	if p.isSplit = cause == errRangeSplit; p.isSplit {
+		p.batch.finishPart()
+	} else {
+		p.batch.finishBatch(cause)
+	}
+}
+
+// takeItem consumes the first of the part's rows.
+func (p *readPart) takeItem() (Item, *Error) {
+	row, err := p.reply.Rows.TakeRow()
+	if err != nil {
+		return Item{}, meta.NewError(meta.CodeUnavailable, "rows of node %d: %v", p.target.id, err)
+	}
+	return Item(row), nil
+}

@@ -1,0 +1,228 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
+)
+
+const (
+	// A node serves each connection on one core, and serves it more cheaply the larger its batches are.
+	// So a further connection is used only while the others have spillReadCount reads in flight.
+	maxConnectionsPerNode = 4
+	spillReadCount        = 512
+	// probeInterval is the least time between connection attempts to a node that is down.
+	probeInterval = 100 * time.Millisecond
+	// A node that is back may have cold caches, which a ping does not reveal. For warmUpDuration it gets only as
+	// many reads as it answers with warmUpReadCount in flight, unless no other replica can take them.
+	warmUpDuration  = 5 * time.Second
+	warmUpReadCount = 128
+	// regionDistance ranks the nodes of the client's region, before any round trip.
+	regionDistance = time.Nanosecond
+	// assumedRoundTrip ranks a node of another region that has not been measured.
+	assumedRoundTrip = 50 * time.Millisecond
+)
+
+// location is the part of a node's record that routing needs.
+type location struct {
+	region             Region
+	address            string
+	isInRegion         bool
+	isSystemMember     bool
+	isRemoved          bool
+	simulatedRoundTrip time.Duration
+}
+
+// clockSample is a reading of one node's cluster time.
+type clockSample struct {
+	clock   Timestamp
+	takenAt hlc.Instant
+}
+
+func (s *clockSample) getClockAt(now hlc.Instant) Timestamp { return s.clock.Add(now.Sub(s.takenAt)) }
+
+// outage says why and since when a node is considered down.
+type outage struct {
+	cause *Error
+	since hlc.Instant
+}
+
+// node is the client's view of one node.
+type node struct {
+	client      *Client
+	id          NodeID
+	isInProcess bool
+	location    atomic.Pointer[location]
+	// outage is nil while the node is believed to be up. Calls avoid a node that is down, and probe it instead.
+	outage atomic.Pointer[outage]
+	// clock is nil before the first pong, and delays before the first that follows the hello.
+	clock  atomic.Pointer[clockSample]
+	delays atomic.Pointer[delayHistory]
+	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
+	roundTrip   atomic.Int64
+	warmUpEnd   atomic.Int64
+	probedAt    atomic.Int64
+	connections [maxConnectionsPerNode]atomic.Pointer[connection]
+	// mutex serializes opening connections.
+	mutex sync.Mutex
+}
+
+func (n *node) getRoundTrip() time.Duration {
+	return cmp.Or(time.Duration(n.roundTrip.Load()), n.location.Load().simulatedRoundTrip)
+}
+
+// getDistance ranks nodes: the gateway's own, then the region's, then the others by round trip.
+func (n *node) getDistance() time.Duration {
+	switch {
+	case n.isInProcess:
+		return 0
+	case n.location.Load().isInRegion:
+		return regionDistance
+	}
+	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
+}
+
+// recordPong notes the clock in the answer to a ping. A late answer may have been delayed in either direction,
+// so it only bounds the clock, and corrects the previous estimate no further than to those bounds.
+func (n *node) recordPong(reading hlc.Reading, sentAt, now hlc.Instant) {
+	clock := reading.Time
+	roundTrip := max(now.Sub(sentAt), 2)
+	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
+		roundTrip = shortest
+	}
+	n.roundTrip.Store(int64(roundTrip))
+	estimate := clock.Add(roundTrip / 2)
+	if previous := n.clock.Load(); previous != nil {
+		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
+	}
+	n.clock.Store(&clockSample{clock: estimate, takenAt: now})
+	n.client.clock.Synchronize(hlc.Sample{Reading: reading, SentAt: sentAt}, now)
+}
+
+// recordDelay follows recordPong for a ping that did not wait behind many of this client's reads.
+func (n *node) recordDelay(sentAt, now hlc.Instant) {
+	history := &delayHistory{takenAt: now}
+	history.delays[0] = now.Sub(sentAt) - n.getRoundTrip()
+	if previous := n.delays.Load(); previous != nil {
+		copy(history.delays[1:], previous.delays[:])
+	}
+	n.delays.Store(history)
+}
+
+// markDown keeps the start of an outage that has already begun.
+func (n *node) markDown(cause *Error, since hlc.Instant) {
+	if current := n.outage.Load(); current != nil {
+		since = current.since
+	}
+	n.outage.Store(&outage{cause: cause, since: since})
+}
+
+func (n *node) markUp(now hlc.Instant) {
+	if n.outage.Load() != nil {
+		n.warmUpEnd.Store(int64(now.Add(warmUpDuration)))
+		n.outage.Store(nil)
+	}
+}
+
+// isWarmingUpAndBusy reports whether a read should prefer any other replica.
+func (n *node) isWarmingUpAndBusy(now hlc.Instant) bool {
+	if now >= hlc.Instant(n.warmUpEnd.Load()) || n.client.congestion.isCongested() {
+		return false
+	}
+	conn := n.connections[0].Load()
+	return conn != nil && conn.readCount.Load() >= warmUpReadCount
+}
+
+// startProbe checks in the background whether a node that is down is back, or has a new address.
+func (n *node) startProbe(now hlc.Instant) {
+	probedAt := n.probedAt.Load()
+	if now.Sub(hlc.Instant(probedAt)) < probeInterval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
+		return
+	}
+	n.client.directory.refreshTopology(now)
+	n.getConnection().requestPing()
+}
+
+// getConnection returns the connection for the next request, which may still be opening.
+func (n *node) getConnection() *connection {
+	var best *connection
+	for i := range n.connections {
+		conn := n.connections[i].Load()
+		if conn == nil {
+			if best != nil && n.client.congestion.isCongested() {
+				continue
+			}
+			return n.openConnection(i)
+		}
+		readCount := conn.readCount.Load()
+		if readCount < spillReadCount {
+			return conn
+		}
+		if best == nil || readCount < best.readCount.Load() {
+			best = conn
+		}
+	}
+	return best
+}
+
+func (n *node) openConnection(index int) *connection {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	conn := n.connections[index].Load()
+	if conn == nil {
+		conn = newConnection(n)
+		n.connections[index].Store(conn)
+		go conn.runConnection()
+	}
+	return conn
+}
+
+// detachConnection keeps further requests from using conn.
+func (n *node) detachConnection(conn *connection) {
+	for i := range n.connections {
+		n.connections[i].CompareAndSwap(conn, nil)
+	}
+}
+
+// dialNode opens a byte stream, secured and delayed as the configuration and the topology require.
+// nodeID is zero for an address of Config.Addresses.
+func (c *Client) dialNode(ctx context.Context, nodeID NodeID, target *location, protocol string) (net.Conn, error) {
+	var conn net.Conn
+	var err error
+	if c.gateway != nil {
+		conn, err = c.gateway.Dial(ctx, nodeID, target.address)
+	} else {
+		conn, err = dialAddress(ctx, target.address, c.config.TLS, protocol)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return socket.NewDelayedConn(conn, target.simulatedRoundTrip), nil
+}
+
+func dialAddress(ctx context.Context, address string, tlsConfig *tls.Config, protocol string) (net.Conn, error) {
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := socket.New(dialed.(*net.TCPConn))
+	if tlsConfig == nil {
+		return conn, nil
+	}
+	host, _, _ := net.SplitHostPort(address)
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.ServerName, tlsConfig.NextProtos = cmp.Or(tlsConfig.ServerName, host), []string{protocol}
+	secured := tls.Client(conn, tlsConfig)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secured, nil
+}

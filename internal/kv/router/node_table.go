@@ -1,0 +1,72 @@
+package router
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// nodeTable holds the nodes that the client knows. Readers take no lock.
+type nodeTable struct {
+	client *Client
+	// byID is replaced, never modified. Nodes are never removed.
+	byID     atomic.Pointer[map[NodeID]*node]
+	topology atomic.Pointer[tidemarkv1.Topology]
+	// byRegion holds the nodes of topology. It is replaced, never modified.
+	byRegion atomic.Pointer[map[Region][]*node]
+
+	mutex sync.Mutex
+}
+
+func (t *nodeTable) initializeTable(client *Client) {
+	t.client = client
+	t.byID.Store(&map[NodeID]*node{})
+	t.byRegion.Store(&map[Region][]*node{})
+}
+
+// addGatewayNode lets a gateway read from its own node without a topology.
+func (t *nodeTable) addGatewayNode() {
+	self := &node{client: t.client, id: t.client.homeNodeID, isInProcess: true}
+	self.location.Store(&location{region: t.client.config.Region, isInRegion: true})
+	t.byID.Store(&map[NodeID]*node{self.id: self})
+}
+
+// findNode returns nil for an unknown node.
+func (t *nodeTable) findNode(nodeID NodeID) *node { return (*t.byID.Load())[nodeID] }
+
+func (t *nodeTable) getAll() []*node { return slices.Collect(maps.Values(*t.byID.Load())) }
+
+func (t *nodeTable) getRegions() map[Region][]*node { return *t.byRegion.Load() }
+
+// applyTopology adds the nodes of topology and records changed addresses.
+func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.topology.Store(topology)
+	roundTrips := apiconvert.DecodeRoundTrips(topology.GetSimulatedRoundTrips())
+	byID, byRegion := maps.Clone(*t.byID.Load()), map[Region][]*node{}
+	for _, record := range topology.GetNodes() {
+		nodeID, region := NodeID(record.GetId()), Region(record.GetRegion())
+		if byID[nodeID] == nil {
+			byID[nodeID] = &node{client: t.client, id: nodeID}
+		}
+		byID[nodeID].location.Store(&location{
+			region:             region,
+			address:            record.GetAddress(),
+			isInRegion:         region == t.client.config.Region,
+			isSystemMember:     record.GetIsSystemMember(),
+			isRemoved:          record.GetMembership() == tidemarkv1.Membership_MEMBERSHIP_REMOVED,
+			simulatedRoundTrip: roundTrips.GetDuration(t.client.config.Region, region),
+		})
+		byRegion[region] = append(byRegion[region], byID[nodeID])
+	}
+	t.byID.Store(&byID)
+	t.byRegion.Store(&byRegion)
+}
+
+// GetTopology implements client.Client.GetTopology.
+func (c *Client) GetTopology() *tidemarkv1.Topology { return c.nodes.topology.Load() }

@@ -1,0 +1,54 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+func TestLatePongOnlyBoundsTheClock(t *testing.T) {
+	const roundTrip, delay = 2 * time.Millisecond, 1500 * time.Millisecond
+	f := newCongestionFixture()
+	member := f.nodes.getAll()[1]
+	member.roundTrip.Store(int64(roundTrip))
+	// The node's clock is the monotonic clock plus offset.
+	expectOffset := func(expected, offset, outboundDelay, returnDelay time.Duration) {
+		t.Helper()
+		sentAt := f.now
+		answeredAt := sentAt.Add(roundTrip/2 + outboundDelay)
+		f.now = answeredAt.Add(roundTrip/2 + returnDelay)
+		member.recordPong(hlc.Reading{Time: Timestamp(answeredAt).Add(offset)}, sentAt, f.now)
+		if actual := time.Duration(member.clock.Load().getClockAt(0)); actual != expected {
+			t.Fatalf("after delays of %v and %v, the offset is %v, expected %v", outboundDelay, returnDelay, actual, expected)
+		}
+	}
+	expectOffset(time.Hour, time.Hour, 0, 0)
+	expectOffset(time.Hour, time.Hour, 0, delay)
+	expectOffset(time.Hour, time.Hour, delay, 0)
+	expectOffset(time.Minute+delay, time.Minute, delay, 0)
+	expectOffset(time.Minute, time.Minute, 0, 0)
+}
+
+func TestRemovedNodesDoNotFailACallEarly(t *testing.T) {
+	f := newCongestionFixture()
+	entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 1}, {NodeID: 21}, {NodeID: 41}}}})
+	c := call{client: f.Client, entry: &entry, startedAt: f.now}
+	for _, nodeID := range []NodeID{1, 21} {
+		f.nodes.findNode(nodeID).markDown(meta.NewError(meta.CodeUnavailable, "connection refused"), f.now)
+	}
+	if !c.shouldFailEarly(f.now.Add(quorumTimeout)) {
+		t.Fatal("the call goes on with two of three replicas down")
+	}
+	topology := proto.CloneOf(f.GetTopology())
+	topology.Nodes[0].Membership = tidemarkv1.Membership_MEMBERSHIP_REMOVED
+	f.nodes.applyTopology(topology)
+	if c.shouldFailEarly(f.now.Add(quorumTimeout)) {
+		t.Fatal("the call fails on an entry that names a removed node")
+	}
+}

@@ -1,0 +1,198 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// The sizes of directory pages: after a failed round, after a cache miss, and for listing.
+const (
+	refreshPageRanges = 32
+	missPageRanges    = 512
+	listPageRanges    = 4096
+)
+
+// gapRetryInterval is the pause before asking again for a key that the directory lacks, as it may just after a split.
+const gapRetryInterval = 20 * time.Millisecond
+
+// Range is the key interval [Start, End) and its location. An empty End is the end of the keyspace.
+type Range struct {
+	RangeID    RangeID
+	Start, End []byte
+	// Leaseholder is a hint, and is zero if unknown.
+	Leaseholder NodeID
+	// Replicas lists the nodes of the voters.
+	Replicas []NodeID
+}
+
+// ListRanges implements client.Client.ListRanges.
+func (c *Client) ListRanges(ctx context.Context, startKey []byte, limit int) ([]Range, error) {
+	if limit <= 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %d, expected at least 1", limit)
+	}
+	var ranges []Range
+	err := c.visitRangePages(ctx, startKey, limit, func(page []meta.RangeInfo) {
+		for _, info := range page {
+			entry := rangecache.NewEntry(info)
+			ranges = append(ranges, Range{
+				RangeID: entry.RangeID, Start: bytes.Clone(entry.Span.Start), End: bytes.Clone(entry.Span.End),
+				Leaseholder: entry.Leaseholder, Replicas: entry.GetVoters(),
+			})
+		}
+	})
+	return ranges, err
+}
+
+// WarmCache implements client.Client.WarmCache.
+func (c *Client) WarmCache(ctx context.Context) error {
+	return c.visitRangePages(ctx, nil, math.MaxInt, func([]meta.RangeInfo) {})
+}
+
+func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, visit func([]meta.RangeInfo)) error {
+	for limit > 0 {
+		page, err := c.directory.fetchRanges(ctx, key, min(limit, listPageRanges), acceptOutdated)
+		if err != nil {
+			return addContextError(ctx, err)
+		}
+		if len(page) == 0 {
+			break
+		}
+		visit(page)
+		limit -= len(page)
+		end := page[len(page)-1].Descriptor.Span.End
+		if len(end) == 0 || bytes.Compare(end, key) <= 0 {
+			break
+		}
+		key = end
+	}
+	return nil
+}
+
+// findRange returns what is known about the range of key. Its RangeID is zero if nothing is.
+// A gateway also asks its own node, which may have gained a replica since the entry was cached.
+func (c *Client) findRange(key []byte, route Route) *rangecache.Entry {
+	entry := c.ranges.Find(key)
+	if c.gateway == nil || route != RouteLocal && slices.Contains(entry.GetVoters(), c.homeNodeID) {
+		return entry
+	}
+	info, isLocal := c.gateway.Local.FindRange(key)
+	switch {
+	case route == RouteLocal && isLocal:
+		// The replica answers from what it knows, even if the cache knows of a later split.
+		own := rangecache.NewEntry(info)
+		return &own
+	case route == RouteLocal:
+		return &rangecache.Entry{}
+	case isLocal && (entry.RangeID == 0 || info.Descriptor.Generation > entry.Generation) && c.GetTopology() != nil:
+		c.ranges.Update(info)
+		return c.ranges.Find(key)
+	}
+	return entry
+}
+
+// loadRange is findRange that asks the directory if need be, until ctx ends.
+func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*rangecache.Entry, *Error) {
+	for {
+		entry := c.findRange(key, route)
+		if entry.RangeID != 0 {
+			return entry, nil
+		}
+		if route == RouteLocal && c.gateway != nil {
+			return nil, meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of the range of key %.64q", c.homeNodeID, key)
+		}
+		err := c.directory.replaceEntry(ctx, key, entry)
+		if err == nil {
+			continue
+		}
+		if err.Code != meta.CodeUnavailable {
+			return nil, err
+		}
+		if retry.SleepFor(ctx, gapRetryInterval) != nil {
+			return nil, meta.NewError(meta.CodeUnavailable, "the range of key %.64q is not known: %s", key, err.Message)
+		}
+	}
+}
+
+// replaceEntry fetches the descriptor of key, and the topology if it names a new node. cached is the empty or doubtful entry.
+// Concurrent calls mostly find that an earlier one's page has replaced theirs.
+func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangecache.Entry) *Error {
+	select {
+	case d.loadTokens <- struct{}{}:
+		defer func() { <-d.loadTokens }()
+	case <-ctx.Done():
+		return meta.NewError(meta.CodeUnavailable, "the directory did not answer in time")
+	}
+	if d.client.GetTopology() == nil {
+		return d.loadTopology(ctx)
+	}
+	if current := d.client.ranges.Find(key); current.RangeID == cached.RangeID && current.Generation == cached.Generation {
+		if _, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated); err != nil {
+			return err
+		}
+	}
+	entry := d.client.ranges.Find(key)
+	if entry.RangeID == 0 {
+		return meta.NewError(meta.CodeUnavailable, "the directory has no entry for it")
+	}
+	if slices.ContainsFunc(entry.GetVoters(), func(nodeID NodeID) bool { return d.client.nodes.findNode(nodeID) == nil }) {
+		return d.loadTopology(ctx)
+	}
+	return nil
+}
+
+// refreshRange asks the directory about key in the background, in case all the cached replicas are gone.
+// It passes over members whose copy is outdated. A cache miss does not, because in a cut-off region there are no others.
+func (d *directory) refreshRange(key []byte, now hlc.Instant) {
+	if d.rangeRefresh.tryStart(now, rangeRefreshInterval) {
+		key = bytes.Clone(key)
+		go func() {
+			defer d.rangeRefresh.markFinished()
+			// On failure the calls that need the descriptor ask again.
+			_, _ = d.fetchRanges(d.client.lifetime, key, refreshPageRanges, skipOutdated)
+		}()
+	}
+}
+
+// outdatedPolicy says what a fetch does after a member has marked its page as outdated.
+type outdatedPolicy bool
+
+const (
+	acceptOutdated outdatedPolicy = false
+	skipOutdated   outdatedPolicy = true
+)
+
+// fetchRanges returns one page of the directory. It caches every page that it receives.
+func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int, policy outdatedPolicy) ([]meta.RangeInfo, *Error) {
+	var page []meta.RangeInfo
+	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
+		response, err := service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+		if err != nil {
+			return err
+		}
+		page = make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
+		for i := range page {
+			page[i] = apiconvert.DecodeRange(response.GetRanges()[i])
+		}
+		d.client.ranges.Update(page...)
+		if policy == skipOutdated && response.GetIsOutdated() {
+			return errAskNextMember
+		}
+		return nil
+	})
+	if err != nil {
+		// The system group's members may have changed.
+		d.refreshTopology(d.client.time.ReadMonotonic())
+		return nil, err
+	}
+	return page, nil
+}

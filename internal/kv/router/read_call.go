@@ -1,0 +1,129 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+// errRangeSplit ends a read of several keys that turn out to be in more than one range.
+var errRangeSplit = meta.NewError(meta.CodeRangeMismatch, "the keys are in several ranges")
+
+// readReceiver takes the outcome of a readCall.
+type readReceiver interface {
+	// receiveRows ends the call, unless it returns an error because the rows are malformed.
+	// The call's reply is valid only until it returns.
+	receiveRows() error
+	receiveError(cause *Error)
+}
+
+// readCall reads sorted keys, or a span, from one range. A span is cut at the end of the range of its start.
+type readCall struct {
+	call
+	receiver readReceiver
+	request  dataprotocol.ReadRequest
+	// spanEnd is the end of the span before the cut.
+	spanEnd []byte
+	reply   dataprotocol.RowsReply
+	// inlineBuffer holds the reply of a gateway's own node.
+	inlineBuffer []byte
+	// callerMemory is the reservation of a gateway's caller, or nil.
+	callerMemory *budget.Reservation
+	// mayBeOutdated asks for the range's current descriptor with the first attempt.
+	mayBeOutdated bool
+}
+
+// startCall runs the call for the Keys, or the Span and limits, that request holds.
+func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
+	r.initializeCall(client, plan, now, canceled)
+	r.dispatchAttempt(now)
+}
+
+// newCall returns a call that is routed by key.
+func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.Instant, canceled <-chan struct{}) call {
+	return call{
+		client: client, operation: read, key: key, route: p.route, isRepeatable: true,
+		prefersLeaseholder: p.isFresh || p.route == RouteLeaseholder,
+		startedAt:          now, deadline: p.deadline, canceled: canceled,
+		hasValidTimestamp:  p.isFresh || p.timestamp <= client.getReading(now).Time,
+		measurement:        p.measurement,
+		isServedWhenCutOff: p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
+	}
+}
+
+func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
+	r.call = plan.newCall(client, r, r.request.GetFirstKey(), now, canceled)
+	r.request.Mode, r.request.Timestamp, r.request.TrustsLease = plan.mode, plan.timestamp, plan.trustsLease
+	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
+	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
+	r.spanEnd = r.request.Span.End
+}
+
+func (r *readCall) prepareAttempt() *Error {
+	request, entry := &r.request, r.entry
+	if request.IsScan {
+		if request.Span.End = r.spanEnd; !entry.Span.ContainsSpan(request.Span) {
+			request.Span.End = entry.Span.End
+		}
+	} else if len(request.Keys) > 1 && !entry.Span.EndsAfter(request.Keys[len(request.Keys)-1]) {
+		return errRangeSplit
+	}
+	request.RangeID = entry.RangeID
+	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
+	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target)
+	request.Generation, request.LeaseSequence = entry.Generation, entry.LeaseSequence
+	return nil
+}
+
+func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
+	var isAnswered bool
+	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0], r.callerMemory)
+	r.isChargedToCaller = isAnswered && r.callerMemory != nil
+	return r.inlineBuffer, isAnswered
+}
+
+func (r *readCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return r.request.AppendTo(buffer, callID)
+}
+
+func (r *readCall) handleSuccess(frame dataprotocol.Frame) error {
+	if frame.Kind != dataprotocol.KindRows {
+		return wire.ErrMalformed
+	}
+	if err := r.reply.Decode(frame.Body); err != nil {
+		return err
+	}
+	if len(r.reply.Ranges) > 0 {
+		r.client.ranges.Update(r.reply.Ranges...)
+	}
+	return r.receiver.receiveRows()
+}
+
+func (r *readCall) failCall(cause *Error) { r.receiver.receiveError(cause) }
+
+// getResumeKey returns a copy of the key at which the span continues after a successful scan, or nil.
+func (r *readCall) getResumeKey() []byte {
+	if r.reply.ResumeKey != nil {
+		return bytes.Clone(r.reply.ResumeKey)
+	}
+	if !bytes.Equal(r.request.Span.End, r.spanEnd) {
+		return r.request.Span.End
+	}
+	return nil
+}
+
+func (r *readCall) getServedBy() ServedBy {
+	return newServedBy(&r.reply, r.request.RangeID, r.target, r.attemptCount == 1)
+}
+
+func newServedBy(reply *dataprotocol.RowsReply, rangeID RangeID, target *node, isFirstAttempt bool) ServedBy {
+	role := RoleFollower
+	if reply.IsLeaseholder {
+		role = RoleLeaseholder
+	}
+	return ServedBy{RangeID: rangeID, NodeID: target.id, Region: target.location.Load().region, Role: role, IsFirstAttempt: isFirstAttempt}
+}

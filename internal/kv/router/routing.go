@@ -1,0 +1,196 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+)
+
+const (
+	// alternateDelay is how long a read that its nearest replica has not closed asks only that replica and the
+	// leaseholder. A third replica is far away, and the nearest usually catches up within its round trip.
+	alternateDelay = 200 * time.Millisecond
+	// minFallbackTimeout, plus two round trips and the call's age, bounds the wait for a remote replica
+	// before the nearest is asked again.
+	minFallbackTimeout = 50 * time.Millisecond
+	// probeTimeout is how long a call waits for probes and for the directory before it trusts what is cached.
+	probeTimeout = 500 * time.Millisecond
+	// quorumTimeout is how long most of a range's replicas must have been down before its calls fail early.
+	quorumTimeout = 1500 * time.Millisecond
+)
+
+// round records the replicas that a call has asked since its last pause.
+type round struct {
+	triedNodes   [rangecache.MaxVoters + 1]NodeID
+	triedCount   int
+	hasAlternate bool
+	// isShedding is true once a replica has refused a read as overloaded. The round is then the last.
+	isShedding bool
+}
+
+func (r *round) addNode(nodeID NodeID) {
+	r.triedNodes[r.triedCount] = nodeID
+	r.triedCount++
+}
+
+// isRestricted reports whether the route forbids falling back to another region or node.
+func (c *call) isRestricted() bool { return c.route == RouteNearestOnly || c.route == RouteLocal }
+
+// chooseTarget returns the next replica of this round, or nil. The order is the nearest replica unless the call
+// prefers the leaseholder, the leaseholder, and one alternate, which answers or knows a newer leaseholder.
+func (c *call) chooseTarget(now hlc.Instant) *node {
+	if c.round.triedCount == len(c.round.triedNodes) {
+		return nil
+	}
+	if c.route == RouteLocal {
+		return c.findCandidate(c.client.homeNodeID, now)
+	}
+	if !c.prefersLeaseholder && c.round.triedCount == 0 || c.round.isShedding {
+		return c.findNearest(now)
+	}
+	if leaseholder := c.findCandidate(c.entry.Leaseholder, now); leaseholder != nil {
+		return leaseholder
+	}
+	isCatchingUp := c.lastError != nil && c.lastError.Code == meta.CodeNotClosed && now.Sub(c.startedAt) < alternateDelay
+	if c.round.hasAlternate || isCatchingUp {
+		return nil
+	}
+	c.round.hasAlternate = true
+	if c.roundCount%2 == 0 {
+		return c.findNearest(now)
+	}
+	// The nearest replica may be cut off from its range, so every second round takes the others in turn.
+	voters := c.entry.GetVoters()
+	for i := range voters {
+		if alternate := c.findCandidate(voters[(c.roundCount/2+i)%len(voters)], now); alternate != nil {
+			return alternate
+		}
+	}
+	return nil
+}
+
+func (c *call) findNearest(now hlc.Instant) *node {
+	var nearest *node
+	var nearestDistance time.Duration
+	voters := c.entry.GetVoters()
+	index := int(uint32(uint64(c.entry.RangeID)+c.client.replicaSeed) % uint32(max(len(voters), 1)))
+	for range voters {
+		if candidate := c.findCandidate(voters[index], now); candidate != nil {
+			distance := candidate.getDistance()
+			if candidate.isWarmingUpAndBusy(now) {
+				distance += time.Hour
+			}
+			if nearest == nil || distance < nearestDistance {
+				nearest, nearestDistance = candidate, distance
+			}
+		}
+		if index++; index == len(voters) {
+			index = 0
+		}
+	}
+	return nearest
+}
+
+// findCandidate returns a node if the route permits it, it is up, and this round has not asked it.
+func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
+	if nodeID == 0 || slices.Contains(c.round.triedNodes[:c.round.triedCount], nodeID) {
+		return nil
+	}
+	candidate := c.client.nodes.findNode(nodeID)
+	if candidate == nil {
+		c.client.directory.refreshTopology(now)
+		return nil
+	}
+	if c.route == RouteNearestOnly && !candidate.location.Load().isInRegion {
+		return nil
+	}
+	if down := candidate.outage.Load(); down != nil {
+		candidate.startProbe(now)
+		// A gateway's own node answers inline reads even while it shuts down.
+		if !candidate.isInProcess || c.route != RouteLocal {
+			if c.lastError == nil {
+				c.lastError = down.cause
+			}
+			return nil
+		}
+	}
+	return candidate
+}
+
+// isMisrouted reports whether an outdated entry or topology explains why the call has no target left, or why a follower
+// read would leave its region. A node is removed only once the directory lists no replica on it.
+func (c *call) isMisrouted(target *node) bool {
+	if target != nil && (c.prefersLeaseholder || !isRemote(target)) || c.route == RouteLocal || c.hasFoundReplica() {
+		return false
+	}
+	return slices.ContainsFunc(c.entry.GetVoters(), func(nodeID NodeID) bool {
+		voter := c.client.nodes.findNode(nodeID)
+		return voter == nil || voter.location.Load().isRemoved
+	})
+}
+
+// mayBeCutOffFrom reports whether a bounded read has found no replica in its region, and has reason to doubt that
+// target, its next choice, is reachable. In a cut-off region, only the directory knows of a replica that has moved.
+func (c *call) mayBeCutOffFrom(target *node, isCutOff bool) bool {
+	return c.isServedWhenCutOff && !c.hasFoundReplica() && (target == nil || isRemote(target) && (isCutOff || isRemote(c.target)))
+}
+
+// hasFoundReplica reports whether a replica has refused the call as overloaded or not closed, which no other entry would change.
+func (c *call) hasFoundReplica() bool {
+	return c.round.isShedding || c.lastError != nil && c.lastError.Code == meta.CodeNotClosed
+}
+
+func isRemote(n *node) bool { return n != nil && !n.location.Load().isInRegion }
+
+// getAttemptExpiry ends a fallback early, because the leaseholder may be silent while the nearest replica catches up.
+func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {
+	if c.round.triedCount == 1 || c.lastError == nil || c.lastError.Code != meta.CodeNotClosed {
+		return c.deadline
+	}
+	roundTrip := c.target.getRoundTrip()
+	if roundTrip == 0 {
+		roundTrip = assumedRoundTrip
+	}
+	return min(c.deadline, now.Add(minFallbackTimeout+2*roundTrip+now.Sub(c.startedAt)+c.client.congestion.getTimeoutExtension()))
+}
+
+// shouldFailEarly reports, after a round, whether the call should fail now rather than at its deadline.
+func (c *call) shouldFailEarly(now hlc.Instant) bool {
+	hasWaited := now.Sub(c.startedAt) >= probeTimeout
+	if !c.isRestricted() {
+		return hasWaited && c.isQuorumDown(now)
+	}
+	if c.lastError == nil {
+		c.lastError = meta.NewError(meta.CodeNoLocalReplica, "region %s has no replica of range %d", c.client.config.Region, c.entry.RangeID)
+		return false
+	}
+	switch c.lastError.Code {
+	case meta.CodeNotClosed:
+		return true
+	case meta.CodeNotLeaseholder:
+		// A lease that is arriving in this region is worth a short wait.
+		leaseholder := c.client.nodes.findNode(c.entry.Leaseholder)
+		return hasWaited || c.route == RouteLocal || leaseholder == nil || !leaseholder.location.Load().isInRegion
+	case meta.CodeNoLocalReplica:
+		return hasWaited || c.route == RouteLocal
+	}
+	return hasWaited
+}
+
+// isQuorumDown reports whether this client is cut off from most of the range's replicas.
+// A removed node has no replica: an entry that names one is outdated, and the call must wait for the directory.
+func (c *call) isQuorumDown(now hlc.Instant) bool {
+	voters := c.entry.GetVoters()
+	downCount := 0
+	for _, nodeID := range voters {
+		if voter := c.client.nodes.findNode(nodeID); voter != nil && !voter.location.Load().isRemoved {
+			if down := voter.outage.Load(); down != nil && now.Sub(down.since) >= quorumTimeout {
+				downCount++
+			}
+		}
+	}
+	return downCount > len(voters)/2
+}

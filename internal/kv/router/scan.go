@@ -1,0 +1,284 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// Bounds on one page of a scan.
+const (
+	DefaultScanLimit = 1000
+	MaxScanLimit     = meta.MaxRequestKeys
+	// maxPageBytes of keys and values keep an encoded page below gRPC's default limit of 4 MiB.
+	maxPageBytes = 3 << 20
+	// maxPageRanges bounds the work for a page of mostly empty ranges.
+	maxPageRanges = 4096
+	// maxBatchRanges bounds the ranges read at once, and minPartBytes is the least byte limit for each.
+	maxBatchRanges = 256
+	minPartBytes   = 64 << 10
+)
+
+// ScanRequest selects the keys of a scan: those with Prefix, or those in [Start, End).
+// An empty End is the end of the keyspace, so the zero value selects all keys.
+//
+// The first page of a strong or bounded scan needs a timestamp from every range of the interval,
+// so its cost grows with their number whatever Limit is.
+type ScanRequest struct {
+	Prefix     []byte
+	Start, End []byte
+	// Limit is the most items in a page: by default DefaultScanLimit, at most MaxScanLimit.
+	Limit int
+	// Cursor is that of the previous page. It overrides the times of ReadOptions.
+	Cursor string
+}
+
+// Scan implements client.Client.Scan.
+func (c *Client) Scan(ctx context.Context, request ScanRequest, options ReadOptions) iter.Seq2[Item, error] {
+	return iterateItems(request, func(request ScanRequest) (ReadResult, error) { return c.ScanPage(ctx, request, options) })
+}
+
+func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, error)) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for request := first; ; {
+			page, err := readPage(request)
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if request.Cursor = page.Cursor; page.Cursor == "" {
+				return
+			}
+		}
+	}
+}
+
+// ScanPage implements client.Client.ScanPage.
+func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
+	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) {
+		page, err := c.beginPage(ctx, &request, &options)
+		if err != nil {
+			return ReadResult{}, err
+		}
+		err = page.readWithinLimit()
+		return page.result, err
+	})
+	if err != nil {
+		return ReadResult{}, addContextError(ctx, exportError(err))
+	}
+	return result, nil
+}
+
+// getSpan returns a copy of the selected interval.
+func (r *ScanRequest) getSpan() (meta.Span, *Error) {
+	span := meta.Span{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
+	if len(r.Prefix) > 0 {
+		if len(r.Start) > 0 || len(r.End) > 0 {
+			return span, meta.NewError(meta.CodeInvalidArgument, "prefix excludes start and end")
+		}
+		span = meta.NewPrefixSpan(r.Prefix)
+	}
+	return span, span.Validate()
+}
+
+// pageRead is the state of one ScanPage.
+type pageRead struct {
+	*multiRead
+	// span is what has not been read.
+	span      meta.Span
+	limit     int
+	result    ReadResult
+	byteCount int
+	// rangeCount counts the ranges that were read to their end.
+	rangeCount int
+	isComplete bool
+	lastBatch  batchSample
+	// generation is that of the cursor or of the first part, once hasGeneration.
+	generation    meta.ClusterGeneration
+	hasGeneration bool
+}
+
+// batchSample describes the parts of a batch that a page has collected.
+type batchSample struct {
+	partCount, rowCount, maxPartRowCount int
+	// isWithinRange is true if the last part stopped early.
+	isWithinRange bool
+}
+
+func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *ReadOptions) (*pageRead, *Error) {
+	if request.Limit < 0 || request.Limit > MaxScanLimit {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %d, expected 1 to %d", request.Limit, MaxScanLimit)
+	}
+	span, err := request.getSpan()
+	if err != nil {
+		return nil, err
+	}
+	multi, err := c.beginMultiRead(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	page := &pageRead{multiRead: multi, span: span, limit: cmp.Or(request.Limit, DefaultScanLimit)}
+	if request.Cursor != "" {
+		cursor, err := decodeCursor(request.Cursor)
+		switch {
+		case err != nil:
+			return nil, err
+		case !span.ContainsSpan(cursor.span):
+			return nil, meta.NewError(meta.CodeInvalidArgument, "cursor belongs to a scan of other keys")
+		case options.Timestamp != 0 && options.Timestamp != cursor.timestamp:
+			return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp %s differs from the cursor's, %s", options.Timestamp, cursor.timestamp)
+		}
+		page.span, page.generation, page.hasGeneration = cursor.span, cursor.generation, true
+		multi.plan.mode, multi.plan.timestamp, multi.plan.isFresh = meta.ReadExact, cursor.timestamp, false
+		multi.plan.measurement = stalenessMeasurement{}
+	}
+	return page, nil
+}
+
+func (p *pageRead) readWithinLimit() *Error {
+	c, rowCount := p.client, min(p.limit, DefaultScanLimit)
+	err := c.scans.beginScan(c.time.ReadMonotonic(), rowCount)
+	if err == nil {
+		err = p.readRanges()
+		c.scans.endScan(c.time.ReadMonotonic(), rowCount, err)
+	}
+	return err
+}
+
+// readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
+func (p *pageRead) readRanges() *Error {
+	defer func() { p.memory.Release(p.heldBytes) }()
+	for width := 1; !p.isComplete; width = p.estimateWidth() {
+		p.memory.Charge(p.byteCount - p.heldBytes)
+		p.heldBytes = p.byteCount
+		spans, restStart, err := p.splitSpan(p.span, width)
+		if err != nil {
+			return err
+		}
+		// Within one range, the replica chooses the timestamp as it reads.
+		if restStart != nil {
+			if err := p.resolveTimestamp([]meta.Span{p.span}); err != nil {
+				return err
+			}
+		}
+		// The row after the last one of the page shows that more remain, and where.
+		// A part that stops early wastes those after it, so each may take twice its share of the bytes.
+		missingBytes := maxPageBytes - p.byteCount
+		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max(min(2*missingBytes/len(spans), missingBytes), minPartBytes))
+		if err := p.runParts(parts); err != nil {
+			return err
+		}
+		if p.plan.mode != meta.ReadExact {
+			if !bytes.Equal(parts[0].request.Span.End, p.span.End) {
+				// The range has split, so its timestamp does not hold for the whole span.
+				p.isRetried = true
+				if err := p.resolveTimestamp([]meta.Span{p.span}); err != nil {
+					return err
+				}
+				continue
+			}
+			p.plan.mode, p.plan.timestamp = meta.ReadExact, parts[0].reply.Timestamp
+		}
+		if err := p.collectParts(parts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// estimateWidth returns how many ranges probably complete the page. The width grows by at most a constant factor
+// per batch, because the rows so far may be a poor sample: a page can start at the last key of a large range.
+func (p *pageRead) estimateWidth() int {
+	sample := p.lastBatch
+	if sample.isWithinRange {
+		return 1
+	}
+	rowCount, maxWidth := len(p.result.Items), min(max(4*p.rangeCount-2, 1), maxBatchRanges)
+	if sample.rowCount == 0 {
+		return maxWidth
+	}
+	// The mean part sets the width for the row limit, since each underestimate costs a round trip.
+	// The largest sets that for the byte limit, since a part that exceeds its share of the bytes stops early.
+	widthForRows := (p.limit-rowCount)*sample.partCount/sample.rowCount + 1
+	widthForBytes := (maxPageBytes-p.byteCount)*rowCount/p.byteCount/sample.maxPartRowCount + 1
+	return min(widthForRows, widthForBytes, maxWidth)
+}
+
+// collectParts takes the rows of parts up to the first part that stopped early.
+func (p *pageRead) collectParts(parts []readPart) *Error {
+	sample := &p.lastBatch
+	*sample = batchSample{}
+	for i := range parts {
+		part, previousRowCount := &parts[i], len(p.result.Items)
+		if err := p.checkGeneration(part.reply.Generation); err != nil {
+			return err
+		}
+		p.addServedBy(&p.result, part)
+		if err := p.collectItems(part); err != nil || p.isComplete {
+			return err
+		}
+		partRowCount := len(p.result.Items) - previousRowCount
+		sample.partCount++
+		sample.rowCount += partRowCount
+		sample.maxPartRowCount = max(sample.maxPartRowCount, partRowCount)
+		if sample.isWithinRange = part.resumeKey != nil; sample.isWithinRange {
+			p.span.Start = part.resumeKey
+			break
+		}
+		p.rangeCount++
+		if p.span.Start = part.spanEnd; len(part.spanEnd) == 0 {
+			p.isComplete = true
+			return nil
+		}
+	}
+	if p.isComplete = !p.span.EndsAfter(p.span.Start); !p.isComplete && (p.byteCount >= maxPageBytes || p.rangeCount >= maxPageRanges) {
+		p.endBefore(p.span.Start)
+	}
+	return nil
+}
+
+// checkGeneration keeps a scan from mixing rows from before and after a recovery, which may have dropped writes.
+func (p *pageRead) checkGeneration(generation meta.ClusterGeneration) *Error {
+	if p.hasGeneration && generation != p.generation {
+		return meta.NewError(meta.CodeHistoryCollected,
+			"the scan began in cluster generation %d, and a recovery has started generation %d; start the scan again", p.generation, generation)
+	}
+	p.generation, p.hasGeneration = generation, true
+	return nil
+}
+
+func (p *pageRead) collectItems(part *readPart) *Error {
+	for isFirst := true; len(part.reply.Rows) > 0; isFirst = false {
+		encodedBytes := len(part.reply.Rows)
+		item, err := part.takeItem()
+		if err != nil {
+			return err
+		}
+		if len(p.result.Items) == p.limit || p.byteCount+len(item.Key)+len(item.Value) > maxPageBytes {
+			p.endBefore(item.Key)
+			return nil
+		}
+		if isFirst {
+			expectedRows := encodedBytes/(encodedBytes-len(part.reply.Rows)) + 1
+			p.result.Items = slices.Grow(p.result.Items, min(expectedRows, p.limit-len(p.result.Items)))
+		}
+		p.result.Items = append(p.result.Items, item)
+		p.byteCount += len(item.Key) + len(item.Value)
+	}
+	return nil
+}
+
+// endBefore completes the page, with a cursor that continues at key.
+func (p *pageRead) endBefore(key []byte) {
+	p.isComplete = true
+	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}, p.generation}.encodeCursor()
+}

@@ -1,0 +1,54 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// scanLimitDuration is how long a limit lasts after the last overloaded scan.
+	scanLimitDuration = 2 * time.Second
+	// The limit is a sum of row limits, each counted up to DefaultScanLimit. Its maximum bounds
+	// the scans that start before the first refusal arrives.
+	minActiveRows, maxActiveRows = 16 * DefaultScanLimit, 1024 * DefaultScanLimit
+	// Each success raises the limit by this fraction of its rows, so that share of the admitted scans fails while the overload lasts.
+	scanLimitDivisor = 16
+)
+
+var errTooManyScans = meta.NewError(meta.CodeOverloaded, "this client has too many scans in progress")
+
+// scanLimiter bounds a client's concurrent scans, and lowers the bound while the cluster refuses some. A scan fails if
+// any of its ranges does, so without a limit nearly all would fail late, after their other ranges had been read in vain.
+// The zero value is ready for use. It is safe for concurrent use.
+type scanLimiter struct {
+	mutex      sync.Mutex
+	activeRows int
+	// limitRows applies until limitedUntil.
+	limitRows    int
+	limitedUntil hlc.Instant
+}
+
+func (l *scanLimiter) beginScan(now hlc.Instant, rowCount int) *Error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.activeRows >= maxActiveRows || now < l.limitedUntil && l.activeRows >= l.limitRows {
+		return errTooManyScans
+	}
+	l.activeRows += rowCount
+	return nil
+}
+
+// endScan follows each successful beginScan. An overloaded scan is not replaced by another.
+func (l *scanLimiter) endScan(now hlc.Instant, rowCount int, result *Error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activeRows -= rowCount
+	if result == nil {
+		l.limitRows += rowCount / scanLimitDivisor
+	} else if result.Code == meta.CodeOverloaded {
+		l.limitRows, l.limitedUntil = max(l.activeRows, minActiveRows), now.Add(scanLimitDuration)
+	}
+}

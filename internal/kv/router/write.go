@@ -1,0 +1,257 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+// expirationMargin keeps a write valid to its caller's deadline at a leaseholder whose clock leads the client's estimate.
+const expirationMargin = time.Second
+
+// WriteOptions holds a write's conditions.
+type WriteOptions struct {
+	// IfTimestamp makes the write fail with ErrConditionFailed unless it is the key's current version.
+	// A pointer to zero requires that the key is absent.
+	IfTimestamp *Timestamp
+	// MinTimestamp makes the write commit at or above it.
+	MinTimestamp Timestamp
+	// MaxTimestamp makes the write fail with ErrTimestampRefused rather than commit above it.
+	MaxTimestamp Timestamp
+	// RequestID makes separate calls idempotent: for at least 24 hours, a repeat with the same key and RequestID
+	// returns the first result. After that, a UUIDv7 fails with ErrOutcomeUnknown, and any other ID is a new write.
+	// It costs each replica a record on disk. Without it, the retries within one call still take effect at most once.
+	RequestID string
+	// SkipRequestID saves the replicas from recording the result, which suits bulk loads that can repeat a write.
+	// The call then fails with ErrOutcomeUnknown at the first attempt that has no definite answer.
+	SkipRequestID bool
+}
+
+// Write is a put or delete of one key.
+type Write struct {
+	Key, Value []byte
+	IsDelete   bool
+	WriteOptions
+}
+
+// WriteResult is the outcome of a Write: an error, or the commit timestamp and the leaseholder that acknowledged it.
+type WriteResult struct {
+	Timestamp Timestamp
+	NodeID    NodeID
+	Region    Region
+	Err       error
+}
+
+// Put implements client.Client.Put.
+func (c *Client) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
+	return c.writeOne(ctx, Write{Key: key, Value: value, WriteOptions: options})
+}
+
+// Delete implements client.Client.Delete.
+func (c *Client) Delete(ctx context.Context, key []byte, options WriteOptions) (Timestamp, error) {
+	return c.writeOne(ctx, Write{Key: key, IsDelete: true, WriteOptions: options})
+}
+
+func (c *Client) writeOne(ctx context.Context, write Write) (Timestamp, error) {
+	if err := c.admitWaitingCall(ctx); err != nil {
+		return 0, exportError(err)
+	}
+	result := c.runWrites(ctx, []Write{write})[0]
+	return result.Timestamp, result.Err
+}
+
+// WriteBatch implements client.Client.WriteBatch.
+func (c *Client) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult, error) {
+	byteCount := 0
+	for i := range writes {
+		byteCount += len(writes[i].Key) + len(writes[i].Value)
+	}
+	if err := meta.ValidateRequestSize(len(writes), byteCount); err != nil || len(writes) == 0 {
+		return nil, exportError(err)
+	}
+	if err := c.admitWaitingCall(ctx); err != nil {
+		return nil, exportError(err)
+	}
+	return c.runWrites(ctx, writes), nil
+}
+
+// WriteAsync implements client.Client.WriteAsync.
+func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
+	now := c.time.ReadMonotonic()
+	pending := c.writeCalls.Get().(*writeCall)
+	pending.done = done
+	pending.beginCall(c, &write, now, now.Add(c.config.Timeout), nil)
+}
+
+// writeGroup collects the results of a blocking call.
+type writeGroup struct {
+	results        []WriteResult
+	remainingCount atomic.Int32
+	finished       chan struct{}
+}
+
+func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
+	if ctx.Err() != nil {
+		return newFailedResults(len(writes), addContextError(ctx, exportError(errCanceled)))
+	}
+	group := &writeGroup{results: make([]WriteResult, len(writes)), finished: make(chan struct{})}
+	group.remainingCount.Store(int32(len(writes)))
+	now := c.time.ReadMonotonic()
+	deadline, canceled := c.getDeadline(ctx, now), ctx.Done()
+	for i := range writes {
+		pending := c.writeCalls.Get().(*writeCall)
+		pending.group, pending.groupIndex = group, i
+		pending.beginCall(c, &writes[i], now, deadline, canceled)
+	}
+	if !waitForCall(ctx, group.finished) {
+		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
+	}
+	for i := range group.results {
+		group.results[i].Err = addContextError(ctx, group.results[i].Err)
+	}
+	return group.results
+}
+
+func newFailedResults(count int, err error) []WriteResult {
+	results := make([]WriteResult, count)
+	for i := range results {
+		results[i].Err = err
+	}
+	return results
+}
+
+// writeCall is a pooled write. It reports to done if that is set, and otherwise to group.
+type writeCall struct {
+	call
+	request dataprotocol.WriteRequest
+	// storage holds the copies of the key and the value.
+	storage       []byte
+	reservedBytes int
+	done          func(WriteResult)
+	group         *writeGroup
+	groupIndex    int
+}
+
+func newWriteCall() any { return &writeCall{} }
+
+func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}) {
+	w.call = call{
+		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true,
+		isRepeatable: !write.SkipRequestID, startedAt: now, deadline: deadline, canceled: canceled,
+	}
+	if err := w.buildRequest(write); err != nil {
+		w.failCall(err)
+		return
+	}
+	w.key = w.request.Key
+	w.dispatchAttempt(now)
+}
+
+func (w *writeCall) buildRequest(write *Write) *Error {
+	w.request.Write = meta.Write{
+		Key: write.Key, Value: write.Value, IsDelete: write.IsDelete, MinTimestamp: write.MinTimestamp, MaxTimestamp: write.MaxTimestamp,
+		PreviousCommit: w.client.lastCommit.Load(),
+	}
+	if write.IfTimestamp != nil {
+		w.request.HasCondition, w.request.IfTimestamp = true, *write.IfTimestamp
+	}
+	if err := w.request.Validate(); err != nil {
+		return err
+	}
+	switch {
+	case write.SkipRequestID && write.RequestID != "":
+		return meta.NewError(meta.CodeInvalidArgument, "RequestID %.64q is set together with SkipRequestID", write.RequestID)
+	case write.RequestID != "":
+		w.request.RequestID = meta.NewRequestID(write.Key, write.RequestID)
+	case !write.SkipRequestID:
+		w.request.Nonce = meta.Nonce(max(rand.Uint64(), 1))
+	}
+	size := callOverheadBytes + len(write.Key) + len(write.Value)
+	if err := w.client.reserveMemory(size); err != nil {
+		return err
+	}
+	w.reservedBytes = size
+	w.storage = append(append(w.storage[:0], write.Key...), write.Value...)
+	w.request.Key, w.request.Value = w.storage[:len(write.Key)], w.storage[len(write.Key):]
+	return nil
+}
+
+func (w *writeCall) prepareAttempt() *Error {
+	if last := w.lastError; w.isAmbiguous && last.Code == meta.CodeWriteExpired && last.Timestamp > w.request.Expiration {
+		return last
+	}
+	w.request.RangeID = w.entry.RangeID
+	return nil
+}
+
+func (w *writeCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
+
+// appendRequest runs on an established connection, so the target's clock is known. All attempts that may
+// have an effect carry the same Expiration: it is chosen anew only while every earlier attempt is known to have none.
+func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	if w.request.IsRetry = w.isAmbiguous; !w.isAmbiguous {
+		w.request.Expiration = w.chooseExpiration()
+	}
+	return w.request.AppendTo(buffer, callID)
+}
+
+// chooseExpiration translates the caller's deadline to the target's clock.
+func (w *writeCall) chooseExpiration() Timestamp {
+	select {
+	case <-w.canceled:
+		// The caller has gone while the request waited for its connection, so the leaseholder must refuse it.
+		return 1
+	default:
+	}
+	now := w.startedAt
+	if w.attemptCount > 1 {
+		now = w.client.time.ReadMonotonic()
+	}
+	clock := max(w.target.clock.Load().getClockAt(now), w.request.GetOrderFloor())
+	return clock.Add(min(w.deadline.Sub(now), w.request.GetMaxLifetime()) + expirationMargin)
+}
+
+func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
+	timestamp, err := dataprotocol.DecodeTimestampReply(frame.Body)
+	if err != nil || frame.Kind != dataprotocol.KindCommitted {
+		return wire.ErrMalformed
+	}
+	w.client.lastCommit.Raise(timestamp)
+	w.deliverResult(WriteResult{Timestamp: timestamp, NodeID: w.target.id, Region: w.target.location.Load().region})
+	return nil
+}
+
+// failCall reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
+// The exceptions are the refusals that are decided at apply, and recorded like a success. An expired
+// RequestID is ambiguous by itself, because an earlier call may have used it.
+func (w *writeCall) failCall(cause *Error) {
+	isRecorded := cause.Code == meta.CodeConditionFailed || cause.Code == meta.CodeTimestampRefused && cause.Timestamp != 0
+	if (w.isAmbiguous && !isRecorded || cause.Code == meta.CodeRequestIDExpired) && cause.Code != meta.CodeOutcomeUnknown {
+		cause = meta.NewError(meta.CodeOutcomeUnknown, "the write may or may not take effect: %s", cause.Message)
+	}
+	w.deliverResult(WriteResult{Err: exportError(cause)})
+}
+
+func (w *writeCall) deliverResult(result WriteResult) {
+	client, done, group, index := w.client, w.done, w.group, w.groupIndex
+	client.memory.Release(w.reservedBytes)
+	w.done, w.group, w.reservedBytes, w.request.Key, w.request.Value, w.key = nil, nil, 0, nil, nil, nil
+	if cap(w.storage) > maxPooledBufferBytes {
+		w.storage = nil
+	}
+	client.writeCalls.Put(w)
+	if done != nil {
+		done(result)
+		return
+	}
+	group.results[index] = result
+	if group.remainingCount.Add(-1) == 0 {
+		close(group.finished)
+	}
+}

@@ -1,0 +1,138 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// Conn is a TCP connection whose reads and writes bypass the Go scheduler's system call hooks.
+// The calls never block, and the hooks wake the runtime's monitor thread, which makes up a third of
+// the cost of a message to an idle process (journal/transport.md).
+type Conn struct {
+	net.Conn
+	raw            syscall.RawConn
+	reader, writer socketCall
+	drain          drainTracker
+	// batched is nil until MoveToPoller, and then takes the place of the embedded connection.
+	batched atomic.Pointer[io.ReadCloser]
+}
+
+// socketCall is the state of the calls in one direction, so that a call allocates no closure.
+type socketCall struct {
+	mutex sync.Mutex
+	data  []byte
+	// mustWait makes attempt return false, so that it is repeated, while the socket is not ready.
+	mustWait bool
+	size     int
+	err      error
+	attempt  func(descriptor uintptr) (isFinished bool)
+}
+
+// New returns a connection that behaves like conn, with fewer thread wake-ups.
+func New(conn *net.TCPConn) *Conn {
+	s := &Conn{Conn: conn}
+	s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+	s.reader.bindSystemCall(s.drain.readTracked)
+	s.writer.bindSystemCall(writeDescriptor)
+	return s
+}
+
+func (c *socketCall) bindSystemCall(call func(descriptor uintptr, data []byte) (int, error)) {
+	c.attempt = func(descriptor uintptr) bool {
+		for c.err = syscall.EINTR; c.err == syscall.EINTR; { //nolint:errorlint // A system call's error is never wrapped.
+			c.size, c.err = call(descriptor, c.data)
+		}
+		if c.err == syscall.EAGAIN { //nolint:errorlint // As above.
+			c.size, c.err = 0, nil
+			return !c.mustWait
+		}
+		return true
+	}
+}
+
+// runLocked makes one successful call, through poll, which is a method of a syscall.RawConn.
+func (c *socketCall) runLocked(name string, poll func(func(uintptr) bool) error, data []byte, mustWait bool) (int, error) {
+	c.data, c.mustWait = data, mustWait
+	err := poll(c.attempt)
+	c.data = nil
+	if err == nil {
+		err = os.NewSyscallError(name, c.err)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return c.size, nil
+}
+
+func (s *Conn) Read(buffer []byte) (int, error) {
+	if batched := s.batched.Load(); batched != nil {
+		return (*batched).Read(buffer)
+	}
+	s.reader.mutex.Lock()
+	defer s.reader.mutex.Unlock()
+	size, err := s.reader.runLocked("read", s.raw.Read, buffer, true)
+	if size == 0 && err == nil && len(buffer) > 0 {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+func (s *Conn) Write(data []byte) (writtenBytes int, err error) {
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	for err == nil && writtenBytes < len(data) {
+		var size int
+		size, err = s.writer.runLocked("write", s.raw.Write, data[writtenBytes:], true)
+		writtenBytes += size
+	}
+	return writtenBytes, err
+}
+
+// tryWrite writes what the kernel takes at once.
+func (s *Conn) tryWrite(data []byte) (int, error) {
+	s.writer.mutex.Lock()
+	defer s.writer.mutex.Unlock()
+	return s.writer.runLocked("write", s.raw.Write, data, false)
+}
+
+// MoveToPoller is called between two reads. Afterwards the socket takes no writes and no deadlines.
+// If poller cannot take it, the socket stays as it is.
+func (s *Conn) MoveToPoller(poller *BatchPoller) {
+	var batched io.ReadCloser
+	var err error
+	if s.raw.Control(func(descriptor uintptr) { batched, err = poller.addSocket(descriptor) }) != nil || err != nil {
+		return
+	}
+	s.batched.Store(&batched)
+	// Only closing its descriptor takes a connection out of Go's poller. If that fails, Close has come first.
+	if s.Conn.Close() != nil {
+		_ = batched.Close()
+	}
+}
+
+func (s *Conn) Close() error {
+	err := s.Conn.Close()
+	if batched := s.batched.Load(); batched != nil {
+		return (*batched).Close()
+	}
+	return err
+}
+
+// FindConn returns the Conn below conn and its wrappers, such as TLS, or nil.
+func FindConn(conn net.Conn) *Conn {
+	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+		return FindConn(wrapper.NetConn())
+	}
+	found, _ := conn.(*Conn)
+	return found
+}
+
+// AbortConnection closes the connection and discards the bytes that the kernel still holds.
+func (s *Conn) AbortConnection() {
+	_ = s.Conn.(*net.TCPConn).SetLinger(0)
+	_ = s.Close()
+}

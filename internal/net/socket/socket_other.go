@@ -1,0 +1,26 @@
+//go:build !linux
+
+package socket
+
+import (
+	"syscall"
+	"time"
+)
+
+// SetAcknowledgementTimeout does nothing where TCP_USER_TIMEOUT is missing. A connection
+// through a silent partition then recovers with TCP's own retransmissions.
+func SetAcknowledgementTimeout(syscall.RawConn, time.Duration) error { return nil }
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Read(int(descriptor), buffer)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
+
+// isInputClosed misses an end that follows unread input, since only Linux has POLLRDHUP.
+func isInputClosed(descriptor uintptr) bool {
+	size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	return size == 0 && err == nil
+}
