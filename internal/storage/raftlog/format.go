@@ -11,7 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// A segment is a header page, two slot pages, and then one block per synced write, followed by zeros.
+// A segment is a header page, two slot pages, and then one block per synced write, followed by zeros or the
+// blocks of an earlier segment.
 // A sync without records overwrites the older slot instead of adding a block, so an idle log does not grow.
 // Integers are little-endian. docs/storage.md has the field tables.
 const (
@@ -30,6 +31,8 @@ const (
 	segmentSuffix = ".log"
 	// temporaryName is the name of a segment until its header is durable.
 	temporaryName = "segment.tmp"
+	// spareName is the name of a removed segment until its file is reused.
+	spareName = "segment.spare"
 )
 
 // ErrCorrupt reports that data which was synced is damaged or missing.
@@ -98,11 +101,13 @@ type blockHeader struct {
 	payloadChecksum uint32
 }
 
-func (h blockHeader) encodeHeader(marker uint64) []byte {
-	data := byteOrder.AppendUint64(make([]byte, 0, blockHeaderBytes), marker)
-	data = byteOrder.AppendUint64(data, uint64(h.counter))
-	data = byteOrder.AppendUint64(data, uint64(h.end))
-	return appendChecksum(byteOrder.AppendUint32(data, h.payloadChecksum))
+func (h blockHeader) appendTo(data []byte, marker uint64) []byte {
+	start := len(data)
+	for _, field := range [...]uint64{marker, uint64(h.counter), uint64(h.end)} {
+		data = byteOrder.AppendUint64(data, field)
+	}
+	data = byteOrder.AppendUint32(data, h.payloadChecksum)
+	return byteOrder.AppendUint32(data, computeChecksum(data[start:]))
 }
 
 // decodeBlockHeader returns false unless data starts with an intact header that has the given marker.

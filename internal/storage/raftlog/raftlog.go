@@ -23,7 +23,7 @@ type Log struct {
 	fs             vfs.FS
 	directory      string
 	segmentsAtOpen []uint64
-	removalMutex   sync.Mutex
+	spare          spareSegment
 
 	// The writer goroutine owns writer once Replay has returned.
 	writer     segmentWriter
@@ -41,15 +41,19 @@ type Log struct {
 
 // group is the work of one group commit. Its size is bounded by the caller's limit on pending requests.
 type group struct {
-	records []byte
-	// rotations holds, for each Rotate, the length that records had.
-	rotations []int
+	// blocks is never empty. Each Rotate adds one, which starts a segment.
+	blocks    []block
 	callbacks []func(meta.DiskCounter, error)
 }
 
+func newGroup() group { return group{blocks: []block{newBlock(nil, 0)}} }
+
+func (g *group) getLastBlock() *block { return &g.blocks[len(g.blocks)-1] }
+
 // Open opens the log in directory, which it creates if needed. No file is created before the first Sync.
 func Open(fs vfs.FS, directory string) (*Log, error) {
-	l := &Log{fs: fs, directory: directory, writer: segmentWriter{fs: fs, directory: directory}}
+	l := &Log{fs: fs, directory: directory, spare: spareSegment{fs: fs, directory: directory}, pending: newGroup()}
+	l.writer = segmentWriter{fs: fs, directory: directory, spare: &l.spare}
 	l.hasWork.L = &l.mutex
 	err := cmp.Or(fs.MkdirAll(directory, 0o700), syncDirectory(fs, fs.PathDir(directory)))
 	if err == nil {
@@ -70,17 +74,20 @@ func (l *Log) GetCounter() meta.DiskCounter {
 }
 
 // Append buffers a copy of record. It does no I/O and wakes no goroutine.
-func (l *Log) Append(record []byte) {
+func (l *Log) Append(record []byte) { l.AppendEncoded(wire.Encoded(record)) }
+
+// AppendEncoded is Append for a record that encodes itself into the buffer of the next write. It returns the record's size.
+func (l *Log) AppendEncoded(record wire.Appender) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pending.records = wire.AppendBytes(l.pending.records, record)
+	return l.pending.getLastBlock().appendRecord(record)
 }
 
 // Rotate directs later records to a new segment, and returns its number. The next Sync creates the segment.
 func (l *Log) Rotate() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pending.rotations = append(l.pending.rotations, len(l.pending.records))
+	l.pending.blocks = append(l.pending.blocks, newBlock(nil, 0))
 	l.appendSegment++
 	return l.appendSegment
 }
@@ -112,7 +119,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) runWriter() {
-	var work group
+	work := newGroup()
 	var failure error // final: a retried fdatasync can report success for pages that the kernel has dropped
 	for l.swapGroup(&work) {
 		if failure == nil {
@@ -125,10 +132,11 @@ func (l *Log) runWriter() {
 			done(counter, failure)
 		}
 		clear(work.callbacks)
-		if !wire.IsWorthReusing(work.records) {
-			work.records = nil
+		clear(work.blocks[1:])
+		if !wire.IsWorthReusing(work.blocks[0].pages) {
+			work.blocks[0].pages = nil
 		}
-		work = group{work.records[:0], work.rotations[:0], work.callbacks[:0]}
+		work = group{work.blocks[:1], work.callbacks[:0]}
 	}
 }
 
@@ -139,30 +147,25 @@ func (l *Log) swapGroup(empty *group) bool {
 	for len(l.pending.callbacks) == 0 && !l.isClosed {
 		l.hasWork.Wait()
 	}
+	empty.blocks[0] = newBlock(empty.blocks[0].pages, l.pending.getLastBlock().getNextHeaderOffset())
 	l.pending, *empty = *empty, l.pending
 	return len(empty.callbacks) > 0
 }
 
 func (l *Log) writeGroup(work *group) error {
 	counterBefore, segmentEnd := l.writer.counter, l.segmentEnd
-	start := 0
-	for index := range len(work.rotations) + 1 {
+	for index := range work.blocks {
 		if index > 0 || l.writer.file == nil {
 			if err := l.writer.createSegment(segmentEnd); err != nil {
 				return err
 			}
 			segmentEnd++
 		}
-		end := len(work.records)
-		if index < len(work.rotations) {
-			end = work.rotations[index]
-		}
-		if end > start {
-			if err := l.writer.writeBlock(work.records[start:end]); err != nil {
+		if block := &work.blocks[index]; len(block.getPayload()) > 0 {
+			if err := l.writer.writeBlock(block); err != nil {
 				return err
 			}
 		}
-		start = end
 	}
 	if l.writer.counter == counterBefore {
 		if err := l.writer.writeSlot(); err != nil {

@@ -73,7 +73,7 @@ func TestRecordsOfAllSizesSurviveOnDisk(t *testing.T) {
 	log, _, err := replayLog(t, vfs.Default, directory, 0)
 	testkit.RequireNoError(t, err)
 	var expected []string
-	for index, size := range []int{0, 1, 4000, pageBytes - blockHeaderBytes - 2, 70_000, 3*maxWriteBytes + 5, 9} {
+	for index, size := range []int{0, 1, 4000, pageBytes - blockHeaderBytes - 2, 70_000, 127, 128, 16_383, 16_384, 6<<20 + 5, 9} {
 		expected = append(expected, strings.Repeat(string(rune('a'+index)), size))
 		testkit.RequireNoError(t, syncRecords(log, expected[index]))
 	}
@@ -114,7 +114,7 @@ func TestSyncsDuringASyncShareOneWriteAndCompleteInOrder(t *testing.T) {
 	var isBlocking atomic.Bool
 	blocked, released := make(chan struct{}), make(chan struct{})
 	log := openLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWriteAt && isBlocking.Load() && syncCount.Add(1) == 1 {
+		if op.Kind == errorfs.OpFileSyncData && isBlocking.Load() && syncCount.Add(1) == 1 {
 			close(blocked)
 			<-released
 		}
@@ -263,7 +263,7 @@ func runUntilCrash(t *testing.T, random *rand.Rand, fs *vfs.MemFS, model *crashM
 		return nil
 	})), testDirectory, model.firstSegment)
 	testkit.RequireNoError(t, err)
-	for remainingOperations = 1 + random.IntN(50); crashed == nil; {
+	for remainingOperations = 1 + random.IntN(100); crashed == nil; {
 		segment, segmentStart := uint64(0), 0
 		for range random.IntN(4) {
 			if random.IntN(6) == 0 {

@@ -114,15 +114,15 @@ func (l *Log) RemoveBefore(segment uint64) error {
 	if segment > 0 && segment >= segmentEnd {
 		return fmt.Errorf("cannot remove the Raft log below segment %d, which has not been synced", segment)
 	}
-	l.removalMutex.Lock()
-	defer l.removalMutex.Unlock()
+	l.spare.mutex.Lock()
+	defer l.spare.mutex.Unlock()
 	numbers, err := l.listSegments()
 	if err != nil {
 		return err
 	}
 	count, _ := slices.BinarySearch(numbers, segment)
 	for _, number := range numbers[:count] {
-		if err := cmp.Or(l.fs.Remove(l.getSegmentPath(number)), syncDirectory(l.fs, l.directory)); err != nil {
+		if err := l.spare.removeSegmentLocked(l.getSegmentPath(number)); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,7 @@ package raftlog
 import (
 	"cmp"
 	"math/rand/v2"
-	"unsafe"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,9 +17,10 @@ const (
 	maxZeroFillBytes = 1 << 20
 	// maxZeroFilledBlockBytes is the block size above which writing everything twice costs more than it saves.
 	maxZeroFilledBlockBytes = 128 << 10
-	// maxWriteBytes bounds the staging buffer. A larger block takes several writes.
-	maxWriteBytes = 2 << 20
 )
+
+// getZeros returns maxZeroFillBytes of page-aligned zeros, which all logs share.
+var getZeros = sync.OnceValue(func() []byte { return allocatePages(maxZeroFillBytes) })
 
 // syncGate is a file system that stalls syncs for fault injection. AIO bypasses its files, so it is asked directly.
 type syncGate interface {
@@ -31,6 +32,7 @@ type syncGate interface {
 type segmentWriter struct {
 	fs        vfs.FS
 	directory string
+	spare     *spareSegment
 
 	counter meta.DiskCounter // of the last synced write
 	end     int64            // of the newest segment's blocks
@@ -41,7 +43,7 @@ type segmentWriter struct {
 	fileBytes int64
 	nextSlot  int64
 	tail      []byte // the bytes between the last page boundary and end
-	staging   []byte // page-aligned
+	slot      []byte // the buffer of writeSlot
 }
 
 // createSegment durably adds an empty segment, and directs later writes to it.
@@ -51,15 +53,17 @@ func (w *segmentWriter) createSegment(number uint64) error {
 	}
 	header := segmentHeader{number: number, marker: rand.Uint64() | 1, counter: w.counter, previousEnd: w.end}
 	temporaryPath := w.fs.PathJoin(w.directory, temporaryName)
-	file, err := w.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, fileBytes, err := w.spare.createFile(temporaryPath, w.end)
 	if err != nil {
 		return err
 	}
 	if enableDirectIO(file) {
 		w.async = newAsyncWriter(temporaryPath)
 	}
-	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, 0, w.tail[:0]
-	if err := w.writeSynced(0, firstBlockStart, header.encodeHeader()); err != nil {
+	w.file, w.marker, w.end, w.fileBytes, w.tail = file, header.marker, firstBlockStart, fileBytes, w.tail[:0]
+	pages := allocatePages(firstBlockStart)
+	copy(pages, header.encodeHeader())
+	if err := w.writeSynced(pages, 0, 0); err != nil {
 		return err
 	}
 	if err := w.fs.Rename(temporaryPath, w.fs.PathJoin(w.directory, formatSegmentName(number))); err != nil {
@@ -85,66 +89,46 @@ func (w *segmentWriter) closeSegment() error {
 func (w *segmentWriter) writeSlot() error {
 	w.counter++
 	w.nextSlot = (w.nextSlot + 1) % slotCount
-	offset := firstSlotOffset + w.nextSlot*pageBytes
-	return w.writeSynced(offset, offset+pageBytes, blockHeader{counter: w.counter, end: w.end}.encodeHeader(w.marker))
+	w.slot = padToPages(blockHeader{counter: w.counter, end: w.end}.appendTo(w.slot[:0], w.marker))
+	return w.writeSynced(w.slot, firstSlotOffset+w.nextSlot*pageBytes, 0)
 }
 
-// writeBlock makes payload and the next counter durable.
-func (w *segmentWriter) writeBlock(payload []byte) error {
+// writeBlock makes the block's payload and the next counter durable.
+func (w *segmentWriter) writeBlock(b *block) error {
 	w.counter++
-	start := w.end - int64(len(w.tail))
-	w.end += int64(blockHeaderBytes + len(payload))
-	writeEnd := roundUpToPage(w.end)
-	if writeEnd > w.fileBytes && len(payload) <= maxZeroFilledBlockBytes {
-		writeEnd += min(max(w.fileBytes, minZeroFillBytes), maxZeroFillBytes)
+	start, payload := w.end-int64(b.headerOffset), b.getPayload()
+	w.end = start + int64(len(b.pages))
+	var zeroFillBytes int64
+	if w.end > w.fileBytes && len(payload) <= maxZeroFilledBlockBytes {
+		zeroFillBytes = min(max(w.fileBytes, minZeroFillBytes), maxZeroFillBytes)
 	}
-
 	header := blockHeader{counter: w.counter, end: w.end, payloadChecksum: computeChecksum(payload)}
-	w.tail = append(w.tail, header.encodeHeader(w.marker)...)
-	err := w.writeSynced(start, writeEnd, w.tail, payload)
-
-	tailLength := int(w.end % pageBytes)
-	w.tail = append(w.tail, payload[max(0, len(payload)-tailLength):]...)
-	w.tail = append(w.tail[:0], w.tail[len(w.tail)-tailLength:]...)
-	return err
+	header.appendTo(append(b.pages[:0], w.tail...), w.marker)
+	w.tail = append(w.tail[:0], b.pages[len(b.pages)-b.getNextHeaderOffset():]...)
+	b.pages = padToPages(b.pages)
+	return w.writeSynced(b.pages, start, zeroFillBytes)
 }
 
-// writeSynced fills the pages in [start, end) with parts and then zeros, and syncs them.
-func (w *segmentWriter) writeSynced(start, end int64, parts ...[]byte) error {
+// writeSynced writes aligned pages at offset, then zeroFillBytes of zeros, and syncs them.
+func (w *segmentWriter) writeSynced(pages []byte, offset, zeroFillBytes int64) error {
+	end := offset + int64(len(pages))
 	// Extending the file would block in the kernel even with AIO.
-	isAsync := w.async != nil && end <= w.fileBytes && end-start <= maxWriteBytes
-	w.fileBytes = max(w.fileBytes, end)
-	for start < end {
-		pages := w.getStaging(int(min(end-start, maxWriteBytes)))
-		unfilled := pages
-		for index, part := range parts {
-			count := copy(unfilled, part)
-			parts[index], unfilled = part[count:], unfilled[count:]
+	if w.async != nil && end <= w.fileBytes {
+		if gate, isGated := w.fs.(syncGate); isGated {
+			gate.WaitUntilResumed()
 		}
-		clear(unfilled)
-		if isAsync {
-			if gate, isGated := w.fs.(syncGate); isGated {
-				gate.WaitUntilResumed()
-			}
-			return w.async.writeSynced(pages, start)
-		}
-		if _, err := w.file.WriteAt(pages, start); err != nil {
-			return err
-		}
-		start += int64(len(pages))
+		return w.async.writeSynced(pages, offset)
+	}
+	w.fileBytes = max(w.fileBytes, end+zeroFillBytes)
+	_, err := w.file.WriteAt(pages, offset)
+	if err == nil && zeroFillBytes > 0 {
+		_, err = w.file.WriteAt(getZeros()[:zeroFillBytes], end)
+	}
+	if err != nil {
+		return err
 	}
 	return w.file.SyncData()
 }
-
-func (w *segmentWriter) getStaging(sizeBytes int) []byte {
-	if len(w.staging) < sizeBytes {
-		buffer := make([]byte, min(2*sizeBytes, maxWriteBytes)+pageBytes)
-		w.staging = buffer[-uintptr(unsafe.Pointer(&buffer[0]))%pageBytes:]
-	}
-	return w.staging[:sizeBytes]
-}
-
-func roundUpToPage(offset int64) int64 { return (offset + pageBytes - 1) / pageBytes * pageBytes }
 
 func syncDirectory(fs vfs.FS, directory string) error {
 	file, err := fs.OpenDir(directory)

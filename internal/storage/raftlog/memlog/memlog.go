@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
 // Log implements store.Log. It is not safe for concurrent use.
@@ -74,6 +75,13 @@ func (l *Log) GetCounter() meta.DiskCounter { return l.counter }
 // Append implements store.Log.
 func (l *Log) Append(record []byte) {
 	l.entries = append(l.entries, entry{segment: l.appendSegment, record: bytes.Clone(record)})
+}
+
+// AppendEncoded implements store.Log.
+func (l *Log) AppendEncoded(record wire.Appender) int {
+	encoded := record.AppendTo(nil)
+	l.Append(encoded)
+	return len(encoded)
 }
 
 // Rotate implements store.Log.
