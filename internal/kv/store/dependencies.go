@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
@@ -37,6 +38,8 @@ type Log interface {
 	GetCounter() meta.DiskCounter
 	// Append buffers a copy of record. It does no I/O.
 	Append(record []byte)
+	// AppendEncoded is Append for a record that encodes itself into the buffer. It returns the size of the record.
+	AppendEncoded(record wire.Appender) int
 	// Sync starts making all appended records durable, with a write even if there are none, and calls done
 	// from any goroutine. Calls complete in order. After one error, every later call fails.
 	Sync(done func(counter meta.DiskCounter, err error))

@@ -73,16 +73,16 @@ func FuzzLogRecord(f *testing.F) {
 	var seeds [][]byte
 	for _, kind := range []recordKind{recordAppend, recordSnapshot, recordDestroy} {
 		record := logRecord{kind: kind, rangeID: 3, replicaID: 1, hardState: raftpb.HardState{Term: 2, Vote: 1, Commit: 5}, entries: seedEntries, snapshot: []byte("x")}
-		seeds = append(seeds, record.appendTo(nil))
+		seeds = append(seeds, record.AppendTo(nil))
 	}
 	watermarks := logRecord{kind: recordWatermarks, watermarks: closedts.Record{
 		Streams:  []closedts.StreamTimestamp{{ID: closedts.StreamID{Sender: 2, Epoch: 4}, Closed: 70}},
 		Replicas: []closedts.ReplicaWatermark{{RangeID: 3, ReplicaID: 1}},
 	}}
-	seeds = append(seeds, watermarks.appendTo(nil))
+	seeds = append(seeds, watermarks.AppendTo(nil))
 	fuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
 		record, err := decodeLogRecord(encoded)
-		return record.appendTo(nil), err
+		return record.AppendTo(nil), err
 	}, seeds...)
 }
 

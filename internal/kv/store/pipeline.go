@@ -39,7 +39,7 @@ type pipeline struct {
 
 	envelopes [prefetch.GroupSize]envelope
 	batch     applyBatch
-	record    []byte
+	record    logRecord
 	command   replica.Command
 	effect    replica.Effect
 }

@@ -25,9 +25,6 @@ const (
 	recordExclusions
 )
 
-// maxRetainedRecordBytes bounds the encoding buffer that is kept between records.
-const maxRetainedRecordBytes = 4 << 20
-
 // logRecord is one record of the node's shared log. Replaying the records in order, and applying
 // entries as soon as a hard state commits them, repeats everything that the engine may have lost.
 type logRecord struct {
@@ -42,7 +39,8 @@ type logRecord struct {
 	exclusions absences         // recordExclusions
 }
 
-func (l *logRecord) appendTo(buffer []byte) []byte {
+// AppendTo implements wire.Appender.
+func (l *logRecord) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, l.kind), l.rangeID), l.replicaID)
 	switch l.kind {
 	case recordAppend:
@@ -90,10 +88,8 @@ func (s *Store) appendRecord(r *localReplica, record *logRecord) {
 }
 
 func (s *Store) appendNodeRecord(record *logRecord) {
-	encoded := record.appendTo(s.pipeline.record[:0])
-	s.deps.Log.Append(encoded)
-	if cap(encoded) <= maxRetainedRecordBytes {
-		s.pipeline.record = encoded
-	}
-	s.checkpoints.logBytes += int64(len(encoded))
+	// The log takes an interface, so passing record itself would allocate it.
+	s.pipeline.record = *record
+	s.checkpoints.logBytes += int64(s.deps.Log.AppendEncoded(&s.pipeline.record))
+	s.pipeline.record = logRecord{}
 }
