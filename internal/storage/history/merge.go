@@ -168,7 +168,11 @@ func (m *Merge) addVersion(c *Cursor) {
 	}
 	if !m.isShadowed {
 		m.isShadowed = true
-		m.base.replaceKey(c.Key, c.Version)
+		version := c.Version
+		if resolve := m.store.config.ResolveValue; resolve != nil && !version.IsTombstone {
+			version.Value = resolve(version.Value)
+		}
+		m.base.replaceKey(c.Key, version)
 	}
 }
 
