@@ -168,11 +168,7 @@ func (m *Merge) addVersion(c *Cursor) {
 	}
 	if !m.isShadowed {
 		m.isShadowed = true
-		version := c.Version
-		if resolve := m.store.config.ResolveValue; resolve != nil && !version.IsTombstone {
-			version.Value = resolve(version.Value)
-		}
-		m.base.replaceKey(c.Key, version)
+		m.base.replaceKey(c.Key, c.Version)
 	}
 }
 

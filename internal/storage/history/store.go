@@ -27,8 +27,6 @@ type Config struct {
 	MaxGenerationCount int
 	// FindRangeEnd returns the end of the range that holds key, or nil. It affects only the cost of reads.
 	FindRangeEnd func(key []byte) []byte
-	// ResolveValue, if not nil, replaces each value that a merge moves to the base.
-	ResolveValue func(value []byte) []byte
 	// Observer is nil, except in the simulation.
 	Observer Observer
 }
