@@ -4,8 +4,3 @@ package prefetch
 
 // loadRange prefetches every cache line of the sizeBytes at address.
 func loadRange(address, sizeBytes uintptr)
-
-// loadLines prefetches the cache line of each address.
-//
-//go:noescape
-func loadLines(addresses []uintptr)

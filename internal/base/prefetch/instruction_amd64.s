@@ -13,19 +13,3 @@ next:
 	CMPQ       AX, BX
 	JB         next
 	RET
-
-// func loadLines(addresses []uintptr)
-TEXT ·loadLines(SB), NOSPLIT, $0-24
-	MOVQ addresses_base+0(FP), AX
-	MOVQ addresses_len+8(FP), BX
-
-next:
-	DECQ       BX
-	JS         done
-	MOVQ       (AX), CX
-	PREFETCHT0 (CX)
-	ADDQ       $8, AX
-	JMP        next
-
-done:
-	RET

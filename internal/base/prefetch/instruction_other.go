@@ -3,5 +3,3 @@
 package prefetch
 
 func loadRange(_, _ uintptr) {}
-
-func loadLines([]uintptr) {}

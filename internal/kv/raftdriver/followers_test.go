@@ -97,7 +97,7 @@ func TestCommitEntryDoesNotCommitAReplacement(t *testing.T) {
 			group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 2, Term: 4, Index: 1, LogTerm: 1, Entries: []raftpb.Entry{{Index: 2, Term: 4}}})
 		}
 		group.CommitEntry(replica.EntryID{Index: 2, Term: 3}, 3)
-		if commit := group.TakeReady().Commit; commit != expectedCommit {
+		if commit := takeReady(&group).HardState.Commit; commit != expectedCommit {
 			t.Errorf("entry replaced: %t; commit index %d, expected %d", isReplaced, commit, expectedCommit)
 		}
 	}

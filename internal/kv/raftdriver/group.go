@@ -1,14 +1,18 @@
 // Package raftdriver runs one replica's side of a range's Raft group. It does no I/O.
+//
+// etcd/raft runs elections, conflict resolution, probing, snapshots, transfers and configuration changes. In a stable term
+// the group has no Raft node, whose dozen objects would all be cache misses, and handles appends, acknowledgements
+// and heartbeats directly (journal/direct-replication.md).
 package raftdriver
 
 import (
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
@@ -20,27 +24,45 @@ const (
 	maxInflightBytes    = 16 << 20
 )
 
+// mode says which state machine handles a group's input.
+type mode uint8
+
+const (
+	// modeDirectFollower appends at the end of the log; see direct_follower.go. A group starts in it.
+	modeDirectFollower mode = iota
+	// modeDirectLeader replicates to followers that keep up; see direct_leader.go.
+	modeDirectLeader
+	// modeLibrary passes everything to a Raft node. It begins with any input that a direct mode does not handle,
+	// and ends once the node has no work and a direct mode's conditions hold.
+	modeLibrary
+)
+
 // Group is one replica's side of a range's Raft group.
 //
 // It has no election timer and is never ticked on a schedule: its owner calls Campaign and
 // SendHeartbeats when node-level failure detection says so.
 type Group struct {
 	Log Log
-	id  meta.ReplicaID
 	// state is the replica's applied state.
 	state     *replica.State
 	hardState raftpb.HardState
-	// node is nil until it is needed, and again whenever a follower has applied its whole log.
-	node *raft.RawNode
-	// direct is empty unless node is nil. deliveredIndex is the CommitIndex of the last Ready made from it.
-	direct         directAppend
-	deliveredIndex meta.LogIndex
-	// footprint is nil, or locates node for prefetching.
-	footprint prefetch.Footprint
-	// lastIndex includes the leader's proposals that have not yet been in a Ready.
+	// lastIndex includes the proposals and direct appends that have not yet been in a Ready.
 	lastIndex meta.LogIndex
 	// configIndex is at or above the index of every configuration change in the log.
 	configIndex meta.LogIndex
+	// node is not nil exactly in modeLibrary.
+	node *raft.RawNode
+	// directCommit is the highest commit index that a direct mode has reached, and pending the messages of its next Ready.
+	directCommit meta.LogIndex
+	pending      directMessages
+
+	id meta.ReplicaID
+	// unreachableID is the last follower that has been paused, until it sends a message.
+	unreachableID meta.ReplicaID
+	mode          mode
+	// isReadyInProgress is true from TakeReady to Advance.
+	isReadyInProgress bool
+	leader            directLeader
 }
 
 // Init starts the group with an empty log after state. logBytes accounts for the entries in memory.
@@ -52,11 +74,11 @@ func (g *Group) Init(id meta.ReplicaID, state *replica.State, logBytes *int64) {
 // ResetLog empties the log, to continue after a snapshot.
 func (g *Group) ResetLog(index meta.LogIndex, term meta.Term) {
 	g.Log.Reset(index, term)
-	g.lastIndex = index
+	g.lastIndex, g.directCommit, g.pending = index, 0, directMessages{}
 	g.mergeHardState(raftpb.HardState{Term: uint64(term), Commit: uint64(index)})
 }
 
-// Append records what a Ready, or a record replayed from disk, says about the log and the hard state.
+// Append records what a Raft node, or a record replayed from disk, says about the log and the hard state.
 func (g *Group) Append(hardState raftpb.HardState, entries []raftpb.Entry) error {
 	g.mergeHardState(hardState)
 	for i := range entries {
@@ -104,22 +126,32 @@ func (g *Group) CommitEntry(id replica.EntryID, informer meta.ReplicaID) bool {
 // GetRole returns the current term, and whether this replica leads it.
 func (g *Group) GetRole() (term meta.Term, isLeader bool) {
 	if g.node == nil {
-		return meta.Term(g.hardState.Term), false
+		return meta.Term(g.hardState.Term), g.mode == modeDirectLeader
 	}
 	status := g.node.BasicStatus()
 	return meta.Term(status.Term), status.RaftState == raft.StateLeader
 }
 
+// getNode enters modeLibrary.
 func (g *Group) getNode() *raft.RawNode {
-	if g.node != nil {
-		return g.node
+	switch g.mode {
+	case modeDirectFollower:
+		g.node = g.newNode((*groupStorage)(g), max(g.state.AppliedIndex, g.directCommit))
+	case modeDirectLeader:
+		g.node = g.restoreLeaderNode()
+	case modeLibrary:
 	}
+	g.mode = modeLibrary
+	return g.node
+}
+
+func (g *Group) newNode(storage raft.Storage, applied meta.LogIndex) *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(g.id),
 		ElectionTick:              math.MaxInt32,
 		HeartbeatTick:             1,
-		Storage:                   (*groupStorage)(g),
-		Applied:                   uint64(max(g.state.AppliedIndex, g.deliveredIndex)),
+		Storage:                   storage,
+		Applied:                   uint64(applied),
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           maxInflightMessages,
@@ -132,65 +164,51 @@ func (g *Group) getNode() *raft.RawNode {
 	if err != nil {
 		panic(err)
 	}
-	g.node = node
-	g.replayDirectAppend()
 	return node
 }
 
-// Step delivers a message. Raft refuses only replies from former members, which need no answer.
-func (g *Group) Step(message *raftpb.Message) {
-	if !g.tryDirectAppend(message) && !g.tryDirectHeartbeat(message) {
-		_ = g.getNode().Step(*message)
-	}
-}
-
-// Ready is a group's pending work.
-type Ready struct {
-	raft.Ready
-	// CommitIndex is the index through which to apply the log, or zero. It replaces CommittedEntries.
-	CommitIndex meta.LogIndex
-}
-
-// HasReady reports whether there is work for TakeReady.
-func (g *Group) HasReady() bool { return g.direct.leader != 0 || g.node != nil && g.node.HasReady() }
-
-// TakeReady returns the pending work. The caller passes it to Append at once, and calls Advance before it takes more.
-func (g *Group) TakeReady() Ready {
-	if g.node == nil {
-		return g.takeDirectReady()
-	}
-	ready := Ready{Ready: g.node.Ready()}
-	if count := len(ready.CommittedEntries); count > 0 {
-		ready.CommitIndex = meta.LogIndex(ready.CommittedEntries[count-1].Index)
-		// A replica that forgot the commit of its range's growth would wait for the vote of a lost disk.
-		ready.MustSync = ready.MustSync || g.isGrowing()
-	}
-	return ready
-}
-
-// Advance reports that the last Ready is durable and handled. It frees the Raft node of a follower that has a leader
-// and nothing in flight. To Raft, the next use is a restart.
-func (g *Group) Advance() {
-	if g.node == nil {
+// releaseNode leaves modeLibrary, if a direct mode can continue.
+func (g *Group) releaseNode() {
+	if g.isReadyInProgress || g.HasReady() {
 		return
 	}
-	g.node.Advance(raft.Ready{})
-	if g.lastIndex == g.state.AppliedIndex && !g.node.HasReady() {
-		if status := g.node.BasicStatus(); status.RaftState == raft.StateFollower && status.Lead != raft.None {
-			g.node, g.footprint = nil, nil
-		}
+	switch status := g.node.BasicStatus(); {
+	case g.canFollowDirectly(&status):
+		g.mode, g.node = modeDirectFollower, nil
+	case g.loadDirectLeader(&status):
+		g.mode, g.node, g.directCommit = modeDirectLeader, nil, meta.LogIndex(status.Commit)
 	}
+}
+
+// Step delivers a message. It retains the data of its entries, but not the slice of them.
+func (g *Group) Step(message *raftpb.Message) {
+	if meta.ReplicaID(message.From) == g.unreachableID {
+		g.unreachableID = 0
+	}
+	switch {
+	case g.mode == modeDirectFollower && g.stepDirectFollower(message), g.mode == modeDirectLeader && g.stepDirectLeader(message):
+		return
+	case g.mode == modeDirectLeader && g.endsLeadership(message):
+		g.mode = modeDirectFollower
+	}
+	owned := *message
+	owned.Entries = slices.Clone(message.Entries)
+	_ = g.getNode().Step(owned) // Raft refuses only replies from former members, which need no answer.
+	g.releaseNode()
 }
 
 // Propose appends command to the leader's log and returns its index, or false if Raft refuses it.
 func (g *Group) Propose(command *replica.Command, sizeHint int) (meta.LogIndex, bool) {
 	data := command.AppendTo(make([]byte, 0, sizeHint))
 	if command.Kind != replica.CommandChangeReplicas {
-		return g.finishProposal(g.node.Propose(data))
+		if g.mode == modeDirectLeader && g.isWithinWindow(1) {
+			return g.proposeDirectly(data), true
+		}
+		return g.finishProposal(g.getNode().Propose(data))
 	}
 	change := describeChange(g.state.Descriptor, command.Descriptor)
 	change.Context = data
-	index, isAppended := g.finishProposal(g.node.ProposeConfChange(change))
+	index, isAppended := g.finishProposal(g.getNode().ProposeConfChange(change))
 	g.configIndex = g.lastIndex
 	return index, isAppended
 }
@@ -217,16 +235,30 @@ func (g *Group) StepDown() {
 }
 
 // TransferLeadership makes target campaign once it has the whole log. Meanwhile the leader can propose nothing.
-func (g *Group) TransferLeadership(target meta.ReplicaID) { g.node.TransferLeader(uint64(target)) }
+func (g *Group) TransferLeadership(target meta.ReplicaID) { g.getNode().TransferLeader(uint64(target)) }
 
 // CancelLeadershipTransfer lets the leader propose again. To etcd/raft, a transfer to the leader itself ends the pending one.
-func (g *Group) CancelLeadershipTransfer() { g.node.TransferLeader(uint64(g.id)) }
+func (g *Group) CancelLeadershipTransfer() { g.getNode().TransferLeader(uint64(g.id)) }
 
 // SendHeartbeats makes the leader send heartbeats. Their replies restart any stalled replication.
-func (g *Group) SendHeartbeats() { g.node.Tick() }
+func (g *Group) SendHeartbeats() {
+	if g.mode == modeDirectLeader {
+		g.pending.heartbeats = 1<<g.leader.followerCount - 1
+	} else {
+		g.node.Tick()
+	}
+}
 
 // PauseReplication stops appends to a follower until it answers a heartbeat.
-func (g *Group) PauseReplication(follower meta.ReplicaID) { g.node.ReportUnreachable(uint64(follower)) }
+func (g *Group) PauseReplication(follower meta.ReplicaID) {
+	g.unreachableID = follower
+	if g.mode != modeDirectLeader {
+		g.node.ReportUnreachable(uint64(follower))
+		g.releaseNode()
+	} else if progress, _ := g.leader.findFollower(follower); progress != nil {
+		progress.isPaused = true
+	}
+}
 
 // AcknowledgeApplied tells the leader that a follower holds what both have applied. If the follower's own
 // acknowledgement was lost and the entries are compacted, Raft would insist on a snapshot that the follower does not need.
@@ -237,5 +269,7 @@ func (g *Group) AcknowledgeApplied(follower meta.ReplicaID, applied meta.LogInde
 
 // FinishSnapshot lets the leader probe a follower again, after a snapshot has succeeded or failed.
 func (g *Group) FinishSnapshot(follower meta.ReplicaID) {
-	g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)
+	if g.mode == modeLibrary {
+		g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)
+	}
 }

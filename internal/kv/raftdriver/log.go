@@ -11,8 +11,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// entryOverheadBytes is the memory of an entry apart from its data.
-const entryOverheadBytes = 64
+const (
+	// entryOverheadBytes is the memory of an entry apart from its data.
+	entryOverheadBytes = 64
+	// maxReusedEntries is the capacity up to which a log keeps its array, so that appends allocate nothing.
+	maxReusedEntries = 16
+)
 
 // Log is the part of a range's Raft log that is still needed, all in memory: the entries that are not
 // yet applied, and the applied ones that a follower may lack. The copy on disk is read only at start.
@@ -20,9 +24,11 @@ type Log struct {
 	// compactedIndex and compactedTerm identify the entry before entries[0].
 	compactedIndex meta.LogIndex
 	compactedTerm  meta.Term
-	// Elements are never overwritten, because Raft messages alias them.
-	entries []raftpb.Entry
-	// totalBytes is shared by all logs of a node.
+	// The last stagedCount entries wait for the Ready of a direct mode. Exported methods do not show them.
+	entries     []raftpb.Entry
+	stagedCount int
+	// sizeBytes is the memory of entries. totalBytes is the sum for all logs of a node.
+	sizeBytes  int64
 	totalBytes *int64
 }
 
@@ -30,26 +36,22 @@ type Log struct {
 func (l *Log) GetCompactedIndex() meta.LogIndex { return l.compactedIndex }
 
 // GetLastIndex returns the index of the last entry.
-func (l *Log) GetLastIndex() meta.LogIndex { return l.compactedIndex + meta.LogIndex(len(l.entries)) }
-
-func (l *Log) getLastEntryID() replica.EntryID {
-	index := l.GetLastIndex()
-	term, _ := l.getTerm(index) // The last index always has a term.
-	return replica.EntryID{Index: index, Term: term}
+func (l *Log) GetLastIndex() meta.LogIndex {
+	return l.compactedIndex + meta.LogIndex(len(l.entries)-l.stagedCount)
 }
 
-// GetEntriesAfter returns the entries above index that the log holds.
+// GetEntriesAfter returns the entries above index that the log holds. The slice is valid until the log changes.
 func (l *Log) GetEntriesAfter(index meta.LogIndex) []raftpb.Entry {
-	return l.entries[max(index, l.compactedIndex)-l.compactedIndex:]
+	return l.entries[max(index, l.compactedIndex)-l.compactedIndex : len(l.entries)-l.stagedCount]
 }
 
 // Reset empties the log, to continue after the given entry.
 func (l *Log) Reset(index meta.LogIndex, term meta.Term) {
-	l.adjustTotalBytes(l.entries, -1)
-	l.compactedIndex, l.compactedTerm, l.entries = index, term, nil
+	l.adjustSize(l.entries, -1)
+	*l = Log{compactedIndex: index, compactedTerm: term, totalBytes: l.totalBytes}
 }
 
-// Append replaces the log from the first of entries on. It skips entries that have been compacted.
+// Append replaces the log from the first of entries on. It skips entries that have been compacted. No entry may be staged.
 func (l *Log) Append(entries []raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
@@ -62,12 +64,11 @@ func (l *Log) Append(entries []raftpb.Entry) error {
 		entries = entries[min(int(l.compactedIndex-firstIndex)+1, len(entries)):]
 		firstIndex = l.compactedIndex + 1
 	}
-	if keptCount := int(firstIndex - l.compactedIndex - 1); keptCount < len(l.entries) {
-		l.adjustTotalBytes(l.entries[keptCount:], -1)
-		l.entries = slices.Clip(l.entries[:keptCount])
-	}
-	l.adjustTotalBytes(entries, +1)
-	l.entries = append(l.entries, entries...)
+	keptCount := int(firstIndex - l.compactedIndex - 1)
+	l.adjustSize(l.entries[keptCount:], -1)
+	clear(l.entries[keptCount:])
+	l.adjustSize(entries, +1)
+	l.entries = append(l.entries[:keptCount], entries...)
 	return nil
 }
 
@@ -77,42 +78,82 @@ func (l *Log) Compact(index meta.LogIndex) {
 		return
 	}
 	count := int(index - l.compactedIndex)
-	l.adjustTotalBytes(l.entries[:count], -1)
+	l.adjustSize(l.entries[:count], -1)
 	l.compactedIndex, l.compactedTerm = index, meta.Term(l.entries[count-1].Term)
-	if l.entries = l.entries[count:]; len(l.entries) == 0 {
+	switch {
+	case cap(l.entries) <= maxReusedEntries:
+		l.entries = slices.Delete(l.entries, 0, count)
+	case len(l.entries)-count <= maxReusedEntries:
+		// Slicing would keep a burst's array alive behind a small capacity.
+		l.entries = append(make([]raftpb.Entry, 0, maxReusedEntries), l.entries[count:]...)
+	default:
+		clear(l.entries[:count])
+		l.entries = l.entries[count:]
+	}
+}
+
+// ReleaseMemory frees the array of an empty log.
+func (l *Log) ReleaseMemory() {
+	if len(l.entries) == 0 {
 		l.entries = nil
 	}
 }
 
-func (l *Log) adjustTotalBytes(entries []raftpb.Entry, sign int64) {
+func (l *Log) stageEntry(entry *raftpb.Entry) {
+	l.entries = append(l.entries, *entry)
+	l.stagedCount++
+	l.adjustSize(l.entries[len(l.entries)-1:], +1)
+}
+
+func (l *Log) getStagedEntries() []raftpb.Entry { return l.entries[len(l.entries)-l.stagedCount:] }
+
+// getLastStagedID identifies the last entry, whether it is staged or not.
+func (l *Log) getLastStagedID() replica.EntryID {
+	index := l.compactedIndex + meta.LogIndex(len(l.entries))
+	term, _ := l.getStagedTerm(index) // The last index always has a term.
+	return replica.EntryID{Index: index, Term: term}
+}
+
+func (l *Log) adjustSize(entries []raftpb.Entry, sign int64) {
+	var sizeBytes int64
 	for i := range entries {
-		*l.totalBytes += sign * int64(entryOverheadBytes+len(entries[i].Data))
+		sizeBytes += int64(entryOverheadBytes + len(entries[i].Data))
 	}
+	l.sizeBytes += sign * sizeBytes
+	*l.totalBytes += sign * sizeBytes
 }
 
 func (l *Log) getTerm(index meta.LogIndex) (meta.Term, error) {
+	if index > l.GetLastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	return l.getStagedTerm(index)
+}
+
+// getStagedTerm is getTerm for a log that includes the staged entries.
+func (l *Log) getStagedTerm(index meta.LogIndex) (meta.Term, error) {
 	switch {
 	case index < l.compactedIndex:
 		return 0, raft.ErrCompacted
 	case index == l.compactedIndex:
 		return l.compactedTerm, nil
-	case index > l.GetLastIndex():
+	case index > l.compactedIndex+meta.LogIndex(len(l.entries)):
 		return 0, raft.ErrUnavailable
 	}
 	return meta.Term(l.entries[index-l.compactedIndex-1].Term), nil
 }
 
-// getSlice returns the entries in [low, high), cut to maxBytes but not to less than one entry.
+// getSlice returns a copy of the entries in [low, high), staged or not, cut to maxBytes but not to less than one entry.
 func (l *Log) getSlice(low, high meta.LogIndex, maxBytes uint64) ([]raftpb.Entry, error) {
 	if low <= l.compactedIndex {
 		return nil, raft.ErrCompacted
 	}
-	entries := l.GetEntriesAfter(low - 1)[:high-low]
+	entries := l.entries[low-l.compactedIndex-1 : high-l.compactedIndex-1]
 	var size uint64
 	for i := range entries {
 		if size += uint64(entries[i].Size()); size > maxBytes && i > 0 {
-			return slices.Clip(entries[:i]), nil
+			return slices.Clone(entries[:i]), nil
 		}
 	}
-	return slices.Clip(entries), nil
+	return slices.Clone(entries), nil
 }

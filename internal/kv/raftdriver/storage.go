@@ -6,11 +6,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// groupStorage is a Group as raft.Storage.
+// groupStorage is a Group as raft.Storage. It includes the pending Ready of a direct mode, which precedes the node's first.
 type groupStorage Group
 
 func (s *groupStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
-	return s.hardState, DescribeSnapshot(s.state).ConfState, nil
+	hardState := s.hardState
+	hardState.Commit = max(hardState.Commit, uint64(s.directCommit))
+	return hardState, DescribeSnapshot(s.state).ConfState, nil
 }
 
 func (s *groupStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
@@ -18,11 +20,11 @@ func (s *groupStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, erro
 }
 
 func (s *groupStorage) Term(index uint64) (uint64, error) {
-	term, err := s.Log.getTerm(meta.LogIndex(index))
+	term, err := s.Log.getStagedTerm(meta.LogIndex(index))
 	return uint64(term), err
 }
 
-func (s *groupStorage) LastIndex() (uint64, error) { return uint64(s.Log.GetLastIndex()), nil }
+func (s *groupStorage) LastIndex() (uint64, error) { return uint64(s.Log.getLastStagedID().Index), nil }
 
 func (s *groupStorage) FirstIndex() (uint64, error) { return uint64(s.Log.compactedIndex) + 1, nil }
 

@@ -28,7 +28,9 @@ func (g *Group) GetAppliedPosition() witness.Position {
 func (g *Group) BuildReport(requester meta.ReplicaID) witness.Report {
 	term, isLeader := g.GetRole()
 	report := witness.Report{Term: term, Last: g.GetLastPosition(), Applied: g.GetAppliedPosition()}
-	if isLeader {
+	if follower, _ := g.leader.findFollower(requester); g.mode == modeDirectLeader && follower != nil {
+		report.Acknowledged = g.GetPosition(follower.match)
+	} else if g.mode == modeLibrary && isLeader {
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if meta.ReplicaID(id) == requester {
 				report.Acknowledged = g.GetPosition(meta.LogIndex(progress.Match))

@@ -40,6 +40,8 @@ type pipeline struct {
 	envelopes [prefetch.GroupSize]envelope
 	batch     applyBatch
 	record    logRecord
+	ready     raftdriver.Ready
+	message   raftpb.Message
 	command   replica.Command
 	effect    replica.Effect
 }
@@ -70,7 +72,7 @@ type pendingReady struct {
 	isFromRaft  bool
 	snapshot    *snapshot
 	commitIndex meta.LogIndex
-	messages    []raftpb.Message
+	outbox      raftdriver.Outbox
 	// appliedBefore is the applied index at the start of stage 3.
 	appliedBefore meta.LogIndex
 }
@@ -136,20 +138,20 @@ func (r *localReplica) processQueued() {
 	if s.now < r.heldUntil {
 		s.timers.scheduleWake(r, r.heldUntil)
 	} else if !r.isPersisting && r.group.HasReady() {
-		ready := r.group.TakeReady()
-		r.persistReady(&ready)
+		r.persistReady()
 	}
 }
 
-func (r *localReplica) persistReady(ready *raftdriver.Ready) {
-	s := r.store
-	pending := pendingReady{replica: r, isFromRaft: true, messages: ready.Messages, commitIndex: ready.CommitIndex}
-	if !raft.IsEmptySnap(ready.Snapshot) {
+func (r *localReplica) persistReady() {
+	s, ready := r.store, &r.store.pipeline.ready
+	r.group.TakeReady(ready)
+	pending := pendingReady{replica: r, isFromRaft: true, outbox: ready.Outbox, commitIndex: ready.CommitIndex}
+	if ready.Snapshot != nil {
 		r.applyAllCommitted()
-		pending.snapshot = r.persistSnapshot(ready.Snapshot.Data)
+		pending.snapshot = r.persistSnapshot(ready.Snapshot)
 	}
 	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
-		s.recordFatalError(r.group.Append(ready.HardState, ready.Entries))
+		s.recordFatalError(r.group.AppendReady(ready))
 		s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
 	}
 	r.isPersisting = true
@@ -158,6 +160,7 @@ func (r *localReplica) persistReady(ready *raftdriver.Ready) {
 	} else {
 		s.pipeline.durable.readies = append(s.pipeline.durable.readies, pending)
 	}
+	*ready = raftdriver.Ready{}
 }
 
 // SyncDisk calls done, on the store's thread, after a synced write that begins after this call, and that saves the closed timestamps.
@@ -238,9 +241,9 @@ func (p *pendingReady) finishReady() {
 		r.publishView()
 	}
 	hasReported := false
-	for i := range p.messages {
-		hasReported = r.sendRaftMessage(&p.messages[i]) || hasReported
-	}
+	r.group.VisitMessages(&p.outbox, &r.store.pipeline.message, func(message *raftpb.Message) {
+		hasReported = r.sendRaftMessage(message) || hasReported
+	})
 	if p.isFromRaft {
 		r.group.Advance()
 		r.observeRole()

@@ -12,7 +12,7 @@ type prefetchDepth uint8
 const (
 	// depthState covers the applied state, the descriptor and the view.
 	depthState prefetchDepth = iota
-	// depthRaft adds the Raft node, the end of the log, and the leader's followers and proposals.
+	// depthRaft adds the end of the log, and the leader's followers and proposals.
 	depthRaft
 	// depthApply adds the next entry to apply, and the retry records.
 	depthApply
@@ -61,7 +61,7 @@ func prefetchForWork(replicas []*localReplica, depth prefetchDepth) {
 		prefetch.LoadObject(r.view.Load())
 		prefetch.LoadObject(r.leader)
 		if depth >= depthRaft {
-			r.group.PrefetchReferences()
+			r.group.PrefetchLastEntries()
 		}
 	}
 	for _, r := range replicas {
@@ -69,9 +69,6 @@ func prefetchForWork(replicas []*localReplica, depth prefetchDepth) {
 		if depth != depthRaft {
 			prefetch.LoadSlice(r.state.Descriptor.Span.Start)
 			prefetch.LoadSlice(r.state.Descriptor.Span.End)
-		}
-		if depth >= depthRaft {
-			r.group.PrefetchNode()
 		}
 		if depth >= depthRaft && r.leader != nil {
 			prefetch.LoadSlice(r.leader.followers)

@@ -57,9 +57,6 @@ func (r *localReplica) recordOutcome(entry *raftpb.Entry, effect *replica.Effect
 		return
 	}
 	leader.appliedCount++
-	if len(p.writes) > 0 {
-		r.group.TraceFootprint()
-	}
 	p.isRejected = effect.IsRejected
 	for i := range p.writes {
 		p.writes[i].result = effect.Results[i]

@@ -9,7 +9,7 @@ import (
 const (
 	// maxMaintenanceVisits bounds the replicas visited in one interval.
 	maxMaintenanceVisits = 1024
-	// idleTimeout is the time without a write after which a replica releases its log and its Raft node.
+	// idleTimeout is the time without a write after which a replica releases its log.
 	idleTimeout = time.Minute
 )
 
@@ -60,12 +60,12 @@ func (s *Store) runMaintenance() {
 }
 
 func (r *localReplica) runMaintenanceVisit() {
-	r.group.DropFootprint()
 	if r.isIdle() {
 		// A node that is down would need a snapshot of the whole range instead of the few entries of a takeover.
 		if r.store.peers.areAllLive(r.state.Descriptor) {
 			r.group.Log.Compact(r.state.AppliedIndex)
 		}
+		r.group.Log.ReleaseMemory()
 		r.requestReconcile()
 	}
 	r.machine.Retries.ReleaseExpired(r.getClosed())

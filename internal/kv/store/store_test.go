@@ -99,7 +99,8 @@ func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
 		}
 		var actual meta.LogIndex
 		if left.group.HasReady() {
-			actual = left.group.TakeReady().CommitIndex
+			left.group.TakeReady(&s.pipeline.ready)
+			actual = s.pipeline.ready.CommitIndex
 		}
 		if actual != expected {
 			t.Errorf("an offer of range %d commits index %d, expected %d", offeredID, actual, expected)

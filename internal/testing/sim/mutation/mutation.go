@@ -39,6 +39,7 @@ type Group struct {
 func ListGroups() []Group {
 	return []Group{
 		{"Protocol rules", ruleMutations},
+		{"Replication without a Raft node", directReplicationMutations},
 		{"Common defects: wrong answers", wrongAnswerMutations},
 		{"Common defects: stalls", stallMutations},
 		{"Bugs that the simulation found", regressionMutations},

@@ -88,9 +88,9 @@ var ruleMutations = []Mutation{
 
 	// Appends that bypass the Raft node.
 	newMutation("A follower appends after an entry of another term", inPackage("kv/raftdriver", "TestAppendAfterAnEntryOfAnotherTermIsRejected"),
-		newEdit("kv/raftdriver/direct_append.go", "previous != last ||", "previous.Index != last.Index ||")),
+		newEdit("kv/raftdriver/direct_follower.go", "previous == g.Log.getLastStagedID()", "previous.Index == g.Log.getLastStagedID().Index")),
 	newMutation("A follower commits beyond the entries of an append", inPackage("kv/raftdriver", "TestDirectAppendCommitsNoFurtherThanItsEntries"),
-		newEdit("kv/raftdriver/direct_append.go", "last.Index+meta.LogIndex(len(message.Entries))", "1<<62")),
+		newEdit("kv/raftdriver/direct_follower.go", "min(meta.LogIndex(message.Commit), g.lastIndex)", "meta.LogIndex(message.Commit)")),
 
 	// Early takeover.
 	newMutation("An unsettled lease writes", randomSeeds,

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
@@ -12,43 +13,69 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// testFollower drives a group as the store does.
-type testFollower struct {
+// testReplica drives a group as the store does.
+type testReplica struct {
 	state replica.State
 	group Group
-	// pending is the Ready that is taken and not finished.
-	pending *Ready
+	// isLibraryOnly keeps the group from releasing its Raft node.
+	isLibraryOnly bool
+	handleMessage func(*raftpb.Message)
+	// ready is taken and not finished while isPersisting is true.
+	ready        Ready
+	isPersisting bool
+	message      raftpb.Message
+}
+
+// advanceReady finishes the pending Ready, or else takes one.
+func (r *testReplica) advanceReady(t rapid.TB) {
+	if r.isPersisting {
+		r.isPersisting = false
+		if r.ready.CommitIndex > r.state.AppliedIndex {
+			r.state.AppliedIndex, r.state.AppliedTerm = r.ready.CommitIndex, r.group.GetPosition(r.ready.CommitIndex).Term
+		}
+		r.group.VisitMessages(&r.ready.Outbox, &r.message, r.handleMessage)
+		if r.isLibraryOnly {
+			r.group.node.Advance(raft.Ready{})
+		} else {
+			r.group.Advance()
+		}
+	} else if r.isPersisting = r.group.HasReady(); r.isPersisting {
+		if r.group.TakeReady(&r.ready); len(r.ready.Entries) > 0 && !r.ready.MustSync {
+			t.Fatalf("entries %v need no sync", r.ready.Entries)
+		}
+		testkit.RequireNoError(t, r.group.AppendReady(&r.ready))
+	}
+}
+
+func (r *testReplica) drainReadies(t rapid.TB) {
+	for r.isPersisting || r.group.HasReady() {
+		r.advanceReady(t)
+	}
+}
+
+func takeReady(group *Group) (ready Ready) {
+	group.TakeReady(&ready)
+	return ready
+}
+
+type testFollower struct {
+	testReplica
 	// acknowledged is the highest index that the follower has reported, by term.
 	acknowledged        map[uint64]uint64
 	heartbeatReplyCount int
 }
 
 func newTestFollower() *testFollower {
-	f := &testFollower{state: newTestState(), acknowledged: map[uint64]uint64{}}
+	f := &testFollower{testReplica: testReplica{state: newTestState()}, acknowledged: map[uint64]uint64{}}
 	f.group.Init(2, &f.state, new(int64))
-	return f
-}
-
-// advanceReady finishes the pending Ready, or else takes one.
-func (f *testFollower) advanceReady(t *rapid.T) {
-	if ready := f.pending; ready != nil {
-		f.pending, f.state.AppliedIndex = nil, max(f.state.AppliedIndex, ready.CommitIndex)
-		for _, message := range ready.Messages {
-			if message.Type == raftpb.MsgAppResp && !message.Reject {
-				f.acknowledged[message.Term] = max(f.acknowledged[message.Term], message.Index)
-			} else if message.Type == raftpb.MsgHeartbeatResp {
-				f.heartbeatReplyCount++
-			}
+	f.handleMessage = func(message *raftpb.Message) {
+		if message.Type == raftpb.MsgAppResp && !message.Reject {
+			f.acknowledged[message.Term] = max(f.acknowledged[message.Term], message.Index)
+		} else if message.Type == raftpb.MsgHeartbeatResp {
+			f.heartbeatReplyCount++
 		}
-		f.group.Advance()
-		f.group.Log.Compact(f.state.AppliedIndex)
-	} else if f.group.HasReady() {
-		f.pending = new(f.group.TakeReady())
-		if len(f.pending.Entries) > 0 && !f.pending.MustSync {
-			t.Fatalf("entries %v need no sync", f.pending.Entries)
-		}
-		testkit.RequireNoError(t, f.group.Append(f.pending.HardState, f.pending.Entries))
 	}
+	return f
 }
 
 // testLeader sends any part of its log. A new term replaces some entries that are not committed.
@@ -81,7 +108,7 @@ func TestAppendAfterAnEntryOfAnotherTermIsRejected(t *testing.T) {
 	group := &newTestFollower().group
 	testkit.RequireNoError(t, group.Append(raftpb.HardState{Term: 3, Commit: 1}, []raftpb.Entry{{Index: 2, Term: 2}}))
 	group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 1, Term: 3, Index: 2, LogTerm: 3, Commit: 3, Entries: []raftpb.Entry{{Index: 3, Term: 3}}})
-	if ready := group.TakeReady(); len(ready.Entries) > 0 || ready.CommitIndex != 0 || !ready.Messages[0].Reject {
+	if ready := takeReady(group); len(ready.Entries) > 0 || ready.CommitIndex != 0 || !ready.Outbox.messages[0].Reject {
 		t.Errorf("the follower answers with %+v, expected only a rejection", ready)
 	}
 }
@@ -90,7 +117,7 @@ func TestDirectAppendCommitsNoFurtherThanItsEntries(t *testing.T) {
 	group := &newTestFollower().group
 	testkit.RequireNoError(t, group.Append(raftpb.HardState{Term: 3, Commit: 1}, []raftpb.Entry{{Index: 2, Term: 3}}))
 	group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 1, Term: 3, Index: 2, LogTerm: 3, Commit: 5, Entries: []raftpb.Entry{{Index: 3, Term: 3}}})
-	if ready := group.TakeReady(); group.node != nil || ready.Commit != 3 {
+	if ready := takeReady(group); group.node != nil || ready.HardState.Commit != 3 {
 		t.Errorf("the follower answers with %+v, expected a direct append with commit index 3", ready)
 	}
 }
@@ -99,13 +126,14 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 	directCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		actual, expected := newTestFollower(), newTestFollower()
+		expected.isLibraryOnly, expected.group.isReadyInProgress = true, true
+		expected.group.getNode()
 		leader := testLeader{term: uint64(replica.InitialTerm), commit: uint64(replica.InitialIndex), terms: []uint64{0, uint64(replica.InitialTerm)}}
 		for range 30 {
 			message := leader.drawAppend(t)
 			if rapid.IntRange(0, 3).Draw(t, "isHeartbeat") == 3 {
-				message = raftpb.Message{Type: raftpb.MsgHeartbeat, From: 1, Term: leader.term, Commit: min(leader.commit, expected.acknowledged[leader.term])}
+				message = raftpb.Message{Type: raftpb.MsgHeartbeat, From: 1, Term: leader.term, Commit: min(leader.commit, expected.acknowledged[leader.term], actual.acknowledged[leader.term])}
 			}
-			expected.group.getNode()
 			expected.group.Step(&message)
 			if actual.group.Step(&message); actual.group.node == nil {
 				directCount++
@@ -113,14 +141,13 @@ func TestDirectAppendsAgreeWithRaft(t *testing.T) {
 			for range rapid.IntRange(0, 3).Draw(t, "advanceCount") {
 				actual.advanceReady(t)
 				expected.advanceReady(t)
+				actual.group.Log.Compact(actual.state.AppliedIndex)
 			}
 		}
-		for range 6 {
-			actual.advanceReady(t)
-			expected.advanceReady(t)
-		}
+		actual.drainReadies(t)
+		expected.drainReadies(t)
 		getFinalState := func(f *testFollower) []any {
-			return []any{f.state.AppliedIndex, f.group.GetHardState(), f.group.Log.GetEntriesAfter(0), f.acknowledged, f.heartbeatReplyCount}
+			return []any{f.state.AppliedIndex, f.group.GetHardState(), append([]raftpb.Entry{}, f.group.Log.GetEntriesAfter(f.state.AppliedIndex)...), f.acknowledged, f.heartbeatReplyCount}
 		}
 		if !reflect.DeepEqual(getFinalState(actual), getFinalState(expected)) {
 			t.Fatalf("the follower ends with %v, and one that always uses Raft with %v", getFinalState(actual), getFinalState(expected))

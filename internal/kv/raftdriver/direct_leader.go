@@ -1,0 +1,147 @@
+package raftdriver
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// maxDirectFollowers covers five voters, or three with two learners.
+const maxDirectFollowers = 4
+
+// directProgress is what a direct leader knows of a follower's log.
+type directProgress struct {
+	// match is the last index that the follower has acknowledged in this term.
+	match     meta.LogIndex
+	id        meta.ReplicaID
+	isLearner bool
+	// isPaused means that the follower gets no appends. Otherwise it has been sent every entry, or will be by the next Ready.
+	isPaused bool
+}
+
+// directLeader is the state of modeDirectLeader, in which:
+//
+//   - The leader has applied an entry of its term, so all later entries have that term, and a quorum's match commits them.
+//   - The configuration is not joint, no change of it is pending, and the leadership is not being transferred.
+//   - No follower is being probed or sent a snapshot, and none has a full window.
+type directLeader struct {
+	followers     [maxDirectFollowers]directProgress
+	followerCount uint8
+}
+
+func (l *directLeader) getFollowers() []directProgress { return l.followers[:l.followerCount] }
+
+// findFollower returns the follower with the given ID and the set of only that follower, or nil.
+func (l *directLeader) findFollower(id meta.ReplicaID) (*directProgress, recipientSet) {
+	for i := range l.followerCount {
+		if l.followers[i].id == id {
+			return &l.followers[i], 1 << i
+		}
+	}
+	return nil, 0
+}
+
+func (l *directLeader) selectUnpaused() (set recipientSet) {
+	for i, follower := range l.getFollowers() {
+		if !follower.isPaused {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// isOnQuorum reports whether the leader and the voters that have acknowledged index are a majority.
+// The leader counts even before its sync, because nothing is sent or applied before that.
+func (l *directLeader) isOnQuorum(index meta.LogIndex) bool {
+	balance := 1
+	for _, follower := range l.getFollowers() {
+		switch {
+		case follower.isLearner:
+		case follower.match >= index:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// commitIfOnQuorum announces a new commit index to the followers, as Raft does.
+func (g *Group) commitIfOnQuorum(index meta.LogIndex) {
+	if index > g.directCommit && g.leader.isOnQuorum(index) {
+		g.directCommit = index
+		g.pending.appends |= g.leader.selectUnpaused()
+	}
+}
+
+// isWithinWindow reports whether the unacknowledged entries of every unpaused follower are within 1/divisor of Raft's limits.
+func (g *Group) isWithinWindow(divisor int) bool {
+	for _, follower := range g.leader.getFollowers() {
+		isMeasurable := follower.match >= g.Log.compactedIndex
+		if !follower.isPaused && (!isMeasurable || int(g.lastIndex-follower.match) >= maxInflightMessages/divisor) {
+			return false
+		}
+	}
+	return int(g.Log.sizeBytes) < maxInflightBytes/divisor
+}
+
+func (g *Group) proposeDirectly(data []byte) meta.LogIndex {
+	g.lastIndex++
+	g.Log.stageEntry(&raftpb.Entry{Term: g.hardState.Term, Index: uint64(g.lastIndex), Data: data})
+	g.pending.appends |= g.leader.selectUnpaused()
+	g.commitIfOnQuorum(g.lastIndex)
+	return g.lastIndex
+}
+
+// stepDirectLeader reports whether it has handled message: a positive reply that calls for no retransmission.
+func (g *Group) stepDirectLeader(message *raftpb.Message) bool {
+	follower, recipient := g.leader.findFollower(meta.ReplicaID(message.From))
+	isReply := message.Type == raftpb.MsgAppResp || message.Type == raftpb.MsgHeartbeatResp
+	if follower == nil || !isReply || message.Reject || message.Term != g.hardState.Term {
+		return false
+	}
+	acknowledged := meta.LogIndex(message.Index) // It is zero in the reply to a heartbeat.
+	if acknowledged > g.Log.GetLastIndex() || follower.isPaused && acknowledged != g.lastIndex {
+		return false
+	}
+	if follower.isPaused || message.Type == raftpb.MsgHeartbeatResp && follower.match < g.lastIndex {
+		// An empty append brings the commit index, and its rejection reveals a lost one.
+		g.pending.appends |= recipient
+	}
+	if follower.isPaused = false; acknowledged > follower.match {
+		follower.match = acknowledged
+		g.commitAcknowledged()
+	}
+	return true
+}
+
+func (g *Group) commitAcknowledged() {
+	for _, follower := range g.leader.getFollowers() {
+		g.commitIfOnQuorum(follower.match)
+	}
+}
+
+// loadDirectLeader copies the progress of the node to g.leader, and reports whether the conditions of directLeader hold.
+// It leaves half of the window as hysteresis.
+func (g *Group) loadDirectLeader(status *raft.BasicStatus) bool {
+	descriptor := g.state.Descriptor
+	isStable := status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None && meta.Term(status.Term) == g.state.AppliedTerm
+	if !isStable || descriptor.IsJoint() || g.HasPendingConfigChange() || len(descriptor.Replicas) > maxDirectFollowers+1 {
+		return false
+	}
+	g.leader = directLeader{}
+	g.node.WithProgress(func(nodeID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id := meta.ReplicaID(nodeID); id != g.id {
+			isPaused := progress.State == tracker.StateProbe && id == g.unreachableID
+			isStable = isStable && (isPaused || progress.State == tracker.StateReplicate && meta.LogIndex(progress.Next) == g.lastIndex+1)
+			g.leader.followers[g.leader.followerCount] = directProgress{
+				match: meta.LogIndex(progress.Match), id: id, isLearner: progress.IsLearner, isPaused: isPaused,
+			}
+			g.leader.followerCount++
+		}
+	})
+	// After a replica change, the commit index may still rest on a quorum of the previous voters.
+	return isStable && g.leader.isOnQuorum(meta.LogIndex(status.Commit)) && g.isWithinWindow(2)
+}

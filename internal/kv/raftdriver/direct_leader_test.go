@@ -1,0 +1,179 @@
+package raftdriver
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+const electedTerm = 2
+
+var testCommand = replica.Command{Kind: replica.CommandWrite}
+
+// electedLeader is replica 1 as leader of electedTerm. All followers have acknowledged its first entry.
+type electedLeader struct {
+	testReplica
+	// sent is the highest index, and sentCommit the highest commit index, of the appends to each follower.
+	sent, sentCommit map[uint64]uint64
+}
+
+func newElectedLeader(t rapid.TB, voterCount, learnerCount int, isLibraryOnly bool) *electedLeader {
+	l := &electedLeader{sent: map[uint64]uint64{}, sentCommit: map[uint64]uint64{}}
+	l.state, l.isLibraryOnly = newTestState(), isLibraryOnly
+	l.state.Descriptor.Replicas = nil
+	for i := range voterCount + learnerCount {
+		l.state.Descriptor.Replicas = append(l.state.Descriptor.Replicas, meta.Replica{NodeID: meta.NodeID(i + 1), ID: meta.ReplicaID(i + 1), IsLearner: i >= voterCount})
+	}
+	l.group.Init(1, &l.state, new(int64))
+	l.handleMessage = func(message *raftpb.Message) {
+		if message.Type != raftpb.MsgApp {
+			return
+		}
+		for i, entry := range message.Entries {
+			if isFirst := entry.Index == 2; entry.Index != message.Index+uint64(i)+1 || entry.Term != electedTerm || (len(entry.Data) == 0) != isFirst {
+				t.Fatalf("entry %d of %+v is not the proposed one", i, message)
+			}
+		}
+		l.sent[message.To] = max(l.sent[message.To], message.Index+uint64(len(message.Entries)))
+		l.sentCommit[message.To] = max(l.sentCommit[message.To], message.Commit)
+	}
+	l.group.ForceCampaign()
+	for _, reply := range []raftpb.Message{{Type: raftpb.MsgVoteResp}, {Type: raftpb.MsgAppResp, Index: 2}} {
+		l.drainReadies(t)
+		for id := 2; id <= voterCount+learnerCount; id++ {
+			reply.From, reply.Term = uint64(id), electedTerm
+			l.group.Step(&reply)
+		}
+	}
+	l.drainReadies(t)
+	return l
+}
+
+// describeReplication restores a node, if there is none, on a copy of the group.
+func (l *electedLeader) describeReplication() string {
+	group := l.group
+	node := group.getNode()
+	description := fmt.Sprintln(l.state.AppliedIndex, group.hardState, group.lastIndex, group.Log.GetLastIndex(), node.BasicStatus())
+	node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		description += fmt.Sprintln(id, progress.State, progress.Match, progress.Next, l.group.BuildReport(meta.ReplicaID(id)).Acknowledged.Index*meta.LogIndex(min(id-1, 1)))
+		if progress.State == tracker.StateReplicate {
+			description += fmt.Sprintln(l.sent[id], l.sentCommit[id])
+		}
+	})
+	return description
+}
+
+func drawLeaderInput(t *rapid.T, actual, expected *electedLeader) func(*electedLeader) {
+	id := rapid.Uint64Range(2, max(uint64(len(actual.state.Descriptor.Replicas)), 2)).Draw(t, "follower")
+	reply := raftpb.Message{Type: raftpb.MsgAppResp, From: id, Term: electedTerm, Index: max(min(actual.sent[id], expected.sent[id]), 2)}
+	reply.Index = max(reply.Index-rapid.SampledFrom([]uint64{0, 0, 1, 2}).Draw(t, "unacknowledgedCount"), 2)
+	switch rapid.SampledFrom([]string{"propose", "propose", "propose", "reply", "reply", "reply", "reject", "heartbeat", "pause", "restore"}).Draw(t, "input") {
+	case "propose":
+		return func(l *electedLeader) { l.group.Propose(&testCommand, 0) }
+	case "reject":
+		reply.Reject, reply.RejectHint = true, 2
+	case "heartbeat":
+		match := expected.group.BuildReport(meta.ReplicaID(id)).Acknowledged.Index
+		return func(l *electedLeader) {
+			l.group.SendHeartbeats()
+			l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: id, Term: electedTerm, Index: uint64(match)})
+			l.group.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, Term: electedTerm})
+		}
+	case "pause":
+		return func(l *electedLeader) { l.group.PauseReplication(meta.ReplicaID(id)) }
+	case "restore":
+		return func(l *electedLeader) { l.group.CancelLeadershipTransfer() }
+	}
+	return func(l *electedLeader) { l.group.Step(&reply) }
+}
+
+func TestDirectLeaderAgreesWithRaft(t *testing.T) {
+	modeCounts := map[mode]int{}
+	rapid.Check(t, func(t *rapid.T) {
+		voterCount := rapid.SampledFrom([]int{3, 3, 1, 2, 4, 5}).Draw(t, "voterCount")
+		learnerCount := rapid.IntRange(0, 1).Draw(t, "learnerCount")
+		actual, expected := newElectedLeader(t, voterCount, learnerCount, false), newElectedLeader(t, voterCount, learnerCount, true)
+		for range 60 {
+			applyInput := drawLeaderInput(t, actual, expected)
+			applyInput(actual)
+			applyInput(expected)
+			modeCounts[actual.group.mode]++
+			switch rapid.IntRange(0, 2).Draw(t, "advance") {
+			case 1:
+				actual.advanceReady(t)
+				expected.advanceReady(t)
+			case 2:
+				actual.drainReadies(t)
+				expected.drainReadies(t)
+				if actual, expected := actual.describeReplication(), expected.describeReplication(); actual != expected {
+					t.Fatalf("the leader has\n%sand one that always uses Raft has\n%s", actual, expected)
+				}
+			}
+		}
+	})
+	if modeCounts[modeDirectLeader] == 0 || modeCounts[modeLibrary] == 0 {
+		t.Errorf("the inputs by mode are %v, expected some in both modes", modeCounts)
+	}
+}
+
+func TestRestoredLeaderAppendsAReplicaChangeBehindUncommittedEntries(t *testing.T) {
+	l := newElectedLeader(t, 3, 0, false)
+	for range 3 {
+		l.group.Propose(&testCommand, 0)
+	}
+	l.drainReadies(t)
+	next := l.state.Descriptor.CloneNextGeneration()
+	next.Replicas = append(next.Replicas, meta.Replica{NodeID: 4, ID: 4, IsLearner: true})
+	index, _ := l.group.Propose(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0)
+	l.drainReadies(t)
+	if descriptors := l.group.ListLoggedDescriptors(); index != 6 || len(descriptors) != 1 || !reflect.DeepEqual(descriptors[0].Replicas, next.Replicas) {
+		t.Errorf("the change has index %d and the log has descriptors %v, expected 6 and %v", index, descriptors, next)
+	}
+}
+
+func TestDirectLeaderStopsSendingAtAFullWindow(t *testing.T) {
+	l := newElectedLeader(t, 3, 0, false)
+	for range 3 * maxInflightMessages {
+		l.group.Propose(&testCommand, 0)
+		l.drainReadies(t)
+	}
+	if l.sent[2] > 2+2*maxInflightMessages {
+		t.Errorf("a follower that acknowledges nothing is sent index %d, expected at most %d", l.sent[2], 2+2*maxInflightMessages)
+	}
+}
+
+func TestDirectLeaderStepsDownWithItsStagedEntries(t *testing.T) {
+	l := newElectedLeader(t, 3, 0, false)
+	l.group.Propose(&testCommand, 0)
+	l.group.StepDown()
+	l.drainReadies(t)
+	if term, isLeader := l.group.GetRole(); isLeader || term != electedTerm+1 || l.group.GetHardState().Term != electedTerm+1 || l.group.Log.GetLastIndex() != 3 {
+		t.Errorf("term %d, isLeader %t, last index %d; expected %d, false and 3", term, isLeader, l.group.Log.GetLastIndex(), electedTerm+1)
+	}
+}
+
+func TestReplicationAllocatesOnlyTheEntry(t *testing.T) {
+	leader, follower := newElectedLeader(t, 2, 0, false), newTestFollower()
+	follower.group.Step(&raftpb.Message{Type: raftpb.MsgApp, From: 1, Term: electedTerm, Index: 1, LogTerm: 1, Commit: 2, Entries: leader.group.Log.GetEntriesAfter(1)})
+	follower.drainReadies(t)
+	leader.handleMessage, follower.handleMessage = follower.group.Step, leader.group.Step
+	const writeCount = 100
+	allocationCount := testing.AllocsPerRun(writeCount-1, func() {
+		leader.group.Propose(&testCommand, 16)
+		for _, r := range []*testReplica{&leader.testReplica, &follower.testReplica, &leader.testReplica, &follower.testReplica} {
+			r.drainReadies(t)
+			r.group.Log.Compact(r.state.AppliedIndex)
+		}
+	})
+	if follower.state.AppliedIndex != 2+writeCount || allocationCount != 1 {
+		t.Errorf("the follower applies index %d with %v allocations per write, expected %d and 1", follower.state.AppliedIndex, allocationCount, 2+writeCount)
+	}
+}
