@@ -80,6 +80,7 @@ func (s *Store) handleBeacon(p *peer, payload []byte) error {
 	s.checkBeaconDelay(p, b.status.sentAt)
 	p.receivedAt, p.status = s.now, b.status
 	p.clockLead = b.status.sentAt.Sub(s.now)
+	p.updateBaseRoundTrip()
 	if b.status.needsFullUpdate {
 		p.sender.RequestFull()
 	}

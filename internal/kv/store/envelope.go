@@ -46,8 +46,7 @@ const (
 	envelopeKindCount
 )
 
-// envelope is a message from one replica to another. A ChannelRaft message is the sender's
-// witnessChecks.startEpoch followed by the envelopes of any number of ranges.
+// envelope is a message from one replica to another. An outbox combines those for one node.
 type envelope struct {
 	kind     envelopeKind
 	rangeID  meta.RangeID

@@ -12,33 +12,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
-const (
-	minOutboxBytes = 256
-	// maxOutboxBytes is the size at which a peer's message is sent without waiting for more envelopes.
-	maxOutboxBytes = 1 << 20
-)
-
-func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) {
-	if s.err != nil || !s.canExchange(to, e.kind) {
-		return
-	}
-	p := s.peers.getOrCreate(to)
-	if len(p.outbox) == 0 {
-		p.outbox = wire.AppendInt(make([]byte, 0, p.outboxBytes+p.outboxBytes/4+minOutboxBytes), s.checks.startEpoch)
-		s.peers.pending = append(s.peers.pending, p)
-	}
-	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxBytes {
-		p.flushOutbox(s.deps.Network)
-	}
-}
-
 // sendToReplica addresses e from this replica to another. The applied index must be visible in storage.
 func (r *localReplica) sendToReplica(to meta.Replica, e *envelope) {
 	if r.isAwaitingWitnesses() && (e.kind == envelopeRaft || e.kind == envelopeApplied) {
 		return
 	}
 	e.rangeID, e.from, e.to, e.applied = r.getRangeID(), r.group.GetID(), to.ID, r.state.AppliedIndex
-	r.store.sendEnvelope(to.NodeID, e)
+	r.store.queueEnvelope(to.NodeID, e, r.getUrgency(to.ID, e))
 }
 
 // sendToNode sends e to the range's replica on another node, if there is one.
@@ -95,6 +75,7 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 
 func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
+	p.outbox.readUrgency(decoder, s.now)
 	// A delayed message of an earlier process would be missing from the reports that the current one relies on.
 	if startEpoch := wire.ReadInt[meta.Epoch](decoder); startEpoch != 0 && startEpoch < p.startEpoch {
 		return nil

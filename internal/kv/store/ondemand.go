@@ -32,11 +32,17 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 		s.admission.releaseBytes(sizeBytes)
 		done(timestamp, refusal)
 	}}
-	s.postToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
+	task := s.bindToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
 		request.replica = r
 		r.countLeaseholderRequest()
 		request.continueRequest(nil)
 	})
+	// Reads that wait for a distant peer anyway share the confirmation round of their period.
+	if read.Mode == meta.ReadStrong && !read.TrustsLease && s.pipeline.pacer.isPeerDistant.Load() {
+		s.postPacedTask(task)
+	} else {
+		s.postTask(task)
+	}
 }
 
 func (c *closeRequest) continueRequest(refusal *meta.Error) {

@@ -30,6 +30,8 @@ type peer struct {
 	isServing bool
 	// clockLead is the peer's monotonic clock at sending minus this node's at receipt.
 	clockLead time.Duration
+	// baseRoundTrip follows getRoundTrip down at once and up slowly, so that it excludes most queueing.
+	baseRoundTrip time.Duration
 	// startEpoch is the highest witnessChecks.startEpoch that the peer has reported.
 	startEpoch meta.Epoch
 
@@ -39,22 +41,27 @@ type peer struct {
 	// followerCount is the number of local replicas that follow stream.
 	followerCount int
 
-	// outbox holds the envelopes of the next ChannelRaft message.
-	outbox []byte
-	// outboxBytes is a moving average of the size of those messages, which sizes the next.
-	outboxBytes int
+	outbox outbox
 }
 
 // getRoundTrip adds the two one-way measurements, whose clock offsets cancel.
 func (p *peer) getRoundTrip() time.Duration { return -(p.clockLead + p.status.clockLead) }
+
+// updateBaseRoundTrip follows each beacon.
+func (p *peer) updateBaseRoundTrip() {
+	const riseDivisor = 4
+	if sample := p.getRoundTrip(); p.isLive && p.baseRoundTrip > 0 {
+		p.baseRoundTrip = min(sample, p.baseRoundTrip+(sample-p.baseRoundTrip)/riseDivisor)
+	} else {
+		p.baseRoundTrip = sample
+	}
+}
 
 type peerSet struct {
 	self *peer
 	byID map[meta.NodeID]*peer
 	// all is in ascending order of ID, and includes self.
 	all []*peer
-	// pending are the peers with a non-empty outbox.
-	pending []*peer
 }
 
 func (ps *peerSet) initializeSet(self meta.NodeID) {
@@ -110,17 +117,12 @@ func (ps *peerSet) unlinkReplica(descriptor *meta.Descriptor) {
 	}
 }
 
-// flushOutboxes sends each peer one message with all its envelopes.
-func (ps *peerSet) flushOutboxes(network meta.Network) {
-	for _, p := range ps.pending {
-		p.flushOutbox(network)
+// findShortestRoundTrip returns that of the nearest live peer, or zero if there is none.
+func (ps *peerSet) findShortestRoundTrip() (shortest time.Duration) {
+	for _, p := range ps.all {
+		if p.isLive && p.baseRoundTrip > 0 && (shortest == 0 || p.baseRoundTrip < shortest) {
+			shortest = p.baseRoundTrip
+		}
 	}
-	ps.pending = ps.pending[:0]
-}
-
-func (p *peer) flushOutbox(network meta.Network) {
-	if len(p.outbox) > 0 {
-		network.Send(p.id, meta.ChannelRaft, p.outbox)
-		p.outbox, p.outboxBytes = nil, (p.outboxBytes+len(p.outbox))/2
-	}
+	return shortest
 }

@@ -31,7 +31,7 @@ type pipeline struct {
 	open, syncing syncGroup
 	// syncStartedAt is zero while no sync is in progress.
 	syncStartedAt hlc.Instant
-	pacer         syncPacer
+	pacer         pacer
 	// durable waits for stage 3.
 	durable syncGroup
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
@@ -182,10 +182,9 @@ func (s *Store) startSync() hlc.Instant {
 	if p.syncStartedAt != 0 || p.open.isEmpty() || s.err != nil {
 		return hlc.Never
 	}
-	if s.now < p.pacer.nextSyncAt {
-		return p.pacer.nextSyncAt
+	if !p.pacer.admitSync(s.now) {
+		return p.pacer.endsAt
 	}
-	p.pacer.nextSyncAt = s.now.Add(p.pacer.pause)
 	p.open, p.syncing, p.syncStartedAt = p.syncing, p.open, s.now
 	s.deps.Log.Sync(func(counter meta.DiskCounter, err error) {
 		s.deps.Executor.Expedite(func() {

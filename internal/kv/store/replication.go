@@ -73,6 +73,7 @@ func (r *localReplica) handleAppliedReport(sender meta.Replica, applied meta.Log
 	if follower == nil || applied == follower.Applied {
 		return
 	}
+	r.detectLateFollower(applied)
 	// A restart can lower the index, so the latest report counts, not the highest.
 	if applied < follower.Applied {
 		r.wakeAfter(retransmitTimeout)

@@ -49,6 +49,7 @@ type Store struct {
 	counts Status
 
 	peers       peerSet
+	outboxes    outboxSet
 	checks      witnessChecks
 	exclusions  exclusions
 	closing     closer
@@ -139,7 +140,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	isCloseDue := s.now >= s.closing.nextAt
 	if isCloseDue {
 		s.detectFailures()
-		s.updateSyncPause()
+		s.updatePacing()
 		s.admission.updateLimit(s.now, s.config.PendingBytes)
 		s.flow.replicated.finishInterval(s.now)
 		s.runMaintenance()
@@ -148,6 +149,9 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.expireSnapshots()
 	}
 	s.timers.expireTimers(s.now, (*localReplica).requestReconcile)
+	for _, task := range s.pipeline.pacer.takeTasks(s.now) {
+		task()
+	}
 	s.runPipeline()
 	nextSyncAt := s.startSync()
 	if s.err != nil {
@@ -156,12 +160,12 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.closeInterval()
 	}
-	s.peers.flushOutboxes(s.deps.Network)
+	nextFlushAt := s.outboxes.flushMessages(s.deps.Network, s.now, isCloseDue)
 	nextPieceAt := s.sendSnapshots()
 	if len(s.pipeline.queue) > 0 {
 		s.postTask(func() {})
 	}
-	return min(s.timers.getNext(s.closing.nextAt), nextSyncAt, nextPieceAt), s.err
+	return min(s.timers.getNext(s.closing.nextAt), nextSyncAt, s.pipeline.pacer.getDeadline(s.now), nextFlushAt, nextPieceAt), s.err
 }
 
 // HandleMessage handles a peer's message on one of the store's channels.

@@ -122,11 +122,16 @@ func (r *localReplica) failWaiting(refusal *meta.Error) {
 
 // postToReplica runs task on the store's thread with the replica of rangeID, or else of key.
 func (s *Store) postToReplica(rangeID meta.RangeID, key []byte, fail func(*meta.Error), task func(*localReplica)) {
-	s.postTask(func() {
+	s.postTask(s.bindToReplica(rangeID, key, fail, task))
+}
+
+// bindToReplica returns the task that postToReplica posts.
+func (s *Store) bindToReplica(rangeID meta.RangeID, key []byte, fail func(*meta.Error), task func(*localReplica)) func() {
+	return func() {
 		if r := s.findReplica(rangeID, key); r != nil {
 			task(r)
 		} else {
 			fail(s.newNoReplicaError(rangeID))
 		}
-	})
+	}
 }

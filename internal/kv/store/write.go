@@ -44,7 +44,7 @@ func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Tim
 	}
 	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic()}
 	if s.inbox.addWrite(addressedWrite{rangeID: rangeID, pendingWrite: pending}) {
-		s.postTask(s.distributeWrites)
+		s.postPacedTask(s.distributeWrites)
 	}
 }
 
