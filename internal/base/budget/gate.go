@@ -1,27 +1,47 @@
 package budget
 
-import "runtime"
+import (
+	"runtime"
+	"sync"
+)
 
-// Gate admits processor-bound work on half of the processors, so that a node's own
-// goroutines never wait behind hundreds of runnable requests. It is safe for concurrent use.
+// Gate admits processor-bound work on half of the processors, so that a node's own goroutines never wait behind
+// hundreds of runnable requests. It follows changes of GOMAXPROCS. It is safe for concurrent use.
 type Gate struct {
-	tokens chan struct{}
+	mutex       sync.Mutex
+	activeCount int
+	// waiters is in order of arrival. Closing one admits it.
+	waiters []chan struct{}
 }
 
 // NewGate returns an open, empty gate.
-func NewGate() Gate { return Gate{tokens: make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)} }
+func NewGate() *Gate { return &Gate{} }
+
+func getGateCapacity() int { return (runtime.GOMAXPROCS(0) + 1) / 2 }
 
 // Enter waits for the caller's turn. The caller must not block before Leave, other than on the disk.
-func (g Gate) Enter() {
-	select {
-	case g.tokens <- struct{}{}:
-	default:
-		g.tokens <- struct{}{}
-		// Each Leave puts the next waiter on the processor's local run queue. Unless that queue empties, the scheduler
-		// takes a goroutine that the network has woken only once in 61 time slices (journal/fault-tests.md).
-		runtime.Gosched()
+func (g *Gate) Enter() {
+	g.mutex.Lock()
+	if g.activeCount == 0 || len(g.waiters) == 0 && g.activeCount < getGateCapacity() {
+		g.activeCount++
+		g.mutex.Unlock()
+		return
 	}
+	admitted := make(chan struct{})
+	g.waiters = append(g.waiters, admitted)
+	g.mutex.Unlock()
+	<-admitted
+	// Each Leave puts the next waiter on the processor's local run queue. Unless that queue empties, the scheduler
+	// takes a goroutine that the network has woken only once in 61 time slices (journal/fault-tests.md).
+	runtime.Gosched()
 }
 
 // Leave follows each Enter.
-func (g Gate) Leave() { <-g.tokens }
+func (g *Gate) Leave() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.activeCount--; len(g.waiters) > 0 && g.activeCount < getGateCapacity(); g.activeCount++ {
+		close(g.waiters[0])
+		g.waiters = g.waiters[1:]
+	}
+}

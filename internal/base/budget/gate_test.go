@@ -7,8 +7,11 @@ import (
 	"testing"
 )
 
-func TestGateAdmitsAtMostHalfOfTheProcessors(t *testing.T) {
-	gate, maxCount := NewGate(), int64(runtime.GOMAXPROCS(0)+1)/2
+func TestGateAdmitsAtMostHalfOfTheCurrentProcessors(t *testing.T) {
+	const processorCount, maxCount = 4, 2
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8 * processorCount))
+	gate := NewGate()
+	runtime.GOMAXPROCS(processorCount)
 	var activeCount atomic.Int64
 	var group sync.WaitGroup
 	for range 1000 {

@@ -50,6 +50,9 @@ type Error struct {
 	Ranges []RangeInfo
 }
 
+// ErrNotCached refuses a Read with IsCacheOnly. It never leaves the node, and is compared by identity.
+var ErrNotCached = NewError(CodeUnavailable, "the read cache cannot answer the read")
+
 // NewError returns an Error with a formatted message.
 func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

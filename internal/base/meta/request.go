@@ -59,6 +59,8 @@ type Read struct {
 	Span        Span
 	// A scan stops after RowLimit rows, or after the row with which keys and values reach ByteLimit.
 	RowLimit, ByteLimit int
+	// IsCacheOnly refuses the read with ErrNotCached if it needs the disk, or has to skip many keys. It is local to a node.
+	IsCacheOnly bool
 }
 
 // RowWriter receives the rows of a read.

@@ -23,7 +23,13 @@ type replicaIndex struct {
 
 const indexPageSize = 512
 
-type indexPage [indexPageSize]atomic.Pointer[localReplica]
+type indexPage [indexPageSize]indexSlot
+
+// indexSlot repeats the replica's view, so that a read needs no cache line of the replica itself.
+type indexSlot struct {
+	replica atomic.Pointer[localReplica]
+	view    atomic.Pointer[view]
+}
 
 type indexEntry struct {
 	start   []byte
@@ -36,22 +42,37 @@ func (x *replicaIndex) initializeIndex() {
 }
 
 func (x *replicaIndex) insertReplica(r *localReplica) {
-	x.getOrCreateSlot(r.getRangeID()).Store(r)
+	x.getOrCreateSlot(r.getRangeID()).replica.Store(r)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.byStart.ReplaceOrInsert(indexEntry{start: r.state.Descriptor.Span.Start, replica: r})
 }
 
 func (x *replicaIndex) removeReplica(r *localReplica) {
-	x.getOrCreateSlot(r.getRangeID()).Store(nil)
+	x.setView(r, nil)
+	x.getOrCreateSlot(r.getRangeID()).replica.Store(nil)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.byStart.Delete(indexEntry{start: r.state.Descriptor.Span.Start})
 }
 
 func (x *replicaIndex) getReplica(rangeID meta.RangeID) *localReplica {
+	if slot := x.findSlot(rangeID); slot != nil {
+		return slot.replica.Load()
+	}
+	return nil
+}
+
+// setView does nothing if r has been removed.
+func (x *replicaIndex) setView(r *localReplica, v *view) {
+	if slot := x.findSlot(r.getRangeID()); slot != nil && slot.replica.Load() == r {
+		slot.view.Store(v)
+	}
+}
+
+func (x *replicaIndex) findSlot(rangeID meta.RangeID) *indexSlot {
 	if page := x.findPage(rangeID); page != nil {
-		return page[rangeID%indexPageSize].Load()
+		return &page[rangeID%indexPageSize]
 	}
 	return nil
 }
@@ -63,7 +84,7 @@ func (x *replicaIndex) findPage(rangeID meta.RangeID) *indexPage {
 	return nil
 }
 
-func (x *replicaIndex) getOrCreateSlot(rangeID meta.RangeID) *atomic.Pointer[localReplica] {
+func (x *replicaIndex) getOrCreateSlot(rangeID meta.RangeID) *indexSlot {
 	if x.findPage(rangeID) == nil {
 		old := *x.byID.Load()
 		pages := make([]*indexPage, max(len(old), int(rangeID/indexPageSize)+1))
@@ -71,7 +92,7 @@ func (x *replicaIndex) getOrCreateSlot(rangeID meta.RangeID) *atomic.Pointer[loc
 		pages[rangeID/indexPageSize] = new(indexPage)
 		x.byID.Store(&pages)
 	}
-	return &x.findPage(rangeID)[rangeID%indexPageSize]
+	return x.findSlot(rangeID)
 }
 
 // findPreceding returns the replica with the highest start at or below key. It may end before key.

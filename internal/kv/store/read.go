@@ -1,68 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
-// view is everything that a read needs to know about a replica, as one immutable state.
-// Storage holds every version in the span from threshold up to the closed timestamp.
-type view struct {
-	info      meta.RangeInfo
-	closed    closedts.Watermark
-	threshold hlc.Timestamp
-}
-
-// publishView lets readers use the applied state, all of which must be committed to storage.
-func (r *localReplica) publishView() {
-	if r.store.err != nil {
-		return
-	}
-	if old := r.view.Load(); old == nil || old.info.LeaseSequence != r.state.Lease.Sequence {
-		r.followLeaseholder()
-	}
-	r.history.Raise(r.state.LastWrite)
-	next := view{info: r.state.GetInfo(), closed: r.history.Advance(r.state.AppliedIndex), threshold: r.state.CollectionThreshold}
-	if old := r.view.Load(); old == nil || *old != next {
-		published := next
-		r.view.Store(&published)
-		r.markWatermarkChanged()
-	}
-}
-
-// restrictView announces that data is about to be deleted. It must precede the commit that deletes it.
-func (r *localReplica) restrictView(descriptor *meta.Descriptor, threshold hlc.Timestamp) {
-	if old := r.view.Load(); old != nil {
-		restricted := *old
-		restricted.info.Descriptor, restricted.threshold = descriptor, threshold
-		r.view.Store(&restricted)
-	}
-}
-
-// loadView returns the current view, or nil, and its closed timestamp. It is safe for concurrent use.
-func (r *localReplica) loadView() (*view, hlc.Timestamp) {
-	for {
-		v := r.view.Load()
-		if v == nil {
-			return nil, 0
-		}
-		// The stream's timestamp belongs to this view only if the view is still current after reading it.
-		if closed := v.closed.Get(); r.view.Load() == v {
-			return v, closed
-		}
-	}
-}
-
-func (r *localReplica) getClosed() hlc.Timestamp {
-	_, closed := r.loadView()
-	return closed
-}
-
 // Read serves a ReadExact or ReadBounded from what the replica already knows, as leaseholder or
-// follower alike. It is safe for concurrent use and never waits. After an error, the caller discards
+// follower alike. It is safe for concurrent use and waits only for the disk. After an error, the caller discards
 // any rows written. If read.RangeID is zero, the range is that of the first key.
 func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
 	r := s.findReplica(read.RangeID, getFirstKey(read))
@@ -83,10 +31,18 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 
 	// The storage view opens only now, so it includes everything that the closed timestamp covers.
 	var err error
-	if !read.IsScan {
+	switch {
+	case !read.IsScan && read.IsCacheOnly:
+		err = s.data.GetCached(read.Keys, result.Timestamp, rows)
+	case !read.IsScan:
 		err = s.data.Get(read.Keys, result.Timestamp, rows)
-	} else if read.RowLimit > 0 {
+	case read.RowLimit > 0 && read.IsCacheOnly:
+		result.ResumeKey, err = s.data.ScanCached(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
+	case read.RowLimit > 0:
 		result.ResumeKey, err = s.data.Scan(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
+	}
+	if errors.Is(err, mvcc.ErrNotCached) {
+		return meta.ReadResult{}, meta.ErrNotCached
 	}
 	if err != nil {
 		s.postTask(func() { s.recordFatalError(fmt.Errorf("reading range %d: %w", before.info.Descriptor.RangeID, err)) })
@@ -110,7 +66,7 @@ func (s *Store) checkView(v *view, read *meta.Read, at hlc.Timestamp) *meta.Erro
 	if v == nil {
 		return s.newNoReplicaError(read.RangeID)
 	}
-	if !coversRead(v.info.Descriptor.Span, read) {
+	if !coversRead(v.span, read) {
 		return s.newMismatchError(v.info)
 	}
 	if at < v.threshold {

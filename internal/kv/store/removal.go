@@ -65,7 +65,7 @@ func (r *localReplica) destroyReplica() {
 	s.peers.unlinkReplica(descriptor)
 
 	// Readers check the view after reading, so it must go before the data does.
-	r.view.Store(nil)
+	r.replaceView(nil)
 	s.commitBatch()
 	s.recordFatalError(s.pipeline.batch.clearData(descriptor.Span))
 	r.deleteSavedState()

@@ -54,8 +54,8 @@ func (s *Store) logWatermarks(mustAppend bool) {
 	}
 	for r := range visitReplicasPrefetched(saver.changed, depthState) {
 		r.loggedWatermark.isChanged = false
-		if v := r.view.Load(); v != nil && !v.closed.IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
-			r.setLoggedWatermark(v.closed.Save())
+		if v := r.view.Load(); v != nil && !v.closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
+			r.setLoggedWatermark(v.closed.Load().Save())
 			record.Replicas = append(record.Replicas, closedts.ReplicaWatermark{
 				RangeID: r.getRangeID(), ReplicaID: r.group.GetID(), Watermark: r.loggedWatermark.value,
 			})

@@ -55,7 +55,7 @@ type Service struct {
 	metrics          *readMetrics
 	backgroundReader closableReader
 	// largeReadGate leaves processor time for point reads while large reads queue.
-	largeReadGate    budget.Gate
+	largeReadGate    *budget.Gate
 	inlineResponders sync.Pool
 	// inlineMemory holds the replies of ReadInline for callers without a reservation.
 	inlineMemory budget.Reservation

@@ -10,7 +10,7 @@ import (
 type handler struct {
 	gateway *router.Client
 	// encodingGate leaves processor time for the rest of the node while large responses wait to be encoded.
-	encodingGate budget.Gate
+	encodingGate *budget.Gate
 }
 
 // Register adds /v1/get, /v1/scan, /v1/put and /v1/delete to mux. The caller authorizes the requests,

@@ -23,6 +23,7 @@ type cachedRead struct {
 	remainingRunFills int
 	missCount         int
 	hasFilledRun      bool
+	isCacheOnly       bool
 	// cursor is opened by the first miss, after the cache's commitCount had the value viewCount.
 	cursor    *history.Cursor
 	viewCount uint64
@@ -137,6 +138,10 @@ func (r *cachedRead) getVisible(newest *record, key []byte) history.Version {
 }
 
 func (r *cachedRead) readEngine(key []byte, fillsRow bool) history.Version {
+	if r.isCacheOnly {
+		r.err = ErrNotCached
+		return history.Version{IsTombstone: true}
+	}
 	r.missCount++
 	r.cache.engineReadCount.Add(1)
 	if r.cursor == nil && r.err == nil {

@@ -25,6 +25,10 @@ const (
 func (r *cachedRead) scanSpan(span meta.Span, output *scanOutput) {
 	for r.err == nil && span.EndsAfter(span.Start) {
 		found, isCovered := r.findRun(span.Start)
+		if r.isCacheOnly && (!isCovered || !found.isValidAt(r.at)) {
+			r.err = ErrNotCached
+			return
+		}
 		// A short scan would load a tiny run, or wait for rows that it does not need.
 		if !isCovered && output.remainingRows < maxRunKeyCount && r.cache.isWarming.Load() {
 			r.store.requestReadAhead(span.Start, r.at, true)

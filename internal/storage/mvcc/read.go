@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"errors"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
@@ -103,4 +105,37 @@ func (o *scanOutput) addRow(key, value []byte, timestamp hlc.Timestamp) bool {
 	o.remainingRows--
 	o.writtenBytes += len(key) + len(value)
 	return true
+}
+
+// ErrNotCached ends a read that may use only the cache, and needs more.
+var ErrNotCached = errors.New("the read cache cannot answer the read")
+
+// GetCached is Get for a caller that must not wait for the disk. It may return ErrNotCached.
+func (s *Store) GetCached(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error {
+	if s.cache == nil {
+		return ErrNotCached
+	}
+	read := s.startCachedRead(at, 0)
+	read.isCacheOnly = true
+	read.getKeys(keys, rows)
+	return read.finishRead()
+}
+
+// FindCachedVersionTimestamp is GetVersionTimestamp for a caller that must not wait for the disk.
+func (s *Store) FindCachedVersionTimestamp(key []byte, at hlc.Timestamp) (timestamp hlc.Timestamp, isCached bool) {
+	var row timestampWriter
+	err := s.GetCached([][]byte{key}, at, &row)
+	return row.timestamp, err == nil
+}
+
+// ScanCached is Scan for a caller that must not wait for the disk. It may return ErrNotCached.
+func (s *Store) ScanCached(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
+	if s.cache == nil {
+		return nil, ErrNotCached
+	}
+	output := scanOutput{rows: rows, remainingRows: rowLimit, byteLimit: byteLimit}
+	read := s.startCachedRead(at, 0)
+	read.isCacheOnly = true
+	read.scanSpan(span, &output)
+	return output.resumeKey, read.finishRead()
 }

@@ -44,11 +44,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("The right half of a split inherits a promise made after the split", randomSeeds,
 		newEdit("kv/store/split.go", "\tright.publishView()\n", "\tif r.followed != nil { right.history.Raise(r.followed.stream.GetClosed()) }\n\tright.publishView()\n")),
 	newMutation("A reader pairs the span from before a split with a later closed timestamp", randomSeeds,
-		newEdit("kv/store/read.go", "\tthreshold hlc.Timestamp\n}", "\tthreshold hlc.Timestamp\n\tfirst *meta.Descriptor\n}"),
-		newEdit("kv/store/read.go", "threshold: r.state.CollectionThreshold}\n", `threshold: r.state.CollectionThreshold, first: r.state.Descriptor}
-			if old := r.view.Load(); old != nil { next.first = old.first }
-		`),
-		newEdit("kv/store/read.go", "coversRead(v.info.Descriptor.Span, read)", "coversRead(v.first.Span, read)")),
+		newEdit("kv/store/view.go", "\tv.closed.Store(closed)\n", "\tv.closed.Store(closed)\n\tif old := r.view.Load(); old != nil { v.span = old.span }\n")),
 	newMutation("Rows vanish because the replica is removed during a read", randomSeeds,
 		newEdit("kv/store/read.go", "after != before {", "after != before && after != nil {")),
 	newMutation("Rows vanish because a snapshot is installed during a read", randomSeeds,
