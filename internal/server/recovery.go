@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
@@ -24,7 +23,7 @@ func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
 	identity := recovery.Identity{ClusterID: stored.ClusterID, Generation: stored.Generation, NodeID: stored.NodeID, Self: p.describeSelf()}
 	config := p.newNodeConfig(stored.NodeID).System
 	return func() *recovery.Report {
-		return recovery.NewReport(identity, opened.GetView(), config, hlc.ReadTime(opened.Clock))
+		return recovery.NewReport(identity, opened.GetView(), config, opened.Clock)
 	}
 }
 

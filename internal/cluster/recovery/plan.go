@@ -94,7 +94,7 @@ func makePlan(reports []*Report, minWriteFloor hlc.Timestamp) *Plan {
 }
 
 // chooseFloors puts the new generation's counters and timestamps above all that the survivors know. The lost nodes
-// have stopped, so the present bounds their unknown expirations. The median keeps one wrong clock from stopping writes.
+// have stopped, so the present bounds their unknown expirations. The median keeps one wrong wall clock from stopping writes.
 func (p *planner) chooseFloors(view *system.View) {
 	highestSequence, highestRangeID := uint64(view.Version), meta.RangeID(0)
 	for _, record := range view.Nodes {
@@ -105,7 +105,9 @@ func (p *planner) chooseFloors(view *system.View) {
 		// A plan that only lost nodes have committed must not share its generation with this one.
 		p.Generation = max(p.Generation, report.Generation+1, report.StagedGeneration+1)
 		p.WriteFloor = max(p.WriteFloor, report.Store.HighestTimestamp, report.Member.HighestExpiration)
-		maxExpirations = append(maxExpirations, report.MaxExpiration)
+		if maxExpirations = append(maxExpirations, report.MaxExpiration); report.HasClusterTime {
+			p.WriteFloor = max(p.WriteFloor, report.MaxExpiration)
+		}
 		highestRangeID = max(highestRangeID, report.Member.NextRangeID)
 		for _, r := range report.Store.Replicas {
 			for _, logged := range r.ListLogged() {

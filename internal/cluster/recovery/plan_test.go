@@ -122,6 +122,7 @@ func TestWriteFloorIsAboveEveryKnownExpiration(t *testing.T) {
 		"an ended epoch":     func(reports []*Report) { reports[0].View.Nodes[4].EndedExpiration = 900 },
 		"a member's record":  func(reports []*Report) { reports[1].Member.HighestExpiration = 900 },
 		"a store's promises": func(reports []*Report) { reports[2].Store.HighestTimestamp = 900 },
+		"one cluster time":   func(reports []*Report) { reports[0].MaxExpiration, reports[0].HasClusterTime = 900, true },
 		"the median clock":   func(reports []*Report) { reports[0].MaxExpiration, reports[1].MaxExpiration = 900, 1e9 },
 	} {
 		view := newView(5)

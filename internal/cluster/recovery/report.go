@@ -30,14 +30,17 @@ type Report struct {
 	StagedGeneration meta.ClusterGeneration
 	// MaxExpiration is the furthest that any node can have extended its epoch by now, according to this node's clock.
 	MaxExpiration hlc.Timestamp
-	View          *system.View
-	Store         store.Inventory
-	Member        system.Inventory
+	// HasClusterTime is false if that clock is the wall clock, because the node has restarted.
+	HasClusterTime bool
+	View           *system.View
+	Store          store.Inventory
+	Member         system.Inventory
 }
 
 // NewReport returns a node's report without its inventories, which belong to the node's two threads.
-func NewReport(identity Identity, view *system.View, config system.Config, now hlc.Timestamp) *Report {
-	return &Report{Identity: identity, View: view, MaxExpiration: now.Add(config.LivenessTTL)}
+func NewReport(identity Identity, view *system.View, config system.Config, clock hlc.ClusterSource) *Report {
+	reading := clock.GetReading(clock.ReadMonotonic())
+	return &Report{Identity: identity, View: view, MaxExpiration: reading.Time.Add(config.LivenessTTL), HasClusterTime: reading.Quality == hlc.QualitySynchronized}
 }
 
 // TakeInventories completes the report of a node whose threads are not running.

@@ -121,7 +121,7 @@ func (m *machine) describeNode(opened *node.Node) *recovery.Report {
 		ClusterID: "simulation", Generation: m.disk.generation, NodeID: m.disk.nodeID,
 		Self: system.JoinRequest{Region: m.region, Address: m.getAddress(), HTTPAddress: m.getAddress()},
 	}
-	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node.System, hlc.ReadTime(opened.Clock))
+	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node.System, opened.Clock)
 	err := report.TakeInventories(opened)
 	oracle.Require(err == nil, "taking the inventory of %v: %v", m, err)
 	return report

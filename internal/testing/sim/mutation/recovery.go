@@ -26,6 +26,8 @@ var recoveryMutations = []Mutation{
 		newEdit("kv/store/rebuild.go", "if err := s.versions.FlushNow(); err != nil {", "if err := error(nil); err != nil {")),
 	newMutation("A superseded recover command commits its plan", inPackage("cluster/recovery", "TestLaterAttemptFencesAnEarlierOne"),
 		newEdit("cluster/recovery/node.go", "attempt == 0 || attempt != n.attempt", "attempt == 0")),
+	newMutation("Slow wall clocks outvote a survivor's running cluster time", inPackage("cluster/recovery", "TestWriteFloorIsAboveEveryKnownExpiration"),
+		newEdit("cluster/recovery/plan.go", "; report.HasClusterTime {", "; false {")),
 	newMutation("Two plans share a generation", inPackage("cluster/recovery", "TestPlanThatOnlyALostNodeCommittedHasItsOwnGeneration"),
 		newEdit("cluster/recovery/plan.go", ", report.StagedGeneration+1", "")),
 	newMutation("A lost node connects to the new generation", inPackage("net/transport", "TestHandshakeRefusesOtherGeneration"),
