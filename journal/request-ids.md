@@ -84,5 +84,9 @@ A cancellation that is still in the network cannot be seen; the caller's outcome
 
 A client keeps its highest commit timestamp, and sends it with each write. Sending it as `min_timestamp` would make writes fail, because that is refused beyond the clock bound.
 Waiting for the clock instead can outlast a short timeout. So the leaseholder advances to it, up to its liveness expiration: the timestamp has already been committed elsewhere, so no write gets further ahead than one has been.
-Read timestamps do not raise the floor, since callers choose them. An explicit `max_timestamp` at or below the floor wins over it, because a gateway shares its floor among unrelated callers.
-The floor is in memory, and a restarted gateway begins without one.
+Read timestamps do not raise the floor, since callers choose them.
+At first a `max_timestamp` at or below the floor won over it, because a gateway shares its floor among unrelated callers. That broke the order without an error,
+and a leaseholder's clock is shared in the same way, so such a write is now refused.
+
+The floor is in memory. A restarted gateway begins with the cluster time of its start plus the clock bound, which no earlier commit can exceed; saving the floor would cost a sync per write.
+Only writes in the first 500 ms of the process are moved by that.

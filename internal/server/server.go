@@ -36,6 +36,8 @@ type process struct {
 	scaler      *processorScaler
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
 	isSuspended bool
+	// earlierCommitsEnd is as in router.GatewayConfig. A commit can be ahead of the cluster time by the clock bound.
+	earlierCommitsEnd hlc.Instant
 	// fs passes through disk if fault injection is on.
 	fs   vfs.FS
 	disk faults.Disk
@@ -119,6 +121,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 	if p.directory.GetIdentity().NodeID == 0 {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {
+		p.earlierCommitsEnd = p.time.ReadMonotonic().Add(p.config.MaxClockOffset)
 		var announced discovery.AnnounceResult
 		announced, err = front.discovery.AnnounceSelf(ctx, p.directory.GetIdentity().NodeID, view)
 		view = announced.View

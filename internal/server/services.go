@@ -37,14 +37,15 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	p.registerPool(front.registry, "data", r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)
 	r.gateway = router.NewGateway(router.GatewayConfig{
-		NodeID:          r.id,
-		Region:          p.config.Region,
-		Time:            p.time,
-		Clock:           r.node.Clock,
-		Local:           r.data,
-		IsLive:          r.node.IsLive,
-		Directory:       r.admin,
-		MaxPendingBytes: p.memory.gatewayBytes,
+		NodeID:            r.id,
+		Region:            p.config.Region,
+		Time:              p.time,
+		Clock:             r.node.Clock,
+		EarlierCommitsEnd: p.earlierCommitsEnd,
+		Local:             r.data,
+		IsLive:            r.node.IsLive,
+		Directory:         r.admin,
+		MaxPendingBytes:   p.memory.gatewayBytes,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
 			return r.transport.DialTunnel(ctx, nodeID)
 		},

@@ -97,10 +97,4 @@ func (w *Write) CheckExpiration(timestamp hlc.Timestamp) *Error {
 }
 
 // GetOrderFloor returns the timestamp above which the write commits in order to follow its sender's earlier writes.
-// A caller whose MaxTimestamp is not above them has asked for no order.
-func (w *Write) GetOrderFloor() hlc.Timestamp {
-	if w.MaxTimestamp != 0 && w.MaxTimestamp <= w.PreviousCommit {
-		return 0
-	}
-	return w.PreviousCommit
-}
+func (w *Write) GetOrderFloor() hlc.Timestamp { return w.PreviousCommit }

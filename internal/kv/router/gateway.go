@@ -32,7 +32,9 @@ type GatewayConfig struct {
 	Time   hlc.Source
 	// Clock is the node's cluster time, on the monotonic clock of Time.
 	Clock hlc.ClusterSource
-	Local LocalNode
+	// EarlierCommitsEnd is when Clock has passed every commit that an earlier process of the node has acknowledged, or zero if there was none.
+	EarlierCommitsEnd hlc.Instant
+	Local             LocalNode
 	// IsLive reports whether the node's heartbeats are acknowledged. It is called for every attempt.
 	IsLive func() bool
 	// MaxPendingBytes is as in Config.
@@ -50,6 +52,17 @@ func NewGateway(config GatewayConfig) *Client {
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
 	c.nodes.addGatewayNode()
 	return c
+}
+
+// getEarlierCommitBound returns a timestamp at or above the commits that a gateway has acknowledged before its restart, or zero.
+// It runs on an established connection, which has supplied the cluster time if the leaseholder has it.
+func (c *Client) getEarlierCommitBound() Timestamp {
+	if c.gateway != nil && c.gateway.EarlierCommitsEnd != 0 {
+		if reading := c.getReading(c.gateway.EarlierCommitsEnd); reading.Quality == hlc.QualitySynchronized {
+			return reading.Time
+		}
+	}
+	return 0
 }
 
 // PlanLocalRead returns the read with which a gateway's own replica can answer GetMany, or false if the first key's

@@ -196,6 +196,7 @@ func (w *writeCall) runInline(LocalNode) ([]byte, bool) { return nil, false }
 // have an effect carry the same Expiration: it is chosen anew only while every earlier attempt is known to have none.
 func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	if w.request.IsRetry = w.isAmbiguous; !w.isAmbiguous {
+		w.request.PreviousCommit = max(w.request.PreviousCommit, w.client.getEarlierCommitBound())
 		w.request.Expiration = w.chooseExpiration()
 	}
 	return w.request.AppendTo(buffer, callID)
@@ -213,7 +214,7 @@ func (w *writeCall) chooseExpiration() Timestamp {
 	if w.attemptCount > 1 {
 		now = w.client.time.ReadMonotonic()
 	}
-	clock := max(w.target.clock.Load().getClockAt(now), w.request.GetOrderFloor())
+	clock := max(w.target.clock.Load().getClockAt(now), w.request.PreviousCommit)
 	return clock.Add(min(w.deadline.Sub(now), w.request.GetMaxLifetime()) + expirationMargin)
 }
 

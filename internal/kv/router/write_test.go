@@ -206,11 +206,21 @@ func TestWritesOfOneClientHaveRisingTimestamps(t *testing.T) {
 		cluster.MoveLease("m", 2)
 		cluster.GetNode(1).SetClockOffset(time.Hour)
 		first := putKey(t, db, "a", "")
-		// An explicit bound below the previous commit overrides the order, and does not fail.
 		_, err := db.Put(newContext(t), []byte("y"), nil, router.WriteOptions{MaxTimestamp: first})
-		expectEqual(t, "error with MaxTimestamp", err, nil)
+		expectError(t, err, router.ErrTimestampRefused)
 		expectEqual(t, "second is above first", putKey(t, db, "z", "") > first, true)
 	})
+}
+
+func TestWritesThroughARestartedGatewayHaveRisingTimestamps(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
+	cluster.MoveLease("m", 2)
+	cluster.GetNode(1).SetClockOffset(fakecluster.MaxClockOffset)
+	gatewayNode := cluster.GetNode(3)
+	first := putKey(t, gatewayNode.GetGateway(), "a", "")
+	gatewayNode.Kill()
+	gatewayNode.Start()
+	expectEqual(t, "second is above first", putKey(t, gatewayNode.GetGateway(), "z", "") > first, true)
 }
 
 func TestWriteInFlightEndsWithItsContext(t *testing.T) {

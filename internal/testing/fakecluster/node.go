@@ -20,6 +20,9 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
+// MaxClockOffset is the clock bound that a restarted node's gateway assumes.
+const MaxClockOffset = 500 * time.Millisecond
+
 // WriteInterceptor decides what a node does with a write, and answers it. apply runs the write.
 type WriteInterceptor func(write *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error)
 
@@ -70,8 +73,13 @@ func (n *Node) Start() {
 	p.service = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
 	})
+	var earlierCommitsEnd hlc.Instant
+	if n.process.Load() != nil {
+		earlierCommitsEnd = n.time.ReadMonotonic().Add(MaxClockOffset)
+	}
 	p.gateway = router.NewGateway(router.GatewayConfig{
-		NodeID: n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
+		EarlierCommitsEnd: earlierCommitsEnd,
+		NodeID:            n.id, Region: n.region, Time: n.time, Clock: n.time, Local: p.service, Directory: directory{node: n},
 		IsLive: func() bool { return !n.hasLostLiveness.Load() },
 		Dial: func(ctx context.Context, _ meta.NodeID, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)

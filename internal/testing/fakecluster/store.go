@@ -198,7 +198,7 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 	if refusal := s.checkLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); refusal != nil {
 		return 0, refusal
 	}
-	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp, write.GetOrderFloor()+1)
+	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp, write.PreviousCommit+1)
 	if refusal := write.CheckExpiration(timestamp); refusal != nil {
 		return 0, refusal
 	}

@@ -28,6 +28,8 @@ var requestMutations = []Mutation{
 		newEdit("net/socket/drain.go", "if !s.drain.isEmpty.Load() {", "if false {")),
 	newMutation("A write commits below its sender's previous write", randomSeeds,
 		newEdit("kv/store/write.go", "previous > floor &&", "false &&")),
+	newMutation("A restarted gateway writes below its earlier commits", inPackage("kv/router", "TestWritesThroughARestartedGatewayHaveRisingTimestamps"),
+		newEdit("kv/router/write.go", ", w.client.getEarlierCommitBound())", ", 0)")),
 	newMutation("A client does not remember its last commit", inPackage("kv/router", "TestWritesOfOneClientHaveRisingTimestamps"),
 		newEdit("kv/router/write.go", "w.client.lastCommit.Raise(timestamp)", "")),
 }

@@ -53,7 +53,7 @@ func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
 	Require(!c.isRefused, "the write of %q to key %s commits at %d after it was refused", write.Value, c.key, timestamp)
 	Require(timestamp >= write.MinTimestamp && (write.MaxTimestamp == 0 || timestamp <= write.MaxTimestamp),
 		"a write to key %s commits at %d, outside [%d, %d]", c.key, timestamp, write.MinTimestamp, write.MaxTimestamp)
-	Require(timestamp > write.PreviousCommit || write.MaxTimestamp != 0 && write.MaxTimestamp <= write.PreviousCommit,
+	Require(timestamp > write.PreviousCommit,
 		"a write to key %s commits at %d, not above its sender's acknowledged write at %d", c.key, timestamp, write.PreviousCommit)
 	Require(!write.HasCondition || write.IfTimestamp == previous.getVisibleTimestamp(),
 		"a write to key %s with if_timestamp %d commits over version %d", c.key, write.IfTimestamp, previous.getVisibleTimestamp())
