@@ -127,7 +127,7 @@ func findP99(earlier, later *prometheusmodel.Histogram) *durationpb.Duration {
 	return durationpb.New(time.Duration(boundSeconds * float64(time.Second)))
 }
 
-// timedStore records the latency of a store's reads and committed writes.
+// timedStore records the latency of a store's reads.
 type timedStore struct {
 	dataservice.Store
 	meter *trafficMeter
@@ -143,20 +143,7 @@ func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 	}
 	startedAt := s.meter.time.ReadMonotonic()
 	result, refusal := s.Store.Read(read, rows)
-	s.observeSince(s.meter.readLatency, startedAt)
+	s.meter.readLatency.Observe(s.meter.time.ReadMonotonic().Sub(startedAt).Seconds())
 	return result, refusal
 }
 
-func (s *timedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	startedAt := s.meter.time.ReadMonotonic()
-	s.Store.Write(rangeID, write, func(timestamp hlc.Timestamp, refusal *meta.Error) {
-		if refusal == nil {
-			s.observeSince(s.meter.writeLatency, startedAt)
-		}
-		done(timestamp, refusal)
-	})
-}
-
-func (s *timedStore) observeSince(histogram prometheus.Histogram, startedAt hlc.Instant) {
-	histogram.Observe(s.meter.time.ReadMonotonic().Sub(startedAt).Seconds())
-}

@@ -51,10 +51,25 @@ func (a *admission) reserveBytes(sizeBytes int64) bool {
 	return false
 }
 
+// admittedBytes sums the sizes of requests.
+type admittedBytes struct{ totalBytes, largeBytes int64 }
+
+func (b *admittedBytes) addRequest(sizeBytes int64) {
+	if b.totalBytes += sizeBytes; sizeBytes > maxSmallRequestBytes {
+		b.largeBytes += sizeBytes
+	}
+}
+
 func (a *admission) releaseBytes(sizeBytes int64) {
-	a.pendingBytes.Add(-sizeBytes)
-	if sizeBytes > maxSmallRequestBytes {
-		a.largeBytes.Add(-sizeBytes)
+	var released admittedBytes
+	released.addRequest(sizeBytes)
+	a.releaseAll(released)
+}
+
+func (a *admission) releaseAll(released admittedBytes) {
+	a.pendingBytes.Add(-released.totalBytes)
+	if released.largeBytes > 0 {
+		a.largeBytes.Add(-released.largeBytes)
 	}
 }
 

@@ -48,8 +48,13 @@ func (r *localReplica) applyAllCommitted() {
 	r.publishView()
 }
 
-// applyThrough applies entries into the batch. The caller commits the batch, then publishes a view.
+// applyThrough is applyEntries without applyInputs, so it may wait for the disk. It serves recovery and delayed applies.
 func (r *localReplica) applyThrough(index meta.LogIndex) {
+	r.applyEntries(index, &r.store.pipeline.batch)
+}
+
+// applyEntries applies the entries through index into the batch. The caller commits the batch, then publishes a view.
+func (r *localReplica) applyEntries(index meta.LogIndex, data replica.Data) {
 	s := r.store
 	if index <= r.state.AppliedIndex {
 		return
@@ -60,14 +65,14 @@ func (r *localReplica) applyThrough(index meta.LogIndex) {
 	}
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)[:index-r.state.AppliedIndex]
 	for i := 0; i < len(entries) && s.err == nil; i++ {
-		if err := r.applyEntry(&entries[i]); err != nil {
+		if err := r.applyEntry(&entries[i], data); err != nil {
 			s.recordFatalError(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
 		}
 	}
 	r.markDirty()
 }
 
-func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
+func (r *localReplica) applyEntry(entry *raftpb.Entry, data replica.Data) error {
 	p := &r.store.pipeline
 	if observer := r.store.deps.RaftObserver; observer != nil {
 		observer.ObserveApply(r.getRangeID(), entry)
@@ -78,7 +83,7 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry) error {
 	}
 	previous := r.state.GetInfo()
 	previousEpoch := r.state.Lease.Holder.Epoch
-	if err := r.machine.Apply(meta.Term(entry.Term), command, &p.batch, effect); err != nil {
+	if err := r.machine.Apply(meta.Term(entry.Term), command, data, effect); err != nil {
 		return err
 	}
 	r.recordOutcome(entry, effect)

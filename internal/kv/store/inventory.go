@@ -1,12 +1,11 @@
 package store
 
 import (
-	"encoding/binary"
 	"fmt"
+	"maps"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -47,12 +46,8 @@ type RangeCopy struct {
 
 // TakeInventory describes the store. It changes nothing.
 func (s *Store) TakeInventory() (Inventory, error) {
-	inventory := Inventory{Destroyed: map[meta.RangeID]meta.ReplicaID{}, HighestTimestamp: s.health.liveness.Expiration}
-	err := s.local.scanKeys([]byte{keyTombstone}, func(key, value []byte) error {
-		decoder := wire.NewDecoder(value)
-		inventory.Destroyed[meta.RangeID(binary.BigEndian.Uint64(key[1:]))] = wire.ReadInt[meta.ReplicaID](decoder)
-		return decoder.Finish()
-	})
+	inventory := Inventory{Destroyed: maps.Clone(s.tombstones), HighestTimestamp: s.health.liveness.Expiration}
+	var err error
 	s.replicas.visitAll(func(r *localReplica) {
 		if err == nil && r.isInstalled() {
 			err = inventory.addReplica(r)

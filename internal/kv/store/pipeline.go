@@ -36,6 +36,9 @@ type pipeline struct {
 	durable syncGroup
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
 	delayed []delayedApply
+	// inputLoads reads applyInputs from storage.
+	inputLoads scanQueue
+	results    writeResults
 
 	envelopes [prefetch.GroupSize]envelope
 	batch     applyBatch
@@ -73,6 +76,8 @@ type pendingReady struct {
 	snapshot    *snapshot
 	commitIndex meta.LogIndex
 	outbox      raftdriver.Outbox
+	// inputs is nil if the entries through commitIndex read nothing.
+	inputs *applyInputs
 	// appliedBefore is the applied index at the start of stage 3.
 	appliedBefore meta.LogIndex
 }
@@ -97,7 +102,10 @@ func (s *Store) runPipeline() {
 	p := &s.pipeline
 	s.releaseDelayedApplies()
 	for budget := maxReplicasPerPass; s.err == nil; {
+		// An acknowledgement leaves before the next apply, which may change the voters that it counted.
+		s.deliverResults()
 		s.finishDurable()
+		s.deliverResults()
 		s.resumeWrites()
 		count := min(len(p.queue), budget)
 		if count == 0 {
@@ -154,6 +162,9 @@ func (r *localReplica) persistReady() {
 		s.recordFatalError(r.group.AppendReady(ready))
 		s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})
 	}
+	if pending.snapshot == nil {
+		pending.inputs = r.startLoadingInputs(ready.CommitIndex)
+	}
 	r.isPersisting = true
 	if ready.MustSync || pending.snapshot != nil {
 		s.pipeline.open.readies = append(s.pipeline.open.readies, pending)
@@ -171,7 +182,7 @@ func (s *Store) SyncDisk(done func(meta.DiskCounter)) {
 	})
 }
 
-// afterSync calls done once everything appended so far is durable and applied.
+// afterSync calls done once everything appended so far is durable, and applied unless it waits for its applyInputs.
 func (s *Store) afterSync(done func()) {
 	s.pipeline.open.callbacks = append(s.pipeline.open.callbacks, done)
 }
@@ -203,6 +214,9 @@ func (s *Store) startSync() hlc.Instant {
 // finishDurable is stage 3.
 func (s *Store) finishDurable() {
 	durable := &s.pipeline.durable
+	if s.pipeline.inputLoads.runningCount > 0 {
+		durable.postponeLoading()
+	}
 	for ready := range visitPrefetched(durable.readies, depthApply, (*pendingReady).getReplica) {
 		ready.applyCommitted()
 	}
@@ -230,7 +244,12 @@ func (p *pendingReady) applyCommitted() {
 		s.pipeline.delayed = append(s.pipeline.delayed, delayedApply{replica: r, index: p.commitIndex, dueAt: s.now.Add(delay)})
 		return
 	}
-	r.applyThrough(p.commitIndex)
+	// A delayed apply outdates the inputs.
+	if p.inputs != nil && p.inputs.appliedIndex == r.state.AppliedIndex {
+		r.applyEntries(p.commitIndex, p.inputs)
+	} else {
+		r.applyThrough(p.commitIndex)
+	}
 }
 
 func (p *pendingReady) finishReady() {

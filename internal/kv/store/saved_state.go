@@ -73,15 +73,5 @@ func (r *localReplica) deleteSavedState() {
 	r.deleteSavedRequests()
 	local.deleteKey(makeRangeKey(keyReplica, r.getRangeID()))
 	local.deleteKey(makeRangeKey(keyWatermark, r.getRangeID()))
-	local.setValue(makeRangeKey(keyTombstone, r.getRangeID()), wire.AppendInt(nil, r.group.GetID()))
-}
-
-// wasDestroyed reports whether this node has destroyed the given replica, or a later one of its range.
-func (s *Store) wasDestroyed(rangeID meta.RangeID, replicaID meta.ReplicaID) bool {
-	var destroyedID meta.ReplicaID
-	_, err := s.local.readValue(makeRangeKey(keyTombstone, rangeID), func(decoder *wire.Decoder) {
-		destroyedID = wire.ReadInt[meta.ReplicaID](decoder)
-	})
-	s.recordFatalError(err)
-	return err != nil || replicaID <= destroyedID
+	r.store.tombstones.saveTombstone(local, r.getRangeID(), r.group.GetID())
 }

@@ -57,6 +57,7 @@ type Store struct {
 	pipeline    pipeline
 	timers      timerWheel
 	local       localKeys
+	tombstones  tombstones
 	checkpoints checkpointer
 	merges      merger
 	retention   retainer
@@ -113,7 +114,8 @@ func (s *Store) openStorage() (err error) {
 	}
 	s.local, s.requests = localKeys{s.versions.GetUnversioned()}, requeststore.New(s.versions.GetUnversioned())
 	s.pipeline.batch = applyBatch{Batch: s.data.NewBatch(), data: s.data, requests: s.requests}
-	return nil
+	s.tombstones, err = loadTombstones(s.local)
+	return err
 }
 
 // GetHistory lets a checker read what is stored, whatever the replicas serve. It is safe for concurrent use.
@@ -135,6 +137,7 @@ func (s *Store) Close() error {
 // Process runs the timers and all pending work, and returns when it must be called again.
 // An error is fatal to the node.
 func (s *Store) Process() (hlc.Instant, error) {
+	defer s.deliverResults()
 	s.readClock()
 	s.refreshLiveness()
 	isCloseDue := s.now >= s.closing.nextAt

@@ -21,28 +21,26 @@ type pendingWrite struct {
 	write      *meta.Write
 	done       func(hlc.Timestamp, *meta.Error)
 	admittedAt hlc.Instant
+	// sizeBytes is the admission size of write.
+	sizeBytes int64
 	// result is set when the write's entry applies.
 	result replica.Result
 }
 
-func getAdmissionSize(write *meta.Write) int64 {
-	return int64(len(write.Key) + len(write.Value) + requestOverheadBytes)
-}
-
 func (w *pendingWrite) finishWrite(s *Store, timestamp hlc.Timestamp, refusal *meta.Error) {
-	s.admission.releaseBytes(getAdmissionSize(w.write))
-	w.done(timestamp, refusal)
+	s.pipeline.results.addResult(writeResult{done: w.done, timestamp: timestamp, refusal: refusal}, w.sizeBytes)
 }
 
 // Write proposes a write, and calls done once a majority has synced and applied it, or it has failed.
 // It is safe for concurrent use. done must not block, and write must not change until done is called.
 // If rangeID is zero, the range is that of the key.
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	if !s.admission.reserveBytes(getAdmissionSize(write)) {
+	sizeBytes := int64(len(write.Key) + len(write.Value) + requestOverheadBytes)
+	if !s.admission.reserveBytes(sizeBytes) {
 		done(0, s.newOverloadedError())
 		return
 	}
-	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic()}
+	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic(), sizeBytes: sizeBytes}
 	if s.inbox.addWrite(addressedWrite{rangeID: rangeID, pendingWrite: pending}) {
 		s.postPacedTask(s.distributeWrites)
 	}
@@ -70,7 +68,7 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		}
 		command.Writes = append(command.Writes, replica.StampedWrite{Write: *pending.write, Timestamp: timestamp})
 		entryBytes += len(pending.write.Key) + len(pending.write.Value) + encodedWriteOverheadBytes
-		admittedBytes += getAdmissionSize(pending.write)
+		admittedBytes += pending.sizeBytes
 		writes[stampedCount] = pending
 		stampedCount++
 		r.countLeaseholderRequest()
@@ -139,7 +137,7 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 // because the newest may have arrived just before its range's turn, and would hide a queue.
 func (r *localReplica) answerWrite(pending *pendingWrite, latency time.Duration) {
 	s, result := r.store, pending.result
-	s.admission.recordAcknowledgement(getAdmissionSize(pending.write), latency)
+	s.admission.recordAcknowledgement(pending.sizeBytes, latency)
 	var refusal *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:

@@ -3,6 +3,7 @@ package dataservice
 import (
 	"sync"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -14,43 +15,56 @@ type completion interface {
 	releaseMemory()
 }
 
-// completionQueue takes completions from the store's thread without blocking it. A goroutine drains the queue
-// while it is not empty. Each entry stays charged until its reply is written, which bounds the queue.
+// completionQueue takes completions from the store's thread without blocking it. A goroutine drains the queue, from the first
+// completion until the connection ends. Each entry stays charged until its reply is written, which bounds the queue.
 type completionQueue struct {
-	mutex      sync.Mutex
-	queued     []completion
-	isDraining bool
-	// spare and responder belong to the draining goroutine.
-	spare     []completion
+	mutex  sync.Mutex
+	queued []completion
+	// hasWork is signalled when queued gets its first entry, and by closeQueue.
+	hasWork              sync.Cond
+	isDraining, isClosed bool
+	// takenAt, the time of the last swapCompletions, and responder belong to the draining goroutine.
+	takenAt   hlc.Instant
 	responder responder
 }
 
 func (c *connection) queueCompletion(finished completion) {
 	queue := &c.completions
 	queue.mutex.Lock()
-	queue.queued = append(queue.queued, finished)
-	needsGoroutine := !queue.isDraining
-	queue.isDraining = true
-	queue.mutex.Unlock()
-	if needsGoroutine {
+	defer queue.mutex.Unlock()
+	if queue.queued = append(queue.queued, finished); !queue.isDraining {
+		queue.isDraining, queue.hasWork.L = true, &queue.mutex
 		go c.drainCompletions()
+	} else if len(queue.queued) == 1 {
+		queue.hasWork.Signal()
 	}
+}
+
+// swapCompletions waits for completions, and exchanges them with the empty buffer. It returns none only after closeQueue.
+func (q *completionQueue) swapCompletions(empty []completion) (batch []completion) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.queued) == 0 && !q.isClosed {
+		q.hasWork.Wait()
+	}
+	batch, q.queued = q.queued, empty
+	q.isDraining = len(batch) > 0
+	return batch
+}
+
+// closeQueue lets the goroutine end whenever the queue is empty.
+func (q *completionQueue) closeQueue() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	q.hasWork.Signal()
 }
 
 // drainCompletions also runs after the stream has failed, to release the charges.
 func (c *connection) drainCompletions() {
 	queue := &c.completions
-	for {
-		queue.mutex.Lock()
-		batch := queue.queued
-		if len(batch) == 0 {
-			queue.isDraining = false
-			queue.mutex.Unlock()
-			return
-		}
-		queue.queued = queue.spare
-		queue.mutex.Unlock()
-
+	for batch := queue.swapCompletions(nil); len(batch) > 0; batch = queue.swapCompletions(batch[:0]) {
+		queue.takenAt = c.service.config.Time.ReadMonotonic()
 		queue.responder.freeBytes = c.client.GetBufferBytes()
 		for _, finished := range batch {
 			finished.appendReply(&queue.responder)
@@ -63,7 +77,6 @@ func (c *connection) drainCompletions() {
 			finished.releaseMemory()
 		}
 		clear(batch)
-		queue.spare = batch[:0]
 	}
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	Time      hlc.ClusterSource
 	// Registerer receives tidemark_reads_total. It may be nil.
 	Registerer prometheus.Registerer
+	// WriteLatency observes the seconds that each committed write has spent in the store. It may be nil.
+	WriteLatency prometheus.Observer
 	// MaxPendingBytes is the limit of the budget.Pool for the requests and replies of all connections. Zero selects 256 MiB.
 	MaxPendingBytes int
 }
@@ -91,6 +93,7 @@ func (s *Service) ServeConnection(stream net.Conn, authorize AuthorizeFunc) {
 	defer stream.Close()
 	conn := newConnection(s, stream, authorize)
 	defer s.removeConnection(conn)
+	defer conn.completions.closeQueue()
 	if conn.acceptHello() {
 		conn.serveRequests()
 	}

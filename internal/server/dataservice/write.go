@@ -1,7 +1,7 @@
 package dataservice
 
 import (
-	"bytes"
+	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -9,9 +9,29 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
+// maxReusedBodyBytes bounds the buffer that a pooled write keeps.
+const maxReusedBodyBytes = 16 << 10
+
+// deferredWrite is a write from its frame to its reply. It is pooled, so a write allocates nothing here.
 type deferredWrite struct {
 	deferredRequest
-	request dataprotocol.WriteRequest
+	// request aliases body.
+	request   dataprotocol.WriteRequest
+	body      []byte
+	startedAt hlc.Instant
+	// done is completeRequest, bound once.
+	done func(hlc.Timestamp, *meta.Error)
+}
+
+var deferredWrites sync.Pool
+
+func takeDeferredWrite() *deferredWrite {
+	write, isPooled := deferredWrites.Get().(*deferredWrite)
+	if !isPooled {
+		write = &deferredWrite{}
+		write.done = write.completeRequest
+	}
+	return write
 }
 
 func (c *connection) startWrite(frame dataprotocol.Frame) {
@@ -19,21 +39,27 @@ func (c *connection) startWrite(frame dataprotocol.Frame) {
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
 		return
 	}
-	write := &deferredWrite{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}}
+	write := takeDeferredWrite()
+	write.deferredRequest = deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}
 	if refusal := write.decodeRequest(frame.Body); refusal != nil {
 		write.releaseMemory()
 		c.sendRefusal(frame.CallID, refusal)
 		return
 	}
-	c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.completeRequest)
+	write.startedAt = c.service.config.Time.ReadMonotonic()
+	c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.done)
 }
 
 // decodeRequest admits and copies body.
 func (w *deferredWrite) decodeRequest(body []byte) *meta.Error {
+	if cap(w.body) > 2*len(body) {
+		w.body = nil // The buffer would be much larger than its charge.
+	}
 	if !w.memory.Reserve(len(body) + requestOverheadBytes) {
 		return budget.ErrExhausted
 	}
-	if err := w.request.Decode(bytes.Clone(body)); err != nil {
+	w.body = append(w.body[:0], body...)
+	if err := w.request.Decode(w.body); err != nil {
 		return meta.NewError(meta.CodeInvalidArgument, "write request: %v", err)
 	}
 	return w.request.Validate()
@@ -49,5 +75,16 @@ func (w *deferredWrite) appendReply(replies *responder) {
 		replies.buffer = dataprotocol.AppendError(replies.buffer, w.callID, replies.service.addCurrentRange(w.refusal, w.request.Key))
 	} else {
 		replies.buffer = dataprotocol.AppendTimestampReply(replies.buffer, dataprotocol.KindCommitted, w.callID, w.timestamp)
+		if latency := replies.service.config.WriteLatency; latency != nil {
+			latency.Observe(w.conn.completions.takenAt.Sub(w.startedAt).Seconds())
+		}
+	}
+}
+
+// releaseMemory is the last use of w.
+func (w *deferredWrite) releaseMemory() {
+	if w.memory.Close(); cap(w.body) <= maxReusedBodyBytes {
+		w.conn = nil
+		deferredWrites.Put(w)
 	}
 }

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// maxInputLoads is the number of ranges whose applyInputs are read from storage at a time.
+const maxInputLoads = 64
+
+// applyInputs is what a range's next entries read from storage: the version of each conditional write's key, and the
+// record of each request ID. It is loaded on another thread while the Ready is synced, so a disk read delays only its range.
+//
+// It implements replica.Data, and reflects the entries' own writes.
+type applyInputs struct {
+	*applyBatch
+	// appliedIndex is the state of the range that the inputs describe.
+	appliedIndex meta.LogIndex
+	versions     map[string]versionInput
+	records      map[requestInputKey]requestInput
+	// isLoading is true while another thread owns the maps. waitingReady is then the Ready, once that is durable.
+	isLoading    bool
+	waitingReady *pendingReady
+}
+
+type versionInput struct {
+	// readAt precedes the first conditional write to the key.
+	readAt, timestamp hlc.Timestamp
+	isCached          bool
+}
+
+type requestInputKey struct {
+	key    string
+	digest meta.RequestDigest
+}
+
+func newRequestInputKey(key replica.RequestKey) requestInputKey {
+	return requestInputKey{string(key.Key), key.Digest}
+}
+
+type requestInput struct {
+	record  replica.RequestRecord
+	isFound bool
+}
+
+// startLoadingInputs returns the inputs of the entries through commitIndex, or nil if they read nothing. The batch must be committed.
+func (r *localReplica) startLoadingInputs(commitIndex meta.LogIndex) *applyInputs {
+	s := r.store
+	var inputs *applyInputs
+	command := &s.pipeline.command
+	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)
+	for i := 0; i < len(entries) && meta.LogIndex(entries[i].Index) <= commitIndex; i++ {
+		if replica.DecodeEntry(&entries[i], command) != nil {
+			break // Applying it reports the error.
+		}
+		for j := range command.Writes {
+			if write := &command.Writes[j]; write.HasCondition || write.HasRequestID() {
+				if inputs == nil {
+					inputs = newApplyInputs(&s.pipeline.batch, r.state.AppliedIndex)
+				}
+				inputs.addWrite(write)
+			}
+		}
+	}
+	if inputs != nil && inputs.isLoading {
+		s.pipeline.inputLoads.addLimitedJob(s, maxInputLoads, func() func() {
+			err := inputs.loadFromStorage()
+			return func() {
+				s.recordFatalError(err)
+				if inputs.isLoading = false; inputs.waitingReady != nil {
+					s.pipeline.durable.readies = append(s.pipeline.durable.readies, *inputs.waitingReady)
+				}
+			}
+		})
+	}
+	return inputs
+}
+
+func newApplyInputs(batch *applyBatch, appliedIndex meta.LogIndex) *applyInputs {
+	return &applyInputs{applyBatch: batch, appliedIndex: appliedIndex, versions: map[string]versionInput{}, records: map[requestInputKey]requestInput{}}
+}
+
+// addWrite takes what the read cache holds, and leaves the rest to loadFromStorage.
+func (in *applyInputs) addWrite(write *replica.StampedWrite) {
+	if _, isAdded := in.versions[string(write.Key)]; write.HasCondition && !isAdded {
+		version := versionInput{readAt: write.Timestamp - 1}
+		version.timestamp, version.isCached = in.data.FindCachedVersionTimestamp(write.Key, version.readAt)
+		in.versions[string(write.Key)] = version
+		in.isLoading = in.isLoading || !version.isCached
+	}
+	if write.HasRequestID() {
+		in.records[requestInputKey{string(write.Key), write.RequestID.Digest}] = requestInput{}
+		in.isLoading = true
+	}
+}
+
+// loadFromStorage blocks. It reads in key order, which is deterministic and suits the disk.
+func (in *applyInputs) loadFromStorage() (err error) {
+	for _, key := range slices.Sorted(maps.Keys(in.versions)) {
+		if version := in.versions[key]; !version.isCached && err == nil {
+			version.timestamp, err = in.data.GetVersionTimestamp([]byte(key), version.readAt)
+			in.versions[key] = version
+		}
+	}
+	for key, request := range in.records {
+		if err == nil {
+			request.record, request.isFound, err = in.requests.FindRecord(replica.RequestKey{Key: []byte(key.key), Digest: key.digest})
+			in.records[key] = request
+		}
+	}
+	return err
+}
+
+// postponeLoading removes the Readies whose inputs are being loaded. Each returns to stage 3 after its load.
+func (g *syncGroup) postponeLoading() {
+	g.readies = slices.DeleteFunc(g.readies, func(ready pendingReady) bool {
+		isLoading := ready.inputs != nil && ready.inputs.isLoading
+		if isLoading {
+			ready.inputs.waitingReady = new(ready)
+		}
+		return isLoading
+	})
+}
+
+func (in *applyInputs) GetVersionTimestamp(key []byte, _ hlc.Timestamp) (hlc.Timestamp, error) {
+	return in.versions[string(key)].timestamp, nil
+}
+
+func (in *applyInputs) WriteVersion(write *replica.StampedWrite) int64 {
+	if _, isInput := in.versions[string(write.Key)]; isInput {
+		version := versionInput{timestamp: write.Timestamp}
+		if write.IsDelete {
+			version.timestamp = 0
+		}
+		in.versions[string(write.Key)] = version
+	}
+	return in.applyBatch.WriteVersion(write)
+}
+
+func (in *applyInputs) FindRequest(key replica.RequestKey) (replica.RequestRecord, bool, error) {
+	request := in.records[newRequestInputKey(key)]
+	return request.record, request.isFound, nil
+}
+
+func (in *applyInputs) WriteRequest(key replica.RequestKey, record replica.RequestRecord) {
+	in.records[newRequestInputKey(key)] = requestInput{record: record, isFound: true}
+	in.applyBatch.WriteRequest(key, record)
+}
+
+func (in *applyInputs) DeleteRequest(key replica.RequestKey) {
+	delete(in.records, newRequestInputKey(key))
+	in.applyBatch.DeleteRequest(key)
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// slowDiskExecutor runs posted tasks at once, and background tasks only in runBackground.
+type slowDiskExecutor struct {
+	stoppedExecutor
+	background []func()
+}
+
+func (*slowDiskExecutor) Post(task func())     { task() }
+func (*slowDiskExecutor) Expedite(task func()) { task() }
+func (e *slowDiskExecutor) Go(task func())     { e.background = append(e.background, task) }
+
+func (e *slowDiskExecutor) runBackground() {
+	for ; len(e.background) > 0; e.background = e.background[1:] {
+		e.background[0]()
+	}
+}
+
+// replicateWrites sends a follower one committed entry, and completes its sync.
+func replicateWrites(r *localReplica, writes ...replica.StampedWrite) {
+	s, command := r.store, replica.Command{Kind: replica.CommandWrite, LeaseSequence: r.state.Lease.Sequence, Writes: writes}
+	index, term := uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm)
+	r.stepMessage(&raftpb.Message{
+		Type: raftpb.MsgApp, From: 2, To: 1, Term: 2, Index: index, LogTerm: term, Commit: index + 1,
+		Entries: []raftpb.Entry{{Index: index + 1, Term: 2, Data: command.AppendTo(nil)}},
+	})
+	r.persistReady()
+	s.pipeline.open.moveTo(&s.pipeline.durable)
+	s.finishDurable()
+}
+
+func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
+	key, id := []byte("a"), meta.RequestID{Digest: meta.RequestDigest{1}}
+	putIf := func(expected, timestamp hlc.Timestamp) replica.StampedWrite {
+		return replica.StampedWrite{Write: meta.Write{Key: key, HasCondition: true, IfTimestamp: expected}, Timestamp: timestamp}
+	}
+	putWithID := func(timestamp hlc.Timestamp) replica.StampedWrite {
+		return replica.StampedWrite{Write: meta.Write{Key: key, RequestID: id}, Timestamp: timestamp}
+	}
+	deletion := replica.StampedWrite{Write: meta.Write{Key: key, IsDelete: true}, Timestamp: 11}
+	for name, test := range map[string]struct {
+		writes   []replica.StampedWrite
+		expected hlc.Timestamp
+	}{
+		"conditions see earlier writes":  {[]replica.StampedWrite{putIf(0, 10), putIf(10, 11), putIf(10, 12)}, 11},
+		"a condition sees a deletion":    {[]replica.StampedWrite{putIf(0, 10), deletion, putIf(0, 12)}, 12},
+		"a request ID takes effect once": {[]replica.StampedWrite{putWithID(10), putWithID(11)}, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, executor := openFollowerStore(t), &slowDiskExecutor{}
+			s.deps.Executor = executor
+			slow, other := s.replicas.getReplica(1), s.replicas.getReplica(2)
+			replicateWrites(slow, test.writes...)
+			replicateWrites(other, replica.StampedWrite{Write: meta.Write{Key: []byte("z")}, Timestamp: 10})
+			if slow.state.AppliedIndex != replica.InitialIndex || other.state.AppliedIndex != replica.InitialIndex+1 {
+				t.Fatalf("before the read, the ranges have applied %d and %d, expected only the second to advance", slow.state.AppliedIndex, other.state.AppliedIndex)
+			}
+			executor.runBackground()
+			s.finishDurable()
+			testkit.RequireNoError(t, s.err)
+			if actual, err := s.data.GetVersionTimestamp(key, 100); actual != test.expected || err != nil {
+				t.Errorf("the key's version is %d with error %v, expected %d", actual, err, test.expected)
+			}
+		})
+	}
+}
+
+func TestAnswersAreDeliveredTogether(t *testing.T) {
+	for _, count := range []int{2, minBackgroundResults} {
+		var a admission
+		var results writeResults
+		executor, doneCount := &slowDiskExecutor{}, 0
+		a.limitBytes.Store(1 << 30)
+		for i := range count {
+			sizeBytes := int64(1 + i%2*maxSmallRequestBytes)
+			a.reserveBytes(sizeBytes)
+			results.addResult(writeResult{done: func(hlc.Timestamp, *meta.Error) { doneCount++ }}, sizeBytes)
+		}
+		for range 2 {
+			results.deliverResults(&a, executor)
+		}
+		isInBackground := doneCount == 0
+		executor.runBackground()
+		if doneCount != count || isInBackground != (count == minBackgroundResults) || a.pendingBytes.Load() != 0 || a.largeBytes.Load() != 0 {
+			t.Errorf("%d of %d callbacks ran, in the background: %t; %d bytes stay reserved", doneCount, count, isInBackground, a.pendingBytes.Load())
+		}
+	}
+}
