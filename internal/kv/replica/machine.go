@@ -79,7 +79,7 @@ func (m *Machine) Apply(term meta.Term, command *Command, data Data, effect *Eff
 			result, err = m.applyWrite(&command.Writes[i], data)
 			effect.Results = append(effect.Results, result)
 		}
-		m.Retries.ReleaseExpired(m.State.LastWrite)
+		m.Retries.releaseIfDue(m.State.LastWrite)
 	case CommandLease:
 		effect.IsRejected = !isVoter(m.State.Descriptor, command.Lease.Holder.NodeID)
 		if !effect.IsRejected {

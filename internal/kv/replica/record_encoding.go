@@ -19,7 +19,7 @@ const version1Lifetime = time.Minute
 // AppendRecords appends the RequestState, and the RetryRecords from offset on.
 func (m *Machine) AppendRecords(buffer []byte, offset int) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(append(buffer, recordsMarker), m.Requests.Floor), m.Requests.Oldest)
-	return append(buffer, m.Retries.encoded[max(offset-m.Retries.droppedBytes, 0):]...)
+	return append(buffer, m.Retries.getEncoded()[max(offset-m.Retries.droppedBytes, 0):]...)
 }
 
 // LoadRecords replaces the RequestState and adds to the RetryRecords.

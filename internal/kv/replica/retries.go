@@ -16,10 +16,12 @@ import (
 // Lookups ignore expired records, so the moment of the release changes no result.
 //
 // A first attempt can repeat only a retry that overtook it. While the range has seen no retry,
-// there is nothing to look up, and a write costs one append.
+// there is nothing to look up, and a write costs one append. Records are released only when their buffer is full.
 type RetryRecords struct {
-	// encoded holds the records in log order. Bytes are appended and dropped, but never modified.
-	encoded      []byte
+	// buffer holds the records in log order, after releasedBytes of released ones.
+	buffer        []byte
+	releasedBytes int
+	// droppedBytes is the size of all released records, those in buffer included.
 	droppedBytes int
 	// index is nil only if no unexpired record is that of a retry.
 	index *retryIndex
@@ -67,9 +69,9 @@ func decodeRetryRecord(encoded []byte) retryRecord {
 // retainIndex builds the index if there is none, and keeps it through the given timestamp.
 func (r *RetryRecords) retainIndex(until hlc.Timestamp) {
 	if r.index == nil {
-		r.index = &retryIndex{offsets: make(map[meta.Nonce]int, len(r.encoded)/retryRecordBytes)}
-		for position := 0; position < len(r.encoded); position += retryRecordBytes {
-			r.index.offsets[decodeRetryRecord(r.encoded[position:]).nonce] = r.droppedBytes + position
+		r.index = &retryIndex{offsets: make(map[meta.Nonce]int, len(r.getEncoded())/retryRecordBytes)}
+		for position := 0; position < len(r.getEncoded()); position += retryRecordBytes {
+			r.index.offsets[decodeRetryRecord(r.getEncoded()[position:]).nonce] = r.droppedBytes + position
 		}
 	}
 	r.index.neededUntil = max(r.index.neededUntil, until)
@@ -87,7 +89,7 @@ func (r *RetryRecords) findResult(nonce meta.Nonce, at hlc.Timestamp, isRetry bo
 	if !isFound {
 		return Result{}, false
 	}
-	record := decodeRetryRecord(r.encoded[offset-r.droppedBytes:])
+	record := decodeRetryRecord(r.getEncoded()[offset-r.droppedBytes:])
 	if isRetry {
 		// Retries come in bursts, which must share one index.
 		r.retainIndex(record.expiration)
@@ -102,7 +104,31 @@ func (r *RetryRecords) addRecord(record retryRecord) {
 	if r.index != nil {
 		r.index.offsets[record.nonce] = r.GetEndOffset()
 	}
-	r.encoded = record.appendTo(r.encoded)
+	if r.isFull() {
+		r.compactBuffer()
+	}
+	r.buffer = record.appendTo(r.buffer)
+}
+
+func (r *RetryRecords) getEncoded() []byte { return r.buffer[r.releasedBytes:] }
+
+func (r *RetryRecords) isFull() bool { return cap(r.buffer)-len(r.buffer) < retryRecordBytes }
+
+// compactBuffer moves the records to the start of a buffer that they fill to at most two thirds.
+// At a steady write rate that is the same buffer.
+func (r *RetryRecords) compactBuffer() {
+	encoded := r.getEncoded()
+	if sizeBytes := len(encoded) + retryRecordBytes; 3*sizeBytes > 2*cap(r.buffer) || 8*sizeBytes < cap(r.buffer) {
+		r.buffer = slices.Grow([]byte(nil), 2*sizeBytes)
+	}
+	r.buffer, r.releasedBytes = append(r.buffer[:0], encoded...), 0
+}
+
+// releaseIfDue follows each command. Without an index it reads the oldest records, a cache miss, once per buffer.
+func (r *RetryRecords) releaseIfDue(closed hlc.Timestamp) {
+	if r.index != nil || r.isFull() {
+		r.ReleaseExpired(closed)
+	}
 }
 
 // ReleaseExpired releases the oldest records, up to the first that a write above closed can repeat.
@@ -111,22 +137,22 @@ func (r *RetryRecords) ReleaseExpired(closed hlc.Timestamp) {
 	if r.index != nil && r.index.neededUntil <= closed {
 		r.index = nil
 	}
-	for len(r.encoded) > 0 {
-		record := decodeRetryRecord(r.encoded)
+	for len(r.getEncoded()) > 0 {
+		record := decodeRetryRecord(r.getEncoded())
 		if record.expiration > closed {
 			return
 		}
 		if r.index != nil && r.index.offsets[record.nonce] == r.droppedBytes {
 			delete(r.index.offsets, record.nonce)
 		}
-		r.encoded, r.droppedBytes = r.encoded[retryRecordBytes:], r.droppedBytes+retryRecordBytes
+		r.releasedBytes, r.droppedBytes = r.releasedBytes+retryRecordBytes, r.droppedBytes+retryRecordBytes
 	}
-	r.encoded = nil
+	r.buffer, r.releasedBytes = nil, 0
 }
 
 // cloneRecords returns the records of a split's right half. A record has no key, so both halves keep all of them.
 func (r *RetryRecords) cloneRecords() (clone RetryRecords) {
-	clone.addEncoded(r.encoded)
+	clone.addEncoded(r.getEncoded())
 	return clone
 }
 
@@ -138,21 +164,18 @@ func (r *RetryRecords) addEncoded(encoded []byte) {
 }
 
 // IsEmpty reports whether all records have been released.
-func (r *RetryRecords) IsEmpty() bool { return len(r.encoded) == 0 }
+func (r *RetryRecords) IsEmpty() bool { return len(r.getEncoded()) == 0 }
 
 // GetSizeBytes returns what the records add to a snapshot.
-func (r *RetryRecords) GetSizeBytes() int { return len(r.encoded) }
+func (r *RetryRecords) GetSizeBytes() int { return len(r.getEncoded()) }
 
 // GetStartOffset returns the position of the first record that has not been released.
 func (r *RetryRecords) GetStartOffset() int { return r.droppedBytes }
 
 // GetEndOffset returns the position after the last record, for a later call of Machine.AppendRecords.
-func (r *RetryRecords) GetEndOffset() int { return r.droppedBytes + len(r.encoded) }
+func (r *RetryRecords) GetEndOffset() int { return r.droppedBytes + len(r.getEncoded()) }
 
-// PrefetchRecords prefetches the two ends of the records, which is all that a first attempt touches.
-func (r *RetryRecords) PrefetchRecords() {
-	if !r.IsEmpty() {
-		prefetch.LoadObject(&r.encoded[0])
-		prefetch.LoadSlice(r.encoded[len(r.encoded):min(len(r.encoded)+retryRecordBytes, cap(r.encoded))])
-	}
+// PrefetchEnd prefetches the memory of the next record, which is all that a first attempt touches.
+func (r *RetryRecords) PrefetchEnd() {
+	prefetch.LoadSlice(r.buffer[len(r.buffer):min(len(r.buffer)+retryRecordBytes, cap(r.buffer))])
 }

@@ -53,6 +53,10 @@ func TestRetryRecordsEndWithTheirWrites(t *testing.T) {
 			t.Fatalf("at %d there is an index: %t, expected %t", now, hasIndex, isExpected)
 		}
 	}
+	if capacityBytes := cap(m.Retries.buffer); capacityBytes > 3*lifetime*retryRecordBytes {
+		t.Fatalf("the buffer has %d bytes, expected at most %d", capacityBytes, 3*lifetime*retryRecordBytes)
+	}
+	m.Retries.ReleaseExpired(m.State.LastWrite)
 	if sizeBytes := m.Retries.GetSizeBytes(); sizeBytes != lifetime*retryRecordBytes {
 		t.Fatalf("%d bytes of records remain, expected %d", sizeBytes, lifetime*retryRecordBytes)
 	}
@@ -74,6 +78,6 @@ func BenchmarkRetryRecords(b *testing.B) {
 		if _, isRepeat := records.findResult(nonce, now, false); !isRepeat {
 			records.addRecord(retryRecord{nonce: nonce, expiration: now + hlc.Timestamp(60*len(ranges)), result: Result{Timestamp: now}})
 		}
-		records.ReleaseExpired(now)
+		records.releaseIfDue(now)
 	}
 }

@@ -76,7 +76,7 @@ func prefetchForWork(replicas []*localReplica, depth prefetchDepth) {
 		}
 		if depth == depthApply {
 			prefetch.LoadSlice(r.group.GetNextEntryData())
-			r.machine.Retries.PrefetchRecords()
+			r.machine.Retries.PrefetchEnd()
 		}
 	}
 }

@@ -32,6 +32,7 @@ type savedChunk struct {
 
 func (r *localReplica) saveRequests() {
 	local, saved, retries := r.store.local, &r.savedRequests, &r.machine.Retries
+	retries.ReleaseExpired(r.state.LastWrite)
 	r.deleteSavedChunks(retries.GetStartOffset())
 	offset, endOffset := retries.GetStartOffset(), retries.GetEndOffset()
 	if count := len(saved.chunks); count > 0 {
