@@ -61,7 +61,7 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 	}
 	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)
 	if m.kind == messageRaft {
-		m.raft = raftutil.DecodeMessage(decoder)
+		raftutil.DecodeMessage(decoder, &m.raft)
 	} else {
 		m.raft.Term = wire.ReadInt[uint64](decoder)
 		m.nonce = wire.ReadInt[uint64](decoder)

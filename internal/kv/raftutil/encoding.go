@@ -3,6 +3,7 @@ package raftutil
 
 import (
 	"bytes"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,13 +24,15 @@ func AppendEntries(buffer []byte, entries []raftpb.Entry) []byte {
 }
 
 // DecodeEntries consumes entries. It copies their data, so that a retained entry does not retain the buffer.
-func DecodeEntries(decoder *wire.Decoder) []raftpb.Entry {
+func DecodeEntries(decoder *wire.Decoder) []raftpb.Entry { return decodeEntriesInto(decoder, nil) }
+
+func decodeEntriesInto(decoder *wire.Decoder, buffer []raftpb.Entry) []raftpb.Entry {
 	count := decoder.ReadCount()
 	if count == 0 {
 		return nil
 	}
 	firstIndex := wire.ReadInt[uint64](decoder)
-	entries := make([]raftpb.Entry, count)
+	entries := slices.Grow(buffer[:0], count)[:count]
 	for i := range entries {
 		entries[i] = raftpb.Entry{
 			Index: firstIndex + uint64(i),
@@ -64,10 +67,10 @@ func AppendMessage(buffer []byte, message *raftpb.Message) []byte {
 	return AppendEntries(wire.AppendInt(buffer, message.Commit), message.Entries)
 }
 
-// DecodeMessage consumes a message. A type that nodes do not exchange, or a zero term,
+// DecodeMessage replaces message, reusing the capacity of its entries. A type that nodes do not exchange, or a zero term,
 // which Raft would take for a local message, fails the decoder.
-func DecodeMessage(decoder *wire.Decoder) raftpb.Message {
-	message := raftpb.Message{
+func DecodeMessage(decoder *wire.Decoder, message *raftpb.Message) {
+	*message = raftpb.Message{
 		Type:       wire.ReadInt[raftpb.MessageType](decoder),
 		Term:       wire.ReadInt[uint64](decoder),
 		LogTerm:    wire.ReadInt[uint64](decoder),
@@ -75,12 +78,11 @@ func DecodeMessage(decoder *wire.Decoder) raftpb.Message {
 		Reject:     decoder.ReadBool(),
 		RejectHint: wire.ReadInt[uint64](decoder),
 		Commit:     wire.ReadInt[uint64](decoder),
-		Entries:    DecodeEntries(decoder),
+		Entries:    decodeEntriesInto(decoder, message.Entries),
 	}
 	if message.Term == 0 || !isExchanged(message.Type) {
 		decoder.Fail()
 	}
-	return message
 }
 
 func isExchanged(messageType raftpb.MessageType) bool {

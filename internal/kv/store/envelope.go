@@ -55,6 +55,8 @@ type envelope struct {
 	applied meta.LogIndex
 
 	message raftpb.Message // envelopeRaft
+	// firstEntry is the array of a decoded message's entries, if there is one entry.
+	firstEntry [1]raftpb.Entry
 	// compactable is an index that all replicas have applied, if the sender is the leader.
 	compactable meta.LogIndex // envelopeRaft
 
@@ -116,7 +118,8 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 	}
 	switch e.kind {
 	case envelopeRaft:
-		e.compactable, e.message = wire.ReadInt[meta.LogIndex](decoder), raftutil.DecodeMessage(decoder)
+		e.compactable, e.message.Entries = wire.ReadInt[meta.LogIndex](decoder), e.firstEntry[:0]
+		raftutil.DecodeMessage(decoder, &e.message)
 		e.message.From, e.message.To = uint64(e.from), uint64(e.to)
 	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
 		e.origin, e.destination = wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.NodeID](decoder)

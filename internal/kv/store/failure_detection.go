@@ -26,7 +26,7 @@ func (s *Store) detectFailures() {
 		s.refreshPeer(p)
 		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && s.now.Sub(p.receivedAt) > peerRetention
 		if isUnused {
-			delete(s.peers.byID, p.id)
+			s.peers.forgetPeer(p.id)
 		}
 		return isUnused
 	})

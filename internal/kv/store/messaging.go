@@ -83,6 +83,7 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 		p.startEpoch = startEpoch
 	}
 	group := &s.pipeline.envelopes
+	usedCount := 0
 	for decoder.HasMore() {
 		count := 0
 		for count < len(group) && decoder.HasMore() {
@@ -93,8 +94,9 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 		for e := range visitPrefetched(group[:count], depthRaft, func(e *envelope) *localReplica { return s.replicas.getReplica(e.rangeID) }) {
 			s.routeEnvelope(p.id, e)
 		}
-		clear(group[:count])
+		usedCount = max(usedCount, count)
 	}
+	clear(group[:usedCount])
 	return decoder.Err()
 }
 
@@ -210,5 +212,8 @@ func (r *localReplica) commitLoggedChange(sender meta.Replica, message *raftpb.M
 func (r *localReplica) stepMessage(message *raftpb.Message) {
 	r.group.Step(message)
 	r.observeRole()
-	r.store.pipeline.enqueueReplica(r)
+	// The far follower's acknowledgement causes no work, and finishReady looks for the work of a persisting replica.
+	if r.waiting != nil || !r.isPersisting && r.group.HasReady() {
+		r.store.pipeline.enqueueReplica(r)
+	}
 }

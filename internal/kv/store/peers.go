@@ -57,9 +57,13 @@ func (p *peer) updateBaseRoundTrip() {
 	}
 }
 
+const recentPeerCount = 256
+
 type peerSet struct {
 	self *peer
 	byID map[meta.NodeID]*peer
+	// recent is a direct-mapped cache of byID, which a write consults some twenty times.
+	recent [recentPeerCount]*peer
 	// all is in ascending order of ID, and includes self.
 	all []*peer
 }
@@ -70,10 +74,22 @@ func (ps *peerSet) initializeSet(self meta.NodeID) {
 	ps.self.isLive = true
 }
 
-func (ps *peerSet) getPeer(id meta.NodeID) *peer { return ps.byID[id] }
+func (ps *peerSet) getPeer(id meta.NodeID) *peer {
+	slot := &ps.recent[id%recentPeerCount]
+	if *slot == nil || (*slot).id != id {
+		*slot = ps.byID[id]
+	}
+	return *slot
+}
+
+// forgetPeer leaves the removal from all to the caller.
+func (ps *peerSet) forgetPeer(id meta.NodeID) {
+	delete(ps.byID, id)
+	ps.recent[id%recentPeerCount] = nil
+}
 
 func (ps *peerSet) getOrCreate(id meta.NodeID) *peer {
-	p := ps.byID[id]
+	p := ps.getPeer(id)
 	if p == nil {
 		p = &peer{id: id, replicas: map[meta.RangeID]*localReplica{}}
 		ps.byID[id] = p
@@ -84,7 +100,7 @@ func (ps *peerSet) getOrCreate(id meta.NodeID) *peer {
 }
 
 func (ps *peerSet) isLive(id meta.NodeID) bool {
-	p := ps.byID[id]
+	p := ps.getPeer(id)
 	return p != nil && p.isLive
 }
 

@@ -40,13 +40,17 @@ type pipeline struct {
 	inputLoads scanQueue
 	results    writeResults
 
-	envelopes [prefetch.GroupSize]envelope
-	batch     applyBatch
-	record    logRecord
-	ready     raftdriver.Ready
-	message   raftpb.Message
-	command   replica.Command
-	effect    replica.Effect
+	envelopes     [prefetch.GroupSize]envelope
+	batch         applyBatch
+	record        logRecord
+	ready         raftdriver.Ready
+	message       raftpb.Message
+	freeWrites    freeList[pendingWrite]
+	freeProposals freeList[proposal]
+	// freeWaiting is a stack of empty waitingRequests.
+	freeWaiting []*waitingRequests
+	command     replica.Command
+	effect      replica.Effect
 }
 
 type syncGroup struct {

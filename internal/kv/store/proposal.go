@@ -32,7 +32,7 @@ func (r *localReplica) proposeCommand(command *replica.Command, sizeHint int, p 
 	if command.Kind != replica.CommandWrite {
 		leader.controlIndex = p.index
 	}
-	leader.proposals = append(leader.proposals, p)
+	leader.proposals = r.store.pipeline.freeProposals.appendTo(leader.proposals, p)
 	r.markChanged()
 	r.store.pipeline.enqueueReplica(r)
 }
@@ -72,19 +72,16 @@ func (r *localReplica) acknowledgeProposals() {
 	majorityApplied := leader.followers.GetMajorityApplied(r.state.Descriptor, r.state.AppliedIndex)
 	for leader.appliedCount > 0 && leader.proposals[0].index <= majorityApplied {
 		p := leader.proposals[0]
-		leader.proposals[0] = proposal{}
-		leader.proposals, leader.appliedCount = leader.proposals[1:], leader.appliedCount-1
+		leader.proposals, leader.appliedCount = r.store.pipeline.freeProposals.removeFirst(leader.proposals, 1), leader.appliedCount-1
 		for i := range p.writes {
 			r.answerWrite(&p.writes[i], r.store.now.Sub(p.writes[0].admittedAt))
 		}
+		r.store.pipeline.freeWrites.releaseSlice(p.writes)
 		if p.done != nil && p.isRejected {
 			p.done(meta.NewError(meta.CodeUnavailable, "range %d changed while the request was in progress", r.getRangeID()))
 		} else if p.done != nil {
 			p.done(nil)
 		}
-	}
-	if len(leader.proposals) == 0 {
-		leader.proposals = nil
 	}
 	if leader.handover != nil {
 		r.requestReconcile()

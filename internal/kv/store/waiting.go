@@ -18,6 +18,8 @@ type waitingRequests struct {
 	operations []operation
 	// throttledAt is the last time that the writes waited for flow control. Until then, waitTimeout does not run.
 	throttledAt hlc.Instant
+	// firstWrites is the initial array of writes.
+	firstWrites [4]pendingWrite
 }
 
 // operation is any request to the leaseholder other than a write.
@@ -28,9 +30,26 @@ type operation struct {
 	fail func(*meta.Error)
 }
 
+func (p *pipeline) takeWaiting() (waiting *waitingRequests) {
+	if last := len(p.freeWaiting) - 1; last >= 0 {
+		waiting, p.freeWaiting = p.freeWaiting[last], p.freeWaiting[:last]
+	} else {
+		waiting = &waitingRequests{}
+	}
+	waiting.writes = waiting.firstWrites[:0]
+	return waiting
+}
+
+func (p *pipeline) releaseWaiting(waiting *waitingRequests) {
+	if len(p.freeWaiting) < maxFreeSlices {
+		*waiting = waitingRequests{}
+		p.freeWaiting = append(p.freeWaiting, waiting)
+	}
+}
+
 func (r *localReplica) getWaiting() *waitingRequests {
 	if r.waiting == nil {
-		r.waiting = &waitingRequests{}
+		r.waiting = r.store.pipeline.takeWaiting()
 	}
 	if !r.isServing() {
 		r.needsReconcile = true
@@ -101,6 +120,7 @@ func (r *localReplica) serveWaiting() {
 	}
 	if len(waiting.writes) == 0 && len(waiting.operations) == 0 {
 		r.waiting = nil
+		r.store.pipeline.releaseWaiting(waiting)
 	} else {
 		r.wakeAfter(2 * tickInterval)
 	}

@@ -265,6 +265,7 @@ func (r *localReplica) admitEnvelope(sender meta.Replica, e *envelope) bool {
 	}
 	if e.kind == envelopeRaft {
 		deferred := *e
+		deferred.message.Entries = slices.Clone(e.message.Entries)
 		c.deferred, c.deferredSender = &deferred, sender
 	}
 	return e.kind == envelopeRemoved

@@ -78,7 +78,7 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		}
 	}
 	if stampedCount > 0 {
-		r.proposeCommand(command, entryBytes, proposal{writes: writes[:stampedCount:stampedCount]})
+		r.proposeCommand(command, entryBytes, proposal{writes: s.pipeline.freeWrites.appendTo(nil, writes[:stampedCount]...)})
 		r.recordInflightEntry(admittedBytes)
 	}
 	return writes[consumedCount:]

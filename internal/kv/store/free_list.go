@@ -1,0 +1,42 @@
+package store
+
+import "slices"
+
+const (
+	// maxFreeSlices covers the writes that one pass finishes. maxFreeCapacity keeps a burst from holding memory.
+	maxFreeSlices   = 1024
+	maxFreeCapacity = 16
+)
+
+// freeList recycles the short slices that a write needs while it is in flight. An idle range thus holds none,
+// and a busy one gets memory that is still in the processor's cache. The zero value is empty.
+type freeList[T any] struct{ free [][]T }
+
+// appendTo is append, but takes a free slice in place of nil.
+func (l *freeList[T]) appendTo(slice []T, elements ...T) []T {
+	if last := len(l.free) - 1; slice == nil && last >= 0 {
+		slice, l.free[last], l.free = l.free[last], nil, l.free[:last]
+	}
+	return append(slice, elements...)
+}
+
+// releaseSlice must follow the last use of slice.
+func (l *freeList[T]) releaseSlice(slice []T) {
+	if cap(slice) > 0 && cap(slice) <= maxFreeCapacity && len(l.free) < maxFreeSlices {
+		clear(slice)
+		l.free = append(l.free, slice[:0])
+	}
+}
+
+// removeFirst returns queue without its first count elements. If none remains, it releases queue and returns nil.
+func (l *freeList[T]) removeFirst(queue []T, count int) []T {
+	switch {
+	case count == len(queue):
+		l.releaseSlice(queue)
+		return nil
+	case cap(queue) <= maxFreeCapacity:
+		return slices.Delete(queue, 0, count)
+	}
+	clear(queue[:count])
+	return queue[count:]
+}
