@@ -1,0 +1,75 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestAsyncWriterMakesSyncedWrites(t *testing.T) {
+	for name, openQueue := range map[string]openQueueFunc{"io_uring": openRingQueue, "AIO": openAIOQueue} {
+		t.Run(name, func(t *testing.T) {
+			const pageCount = 5 // The completion ring wraps around twice.
+			path, expected := filepath.Join(t.TempDir(), "segment"), make([]byte, pageCount*pageBytes)
+			testkit.RequireNoError(t, os.WriteFile(path, expected, 0o600))
+			writer, err := openAsyncWriter(path, openQueue)
+			if err != nil {
+				t.Skipf("the queue or direct I/O is unavailable: %v", err)
+			}
+			defer func() { testkit.RequireNoError(t, writer.closeContext()) }()
+			flags, err := unix.FcntlInt(uintptr(writer.descriptor), unix.F_GETFL, 0)
+			testkit.RequireNoError(t, err)
+			if flags&unix.O_DSYNC == 0 {
+				t.Errorf("the file has the flags %#o, expected O_DSYNC", flags)
+			}
+
+			page, err := unix.Mmap(-1, 0, pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+			testkit.RequireNoError(t, err)
+			defer func() { testkit.RequireNoError(t, unix.Munmap(page)) }()
+			for index := range pageCount {
+				page[index] = 1
+				copy(expected[index*pageBytes:], page)
+				testkit.RequireNoError(t, writer.writeSynced(page, int64(index*pageBytes)))
+			}
+			if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+				t.Errorf("the file differs from the pages written; error %v", err)
+			}
+			if err := writer.writeSynced(page, -pageBytes); !errors.Is(err, unix.EINVAL) {
+				t.Errorf("a write at a negative offset returns %v, expected EINVAL", err)
+			}
+		})
+	}
+}
+
+// tmpfs stands for a file system that accepts direct I/O, AIO and O_DSYNC, and is not known to honor them.
+func TestOtherFileSystemGetsAnExplicitSyncPerWrite(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "tidemark-log-") //nolint:usetesting // t.TempDir is on another file system.
+	if err != nil {
+		t.Skipf("no tmpfs is available: %v", err)
+	}
+	t.Cleanup(func() { testkit.RequireNoError(t, os.RemoveAll(directory)) })
+	var syncCount atomic.Int64
+	log, _, err := replayLog(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			syncCount.Add(1)
+		}
+		return nil
+	})), directory, 0)
+	testkit.RequireNoError(t, err)
+	for index := range 10 {
+		syncCount.Store(0)
+		testkit.RequireNoError(t, syncRecords(log, "record"))
+		if syncCount.Load() == 0 {
+			t.Fatalf("write %d completed without an fdatasync", index)
+		}
+	}
+}
