@@ -53,6 +53,7 @@ type Client struct {
 	directory  directory
 	monitor    monitor
 	congestion congestion
+	gatherer   gatherer
 	scans      scanLimiter
 	memory     *budget.Budget
 	// clock follows the pongs of all nodes.

@@ -66,10 +66,12 @@ type connection struct {
 	isEstablished bool
 	isDraining    bool
 	// failure is why the connection was closed, or nil.
-	failure   *Error
-	queue     []byte
-	slots     []slot
-	freeSlots []dataprotocol.CallID
+	failure *Error
+	queue   []byte
+	// queuedCount is the number of requests in queue.
+	queuedCount int
+	slots       []slot
+	freeSlots   []dataprotocol.CallID
 	// nextExpiry is at or before the expiresAt of every waiting call.
 	nextExpiry hlc.Instant
 	health     health
@@ -143,6 +145,7 @@ func (c *connection) admitLocked(isRead bool) *Error {
 
 func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	queuedBytes := len(c.queue)
+	c.queuedCount++
 	c.queue = c.slots[callID].call.appendRequest(c.queue, callID)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
 }

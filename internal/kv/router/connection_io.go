@@ -18,9 +18,9 @@ const (
 	maxRetainedQueueBytes = 1 << 20
 	// Writes to a distant node are spaced by its round trip divided by writesPerRoundTrip, up to maxDistantWriteInterval.
 	// A shorter interval than minWriteInterval is ignored, because the runtime's timers would round it up.
-	writesPerRoundTrip      = 32
+	writesPerRoundTrip      = 16
 	minWriteInterval        = time.Millisecond
-	maxDistantWriteInterval = 2 * time.Millisecond
+	maxDistantWriteInterval = 4 * time.Millisecond
 )
 
 // runConnection opens the stream and reads replies until the connection is closed.
@@ -113,26 +113,30 @@ func (c *connection) markEstablished() {
 	c.signalWriter()
 }
 
-// writeRequests sends a request at once unless the previous write was less than getWriteInterval ago.
+// writeRequests sends a request at once unless the previous write was less than getWriteInterval or the gatherer's interval ago.
 // A batch is whatever was queued during that wait, the previous write and this goroutine's wake-up.
 func (c *connection) writeRequests(stream net.Conn) {
 	var batch []byte
 	var writtenAt hlc.Instant
+	var meter rateMeter
+	var gatherTime time.Duration
 	for clock := c.node.client.time; ; {
 		select {
 		case <-c.wakeWriter:
 		case <-c.lifetime.Done():
 			return
 		}
-		if interval := c.getWriteInterval(); interval >= minWriteInterval {
+		if interval := max(c.getWriteInterval(), gatherTime); interval >= minWriteInterval {
 			time.Sleep(interval - clock.ReadMonotonic().Sub(writtenAt))
 		}
 		now := clock.ReadMonotonic()
-		batch = c.takeQueue(batch[:0], now)
-		if len(batch) == 0 {
+		var requestCount int
+		if batch, requestCount = c.takeQueue(batch[:0], now); len(batch) == 0 {
 			continue
 		}
-		writtenAt = now
+		if writtenAt = now; !c.node.isInProcess {
+			gatherTime = c.node.client.gatherer.recordWrite(&meter, requestCount, now)
+		}
 		if _, err := stream.Write(batch); err != nil {
 			// The reader delivers the replies that have arrived, and then sees the same failure.
 			return
@@ -148,15 +152,15 @@ func (c *connection) getWriteInterval() time.Duration {
 }
 
 // takeQueue replaces the queue with spare, and returns it for writing.
-func (c *connection) takeQueue(spare []byte, now hlc.Instant) []byte {
+func (c *connection) takeQueue(spare []byte, now hlc.Instant) (batch []byte, requestCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.queue) > 0 {
 		c.addSamplingPingLocked(now)
 	}
-	batch := c.queue
-	c.queue = spare
-	return batch
+	batch, requestCount = c.queue, c.queuedCount
+	c.queue, c.queuedCount = spare, 0
+	return batch, requestCount
 }
 
 // reply is a frame with the call that waits for it.
