@@ -22,6 +22,15 @@ const (
 	CommandExpireRequests
 )
 
+// encodedReadingWrite is the encoded kind of a CommandWrite that has a write for which ReadsStorage is true.
+const encodedReadingWrite = 64
+
+// EntryReadsStorage reports, without decoding entry, whether it has a write for which ReadsStorage is true.
+// It is false for the entries of format 1.
+func EntryReadsStorage(entry *raftpb.Entry) bool {
+	return entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 && entry.Data[0] == encodedReadingWrite
+}
+
 // Command is the content of one log entry.
 type Command struct {
 	Kind CommandKind
@@ -44,6 +53,9 @@ type StampedWrite struct {
 	Timestamp hlc.Timestamp
 }
 
+// ReadsStorage reports whether applying the write reads Data.
+func (w *StampedWrite) ReadsStorage() bool { return w.HasCondition || w.HasRequestID() }
+
 // Split gives the keys from Key upward to a new range on the same nodes.
 type Split struct {
 	Key     []byte
@@ -65,12 +77,15 @@ const (
 
 // AppendTo appends the command's encoding to buffer.
 func (c *Command) AppendTo(buffer []byte) []byte {
+	kindOffset := len(buffer)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, c.Kind), c.LeaseSequence)
 	switch c.Kind {
 	case CommandWrite:
 		buffer = wire.AppendInt(buffer, len(c.Writes))
 		for i := range c.Writes {
-			buffer = c.Writes[i].appendTo(buffer)
+			if buffer = c.Writes[i].appendTo(buffer); c.Writes[i].ReadsStorage() {
+				buffer[kindOffset] = encodedReadingWrite
+			}
 		}
 	case CommandLease:
 		buffer = c.Lease.AppendTo(buffer)
@@ -95,7 +110,8 @@ func (c *Command) Decode(data []byte) error {
 	decoder := wire.NewDecoder(data)
 	c.Kind, c.LeaseSequence = wire.ReadInt[CommandKind](decoder), wire.ReadInt[meta.LeaseSequence](decoder)
 	switch c.Kind {
-	case CommandWrite:
+	case CommandWrite, encodedReadingWrite:
+		c.Kind = CommandWrite
 		for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
 			c.Writes = append(c.Writes, decodeWrite(decoder))
 		}

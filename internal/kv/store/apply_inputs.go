@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -50,23 +52,21 @@ type requestInput struct {
 // startLoadingInputs returns the inputs of the entries through commitIndex, or nil if they read nothing. The batch must be committed.
 func (r *localReplica) startLoadingInputs(commitIndex meta.LogIndex) *applyInputs {
 	s := r.store
-	var inputs *applyInputs
-	command := &s.pipeline.command
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)
-	for i := 0; i < len(entries) && meta.LogIndex(entries[i].Index) <= commitIndex; i++ {
+	entries = entries[:min(len(entries), int(max(commitIndex, r.state.AppliedIndex)-r.state.AppliedIndex))]
+	if !slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return replica.EntryReadsStorage(&entry) }) {
+		return nil
+	}
+	inputs, command := newApplyInputs(&s.pipeline.batch, r.state.AppliedIndex), &s.pipeline.command
+	for i := range entries {
 		if replica.DecodeEntry(&entries[i], command) != nil {
-			break // Applying it reports the error.
+			return nil // Applying it reports the error.
 		}
 		for j := range command.Writes {
-			if write := &command.Writes[j]; write.HasCondition || write.HasRequestID() {
-				if inputs == nil {
-					inputs = newApplyInputs(&s.pipeline.batch, r.state.AppliedIndex)
-				}
-				inputs.addWrite(write)
-			}
+			inputs.addWrite(&command.Writes[j])
 		}
 	}
-	if inputs != nil && inputs.isLoading {
+	if inputs.isLoading {
 		s.pipeline.inputLoads.addLimitedJob(s, maxInputLoads, func() func() {
 			err := inputs.loadFromStorage()
 			return func() {
