@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -27,6 +28,8 @@ const (
 	// maxDeferredBytes bounds the work that one deferred message causes, and maxOutboxBytes that of any message.
 	maxDeferredBytes = 128 << 10
 	maxOutboxBytes   = 1 << 20
+	// minBackgroundBytes is the size from which another thread encrypts a message and writes it to the socket.
+	minBackgroundBytes = 192 << 10
 )
 
 // urgency says who waits for an envelope.
@@ -50,6 +53,7 @@ type outbox struct {
 	promptUntil hlc.Instant
 	// lateUntil is lateDuration after the peer was last found late.
 	lateUntil hlc.Instant
+	sender    eventloop.Stage
 }
 
 // outboxSet lists the peers whose outbox is not empty.
@@ -68,14 +72,14 @@ func (o *outboxSet) updateDeferral(pacingPeriod time.Duration) {
 }
 
 // flushMessages sends the messages that are due, and returns when the next will be.
-func (o *outboxSet) flushMessages(network meta.Network, now hlc.Instant, includesDeferred bool) hlc.Instant {
+func (o *outboxSet) flushMessages(deps *Dependencies, now hlc.Instant, includesDeferred bool) hlc.Instant {
 	if includesDeferred = includesDeferred || o.flushAt != 0 && now >= o.flushAt; includesDeferred {
 		o.flushAt = 0
 	}
 	deferred := o.pending[:0]
 	for _, p := range o.pending {
 		if message := p.outbox.message; includesDeferred || urgency(message[0]) != urgencyDeferred || len(message) >= maxDeferredBytes {
-			p.flushOutbox(network)
+			p.flushOutbox(deps)
 		} else {
 			deferred = append(deferred, p)
 		}
@@ -90,9 +94,13 @@ func (o *outboxSet) flushMessages(network meta.Network, now hlc.Instant, include
 	return o.flushAt
 }
 
-func (p *peer) flushOutbox(network meta.Network) {
-	o := &p.outbox
-	network.Send(p.id, meta.ChannelRaft, o.message)
+func (p *peer) flushOutbox(deps *Dependencies) {
+	o, message := &p.outbox, p.outbox.message
+	if len(message) < minBackgroundBytes && o.sender.IsIdle() {
+		deps.Network.Send(p.id, meta.ChannelRaft, message)
+	} else {
+		o.sender.Submit(deps.Executor.Go, func() { deps.Network.Send(p.id, meta.ChannelRaft, message) })
+	}
 	o.message, o.averageBytes = nil, (o.averageBytes+len(o.message))/2
 }
 
@@ -108,7 +116,7 @@ func (s *Store) queueEnvelope(to meta.NodeID, e *envelope, level urgency) {
 	if len(o.message) == 0 {
 		s.outboxes.pending = append(s.outboxes.pending, p)
 	} else if len(o.message) >= maxOutboxBytes {
-		p.flushOutbox(s.deps.Network)
+		p.flushOutbox(&s.deps)
 	}
 	if len(o.message) == 0 {
 		o.message = wire.AppendInt(make([]byte, 1, o.averageBytes+o.averageBytes/4+minOutboxBytes), s.checks.startEpoch)

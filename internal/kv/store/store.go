@@ -163,7 +163,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.closeInterval()
 	}
-	nextFlushAt := s.outboxes.flushMessages(s.deps.Network, s.now, isCloseDue)
+	nextFlushAt := s.outboxes.flushMessages(&s.deps, s.now, isCloseDue)
 	nextPieceAt := s.sendSnapshots()
 	if len(s.pipeline.queue) > 0 {
 		s.postTask(func() {})

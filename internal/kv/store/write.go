@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -57,6 +58,9 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 	stampedCount, consumedCount, entryBytes := 0, 0, 0
 	var admittedBytes int64
 	for ; consumedCount < len(writes) && entryBytes < maxEntryBytes; consumedCount++ {
+		if consumedCount%prefetch.GroupSize == 0 && len(writes) > 1 {
+			prefetchWrites(writes[consumedCount:min(consumedCount+prefetch.GroupSize, len(writes))])
+		}
 		pending := writes[consumedCount]
 		timestamp, refusal := r.stampWrite(pending.write)
 		if refusal != nil {
@@ -82,6 +86,17 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		r.recordInflightEntry(admittedBytes)
 	}
 	return writes[consumedCount:]
+}
+
+// prefetchWrites is for writes that have waited for their range, and have left the cache since distributeWrites.
+func prefetchWrites(writes []pendingWrite) {
+	for i := range writes {
+		prefetch.LoadObject(writes[i].write)
+	}
+	for i := range writes {
+		prefetch.LoadSlice(writes[i].write.Key)
+		prefetch.LoadSlice(writes[i].write.Value)
+	}
 }
 
 // stampWrite returns the write's timestamp, a refusal, or neither if the write must wait for the clock.
