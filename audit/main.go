@@ -24,19 +24,22 @@ import (
 )
 
 const (
-	minNodeCount = 6 // With fewer, a region has no second node to repair a lost disk on.
+	minNodeCount = 3
+	minRetention = 5 * time.Second
 	minKeyCount  = 480
 )
 
 func main() {
 	config := record.Config{Progress: os.Stderr, FaultFilter: regexp.MustCompile("")}
 	flag.StringVar(&config.Binary, "binary", "tidemark", "`path` of the tidemark binary")
-	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults are repeated; the first round, of about 6 minutes, always completes")
+	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults are repeated; the first round, of about 12 minutes, always completes")
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the faults and the load")
-	flag.IntVar(&config.NodeCount, "nodes", minNodeCount, "number of nodes")
+	flag.IntVar(&config.NodeCount, "nodes", 6, "number of nodes")
 	flag.IntVar(&config.KeyCount, "keys", minKeyCount, "number of keys")
 	flag.IntVar(&config.RangeCount, "ranges", 12, "number of ranges at the start")
 	flag.StringVar(&config.Memory, "memory", "512MiB", "memory budget `size` of each node")
+	flag.DurationVar(&config.Retention, "retention", 20*time.Second, "retention period of each node")
+	flag.IntVar(&config.PaddingWriterCount, "padding-writers", 0, "number of clients that each write up to 5 MiB a second, to cause checkpoints")
 	flag.IntVar(&config.OperationsPerSecond, "rate", 1000, "operations started per second; each sends one or more requests")
 	flag.TextVar(config.FaultFilter, "faults", config.FaultFilter, "inject only the faults whose names match this `regexp`")
 	flag.Parse()
@@ -53,6 +56,9 @@ func runAudit(config record.Config) (err error) {
 	if config.KeyCount < minKeyCount || config.KeyCount > record.MaxKeyCount {
 		return fmt.Errorf("--keys is %d; expected %d to %d", config.KeyCount, minKeyCount, record.MaxKeyCount)
 	}
+	if config.Retention < minRetention {
+		return fmt.Errorf("--retention is %s; expected at least %s", config.Retention, minRetention)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if config.OutputDirectory, err = os.MkdirTemp("", "tidemark-audit-"); err != nil {
@@ -60,7 +66,7 @@ func runAudit(config record.Config) (err error) {
 	}
 	recorded, err := record.RunCluster(ctx, config)
 	if recorded != nil {
-		err = errors.Join(err, printResults(os.Stdout, check.VerifyPromises(recorded)))
+		err = errors.Join(err, printResults(os.Stdout, check.VerifyPromises(recorded...)))
 		if err != nil {
 			err = errors.Join(err, saveHistory(filepath.Join(config.OutputDirectory, "history.json"), recorded))
 		}
@@ -91,7 +97,7 @@ func printResults(output io.Writer, results []check.Result) error {
 	return fmt.Errorf("%d violations", violationCount)
 }
 
-func saveHistory(path string, recorded *history.History) error {
+func saveHistory(path string, recorded []*history.History) error {
 	content, err := json.Marshal(recorded)
 	if err != nil {
 		return err

@@ -11,8 +11,6 @@ const (
 	followerStaleness = 3 * time.Second
 	// maxLatency is what a request may take once its range is available: rounds between regions, and a lease transfer.
 	maxLatency = 2 * time.Second
-	// leaseDuration is how long a leaseholder relies on a heartbeat.
-	leaseDuration = 3 * time.Second
 )
 
 func isFollowerRead(read *history.Read) bool {
@@ -21,6 +19,10 @@ func isFollowerRead(read *history.Read) bool {
 
 func isDuring(call history.Call, phase history.Phase) bool {
 	return call.Start >= phase.Start && call.End <= phase.End
+}
+
+func (m *model) isHealthyDuring(call history.Call) bool {
+	return slices.ContainsFunc(m.Phases, func(phase history.Phase) bool { return phase.IsHealthy && isDuring(call, phase) })
 }
 
 // checkFollowerHits counts every miss of an interface as a violation if more than 1% of its reads are misses.
@@ -37,8 +39,7 @@ func checkFollowerHits(m *model, result *Result) {
 func (m *model) countFollowerHits(api history.Interface) (result Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
-		isHealthy := slices.ContainsFunc(m.Phases, func(phase history.Phase) bool { return phase.IsHealthy && isDuring(read.Call, phase) })
-		if !isHealthy || !isFollowerRead(read) || read.Interface != api {
+		if !m.isHealthyDuring(read.Call) || !isFollowerRead(read) || read.Interface != api {
 			continue
 		}
 		isHit := read.Code == history.CodeOK && !slices.ContainsFunc(read.ServedBy, func(server history.Server) bool {
@@ -53,7 +54,7 @@ func (m *model) countFollowerHits(api history.Interface) (result Result) {
 
 // isThroughAffectedNode reports whether call depends on a node that phase affects. The Go client depends on none.
 func isThroughAffectedNode(call history.Call, phase history.Phase) bool {
-	return call.Interface != history.InterfaceGo && slices.Contains(phase.AffectedNodes, call.Gateway)
+	return !phase.IsTolerated && call.Interface != history.InterfaceGo && slices.Contains(phase.AffectedNodes, call.Gateway)
 }
 
 // findFailover returns the phase with a promise of availability in which call started, if there is one.
@@ -109,7 +110,7 @@ func checkCutOffRegion(m *model, result *Result) {
 			case !isInside(read.Call) || read.Route != history.RouteNearest:
 			case read.Mode == history.ModeMaxStaleness && read.End.Add(-read.Staleness) < phase.Start.Add(-followerStaleness):
 				result.addObservation(read.Code == history.CodeOK, phase, read)
-			case read.Mode == history.ModeStrong && read.Start > phase.Start.Add(leaseDuration):
+			case read.Mode == history.ModeStrong:
 				result.addObservation(read.Code != history.CodeOK, phase, read)
 			}
 		}
@@ -123,7 +124,13 @@ func checkCutOffRegion(m *model, result *Result) {
 
 func checkWrongClocks(m *model, result *Result) {
 	for _, sample := range m.WrongClockSamples {
-		result.addObservation(!sample.IsClockHealthy && !sample.HasWritableLeases, sample)
+		result.addObservation(!sample.IsClockHealthy && sample.HasKeptEpoch, sample)
+	}
+}
+
+func checkMemory(m *model, result *Result) {
+	for _, sample := range m.MemorySamples {
+		result.addObservation(sample.ResidentBytes <= sample.LimitBytes, sample)
 	}
 }
 

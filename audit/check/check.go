@@ -49,29 +49,36 @@ var promises = []struct {
 	{"P5 strong reads are linearizable per key", checkStrongReads},
 	{"P5 writes are linearizable per key", checkWriteOrder},
 	{"P5 a repeated request_id has one effect and result", checkRepeats},
+	{"one caller's writes have rising timestamps", checkCallerOrder},
+	{"a write does not start after its caller has gone", checkAbandonedWrites},
 	{"a refused write never takes effect", checkRefusedWrites},
 	{"if_timestamp", checkConditions},
 	{"min_timestamp and max_timestamp of writes", checkWriteBounds},
 	{"the read mode chooses the timestamp", checkReadModes},
+	{"a stale read misses no write older than its staleness", checkStaleness},
 	{"routes and served_by", checkRoutes},
 	{"error codes, and HTTP and gRPC statuses", checkErrorCodes},
 	{"versions stay readable for the retention period", checkRetention},
 	{"a held timestamp stays readable", checkHolds},
-	{"an export is a complete strong snapshot", checkExports},
+	{"an export is a complete and recent snapshot", checkExports},
 	{"3 s reads continue during a failure", checkReadAvailability},
 	{"writes and strong reads resume after a failure", checkResumption},
 	{"a cut-off region serves only bounded reads", checkCutOffRegion},
-	{"a node with a wrong clock gives up its leases", checkWrongClocks},
+	{"a node reports a wrong clock, and keeps its epoch", checkWrongClocks},
+	{"clients cannot exhaust a node's memory", checkMemory},
+	{"recover keeps what it reports as complete", checkDisasterRecovery},
 	{"every replica serves after healing", checkRecovery},
 }
 
-// VerifyPromises returns one result per promise.
-func VerifyPromises(record *history.History) []Result {
-	m := buildModel(record)
+// VerifyPromises returns one result per promise, for all records together.
+func VerifyPromises(records ...*history.History) []Result {
 	results := make([]Result, len(promises))
-	for i, promise := range promises {
-		results[i].Promise = promise.name
-		promise.check(m, &results[i])
+	for _, record := range records {
+		m := buildModel(record)
+		for i, promise := range promises {
+			results[i].Promise = promise.name
+			promise.check(m, &results[i])
+		}
 	}
 	return results
 }

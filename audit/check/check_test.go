@@ -62,6 +62,7 @@ const (
 	ambiguousDelete
 	failoverPut
 	cutOffPut
+	abandonedPut
 )
 
 // Indexes in the fixture's Reads.
@@ -77,6 +78,16 @@ const (
 	cutOffRead
 	heldRead
 )
+
+// hideWrite makes the read during the failover, at 21 s, miss the put that was acknowledged at 6.1 s.
+func hideWrite(h *history.History) {
+	h.Reads[failoverRead].Timestamp, h.Reads[failoverRead].Items[0] = newTimestamp(5000), firstA
+}
+
+// stopClock hides 15 s from the node at index 0.
+func stopClock(h *history.History, reconnectAt int) {
+	h.ClockStops = []history.ClockStop{{Nodes: []history.NodeIndex{0}, Start: newInstant(3000), End: newInstant(18000), ReconnectAt: newInstant(reconnectAt)}}
+}
 
 // createHistory returns a valid history with observations for every promise. Keys a and b share a range.
 func createHistory() *history.History {
@@ -102,6 +113,7 @@ func createHistory() *history.History {
 			ambiguousDelete: {Key: "c", Calls: []history.Call{createFailure(10000, history.CodeOutcomeUnknown)}},
 			failoverPut:     {Key: "b", Value: "b2", Calls: []history.Call{createCall(25000, 25050)}},
 			cutOffPut:       {Key: "b", Value: "b3", Calls: []history.Call{createFailure(31000, history.CodeUnavailable)}},
+			abandonedPut:    {Key: "b", Value: "b4", Calls: []history.Call{createFailure(500, history.CodeNoResponse)}},
 		},
 		Reads: []history.Read{
 			staleRead:        createRead(createCall(5000, 2000), history.ModeStaleness, follower, "a", firstA),
@@ -127,7 +139,11 @@ func createHistory() *history.History {
 	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = newTimestamp(7000), newTimestamp(7000), 1
 	h.Reads[export].ServedBy = nil
 	h.Reads[heldRead].Bound, h.Reads[heldRead].IsHeld = newTimestamp(2000), true
-	h.WrongClockSamples = []history.ClockSample{{Node: 1, At: newInstant(40000)}}
+	h.WrongClockSamples = []history.ClockSample{{Node: 1, At: newInstant(40000), HasKeptEpoch: true}}
+	h.MemorySamples = []history.MemorySample{{ResidentBytes: 5, LimitBytes: 5}}
+	h.Recovery = &history.Recovery{LostAt: newInstant(80000), CompleteThrough: newTimestamp(79000), Snapshot: history.Read{
+		Call: createCall(90000, 90000), Keys: []string{"a", "b", "c"}, Items: []history.Item{secondA, createItem("b", "b2", 25050)},
+	}}
 	return h
 }
 
@@ -216,18 +232,50 @@ var defects = []struct {
 	{"error codes", "missing callback", func(h *record) {
 		h.Reads[staleRead].Call = history.Call{Interface: history.InterfaceGo, Code: history.CodeMalformed, Message: "0 callbacks"}
 	}},
-	{"the read mode", "the Go client follows one wrong clock", func(h *record) {
-		h.Phases[1].HasClockStep, h.Phases[1].RecoveredAt = true, h.Phases[1].End
-		read := &h.Reads[failoverRead]
-		read.Gateway, read.Interface, read.Timestamp = 1, history.InterfaceGo, newTimestamp(14000)
+	{"a stale read", "hidden write", hideWrite},
+	{"a stale read", "hidden write after a step of the cluster time", func(h *record) { hideWrite(h); h.TimeOfDayUntil = newInstant(1) }},
+	{"a stale read", "hidden write after a suspended node has reconnected", func(h *record) { hideWrite(h); stopClock(h, 19000) }},
+	{"a stale read", "the Go client follows a suspended node", func(h *record) {
+		hideWrite(h)
+		stopClock(h, 22000)
+		h.Reads[failoverRead].Interface = history.InterfaceGo
 	}},
+	{"versions stay", "collected after a step of the cluster time", func(h *record) {
+		h.TimeOfDayUntil, h.Reads[heldRead].BoundRequestedAt = newInstant(1), newInstant(10200)
+		h.Reads[heldRead].Call = createFailure(70000, history.CodeHistoryCollected)
+	}},
+	{"one caller's", "another key, through gRPC after HTTP", func(h *record) {
+		h.Writes[boundedPut].Calls[0].Timestamp, h.Writes[boundedPut].Calls[0].Interface = secondA.Timestamp, history.InterfaceGRPC
+	}},
+	{"a write does not start", "a paused gateway replays a put", func(h *record) {
+		h.Reads[heldRead].Timestamp, h.Reads[heldRead].Keys = newTimestamp(69000), []string{"b"}
+		h.Reads[heldRead].Items = []history.Item{createItem("b", "b4", 68000)}
+	}},
+	{"P5 a repeated", "lost result", func(h *record) { h.Writes[repeatedPut].Calls[1] = createFailure(2000, history.CodeOutcomeUnknown) }},
+	{"P5 a repeated", "second timestamp after a day", func(h *record) { h.Writes[repeatedPut].Calls[1] = createCall(86_400_000, 86_400_050) }},
+	{"an export", "failure without a majority", func(h *record) { h.Reads[export].Staleness, h.Reads[export].Code = time.Second, history.CodeNoResponse }},
+	{"an export", "older than max_staleness", func(h *record) {
+		h.Reads[export].Staleness, h.Reads[export].Timestamp, h.Reads[export].Items[0].Value = time.Second, newTimestamp(5000), "a1"
+	}},
+	{"a cut-off region", "strong read within the lease", func(h *record) { h.Reads[cutOffRead].Mode = history.ModeStrong }},
+	{"3 s reads continue", "failure through a node with a wrong clock", func(h *record) {
+		h.Phases[1].IsTolerated = true
+		failAtAffectedNode(h, history.InterfaceHTTP)
+	}},
+	{"clients cannot", "above the limit", func(h *record) { h.MemorySamples[0].ResidentBytes++ }},
+	{"recover keeps", "old complete_through", func(h *record) { h.Recovery.CompleteThrough = newTimestamp(20000) }},
+	{"recover keeps", "old version", func(h *record) { h.Recovery.Snapshot.Items[0] = firstA }},
+	{"recover keeps", "missing row", func(h *record) { h.Recovery.Snapshot.Items = h.Recovery.Snapshot.Items[1:] }},
+	{"recover keeps", "refused put", func(h *record) { h.Recovery.Snapshot.Items[0] = createItem("a", "a4", 79500) }},
+	{"recover keeps", "starts below a read", func(h *record) { h.Recovery.Snapshot.Timestamp = newTimestamp(26000) }},
+	{"recover keeps", "starts below a write", func(h *record) { h.Writes[cutOffPut].Calls[0] = createCall(79900, 90050) }},
 	{"3 s reads continue", "the Go client fails with the node that it dialed", func(h *record) { failAtAffectedNode(h, history.InterfaceGo) }},
 	{"3 s reads continue", "failure at the end of a failed link", func(h *record) {
 		h.Phases[1].IsLinkFailure, h.Phases[1].AffectedNodes = true, []history.NodeIndex{1, 0}
 		failAtAffectedNode(h, history.InterfaceHTTP)
 	}},
-	{"a node with a wrong clock", "healthy clock", func(h *record) { h.WrongClockSamples[0].IsClockHealthy = true }},
-	{"a node with a wrong clock", "writable lease", func(h *record) { h.WrongClockSamples[0].HasWritableLeases = true }},
+	{"a node reports", "healthy clock", func(h *record) { h.WrongClockSamples[0].IsClockHealthy = true }},
+	{"a node reports", "lost epoch", func(h *record) { h.WrongClockSamples[0].HasKeptEpoch = false }},
 	{"every replica serves", "no recovery", func(h *record) { h.Phases[1].RecoveryError = "not ready" }},
 }
 
@@ -257,6 +305,10 @@ func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 		"a commit below a read of another range": func(h *record) {
 			h.Boundaries["b"], h.Writes[boundedPut].Calls[0].Timestamp = 0, newTimestamp(8040)
 			h.Reads[export].Keys, h.Reads[export].Items = nil, nil
+		},
+		"a stale read through a node whose monotonic clock has stopped": func(h *record) { hideWrite(h); stopClock(h, 22000) },
+		"recover gives up a write above complete_through": func(h *record) {
+			h.Writes = append(h.Writes, history.Write{Key: "a", Value: "a5", Calls: []history.Call{createCall(79500, 79550)}})
 		},
 		"a gRPC failure": func(h *record) {
 			h.Writes[refusedPut].Calls[0] = createGRPCFailure("Unavailable", "unavailable: failed")

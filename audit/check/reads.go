@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// maxClockOffset is the default clock bound, which includes the demo's offsets.
-	maxClockOffset = 500 * time.Millisecond
-
 	roleFollower    = "follower"
 	roleLeaseholder = "leaseholder"
 )
@@ -85,11 +82,11 @@ func checkAcknowledgedWrites(m *model, result *Result) {
 	}
 }
 
-// observeRecency requires that read's timestamp includes every version that a client knew of before it started.
+// observeRecency requires that read's timestamp includes every version that a client knew of staleness before it started.
 // Together with observeSnapshot and checkWriteOrder, that makes timestamp order a linearization of each key.
-func (m *model) observeRecency(result *Result, read *history.Read) {
+func (m *model) observeRecency(result *Result, read *history.Read, staleness time.Duration) {
 	for _, key := range read.Keys {
-		v := m.findNewestKnown(key, read.Start)
+		v := m.findNewestKnown(key, read.Start.Add(-staleness))
 		result.addObservation(v.Timestamp <= read.Timestamp, read, "missed", v)
 	}
 }
@@ -97,43 +94,21 @@ func (m *model) observeRecency(result *Result, read *history.Read) {
 func checkStrongReads(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode == history.ModeStrong {
-			m.observeRecency(result, read)
+			m.observeRecency(result, read, 0)
 		}
 	}
 }
 
+// checkExports requires that an export with --max-staleness succeeds: the recorder runs it only with a bound that is promised.
 func checkExports(m *model, result *Result) {
-	for _, read := range m.successfulReads {
-		if read.Mode == history.ModeExport {
+	for i := range m.Reads {
+		switch read := &m.Reads[i]; {
+		case read.Mode != history.ModeExport:
+		case read.Code == history.CodeOK:
 			m.observeSnapshot(result, read)
-			m.observeRecency(result, read)
-		}
-	}
-}
-
-// hasClockStep reports whether the clock of call's gateway may have been stepped during call.
-// The Go client uses the median of several nodes' clocks, which two wrong ones can move.
-func (m *model) hasClockStep(call history.Call) bool {
-	return slices.ContainsFunc(m.Phases, func(phase history.Phase) bool {
-		isAffected := isThroughAffectedNode(call, phase) || call.Interface == history.InterfaceGo && len(phase.AffectedNodes) > 1
-		return phase.HasClockStep && isAffected && call.End >= phase.DisturbedFrom && call.Start <= phase.RecoveredAt
-	})
-}
-
-func checkReadModes(m *model, result *Result) {
-	for _, read := range m.successfulReads {
-		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset))
-		newest := history.Timestamp(read.End.Add(-read.Staleness + maxClockOffset))
-		switch {
-		case read.Mode == history.ModeTimestamp:
-			result.addObservation(read.Timestamp == read.Bound, read)
-		case read.Mode == history.ModeMinTimestamp:
-			result.addObservation(read.Timestamp >= read.Bound, read)
-		case m.hasClockStep(read.Call): // Staleness is measured on the gateway's clock.
-		case read.Mode == history.ModeStaleness:
-			result.addObservation(oldest <= read.Timestamp && read.Timestamp <= newest, read)
-		case read.Mode == history.ModeMaxStaleness:
-			result.addObservation(oldest <= read.Timestamp, read)
+			m.observeRecency(result, read, read.Staleness)
+		case read.Staleness > 0:
+			result.addObservation(false, read)
 		}
 	}
 }
@@ -163,28 +138,6 @@ func checkRoutes(m *model, result *Result) {
 		if read.Mode != history.ModeExport {
 			isOffRoute := slices.ContainsFunc(read.ServedBy, func(server history.Server) bool { return !m.isOnRoute(read, server) })
 			result.addObservation(len(read.ServedBy) > 0 && !isOffRoute, read)
-		}
-	}
-}
-
-func (m *model) isRetained(read *history.Read) bool {
-	return read.Bound > history.Timestamp(read.End.Add(-m.Retention+maxClockOffset))
-}
-
-func checkRetention(m *model, result *Result) {
-	for i := range m.Reads {
-		read := &m.Reads[i]
-		if (read.Mode == history.ModeTimestamp || read.Mode == history.ModeCursor) && m.isRetained(read) {
-			result.addObservation(read.Code != history.CodeHistoryCollected, read)
-		}
-	}
-}
-
-// checkHolds observes only the reads that the retention period no longer protects.
-func checkHolds(m *model, result *Result) {
-	for i := range m.Reads {
-		if read := &m.Reads[i]; read.IsHeld && !m.isRetained(read) {
-			result.addObservation(read.Code != history.CodeHistoryCollected, read)
 		}
 	}
 }

@@ -95,6 +95,8 @@ func checkRepeats(m *model, result *Result) {
 		var first *history.Call
 		for _, call := range write.Calls {
 			switch {
+			case first != nil && call.Start > first.End && call.Code == history.CodeOutcomeUnknown && m.isHealthyDuring(call):
+				result.addObservation(false, write) // The first result is lost.
 			case !isRecordedResult(write, call):
 			case first == nil:
 				first = &call

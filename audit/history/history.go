@@ -49,7 +49,7 @@ const (
 	ModeMinTimestamp Mode = "min_timestamp"
 	ModeStrong       Mode = "strong"
 	ModeCursor       Mode = "cursor" // A later page of a scan.
-	ModeExport       Mode = "export" // A run of `tidemark export`. Its items have no timestamps.
+	ModeExport       Mode = "export" // A run of `tidemark export`. Its items have no timestamps. Staleness is its --max-staleness.
 )
 
 // Route is the read option of that name.
@@ -115,9 +115,11 @@ type Read struct {
 	Bound     Timestamp     `json:",omitempty"` // The timestamp or min_timestamp; with ModeCursor, the first page's timestamp.
 	Limit     int           `json:",omitempty"` // Nonzero only in a scan.
 	IsHeld    bool          `json:",omitempty"` // HoldHistory protected Bound throughout the call.
-	Keys      []string      // The keys that the reply covers, present or absent, in the order that it must have.
-	Items     []Item
-	ServedBy  []Server
+	// BoundRequestedAt, if nonzero, is the start of the strong read whose timestamp Bound is. Bound's age then needs no wall clock.
+	BoundRequestedAt Instant  `json:",omitempty"`
+	Keys             []string // The keys that the reply covers, present or absent, in the order that it must have.
+	Items            []Item
+	ServedBy         []Server
 }
 
 // Write is a put or delete. Its calls are in order of their start, and share one request_id if there are several.
@@ -149,8 +151,8 @@ type Expectation struct {
 	IsLinkFailure bool
 	// IsCutOff says that the affected nodes are a region without a connection to the others.
 	IsCutOff bool
-	// HasClockStep says that the affected nodes' clocks are wrong.
-	HasClockStep bool
+	// IsTolerated says that ResumeTime also holds through the affected nodes.
+	IsTolerated bool
 }
 
 // Phase is a period with one fault, or with none.
@@ -166,10 +168,32 @@ type Phase struct {
 
 // ClockSample is what a node's metrics said about it.
 type ClockSample struct {
-	Node              NodeIndex
-	At                Instant
-	IsClockHealthy    bool
-	HasWritableLeases bool
+	Node           NodeIndex
+	At             Instant
+	IsClockHealthy bool
+	HasKeptEpoch   bool // It is live, in the epoch from before the step. Its leases depend on that epoch.
+}
+
+// ClockStop is a period in which the monotonic clocks of Nodes did not run, and their wall clocks did not measure it either.
+// Staleness assumes running monotonic clocks.
+type ClockStop struct {
+	Nodes       []NodeIndex
+	Start, End  Instant
+	ReconnectAt Instant // From then on, Nodes could reach a node whose clock had run, if there is one.
+}
+
+// MemorySample is the resident memory of a node, and the documented limit for its --memory.
+type MemorySample struct {
+	Node                      NodeIndex
+	At                        Instant
+	ResidentBytes, LimitBytes int64
+}
+
+// Recovery is the result of `tidemark recover`, which ends a history.
+type Recovery struct {
+	LostAt          Instant   // Until then, all nodes ran.
+	CompleteThrough Timestamp // As printed.
+	Snapshot        Read      // A strong read of all keys, before the first write of the new cluster generation.
 }
 
 // AdminCall is a split or a lease transfer. No check uses it; it helps to explain a delay.
@@ -184,11 +208,11 @@ type Node struct {
 	IDs    []NodeID // Every ID that it had.
 }
 
-// History is the record of one run.
+// History is the record of one cluster generation.
 type History struct {
 	Retention time.Duration
 	Nodes     []Node
-	Initial   []Item // Every key's first version, in key order. No other keys are recorded.
+	Initial   []Item // Every key's first version, in key order, without a value if it is absent. No other keys are recorded.
 	// Boundaries maps each key that may start a range to an instant before which it did not. Ranges never merge.
 	Boundaries     map[string]Instant
 	Reads          []Read
@@ -197,4 +221,9 @@ type History struct {
 	Administration []AdminCall
 	// WrongClockSamples are from nodes whose clocks had been seconds away from all others for a while.
 	WrongClockSamples []ClockSample
+	MemorySamples     []MemorySample
+	ClockStops        []ClockStop
+	// TimeOfDayUntil, if nonzero, is when most wall clocks became wrong for good. Later timestamps are not the time of day.
+	TimeOfDayUntil Instant
+	Recovery       *Recovery `json:",omitempty"`
 }

@@ -28,10 +28,10 @@ func (in *injection) listLogSegments() (segments [][]string) {
 }
 
 // writePadding overwrites a key outside the history until ctx ends. Failures do not matter.
-func (in *injection) writePadding(ctx context.Context, keyIndex int) {
+func (r *recorder) writePadding(ctx context.Context, keyIndex int) {
 	key, value := []byte("padding/"+strconv.Itoa(keyIndex)), make([]byte, paddingValueBytes)
 	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
-		_, _ = in.goClients[0].db.Put(ctx, key, value, client.WriteOptions{})
+		_, _ = r.goClients[0].db.Put(ctx, key, value, client.WriteOptions{})
 	}
 }
 

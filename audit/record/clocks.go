@@ -1,56 +1,99 @@
 package record
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/audit/history"
 )
 
-// clockDetectionTime is what a node gets to notice its wrong clock and to give up its leases.
-const clockDetectionTime = 3 * time.Second
+const (
+	// clockDetectionTime is what a node gets to notice its wrong clock.
+	clockDetectionTime = 3 * time.Second
+	clockOffsetFlag    = "--simulated-clock-offset="
+)
 
-// stepTwoClocks gives two nodes different wrong clocks, and then corrects the first. It samples each clock while it is wrong.
-func (in *injection) stepTwoClocks() error {
+// stepAndSampleClocks gives the affected nodes wrong clocks, equal or not, and then corrects the first. It samples each clock while it is wrong.
+func (in *injection) stepAndSampleClocks() error {
 	const samplingDuration = 2 * time.Second
-	first, second := in.narrowTo(in.nodes[0]), in.narrowTo(in.nodes[1])
-	if err := errors.Join(
-		first.setFaults(jsonObject{"clock_offset": chooseElement(in.random, "-1h", "-5s", "5s", "1h")}),
-		second.setFaults(jsonObject{"clock_offset": chooseElement(in.random, "-2h", "-2s", "2s", "2h")}),
-	); err != nil {
+	epochs, offset, isEqual := map[history.NodeIndex]float64{}, in.chooseClockOffset(), in.random.IntN(2) == 0
+	if err := in.forEachNode(func(index history.NodeIndex, _ *node) error {
+		metrics, err := in.getMetrics(index)
+		epochs[index] = metrics["tidemark_epoch"]
+		if !isEqual {
+			offset = in.chooseClockOffset()
+		}
+		return errors.Join(err, in.narrowTo(index).setFaults(jsonObject{"clock_offset": offset}))
+	}); err != nil {
 		return err
 	}
 	sleepFor(in.ctx, clockDetectionTime)
-	in.sampleWrongClocks(samplingDuration)
-	if err := first.setFaults(jsonObject{}); err != nil {
-		return err
-	}
-	second.sampleWrongClocks(samplingDuration)
-	return nil
+	return errors.Join(
+		in.sampleWrongClocks(samplingDuration, epochs),
+		in.narrowTo(in.nodes[0]).setFaults(jsonObject{}),
+		in.narrowTo(in.nodes[1:]...).sampleWrongClocks(samplingDuration, epochs),
+	)
 }
 
-func (in *injection) sampleWrongClocks(duration time.Duration) {
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		for _, index := range in.nodes {
-			_, metrics, err := in.exchangeHTTP(index, "/metrics", nil)
-			if err != nil {
-				continue
-			}
-			in.addWrongClockSample(history.ClockSample{
-				Node: index, At: in.getNow(),
-				IsClockHealthy:    !bytes.Contains(metrics, []byte("\ntidemark_clock_healthy 0\n")),
-				HasWritableLeases: !bytes.Contains(metrics, []byte("\ntidemark_writable_leases 0\n")),
-			})
-		}
+func (in *injection) chooseClockOffset() string {
+	return chooseElement(in.random, "-1h", "-1m", "-5s", "-2s", "2s", "5s", "15m", "1h")
+}
+
+func (in *injection) sampleWrongClocks(duration time.Duration, epochs map[history.NodeIndex]float64) error {
+	return in.sampleMetrics(duration, func(h *history.History, index history.NodeIndex, metrics map[string]float64) {
+		h.WrongClockSamples = append(h.WrongClockSamples, history.ClockSample{
+			Node: index, At: in.getNow(), IsClockHealthy: metrics["tidemark_clock_healthy"] != 0,
+			HasKeptEpoch: metrics["tidemark_live"] == 1 && metrics["tidemark_epoch"] == epochs[index],
+		})
+	})
+}
+
+// leaveTimeOfDay records that the cluster time may differ from the recorder's clock from now on.
+func (r *recorder) leaveTimeOfDay() {
+	r.updateHistory(func(h *history.History) { h.TimeOfDayUntil = cmp.Or(h.TimeOfDayUntil, r.getNow()) })
+}
+
+// addClockStop records that the affected nodes' clocks have not run since start, and that they reconnect after isolation.
+func (in *injection) addClockStop(start history.Instant, isolation time.Duration) {
+	in.updateHistory(func(h *history.History) {
+		h.ClockStops = append(h.ClockStops, history.ClockStop{Nodes: in.nodes, Start: start, End: in.getNow(), ReconnectAt: in.getNow().Add(isolation)})
+	})
+}
+
+// stepClocksForGood keeps the clocks ahead for longer than the minute after which the cluster time follows them.
+func (in *injection) stepClocksForGood() error {
+	in.leaveTimeOfDay()
+	return in.setFaults(jsonObject{"clock_offset": chooseElement(in.random, "5s", "15m", "48h")})
+}
+
+// restartWithWrongClocks restarts the affected nodes with one offset, which they keep.
+func (in *injection) restartWithWrongClocks() error {
+	in.leaveTimeOfDay()
+	killedAt, offset := in.getNow(), in.chooseClockOffset()
+	if err := in.killNodes(); err != nil {
+		return err
 	}
+	for _, index := range in.nodes {
+		n := in.cluster.Nodes[index]
+		n.Command = append(slices.DeleteFunc(n.Command, func(argument string) bool { return strings.HasPrefix(argument, clockOffsetFlag) }), clockOffsetFlag+offset)
+	}
+	sleepFor(in.ctx, chooseDuration(in.random, 0, 5*time.Second))
+	if err := in.healNodes(); err != nil {
+		return err
+	}
+	// The cluster time runs again only under a leader.
+	_, err := waitForSelection(in.ctx, in.chooseSystemLeader)
+	in.addClockStop(killedAt, 0)
+	return err
 }
 
 // getSimulatedOffset returns the offset that the demo gave the node's clock. A fault's clock_offset adds to it.
 func (n *node) getSimulatedOffset() (time.Duration, error) {
 	for _, argument := range n.Command {
-		if value, isFound := strings.CutPrefix(argument, "--simulated-clock-offset="); isFound {
+		if value, isFound := strings.CutPrefix(argument, clockOffsetFlag); isFound {
 			return time.ParseDuration(value)
 		}
 	}

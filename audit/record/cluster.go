@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
 )
 
 const (
@@ -89,7 +91,7 @@ func startCluster(ctx context.Context, config Config) (*cluster, error) {
 	demo, err := startProcess([]string{
 		config.Binary, "demo", "--fault-injection", "--data-dir", directory, "--nodes", strconv.Itoa(config.NodeCount),
 		"--ranges", strconv.Itoa(config.RangeCount), "--keys", strconv.Itoa(config.KeyCount), "--value-size", "16",
-		"--retention", retention.String(), "--memory", config.Memory,
+		"--retention", config.Retention.String(), "--memory", config.Memory,
 	}, directory+".log")
 	if err != nil {
 		return nil, err
@@ -121,6 +123,16 @@ func (c *cluster) stopAll() error {
 		}
 	}
 	return errors.Join(append(errs, stopProcess(c.demo, syscall.SIGTERM))...)
+}
+
+// runCommand runs the binary, and returns its standard output. An error includes the end of its standard error.
+func (r *recorder) runCommand(ctx context.Context, gateway history.NodeIndex, arguments ...string) ([]byte, error) {
+	const maxMessageBytes = 500
+	output, err := exec.CommandContext(ctx, r.config.Binary, append(arguments, "--host", r.cluster.Nodes[gateway].Address)...).Output()
+	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit {
+		err = fmt.Errorf("tidemark %s: %w: %s", arguments[0], err, exit.Stderr[max(0, len(exit.Stderr)-maxMessageBytes):])
+	}
+	return output, err
 }
 
 func (n *node) stopWith(signal syscall.Signal) error {

@@ -58,18 +58,16 @@ func chooseInterface(random *rand.Rand, gateway history.NodeIndex) target {
 	return target{gateway, api, api == history.InterfaceGo && random.IntN(2) == 0}
 }
 
-// connectEndpoints opens every interface of every node. The caller must call closeAll, also after an error.
-func (r *recorder) connectEndpoints() (closeAll func(), err error) {
+// connectClients opens a gRPC connection and a Go client for every node. The caller must call closeAll, also after an error.
+func (r *recorder) connectClients() (closeAll func(), err error) {
 	var closers []func()
 	closeAll = func() {
 		for _, closeEndpoint := range closers {
 			closeEndpoint()
 		}
 	}
-	r.endpoints = map[target]endpoint{}
 	for _, index := range r.listAllNodes() {
 		address := r.cluster.Nodes[index].Address
-		r.endpoints[selectHTTP(index)] = httpEndpoint{r, index}
 		grpcAPI, err := dialGRPC(address)
 		if err != nil {
 			return closeAll, err

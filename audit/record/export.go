@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -18,17 +17,26 @@ import (
 // runExports repeats `tidemark export`, which also exercises the Go client outside a gateway.
 func (r *recorder) runExports(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, chooseDuration(random, 0, 3*time.Second)) {
-		read := history.Read{Mode: history.ModeExport, Keys: r.keys}
-		read.Gateway, read.Start = r.chooseNode(random), r.getNow()
-		output, err := exec.CommandContext(ctx, r.config.Binary, "export", "-", "--prefix", keyPrefix, "--host", r.cluster.Nodes[read.Gateway].Address).Output()
-		read.End = r.getNow()
-		if err != nil {
-			read.Code, read.Message = history.CodeNoResponse, err.Error()
-		} else if read.Timestamp, read.Items, err = parseExport(output); err != nil {
-			read.Code, read.Message = history.CodeMalformed, err.Error()
-		}
-		r.addRead(read)
+		r.exportKeys(ctx, r.chooseNode(random), 0)
 	}
+}
+
+// exportKeys records one export. It is strong if maxStaleness is zero.
+func (r *recorder) exportKeys(ctx context.Context, gateway history.NodeIndex, maxStaleness time.Duration) {
+	read := history.Read{Mode: history.ModeExport, Keys: r.keys, Staleness: maxStaleness}
+	arguments := []string{"export", "-", "--prefix", keyPrefix}
+	if maxStaleness > 0 {
+		arguments = append(arguments, "--max-staleness", (maxStaleness + responseTimeout).String()) // It waits for silent nodes first.
+	}
+	read.Gateway, read.Start = gateway, r.getNow()
+	output, err := r.runCommand(ctx, gateway, arguments...)
+	read.End = r.getNow()
+	if err != nil {
+		read.Code, read.Message = history.CodeNoResponse, err.Error()
+	} else if read.Timestamp, read.Items, err = parseExport(output); err != nil {
+		read.Code, read.Message = history.CodeMalformed, err.Error()
+	}
+	r.addRead(read)
 }
 
 // parseExport returns the timestamp and rows of an export, if its end record matches them.

@@ -1,11 +1,6 @@
 package record
 
 import (
-	"context"
-	"fmt"
-	"math/rand/v2"
-	"regexp"
-	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/audit/history"
@@ -20,19 +15,35 @@ const (
 	nodeResumeTime   = 3500 * time.Millisecond
 	regionResumeTime = 6 * time.Second
 	relayResumeTime  = 3 * time.Second
-	linkResumeTime   = time.Nanosecond // Writes continue.
+	noResumeTime     = time.Nanosecond // Writes continue.
+	// outageDuration exceeds the minute for which a node keeps the results of writes in memory, and ignores a step of its clock.
+	outageDuration = 68 * time.Second
+	// spareNodeCount is the size from which each region has a second node.
+	spareNodeCount = 6
+)
+
+// stage is the part of a run in which a fault is injected.
+type stage int
+
+const (
+	stageRounds   stage = iota
+	stageOpening        // It creates the cluster anew, so a run has at most one.
+	stageFinal          // It moves the cluster time away from the time of day.
+	stageDisaster       // It ends the cluster generation.
 )
 
 // fault is a kind of failure. Restarting and resuming the affected nodes and clearing their faults undoes it.
 type fault struct {
-	name        string
-	chooseNodes func(*injection) []history.NodeIndex
-	inject      func(*injection) error
-	run         func(*injection) error // If not nil, it runs at the start of the phase, so expectation applies to it.
-	duration    time.Duration
-	expectation history.Expectation
-	keepsProbes bool   // It takes no applied write away from a replica.
-	previous    *fault // If not nil, it is injected first, with no healthy phase in between.
+	name         string
+	chooseNodes  func(*injection) []history.NodeIndex
+	inject       func(*injection) error // If not nil, it runs before the phase.
+	run          func(*injection) error // If not nil, it runs at the start of the phase, so expectation applies to it.
+	duration     time.Duration
+	expectation  history.Expectation
+	keepsProbes  bool   // It takes no applied write away from a replica.
+	previous     *fault // If not nil, it is injected first, with no healthy phase in between.
+	stage        stage
+	minNodeCount int
 }
 
 func createFailure(
@@ -49,8 +60,8 @@ func listFaults() []fault {
 	regionFailure := history.Expectation{ResumeTime: regionResumeTime}
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
 	relayed := history.Expectation{ResumeTime: relayResumeTime}
-	linkFailure := history.Expectation{ResumeTime: linkResumeTime, IsLinkFailure: true}
-	clockStep := history.Expectation{HasClockStep: true}
+	linkFailure := history.Expectation{ResumeTime: noResumeTime, IsLinkFailure: true}
+	tolerated := history.Expectation{ResumeTime: noResumeTime, IsTolerated: true}
 	killAll := fault{name: "kill all nodes", chooseNodes: (*in).listAllNodes, inject: (*in).killNodes}
 	return []fault{
 		createFailure("kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure),
@@ -64,24 +75,25 @@ func listFaults() []fault {
 		createFailure("cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime+short, cutOff),
 		{
 			name: "cut off a region after a replacement", chooseNodes: (*in).chooseRegionWithReplica, inject: (*in).replaceNodeAndIsolate,
-			run: (*in).readThroughIdleGateway, duration: regionResumeTime + short, expectation: cutOff,
+			run: (*in).readThroughIdleGateway, duration: regionResumeTime + short, expectation: cutOff, minNodeCount: spareNodeCount,
 		},
-		createFailure("cut followers, keep the system leader", (*in).chooseNeighborOfSystemLeader, (*in).cutFromOtherRegions, long, relayed),
-		createFailure("cut followers, keep a system member", (*in).chooseNeighborOfSystemFollower, (*in).cutFromOtherRegions, long, relayed),
+		{name: "cut followers, keep the system leader", chooseNodes: (*in).chooseNeighborOfSystemLeader, inject: (*in).cutFromOtherRegions, duration: long, expectation: relayed, minNodeCount: spareNodeCount},
+		{name: "cut followers, keep a system member", chooseNodes: (*in).chooseNeighborOfSystemFollower, inject: (*in).cutFromOtherRegions, duration: long, expectation: relayed, minNodeCount: spareNodeCount},
 		createFailure("cut one link", (*in).chooseLink, (*in).cutLink, long, linkFailure),
 		createFailure("cut the link of lease transfers", (*in).chooseTransferLink, (*in).cutTransferLink, long, linkFailure),
 		createFailure("fail the target of lease transfers", (*in).chooseTransferTarget, (*in).failTransferTarget, long, nodeFailure),
 		{name: "interrupt lease transfers", chooseNodes: (*in).listAllNodes, inject: (*in).interruptTransfers},
-		{name: "decommission with a system link cut", chooseNodes: (*in).chooseSystemLinkAndRemovals, inject: (*in).cutLink, run: (*in).decommissionNodes, expectation: linkFailure},
-		{name: "step two clocks", chooseNodes: (*in).chooseTwoNodes, inject: (*in).stepTwoClocks, expectation: clockStep},
+		{name: "decommission with a system link cut", chooseNodes: (*in).chooseSystemLinkAndRemovals, inject: (*in).cutLink, run: (*in).decommissionNodes, expectation: linkFailure, minNodeCount: spareNodeCount},
+		{name: "step any number of clocks", chooseNodes: (*in).chooseRandomNodes, run: (*in).stepAndSampleClocks, expectation: tolerated},
+		{name: "step all clocks", chooseNodes: (*in).listAllNodes, run: (*in).stepAndSampleClocks, expectation: tolerated},
 		{name: "kill all nodes during a checkpoint", chooseNodes: (*in).listAllNodes, inject: (*in).killDuringCheckpoint},
-		{name: "step a clock", chooseNodes: (*in).chooseOneNode, inject: (*in).stepClocks, duration: long, expectation: clockStep},
-		{name: "step a region's clocks forward", chooseNodes: (*in).chooseRegion, inject: (*in).stepClocksForward, expectation: clockStep},
-		{name: "isolate a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).isolateWithSlowClock, duration: long, expectation: clockStep},
-		{name: "pause a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseWithSlowClock, duration: long, expectation: clockStep},
+		{name: "step a clock", chooseNodes: (*in).chooseOneNode, run: (*in).stepClocks, duration: long, expectation: tolerated},
+		{name: "step a region's clocks forward", chooseNodes: (*in).chooseRegion, run: (*in).stepClocksForward, expectation: tolerated},
+		{name: "isolate a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).isolateWithSlowClock, duration: long, expectation: nodeFailure},
+		{name: "pause a node with a slow clock", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseWithSlowClock, duration: long, expectation: nodeFailure},
 		{name: "kill a node after a full restart", chooseNodes: (*in).chooseOneNode, inject: (*in).killNodes, duration: long, expectation: nodeFailure, previous: &killAll},
 		killAll,
-		{name: "pause a system majority", chooseNodes: (*in).chooseSystemMajority, inject: (*in).pauseNodes, duration: long},
+		{name: "pause a system majority", chooseNodes: (*in).chooseSystemMajority, inject: (*in).pauseNodes, duration: long, minNodeCount: spareNodeCount},
 		{name: "pause a node during a flood of writes", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseDuringFlood},
 		{name: "block random links", chooseNodes: (*in).listAllNodes, inject: (*in).blockRandomLinks},
 		{name: "fill a disk", chooseNodes: (*in).chooseOneNode, inject: (*in).fillDisks, duration: short, keepsProbes: true},
@@ -89,57 +101,23 @@ func listFaults() []fault {
 		{name: "hold a write", chooseNodes: (*in).listAllNodes, inject: (*in).holdWrite, keepsProbes: true},
 		{name: "restart on an empty disk", chooseNodes: (*in).chooseOneNode, inject: (*in).eraseDisk},
 		{name: "restart on an old disk", chooseNodes: (*in).chooseOneNode, inject: (*in).restoreOldDisk},
-		{name: "overlap random failures", chooseNodes: (*in).listAllNodes, inject: (*in).overlapFailures, expectation: clockStep},
+		{name: "overlap random failures", chooseNodes: (*in).listAllNodes, inject: (*in).overlapFailures},
+		{name: "step most clocks and fail the system leader", chooseNodes: (*in).chooseSystemLeader, inject: (*in).failWithWrongClocks, duration: long, expectation: nodeFailure},
+		{name: "suspend a leaseholder", chooseNodes: (*in).chooseLeaseholder, inject: (*in).suspendAndIsolate},
+		{name: "suspend the system leader", chooseNodes: (*in).chooseSystemLeader, inject: (*in).suspendAndIsolate},
+		createFailure("pause a gateway for over a minute", (*in).chooseOneNode, (*in).pauseNodes, outageDuration, nodeFailure),
+		{name: "pause two regions for over a minute", chooseNodes: (*in).chooseTwoRegions, inject: (*in).pauseNodes, duration: outageDuration},
+		{name: "restore an old disk without its witness", chooseNodes: (*in).chooseReplicas, inject: (*in).restoreDiskWithoutWitness},
+		{name: "restore an old disk during a power loss", chooseNodes: (*in).chooseReplicas, inject: (*in).restoreDiskDuringPowerLoss},
+		{name: "restart nodes while a disk is lost", chooseNodes: (*in).chooseReplicas, inject: (*in).restartWithLostDisk},
+		{name: "lose a disk after missed splits", chooseNodes: (*in).chooseReplicas, inject: (*in).loseDiskAfterMissedSplits},
+		{name: "stall clients", chooseNodes: (*in).chooseOneNode, run: (*in).stallClients, expectation: tolerated},
+		{name: "send oversized requests", chooseNodes: (*in).chooseOneNode, run: (*in).sendOversizedRequests, expectation: tolerated},
+		{name: "open too many connections", chooseNodes: (*in).chooseOneNode, run: (*in).openConnections, expectation: tolerated},
+		{name: "lose a disk of a new cluster", chooseNodes: (*in).listAllNodes, inject: (*in).loseDiskOfNewCluster, stage: stageOpening},
+		{name: "lose a disk of a growing cluster", chooseNodes: (*in).listAllNodes, inject: (*in).loseDiskOfGrowingCluster, stage: stageOpening},
+		{name: "step all clocks for good", chooseNodes: (*in).listAllNodes, inject: (*in).stepClocksForGood, duration: outageDuration, stage: stageFinal},
+		{name: "restart all nodes with wrong clocks", chooseNodes: (*in).listAllNodes, inject: (*in).restartWithWrongClocks, duration: long, stage: stageFinal},
+		{name: "lose two regions", chooseNodes: (*in).chooseTwoRegions, inject: (*in).loseRegions, stage: stageDisaster},
 	}
-}
-
-func selectFaults(filter *regexp.Regexp) []fault {
-	return slices.DeleteFunc(listFaults(), func(f fault) bool { return !filter.MatchString(f.name) })
-}
-
-// runFaults injects every fault once per round, in random order, with a healthy phase before each. It always completes the first round.
-func (r *recorder) runFaults(ctx context.Context, random *rand.Rand, faults []fault) error {
-	for round, deadline := 0, time.Now().Add(r.config.Duration); ; round++ {
-		for _, index := range random.Perm(len(faults)) {
-			r.isProbing.Store(true)
-			healthy := history.Phase{Name: "healthy", Expectation: history.Expectation{IsHealthy: true}, Start: r.getNow()}
-			sleepFor(ctx, healthyDuration)
-			healthy.End = r.getNow()
-			r.addPhase(healthy)
-			if ctx.Err() != nil || round > 0 && time.Now().After(deadline) {
-				return ctx.Err()
-			}
-			if err := (&injection{recorder: r, ctx: ctx, random: random}).runFault(faults[index]); err != nil {
-				return fmt.Errorf("fault %q: %w", faults[index].name, err)
-			}
-		}
-	}
-}
-
-func (in *injection) runFault(f fault) (err error) {
-	if f.previous != nil {
-		if err := in.runFault(*f.previous); err != nil {
-			return err
-		}
-	}
-	in.isProbing.Store(f.keepsProbes)
-	if in.nodes, err = waitForSelection(in.ctx, func() []history.NodeIndex { return f.chooseNodes(in) }); err != nil {
-		return err
-	}
-	phase := history.Phase{Name: f.name, Expectation: f.expectation, AffectedNodes: in.nodes, DisturbedFrom: in.getNow()}
-	if err := f.inject(in); err != nil {
-		return err
-	}
-	phase.Start = in.getNow()
-	if f.run != nil {
-		if err := f.run(in); err != nil {
-			return err
-		}
-	}
-	sleepFor(in.ctx, f.duration)
-	phase.End = in.getNow()
-	if err := in.narrowTo(in.listAllNodes()...).healNodes(); err != nil { // Unaffected nodes may have skewed clocks.
-		return err
-	}
-	return in.recordRecovery(in.ctx, phase, in.verifyRecovered)
 }

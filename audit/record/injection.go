@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -28,6 +27,24 @@ func (in *injection) forEachNode(action func(history.NodeIndex, *node) error) (e
 	return err
 }
 
+// runSteps calls each step until one fails.
+func runSteps(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// createDelay returns a step that sleeps for a random duration in [low, high).
+func (in *injection) createDelay(low, high time.Duration) func() error {
+	return func() error {
+		sleepFor(in.ctx, chooseDuration(in.random, low, high))
+		return in.ctx.Err()
+	}
+}
+
 func (in *injection) healNodes() error {
 	if err := in.forEachNode(func(_ history.NodeIndex, n *node) error { return n.ensureRunning() }); err != nil {
 		return err
@@ -44,6 +61,10 @@ func (in *injection) setFaults(faults jsonObject) error {
 
 func (in *injection) narrowTo(nodes ...history.NodeIndex) *injection {
 	return &injection{in.recorder, in.ctx, in.random, nodes}
+}
+
+func (in *injection) selectOthers() *injection {
+	return in.narrowTo(in.listNodes(func(index history.NodeIndex) bool { return !slices.Contains(in.nodes, index) })...)
 }
 
 // listNodeIDs returns every ID that the matching nodes have had.
@@ -172,27 +193,10 @@ func (in *injection) holdWrite() error {
 	return nil
 }
 
-func (in *injection) eraseDisk() error {
-	if err := in.killNodes(); err != nil {
+// failWithWrongClocks steps the clocks of all other nodes, so that they elect a leader with a wrong one.
+func (in *injection) failWithWrongClocks() error {
+	if err := in.selectOthers().stepClocks(); err != nil {
 		return err
 	}
-	return os.RemoveAll(in.cluster.Nodes[in.nodes[0]].DataDirectory)
-}
-
-// restoreOldDisk copies the data directory of the paused node, resumes the node, and later replaces the directory with the copy.
-func (in *injection) restoreOldDisk() error {
-	n := in.cluster.Nodes[in.nodes[0]]
-	copyDirectory := n.DataDirectory + ".copy"
-	if err := in.pauseNodes(); err != nil {
-		return err
-	}
-	sleepFor(in.ctx, pollInterval) // A signal is asynchronous.
-	if err := errors.Join(os.CopyFS(copyDirectory, os.DirFS(n.DataDirectory)), n.ensureRunning()); err != nil {
-		return err
-	}
-	sleepFor(in.ctx, chooseDuration(in.random, 1500*time.Millisecond, 4*time.Second))
-	if err := in.eraseDisk(); err != nil {
-		return err
-	}
-	return os.Rename(copyDirectory, n.DataDirectory)
+	return chooseElement(in.random, in.killNodes, in.pauseNodes, in.isolateNodes)()
 }

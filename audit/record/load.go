@@ -13,8 +13,6 @@ import (
 
 const (
 	maxConcurrentOperationCount = 6000
-	// repeatWindow leaves a margin to the minute for which a request_id is remembered.
-	repeatWindow = 40 * time.Second
 	// heldKeyIndex is written only under hold_writes. The next key is the most popular, and is never split from it.
 	heldKeyIndex = 0
 )
@@ -121,5 +119,10 @@ func (r *recorder) chooseTimestamp(random *rand.Rand, low, high time.Duration) h
 	if time.Since(r.startTime)/period%2 == 1 {
 		offset = min(offset, 0)
 	}
-	return history.Timestamp(r.getNow().Add(offset))
+	return r.getTimestamp(offset)
+}
+
+// getTimestamp returns the cluster time plus offset, or minTimestamp if that is higher.
+func (r *recorder) getTimestamp(offset time.Duration) history.Timestamp {
+	return max(history.Timestamp(r.goClients[0].db.ReadClock())+history.Timestamp(offset), r.minTimestamp)
 }

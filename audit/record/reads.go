@@ -38,7 +38,7 @@ func (r *recorder) chooseRead(random *rand.Rand, keys ...string) history.Read {
 	case 7:
 		read.Mode, read.Bound = history.ModeTimestamp, r.chooseTimestamp(random, -time.Second, 300*time.Millisecond)
 	case 8:
-		read.Mode, read.Bound = history.ModeTimestamp, r.chooseTimestamp(random, -3*retention, 0)
+		read.Mode, read.Bound = history.ModeTimestamp, r.chooseTimestamp(random, -3*r.config.Retention, 0)
 	default:
 		read.Mode, read.Bound = history.ModeMinTimestamp, r.chooseTimestamp(random, -2*time.Second, 0)
 	}

@@ -22,7 +22,6 @@ const (
 	// MaxKeyCount is the API's limit on one get or page.
 	MaxKeyCount     = 10000
 	keyPrefix       = "shipment/"
-	retention       = 20 * time.Second
 	readChunkLength = 4096
 )
 
@@ -36,7 +35,9 @@ type Config struct {
 	KeyCount            int
 	RangeCount          int    // Before the first split.
 	Memory              string // The --memory of each node.
+	Retention           time.Duration
 	OperationsPerSecond int
+	PaddingWriterCount  int            // Each writes up to 5 MiB a second outside the history, which causes checkpoints.
 	FaultFilter         *regexp.Regexp // Only faults whose names match it are injected.
 	Progress            io.Writer
 }
@@ -49,6 +50,9 @@ type recorder struct {
 	goClients  []goEndpoint // By node index.
 	startTime  time.Time
 	keys       []string // Sorted.
+
+	// minTimestamp is the oldest timestamp that history describes.
+	minTimestamp history.Timestamp
 
 	writeCount atomic.Int64
 	// isProbing is set while no fault can take an applied write away from a replica.
@@ -66,48 +70,78 @@ type recorder struct {
 	fullReadChunks [][]history.Read
 }
 
-// RunCluster starts a cluster, runs the load and the faults, and stops the cluster.
-// It returns a history whenever the load has started, also together with an error.
-func RunCluster(ctx context.Context, config Config) (_ *history.History, err error) {
-	schedule := selectFaults(config.FaultFilter)
-	if len(schedule) == 0 {
-		return nil, fmt.Errorf("no fault's name matches %q", config.FaultFilter)
+// RunCluster starts a cluster, runs the load and the faults, and stops the cluster. It returns a history for each
+// cluster generation whose initial state is known, also together with an error.
+func RunCluster(ctx context.Context, config Config) (histories []*history.History, err error) {
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	schedule, err := selectFaults(config, random)
+	if err != nil {
+		return nil, err
 	}
 	c, err := startCluster(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.stopAll()) }()
-	r := &recorder{
-		config: config, cluster: c, startTime: time.Now(),
-		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxConcurrentOperationCount}},
-		history:    history.History{Retention: retention, Boundaries: map[string]history.Instant{}},
-	}
-	closeEndpoints, err := r.connectEndpoints()
-	defer closeEndpoints()
-	if err != nil {
+	in := &injection{recorder: newRecorder(config, c), ctx: ctx, random: random}
+	if err := in.recordInitialState(); err != nil {
 		return nil, err
 	}
-	if err := r.recordInitialState(ctx); err != nil {
+	defer func() { histories = append(histories, in.finishHistory()) }()
+	if schedule.opening != nil {
+		if err := in.runFault(*schedule.opening); err != nil {
+			return nil, err
+		}
+	}
+	closeClients, err := in.connectClients()
+	defer closeClients()
+	if err := errors.Join(err, waitUntil(ctx, in.verifyRecovered)); err != nil {
 		return nil, err
 	}
-
-	loadContext, stopLoad := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	for i, run := range []func(context.Context, *rand.Rand){r.runLoad, r.runAdministration, r.runExports, r.runRetentionReads, r.runHolds} {
-		group.Go(func() { run(loadContext, rand.New(rand.NewPCG(config.Seed, uint64(i+1)))) })
+	if err := in.runUnderLoad(func() error { return in.runSchedule(schedule) }); err != nil {
+		return nil, err
 	}
-	err = r.runFaults(ctx, rand.New(rand.NewPCG(config.Seed, 0)), schedule)
-	stopLoad()
-	group.Wait()
-	r.faultRequests.Wait()
-	if err == nil {
-		err = r.verifyIdleCluster(ctx)
+	if schedule.disaster != nil {
+		if histories, err = in.recoverCluster(); err != nil {
+			return histories, err
+		}
 	}
-	return r.finishHistory(), err
+	return histories, in.verifyIdleCluster(ctx)
 }
 
-func (r *recorder) recordInitialState(ctx context.Context) error {
+// newRecorder returns a recorder with only the HTTP endpoints.
+func newRecorder(config Config, c *cluster) *recorder {
+	r := &recorder{
+		config: config, cluster: c, startTime: time.Now(), endpoints: map[target]endpoint{},
+		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxConcurrentOperationCount}},
+		history:    history.History{Retention: config.Retention, Boundaries: map[string]history.Instant{}},
+	}
+	for _, index := range r.listAllNodes() {
+		r.endpoints[selectHTTP(index)] = httpEndpoint{r, index}
+		r.history.Nodes = append(r.history.Nodes, history.Node{Region: c.Nodes[index].Region})
+	}
+	return r
+}
+
+// runUnderLoad calls runFaults while the load runs, and returns once every request has ended.
+func (in *injection) runUnderLoad(runFaults func() error) error {
+	ctx, stopLoad := context.WithCancel(in.ctx)
+	var group sync.WaitGroup
+	for i, run := range []func(context.Context, *rand.Rand){in.runLoad, in.runAdministration, in.runExports, in.runRetentionReads, in.runHolds} {
+		random := rand.New(rand.NewPCG(in.random.Uint64(), uint64(i)))
+		group.Go(func() { run(ctx, random) })
+	}
+	for keyIndex := range in.config.PaddingWriterCount {
+		group.Go(func() { in.writePadding(ctx, keyIndex) })
+	}
+	err := runFaults()
+	stopLoad()
+	group.Wait()
+	in.faultRequests.Wait()
+	return err
+}
+
+func (r *recorder) recordInitialState() error {
 	reply, err := r.sendControl(0, fmt.Sprintf("/v1/scan?prefix=%s&limit=%d", keyPrefix, MaxKeyCount), nil)
 	if err != nil {
 		return err
@@ -119,10 +153,18 @@ func (r *recorder) recordInitialState(ctx context.Context) error {
 	for _, item := range reply.Items {
 		r.keys = append(r.keys, item.Key)
 	}
-	for _, n := range r.cluster.Nodes {
-		r.history.Nodes = append(r.history.Nodes, history.Node{Region: n.Region})
+	return nil
+}
+
+// setInitialItems records that each key without an item is absent.
+func (r *recorder) setInitialItems(items []history.Item) {
+	r.history.Initial = make([]history.Item, len(r.keys))
+	for i, key := range r.keys {
+		r.history.Initial[i].Key = key
+		if len(items) > 0 && items[0].Key == key {
+			r.history.Initial[i], items = items[0], items[1:]
+		}
 	}
-	return waitUntil(ctx, r.verifyRecovered)
 }
 
 func (r *recorder) addRead(read history.Read) {
@@ -178,10 +220,11 @@ func (r *recorder) addPhase(phase history.Phase) {
 	r.history.Phases = append(r.history.Phases, phase)
 }
 
-func (r *recorder) addWrongClockSample(sample history.ClockSample) {
+// updateHistory calls update with the mutex held.
+func (r *recorder) updateHistory(update func(*history.History)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.history.WrongClockSamples = append(r.history.WrongClockSamples, sample)
+	update(&r.history)
 }
 
 // listNodes returns the indexes of the nodes that match.

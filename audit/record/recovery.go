@@ -157,11 +157,6 @@ func (r *recorder) verifyIdleCluster(ctx context.Context) error {
 	phase = history.Phase{Name: "a write to every range", Start: r.getNow(), End: r.getNow()}
 	return r.recordRecovery(ctx, phase, func() error {
 		keys, err := r.listRangeKeys(0)
-		return errors.Join(err, forEachKey(keys, func(key string) error {
-			write := r.createPut(key)
-			call := r.sendWrite(selectHTTP(0), &write, "")
-			r.addWrite(write)
-			return convertToError(call, "a put of "+key)
-		}), r.verifyRecovered())
+		return errors.Join(err, forEachKey(keys, func(key string) error { return r.putKey(0, key) }), r.verifyRecovered())
 	})
 }

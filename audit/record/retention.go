@@ -27,25 +27,32 @@ func (r *recorder) chooseReadAt(random *rand.Rand, timestamp history.Timestamp) 
 }
 
 // runRetentionReads reads the oldest timestamps that must be readable, which the rest of the load rarely does.
+// Each comes from a strong read, so its age is elapsed time.
 func (r *recorder) runRetentionReads(ctx context.Context, random *rand.Rand) {
 	startPeriodically(ctx, random, 20*time.Millisecond, func(random *rand.Rand) {
-		age := retention - chooseDuration(random, 550*time.Millisecond, time.Second)
-		r.getKeys(r.chooseTarget(random), r.chooseReadAt(random, history.Timestamp(r.getNow().Add(-age))))
+		strong := r.getKeys(r.chooseTarget(random), history.Read{Keys: []string{r.keys[r.chooseKeyIndex(random)]}, Route: history.RouteNearest, Mode: history.ModeStrong})
+		if strong.Code != history.CodeOK {
+			return
+		}
+		age := r.config.Retention - chooseDuration(random, 0, time.Second)
+		sleepFor(ctx, time.Duration(strong.Start.Add(age)-r.getNow()))
+		read := r.chooseReadAt(random, strong.Timestamp)
+		read.BoundRequestedAt = strong.Start
+		r.getKeys(r.chooseTarget(random), read)
 	})
 }
 
 // runHolds holds one timestamp after another, and reads it while it is older than the retention period.
-// Each hold ends within the minute that it lasts without a renewal.
+// Some last longer than the minute after which a hold must have been renewed.
 func (r *recorder) runHolds(ctx context.Context, random *rand.Rand) {
-	const readDuration = 20 * time.Second
 	for ; ctx.Err() == nil; sleepFor(ctx, time.Second) {
-		timestamp := history.Timestamp(r.getNow().Add(-followerStaleness))
+		timestamp := r.getTimestamp(-followerStaleness)
 		hold, err := r.goClients[r.chooseNode(random)].db.HoldHistory(context.Background(), client.Timestamp(timestamp))
 		if err != nil {
 			continue // The system group may be down.
 		}
-		sleepFor(ctx, retention-followerStaleness)
-		readContext, cancel := context.WithTimeout(ctx, readDuration)
+		sleepFor(ctx, r.config.Retention-followerStaleness)
+		readContext, cancel := context.WithTimeout(ctx, chooseElement(random, 20*time.Second, 2*time.Minute))
 		startPeriodically(readContext, random, 50*time.Millisecond, func(random *rand.Rand) {
 			read := r.chooseReadAt(random, timestamp)
 			read.IsHeld = true

@@ -98,7 +98,29 @@ func (in *injection) isSameRegion(a, b history.NodeIndex) bool {
 	return in.cluster.Nodes[a].Region == in.cluster.Nodes[b].Region
 }
 
-func (in *injection) chooseTwoNodes() []history.NodeIndex {
-	order := in.random.Perm(len(in.cluster.Nodes))
-	return []history.NodeIndex{history.NodeIndex(order[0]), history.NodeIndex(order[1])}
+// chooseRandomNodes returns at least two nodes, in random order.
+func (in *injection) chooseRandomNodes() []history.NodeIndex {
+	nodes := in.listAllNodes()
+	in.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:2+in.random.IntN(len(nodes)-1)]
+}
+
+func (in *injection) chooseLeaseholder() []history.NodeIndex {
+	link := in.chooseTransferLink()
+	return link[min(1, len(link)):]
+}
+
+// chooseReplicas returns the nodes with the replicas of the most popular key, in random order.
+func (in *injection) chooseReplicas() (nodes []history.NodeIndex) {
+	_, reply := in.sendRequest(in.chooseNode(in.random), "/v1/ranges?key="+in.keys[heldKeyIndex+1], nil)
+	for _, info := range reply.Ranges {
+		for _, id := range info.Replicas {
+			nodes = append(nodes, in.findCurrentNode(id))
+		}
+	}
+	if len(nodes) != replicaCount || slices.Contains(nodes, -1) {
+		return nil
+	}
+	in.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }

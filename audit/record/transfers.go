@@ -71,7 +71,7 @@ func (r *recorder) probeTransfer(random *rand.Rand, t transfer) {
 	read := history.Read{Keys: []string{t.key}, Route: history.RouteLocal, Mode: history.ModeStrong}
 	switch random.IntN(4) {
 	case 0:
-		read.Mode, read.Staleness = history.ModeMaxStaleness, retention/2
+		read.Mode, read.Staleness = history.ModeMaxStaleness, r.config.Retention/2
 	case 1:
 		read.Mode, read.Route, read.Bound = history.ModeTimestamp, history.RouteLeaseholder, r.chooseTimestamp(random, 0, 400*time.Millisecond)
 	}

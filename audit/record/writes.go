@@ -13,6 +13,11 @@ import (
 	"github.com/tidemark-db/tidemark/audit/history"
 )
 
+const (
+	maxRetryDelay  = 8 * time.Second
+	maxRepeatDelay = 3 * time.Minute // From a write's result to its repeat. It spans several faults.
+)
+
 func (r *recorder) createPut(key string) history.Write {
 	return history.Write{Key: key, Value: fmt.Sprintf("value-%d", r.writeCount.Add(1))}
 }
@@ -47,11 +52,16 @@ func (r *recorder) chooseWrite(random *rand.Rand, key string) history.Write {
 }
 
 // chooseRequestID gives every delete an ID, so that a repeat can settle its outcome, and half of the puts.
+// An ID is opaque, or a UUIDv7 from a caller whose clock may be wrong.
 func chooseRequestID(random *rand.Rand, write *history.Write) string {
-	if write.IsDelete() || random.IntN(2) == 0 {
+	switch {
+	case !write.IsDelete() && random.IntN(2) == 0:
+		return ""
+	case random.IntN(2) == 0:
 		return strconv.FormatUint(random.Uint64(), 36)
 	}
-	return ""
+	milliseconds := time.Now().Add(chooseElement(random, 0, 0, -time.Hour, time.Hour)).UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7%03x-8%03x-%012x", milliseconds>>16, milliseconds&0xffff, random.IntN(1<<12), random.IntN(1<<12), random.Int64N(1<<48))
 }
 
 // runWrite sends write, sometimes to two targets at once, and follows it up.
@@ -96,7 +106,7 @@ func isSettled(call history.Call) bool {
 func (r *recorder) followUpWrite(ctx context.Context, random *rand.Rand, request attempt) {
 	write := request.Write
 	defer func() { r.addWrite(*write) }()
-	call, deadline := write.Calls[0], write.Calls[0].Start.Add(repeatWindow)
+	call := write.Calls[0]
 	if other := write.Calls[len(write.Calls)-1]; !isSettled(call) && (isSettled(other) || other.IsAmbiguous()) {
 		call = other
 	}
@@ -107,21 +117,19 @@ func (r *recorder) followUpWrite(ctx context.Context, random *rand.Rand, request
 		return
 	}
 	if call.IsAmbiguous() {
-		for !isSettled(call) && call.Code != history.CodeTimestampRefused && r.getNow() < deadline {
-			sleepFor(ctx, chooseDuration(random, 0, time.Second))
+		for delay := time.Second; !isSettled(call) && call.Code != history.CodeTimestampRefused && ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+			sleepFor(ctx, chooseDuration(random, 0, delay))
 			call = r.sendWrite(r.chooseTarget(random), write, request.requestID)
 		}
 	}
 	if (isSettled(call) || call.Code == history.CodeTimestampRefused) && random.IntN(3) == 0 {
-		sleepFor(ctx, chooseDuration(random, 0, repeatWindow/2))
+		sleepFor(ctx, chooseDuration(random, 0, chooseElement(random, time.Second, 20*time.Second, maxRepeatDelay)))
 		if isSettled(call) && random.IntN(3) == 0 { // The first result stands, whatever the repeat asks for.
 			altered := *write
 			altered.Value = chooseElement(random, "", "altered-"+write.Value)
 			request.Write = &altered
 		}
-		if r.getNow() < deadline {
-			write.Calls = append(write.Calls, r.sendAttempts(r.chooseTarget(random), request)[0])
-		}
+		write.Calls = append(write.Calls, r.sendAttempts(r.chooseTarget(random), request)[0])
 	}
 }
 
