@@ -67,7 +67,7 @@ func checkSeveralGenerators(t *testing.T, cli program) {
 func checkBenchInterfaces(t *testing.T, cli program) {
 	t.Helper()
 	workloadPath := filepath.Join(clustertest.GetModuleRoot(t), "benchmarks", "workloads", "contention.yaml")
-	for _, api := range []string{"client", "grpc", "http"} {
+	for _, api := range []string{"client", "pipeline", "grpc", "http"} {
 		report := decodeJSON[benchJSON](t, cli.requireSuccess("bench", "--json", "--interface", api, "--workload", workloadPath, "--keys", "777", "--reads-per-second", "200"))
 		if report.FailedReads+report.FailedWrites > 0 || report.CheckedReads == 0 || report.FollowerHitFraction == 0 {
 			t.Errorf("the report of interface %s is %+v", api, report)

@@ -32,7 +32,9 @@ const (
 )
 
 // rateFactors scales a case's rates to what each interface holds on eight cores, generator included.
-var rateFactors = map[workload.Interface]float64{workload.InterfaceClient: 1, workload.InterfaceGRPC: 0.2, workload.InterfaceHTTP: 0.1}
+var rateFactors = map[workload.Interface]float64{
+	workload.InterfaceClient: 1, workload.InterfacePipeline: 0.5, workload.InterfaceGRPC: 0.2, workload.InterfaceHTTP: 0.1,
+}
 
 // session is one execution of the command.
 type session struct {
@@ -52,14 +54,14 @@ func main() {
 	s := &session{casePattern: regexp.MustCompile("")}
 	flags := flag.NewFlagSet("inputs", flag.ExitOnError)
 	flags.TextVar(s.casePattern, "cases", s.casePattern, "regular `expression` that selects cases by name")
-	interfaces := flags.String("interfaces", "client,grpc,http", "`names` of the interfaces")
+	interfaces := flags.String("interfaces", "client,pipeline,grpc,http", "`names` of the interfaces")
 	flags.DurationVar(&s.warmUp, "warm-up", 2*time.Second, "time before each measured period")
 	flags.DurationVar(&s.duration, "duration", 3*time.Second, "length of a measured period")
 	harness.RunMain(flags, os.Args[1:], func(ctx context.Context, environment *harness.Environment) error {
 		s.Environment = environment
 		for name := range strings.SplitSeq(*interfaces, ",") {
 			if rateFactors[workload.Interface(name)] == 0 {
-				return fmt.Errorf("--interfaces has %q, expected client, grpc or http", name)
+				return fmt.Errorf("--interfaces has %q, expected client, pipeline, grpc or http", name)
 			}
 			s.interfaces = append(s.interfaces, workload.Interface(name))
 		}

@@ -28,6 +28,8 @@ import (
 
 const (
 	nodeCount = 3
+	// With forwardingNodeCount nodes, a gateway has no replica for two thirds of its reads.
+	forwardingNodeCount = 9
 	// ballastBytes of untouched heap make the generator's collections rare. Both stores' clients allocate
 	// for each gRPC call or scan, and with a small heap the generator's own pauses decide the read p99.
 	ballastBytes = 256 << 20
@@ -75,7 +77,7 @@ func main() {
 	flags.DurationVar(&c.retention, "retention", 5*time.Second, "Tidemark's retention, and the period of etcd's compactions; a run with writes lasts four of them, after a warm-up of three")
 	flags.IntVar(&c.etcdGCPercent, "etcd-gogc", 400, "etcd's GOGC; above the default of 100, it trades memory for CPU")
 	flags.StringVar(&c.etcdExecutable, "etcd", "", "`path` of the etcd binary (default: built from this module's dependencies)")
-	flags.StringVar(&c.rowNames, "rows", "mix,reads,writes,unary,scans", "`names` of the rows to measure")
+	flags.StringVar(&c.rowNames, "rows", "mix,reads,writes,unary,pipeline,scans", "`names` of the rows to measure")
 	harness.RunMain(flags, os.Args[1:], c.runComparison)
 }
 
@@ -86,7 +88,7 @@ func (c *comparison) runComparison(ctx context.Context, environment *harness.Env
 	for name := range strings.SplitSeq(c.rowNames, ",") {
 		index := slices.IndexFunc(rows, func(r row) bool { return r.name == name })
 		if index < 0 {
-			return fmt.Errorf("--rows has %q, expected mix, reads, writes, unary or scans", name)
+			return fmt.Errorf("--rows has %q, expected mix, reads, writes, unary, pipeline or scans", name)
 		}
 		selected = append(selected, rows[index])
 	}
@@ -102,7 +104,7 @@ func (c *comparison) runComparison(ctx context.Context, environment *harness.Env
 	if err != nil {
 		return err
 	}
-	cluster, err := c.startTidemark(ctx)
+	cluster, err := c.startTidemark(ctx, nodeCount)
 	if err != nil {
 		return err
 	}
@@ -133,10 +135,32 @@ func (c *comparison) runComparison(ctx context.Context, environment *harness.Env
 	return err
 }
 
-func (c *comparison) startTidemark(ctx context.Context) (*localcluster.Cluster, error) {
+// startForwardingCluster starts a second cluster, with three nodes on the cores of each member.
+func (c *comparison) startForwardingCluster(ctx context.Context) (subject *store, stop func(), err error) {
+	cluster, err := c.startTidemark(ctx, forwardingNodeCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, node := range cluster.GetManifest().Nodes {
+		err = errors.Join(err, pinProcess(ctx, node.PID, i%nodeCount*c.coresPerNode, c.coresPerNode))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, cluster.Close())
+	}
+	connection, err := workload.Connect(ctx, cluster.GetManifest(), workload.ConnectOptions{Interface: workload.InterfacePipeline})
+	if err != nil {
+		return nil, nil, errors.Join(err, cluster.Close())
+	}
+	return newStore("tidemark pipeline", connection.Target, workload.ModeExact), func() {
+		connection.Close()
+		_ = cluster.Close()
+	}, nil
+}
+
+func (c *comparison) startTidemark(ctx context.Context, count int) (*localcluster.Cluster, error) {
 	log.Printf("starting and loading tidemark")
 	return localcluster.Start(ctx, localcluster.Config{
-		Executable: c.Executable, Directory: filepath.Join(c.Directory, "cluster"), NodeCount: nodeCount,
+		Executable: c.Executable, Directory: filepath.Join(c.Directory, fmt.Sprint("cluster", count)), NodeCount: count,
 		Sample:        localcluster.Sample{KeyCount: c.keyCount, RangeCount: c.rangeCount, ValueBytes: workload.DefaultValueBytes},
 		NodeArguments: append([]string{"--max-procs", strconv.Itoa(c.coresPerNode), "--retention", c.retention.String()}, c.NodeArguments...),
 	})

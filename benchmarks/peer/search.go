@@ -35,16 +35,17 @@ const (
 type row struct {
 	name, measure string
 	workload      workloadName
-	isUnary       bool
+	api           workload.Interface
 	minRatio      float64
 }
 
 var rows = []row{
-	{"mix", "Reads per CPU-second, 12.5:1 mix", workloadMix, false, 40},
-	{"reads", "Reads per CPU-second, no writes", workloadReads, false, 60},
-	{"writes", "Writes per CPU-second, closed loop", workloadWrites, false, 8},
-	{"unary", "Unary gRPC reads per CPU-second", workloadReads, true, 2},
-	{"scans", "100-key scans per CPU-second", workloadScans, false, 15},
+	{"mix", "Reads per CPU-second, 12.5:1 mix", workloadMix, workload.InterfaceClient, 40},
+	{"reads", "Reads per CPU-second, no writes", workloadReads, workload.InterfaceClient, 60},
+	{"writes", "Writes per CPU-second, closed loop", workloadWrites, workload.InterfaceClient, 8},
+	{"unary", "Unary gRPC reads per CPU-second", workloadReads, workload.InterfaceGRPC, 2},
+	{"pipeline", "gRPC pipeline reads per CPU-second, 9 nodes", workloadReads, workload.InterfacePipeline, 15},
+	{"scans", "100-key scans per CPU-second", workloadScans, workload.InterfaceClient, 15},
 }
 
 // trial is one run.
@@ -188,8 +189,17 @@ func (c *comparison) chooseRate(ctx context.Context, s *store, name workloadName
 
 func (c *comparison) measureRow(ctx context.Context, r row) error {
 	subject := c.tidemark
-	if r.isUnary {
+	switch r.api {
+	case workload.InterfaceGRPC:
 		subject = c.tidemarkUnary
+	case workload.InterfacePipeline:
+		forwarding, stop, err := c.startForwardingCluster(ctx)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		subject = forwarding
+	default:
 	}
 	etcdRate, isKnown := c.etcdRates[r.workload]
 	var err error

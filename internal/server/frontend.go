@@ -128,7 +128,7 @@ func (p *process) getAdvertisedHTTPAddress() string {
 }
 
 func (f *frontend) setRunning(running *runningNode) {
-	f.services.setRunning(running)
+	f.services.setRunning(running, f.guard)
 	f.running.Store(running)
 	f.discovery.SetRunning(&discovery.RunningNode{
 		GetView: running.node.GetView, GetRedundancy: running.node.GetRedundancy, Admit: running.node.Member.Join, Forwarder: running.forwarder,

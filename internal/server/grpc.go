@@ -51,6 +51,7 @@ var grpcPolicy = security.Policy{
 	kvService:                                        security.RoleWriter,
 	tidemarkv1.KV_Get_FullMethodName:                 security.RoleReader,
 	tidemarkv1.KV_Scan_FullMethodName:                security.RoleReader,
+	tidemarkv1.KV_Pipeline_FullMethodName:            security.RoleReader, // Each of its calls needs the role of the unary method.
 	directoryService:                                 security.RoleReader,
 	"/tidemark.v1.Admin/":                            security.RoleAdmin,
 	tidemarkv1.Admin_GetClusterStatus_FullMethodName: security.RoleReader,
@@ -67,10 +68,18 @@ type grpcServices struct {
 	tidemarkv1.DirectoryServer
 	tidemarkv1.AdminServer
 	discovery *discovery.Service
+	pipelines *dataservice.PipelineServer
 }
 
-func (s *grpcServices) setRunning(running *runningNode) {
+func (s *grpcServices) setRunning(running *runningNode, guard *security.Guard) {
 	s.KVServer, s.DirectoryServer, s.AdminServer = running.kv, running.admin, running.admin
+	s.pipelines = dataservice.NewPipelineServer(running.gateway, func(ctx context.Context, method string) *meta.Error {
+		return guard.AuthorizeContext(ctx, grpcPolicy, method)
+	})
+}
+
+func (s *grpcServices) Pipeline(stream tidemarkv1.KV_PipelineServer) error {
+	return s.pipelines.ServeStream(stream)
 }
 
 // Init is the one method of the Admin service that works before the node runs.
@@ -130,7 +139,7 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 		return nil, err
 	}
 	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) && inlinegrpc.IsCanceled(ctx) {
-		return nil, apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the call was canceled before the write began"))
+		return nil, apiconvert.ToStatus(dataservice.ErrWriteCanceled)
 	}
 	response, err := handler(ctx, request)
 	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
@@ -201,8 +210,9 @@ type dispatcherCredentials struct {
 func (c dispatcherCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsState, client := conn.(*acceptedConn).tlsState, admission.FindConn(conn)
 	conn = inlinegrpc.NewConn(conn, inlinegrpc.Config{
-		Method: tidemarkv1.KV_Get_FullMethodName,
-		Handle: c.frontend.newInlineGetHandler(tlsState, client),
+		Method:       tidemarkv1.KV_Get_FullMethodName,
+		StreamMethod: tidemarkv1.KV_Pipeline_FullMethodName,
+		Handle:       c.frontend.newInlineGetHandler(tlsState, client),
 		CheckMessage: func(method, authorization string, messageBytes int) (bool, *meta.Error) {
 			isWrite := strings.HasPrefix(method, kvService) && !isRead(method)
 			return isWrite, c.frontend.checkMessage(tlsState, client, method, authorization, messageBytes)

@@ -27,6 +27,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	r.monitor.logger.Info("stopping")
 	r.monitor.isStopping.Store(true)
 	front.health.Shutdown()
+	front.services.pipelines.StartDraining()
 	r.node.StartDraining()
 	r.waitForHandover(ctx)
 
@@ -34,7 +35,11 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	defer cancel()
 	var group sync.WaitGroup
 	group.Go(func() { front.finishRequests(ctx) })
-	group.Go(func() { r.data.Shutdown(ctx) })
+	group.Go(func() {
+		// A pipeline still starts calls, and the gateway reaches this node's replicas through the data service.
+		front.services.pipelines.WaitUntilDrained(ctx)
+		r.data.Shutdown(ctx)
+	})
 	group.Wait()
 }
 

@@ -69,6 +69,9 @@ func TestRolesOverTLS(t *testing.T) {
 	expectCode(t, err, meta.CodePermissionDenied, "")
 
 	checkInlineGetsNeedARole(t, address, loadTLS("reader"))
+	pipeline := openPipeline(ctx, t, dialAs("reader"))
+	expectPrefix(t, pipeline.runCall(newPutCall(1, "c", "opened", nil)), "permission_denied")
+	expectPrefix(t, pipeline.runCall(newGetEachCall(2, nil, "c")), "ok")
 
 	// An administrator's certificate does not admit a peer, even with the right cluster and node IDs.
 	peer := transport.New(transport.Config{ClusterID: created.GetClusterId(), NodeID: 99, TLS: loadTLS("admin")})

@@ -129,9 +129,9 @@ func (g *getCall) deliverResult(result *GetResult, err error) {
 
 func (g *getCall) releaseCall(client *Client) {
 	if g.done == nil {
-		g.result, g.err, g.callerMemory = GetResult{}, nil, nil
+		g.result, g.err = GetResult{}, nil
 	}
-	g.done, g.reply.Rows = nil, nil
+	g.done, g.reply.Rows, g.callerMemory = nil, nil, nil
 	if cap(g.inlineBuffer) > maxPooledBufferBytes {
 		g.inlineBuffer = nil
 	}

@@ -1,9 +1,11 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
@@ -20,8 +22,16 @@ const (
 
 // GetAsyncBatch implements client.Client.GetAsyncBatch.
 func (c *Client) GetAsyncBatch(keys [][]byte, options ReadOptions, done func(index int, result GetResult, err error)) {
+	c.StartGets(context.Background(), keys, options, done)
+}
+
+// StartGets is GetAsyncBatch with the deadline and the reservation of ctx. A canceled ctx stops only the retries.
+func (c *Client) StartGets(ctx context.Context, keys [][]byte, options ReadOptions, done func(index int, result GetResult, err error)) {
 	now := c.time.ReadMonotonic()
-	plan, err := c.planRead(&options, now, now.Add(c.config.Timeout))
+	plan, err := c.planRead(&options, now, c.getDeadline(ctx, now))
+	if err == nil && plan.needsLeaseholder() {
+		err = c.admitWaitingCall(ctx)
+	}
 	if err != nil {
 		for index := range keys {
 			done(index, GetResult{}, exportError(err))
@@ -30,6 +40,7 @@ func (c *Client) GetAsyncBatch(keys [][]byte, options ReadOptions, done func(ind
 	}
 	batch := c.getBatches.Get().(*getBatch)
 	batch.client, batch.plan, batch.startedAt, batch.done = c, plan, now, done
+	batch.canceled, batch.callerMemory = ctx.Done(), c.findReservation(ctx)
 	batch.sendReads(keys)
 }
 
@@ -40,16 +51,20 @@ type getBatch struct {
 	plan      readPlan
 	startedAt hlc.Instant
 	done      func(int, GetResult, error)
+	// canceled and callerMemory are as in readCall.
+	canceled     <-chan struct{}
+	callerMemory *budget.Reservation
 	// keys[i] is in keyStorage. It and entries[i] belong to reads[i].
 	keys       [][]byte
 	keyStorage []byte
 	entries    []*rangecache.Entry
 	reads      []batchedGet
 
-	// router chooses the target and encodes the request of each read in turn. Only sendReads uses it and unsignaled,
-	// the connections whose writers it has yet to wake.
+	// router chooses the target and encodes the request of each read in turn. Only sendReads uses it, unsignaled,
+	// the connections whose writers it has yet to wake, and unsent, the reads that trySend has declined.
 	router     *getCall
 	unsignaled []*connection
+	unsent     []*batchedGet
 	// referenceCount counts sendReads and the reads that still need the batch.
 	referenceCount atomic.Int32
 }
@@ -72,20 +87,24 @@ func (b *getBatch) sendReads(keys [][]byte) {
 		}
 		read := &b.reads[index]
 		if *read = (batchedGet{batch: b, index: index}); !read.trySend() {
-			read.convertToCall().dispatchIfValid(b.startedAt)
+			b.unsent = append(b.unsent, read)
 		}
 	}
 	for _, conn := range b.unsignaled {
 		conn.signalWriter()
 	}
+	// A gateway reads its own replicas while the other nodes work.
+	for _, read := range b.unsent {
+		read.convertToCall().dispatchIfValid(b.startedAt)
+	}
 	clear(b.unsignaled)
-	b.unsignaled = b.unsignaled[:0]
+	b.unsignaled, b.unsent = b.unsignaled[:0], b.unsent[:0]
 	b.releaseReference()
 }
 
 func (b *getBatch) releaseReference() {
 	if b.referenceCount.Add(-1) == 0 && cap(b.keyStorage) <= maxPooledBatchKeyBytes {
-		b.done = nil
+		b.done, b.canceled, b.callerMemory = nil, nil, nil
 		b.client.getBatches.Put(b)
 	}
 }
@@ -98,15 +117,22 @@ type batchedGet struct {
 	rangeID RangeID
 }
 
-// trySend queues the read if its range is cached and its first target has an established connection with capacity.
+// trySend queues the read if its range is cached and its first target is another process with an established connection that has capacity.
 func (r *batchedGet) trySend() bool {
 	batch, router := r.batch, r.batch.router
+	if gateway := batch.client.gateway; gateway != nil {
+		if batch.plan.route == RouteLocal || !gateway.IsLive() {
+			return false
+		}
+		batch.entries[r.index] = batch.client.correctEntry(batch.entries[r.index], batch.keys[r.index], batch.plan.route)
+	}
 	router.keys[0], router.entry = batch.keys[r.index], batch.entries[r.index]
-	if batch.client.gateway != nil || batch.plan.measurement.needsSample || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
+	if batch.plan.measurement.needsSample || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
 		return false
 	}
 	router.round, router.lastError = round{}, nil
-	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.prepareAttempt() != nil {
+	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.target.isInProcess ||
+		router.isMisrouted(router.target) || router.prepareAttempt() != nil {
 		return false
 	}
 	r.target, r.rangeID = router.target, router.entry.RangeID
@@ -158,7 +184,8 @@ func (r *batchedGet) convertToCall() *getCall {
 	get := batch.client.readCalls.Get().(*getCall)
 	get.done = func(result GetResult, err error) { done(index, result, err) }
 	get.keys[0] = append(get.keys[0][:0], batch.keys[index]...)
-	get.initializeCall(batch.client, &batch.plan, batch.startedAt, nil)
+	get.callerMemory = batch.callerMemory
+	get.initializeCall(batch.client, &batch.plan, batch.startedAt, batch.canceled)
 	batch.releaseReference()
 	return get
 }

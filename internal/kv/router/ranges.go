@@ -81,7 +81,11 @@ func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, vis
 // findRange returns what is known about the range of key. Its RangeID is zero if nothing is.
 // A gateway also asks its own node, which may have gained a replica since the entry was cached.
 func (c *Client) findRange(key []byte, route Route) *rangecache.Entry {
-	entry := c.ranges.Find(key)
+	return c.correctEntry(c.ranges.Find(key), key, route)
+}
+
+// correctEntry applies what a gateway's own replicas know to the cache's entry for key.
+func (c *Client) correctEntry(entry *rangecache.Entry, key []byte, route Route) *rangecache.Entry {
 	if c.gateway == nil || route != RouteLocal && slices.Contains(entry.GetVoters(), c.homeNodeID) {
 		return entry
 	}

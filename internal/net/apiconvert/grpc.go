@@ -23,8 +23,11 @@ type generatedMessage interface {
 // Name implements encoding.CodecV2.
 func (Codec) Name() string { return proto.Name }
 
-// Marshal implements encoding.CodecV2.
+// Marshal implements encoding.CodecV2. A mem.Buffer is a message that is already encoded.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	if encoded, isEncoded := value.(mem.Buffer); isEncoded {
+		return mem.BufferSlice{encoded}, nil
+	}
 	message, isGenerated := value.(generatedMessage)
 	if !isGenerated {
 		return encoding.GetCodecV2(proto.Name).Marshal(value)

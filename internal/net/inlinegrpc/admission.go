@@ -41,6 +41,8 @@ type Call struct {
 	table                 *callTable
 	method, authorization string
 	memory                budget.Reservation
+	// stream is nil unless the method is Config.StreamMethod.
+	stream *Stream
 
 	// These fields belong to the reading goroutine. prefix is the start of the next message, and missingBytes the rest of the current one.
 	prefix       [messagePrefixBytes]byte
@@ -62,6 +64,8 @@ type callTable struct {
 	mutex sync.Mutex
 	// calls is nil once the connection is closed.
 	calls map[uint32]*Call
+	// unreservedBytes is the size of the messages of streams that are held without a reservation.
+	unreservedBytes int
 }
 
 type callKey struct{}
@@ -119,7 +123,7 @@ func (t *callTable) findCall(streamID uint32) *Call {
 	return t.calls[streamID]
 }
 
-func (t *callTable) addCall(streamID uint32, fields []hpack.HeaderField) *meta.Error {
+func (t *callTable) addCall(streamID uint32, fields []hpack.HeaderField, streamMethod string) *meta.Error {
 	call, sizeBytes := &Call{table: t, memory: t.share.NewReservation()}, callOverheadBytes
 	for _, field := range fields {
 		sizeBytes += int(field.Size())
@@ -128,6 +132,9 @@ func (t *callTable) addCall(streamID uint32, fields []hpack.HeaderField) *meta.E
 		} else if field.Name == "authorization" && call.authorization == "" {
 			call.authorization = field.Value
 		}
+	}
+	if call.method == streamMethod {
+		call.stream = &Stream{call: call}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -164,6 +171,9 @@ func (c *Call) endLocked() {
 	setPendingLocked(&c.isReceiving, &c.table.client.Receiving, false)
 	setPendingLocked(&c.isSending, &c.table.client.Sending, false)
 	c.memory.Close()
+	for c.stream != nil && len(c.stream.messages) > 0 {
+		c.stream.releaseMessageLocked()
+	}
 }
 
 // admitData charges each message whose prefix ends in data, which is the next part of the call's input.
@@ -181,7 +191,7 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 		if refusal != nil {
 			return refusal
 		}
-		if isWaiting && !c.memory.MarkWaiting() || !c.memory.Reserve(messagePrefixBytes+c.missingBytes) {
+		if !c.reserveMessage(messagePrefixBytes+c.missingBytes, isWaiting) {
 			return budget.ErrExhausted
 		}
 	}
@@ -191,9 +201,16 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 	return nil
 }
 
+func (c *Call) reserveMessage(sizeBytes int, isWaiting bool) bool {
+	if c.stream != nil {
+		return c.stream.reserveMessage(sizeBytes)
+	}
+	return (!isWaiting || c.memory.MarkWaiting()) && c.memory.Reserve(sizeBytes)
+}
+
 // forwardCall opens a new stream in grpc-go, unless the call is refused. grpc-go discards the frames of a stream that it has not seen.
 func (c *conn) forwardCall(streamID uint32, fields []hpack.HeaderField, endsStream bool) {
-	if refusal := c.calls.addCall(streamID, fields); refusal != nil {
+	if refusal := c.calls.addCall(streamID, fields, c.config.StreamMethod); refusal != nil {
 		c.writeRefusal(streamID, refusal)
 		return
 	}

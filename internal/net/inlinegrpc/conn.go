@@ -49,6 +49,8 @@ type Config struct {
 	// Those skip the server's interceptors.
 	Method string
 	Handle Handler
+	// StreamMethod is the full name of the calls whose handlers use GetStream.
+	StreamMethod string
 	// CheckMessage and Memory admit the other calls.
 	CheckMessage CheckFunc
 	Memory       *budget.Pool

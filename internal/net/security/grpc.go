@@ -22,13 +22,13 @@ func (g *Guard) NewServerOptions(policy Policy) []grpc.ServerOption {
 	}
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if refusal := g.authorizeContext(ctx, policy, info.FullMethod); refusal != nil {
+			if refusal := g.AuthorizeContext(ctx, policy, info.FullMethod); refusal != nil {
 				return nil, apiconvert.ToStatus(refusal)
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if refusal := g.authorizeContext(stream.Context(), policy, info.FullMethod); refusal != nil {
+			if refusal := g.AuthorizeContext(stream.Context(), policy, info.FullMethod); refusal != nil {
 				return apiconvert.ToStatus(refusal)
 			}
 			return handler(server, stream)
@@ -48,7 +48,8 @@ func (g *Guard) AuthorizeCall(state *tls.ConnectionState, authorization string, 
 	return refusal
 }
 
-func (g *Guard) authorizeContext(ctx context.Context, policy Policy, method string) *meta.Error {
+// AuthorizeContext enforces the role of method on the caller of a gRPC handler.
+func (g *Guard) AuthorizeContext(ctx context.Context, policy Policy, method string) *meta.Error {
 	var authorization string
 	if headers := metadata.ValueFromIncomingContext(ctx, "authorization"); len(headers) > 0 {
 		authorization = headers[0]

@@ -19,7 +19,7 @@ const (
 	decodedMutationBytes = 384
 )
 
-// batchField is GetRequest.keys and WriteRequest.mutations.
+// batchField is GetRequest.keys, WriteRequest.mutations and PipelineRequest.calls.
 const batchField protowire.Number = 1
 
 // RegisterKVServer is tidemarkv1.RegisterKVServer, except that a batch is admitted before it is decoded:
@@ -51,16 +51,37 @@ func newBatchHandler(handle grpc.MethodHandler, elementBytes int) grpc.MethodHan
 
 type batchRequest interface{ UnmarshalVT(encoded []byte) error }
 
-func decodeBatch(ctx context.Context, encoded []byte, request batchRequest, elementBytes int) *meta.Error {
-	elementCount := 0
-	for rest := encoded; len(rest) > 0; {
-		number, _, size := protowire.ConsumeField(rest)
+// visitFields passes each field of an encoded message to visit. value is the field without its tag and length.
+func visitFields(encoded []byte, visit func(number protowire.Number, value []byte)) *meta.Error {
+	for len(encoded) > 0 {
+		number, kind, size := protowire.ConsumeField(encoded)
 		if size < 0 {
 			return meta.NewError(meta.CodeInvalidArgument, "request: %v", protowire.ParseError(size))
 		}
-		if rest = rest[size:]; number == batchField {
+		_, _, tagSize := protowire.ConsumeTag(encoded)
+		value := encoded[tagSize:size]
+		if kind == protowire.BytesType {
+			value, _ = protowire.ConsumeBytes(value)
+		}
+		visit(number, value)
+		encoded = encoded[size:]
+	}
+	return nil
+}
+
+func countElements(encoded []byte) (elementCount int, refusal *meta.Error) {
+	refusal = visitFields(encoded, func(number protowire.Number, _ []byte) {
+		if number == batchField {
 			elementCount++
 		}
+	})
+	return elementCount, refusal
+}
+
+func decodeBatch(ctx context.Context, encoded []byte, request batchRequest, elementBytes int) *meta.Error {
+	elementCount, refusal := countElements(encoded)
+	if refusal != nil {
+		return refusal
 	}
 	if refusal := meta.ValidateRequestSize(elementCount, 0); refusal != nil {
 		return refusal

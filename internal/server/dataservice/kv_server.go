@@ -143,23 +143,27 @@ func decodeWriteOptions(encoded *tidemarkv1.WriteOptions) router.WriteOptions {
 	}
 }
 
-func encodeItems(items []router.Item) []*tidemarkv1.Item {
-	messages, pointers := make([]tidemarkv1.Item, len(items)), make([]*tidemarkv1.Item, len(items))
-	for i, item := range items {
-		message := &messages[i]
-		message.Key, message.Value, message.Timestamp = item.Key, item.Value, int64(item.Timestamp)
-		pointers[i] = message
+func encodeItems(items []router.Item) []*tidemarkv1.Item { return encodeAll(items, setItem) }
+
+func encodeServedBy(replicas []router.ServedBy) []*tidemarkv1.ServedBy {
+	return encodeAll(replicas, setServedBy)
+}
+
+// encodeAll allocates all messages at once.
+func encodeAll[Value, Message any](values []Value, set func(*Message, *Value)) []*Message {
+	messages, pointers := make([]Message, len(values)), make([]*Message, len(values))
+	for i := range values {
+		pointers[i] = &messages[i]
+		set(pointers[i], &values[i])
 	}
 	return pointers
 }
 
-func encodeServedBy(replicas []router.ServedBy) []*tidemarkv1.ServedBy {
-	messages := make([]*tidemarkv1.ServedBy, len(replicas))
-	for i, replica := range replicas {
-		messages[i] = &tidemarkv1.ServedBy{
-			RangeId: uint64(replica.RangeID), NodeId: uint32(replica.NodeID), Region: string(replica.Region),
-			Role: string(replica.Role), IsFirstAttempt: replica.IsFirstAttempt,
-		}
-	}
-	return messages
+func setItem(message *tidemarkv1.Item, item *router.Item) {
+	message.Key, message.Value, message.Timestamp = item.Key, item.Value, int64(item.Timestamp)
+}
+
+func setServedBy(message *tidemarkv1.ServedBy, replica *router.ServedBy) {
+	message.RangeId, message.NodeId, message.Region = uint64(replica.RangeID), uint32(replica.NodeID), string(replica.Region)
+	message.Role, message.IsFirstAttempt = string(replica.Role), replica.IsFirstAttempt
 }

@@ -131,7 +131,7 @@ It exits with 1 on a wrong answer. Ctrl-C ends the load early and still reports.
 	flags.Uint64Var(&f.config.Seed, "seed", 1, "`number` that selects the written ranges and the requests")
 	flags.StringVar(&f.config.HistoryPath, "history", "", "keep the history in this `file`, for bench check")
 	flags.BoolVar(&f.config.IsLoaded, "expect-loaded", false, "count as a violation any key that is absent or foreign when the run starts")
-	flags.StringVar((*string)(&f.cluster.options.Interface), "interface", string(workload.InterfaceClient), "`API` to use: client, grpc or http")
+	flags.StringVar((*string)(&f.cluster.options.Interface), "interface", string(workload.InterfaceClient), "`API` to use: client, pipeline, grpc or http")
 	flags.StringVar(&f.startTime, "start-at", "", "begin the warm-up at this `time`, in RFC 3339 or Unix nanoseconds")
 	flags.DurationVar(&f.config.PacingInterval, "pacing-interval", workload.DefaultPacingInterval, "time between the ticks at which due requests are sent")
 	flags.StringVar(&f.cpuProfilePath, "cpu-profile", "", "write the generator's CPU profile to this `file`")

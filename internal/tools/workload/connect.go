@@ -27,9 +27,10 @@ type Interface string
 
 // The interfaces.
 const (
-	InterfaceClient Interface = "client"
-	InterfaceGRPC   Interface = "grpc"
-	InterfaceHTTP   Interface = "http"
+	InterfaceClient   Interface = "client"
+	InterfaceGRPC     Interface = "grpc"
+	InterfacePipeline Interface = "pipeline"
+	InterfaceHTTP     Interface = "http"
 )
 
 const (
@@ -60,7 +61,7 @@ type Connection struct {
 // Connect dials the cluster once per region, and loads its ranges.
 func Connect(ctx context.Context, manifest localcluster.Manifest, options ConnectOptions) (*Connection, error) {
 	options.Interface, options.Timeout = cmp.Or(options.Interface, InterfaceClient), cmp.Or(options.Timeout, DefaultTimeout)
-	if err := checkChoice("the interface", options.Interface, InterfaceClient, InterfaceGRPC, InterfaceHTTP); err != nil {
+	if err := checkChoice("the interface", options.Interface, InterfaceClient, InterfaceGRPC, InterfacePipeline, InterfaceHTTP); err != nil {
 		return nil, err
 	}
 	c := &Connection{options: options, httpClient: &http.Client{Transport: &http.Transport{
@@ -143,7 +144,7 @@ func (c *Connection) connectRegion(ctx context.Context, manifest localcluster.Ma
 	switch clock := (clusterClock{regionClient}); c.options.Interface {
 	case InterfaceClient:
 		region.Driver, err = clientDriver{clock}, regionClient.WarmCache(ctx)
-	case InterfaceGRPC:
+	case InterfaceGRPC, InterfacePipeline:
 		region.Driver, err = c.newGRPCDriver(clock, localNodes)
 	case InterfaceHTTP:
 		region.Driver, err = c.newHTTPDriver(clock, localNodes)
@@ -168,6 +169,9 @@ func (c *Connection) newGRPCDriver(clock clusterClock, nodes []localcluster.Node
 		}
 		c.grpcConnections = append(c.grpcConnections, connection)
 		driver.gateways = append(driver.gateways, tidemarkv1.NewKVClient(connection))
+	}
+	if c.options.Interface == InterfacePipeline {
+		return newPipelineDriver(driver), nil
 	}
 	return driver, nil
 }

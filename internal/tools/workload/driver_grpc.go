@@ -37,6 +37,19 @@ func (d *grpcDriver) StartRead(request *ReadRequest, receiver ReadReceiver) {
 	})
 }
 
+func encodeReadOptions(request *ReadRequest) *tidemarkv1.ReadOptions {
+	options := &tidemarkv1.ReadOptions{Route: grpcRoutes[request.Route]}
+	switch request.Mode {
+	case meta.ReadExact:
+		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(request.Bound)}
+	case meta.ReadBounded:
+		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(request.Bound)}
+	case meta.ReadStrong:
+		options.TrustLease = request.TrustsLease
+	}
+	return options
+}
+
 type grpcPage interface {
 	GetReadTimestamp() int64
 	GetItems() []*tidemarkv1.Item
@@ -47,15 +60,7 @@ func (d *grpcDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
 	gateway := d.gateways[rand.N(len(d.gateways))]
 	ctx, cancel := context.WithTimeout(context.Background(), d.timeout)
 	defer cancel()
-	options := &tidemarkv1.ReadOptions{Route: grpcRoutes[request.Route]}
-	switch request.Mode {
-	case meta.ReadExact:
-		options.Time = &tidemarkv1.ReadOptions_Timestamp{Timestamp: int64(request.Bound)}
-	case meta.ReadBounded:
-		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(request.Bound)}
-	case meta.ReadStrong:
-		options.TrustLease = request.TrustsLease
-	}
+	options := encodeReadOptions(request)
 	if !request.IsScan {
 		page, err := gateway.Get(ctx, &tidemarkv1.GetRequest{Keys: request.Keys, Options: options})
 		addGRPCPage(answer, page)
@@ -72,12 +77,18 @@ func (d *grpcDriver) readPages(request *ReadRequest, answer *ReadAnswer) error {
 	}
 }
 
+func decodeServedBy(replica *tidemarkv1.ServedBy) client.ServedBy {
+	return client.ServedBy{Region: meta.Region(replica.GetRegion()), Role: client.Role(replica.GetRole()), IsFirstAttempt: replica.GetIsFirstAttempt()}
+}
+
+func decodeError(failure *tidemarkv1.Error) *meta.Error {
+	return &meta.Error{Code: meta.Code(failure.GetCode()), Message: failure.GetMessage()}
+}
+
 func addGRPCPage(answer *ReadAnswer, page grpcPage) {
 	var servedBy []client.ServedBy
 	for _, replica := range page.GetServedBy() {
-		servedBy = append(servedBy, client.ServedBy{
-			Region: meta.Region(replica.GetRegion()), Role: client.Role(replica.GetRole()), IsFirstAttempt: replica.GetIsFirstAttempt(),
-		})
+		servedBy = append(servedBy, decodeServedBy(replica))
 	}
 	answer.AddPage(hlc.Timestamp(page.GetReadTimestamp()), servedBy...)
 	for _, item := range page.GetItems() {
@@ -107,7 +118,7 @@ func (d *grpcDriver) StartWrite(call *WriteCall) {
 		for i, result := range response.GetResults() {
 			call.Results[i] = client.WriteResult{Timestamp: hlc.Timestamp(result.GetTimestamp())}
 			if failure := result.GetError(); failure != nil {
-				call.Results[i].Err = &meta.Error{Code: meta.Code(failure.GetCode()), Message: failure.GetMessage()}
+				call.Results[i].Err = decodeError(failure)
 			}
 		}
 	}()

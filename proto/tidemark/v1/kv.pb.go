@@ -1130,6 +1130,426 @@ func (x *WriteResponse) GetResults() []*WriteResult {
 	return nil
 }
 
+type PipelineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PipelineRequest) Reset() {
+	*x = PipelineRequest{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PipelineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PipelineRequest) ProtoMessage() {}
+
+func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
+func (*PipelineRequest) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PipelineRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// Call is one request on a pipeline.
+type Call struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the reply. The node does not interpret it.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The default is 5 s. It counts from when the node starts the call.
+	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*Call_Get
+	//	*Call_GetEach
+	//	*Call_Scan
+	//	*Call_Put
+	//	*Call_Delete
+	//	*Call_Write
+	Request       isCall_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Call) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Call) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *Call) GetRequest() isCall_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Call) GetGet() *GetRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Get); ok {
+			return x.Get
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetGetEach() *GetRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_GetEach); ok {
+			return x.GetEach
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetScan() *ScanRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetPut() *PutRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetDelete() *DeleteRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetWrite() *WriteRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Write); ok {
+			return x.Write
+		}
+	}
+	return nil
+}
+
+type isCall_Request interface {
+	isCall_Request()
+}
+
+type Call_Get struct {
+	Get *GetRequest `protobuf:"bytes,3,opt,name=get,proto3,oneof"`
+}
+
+type Call_GetEach struct {
+	// Stands for one get of each key, with the IDs id, id + 1, and so on. Each has its own reply, and may have
+	// its own timestamp or error. It is the cheapest way to read.
+	GetEach *GetRequest `protobuf:"bytes,4,opt,name=get_each,json=getEach,proto3,oneof"`
+}
+
+type Call_Scan struct {
+	Scan *ScanRequest `protobuf:"bytes,5,opt,name=scan,proto3,oneof"`
+}
+
+type Call_Put struct {
+	Put *PutRequest `protobuf:"bytes,6,opt,name=put,proto3,oneof"`
+}
+
+type Call_Delete struct {
+	Delete *DeleteRequest `protobuf:"bytes,7,opt,name=delete,proto3,oneof"`
+}
+
+type Call_Write struct {
+	Write *WriteRequest `protobuf:"bytes,8,opt,name=write,proto3,oneof"`
+}
+
+func (*Call_Get) isCall_Request() {}
+
+func (*Call_GetEach) isCall_Request() {}
+
+func (*Call_Scan) isCall_Request() {}
+
+func (*Call_Put) isCall_Request() {}
+
+func (*Call_Delete) isCall_Request() {}
+
+func (*Call_Write) isCall_Request() {}
+
+type PipelineResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The node is shutting down: send further calls to another node, and close this side of the stream.
+	// The node still starts the calls that arrive within one second.
+	IsDraining    bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PipelineResponse) Reset() {
+	*x = PipelineResponse{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PipelineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PipelineResponse) ProtoMessage() {}
+
+func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
+func (*PipelineResponse) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PipelineResponse) GetReplies() []*Reply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+// Reply is the result of one call.
+type Reply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Result:
+	//
+	//	*Reply_Error
+	//	*Reply_Get
+	//	*Reply_Scan
+	//	*Reply_Put
+	//	*Reply_Delete
+	//	*Reply_Write
+	Result        isReply_Result `protobuf_oneof:"result"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reply) Reset() {
+	*x = Reply{}
+	mi := &file_tidemark_v1_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reply) ProtoMessage() {}
+
+func (x *Reply) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reply.ProtoReflect.Descriptor instead.
+func (*Reply) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Reply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reply) GetResult() isReply_Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Reply) GetError() *Error {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetGet() *GetResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Get); ok {
+			return x.Get
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetScan() *ScanResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Scan); ok {
+			return x.Scan
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetPut() *PutResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetDelete() *DeleteResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetWrite() *WriteResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Write); ok {
+			return x.Write
+		}
+	}
+	return nil
+}
+
+type isReply_Result interface {
+	isReply_Result()
+}
+
+type Reply_Error struct {
+	Error *Error `protobuf:"bytes,2,opt,name=error,proto3,oneof"`
+}
+
+type Reply_Get struct {
+	Get *GetResponse `protobuf:"bytes,3,opt,name=get,proto3,oneof"`
+}
+
+type Reply_Scan struct {
+	Scan *ScanResponse `protobuf:"bytes,5,opt,name=scan,proto3,oneof"`
+}
+
+type Reply_Put struct {
+	Put *PutResponse `protobuf:"bytes,6,opt,name=put,proto3,oneof"`
+}
+
+type Reply_Delete struct {
+	Delete *DeleteResponse `protobuf:"bytes,7,opt,name=delete,proto3,oneof"`
+}
+
+type Reply_Write struct {
+	Write *WriteResponse `protobuf:"bytes,8,opt,name=write,proto3,oneof"`
+}
+
+func (*Reply_Error) isReply_Result() {}
+
+func (*Reply_Get) isReply_Result() {}
+
+func (*Reply_Scan) isReply_Result() {}
+
+func (*Reply_Put) isReply_Result() {}
+
+func (*Reply_Delete) isReply_Result() {}
+
+func (*Reply_Write) isReply_Result() {}
+
 var File_tidemark_v1_kv_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_kv_proto_rawDesc = "" +
@@ -1203,19 +1623,45 @@ const file_tidemark_v1_kv_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\"C\n" +
 	"\rWriteResponse\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.tidemark.v1.WriteResultR\aresults*q\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.tidemark.v1.WriteResultR\aresults\":\n" +
+	"\x0fPipelineRequest\x12'\n" +
+	"\x05calls\x18\x01 \x03(\v2\x11.tidemark.v1.CallR\x05calls\"\xff\x02\n" +
+	"\x04Call\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12+\n" +
+	"\x03get\x18\x03 \x01(\v2\x17.tidemark.v1.GetRequestH\x00R\x03get\x124\n" +
+	"\bget_each\x18\x04 \x01(\v2\x17.tidemark.v1.GetRequestH\x00R\agetEach\x12.\n" +
+	"\x04scan\x18\x05 \x01(\v2\x18.tidemark.v1.ScanRequestH\x00R\x04scan\x12+\n" +
+	"\x03put\x18\x06 \x01(\v2\x17.tidemark.v1.PutRequestH\x00R\x03put\x124\n" +
+	"\x06delete\x18\a \x01(\v2\x1a.tidemark.v1.DeleteRequestH\x00R\x06delete\x121\n" +
+	"\x05write\x18\b \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05writeB\t\n" +
+	"\arequest\"a\n" +
+	"\x10PipelineResponse\x12,\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.tidemark.v1.ReplyR\areplies\x12\x1f\n" +
+	"\vis_draining\x18\x02 \x01(\bR\n" +
+	"isDraining\"\xc5\x02\n" +
+	"\x05Reply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorH\x00R\x05error\x12,\n" +
+	"\x03get\x18\x03 \x01(\v2\x18.tidemark.v1.GetResponseH\x00R\x03get\x12/\n" +
+	"\x04scan\x18\x05 \x01(\v2\x19.tidemark.v1.ScanResponseH\x00R\x04scan\x12,\n" +
+	"\x03put\x18\x06 \x01(\v2\x18.tidemark.v1.PutResponseH\x00R\x03put\x125\n" +
+	"\x06delete\x18\a \x01(\v2\x1b.tidemark.v1.DeleteResponseH\x00R\x06delete\x122\n" +
+	"\x05write\x18\b \x01(\v2\x1a.tidemark.v1.WriteResponseH\x00R\x05writeB\b\n" +
+	"\x06result*q\n" +
 	"\x05Route\x12\x15\n" +
 	"\x11ROUTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROUTE_NEAREST\x10\x01\x12\x16\n" +
 	"\x12ROUTE_NEAREST_ONLY\x10\x02\x12\x15\n" +
 	"\x11ROUTE_LEASEHOLDER\x10\x03\x12\x0f\n" +
-	"\vROUTE_LOCAL\x10\x042\xb8\x02\n" +
+	"\vROUTE_LOCAL\x10\x042\x85\x03\n" +
 	"\x02KV\x128\n" +
 	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\x128\n" +
 	"\x03Put\x12\x17.tidemark.v1.PutRequest\x1a\x18.tidemark.v1.PutResponse\x12A\n" +
 	"\x06Delete\x12\x1a.tidemark.v1.DeleteRequest\x1a\x1b.tidemark.v1.DeleteResponse\x12>\n" +
-	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
+	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x12K\n" +
+	"\bPipeline\x12\x1c.tidemark.v1.PipelineRequest\x1a\x1d.tidemark.v1.PipelineResponse(\x010\x01B>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
 
 var (
 	file_tidemark_v1_kv_proto_rawDescOnce sync.Once
@@ -1230,7 +1676,7 @@ func file_tidemark_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_tidemark_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tidemark_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tidemark_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tidemark_v1_kv_proto_goTypes = []any{
 	(Route)(0),                  // 0: tidemark.v1.Route
 	(*ReadOptions)(nil),         // 1: tidemark.v1.ReadOptions
@@ -1249,12 +1695,16 @@ var file_tidemark_v1_kv_proto_goTypes = []any{
 	(*WriteRequest)(nil),        // 14: tidemark.v1.WriteRequest
 	(*WriteResult)(nil),         // 15: tidemark.v1.WriteResult
 	(*WriteResponse)(nil),       // 16: tidemark.v1.WriteResponse
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
-	(*Error)(nil),               // 18: tidemark.v1.Error
+	(*PipelineRequest)(nil),     // 17: tidemark.v1.PipelineRequest
+	(*Call)(nil),                // 18: tidemark.v1.Call
+	(*PipelineResponse)(nil),    // 19: tidemark.v1.PipelineResponse
+	(*Reply)(nil),               // 20: tidemark.v1.Reply
+	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
+	(*Error)(nil),               // 22: tidemark.v1.Error
 }
 var file_tidemark_v1_kv_proto_depIdxs = []int32{
-	17, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
-	17, // 1: tidemark.v1.ReadOptions.max_staleness:type_name -> google.protobuf.Duration
+	21, // 0: tidemark.v1.ReadOptions.staleness:type_name -> google.protobuf.Duration
+	21, // 1: tidemark.v1.ReadOptions.max_staleness:type_name -> google.protobuf.Duration
 	0,  // 2: tidemark.v1.ReadOptions.route:type_name -> tidemark.v1.Route
 	1,  // 3: tidemark.v1.GetRequest.options:type_name -> tidemark.v1.ReadOptions
 	2,  // 4: tidemark.v1.GetResponse.items:type_name -> tidemark.v1.Item
@@ -1267,23 +1717,40 @@ var file_tidemark_v1_kv_proto_depIdxs = []int32{
 	9,  // 11: tidemark.v1.Mutation.put:type_name -> tidemark.v1.PutRequest
 	11, // 12: tidemark.v1.Mutation.delete:type_name -> tidemark.v1.DeleteRequest
 	13, // 13: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
-	18, // 14: tidemark.v1.WriteResult.error:type_name -> tidemark.v1.Error
+	22, // 14: tidemark.v1.WriteResult.error:type_name -> tidemark.v1.Error
 	15, // 15: tidemark.v1.WriteResponse.results:type_name -> tidemark.v1.WriteResult
-	4,  // 16: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
-	6,  // 17: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
-	9,  // 18: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
-	11, // 19: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
-	14, // 20: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
-	5,  // 21: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
-	7,  // 22: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
-	10, // 23: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
-	12, // 24: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
-	16, // 25: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
-	21, // [21:26] is the sub-list for method output_type
-	16, // [16:21] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 16: tidemark.v1.PipelineRequest.calls:type_name -> tidemark.v1.Call
+	21, // 17: tidemark.v1.Call.timeout:type_name -> google.protobuf.Duration
+	4,  // 18: tidemark.v1.Call.get:type_name -> tidemark.v1.GetRequest
+	4,  // 19: tidemark.v1.Call.get_each:type_name -> tidemark.v1.GetRequest
+	6,  // 20: tidemark.v1.Call.scan:type_name -> tidemark.v1.ScanRequest
+	9,  // 21: tidemark.v1.Call.put:type_name -> tidemark.v1.PutRequest
+	11, // 22: tidemark.v1.Call.delete:type_name -> tidemark.v1.DeleteRequest
+	14, // 23: tidemark.v1.Call.write:type_name -> tidemark.v1.WriteRequest
+	20, // 24: tidemark.v1.PipelineResponse.replies:type_name -> tidemark.v1.Reply
+	22, // 25: tidemark.v1.Reply.error:type_name -> tidemark.v1.Error
+	5,  // 26: tidemark.v1.Reply.get:type_name -> tidemark.v1.GetResponse
+	7,  // 27: tidemark.v1.Reply.scan:type_name -> tidemark.v1.ScanResponse
+	10, // 28: tidemark.v1.Reply.put:type_name -> tidemark.v1.PutResponse
+	12, // 29: tidemark.v1.Reply.delete:type_name -> tidemark.v1.DeleteResponse
+	16, // 30: tidemark.v1.Reply.write:type_name -> tidemark.v1.WriteResponse
+	4,  // 31: tidemark.v1.KV.Get:input_type -> tidemark.v1.GetRequest
+	6,  // 32: tidemark.v1.KV.Scan:input_type -> tidemark.v1.ScanRequest
+	9,  // 33: tidemark.v1.KV.Put:input_type -> tidemark.v1.PutRequest
+	11, // 34: tidemark.v1.KV.Delete:input_type -> tidemark.v1.DeleteRequest
+	14, // 35: tidemark.v1.KV.Write:input_type -> tidemark.v1.WriteRequest
+	17, // 36: tidemark.v1.KV.Pipeline:input_type -> tidemark.v1.PipelineRequest
+	5,  // 37: tidemark.v1.KV.Get:output_type -> tidemark.v1.GetResponse
+	7,  // 38: tidemark.v1.KV.Scan:output_type -> tidemark.v1.ScanResponse
+	10, // 39: tidemark.v1.KV.Put:output_type -> tidemark.v1.PutResponse
+	12, // 40: tidemark.v1.KV.Delete:output_type -> tidemark.v1.DeleteResponse
+	16, // 41: tidemark.v1.KV.Write:output_type -> tidemark.v1.WriteResponse
+	19, // 42: tidemark.v1.KV.Pipeline:output_type -> tidemark.v1.PipelineResponse
+	37, // [37:43] is the sub-list for method output_type
+	31, // [31:37] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_kv_proto_init() }
@@ -1303,13 +1770,29 @@ func file_tidemark_v1_kv_proto_init() {
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 	}
+	file_tidemark_v1_kv_proto_msgTypes[17].OneofWrappers = []any{
+		(*Call_Get)(nil),
+		(*Call_GetEach)(nil),
+		(*Call_Scan)(nil),
+		(*Call_Put)(nil),
+		(*Call_Delete)(nil),
+		(*Call_Write)(nil),
+	}
+	file_tidemark_v1_kv_proto_msgTypes[19].OneofWrappers = []any{
+		(*Reply_Error)(nil),
+		(*Reply_Get)(nil),
+		(*Reply_Scan)(nil),
+		(*Reply_Put)(nil),
+		(*Reply_Delete)(nil),
+		(*Reply_Write)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_kv_proto_rawDesc), len(file_tidemark_v1_kv_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

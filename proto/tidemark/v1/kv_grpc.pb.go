@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName    = "/tidemark.v1.KV/Get"
-	KV_Scan_FullMethodName   = "/tidemark.v1.KV/Scan"
-	KV_Put_FullMethodName    = "/tidemark.v1.KV/Put"
-	KV_Delete_FullMethodName = "/tidemark.v1.KV/Delete"
-	KV_Write_FullMethodName  = "/tidemark.v1.KV/Write"
+	KV_Get_FullMethodName      = "/tidemark.v1.KV/Get"
+	KV_Scan_FullMethodName     = "/tidemark.v1.KV/Scan"
+	KV_Put_FullMethodName      = "/tidemark.v1.KV/Put"
+	KV_Delete_FullMethodName   = "/tidemark.v1.KV/Delete"
+	KV_Write_FullMethodName    = "/tidemark.v1.KV/Write"
+	KV_Pipeline_FullMethodName = "/tidemark.v1.KV/Pipeline"
 )
 
 // KVClient is the client API for KV service.
@@ -44,6 +45,10 @@ type KVClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// Write runs independent writes concurrently, and returns a result for each. It is not atomic.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Pipeline runs the calls above at a fraction of their CPU time. Calls run concurrently, and each gets one reply,
+	// in any order. After the client closes its side, the node sends the remaining replies and ends the stream.
+	// However a stream ends, a write without a reply has an unknown outcome.
+	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PipelineRequest, PipelineResponse], error)
 }
 
 type kVClient struct {
@@ -104,6 +109,19 @@ func (c *kVClient) Write(ctx context.Context, in *WriteRequest, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *kVClient) Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PipelineRequest, PipelineResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_Pipeline_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PipelineRequest, PipelineResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_PipelineClient = grpc.BidiStreamingClient[PipelineRequest, PipelineResponse]
+
 // KVServer is the server API for KV service.
 // All implementations must embed UnimplementedKVServer
 // for forward compatibility.
@@ -122,6 +140,10 @@ type KVServer interface {
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// Write runs independent writes concurrently, and returns a result for each. It is not atomic.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
+	// Pipeline runs the calls above at a fraction of their CPU time. Calls run concurrently, and each gets one reply,
+	// in any order. After the client closes its side, the node sends the remaining replies and ends the stream.
+	// However a stream ends, a write without a reply has an unknown outcome.
+	Pipeline(grpc.BidiStreamingServer[PipelineRequest, PipelineResponse]) error
 	mustEmbedUnimplementedKVServer()
 }
 
@@ -146,6 +168,9 @@ func (UnimplementedKVServer) Delete(context.Context, *DeleteRequest) (*DeleteRes
 }
 func (UnimplementedKVServer) Write(context.Context, *WriteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Write not implemented")
+}
+func (UnimplementedKVServer) Pipeline(grpc.BidiStreamingServer[PipelineRequest, PipelineResponse]) error {
+	return status.Error(codes.Unimplemented, "method Pipeline not implemented")
 }
 func (UnimplementedKVServer) mustEmbedUnimplementedKVServer() {}
 func (UnimplementedKVServer) testEmbeddedByValue()            {}
@@ -258,6 +283,13 @@ func _KV_Write_Handler(srv interface{}, ctx context.Context, dec func(interface{
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_Pipeline_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(KVServer).Pipeline(&grpc.GenericServerStream[PipelineRequest, PipelineResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_PipelineServer = grpc.BidiStreamingServer[PipelineRequest, PipelineResponse]
+
 // KV_ServiceDesc is the grpc.ServiceDesc for KV service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -286,6 +318,13 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KV_Write_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Pipeline",
+			Handler:       _KV_Pipeline_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "tidemark/v1/kv.proto",
 }

@@ -46,6 +46,7 @@ func ListGroups() []Group {
 		{"Request IDs and write order", requestMutations},
 		{"Clocks", clockMutations},
 		{"Survivors of a lost majority", survivorMutations},
+		{"gRPC pipelines", pipelineMutations},
 		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},

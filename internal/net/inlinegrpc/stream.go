@@ -1,0 +1,69 @@
+package inlinegrpc
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/net/admission"
+)
+
+// messageOverheadBytes is what a stream's message is charged besides its encoding.
+const messageOverheadBytes = 128
+
+// Stream is a call that outlives its messages, so each message has a reservation of its own.
+type Stream struct {
+	call *Call
+	// messages are those that have begun to arrive and are not released, oldest first. The table's mutex guards it.
+	messages []*message
+}
+
+type message struct {
+	memory          budget.Reservation
+	unreservedBytes int
+}
+
+// GetStream returns the stream of a handler of Config.StreamMethod, or nil if the call has ended before the handler began.
+func GetStream(ctx context.Context) *Stream { return GetCall(ctx).stream }
+
+// GetShare returns the memory of the stream's connection.
+func (s *Stream) GetShare() *budget.Share { return s.call.table.share }
+
+// GetClient returns the stream's connection.
+func (s *Stream) GetClient() *admission.Conn { return s.call.table.client }
+
+// reserveMessage falls back to the connection's unreserved buffer, because a refused message ends the stream.
+// So a full share fails the requests of a small message one by one.
+func (s *Stream) reserveMessage(sizeBytes int) bool {
+	table := s.call.table
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if s.call.isEnded {
+		return false
+	}
+	added := &message{memory: table.share.NewReservation()}
+	if sizeBytes += messageOverheadBytes; !added.memory.Reserve(sizeBytes) {
+		if table.unreservedBytes+sizeBytes > table.client.GetBufferBytes() {
+			return false
+		}
+		added.unreservedBytes = sizeBytes
+		table.unreservedBytes += sizeBytes
+	}
+	s.messages = append(s.messages, added)
+	return true
+}
+
+// ReleaseMessage frees the memory of the oldest message. The handler calls it once for each that it has received.
+func (s *Stream) ReleaseMessage() {
+	s.call.table.mutex.Lock()
+	defer s.call.table.mutex.Unlock()
+	if len(s.messages) > 0 {
+		s.releaseMessageLocked()
+	}
+}
+
+func (s *Stream) releaseMessageLocked() {
+	oldest := s.messages[0]
+	oldest.memory.Close()
+	s.call.table.unreservedBytes -= oldest.unreservedBytes
+	s.messages[0], s.messages = nil, s.messages[1:]
+}

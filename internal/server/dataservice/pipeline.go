@@ -1,0 +1,160 @@
+package dataservice
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
+)
+
+// drainNoticePeriod is how long streams still start calls after they have announced the node's shutdown.
+// It covers the calls that the client sent before it saw the announcement.
+const drainNoticePeriod = time.Second
+
+// ErrWriteCanceled is the refusal of a write whose caller has gone.
+var ErrWriteCanceled = meta.NewError(meta.CodeUnavailable, "the call was canceled before the write began")
+
+var errPipelineDrained = meta.NewError(meta.CodeUnavailable, "the node is shutting down")
+
+// PipelineServer serves KV.Pipeline, which must be the StreamMethod of inlinegrpc. journal/grpc-pipeline.md has the design.
+type PipelineServer struct {
+	gateway   *router.Client
+	authorize AuthorizeCallFunc
+	// draining is closed by StartDraining, and noticeEnded one drainNoticePeriod later.
+	draining, noticeEnded chan struct{}
+	streamCount           atomic.Int32
+}
+
+// AuthorizeCallFunc checks the caller of a stream for the role of a unary method.
+type AuthorizeCallFunc func(ctx context.Context, method string) *meta.Error
+
+// NewPipelineServer returns a server that calls authorize before every call, so that a revoked token also stops an open stream.
+func NewPipelineServer(gateway *router.Client, authorize AuthorizeCallFunc) *PipelineServer {
+	return &PipelineServer{gateway: gateway, authorize: authorize, draining: make(chan struct{}), noticeEnded: make(chan struct{})}
+}
+
+// StartDraining announces the node's shutdown on every stream. It is called at most once.
+func (s *PipelineServer) StartDraining() {
+	close(s.draining)
+	time.AfterFunc(drainNoticePeriod, func() { close(s.noticeEnded) })
+}
+
+// WaitUntilDrained follows StartDraining. It returns once every stream has ended, or ctx has.
+func (s *PipelineServer) WaitUntilDrained(ctx context.Context) {
+	const pollInterval = 10 * time.Millisecond
+	for s.streamCount.Load() > 0 && retry.SleepFor(ctx, pollInterval) == nil {
+	}
+}
+
+// pipeline is one stream. One goroutine receives and starts calls, and the handler's goroutine sends replies.
+// Whichever goroutine finishes a call only appends to replies, so it never waits for the client.
+type pipeline struct {
+	*PipelineServer
+	unary     kvServer
+	stream    grpc.ServerStream
+	admission *inlinegrpc.Stream
+	replies   *replyQueue
+	// workers counts the goroutines that are using the gateway.
+	workers sync.WaitGroup
+}
+
+// ServeStream returns when the stream has ended, and none of its goroutines uses the gateway.
+func (s *PipelineServer) ServeStream(stream grpc.ServerStream) error {
+	admission := inlinegrpc.GetStream(stream.Context())
+	if admission == nil {
+		return context.Canceled
+	}
+	s.streamCount.Add(1)
+	defer s.streamCount.Add(-1)
+	ctx, cancel := context.WithCancel(stream.Context())
+	p := &pipeline{
+		PipelineServer: s, unary: kvServer{gateway: s.gateway}, stream: stream, admission: admission,
+		replies: newReplyQueue(admission.GetShare(), &admission.GetClient().Sending),
+	}
+	go func() { p.replies.closeInput(p.receiveCalls(ctx)) }()
+	err := p.sendReplies(ctx)
+	cancel()
+	p.replies.discardReplies()
+	p.workers.Wait()
+	return err
+}
+
+// receiveCalls returns nil when the client has closed its side, and otherwise the stream's status.
+func (p *pipeline) receiveCalls(ctx context.Context) error {
+	var refusal *meta.Error
+	start := apiconvert.DecodeFunc(func(encoded []byte) { refusal = p.startCalls(ctx, encoded) })
+	for refusal == nil {
+		if err := p.stream.RecvMsg(start); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return apiconvert.ToStatus(refusal)
+}
+
+// startCalls decodes one call of a PipelineRequest at a time, because a few bytes of encoding can stand for hundreds in memory.
+func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
+	remainingCount, refusal := countElements(encoded)
+	if remainingCount == 0 || refusal != nil {
+		p.admission.ReleaseMessage()
+		return refusal
+	}
+	_ = visitFields(encoded, func(number protowire.Number, encodedCall []byte) { // countElements has validated it.
+		if number != batchField || refusal != nil {
+			return
+		}
+		call := &pipelineCall{pipeline: p}
+		if refusal = call.decodeHeader(encodedCall); refusal != nil {
+			return
+		}
+		if !p.replies.waitForCapacity() || !p.replies.beginCall(&p.workers) {
+			refusal = errPipelineDrained
+			return
+		}
+		defer p.workers.Done()
+		// The last call takes over the charge, so that a message with one large call needs its size only once.
+		if remainingCount--; remainingCount == 0 {
+			p.admission.ReleaseMessage()
+		}
+		call.startCall(ctx)
+	})
+	return refusal
+}
+
+// sendReplies returns the stream's status once the client has been sent every reply, or has gone.
+func (p *pipeline) sendReplies(ctx context.Context) error {
+	for draining, noticeEnded := p.draining, p.noticeEnded; ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-draining:
+			draining = nil
+			p.replies.announceDraining()
+		case <-noticeEnded:
+			noticeEnded = nil
+			p.replies.closeInput(apiconvert.ToStatus(errPipelineDrained))
+		case <-p.replies.changed:
+		case <-p.replies.flushTimer.C:
+		}
+		for message := p.replies.takeMessage(); message != nil; message = p.replies.takeMessage() {
+			if err := p.stream.SendMsg(message); err != nil {
+				return err
+			}
+		}
+		if isFinished, status := p.replies.checkFinished(); isFinished {
+			return status
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package dataservice
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// The fields of Call. A result has the number of its request in Reply, except that of get_each.
+const (
+	idField protowire.Number = iota + 1
+	timeoutField
+	getField
+	getEachField
+	scanField
+	putField
+	deleteField
+	writeField
+)
+
+// unaryMethods names the method whose role each request needs.
+var unaryMethods = map[protowire.Number]string{
+	getField: tidemarkv1.KV_Get_FullMethodName, getEachField: tidemarkv1.KV_Get_FullMethodName, scanField: tidemarkv1.KV_Scan_FullMethodName,
+	putField: tidemarkv1.KV_Put_FullMethodName, deleteField: tidemarkv1.KV_Delete_FullMethodName, writeField: tidemarkv1.KV_Write_FullMethodName,
+}
+
+// What a call in progress takes besides its encoding: each of its point reads, or its goroutine.
+const (
+	pointReadBytes = 768
+	goroutineBytes = 4 << 10
+)
+
+// pipelineCall is one Call, from its decoding to its last reply.
+type pipelineCall struct {
+	*pipeline
+	id           uint64
+	requestField protowire.Number
+	// encodedTimeout and encodedRequest are valid until startCall returns.
+	encodedTimeout, encodedRequest []byte
+
+	memory         budget.Reservation
+	cancel         context.CancelFunc
+	remainingCount atomic.Int32
+}
+
+func (c *pipelineCall) decodeHeader(encoded []byte) *meta.Error {
+	return visitFields(encoded, func(number protowire.Number, value []byte) {
+		switch {
+		case number == idField:
+			c.id, _ = protowire.ConsumeVarint(value)
+		case number == timeoutField:
+			c.encodedTimeout = value
+		case unaryMethods[number] != "":
+			c.requestField, c.encodedRequest = number, value
+		}
+	})
+}
+
+// startCall leads to exactly one call of finishCall.
+func (c *pipelineCall) startCall(ctx context.Context) {
+	c.memory = c.admission.GetShare().NewReservation()
+	ctx, err := c.admitCall(ctx)
+	if err == nil {
+		err = c.dispatchRequest(ctx)
+	}
+	if err == nil {
+		return
+	}
+	replyCount := 1
+	if c.requestField == getEachField {
+		keyCount, _ := countElements(c.encodedRequest)
+		replyCount = max(keyCount, 1)
+	}
+	for index := range uint64(replyCount) {
+		c.replies.waitForCapacity()
+		c.replies.addError(c.id+index, err)
+	}
+	c.finishCall()
+}
+
+func (c *pipelineCall) admitCall(ctx context.Context) (context.Context, error) {
+	if c.requestField == 0 {
+		return nil, meta.NewError(meta.CodeInvalidArgument, "call %d has no request that this node knows", c.id)
+	}
+	if refusal := c.authorize(ctx, unaryMethods[c.requestField]); refusal != nil {
+		return nil, refusal
+	}
+	if c.isWrite() && !c.memory.MarkWaiting() || !c.memory.Reserve(len(c.encodedRequest)) {
+		return nil, budget.ErrExhausted
+	}
+	if c.encodedTimeout != nil {
+		var timeout durationpb.Duration
+		if proto.Unmarshal(c.encodedTimeout, &timeout) != nil || timeout.AsDuration() <= 0 {
+			return nil, meta.NewError(meta.CodeInvalidArgument, "timeout is %s, expected a positive duration", timeout.AsDuration())
+		}
+		ctx, c.cancel = context.WithTimeout(ctx, timeout.AsDuration())
+	}
+	return budget.WithReservation(ctx, &c.memory), nil
+}
+
+func (c *pipelineCall) isWrite() bool {
+	return c.requestField == putField || c.requestField == deleteField || c.requestField == writeField
+}
+
+func (c *pipelineCall) dispatchRequest(ctx context.Context) error {
+	switch c.requestField {
+	case scanField:
+		return startUnary(ctx, c, c.unary.Scan, 0)
+	case putField:
+		return startUnary(ctx, c, c.unary.Put, 0)
+	case deleteField:
+		return startUnary(ctx, c, c.unary.Delete, 0)
+	case writeField:
+		return startUnary(ctx, c, c.unary.Write, decodedMutationBytes)
+	}
+	if keyCount, _ := countElements(c.encodedRequest); keyCount == 1 || keyCount > 1 && c.requestField == getEachField {
+		return c.startPointReads(ctx)
+	}
+	return startUnary(ctx, c, c.unary.Get, decodedKeyBytes)
+}
+
+// startUnary runs the handler of a unary method on a new goroutine.
+func startUnary[Request any, Pointer interface {
+	*Request
+	batchRequest
+}, Response encodable](ctx context.Context, c *pipelineCall, handle func(context.Context, Pointer) (Response, error), elementBytes int) error {
+	request := Pointer(new(Request))
+	if refusal := decodeBatch(ctx, c.encodedRequest, request, elementBytes); refusal != nil {
+		return refusal
+	}
+	if !c.memory.Reserve(goroutineBytes) {
+		return budget.ErrExhausted
+	}
+	c.workers.Go(func() {
+		defer c.finishCall()
+		if c.isWrite() && inlinegrpc.IsCanceled(ctx) {
+			c.replies.addError(c.id, ErrWriteCanceled)
+			return
+		}
+		response, err := handle(ctx, request)
+		c.memory.Close()
+		if err != nil {
+			c.replies.addError(c.id, err)
+			return
+		}
+		// Only a call without effects may fail after its handler has succeeded.
+		c.replies.addResponse(c.id, c.requestField, response, !c.isWrite())
+	})
+	return nil
+}
+
+// startPointReads needs no goroutine, and sends one packet to each node that has some of the keys.
+func (c *pipelineCall) startPointReads(ctx context.Context) error {
+	var request tidemarkv1.GetRequest
+	if refusal := decodeBatch(ctx, c.encodedRequest, &request, pointReadBytes); refusal != nil {
+		return refusal
+	}
+	options, err := decodeReadOptions(request.GetOptions())
+	if err != nil {
+		return err
+	}
+	c.remainingCount.Store(int32(len(request.GetKeys())))
+	c.gateway.StartGets(ctx, request.GetKeys(), options, c.finishPointRead)
+	return nil
+}
+
+func (c *pipelineCall) finishPointRead(index int, result router.GetResult, err error) {
+	if err != nil {
+		c.replies.addError(c.id+uint64(index), err)
+	} else {
+		c.replies.addGetResult(c.id+uint64(index), &result)
+	}
+	if c.remainingCount.Add(-1) == 0 {
+		c.finishCall()
+	}
+}
+
+func (c *pipelineCall) finishCall() {
+	if c.cancel != nil {
+		c.cancel()
+	}
+	c.memory.Close()
+	c.replies.endCall()
+}

@@ -1,0 +1,234 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+type testPipeline struct {
+	v1.KV_PipelineClient
+	t *testing.T
+}
+
+func openPipeline(ctx context.Context, t *testing.T, connection *grpc.ClientConn) testPipeline {
+	return testPipeline{requireValue(v1.NewKVClient(connection).Pipeline(ctx)), t}
+}
+
+func (p testPipeline) sendCalls(calls ...*v1.Call) {
+	p.t.Helper()
+	testkit.RequireNoError(p.t, p.Send(&v1.PipelineRequest{Calls: calls}))
+}
+
+// receiveReplies returns the next replyCount replies by ID.
+func (p testPipeline) receiveReplies(replyCount int) map[uint64]*v1.Reply {
+	p.t.Helper()
+	replies := map[uint64]*v1.Reply{}
+	for len(replies) < replyCount {
+		response, err := p.Recv()
+		testkit.RequireNoError(p.t, err)
+		for _, reply := range response.GetReplies() {
+			if replies[reply.GetId()] != nil {
+				p.t.Fatalf("ID %d has two replies", reply.GetId())
+			}
+			replies[reply.GetId()] = reply
+		}
+	}
+	return replies
+}
+
+// runCall returns the call's error code, or "ok".
+func (p testPipeline) runCall(call *v1.Call) string {
+	p.t.Helper()
+	p.sendCalls(call)
+	return cmp.Or(p.receiveReplies(1)[call.GetId()].GetError().GetCode(), "ok")
+}
+
+func newPutCall(id uint64, key, value string, options *v1.WriteOptions) *v1.Call {
+	return &v1.Call{Id: id, Request: &v1.Call_Put{Put: &v1.PutRequest{Key: []byte(key), Value: []byte(value), Options: options}}}
+}
+
+func newGetEachCall(id uint64, options *v1.ReadOptions, keys ...string) *v1.Call {
+	request := &v1.GetRequest{Options: options}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, []byte(key))
+	}
+	return &v1.Call{Id: id, Request: &v1.Call_GetEach{GetEach: request}}
+}
+
+// With four nodes, some gateways forward.
+func TestPipelineGivesEachCallItsOwnResult(t *testing.T) {
+	for i, n := range startCluster(t, 4) {
+		p, value := openPipeline(newContext(t), t, n.dialNode()), fmt.Sprint("value ", i)
+		once := &v1.WriteOptions{RequestId: value}
+		p.sendCalls(newPutCall(1, "a", value, once), newPutCall(2, "b", value, nil), newPutCall(3, "c", value, nil),
+			&v1.Call{Id: 4, Request: &v1.Call_Write{Write: &v1.WriteRequest{Mutations: []*v1.Mutation{
+				{Operation: &v1.Mutation_Put{Put: newPutCall(0, "d", value, nil).GetPut()}},
+			}}}},
+			&v1.Call{Id: 5, Request: &v1.Call_Delete{Delete: &v1.DeleteRequest{Key: []byte("e")}}})
+		written := p.receiveReplies(5)
+		latest := max(written[1].GetPut().GetTimestamp(), written[2].GetPut().GetTimestamp(), written[3].GetPut().GetTimestamp(),
+			written[4].GetWrite().GetResults()[0].GetTimestamp(), written[5].GetDelete().GetTimestamp())
+
+		exact := &v1.ReadOptions{Time: &v1.ReadOptions_Timestamp{Timestamp: latest}}
+		calls := []*v1.Call{
+			newPutCall(1, "a", "repeated", once), newPutCall(2, "later", value, nil), newPutCall(3, "b", "", &v1.WriteOptions{IfTimestamp: new(int64)}),
+			{Id: 4, Request: &v1.Call_Get{Get: newGetEachCall(0, nil, "a", "d").GetGetEach()}},
+			{Id: 5, Request: &v1.Call_Scan{Scan: &v1.ScanRequest{End: []byte("e")}}},
+			{Id: 6}, {Id: 7, Timeout: durationpb.New(-1), Request: &v1.Call_Scan{}}, newGetEachCall(8, &v1.ReadOptions{Route: 17}, "a", "b"),
+			newGetEachCall(10, exact, "a", "b", "c", "d", "e", ""), newGetEachCall(20, nil, "a", "b", "c", "d"),
+		}
+		p.sendCalls(calls...)
+		testkit.RequireNoError(t, p.CloseSend())
+		replies := p.receiveReplies(19)
+		if _, err := p.Recv(); !errors.Is(err, io.EOF) {
+			t.Errorf("the stream ended with %v, expected OK", err)
+		}
+		for _, id := range []uint64{10, 11, 12, 13, 20, 21, 22, 23} {
+			if items := replies[id].GetGet().GetItems(); len(items) != 1 || string(items[0].GetValue()) != value || items[0].GetKey()[0] != "abcd"[id%10] {
+				t.Errorf("reply %d is %v, expected %q", id, replies[id], value)
+			}
+		}
+		for _, id := range []uint64{6, 7, 8, 9, 15} {
+			if replies[id].GetError().GetCode() != string(meta.CodeInvalidArgument) {
+				t.Errorf("reply %d is %v, expected invalid_argument", id, replies[id])
+			}
+		}
+		for id, isExpected := range map[uint64]bool{
+			1:  replies[1].GetPut().GetTimestamp() == written[1].GetPut().GetTimestamp(),
+			2:  replies[2].GetPut().GetTimestamp() > latest,
+			3:  replies[3].GetError().GetTimestamp() == written[2].GetPut().GetTimestamp(),
+			4:  len(replies[4].GetGet().GetItems()) == 2,
+			5:  len(replies[5].GetScan().GetItems()) == 4,
+			14: replies[14].GetGet().GetReadTimestamp() == latest && len(replies[14].GetGet().GetItems()) == 0,
+		} {
+			if !isExpected {
+				t.Errorf("gateway %d: reply %d is %v", i, id, replies[id])
+			}
+		}
+	}
+}
+
+func TestPipelineCallsHaveTheirOwnTimeouts(t *testing.T) {
+	nodes := startCluster(t, 3)
+	nodes[0].putValue("a", "booked")
+	nodes[0].waitForLocalValue("a", "booked")
+	nodes[1].config.ShutdownTimeout, nodes[2].config.ShutdownTimeout = 0, 0
+	stopNodes(nodes[1:]...)
+	p := openPipeline(newContext(t), t, nodes[0].dialNode())
+	strong := newGetEachCall(1, nil, "a")
+	strong.Timeout = durationpb.New(100 * time.Millisecond)
+	p.sendCalls(newPutCall(0, "a", "delivered", nil), strong)
+	if reply := p.receiveReplies(1)[1]; reply.GetError() == nil {
+		t.Fatalf("the first reply is %v, expected the error of the call with the short timeout", reply)
+	}
+}
+
+func TestShutdownDrainsPipelines(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	closing, idle := openPipeline(newContext(t), t, n.dialNode()), openPipeline(newContext(t), t, n.dialNode())
+	for _, p := range []testPipeline{closing, idle} {
+		expectPrefix(t, p.runCall(newPutCall(1, "a", "booked", nil)), "ok")
+	}
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	stopping.Go(func() { stopNodes(n) })
+	for _, p := range []testPipeline{closing, idle} {
+		if response, err := p.Recv(); !response.GetIsDraining() {
+			t.Fatalf("received %v, %v, expected is_draining", response, err)
+		}
+	}
+	closing.sendCalls(newPutCall(2, "a", "delivered", nil))
+	testkit.RequireNoError(t, closing.CloseSend())
+	reply := closing.receiveReplies(1)[2]
+	if _, err := closing.Recv(); reply.GetPut() == nil || !errors.Is(err, io.EOF) {
+		t.Errorf("the last reply is %v and the status %v, expected a timestamp and OK", reply, err)
+	}
+	_, err := idle.Recv()
+	expectCode(t, err, meta.CodeUnavailable, "shutting down")
+}
+
+func TestPipelineLimits(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "off") // As in TestClientLimits.
+	runWithAndWithoutTLS(t, "a paused consumer stops only itself", checkPausedConsumer)
+	runWithAndWithoutTLS(t, "each message is admitted by itself", checkPipelineMessages)
+}
+
+func checkPausedConsumer(n limitedNode) {
+	const callCount = 40
+	t, connection := n.t, n.dialGRPC(grpc.WithStaticStreamWindowSize(64<<10))
+	var calls []*v1.Call
+	for id := range uint64(callCount) {
+		calls = append(calls, newGetEachCall(id, largeGet.GetOptions(), "large"))
+	}
+	ctx, cancel := context.WithCancel(newContext(t))
+	defer cancel()
+	resumed, canceled, active := openPipeline(ctx, t, connection), openPipeline(ctx, t, connection), openPipeline(ctx, t, connection)
+	testkit.WaitUntil(t, testTimeout, "the value's timestamp is closed", func() bool {
+		active.sendCalls(calls[0])
+		return len(active.receiveReplies(1)[0].GetGet().GetItems()) == 1
+	})
+	resumed.sendCalls(calls...)
+	canceled.sendCalls(calls...)
+	for range callCount / 4 {
+		expectPrefix(t, active.runCall(calls[0]), "ok")
+	}
+	// Together the replies exceed the connection's share, so they succeed only if the node has waited for the consumer.
+	for id, reply := range resumed.receiveReplies(callCount) {
+		if len(reply.GetGet().GetItems()) != 1 {
+			t.Fatalf("reply %d has the error %v, expected the value", id, reply.GetError())
+		}
+	}
+	cancel()
+	n.waitForMetric(noReservedBytes)
+
+	openPipeline(newContext(t), t, connection).sendCalls(calls...)
+	n.waitForMetric(`tidemark_dropped_connections_total{reason="stalled"} 1`)
+	n.waitForMetric(noReservedBytes)
+}
+
+func checkPipelineMessages(n limitedNode) {
+	t, p := n.t, openPipeline(newContext(n.t), n.t, n.dialGRPC(grpc.WithStaticStreamWindowSize(64<<10)))
+	newBatch := func(count, valueBytes int) *v1.Call {
+		put := &v1.Mutation_Put{Put: newPutCall(0, "k", strings.Repeat("v", valueBytes), nil).GetPut()}
+		return &v1.Call{Request: &v1.Call_Write{Write: &v1.WriteRequest{Mutations: slices.Repeat([]*v1.Mutation{{Operation: put}}, count)}}}
+	}
+	for range 2 {
+		expectPrefix(t, p.runCall(newBatch(15, 1_000_000)), "ok")
+	}
+	expectPrefix(t, p.runCall(newBatch(200_000, 0)), "invalid_argument")
+
+	// Replies beyond the share fail one by one, and the stream continues.
+	p.sendCalls(newGetEachCall(0, largeGet.GetOptions(), slices.Repeat([]string{"large"}, 60)...))
+	metrics, overTenMegabytes := n.dialHTTP(), regexp.MustCompile(`tidemark_request_bytes{protocol="gateway"} [0-9.]+e\+07`)
+	testkit.WaitUntil(t, testTimeout, "unread replies fill the share", func() bool { return overTenMegabytes.MatchString(metrics.sendRequest(formatGet("/metrics"))) })
+	codes := map[string]bool{}
+	for _, reply := range p.receiveReplies(60) {
+		codes[reply.GetError().GetCode()] = true
+	}
+	if expected := map[string]bool{"": true, "overloaded": true}; !maps.Equal(codes, expected) {
+		t.Errorf("the error codes are %v, expected %v", codes, expected)
+	}
+	expectPrefix(t, p.runCall(newPutCall(0, "k", "", nil)), "ok")
+	_ = p.Send(&v1.PipelineRequest{Calls: []*v1.Call{newBatch(21, meta.MaxValueBytes)}})
+	if _, err := p.Recv(); !strings.Contains(fmt.Sprint(err), "gRPC message") {
+		t.Errorf("an oversized message ended the stream with %v", err)
+	}
+	n.waitForMetric(noReservedBytes)
+}

@@ -1,0 +1,19 @@
+package mutation
+
+var pipelineLimits = inPackage("server", "TestPipelineLimits")
+
+// pipelineMutations removes what makes a call on a gRPC pipeline as safe as a unary one.
+var pipelineMutations = []Mutation{
+	newMutation("A reader writes through a pipeline", inPackage("server", "TestRolesOverTLS"),
+		newEdit("server/dataservice/pipeline_calls.go", "c.authorize(ctx, unaryMethods[c.requestField])", "c.authorize(ctx, unaryMethods[getField])")),
+	newMutation("A pipeline starts the write of a caller that has gone", Test{"e2e", "TestPausedGatewayStartsNoWriteOfACallerThatHasGone"},
+		newEdit("server/dataservice/pipeline_calls.go", "inlinegrpc.IsCanceled(ctx) {", "inlinegrpc.GetCall(ctx) == nil {")),
+	newMutation("A pipeline starts calls whose replies its client does not read", pipelineLimits,
+		newEdit("server/dataservice/pipeline_replies.go", "q.unwrittenBytes > maxUnwrittenBytes", "false")),
+	newMutation("The replies of a pipeline exceed its connection's share", pipelineLimits,
+		newEdit("server/dataservice/pipeline_replies.go", "if canRefuse {", "if false {")),
+	newMutation("The point reads of a pipeline keep their memory", pipelineLimits,
+		newEdit("server/dataservice/pipeline_calls.go", "\tc.memory.Close()\n\tc.replies.endCall()", "\tc.replies.endCall()")),
+	newMutation("A shutdown fails the last calls of a pipeline", inPackage("server", "TestShutdownDrainsPipelines"),
+		newEdit("server/shutdown.go", "front.services.pipelines.WaitUntilDrained(ctx)", "")),
+}
