@@ -68,6 +68,7 @@ func (q *aioQueue) takeResult() (result int64, isComplete bool) {
 	}
 }
 
+// closeQueue does not wait, because the call takes tens of milliseconds and the next segment's writes are due.
 func (q *aioQueue) closeQueue() {
-	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // It fails only for an invalid context.
+	go func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) }() // It fails only for an invalid context.
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -16,16 +17,25 @@ import (
 )
 
 func TestAsyncWriterMakesSyncedWrites(t *testing.T) {
-	for name, openQueue := range map[string]openQueueFunc{"io_uring": openRingQueue, "AIO": openAIOQueue} {
+	for name, isFast := range map[string]bool{"io_uring": true, "AIO": false} {
 		t.Run(name, func(t *testing.T) {
 			const pageCount = 5 // The completion ring wraps around twice.
 			path, expected := filepath.Join(t.TempDir(), "segment"), make([]byte, pageCount*pageBytes)
 			testkit.RequireNoError(t, os.WriteFile(path, expected, 0o600))
-			writer, err := openAsyncWriter(path, openQueue)
+			writer, err := openAsyncWriter(path)
 			if err != nil {
-				t.Skipf("the queue or direct I/O is unavailable: %v", err)
+				t.Skipf("AIO or direct I/O is unavailable: %v", err)
 			}
 			defer func() { testkit.RequireNoError(t, writer.closeContext()) }()
+			if isFast && writer.fastQueue == nil {
+				t.Skip("io_uring is unavailable")
+			} else if isFast {
+				writer.queue, writer.fastQueue = writer.fastQueue, writer.queue
+			}
+			if writer.fastQueue != nil {
+				writer.fastQueue.closeQueue()
+				writer.fastQueue = nil
+			}
 			flags, err := unix.FcntlInt(uintptr(writer.descriptor), unix.F_GETFL, 0)
 			testkit.RequireNoError(t, err)
 			if flags&unix.O_DSYNC == 0 {
@@ -47,6 +57,16 @@ func TestAsyncWriterMakesSyncedWrites(t *testing.T) {
 				t.Errorf("a write at a negative offset returns %v, expected EINVAL", err)
 			}
 		})
+	}
+}
+
+func TestFastQueueNeedsARecentWrite(t *testing.T) {
+	writer, now := asyncWriter{queue: &aioQueue{}, fastQueue: &ringQueue{}}, time.Now()
+	for index, interval := range []time.Duration{time.Hour, time.Millisecond, maxFastInterval, time.Millisecond} {
+		now = now.Add(interval)
+		if isFast := writer.chooseQueue(now) == writer.fastQueue; isFast != (interval < maxFastInterval) {
+			t.Errorf("write %d, %s after the previous one, takes the fast queue: %t", index, interval, isFast)
+		}
 	}
 }
 

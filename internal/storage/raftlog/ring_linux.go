@@ -4,24 +4,20 @@ import (
 	"cmp"
 	"os"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxRawSubmitInterval is the time since the previous submission within which the disk counts as responsive.
-const maxRawSubmitInterval = 20 * time.Millisecond
-
 // ringQueue is a writeQueue on io_uring. Unlike AIO's, its submission does not wait for a frozen file system or a full
-// request queue. It can still wait for the journal, to update the file's time. So while the disk is responsive, it bypasses
-// the scheduler's system call hooks, which wake the runtime's monitor thread five times per write (journal/wake-ups.md).
+// request queue. So it bypasses the scheduler's system call hooks, which wake the runtime's monitor thread five times
+// per write (journal/wake-ups.md). It needs a responsive disk: a submission can wait for the file system's journal,
+// and a completion for the submitting thread's next return from the kernel.
 type ringQueue struct {
 	descriptor int
 	parameters ringParameters
 	// rings maps the submission and completion rings, and requests the one submission entry.
 	rings, requests []byte
-	submittedAt     time.Time
 }
 
 // ringParameters is struct io_uring_params. The offsets point into ringQueue.rings.
@@ -95,12 +91,7 @@ func (q *ringQueue) submitWrite(descriptor int, pages []byte, offset int64) erro
 		buffer: uint64(uintptr(unsafe.Pointer(&pages[0]))), length: uint32(len(pages)),
 	}
 	q.getCounter(q.parameters.submissionTail).Add(1)
-	enterKernel, now := unix.Syscall6, time.Now()
-	if now.Sub(q.submittedAt) < maxRawSubmitInterval {
-		enterKernel = unix.RawSyscall6
-	}
-	q.submittedAt = now
-	if _, _, errno := enterKernel(unix.SYS_IO_URING_ENTER, uintptr(q.descriptor), 1, 0, 0, 0, 0); errno != 0 {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(q.descriptor), 1, 0, 0, 0, 0); errno != 0 {
 		return os.NewSyscallError("io_uring_enter", errno)
 	}
 	return nil
