@@ -179,3 +179,6 @@ func (r *RetryRecords) GetEndOffset() int { return r.droppedBytes + len(r.getEnc
 func (r *RetryRecords) PrefetchEnd() {
 	prefetch.LoadSlice(r.buffer[len(r.buffer):min(len(r.buffer)+retryRecordBytes, cap(r.buffer))])
 }
+
+// PrefetchRecords prefetches the oldest records.
+func (r *RetryRecords) PrefetchRecords() { prefetch.LoadSlice(r.getEncoded()) }

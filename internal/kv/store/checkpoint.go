@@ -11,7 +11,9 @@ type checkpointer struct {
 	// logBytes is the size of the records since the last checkpoint began.
 	logBytes int64
 	// dirty lists the replicas whose saved state is behind their state or their records.
-	dirty     []*localReplica
+	dirty []*localReplica
+	// buffer is where each saved value is encoded.
+	buffer    []byte
 	isRunning bool
 	// isExpiryDue asks for a checkpoint, which the expiry then follows.
 	isExpiryDue bool
@@ -66,8 +68,8 @@ func (s *Store) sealCheckpoint(segment uint64) {
 // A replica that waits for its first snapshot has no state yet, and its installation marks it again.
 func (s *Store) saveDirtyReplicas() {
 	replicas := s.checkpoints.dirty
-	s.checkpoints.dirty = nil
-	for r := range visitReplicasPrefetched(replicas, depthState) {
+	s.checkpoints.dirty = make([]*localReplica, 0, len(replicas))
+	for r := range visitReplicasPrefetched(replicas, depthSave) {
 		if r.isDirty = false; !r.isInstalled() {
 			continue
 		}
@@ -76,5 +78,13 @@ func (s *Store) saveDirtyReplicas() {
 		if r.group.Log.GetLastIndex() > r.state.AppliedIndex {
 			r.markDirty()
 		}
+	}
+}
+
+// saveEncoded sets key to the value that appendValue appends to an empty buffer.
+func (s *Store) saveEncoded(key []byte, appendValue func([]byte) []byte) {
+	value := appendValue(s.checkpoints.buffer[:0])
+	if s.local.setValue(key, value); wire.IsWorthReusing(value) {
+		s.checkpoints.buffer = value
 	}
 }

@@ -19,14 +19,19 @@ const (
 	keyTombstone    = 't' // + range ID: the highest replica ID destroyed on this node
 )
 
+// maxLocalKeyBytes is the capacity with which keys are built, so that they stay on the stack.
+const maxLocalKeyBytes = 24
+
 func makeRangeKey(prefix byte, rangeID meta.RangeID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(rangeID))
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, maxLocalKeyBytes), prefix), uint64(rangeID))
 }
 
 // localKeys holds the store's own state, under engine.PrefixLocal. Changes take effect with the batch's next commit.
 type localKeys struct{ keys history.Unversioned }
 
-func addLocalPrefix(key []byte) []byte { return append([]byte{engine.PrefixLocal}, key...) }
+func addLocalPrefix(key []byte) []byte {
+	return append(append(make([]byte, 0, maxLocalKeyBytes), engine.PrefixLocal), key...)
+}
 
 func (l localKeys) setValue(key, value []byte) { l.keys.Set(addLocalPrefix(key), value) }
 func (l localKeys) deleteKey(key []byte)       { l.keys.Delete(addLocalPrefix(key)) }

@@ -12,6 +12,8 @@ type prefetchDepth uint8
 const (
 	// depthState covers the applied state, the descriptor and the view.
 	depthState prefetchDepth = iota
+	// depthSave adds the retry records and their saved chunks. The later depths do not include it.
+	depthSave
 	// depthRaft adds the end of the log, and the leader's followers and proposals.
 	depthRaft
 	// depthApply adds the next entry to apply, and the retry records.
@@ -62,6 +64,9 @@ func prefetchForWork(replicas []*localReplica, depth prefetchDepth) {
 		prefetch.LoadObject(r.leader)
 		if depth >= depthRaft {
 			r.group.PrefetchLastEntries()
+		} else if depth == depthSave {
+			prefetch.LoadSlice(r.savedRequests.chunks)
+			r.machine.Retries.PrefetchRecords()
 		}
 	}
 	for _, r := range replicas {

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -39,7 +40,7 @@ func (r *localReplica) saveRequests() {
 		offset = saved.chunks[count-1].endOffset
 	}
 	if offset < endOffset {
-		local.setValue(makeRequestsKey(r.getRangeID(), r.state.LastWrite), r.machine.AppendRecords(nil, offset))
+		r.store.saveEncoded(makeRequestsKey(r.getRangeID(), r.state.LastWrite), func(buffer []byte) []byte { return r.machine.AppendRecords(buffer, offset) })
 		saved.chunks = append(saved.chunks, savedChunk{lastWrite: r.state.LastWrite, endOffset: endOffset})
 	}
 	if saved.state != r.machine.Requests {
@@ -56,7 +57,7 @@ func (r *localReplica) deleteSavedChunks(endOffset int) {
 	saved := &r.savedRequests
 	for len(saved.chunks) > 0 && saved.chunks[0].endOffset <= endOffset {
 		r.store.local.deleteKey(makeRequestsKey(r.getRangeID(), saved.chunks[0].lastWrite))
-		saved.chunks = saved.chunks[1:]
+		saved.chunks = slices.Delete(saved.chunks, 0, 1)
 	}
 }
 

@@ -50,21 +50,23 @@ func Bootstrap(storage engine.Engine, nodeID meta.NodeID, ranges []meta.RangeInf
 			return fmt.Errorf("range %d has no replica on node %d", info.Descriptor.RangeID, nodeID)
 		}
 		state := replica.NewState(info)
-		local.setValue(makeRangeKey(keyReplica, info.Descriptor.RangeID), encodeReplica(member.ID, raftpb.HardState{}, &state))
+		local.setValue(makeRangeKey(keyReplica, info.Descriptor.RangeID), appendReplica(nil, member.ID, raftpb.HardState{}, &state))
 	}
 	saveIdentity(local, nodeID)
 	return versions.FlushNow()
 }
 
-// encodeReplica omits the commit index, which may name entries that are not yet durable.
-func encodeReplica(id meta.ReplicaID, hardState raftpb.HardState, state *replica.State) []byte {
+// appendReplica omits the commit index, which may name entries that are not yet durable.
+func appendReplica(buffer []byte, id meta.ReplicaID, hardState raftpb.HardState, state *replica.State) []byte {
 	hardState.Commit = 0
-	return state.AppendTo(raftutil.AppendHardState(wire.AppendInt(make([]byte, 0, 160), id), hardState))
+	return state.AppendTo(raftutil.AppendHardState(wire.AppendInt(buffer, id), hardState))
 }
 
 // saveState adds the applied state to the checkpoint that is about to be sealed.
 func (r *localReplica) saveState() {
-	r.store.local.setValue(makeRangeKey(keyReplica, r.getRangeID()), encodeReplica(r.group.GetID(), r.group.GetHardState(), r.state))
+	r.store.saveEncoded(makeRangeKey(keyReplica, r.getRangeID()), func(buffer []byte) []byte {
+		return appendReplica(buffer, r.group.GetID(), r.group.GetHardState(), r.state)
+	})
 	r.saveRequests()
 }
 

@@ -84,7 +84,7 @@ func (r *localReplica) setLoggedWatermark(value closedts.SavedWatermark) {
 func (r *localReplica) saveWatermark() {
 	if logged := &r.loggedWatermark; logged.isDirty {
 		logged.isDirty = false
-		r.store.local.setValue(makeRangeKey(keyWatermark, r.getRangeID()), logged.value.AppendTo(nil))
+		r.store.saveEncoded(makeRangeKey(keyWatermark, r.getRangeID()), logged.value.AppendTo)
 	}
 }
 

@@ -16,9 +16,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
 )
 
-// openFollowerStore returns the store of node 1, which is never run. Range 1 is leased by node 2 and range 2 by
-// node 4, both in epoch 1. Node 3 has a replica of both.
-func openFollowerStore(t *testing.T) *Store {
+// openEmptyStore returns the store of node 1, which is never run.
+func openEmptyStore(t testing.TB) *Store {
 	t.Helper()
 	storage := memengine.New()
 	if err := Bootstrap(storage, 1, nil); err != nil {
@@ -29,6 +28,14 @@ func openFollowerStore(t *testing.T) *Store {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return s
+}
+
+// openFollowerStore adds two replicas to openEmptyStore. Range 1 is leased by node 2 and range 2 by
+// node 4, both in epoch 1. Node 3 has a replica of both.
+func openFollowerStore(t *testing.T) *Store {
+	t.Helper()
+	s := openEmptyStore(t)
 	for i, span := range []meta.Span{{End: []byte("m")}, {Start: []byte("m")}} {
 		holder := meta.NodeID(2 + 2*i)
 		state := replica.NewState(meta.RangeInfo{Descriptor: &meta.Descriptor{
