@@ -2,7 +2,9 @@ package meta
 
 import (
 	"slices"
+	"unsafe"
 
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
@@ -143,17 +145,30 @@ func (d *Descriptor) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
+// packedDescriptor is one allocation for a descriptor with the usual number of replicas and short keys.
+type packedDescriptor struct {
+	Descriptor
+	replicas [MinRedundantVoterCount]Replica
+	keys     [48]byte
+}
+
+// Prefetch loads the descriptor into the processor's cache, with its replicas and keys if DecodeDescriptor has packed them.
+func (d *Descriptor) Prefetch() { prefetch.LoadBytesAt(d, unsafe.Sizeof(packedDescriptor{})) }
+
 // DecodeDescriptor consumes a descriptor. The result does not alias the decoder's buffer.
 func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
-	d := &Descriptor{
+	packed := new(packedDescriptor)
+	d := &packed.Descriptor
+	*d = Descriptor{
 		RangeID:       wire.ReadInt[RangeID](decoder),
 		Generation:    wire.ReadInt[Generation](decoder),
-		Span:          copySpan(decoder.ReadBytes(), decoder.ReadBytes()),
+		Span:          copySpan(packed.keys[:0], decoder.ReadBytes(), decoder.ReadBytes()),
 		NextReplicaID: wire.ReadInt[ReplicaID](decoder),
 		Incoming:      wire.ReadInt[ReplicaID](decoder),
 		Outgoing:      wire.ReadInt[ReplicaID](decoder),
-		Replicas:      make([]Replica, decoder.ReadCount()),
 	}
+	replicaCount := decoder.ReadCount()
+	d.Replicas = slices.Grow(packed.replicas[:0], replicaCount)[:replicaCount:replicaCount]
 	for i := range d.Replicas {
 		d.Replicas[i] = Replica{
 			NodeID:    wire.ReadInt[NodeID](decoder),

@@ -1,6 +1,9 @@
 package meta
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Span is the key interval [Start, End). An empty End means the end of the keyspace.
 type Span struct {
@@ -36,8 +39,8 @@ func (s Span) ContainsSpan(other Span) bool {
 // Overlaps reports whether the spans share a key.
 func (s Span) Overlaps(other Span) bool { return s.EndsAfter(other.Start) && other.EndsAfter(s.Start) }
 
-// copySpan puts both keys in one allocation, so that checking a key against them costs one cache miss.
-func copySpan(start, end []byte) Span {
-	keys := append(append(make([]byte, 0, len(start)+len(end)), start...), end...)
+// copySpan puts both keys in buffer if they fit, or else in one allocation.
+func copySpan(buffer, start, end []byte) Span {
+	keys := slices.Clip(append(append(slices.Grow(buffer, len(start)+len(end)), start...), end...))
 	return Span{Start: keys[:len(start):len(start)], End: keys[len(start):]}
 }

@@ -4,7 +4,7 @@
 // 600 ns, and one that overlaps with others about 25 (journal/store.md). So hot paths take their work
 // in groups, and request one level of pointers for the whole group before they follow any.
 //
-// A prefetch never faults, so nil pointers and outdated addresses are harmless.
+// A prefetch never faults, so nil pointers and addresses beyond an object are harmless.
 package prefetch
 
 import "unsafe"
@@ -23,6 +23,11 @@ func LoadObject[T any](object *T) {
 	if object != nil {
 		loadRange(uintptr(unsafe.Pointer(object)), unsafe.Sizeof(*object))
 	}
+}
+
+// LoadBytesAt prefetches the sizeBytes that start at object, which may extend beyond it.
+func LoadBytesAt[T any](object *T, sizeBytes uintptr) {
+	loadRange(uintptr(unsafe.Pointer(object)), sizeBytes)
 }
 
 // LoadSlice prefetches the first elements of slice.

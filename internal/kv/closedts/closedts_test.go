@@ -2,6 +2,7 @@ package closedts
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -32,10 +33,13 @@ func (l *link) buildUpdate(closed hlc.Timestamp) *Update {
 	return &update
 }
 
-func (l *link) followRange(rangeID meta.RangeID) {
-	if index, isAnnounced := l.stream.GetIndex(testRange); rangeID == testRange && isAnnounced {
+func (l *link) followRange(rangeIDs []meta.RangeID) {
+	if !slices.Contains(rangeIDs, testRange) {
+		return
+	}
+	if index, isAnnounced := l.stream.GetIndex(testRange); isAnnounced {
 		l.history.Follow(l.stream, index, l.applied)
-	} else if rangeID == testRange {
+	} else {
 		l.history.Follow(nil, 0, l.applied)
 	}
 }
@@ -108,11 +112,11 @@ func TestRemovalTakesEffectBeforeTheTimestamp(t *testing.T) {
 	l.deliverUpdate(l.buildUpdate(100))
 	readerWatermark := l.history.Advance(l.applied)
 	l.sender.Withdraw(testRange)
-	l.stream.Receive(l.buildUpdate(200), func(rangeID meta.RangeID) {
+	l.stream.Receive(l.buildUpdate(200), func(rangeIDs []meta.RangeID) {
 		if closed := readerWatermark.Get(); closed != 100 {
 			t.Errorf("a reader sees %d before the removal has taken effect", closed)
 		}
-		l.followRange(rangeID)
+		l.followRange(rangeIDs)
 	})
 	l.expectClosed(100)
 }

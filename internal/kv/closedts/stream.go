@@ -52,9 +52,9 @@ func (s *Stream) ListRanges() []meta.RangeID { return slices.Sorted(maps.Keys(s.
 func (s *Stream) HasGap() bool { return s.hasGap }
 
 // Receive applies an update of the stream's epoch, in O(entries of the update) if it is incremental.
-// It calls onChange for each range whose index changed or was removed, and raises the timestamp only
+// It calls onChange with the ranges whose index changed or was removed, and raises the timestamp only
 // after that, so that no reader joins an old index to the new timestamp.
-func (s *Stream) Receive(update *Update, onChange func(meta.RangeID)) {
+func (s *Stream) Receive(update *Update, onChange func([]meta.RangeID)) {
 	if update.Sequence <= s.sequence {
 		return
 	}
@@ -68,12 +68,13 @@ func (s *Stream) Receive(update *Update, onChange func(meta.RangeID)) {
 	}
 	for _, rangeID := range removed {
 		delete(s.indexes, rangeID)
-		onChange(rangeID)
 	}
+	changed := append(make([]meta.RangeID, 0, len(removed)+len(update.Indexes)), removed...)
 	for _, entry := range update.Indexes {
 		s.indexes[entry.RangeID] = entry.Index
-		onChange(entry.RangeID)
+		changed = append(changed, entry.RangeID)
 	}
+	onChange(changed)
 	s.sequence = update.Sequence
 	s.closed.Store(int64(update.Closed))
 }

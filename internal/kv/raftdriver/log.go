@@ -30,6 +30,8 @@ type Log struct {
 	// sizeBytes is the memory of entries. totalBytes is the sum for all logs of a node.
 	sizeBytes  int64
 	totalBytes *int64
+	// inline is the array of entries until the log outgrows it, and again once it is empty.
+	inline [2]raftpb.Entry
 }
 
 // GetCompactedIndex returns the index of the last entry that has been dropped.
@@ -49,6 +51,7 @@ func (l *Log) GetEntriesAfter(index meta.LogIndex) []raftpb.Entry {
 func (l *Log) Reset(index meta.LogIndex, term meta.Term) {
 	l.adjustSize(l.entries, -1)
 	*l = Log{compactedIndex: index, compactedTerm: term, totalBytes: l.totalBytes}
+	l.entries = l.inline[:0]
 }
 
 // Append replaces the log from the first of entries on. It skips entries that have been compacted. No entry may be staged.
@@ -68,7 +71,8 @@ func (l *Log) Append(entries []raftpb.Entry) error {
 	l.adjustSize(l.entries[keptCount:], -1)
 	clear(l.entries[keptCount:])
 	l.adjustSize(entries, +1)
-	l.entries = append(l.entries[:keptCount], entries...)
+	l.entries = l.entries[:keptCount]
+	l.appendEntries(entries...)
 	return nil
 }
 
@@ -81,6 +85,9 @@ func (l *Log) Compact(index meta.LogIndex) {
 	l.adjustSize(l.entries[:count], -1)
 	l.compactedIndex, l.compactedTerm = index, meta.Term(l.entries[count-1].Term)
 	switch {
+	case count == len(l.entries):
+		clear(l.inline[:])
+		l.entries = l.inline[:0]
 	case cap(l.entries) <= maxReusedEntries:
 		l.entries = slices.Delete(l.entries, 0, count)
 	case len(l.entries)-count <= maxReusedEntries:
@@ -92,15 +99,15 @@ func (l *Log) Compact(index meta.LogIndex) {
 	}
 }
 
-// ReleaseMemory frees the array of an empty log.
-func (l *Log) ReleaseMemory() {
-	if len(l.entries) == 0 {
-		l.entries = nil
+func (l *Log) appendEntries(entries ...raftpb.Entry) {
+	isLeavingInline := cap(l.entries) == len(l.inline) && len(l.entries)+len(entries) > len(l.inline)
+	if l.entries = append(l.entries, entries...); isLeavingInline {
+		clear(l.inline[:])
 	}
 }
 
 func (l *Log) stageEntry(entry *raftpb.Entry) {
-	l.entries = append(l.entries, *entry)
+	l.appendEntries(*entry)
 	l.stagedCount++
 	l.adjustSize(l.entries[len(l.entries)-1:], +1)
 }

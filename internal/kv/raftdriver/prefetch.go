@@ -2,10 +2,14 @@ package raftdriver
 
 import "github.com/tidemark-db/tidemark/internal/base/prefetch"
 
+// maxPrefetchedEntries is what a range with 50 writes a second has in flight to a distant follower.
+const maxPrefetchedEntries = 7
+
 // PrefetchLastEntries prefetches the end of the log, including the slot of the next entry.
 func (g *Group) PrefetchLastEntries() {
-	entries := g.Log.entries
-	prefetch.LoadSlice(entries[max(len(entries)-2, 0):min(len(entries)+1, cap(entries))])
+	if entries := g.Log.entries; cap(entries) > len(g.Log.inline) {
+		prefetch.LoadSlice(entries[max(len(entries)-maxPrefetchedEntries, 0):min(len(entries)+1, cap(entries))])
+	}
 }
 
 // GetNextEntryData returns the data of the first entry that is not applied, or nil.

@@ -34,7 +34,7 @@ func (s *Store) startCheckpoint() {
 		return
 	}
 	segment := s.deps.Log.Rotate()
-	for r := range visitReplicasPrefetched(c.dirty, depthState) {
+	for r := range visitReplicasPrefetched(c.dirty, 0) {
 		if entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex); len(entries) > 0 {
 			s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
 		}
@@ -69,7 +69,7 @@ func (s *Store) sealCheckpoint(segment uint64) {
 func (s *Store) saveDirtyReplicas() {
 	replicas := s.checkpoints.dirty
 	s.checkpoints.dirty = make([]*localReplica, 0, len(replicas))
-	for r := range visitReplicasPrefetched(replicas, depthSave) {
+	for r := range visitReplicasPrefetched(replicas, partDescriptor|partRecords) {
 		if r.isDirty = false; !r.isInstalled() {
 			continue
 		}

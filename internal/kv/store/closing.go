@@ -28,7 +28,7 @@ func (r *localReplica) markChanged() {
 // on this thread, so every write at or below the closed timestamp is at or below its range's last index.
 func (s *Store) closeInterval() {
 	closed := s.clock.Close(s.health.liveness.Expiration)
-	for r := range visitReplicasPrefetched(s.closing.changed, depthState) {
+	for r := range visitReplicasPrefetched(s.closing.changed, partDescriptor) {
 		r.isChanged = false
 		r.announceLastIndex()
 	}
@@ -85,22 +85,25 @@ func (s *Store) receiveUpdate(p *peer, update *closedts.Update) {
 		ended := p.stream
 		p.stream = closedts.NewStream(closedts.StreamID{Sender: p.id, Epoch: update.Epoch})
 		if ended != nil {
-			for _, rangeID := range ended.ListRanges() {
-				s.handleAnnouncement(rangeID)
-			}
+			s.handleAnnouncements(ended.ListRanges())
 		}
 	}
 	if update.IsFull() && p != s.peers.self {
 		s.counts.FullUpdateCount++
 	}
-	p.stream.Receive(update, s.handleAnnouncement)
+	p.stream.Receive(update, s.handleAnnouncements)
 }
 
-func (s *Store) handleAnnouncement(rangeID meta.RangeID) {
-	r := s.replicas.getReplica(rangeID)
-	if r == nil || !r.isInstalled() {
-		return
+func (s *Store) handleAnnouncements(rangeIDs []meta.RangeID) {
+	getReplica := func(rangeID *meta.RangeID) *localReplica { return s.replicas.getReplica(*rangeID) }
+	for rangeID := range visitPrefetched(rangeIDs, partDescriptor|partView, getReplica) {
+		if r := getReplica(rangeID); r != nil && r.isInstalled() {
+			r.handleAnnouncement()
+		}
 	}
+}
+
+func (r *localReplica) handleAnnouncement() {
 	r.followLeaseholder()
 	r.publishView()
 	if index, isAnnounced := r.history.GetAnnouncedIndex(); !isAnnounced {

@@ -12,6 +12,8 @@ import (
 type leadership struct {
 	term      meta.Term
 	followers raftdriver.Followers
+	// followerArray holds followers if they fit, which saves a cache miss.
+	followerArray [2]raftdriver.Follower
 	// proposals are in log order, and the first appliedCount of them are applied.
 	proposals     []proposal
 	appliedCount  int
@@ -42,13 +44,19 @@ func (r *localReplica) observeRole() {
 		r.requestReconcile()
 	}
 	if r.leader == nil && isLeader {
-		r.leader = &leadership{term: term, followers: raftdriver.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
+		r.leader = &leadership{term: term}
+		r.updateFollowers()
 		for i := range r.leader.followers {
 			r.leader.followers[i].WaitingSince = r.store.now
 		}
 		r.election.resetAttempts()
 		r.requestReconcile()
 	}
+}
+
+func (r *localReplica) updateFollowers() {
+	leader := r.leader
+	leader.followers = append(leader.followerArray[:0], leader.followers.Update(r.state.Descriptor, r.group.GetID())...)
 }
 
 func (r *localReplica) endLeadership() {

@@ -91,7 +91,7 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 				count++
 			}
 		}
-		for e := range visitPrefetched(group[:count], depthRaft, func(e *envelope) *localReplica { return s.replicas.getReplica(e.rangeID) }) {
+		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return s.replicas.getReplica(e.rangeID) }) {
 			s.routeEnvelope(p.id, e)
 		}
 		usedCount = max(usedCount, count)

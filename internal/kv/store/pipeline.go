@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,11 +18,14 @@ import (
 // when tens of thousands of ranges wake together.
 const maxReplicasPerPass = 4096
 
+// maxReadiesPerBatch keeps the replicas of an apply batch in the processor's cache until their Readies are finished.
+const maxReadiesPerBatch = 256
+
 // pipeline moves the ranges that have work through three stages:
 //
 //  1. Take the range's Ready, and append its records to the shared log.
 //  2. Sync the log, once for all ranges. One sync runs at a time; the next collects whatever arrives meanwhile.
-//  3. Apply the committed entries of all ranges in one batch, then publish views, send messages and answer clients.
+//  3. Apply the committed entries of many ranges in one batch, then publish views, send messages and answer clients.
 //
 // A range has at most one Ready in the pipeline. Its messages leave only in stage 3, so a leader
 // has synced every entry before it sends it, which early commit relies on.
@@ -115,7 +119,7 @@ func (s *Store) runPipeline() {
 		if count == 0 {
 			break
 		}
-		for r := range visitReplicasPrefetched(p.queue[:count], depthRaft) {
+		for r := range visitReplicasPrefetched(p.queue[:count], partsForMessages|partNextEntry) {
 			r.processQueued()
 			if r.isQueued = false; r.needsReconcile {
 				p.enqueueReplica(r)
@@ -221,14 +225,19 @@ func (s *Store) finishDurable() {
 	if s.pipeline.inputLoads.runningCount > 0 {
 		durable.postponeLoading()
 	}
-	for ready := range visitPrefetched(durable.readies, depthApply, (*pendingReady).getReplica) {
-		ready.applyCommitted()
+	for batch := range slices.Chunk(durable.readies, maxReadiesPerBatch) {
+		for ready := range visitPrefetched(batch, partsForApply, (*pendingReady).getReplica) {
+			ready.applyCommitted()
+		}
+		if s.commitBatch(); s.err != nil {
+			return
+		}
+		for i := range batch {
+			batch[i].finishReady()
+		}
 	}
 	if s.commitBatch(); s.err != nil {
 		return
-	}
-	for ready := range visitPrefetched(durable.readies, depthRaft, (*pendingReady).getReplica) {
-		ready.finishReady()
 	}
 	callbacks := durable.callbacks
 	durable.clearGroup()

@@ -6,23 +6,29 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
-// prefetchDepth says how much of a replica the work on it will touch.
-type prefetchDepth uint8
+// replicaParts selects the objects, beyond the localReplica itself, that the work on a replica will touch.
+// Each costs a miss in the cache and one in the TLB.
+type replicaParts uint8
 
 const (
-	// depthState covers the applied state, the descriptor and the view.
-	depthState prefetchDepth = iota
-	// depthSave adds the retry records and their saved chunks. The later depths do not include it.
-	depthSave
-	// depthRaft adds the end of the log, and the leader's followers and proposals.
-	depthRaft
-	// depthApply adds the next entry to apply, and the retry records.
-	depthApply
+	partDescriptor replicaParts = 1 << iota
+	partView
+	// partReplication is the end of the log, and the leader's followers and proposals.
+	partReplication
+	// partNextEntry is the data of the next entry to apply, and the end of the retry records.
+	partNextEntry
+	// partWrites is the writes of the leader's oldest proposal.
+	partWrites
+	// partRecords is the retry records and their saved chunks.
+	partRecords
+
+	partsForMessages = partDescriptor | partReplication
+	partsForApply    = partsForMessages | partView | partNextEntry | partWrites
 )
 
 // visitPrefetched yields items in order, each after a prefetch of its replica, which may be nil.
-// A range's last work was usually long enough ago that none of its some 20 objects is in the cache.
-func visitPrefetched[T any](items []T, depth prefetchDepth, getReplica func(*T) *localReplica) iter.Seq[*T] {
+// A range's last work was usually long enough ago that none of its objects is in the cache.
+func visitPrefetched[T any](items []T, parts replicaParts, getReplica func(*T) *localReplica) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		var buffer [prefetch.GroupSize]*localReplica
 		for start := 0; start < len(items); start += len(buffer) {
@@ -32,7 +38,7 @@ func visitPrefetched[T any](items []T, depth prefetchDepth, getReplica func(*T) 
 					replicas = append(replicas, r)
 				}
 			}
-			prefetchForWork(replicas, depth)
+			prefetchForWork(replicas, parts)
 			for i := range group {
 				if !yield(&group[i]) {
 					return
@@ -43,9 +49,9 @@ func visitPrefetched[T any](items []T, depth prefetchDepth, getReplica func(*T) 
 }
 
 // visitReplicasPrefetched is visitPrefetched for a list of replicas.
-func visitReplicasPrefetched(replicas []*localReplica, depth prefetchDepth) iter.Seq[*localReplica] {
+func visitReplicasPrefetched(replicas []*localReplica, parts replicaParts) iter.Seq[*localReplica] {
 	return func(yield func(*localReplica) bool) {
-		for r := range visitPrefetched(replicas, depth, func(r **localReplica) *localReplica { return *r }) {
+		for r := range visitPrefetched(replicas, parts, func(r **localReplica) *localReplica { return *r }) {
 			if !yield(*r) {
 				return
 			}
@@ -54,34 +60,42 @@ func visitReplicasPrefetched(replicas []*localReplica, depth prefetchDepth) iter
 }
 
 // prefetchForWork requests one level of pointers per loop, so that the misses of a level overlap.
-func prefetchForWork(replicas []*localReplica, depth prefetchDepth) {
+func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 	for _, r := range replicas {
 		prefetch.LoadObject(r)
 	}
 	for _, r := range replicas {
-		prefetch.LoadObject(r.state.Descriptor)
-		prefetch.LoadObject(r.view.Load())
-		prefetch.LoadObject(r.leader)
-		if depth >= depthRaft {
+		if parts&partDescriptor != 0 {
+			r.state.Descriptor.Prefetch()
+			prefetch.LoadObject(r.leader)
+		}
+		if v := r.view.Load(); parts&partView != 0 && v != nil {
+			prefetch.LoadObject(&v.closed)
+			prefetch.LoadObject(&v.info)
+		}
+		if parts&partReplication != 0 {
 			r.group.PrefetchLastEntries()
-		} else if depth == depthSave {
+		}
+		if parts&partRecords != 0 {
 			prefetch.LoadSlice(r.savedRequests.chunks)
 			r.machine.Retries.PrefetchRecords()
 		}
 	}
+	if parts&partReplication == 0 {
+		return
+	}
 	for _, r := range replicas {
-		prefetch.LoadSlice(r.state.Descriptor.Replicas)
-		if depth != depthRaft {
-			prefetch.LoadSlice(r.state.Descriptor.Span.Start)
-			prefetch.LoadSlice(r.state.Descriptor.Span.End)
-		}
-		if depth >= depthRaft && r.leader != nil {
-			prefetch.LoadSlice(r.leader.followers)
+		if r.leader != nil {
 			prefetch.LoadSlice(r.leader.proposals)
 		}
-		if depth == depthApply {
+		if parts&partNextEntry != 0 {
 			prefetch.LoadSlice(r.group.GetNextEntryData())
 			r.machine.Retries.PrefetchEnd()
+		}
+	}
+	for _, r := range replicas {
+		if parts&partWrites != 0 && r.leader != nil && len(r.leader.proposals) > 0 {
+			prefetch.LoadSlice(r.leader.proposals[0].writes)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (r *localReplica) handleDescriptorChange(previous *meta.Descriptor) {
 	r.store.peers.linkReplica(r, r.state.Descriptor)
 	r.unlistedSenders = nil
 	if r.leader != nil {
-		r.leader.followers = r.leader.followers.Update(r.state.Descriptor, r.group.GetID())
+		r.updateFollowers()
 	}
 	r.markChanged()
 	r.requestReconcile()

@@ -65,7 +65,6 @@ func (r *localReplica) runMaintenanceVisit() {
 		if r.store.peers.areAllLive(r.state.Descriptor) {
 			r.group.Log.Compact(r.state.AppliedIndex)
 		}
-		r.group.Log.ReleaseMemory()
 		r.requestReconcile()
 	}
 	r.machine.Retries.ReleaseExpired(r.getClosed())

@@ -52,7 +52,7 @@ func (s *Store) logWatermarks(mustAppend bool) {
 			record.Streams = append(record.Streams, closedts.StreamTimestamp{ID: p.stream.GetID(), Closed: p.stream.GetClosed()})
 		}
 	}
-	for r := range visitReplicasPrefetched(saver.changed, depthState) {
+	for r := range visitReplicasPrefetched(saver.changed, partView) {
 		r.loggedWatermark.isChanged = false
 		if v := r.view.Load(); v != nil && !v.closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
 			r.setLoggedWatermark(v.closed.Load().Save())
