@@ -54,6 +54,7 @@ func ListGroups() []Group {
 		{"Durability and storage", durabilityMutations},
 		{"Checkpoints and merges", historyMutations},
 		{"Limits on clients", clientMutations},
+		{"Pacing", pacingMutations},
 	}
 }
 

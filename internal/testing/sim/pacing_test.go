@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// countMessages calls startRequest once per interval for a second, and returns the number of messages between replicas.
+func (s *scenario) countMessages(interval time.Duration, startRequest func()) int {
+	countBefore := s.rangeMessageCount
+	for range time.Second / interval {
+		startRequest()
+		s.runFor(interval)
+	}
+	return s.rangeMessageCount - countBefore
+}
+
+// The pacing period is nearly 4 ms, so a second has up to 270. Each would take four messages without deferral.
+func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
+	const maxMessageCount = 2*270 + 100
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.requirePut(s.holder)
+		s.runFor(time.Second)
+		servedCount := 0
+		count := s.countMessages(time.Millisecond, func() {
+			read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}
+			s.holder.process.startLeaseholderRead(read, func(refusal *meta.Error) {
+				oracle.Require(refusal == nil, "a strong read is refused: %v", refusal)
+				servedCount++
+			})
+		})
+		oracle.Require(count <= maxMessageCount && servedCount > 900, "%d strong reads take %d messages, expected at most %d", servedCount, count, maxMessageCount)
+		count = s.countMessages(2*time.Millisecond, func() { s.startPut(s.holder, 0) })
+		oracle.Require(count <= maxMessageCount, "writes take %d messages, expected at most %d", count, maxMessageCount)
+	})
+}
+
+// One of the followers is the nearer. Its beacons still arrive, so it stays live.
+func TestWritesTakeOneRoundTripWhileEitherFollowerIsLate(t *testing.T) {
+	const maxLatency = 100 * time.Millisecond
+	for index := range 2 {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			s.requirePut(s.holder)
+			s.runFor(time.Second)
+			s.holdOneWay([]*machine{s.follower, s.otherFollower}[index], s.holder, raftChannel, lastingFaultDuration)
+			writeCount, promptCount := 0, 0
+			s.countMessages(10*time.Millisecond, func() {
+				w := s.startPut(s.holder, 0)
+				writeCount++
+				s.scheduleEvent(maxLatency, func() {
+					if w.acknowledgedAt != 0 {
+						promptCount++
+					}
+				})
+			})
+			s.runFor(maxLatency)
+			oracle.Require(promptCount >= writeCount*3/4, "only %d of %d writes are acknowledged within %v", promptCount, writeCount, maxLatency)
+		})
+	}
+}
