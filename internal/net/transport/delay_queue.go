@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -14,7 +15,7 @@ type delayQueue struct {
 	delay time.Duration
 
 	mutex sync.Mutex
-	// messages are ordered by due time. The timer is pending, or its function is running, while there are any.
+	// messages are ordered by due time. The timer is pending, or sendDueMessages is running, while there are any.
 	messages    []delayedMessage
 	queuedBytes int
 	timer       *time.Timer
@@ -26,6 +27,23 @@ type delayedMessage struct {
 	dueTime time.Time
 }
 
+// startDelayQueue returns a queue that sends until ctx ends. One goroutine does that, because a new one
+// for each expiry of the timer would have to grow its stack.
+func startDelayQueue(ctx context.Context, delay time.Duration) *delayQueue {
+	q := &delayQueue{delay: delay, timer: time.NewTimer(delay)}
+	go func() {
+		for {
+			select {
+			case <-q.timer.C:
+				q.sendDueMessages()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return q
+}
+
 func (q *delayQueue) addMessage(link *link, payload []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -34,9 +52,7 @@ func (q *delayQueue) addMessage(link *link, payload []byte) {
 	}
 	q.queuedBytes += len(payload) + messageOverheadBytes
 	q.messages = append(q.messages, delayedMessage{link, payload, time.Now().Add(q.delay)})
-	if q.timer == nil {
-		q.timer = time.AfterFunc(q.delay, q.sendDueMessages)
-	} else if len(q.messages) == 1 {
+	if len(q.messages) == 1 {
 		q.timer.Reset(q.delay)
 	}
 }

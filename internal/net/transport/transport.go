@@ -68,8 +68,8 @@ func New(config Config) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for _, pair := range config.RoundTrips {
 		for _, region := range []meta.Region{pair.RegionA, pair.RegionB} {
-			if roundTrip := config.RoundTrips.GetDuration(config.Region, region); roundTrip > 0 {
-				t.delayQueues[region] = &delayQueue{delay: roundTrip / 2}
+			if roundTrip := config.RoundTrips.GetDuration(config.Region, region); roundTrip > 0 && t.delayQueues[region] == nil {
+				t.delayQueues[region] = startDelayQueue(t.ctx, roundTrip/2)
 			}
 		}
 	}
