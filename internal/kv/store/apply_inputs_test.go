@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,7 +31,10 @@ func (e *slowDiskExecutor) runBackground() {
 // replicateWrites sends a follower one committed entry, and completes its sync.
 func replicateWrites(r *localReplica, writes ...replica.StampedWrite) {
 	s, command := r.store, replica.Command{Kind: replica.CommandWrite, LeaseSequence: r.state.Lease.Sequence, Writes: writes}
-	index, term := uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm)
+	index, term := uint64(r.group.GetLastIndex()), uint64(2)
+	if index == uint64(replica.InitialIndex) {
+		term = uint64(replica.InitialTerm)
+	}
 	r.stepMessage(&raftpb.Message{
 		Type: raftpb.MsgApp, From: 2, To: 1, Term: 2, Index: index, LogTerm: term, Commit: index + 1,
 		Entries: []raftpb.Entry{{Index: index + 1, Term: 2, Data: command.AppendTo(nil)}},
@@ -73,6 +77,22 @@ func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
 				t.Errorf("the key's version is %d with error %v, expected %d", actual, err, test.expected)
 			}
 		})
+	}
+}
+
+func TestConditionSeesADelayedApplyThatFollowsItsLoad(t *testing.T) {
+	s, executor, key := openFollowerStore(t), &slowDiskExecutor{}, []byte("a")
+	s.deps.Executor = executor
+	r := s.replicas.getReplica(1)
+	s.SetFaults(Faults{ApplyDelay: time.Hour})
+	replicateWrites(r, replica.StampedWrite{Write: meta.Write{Key: key}, Timestamp: 10})
+	replicateWrites(r, replica.StampedWrite{Write: meta.Write{Key: key, HasCondition: true, IfTimestamp: 10}, Timestamp: 11})
+	s.SetFaults(Faults{})
+	s.releaseDelayedApplies()
+	executor.runBackground()
+	s.finishDurable()
+	if actual, err := s.data.GetVersionTimestamp(key, 100); actual != 11 || err != nil {
+		t.Errorf("the key's version is %d with error %v, expected 11", actual, err)
 	}
 }
 
