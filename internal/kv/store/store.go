@@ -123,9 +123,9 @@ func (s *Store) GetHistory() *history.Store { return s.versions }
 
 // Close releases the store's views of the engine. The executor must have stopped.
 func (s *Store) Close() error {
-	var err error
+	err := s.data.Close()
 	if s.merges.running != nil {
-		err = s.merges.running.Discard()
+		err = errors.Join(err, s.merges.running.Discard())
 	}
 	for _, snapshot := range s.outgoing.active {
 		err = errors.Join(err, snapshot.exporter.Close())

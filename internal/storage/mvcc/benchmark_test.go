@@ -2,13 +2,11 @@ package mvcc
 
 import (
 	"flag"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,8 +22,6 @@ const (
 	benchmarkValueBytes  = 256
 	benchmarkRecordBytes = 328
 	keyBytes             = len("shipment/0000000000")
-	// writeInterval is the timestamp distance of writes, for 40,000 a second.
-	writeInterval = 25 * time.Microsecond
 )
 
 // keySequence holds the keys of future requests back to back, so that fetching one causes no cache miss.
@@ -161,37 +157,4 @@ func BenchmarkColdStart(b *testing.B) {
 		}
 		b.ReportMetric(float64(store.GetCacheStats().EngineReadCount), "misses/op")
 	}
-}
-
-// BenchmarkCacheWrite times only the cache's share of a write, with a full ring, and then reads 3 s in the past.
-// The writes bypass the engine, so that its compactions do not disturb the timing.
-func BenchmarkCacheWrite(b *testing.B) {
-	store, zipf := newWarmStore(b, loadBenchmarkEngine(b)), newKeySequence(true, 1)
-	now, value, index := hlc.Timestamp(time.Hour), make([]byte, benchmarkValueBytes), 0
-	applyWrites := func(writes []write) {
-		for offset := range writes {
-			now, index = now.Add(writeInterval), index+1
-			writes[offset] = write{key: zipf.getKey(index), Version: history.Version{Timestamp: now, Value: value}}
-		}
-		store.cache.applyCommit(writes, nil, nil)
-	}
-	for writes := make([]write, 100); index < *benchmarkKeyCount; {
-		applyWrites(writes)
-	}
-	for _, batchSize := range []int{1, 16} {
-		b.Run(fmt.Sprint("batch", batchSize), func(b *testing.B) {
-			for writes := make([]write, batchSize); b.Loop(); {
-				applyWrites(writes)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*batchSize), "ns/write")
-		})
-	}
-	keys, writes := make([][]byte, 1), make([]write, 1)
-	runReads(b, "12pastReadsPerWrite", store, func(index int, reply *replyWriter) error {
-		if index%12 == 0 {
-			applyWrites(writes)
-		}
-		keys[0] = zipf.getKey(index)
-		return store.Get(keys, now.Add(-3*time.Second), reply)
-	})
 }

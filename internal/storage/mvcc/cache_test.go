@@ -18,36 +18,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
-	"github.com/tidemark-db/tidemark/internal/storage/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// checkCacheAccounting compares the cache's counters and run index with the records in its ring.
-func checkCacheAccounting(t reporter, c *cache) {
-	var rowCount, runCount, liveBytes int
-	for address := c.ring.GetTail(); address < c.ring.GetHead(); {
-		r := getRecord(c.ring, address)
-		if r.flags.Load()&flagLive != 0 {
-			liveBytes += r.getSize()
-			if r.kind == kindRun {
-				runCount++
-			} else {
-				_, found := c.table.findRow(hashKey(r.getKey()), r.getKey(), c.ring.GetTail())
-				requireEqual(t, found, address)
-				rowCount++
-			}
-		}
-		address += ring.Address(r.getSize())
-	}
-	requireEqual(t, [...]int{c.rowCount, c.runs.current.Len(), c.liveBytes, len(c.runFills)}, [...]int{rowCount, runCount, liveBytes, 0})
-}
-
 func TestCachedStoreMatchesModel(t *testing.T) {
-	for _, cacheBytes := range []int64{MinCacheBytes, 16 << 10, 256 << 10} {
+	for _, cacheBytes := range []int64{rowcache.MinBytes, 16 << 10, 256 << 10} {
 		rapid.Check(t, func(t *rapid.T) {
-			store := newCachedStore(t, openVersions(t, memengine.New()), cacheBytes)
-			runStoreMachine(t, store)
-			checkCacheAccounting(t, store.cache)
+			var tasks []func()
+			store, err := NewCachedStore(openVersions(t, memengine.New()), cacheBytes, func(task func()) { tasks = append(tasks, task) })
+			testkit.RequireNoError(t, err)
+			runStoreMachine(t, store, &tasks)
+			testkit.RequireNoError(t, store.Close())
+			testkit.RequireNoError(t, store.cache.CheckInvariants())
 		})
 	}
 }
@@ -141,7 +124,7 @@ func TestFillsThatOverlapCommitsLeaveNothingStale(t *testing.T) {
 			}
 		}
 		m.checkAllKeys(t)
-		checkCacheAccounting(t, m.store.cache)
+		testkit.RequireNoError(t, m.store.cache.CheckInvariants())
 	})
 }
 
@@ -184,7 +167,7 @@ func TestConcurrentReadersAgreeWithEngine(t *testing.T) {
 		}
 		isDone.Store(true)
 		readers.Wait()
-		checkCacheAccounting(t, cached.cache)
+		testkit.RequireNoError(t, cached.cache.CheckInvariants())
 	}
 }
 
@@ -228,7 +211,7 @@ func TestPastReadsOfAnOverwrittenKeyStayInMemory(t *testing.T) {
 
 func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 	store := newCachedStore(t, openVersions(t, memengine.New()), 1<<20)
-	putKeys(t, store, 1000, 16, 1)
+	storeKeys(t, store, 1000, 16, 1)
 	requireEqual(t, len(scanAll(t, store, 1)), 1000)
 	batch := store.NewBatch()
 	for index := range 990 {
@@ -241,8 +224,8 @@ func TestScansAbsentKeysAndDeletedSpansStayInMemory(t *testing.T) {
 		requireEqual(t, len(scanAll(t, store, 2)), 10)
 	}), 0)
 	requireEqual(t, len(scanAll(t, store, 2)), 10)
-	found, _ := store.cache.runs.findRun(store.cache.runs.current, nil)
-	requireEqual(t, found.getKeyCount(), 0)
+	_, err := store.ScanCached(meta.Span{}, 1, 1000, 0, new(rowList))
+	requireEqual(t, err, ErrNotCached) // the runs no longer list the deleted keys
 	requireEqual(t, len(scanAll(t, store, 1)), 1000)
 }
 
@@ -250,7 +233,7 @@ func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 	var tasks []func()
 	store, err := NewCachedStore(openVersions(t, memengine.New()), 1<<20, func(task func()) { tasks = append(tasks, task) })
 	testkit.RequireNoError(t, err)
-	putKeys(t, store, 2*maxRunKeyCount, 16, 1)
+	storeKeys(t, store, 2*maxRunKeyCount, 16, 1)
 	getKey(t, store, formatKey(0), 1)
 	getKey(t, store, formatKey(maxRunKeyCount), 1)
 	requireEqual(t, [...]int{store.GetCacheStats().RowCount, len(tasks)}, [...]int{2, 1})
@@ -266,7 +249,7 @@ func TestMissesLeaveReadAheadToOneBackgroundTask(t *testing.T) {
 func TestShortScanLoadsSeveralRunsAhead(t *testing.T) {
 	const loadedCount = scanReadAheadRunCount * maxRunKeyCount
 	store := newCachedStore(t, openVersions(t, memengine.New()), 4<<20)
-	putKeys(t, store, 2*loadedCount, 16, 1)
+	storeKeys(t, store, 2*loadedCount, 16, 1)
 	countMisses := func(index int) int {
 		return int(countEngineReads(store, func() {
 			_, err := store.Scan(meta.Span{Start: formatKey(index)}, 1, 10, 0, new(rowList))
@@ -286,13 +269,13 @@ type keyQueue struct {
 }
 
 func newKeyQueue(t reporter, store *Store, deletedCount int) *keyQueue {
-	defer suspendWarming(store)()
 	queue := &keyQueue{store: store, batch: store.NewBatch(), nextIndex: deletedCount}
+	uncached := NewStore(store.versions).NewBatch()
 	for index := range deletedCount {
-		queue.batch.Put(formatKey(index), nil, 1)
-		queue.batch.Delete(formatKey(index), 2)
+		uncached.Put(formatKey(index), nil, 1)
+		uncached.Delete(formatKey(index), 2)
 	}
-	queue.batch.Commit()
+	uncached.Commit()
 	testkit.RequireNoError(t, store.versions.FlushNow())
 	return queue
 }
@@ -337,7 +320,7 @@ func TestWrittenKeysAreCachedUntilTheCacheFills(t *testing.T) {
 func TestHotKeysSurviveEviction(t *testing.T) {
 	store := newCachedStore(t, openVersions(t, memengine.New()), 1<<20)
 	const keyCount, hotKeyCount = 30_000, 100
-	putKeys(t, store, keyCount, 256, 1)
+	storeKeys(t, store, keyCount, 256, 1)
 	var hotMissCount uint64
 	for index := range keyCount {
 		getKey(t, store, formatKey(index), 1)
@@ -350,17 +333,16 @@ func TestHotKeysSurviveEviction(t *testing.T) {
 
 func TestTableExpansionAndLargeValuesKeepAnswers(t *testing.T) {
 	storage := openVersions(t, openPebble(t))
-	store := newCachedStore(t, storage, 128<<20)
+	store := newCachedStore(t, storage, 256<<20)
 	const keyCount = 140_000
-	putKeys(t, store, keyCount, 1, 1)
-	putKeys(t, store, 3, meta.MaxValueBytes, 2)
+	storeKeys(t, store, keyCount, 1, 1)
+	storeKeys(t, store, 3, meta.MaxValueBytes, 2)
 	for index := 0; index < keyCount; index += maxRunKeyCount {
 		requireEqual(t, len(getKey(t, store, formatKey(index), 2)), 1)
 	}
-	requireEqual(t, int(store.cache.table.usedBucketCount.Load()), len(store.cache.table.buckets))
 	requireRows(t, scanAll(t, store, 2), scanAll(t, NewStore(storage), 2))
 	requireEqual(t, countEngineReads(store, func() { getKey(t, store, formatKey(1), 2) }), 0)
-	checkCacheAccounting(t, store.cache)
+	testkit.RequireNoError(t, store.cache.CheckInvariants())
 }
 
 func TestImportDuringAFillDiscardsIt(t *testing.T) {
@@ -381,4 +363,65 @@ func TestImportDuringAFillDiscardsIt(t *testing.T) {
 		}
 		requireRows(t, scanAll(t, store, 1), rowList{{"b", "", 1}, {"c", "", 1}})
 	}
+}
+
+func TestClearSpanReadsNothingOnTheWritersThread(t *testing.T) {
+	var tasks []func()
+	store, storage := newHookedStore(t, 1<<20)
+	store.startTask = func(task func()) { tasks = append(tasks, task) }
+	putKeys(t, store, 1000, 16, 1)
+	testkit.RequireNoError(t, store.versions.FlushNow())
+	batch := store.NewBatch()
+	storage.moveCount = 0
+	testkit.RequireNoError(t, batch.ClearSpan(meta.Span{}))
+	batch.Commit()
+	requireEqual(t, storage.moveCount, 0)
+	requireRows(t, getKey(t, store, formatKey(0), 1), nil)
+	tasks[0]()
+	requireEqual(t, store.GetCacheStats().RowCount, 0)
+	getKey(t, store, formatKey(0), 1)
+	requireEqual(t, store.GetCached([][]byte{formatKey(0)}, 1, nil), nil)
+}
+
+// Key i is written at timestamp 1 + i, and each read lags by lagCount keys.
+func TestReadsBehindAppendsStayInMemory(t *testing.T) {
+	const keyCount, lagCount = 20_000, 5000
+	store := newCachedStore(t, openVersions(t, memengine.New()), 16<<20)
+	batch := store.NewBatch()
+	var getMissCount, scanMissCount uint64
+	for index := range keyCount {
+		batch.Put(formatKey(index), nil, hlc.Timestamp(1+index))
+		if batch.Commit(); index < lagCount {
+			continue
+		}
+		at := hlc.Timestamp(1 + index - lagCount)
+		getMissCount += countEngineReads(store, func() { requireRows(t, getKey(t, store, formatKey(index-lagCount/2), at), nil) })
+		scanMissCount += countEngineReads(store, func() {
+			var rows rowList
+			_, err := store.Scan(meta.Span{Start: formatKey(index - lagCount)}, at, 100, 0, &rows)
+			testkit.RequireNoError(t, err)
+			requireRows(t, rows, rowList{{string(formatKey(index - lagCount)), "", at}})
+		})
+	}
+	if maxCount := uint64(keyCount / 50); getMissCount > maxCount || scanMissCount > maxCount {
+		t.Errorf("gets read the engine %d times and scans %d times, expected at most %d each", getMissCount, scanMissCount, maxCount)
+	}
+}
+
+func TestCacheOnlyScanStopsAtALongSeriesOfDeletedKeys(t *testing.T) {
+	const keyCount = 5000
+	store := newCachedStore(t, openVersions(t, memengine.New()), 16<<20)
+	putKeys(t, store, keyCount, 16, 1)
+	for range keyCount / maxRunKeyCount {
+		scanAll(t, store, 1)
+	}
+	_, err := store.ScanCached(meta.Span{}, 1, keyCount, 0, new(rowList))
+	requireEqual(t, err, nil)
+	batch := store.NewBatch()
+	for index := range keyCount {
+		batch.Delete(formatKey(index), 2)
+	}
+	batch.Commit()
+	_, err = store.ScanCached(meta.Span{}, 2, 1, 0, new(rowList))
+	requireEqual(t, err, ErrNotCached)
 }

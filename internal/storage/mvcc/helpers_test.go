@@ -98,18 +98,14 @@ func newCachedStore(t reporter, versions *history.Store, cacheBytes int64) *Stor
 	return store
 }
 
-// suspendWarming makes writes add no rows, so that reads have to load them.
-func suspendWarming(store *Store) (resume func()) {
-	if store.cache == nil {
-		return func() {}
-	}
-	wasWarming := store.cache.isWarming.Swap(false)
-	return func() { store.cache.isWarming.Store(wasWarming) }
+// storeKeys is putKeys for keys without rows in the cache, and adds none.
+func storeKeys(t testing.TB, store *Store, keyCount, valueBytes int, at hlc.Timestamp) {
+	t.Helper()
+	putKeys(t, NewStore(store.versions), keyCount, valueBytes, at)
 }
 
 func putKeys(t testing.TB, store *Store, keyCount, valueBytes int, at hlc.Timestamp) {
 	t.Helper()
-	defer suspendWarming(store)()
 	batch, value := store.NewBatch(), make([]byte, valueBytes)
 	source := rand.NewChaCha8([32]byte{})
 	for index := range keyCount {

@@ -88,6 +88,8 @@ type storeMachine struct {
 	now                hlc.Timestamp
 	threshold          hlc.Timestamp // the highest passed to collectGarbage; reads stay at or above it
 	snapshot           *snapshot
+	// tasks holds the store's background work, unless that runs at once.
+	tasks *[]func()
 }
 
 // keyGenerator draws from few keys, some with a prefix that nearly fills the run index's abbreviation.
@@ -136,6 +138,14 @@ func (m *storeMachine) OverwriteKey(t *rapid.T) {
 func (m *storeMachine) Commit(*rapid.T) {
 	m.batch.Commit()
 	m.committed = maps.Clone(m.pending)
+}
+
+func (m *storeMachine) RunTasks(t *rapid.T) {
+	for count := rapid.IntRange(1, 8).Draw(t, "taskCount"); count > 0 && len(*m.tasks) > 0; count-- {
+		task := (*m.tasks)[0]
+		*m.tasks = (*m.tasks)[1:]
+		task()
+	}
 }
 
 func (m *storeMachine) Flush(t *rapid.T) {
@@ -189,6 +199,10 @@ func (m *storeMachine) Get(t *rapid.T) {
 	for _, key := range keys {
 		expected = append(expected, m.committed.readKey(key, at)...)
 	}
+	if m.store.GetCached(keys, at, &actual) == nil {
+		requireRows(t, actual, expected)
+	}
+	actual = nil
 	testkit.RequireNoError(t, m.store.Get(keys, at, &actual))
 	requireRows(t, actual, expected)
 
@@ -249,8 +263,9 @@ func newStoreMachine(store *Store) *storeMachine {
 	return &storeMachine{store: store, batch: store.NewBatch(), committed: model{}, pending: model{}}
 }
 
-func runStoreMachine(t *rapid.T, store *Store) {
+func runStoreMachine(t *rapid.T, store *Store, tasks *[]func()) {
 	machine := newStoreMachine(store)
+	machine.tasks = tasks
 	defer func() {
 		if machine.snapshot != nil {
 			testkit.RequireNoError(t, machine.snapshot.exporter.Close())
@@ -263,9 +278,9 @@ func runStoreMachine(t *rapid.T, store *Store) {
 }
 
 func TestStoreOnMemoryEngineMatchesModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openVersions(t, memengine.New()))) })
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openVersions(t, memengine.New())), new([]func())) })
 }
 
 func TestStoreOnPebbleMatchesModel(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openVersions(t, openPebble(t)))) })
+	rapid.Check(t, func(t *rapid.T) { runStoreMachine(t, NewStore(openVersions(t, openPebble(t))), new([]func())) })
 }

@@ -1,124 +1,92 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
+
+// ErrNotCached ends a read that may use only the cache, and needs more.
+var ErrNotCached = errors.New("the read cache cannot answer the read")
 
 // Get writes to rows the keys that exist at the timestamp at, in the order of keys.
 // After an error, discard the rows written.
 func (s *Store) Get(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	if s.cache != nil {
-		read := s.startCachedRead(at, maxRunFillsPerRead)
-		read.getKeys(keys, rows)
-		return read.finishRead()
-	}
-	c, err := s.versions.OpenCursor(meta.Span{})
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		if c.SeekVersion(key, at) && !c.IsTombstone {
-			rows.WriteRow(key, c.Value, c.Timestamp)
+	return s.getKeys(keys, at, rows, maxRunFillsPerRead)
+}
+
+// getKeys reads from the cache what it can, and loads the rest. Up to readAheadCount misses have their neighbours loaded too.
+func (s *Store) getKeys(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter, readAheadCount int) error {
+	loader := rowLoader{store: s, at: max(at, 0)}
+	for groupLength := rowcache.MaxLookupCount; len(keys) > 0 && loader.err == nil; {
+		group := keys[:min(len(keys), groupLength)]
+		cachedCount := s.getCachedPrefix(group, loader.at, rows)
+		if keys = keys[cachedCount:]; cachedCount == len(group) {
+			groupLength = min(2*groupLength, rowcache.MaxLookupCount)
+			continue
+		}
+		key := keys[0]
+		keys, groupLength = keys[1:], cachedCount+1 // The lookups after a miss are repeated.
+		if readAheadCount > 0 && s.cache != nil && s.cache.HasRoom() && !s.cache.HasRun(key, loader.at) {
+			readAheadCount--
+			s.requestReadAhead(key, loader.at, false)
+		}
+		if v := loader.loadVersion(key); !v.IsTombstone {
+			rows.WriteRow(key, v.Value, v.Timestamp)
 		}
 	}
-	return c.Close()
+	return loader.closeLoader()
+}
+
+// getCachedPrefix writes the rows of up to rowcache.MaxLookupCount keys, and returns how many precede the first that is not cached.
+func (s *Store) getCachedPrefix(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) int {
+	if s.cache == nil {
+		return 0
+	}
+	var lookups []rowcache.Lookup
+	if len(keys) == 1 { // spares most reads the zeroing of the larger array
+		lookups = make([]rowcache.Lookup, 1)
+	} else {
+		lookups = make([]rowcache.Lookup, rowcache.MaxLookupCount)[:len(keys)]
+	}
+	for index, key := range keys {
+		lookups[index] = s.cache.PrepareLookup(key, at)
+	}
+	reader := s.cache.OpenReader()
+	defer reader.Close()
+	reader.FindVersions(lookups)
+	for index := range lookups {
+		if !lookups[index].IsCached {
+			return index
+		}
+		if v := lookups[index].GetVersion(); !v.IsTombstone {
+			rows.WriteRow(keys[index], v.Value, v.Timestamp)
+		}
+	}
+	return len(keys)
+}
+
+// GetCached is Get for a caller that must not wait for the disk. It may return ErrNotCached.
+func (s *Store) GetCached(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error {
+	for group := range slices.Chunk(keys, rowcache.MaxLookupCount) {
+		if s.getCachedPrefix(group, max(at, 0), rows) < len(group) {
+			return ErrNotCached
+		}
+	}
+	return nil
 }
 
 // GetVersionTimestamp returns the timestamp of the version of key that a read at the timestamp at returns,
 // or zero if key is absent or deleted.
 func (s *Store) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Timestamp, error) {
-	if s.cache != nil {
-		read := s.startCachedRead(at, 0) // the caller is applying a write, so load no neighbours
-		if v := read.getKey(hashKey(key), key); !v.IsTombstone {
-			return v.Timestamp, read.finishRead()
-		}
-		return 0, read.finishRead()
-	}
 	var row timestampWriter
-	err := s.Get([][]byte{key}, at, &row)
+	err := s.getKeys([][]byte{key}, at, &row, 0) // the caller is applying a write, so load no neighbours
 	return row.timestamp, err
-}
-
-// timestampWriter keeps the timestamp of the last row.
-type timestampWriter struct{ timestamp hlc.Timestamp }
-
-func (w *timestampWriter) WriteRow(_, _ []byte, timestamp hlc.Timestamp) { w.timestamp = timestamp }
-
-// Scan writes to rows the keys in span that exist at the timestamp at, in order. It stops after rowLimit
-// rows, or after the row with which keys and values reach byteLimit; a byteLimit of zero means no limit.
-// resumeKey is the first existing key that was not written, or nil if there is none.
-// After an error, discard the rows written.
-func (s *Store) Scan(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
-	output := scanOutput{rows: rows, remainingRows: rowLimit, byteLimit: byteLimit}
-	if s.cache == nil {
-		err = s.scanEngine(span, at, &output)
-		return output.resumeKey, err
-	}
-	read := s.startCachedRead(at, maxRunFillsPerRead)
-	read.scanSpan(span, &output)
-	return output.resumeKey, read.finishRead()
-}
-
-func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *scanOutput) error {
-	c, err := s.versions.OpenCursor(span)
-	if err != nil {
-		return err
-	}
-	for c.SeekKey(span.Start); c.IsValid; {
-		if !c.SkipNewerVersions(at) {
-			continue
-		}
-		if !output.addVersion(c.Key, c.Version) {
-			break
-		}
-		c.MoveToNextKey()
-	}
-	return c.Close()
-}
-
-// scanOutput applies a scan's limits.
-type scanOutput struct {
-	rows                    meta.RowWriter
-	remainingRows           int
-	writtenBytes, byteLimit int
-	resumeKey               []byte
-}
-
-// addVersion takes the visible version of the next key, and reports whether the scan continues.
-func (o *scanOutput) addVersion(key []byte, v history.Version) bool {
-	return v.IsTombstone || o.addRow(key, v.Value, v.Timestamp)
-}
-
-func (o *scanOutput) addRow(key, value []byte, timestamp hlc.Timestamp) bool {
-	if o.remainingRows <= 0 || o.byteLimit > 0 && o.writtenBytes >= o.byteLimit {
-		o.resumeKey = cloneKey(key)
-		return false
-	}
-	o.rows.WriteRow(key, value, timestamp)
-	o.remainingRows--
-	o.writtenBytes += len(key) + len(value)
-	return true
-}
-
-// ErrNotCached ends a read that may use only the cache, and needs more.
-var ErrNotCached = errors.New("the read cache cannot answer the read")
-
-// GetCached is Get for a caller that must not wait for the disk. It may return ErrNotCached.
-func (s *Store) GetCached(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter) error {
-	if s.cache == nil {
-		return ErrNotCached
-	}
-	read := s.startCachedRead(at, 0)
-	read.isCacheOnly = true
-	read.getKeys(keys, rows)
-	return read.finishRead()
 }
 
 // FindCachedVersionTimestamp is GetVersionTimestamp for a caller that must not wait for the disk.
@@ -128,14 +96,56 @@ func (s *Store) FindCachedVersionTimestamp(key []byte, at hlc.Timestamp) (timest
 	return row.timestamp, err == nil
 }
 
-// ScanCached is Scan for a caller that must not wait for the disk. It may return ErrNotCached.
-func (s *Store) ScanCached(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
-	if s.cache == nil {
-		return nil, ErrNotCached
+// timestampWriter keeps the timestamp of the last row.
+type timestampWriter struct{ timestamp hlc.Timestamp }
+
+func (w *timestampWriter) WriteRow(_, _ []byte, timestamp hlc.Timestamp) { w.timestamp = timestamp }
+
+// rowLoader serves the cache misses of one read from the engine, and fills the cache.
+type rowLoader struct {
+	store *Store
+	at    hlc.Timestamp
+	// The first miss acquires rows, if there is a cache, and then opens cursor.
+	rows   *rowcache.Rows
+	cursor *history.Cursor
+	err    error
+}
+
+// loadVersion returns key's visible version, or a tombstone. It is valid until the next call.
+func (l *rowLoader) loadVersion(key []byte) history.Version {
+	cache := l.store.cache
+	if l.cursor == nil {
+		if cache != nil {
+			l.rows = cache.AcquireRows(l.at)
+		}
+		if l.cursor, l.err = l.store.versions.OpenCursor(meta.Span{}); l.err != nil {
+			return history.Version{IsTombstone: true}
+		}
 	}
-	output := scanOutput{rows: rows, remainingRows: rowLimit, byteLimit: byteLimit}
-	read := s.startCachedRead(at, 0)
-	read.isCacheOnly = true
-	read.scanSpan(span, &output)
-	return output.resumeKey, read.finishRead()
+	l.store.engineReadCount.Add(1)
+	if cache != nil {
+		l.rows.Clear()
+		l.cursor.SeekVersion(key, hlc.MaxTimestamp)
+		visible, isLoaded := loadRow(l.rows, l.cursor, key, l.at)
+		if l.err = l.cursor.Err(); l.err != nil {
+			return history.Version{IsTombstone: true}
+		}
+		if cache.TryFillRows(l.rows); isLoaded {
+			return visible
+		}
+	}
+	if !l.cursor.SeekVersion(key, l.at) {
+		return history.Version{IsTombstone: true}
+	}
+	return l.cursor.Version
+}
+
+func (l *rowLoader) closeLoader() error {
+	if l.rows != nil {
+		l.rows.Release()
+	}
+	if l.cursor == nil {
+		return l.err
+	}
+	return cmp.Or(l.cursor.Close(), l.err)
 }

@@ -6,34 +6,50 @@ package mvcc
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
 // Store is a history.Store with a read cache. All writes of versions must go through it.
 type Store struct {
-	versions  *history.Store
-	cache     *cache // nil if there is none
-	readAhead readAheadQueue
+	versions      *history.Store
+	cache         *rowcache.Cache // nil if there is none
+	startTask     rowcache.StartTaskFunc
+	readAhead     readAheadQueue
+	invalidations invalidationQueue
+	_             [128]byte // keeps the counters out of the cache lines that every read needs
+
+	engineReadCount atomic.Uint64
+	// uncoveredScanCount counts the scans that found no run in a full cache.
+	uncoveredScanCount atomic.Uint64
 }
 
 // NewStore returns a store that reads everything from versions.
 func NewStore(versions *history.Store) *Store { return &Store{versions: versions} }
 
-// NewCachedStore returns a store that keeps recently read keys in cacheBytes of memory, which becomes resident
+// NewCachedStore returns a store that keeps recently read keys in up to cacheBytes of memory, which becomes resident
 // as it fills. Its answers are those of versions, except that it may still serve versions that were collected.
-// startTask runs the read-ahead that warms the cache, and takes its page faults. Its tasks must end before the engine is closed.
-func NewCachedStore(versions *history.Store, cacheBytes int64, startTask StartTaskFunc) (*Store, error) {
-	if cacheBytes < MinCacheBytes {
-		return nil, fmt.Errorf("cacheBytes %d is below the minimum %d", cacheBytes, MinCacheBytes)
-	}
-	cache, err := newCache(int(cacheBytes), startTask)
+// startTask runs the cache's background work. Its tasks must end before Close, which precedes closing the engine.
+func NewCachedStore(versions *history.Store, cacheBytes int64, startTask rowcache.StartTaskFunc) (*Store, error) {
+	cache, err := rowcache.New(cacheBytes, startTask)
 	if err != nil {
 		return nil, fmt.Errorf("create a read cache of %d bytes: %w", cacheBytes, err)
 	}
 	requests := make(chan readAheadRequest, maxReadAheadCount)
-	return &Store{versions: versions, cache: cache, readAhead: readAheadQueue{requests: requests}}, nil
+	return &Store{versions: versions, cache: cache, startTask: startTask, readAhead: readAheadQueue{requests: requests}}, nil
+}
+
+// GetCache returns the cache, or nil, for reads that need nothing else and for changes of its limit.
+func (s *Store) GetCache() *rowcache.Cache { return s.cache }
+
+// CacheStats describes a store's cache.
+type CacheStats struct {
+	rowcache.Stats
+	// EngineReadCount is the number of key lookups and span reads that went to the engine.
+	EngineReadCount uint64
 }
 
 // GetCacheStats returns zeros for a store without a cache.
@@ -41,7 +57,7 @@ func (s *Store) GetCacheStats() CacheStats {
 	if s.cache == nil {
 		return CacheStats{}
 	}
-	return s.cache.getStats()
+	return CacheStats{Stats: s.cache.GetStats(), EngineReadCount: s.engineReadCount.Load()}
 }
 
 // cloneKey returns a copy that is not nil even for the empty key.

@@ -14,9 +14,6 @@ const (
 	scanReadAheadRunCount = 8
 )
 
-// StartTaskFunc arranges for task to run once, usually on another thread. It is called concurrently and must not block.
-type StartTaskFunc func(task func())
-
 // readAheadQueue warms an empty cache with the keys that follow each miss. That takes thirty times as long as
 // the miss, so one background task does it, and requests beyond its pace are dropped.
 type readAheadQueue struct {
@@ -38,7 +35,7 @@ func (s *Store) requestReadAhead(key []byte, at hlc.Timestamp, isForScan bool) {
 	default:
 	}
 	if queue.isRunning.CompareAndSwap(false, true) {
-		s.cache.startTask(s.runReadAhead)
+		s.startTask(s.runReadAhead)
 	}
 }
 
@@ -53,19 +50,13 @@ func (s *Store) runReadAhead() {
 
 // loadRuns loads adjacent runs from the request's key on, and stops at one that is cached.
 func (s *Store) loadRuns(request readAheadRequest) {
-	limits, runCount := runLimits{keyCount: maxRunKeyCount, deletedCount: maxRunDeletedCount}, scanReadAheadRunCount
-	if !request.isForScan {
-		limits.stopsAtCachedRows, runCount = s.cache, 1
+	limits, runCount := runLimits{keyCount: maxRunKeyCount, stopsAtCachedRows: !request.isForScan}, 1
+	if request.isForScan {
+		runCount = scanReadAheadRunCount
 	}
-	for key, hasMore := request.key, true; hasMore; runCount-- {
-		read := s.startCachedRead(request.at, 1)
-		if hasMore = read.fillRun(meta.Span{Start: key}, limits) && runCount > 1 && s.cache.isWarming.Load(); hasMore {
-			var loaded run
-			if loaded, hasMore = s.cache.runs.findRun(s.cache.runs.published.Load(), key); hasMore {
-				key = cloneKey(loaded.getSpan().End)
-				hasMore = len(key) > 0
-			}
-		}
-		_ = read.finishRead() // a failed fill caches nothing, so a read that needs the data meets the error itself
+	for key := request.key; runCount > 0 && key != nil && s.cache.HasRoom(); runCount-- {
+		// A failed fill caches nothing, so a read that needs the data meets the error itself.
+		loaded, _ := s.fillRun(meta.Span{Start: key}, request.at, limits)
+		key = loaded.nextKey
 	}
 }

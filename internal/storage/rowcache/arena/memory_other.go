@@ -1,6 +1,6 @@
 //go:build !linux
 
-package ring
+package arena
 
 // AllocateWords returns zeroed memory that the Go collector does not scan.
 func AllocateWords[Owner any](_ *Owner, wordCount int) ([]uint64, error) {
@@ -8,3 +8,5 @@ func AllocateWords[Owner any](_ *Owner, wordCount int) ([]uint64, error) {
 }
 
 func populateWords([]uint64) {}
+
+func releaseWords([]uint64) {}

@@ -1,4 +1,4 @@
-package ring
+package arena
 
 import (
 	"fmt"
@@ -7,10 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// minMappedBytes is the size from which memory is mapped. Below it, in tests and the simulation, memory comes
-// from the Go heap, where the race detector sees it.
-const minMappedBytes = 2 << 20
 
 // AllocateWords returns zeroed memory that stays valid while owner is reachable. The Go collector neither
 // scans it nor counts it towards its heap goal, and it becomes resident only when it is touched.
@@ -32,4 +28,9 @@ func AllocateWords[Owner any](owner *Owner, wordCount int) ([]uint64, error) {
 func populateWords(words []uint64) {
 	// Before Linux 5.14 this fails, and the first write to each page faults instead.
 	_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), len(words)*Alignment), unix.MADV_POPULATE_WRITE)
+}
+
+// releaseWords returns the pages of mapped words, which start at a page, to the kernel.
+func releaseWords(words []uint64) {
+	_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), len(words)*Alignment), unix.MADV_DONTNEED) // A failure only keeps them resident.
 }

@@ -1,4 +1,4 @@
-package mvcc
+package rowcache
 
 import (
 	"bytes"
@@ -11,27 +11,31 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/storage/mvcc/ring"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
 )
 
 const (
-	runOffsetBytes = 4
-	runHintBytes   = 8
-	runIndexDegree = 16
+	runOffsetBytes  = 4
+	runHintBytes    = 8
+	runIndexDegree  = 16
+	firstWriteBytes = 8
+	// ListedKeyBytes is what a key takes in a run besides its bytes.
+	ListedKeyBytes = runOffsetBytes + runHintBytes
 )
 
-// run is a record that lists, in order, all keys of a span that may exist at or after the record's timestamp.
-// It omits keys that were deleted by then, so scans skip deleted spans.
+// run is a record that lists, in order, all keys of a span that may exist from the record's timestamp until getValidUntil.
+// It omits keys that were deleted before or created after, so scans skip deleted spans, and reads of the past skip new keys.
 //
-// The record's key is the span's start. Its value holds the keys and then the span's end: first the
+// The record's key is the span's start. Its value holds getFirstWrite, and then the keys and the span's end: first the
 // offset of each and of their end, then their bytes. An aligned hint for each key follows.
 type run struct {
-	address ring.Address
+	address arena.Address
 	*record
 }
 
-func encodeRun(buffer []byte, keys [][]byte, end []byte) []byte {
-	offset := (len(keys) + 2) * runOffsetBytes
+func encodeRun(buffer []byte, firstWrite hlc.Timestamp, keys [][]byte, end []byte) []byte {
+	buffer = binary.NativeEndian.AppendUint64(buffer, uint64(firstWrite))
+	offset := firstWriteBytes + (len(keys)+2)*runOffsetBytes
 	for _, key := range keys {
 		buffer = binary.NativeEndian.AppendUint32(buffer, uint32(offset))
 		offset += len(key)
@@ -58,12 +62,12 @@ func (r run) getHints() []atomic.Uint64 {
 }
 
 func (r run) getKeyCount() int {
-	return int(binary.NativeEndian.Uint32(r.getValue()))/runOffsetBytes - 2
+	return (int(binary.NativeEndian.Uint32(r.getValue()[firstWriteBytes:]))-firstWriteBytes)/runOffsetBytes - 2
 }
 
 func (r run) getListedKey(index int) []byte {
 	value := r.getValue()
-	offsets := value[index*runOffsetBytes:]
+	offsets := value[firstWriteBytes+index*runOffsetBytes:]
 	return value[binary.NativeEndian.Uint32(offsets):binary.NativeEndian.Uint32(offsets[runOffsetBytes:])]
 }
 
@@ -73,7 +77,17 @@ func (r run) getSpan() meta.Span {
 	return meta.Span{Start: r.getStart(), End: r.getListedKey(r.getKeyCount())}
 }
 
-func (r run) isValidAt(at hlc.Timestamp) bool { return at >= r.timestamp }
+// getFirstWrite returns a timestamp below which no listed key has a version.
+func (r run) getFirstWrite() hlc.Timestamp {
+	return hlc.Timestamp(binary.NativeEndian.Uint64(r.getValue()))
+}
+
+// getValidUntil returns the timestamp of the first write to a key that is not listed, or hlc.MaxTimestamp.
+func (r run) getValidUntil() hlc.Timestamp { return hlc.Timestamp(r.older.Load()) }
+
+func (r run) setValidUntil(timestamp hlc.Timestamp) { r.older.Store(uint64(timestamp)) }
+
+func (r run) isValidAt(at hlc.Timestamp) bool { return at >= r.timestamp && at < r.getValidUntil() }
 
 // findKey returns the index of the first listed key at or after key, and whether they are equal.
 func (r run) findKey(key []byte) (int, bool) {
@@ -90,7 +104,7 @@ func (r run) hasKey(key []byte) bool {
 type runItem struct {
 	// keyWords is the start of the key, padded with zeros. It decides most comparisons without a cache miss.
 	keyWords  [3]uint64
-	address   ring.Address
+	address   arena.Address
 	searchKey []byte
 }
 
@@ -104,29 +118,29 @@ func newSearchItem(key []byte) runItem {
 	return item
 }
 
-func (x *runIndex) newStoredItem(address ring.Address) runItem {
-	return runItem{keyWords: newSearchItem(getRecord(x.ring, address).getKey()).keyWords, address: address}
+func (x *runIndex) newStoredItem(address arena.Address) runItem {
+	return runItem{keyWords: newSearchItem(getRecord(x.memory, address).getKey()).keyWords, address: address}
 }
 
 type runTree = btree.BTreeG[runItem]
 
 // runIndex orders the live runs, which do not overlap, by their start.
 type runIndex struct {
-	ring *ring.Ring
+	memory *arena.Arena
 	// published is a copy-on-write clone of current, for readers. The rest belongs to the cache's writer.
 	published  atomic.Pointer[runTree]
 	current    *runTree
 	hasChanged bool
 }
 
-func (x *runIndex) initializeIndex(memory *ring.Ring) {
+func (x *runIndex) initializeIndex(memory *arena.Arena) {
 	getItemKey := func(item runItem) []byte {
 		if item.address == 0 {
 			return item.searchKey
 		}
 		return getRecord(memory, item.address).getKey()
 	}
-	x.ring = memory
+	x.memory = memory
 	x.current = btree.NewG(runIndexDegree, func(a, b runItem) bool {
 		for index := range a.keyWords {
 			if a.keyWords[index] != b.keyWords[index] {
@@ -146,12 +160,12 @@ func (x *runIndex) publishChanges() {
 }
 
 // addRun replaces the run with the same start, if there is one.
-func (x *runIndex) addRun(address ring.Address) {
+func (x *runIndex) addRun(address arena.Address) {
 	x.current.ReplaceOrInsert(x.newStoredItem(address))
 	x.hasChanged = true
 }
 
-func (x *runIndex) removeRun(address ring.Address) {
+func (x *runIndex) removeRun(address arena.Address) {
 	x.current.Delete(x.newStoredItem(address))
 	x.hasChanged = true
 }
@@ -159,7 +173,7 @@ func (x *runIndex) removeRun(address ring.Address) {
 // findRun returns the run in tree whose span contains key.
 func (x *runIndex) findRun(tree *runTree, key []byte) (found run, isFound bool) {
 	tree.DescendLessOrEqual(newSearchItem(key), func(item runItem) bool {
-		found = run{item.address, getRecord(x.ring, item.address)}
+		found = run{item.address, getRecord(x.memory, item.address)}
 		return false
 	})
 	return found, found.record != nil && found.getSpan().EndsAfter(key)
@@ -168,7 +182,7 @@ func (x *runIndex) findRun(tree *runTree, key []byte) (found run, isFound bool) 
 // findNextRun returns the first current run that starts at or after key.
 func (x *runIndex) findNextRun(key []byte) (found run, isFound bool) {
 	x.current.AscendGreaterOrEqual(newSearchItem(key), func(item runItem) bool {
-		found = run{item.address, getRecord(x.ring, item.address)}
+		found = run{item.address, getRecord(x.memory, item.address)}
 		return false
 	})
 	return found, found.record != nil

@@ -1,0 +1,99 @@
+package mvcc
+
+import (
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
+)
+
+const (
+	// maxFillVersionCount bounds the versions loaded for one key. Later writes add to them without limit.
+	maxFillVersionCount = 16
+	// A run fill stops after this many keys, bytes or deleted keys. That also bounds what a new key costs the next scan.
+	maxRunKeyCount     = 256
+	maxRunFillBytes    = 256 << 10
+	maxRunDeletedCount = 512
+	// cachedRowSampleInterval is how often, in keys, the read-ahead of a point read checks that it is useful.
+	cachedRowSampleInterval = 16
+)
+
+// loadRow copies key's versions from the newest, at which c is if key has any, down to the one visible at the
+// timestamp at. If that one is within the limits, loadRow returns it; otherwise c stays on key.
+func loadRow(rows *rowcache.Rows, c *history.Cursor, key []byte, at hlc.Timestamp) (visible history.Version, isLoaded bool) {
+	rows.AddKey(key)
+	startBytes := rows.GetSizeBytes()
+	for count, isOnKey := 1, c.IsValid; ; count++ {
+		if visible = (history.Version{IsTombstone: true}); isOnKey {
+			visible = c.Version
+		}
+		visible = rows.AddVersion(visible)
+		if isLoaded = visible.Timestamp <= at; isLoaded || count == maxFillVersionCount || rows.GetSizeBytes()-startBytes > maxRunFillBytes {
+			return visible, isLoaded
+		}
+		isOnKey = c.MoveToNextVersion() && !c.IsNewKey
+	}
+}
+
+// runLimits bounds a run fill.
+type runLimits struct {
+	keyCount int
+	// stopsAtCachedRows ends the fill at a sampled key whose row is cached.
+	stopsAtCachedRows bool
+}
+
+// loadedRun describes a run fill.
+type loadedRun struct {
+	// isStarted is false if other fills have made this one unnecessary or too many.
+	isStarted, hasVisibleKey bool
+	// nextKey is the first key that a limit excluded, or nil.
+	nextKey []byte
+	// validFrom is the newest tombstone of the keys that were omitted.
+	validFrom hlc.Timestamp
+}
+
+// fillRun loads a run that starts where span starts, with the rows of its keys, for reads at the timestamp at.
+// The run ends with span, at the next run or at a limit.
+func (s *Store) fillRun(span meta.Span, at hlc.Timestamp, limits runLimits) (loadedRun, error) {
+	fill, span := s.cache.StartRunFill(span, at)
+	if fill == nil {
+		return loadedRun{}, nil
+	}
+	s.engineReadCount.Add(1)
+	rows := s.cache.AcquireRows(at)
+	defer rows.Release()
+	loaded, err := s.loadRun(rows, span, at, limits)
+	if err != nil {
+		rows = nil
+	}
+	s.cache.FinishRunFill(fill, rows, loaded.nextKey, loaded.validFrom)
+	return loaded, err
+}
+
+// loadRun loads the rows of span, except those of keys whose newest version is a tombstone at or below at.
+func (s *Store) loadRun(rows *rowcache.Rows, span meta.Span, at hlc.Timestamp, limits runLimits) (loadedRun, error) {
+	loaded := loadedRun{isStarted: true}
+	c, err := s.versions.OpenCursor(span)
+	if err != nil {
+		return loaded, err
+	}
+	keyCount, deletedCount, listBytes := 0, 0, 0
+	for c.SeekKey(span.Start); c.IsValid; {
+		if keyCount == limits.keyCount || deletedCount == maxRunDeletedCount || listBytes >= s.cache.GetMaxListBytes() || rows.GetSizeBytes() >= maxRunFillBytes ||
+			limits.stopsAtCachedRows && (keyCount+1)%cachedRowSampleInterval == 0 && s.cache.HasVersion(c.Key, at) {
+			loaded.nextKey = cloneKey(c.Key)
+			break
+		}
+		if c.IsTombstone && c.Timestamp <= at {
+			loaded.validFrom, deletedCount = max(loaded.validFrom, c.Timestamp), deletedCount+1
+			c.MoveToNextKey()
+			continue
+		}
+		keyCount, listBytes = keyCount+1, listBytes+len(c.Key)+rowcache.ListedKeyBytes
+		if oldest, _ := loadRow(rows, c, c.Key, at); oldest.Timestamp != 0 { // otherwise c has left the key
+			loaded.hasVisibleKey = true
+			c.MoveToNextKey()
+		}
+	}
+	return loaded, c.Close()
+}

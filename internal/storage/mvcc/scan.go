@@ -1,0 +1,124 @@
+package mvcc
+
+import (
+	"cmp"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
+)
+
+const (
+	// maxRunFillsPerRead keeps one large read from flushing the cache or paying twice for all its rows.
+	maxRunFillsPerRead = 4
+	// maxScanMissCount is how many rows a scan looks up in the engine before it scans the rest there.
+	maxScanMissCount = 8
+	// scanAdmissionInterval is the share of scans that may fill a full cache. A fill triples the cost of a scan,
+	// and only spans that are scanned repeatedly repay it.
+	scanAdmissionInterval = 8
+	// minRunKeyCount keeps short scans from cutting the key space into tiny runs.
+	minRunKeyCount = 32
+)
+
+// Scan writes to rows the keys in span that exist at the timestamp at, in order. It stops after rowLimit
+// rows, or after the row with which keys and values reach byteLimit; a byteLimit of zero means no limit.
+// resumeKey is the first existing key that was not written, or nil if there is none.
+// After an error, discard the rows written.
+func (s *Store) Scan(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
+	scan := fillingScan{
+		rowLoader: rowLoader{store: s, at: max(at, 0)}, span: span, remainingRunFills: maxRunFillsPerRead,
+		output: rowcache.ScanOutput{Rows: rows, RowLimit: rowLimit, ByteLimit: byteLimit},
+	}
+	if s.cache == nil || !scan.scanThroughCache() {
+		scan.err = cmp.Or(scan.err, s.scanEngine(scan.span, at, &scan.output))
+	}
+	return scan.output.ResumeKey, scan.closeLoader()
+}
+
+// ScanCached is Scan for a caller that must not wait for the disk, or for a long series of absent keys. It may return ErrNotCached.
+func (s *Store) ScanCached(span meta.Span, at hlc.Timestamp, rowLimit, byteLimit int, rows meta.RowWriter) (resumeKey []byte, err error) {
+	if s.cache == nil {
+		return nil, ErrNotCached
+	}
+	output := rowcache.ScanOutput{Rows: rows, RowLimit: rowLimit, ByteLimit: byteLimit}
+	if reason, _ := s.cache.Scan(span, max(at, 0), &output); reason != rowcache.StopComplete {
+		return nil, ErrNotCached
+	}
+	return output.ResumeKey, nil
+}
+
+func (s *Store) scanEngine(span meta.Span, at hlc.Timestamp, output *rowcache.ScanOutput) error {
+	s.engineReadCount.Add(1)
+	c, err := s.versions.OpenCursor(span)
+	if err != nil {
+		return err
+	}
+	for c.SeekKey(span.Start); c.IsValid; {
+		if !c.SkipNewerVersions(at) {
+			continue
+		}
+		if !output.AddVersion(c.Key, c.Version) {
+			break
+		}
+		c.MoveToNextKey()
+	}
+	return c.Close()
+}
+
+// fillingScan is a scan that loads what the cache lacks.
+type fillingScan struct {
+	rowLoader
+	// span is the part that is left.
+	span                         meta.Span
+	output                       rowcache.ScanOutput
+	remainingRunFills, missCount int
+	hasFilledRun                 bool
+}
+
+// scanThroughCache returns false where the engine is faster for the rest of the span.
+func (s *fillingScan) scanThroughCache() (isComplete bool) {
+	for s.err == nil {
+		var reason rowcache.StopReason
+		switch reason, s.span.Start = s.store.cache.Scan(s.span, s.at, &s.output); reason {
+		case rowcache.StopComplete:
+			return true
+		case rowcache.StopSkipLimit:
+		case rowcache.StopUncacheable:
+			return false
+		case rowcache.StopMissingRun:
+			if !s.tryRunFill() {
+				return false
+			}
+		case rowcache.StopMissingRow:
+			if s.missCount++; s.missCount > maxScanMissCount {
+				return false
+			}
+			if !s.output.AddVersion(s.span.Start, s.loadVersion(s.span.Start)) {
+				return true
+			}
+			s.span.Start = append(s.span.Start, 0)
+		}
+	}
+	return true
+}
+
+// tryRunFill loads the next run, if that is worthwhile.
+func (s *fillingScan) tryRunFill() bool {
+	store, hasRoom := s.store, s.store.cache.HasRoom()
+	// A short scan would load a tiny run, or wait for rows that it does not need.
+	if hasRoom && s.output.RowLimit < minRunKeyCount {
+		store.requestReadAhead(s.span.Start, s.at, true)
+		return false
+	}
+	if s.remainingRunFills == 0 || !hasRoom && !s.hasFilledRun && store.uncoveredScanCount.Add(1)%scanAdmissionInterval != 0 {
+		return false
+	}
+	keyCount := max(min(s.output.RowLimit, maxRunKeyCount-1)+1, minRunKeyCount)
+	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount})
+	// A run without a visible key costs no more than skipping its keys in the engine, and spares the next scans that.
+	if loaded.hasVisibleKey || !store.cache.HasRun(s.span.Start, s.at) {
+		s.remainingRunFills--
+	}
+	s.err, s.hasFilledRun = err, true
+	return loaded.isStarted
+}

@@ -1,0 +1,163 @@
+package rowcache
+
+import (
+	"bytes"
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
+)
+
+const (
+	// MaxLookupCount is how many lookups overlap their cache misses.
+	MaxLookupCount = prefetch.GroupSize
+	// maxStepCount bounds a search within a row. Beyond it, storage is faster.
+	maxStepCount = 96
+	// entryWindowLength entries of a directory are prefetched around the estimate.
+	entryWindowLength = 12
+)
+
+// Reader is a read in progress, which must not wait for anything. What it returns is valid until Close.
+// It sees at least the commits that precede each of its calls.
+type Reader struct {
+	cache *Cache
+	pin   arena.Pin
+}
+
+// OpenReader starts a read.
+func (c *Cache) OpenReader() Reader { return Reader{c, c.memory.Pin()} }
+
+// Close ends the read.
+func (r Reader) Close() { r.pin.Release() }
+
+// Lookup is the search for the version of a key that is visible at a timestamp.
+type Lookup struct {
+	Key []byte
+	At  hlc.Timestamp
+	// IsCached is true if the cache knows the answer.
+	IsCached bool
+
+	// entryIndex is one more than the estimate within the directory at current, or zero.
+	entryIndex int32
+	hash       keyHash
+	// current is the record of the next step, and in the end the visible version or nil.
+	current *record
+}
+
+// GetVersion returns the answer of a lookup with IsCached, which is a tombstone if the key is absent.
+func (l *Lookup) GetVersion() history.Version {
+	if l.current == nil {
+		return history.Version{IsTombstone: true}
+	}
+	return l.current.getVersion()
+}
+
+// PrepareLookup returns a lookup for FindVersions, and prefetches its bucket.
+func (c *Cache) PrepareLookup(key []byte, at hlc.Timestamp) Lookup {
+	return Lookup{Key: key, At: at, hash: c.table.prefetchKey(key)}
+}
+
+// FindVersions completes up to MaxLookupCount lookups. All take each step together, so that their cache misses overlap.
+func (r Reader) FindVersions(lookups []Lookup) {
+	c := r.cache
+	var isFenced [MaxLookupCount]bool
+	for index := range lookups {
+		// The fence is checked first, because stale rows are removed before it is lifted.
+		if isFenced[index] = c.fences.containsKey(lookups[index].Key); !isFenced[index] {
+			lookups[index].current = c.table.prefetchRow(lookups[index].hash)
+		}
+	}
+	var buffer [MaxLookupCount]uint8
+	pending := buffer[:0]
+	for index := range lookups {
+		l := &lookups[index]
+		if l.current != nil && !bytes.Equal(l.current.getKey(), l.Key) {
+			l.current = c.table.findNewest(l.hash, l.Key)
+		}
+		if l.current != nil {
+			if l.current.markReferenced(); c.advanceLookup(l) {
+				pending = append(pending, uint8(index))
+			}
+		}
+	}
+	c.finishLookups(lookups, pending)
+	for index := range lookups {
+		if l := &lookups[index]; !l.IsCached && !isFenced[index] {
+			found, isCovered := r.findRun(l.Key)
+			l.current, l.IsCached = nil, isCovered && found.isValidAt(l.At) && (l.At < found.getFirstWrite() || !found.hasKey(l.Key))
+		}
+	}
+}
+
+// finishLookups advances the lookups at the indexes pending until they end.
+func (c *Cache) finishLookups(lookups []Lookup, pending []uint8) {
+	for stepCount := 0; len(pending) > 0 && stepCount < maxStepCount; stepCount++ {
+		remaining := pending[:0]
+		for _, index := range pending {
+			if c.advanceLookup(&lookups[index]) {
+				remaining = append(remaining, index)
+			}
+		}
+		pending = remaining
+	}
+}
+
+// advanceLookup reads memory that the last step has prefetched, and prefetches that of the next step. It reports whether there is one.
+func (c *Cache) advanceLookup(l *Lookup) bool {
+	r := l.current
+	next := r.getOlder()
+	switch {
+	case r.timestamp > l.At:
+	case r.getKind() != kindDirectory:
+		r.prefetchBytes()
+		l.IsCached = true
+		return false
+	case l.entryIndex == 0 && r.asDirectory().length.Load() > minDirectoryLength:
+		index := r.asDirectory().estimateIndex(l.At)
+		l.entryIndex = int32(index + 1)
+		window := unsafe.Add(unsafe.Pointer(r), directoryBytes+max(index-entryWindowLength/2, 0)*entryBytes)
+		prefetch.LoadBytes(window, entryWindowLength*entryBytes)
+		return true
+	default:
+		next, l.entryIndex = link(r.asDirectory().findVersion(l.At, max(int(l.entryIndex)-1, 0))), 0
+	}
+	if !c.memory.IsValid(next.getAddress()) {
+		l.current, l.IsCached = nil, next == linkNone
+		return false
+	}
+	l.current = getRecord(c.memory, next.getAddress())
+	prefetch.LoadBytes(unsafe.Pointer(l.current), minDirectoryBytes)
+	return true
+}
+
+// findVisible is one lookup in the row that starts at newest, which may be nil.
+func (c *Cache) findVisible(newest *record, at hlc.Timestamp) Lookup {
+	lookups := [1]Lookup{{At: at, current: newest}}
+	if newest != nil {
+		c.finishLookups(lookups[:], []uint8{0})
+	}
+	return lookups[0]
+}
+
+func (r Reader) findRun(key []byte) (run, bool) {
+	found, isFound := r.cache.runs.findRun(r.cache.runs.published.Load(), key)
+	if isFound {
+		found.markReferenced()
+	}
+	return found, isFound
+}
+
+// HasVersion reports whether the row of key reaches back to the timestamp at.
+func (c *Cache) HasVersion(key []byte, at hlc.Timestamp) bool {
+	defer c.memory.Pin().Release()
+	return c.findVisible(c.table.findNewest(hashKey(key), key), at).IsCached
+}
+
+// HasRun reports whether the cache holds a list of keys around key that is not outdated at the timestamp at.
+func (c *Cache) HasRun(key []byte, at hlc.Timestamp) bool {
+	defer c.memory.Pin().Release()
+	found, isFound := c.runs.findRun(c.runs.published.Load(), key)
+	return isFound && at < found.getValidUntil()
+}

@@ -1,0 +1,134 @@
+package rowcache
+
+import (
+	"math"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
+)
+
+type recordKind uint8
+
+const (
+	kindValue recordKind = iota
+	kindTombstone
+	kindDirectory
+	kindRun
+)
+
+const (
+	// flagLive marks a record that the hash table or the run index points to.
+	flagLive uint32 = 1 << iota
+	// flagReferenced marks a live record that was read since it was written or relocated.
+	flagReferenced
+)
+
+const (
+	kindShift, keyLengthShift = 8, 16
+	recordHeaderBytes         = int(unsafe.Sizeof(record{}))
+)
+
+// record is the header of an allocation in the arena. The key and the value follow it.
+type record struct {
+	// state holds the flags, which change, and above them the kind and the key's length.
+	state       atomic.Uint32
+	valueLength uint32
+	timestamp   hlc.Timestamp
+	// older is a link, which never changes. A run has another use for it.
+	older atomic.Uint64
+}
+
+// link leads to the versions of a key before some timestamp: it is the address of a version, that of a directory
+// plus directoryBit, or one of the constants. One whose address has been freed means the same as linkUnknown.
+type link uint64
+
+const (
+	linkUnknown link = iota
+	// linkNone means that the key has no older version.
+	linkNone
+	directoryBit
+)
+
+func (l link) isDirectory() bool         { return l&directoryBit != 0 }
+func (l link) getAddress() arena.Address { return arena.Address(l &^ (arena.Alignment - 1)) }
+
+func getRecord(memory *arena.Arena, address arena.Address) *record {
+	return (*record)(memory.GetPointer(address))
+}
+
+func getRecordBytes(keyLength, valueLength int) int {
+	return (recordHeaderBytes + keyLength + valueLength + arena.Alignment - 1) &^ (arena.Alignment - 1)
+}
+
+func (r *record) getKind() recordKind { return recordKind(r.state.Load() >> kindShift) }
+func (r *record) getKeyLength() int   { return int(r.state.Load() >> keyLengthShift) }
+func (r *record) getOlder() link      { return link(r.older.Load()) }
+func (r *record) getSize() int        { return getRecordBytes(r.getKeyLength(), int(r.valueLength)) }
+func (r *record) isLive() bool        { return r.state.Load()&flagLive != 0 }
+func (r *record) isReferenced() bool  { return r.state.Load()&flagReferenced != 0 }
+
+func (r *record) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordHeaderBytes+r.getKeyLength()+int(r.valueLength))
+}
+
+func (r *record) getKey() []byte   { return r.getBytes()[recordHeaderBytes:][:r.getKeyLength()] }
+func (r *record) getValue() []byte { return r.getBytes()[recordHeaderBytes+r.getKeyLength():] }
+
+func (r *record) getVersion() history.Version {
+	return history.Version{Timestamp: r.timestamp, Value: r.getValue(), IsTombstone: r.getKind() == kindTombstone}
+}
+
+// prefetchStart prefetches the header and a short key, without reading the record.
+func (r *record) prefetchStart() { prefetch.LoadBytes(unsafe.Pointer(r), 2*recordHeaderBytes) }
+
+// prefetchBytes prefetches the key and the start of the value. r may be nil.
+func (r *record) prefetchBytes() {
+	if r != nil {
+		prefetch.LoadSlice(r.getBytes())
+	}
+}
+
+// markReferenced writes only the first time, so that readers of a hot key share its cache line.
+func (r *record) markReferenced() {
+	if !r.isReferenced() {
+		r.state.Or(flagReferenced)
+	}
+}
+
+// setUnshared stores to a header that no reader can see yet. An atomic store would wait for the cache line.
+func (r *record) setUnshared(state uint32, older link) {
+	*(*uint32)(unsafe.Pointer(&r.state)), *(*link)(unsafe.Pointer(&r.older)) = state, older
+}
+
+// allocateRecordLocked adds a record that is not live, and whose value the caller writes. It returns zero and nil if there is no room.
+func (c *Cache) allocateRecordLocked(head headIndex, kind recordKind, key []byte, valueLength int, timestamp hlc.Timestamp, older link) (arena.Address, *record) {
+	if len(key) > math.MaxUint16 {
+		return 0, nil
+	}
+	address := c.segments.allocateBytes(head, getRecordBytes(len(key), valueLength))
+	if address == 0 {
+		return 0, nil
+	}
+	r := getRecord(c.memory, address)
+	r.setUnshared(uint32(len(key))<<keyLengthShift|uint32(kind)<<kindShift, older)
+	r.valueLength, r.timestamp = uint32(valueLength), timestamp
+	copy(r.getKey(), key)
+	return address, r
+}
+
+// appendVersionLocked adds a version that is not live. It returns zero if there is no room.
+func (c *Cache) appendVersionLocked(head headIndex, key []byte, v history.Version, older link) arena.Address {
+	kind := kindValue
+	if v.IsTombstone {
+		kind = kindTombstone
+	}
+	address, r := c.allocateRecordLocked(head, kind, key, len(v.Value), v.Timestamp, older)
+	if r != nil {
+		copy(r.getValue(), v.Value)
+	}
+	return address
+}

@@ -1,0 +1,141 @@
+package rowcache
+
+import (
+	"math/bits"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
+)
+
+const (
+	// A segment, and so the largest record, is about 1/segmentShareDivisor of the cache.
+	segmentShareDivisor, minSegmentBytes, maxSegmentBytes = 64, 256, 4 << 20
+	// A full cache leaves 1/reserveShareDivisor of its segments to draining ones, to relocation and to pinned readers.
+	reserveShareDivisor, minReserveCount = 32, 3
+	// minSegmentCount is the lowest limit.
+	minSegmentCount = 8
+)
+
+func chooseSegmentBytes(cacheBytes int) int {
+	return min(max(1<<(bits.Len(uint(cacheBytes/segmentShareDivisor))-1), minSegmentBytes), maxSegmentBytes)
+}
+
+// headIndex selects an open segment. Most written versions are soon superseded and most other records are not,
+// so apart they leave segments that are nearly all garbage or nearly all live.
+type headIndex int
+
+const (
+	headWrites headIndex = iota
+	headFills
+	headCount
+)
+
+type segmentState uint8
+
+const (
+	stateFree segmentState = iota
+	stateOpen
+	stateSealed
+	// stateDraining follows cleaning. The records stay readable, since reads of the recent past need superseded versions.
+	stateDraining
+)
+
+// segment describes one segment of the arena.
+type segment struct {
+	state                          segmentState
+	index                          arena.SegmentIndex
+	usedBytes, liveBytes, rowCount int
+	// openNumber orders the segments by age.
+	openNumber int
+	// drainingSince is a reading of Cache.newestWrite.
+	drainingSince hlc.Timestamp
+}
+
+// segmentSet allocates records, and counts the live ones. It belongs to the cache's writer.
+type segmentSet struct {
+	memory       *arena.Arena
+	segmentBytes int
+	all          []segment
+	heads        [headCount]*segment
+	// draining is in the order of cleaning.
+	draining []*segment
+	// limit bounds the resident segments. activeCount counts the open and sealed ones, and openCount all that were ever opened.
+	limit, activeCount, openCount int
+	rowCount, liveBytes           int
+	// allocatedBytes and needsReview tell the cleaner what has happened since it last reset them.
+	allocatedBytes int
+	needsReview    bool
+}
+
+// getActiveLimit returns the number of active segments above which the cache is full.
+func (s *segmentSet) getActiveLimit() int {
+	return s.limit - max(s.limit/reserveShareDivisor, minReserveCount)
+}
+
+// allocateBytes returns zero if there is no room. It never frees anything.
+func (s *segmentSet) allocateBytes(index headIndex, sizeBytes int) arena.Address {
+	if sizeBytes > s.segmentBytes {
+		return 0
+	}
+	s.allocatedBytes += sizeBytes
+	head := s.heads[index]
+	if head == nil || head.usedBytes+sizeBytes > s.segmentBytes {
+		s.needsReview = true
+		taken, isTaken := s.memory.TakeSegment(s.limit)
+		if !isTaken {
+			return 0
+		}
+		if head != nil {
+			head.state = stateSealed
+		}
+		s.activeCount, s.openCount, head = s.activeCount+1, s.openCount+1, &s.all[taken]
+		*head, s.heads[index] = segment{state: stateOpen, index: taken, openNumber: s.openCount}, head
+	}
+	head.usedBytes += sizeBytes
+	return s.memory.GetStart(head.index) + arena.Address(head.usedBytes-sizeBytes)
+}
+
+// isActive reports whether address is valid, and its segment has not been cleaned.
+func (s *segmentSet) isActive(address arena.Address) bool {
+	return s.memory.IsValid(address) && s.all[s.memory.GetSegment(address)].state != stateDraining
+}
+
+// activateRecord makes a record live that no reader can see yet.
+func (s *segmentSet) activateRecord(address arena.Address) {
+	r := getRecord(s.memory, address)
+	r.setUnshared(r.state.Load()|flagLive, r.getOlder())
+	s.countRecord(address, r, 1)
+}
+
+// retireRecord undoes activateRecord. It ignores an address that is zero or freed.
+func (s *segmentSet) retireRecord(address arena.Address) {
+	if s.memory.IsValid(address) {
+		r := getRecord(s.memory, address)
+		r.state.And(^flagLive)
+		s.countRecord(address, r, -1)
+	}
+}
+
+func (s *segmentSet) countRecord(address arena.Address, r *record, sign int) {
+	owner, sizeBytes := &s.all[s.memory.GetSegment(address)], sign*r.getSize()
+	owner.liveBytes, s.liveBytes = owner.liveBytes+sizeBytes, s.liveBytes+sizeBytes
+	if r.getKind() != kindRun {
+		owner.rowCount, s.rowCount = owner.rowCount+sign, s.rowCount+sign
+	}
+}
+
+func (s *segmentSet) startDraining(cleaned *segment, now hlc.Timestamp) {
+	cleaned.state, cleaned.drainingSince = stateDraining, now
+	s.activeCount, s.draining = s.activeCount-1, append(s.draining, cleaned)
+}
+
+// freeDrained frees the segments that have been draining since before cutoff, and as many more as the next allocations need.
+// Their rows that are still live are evicted: a slot with a stale address is empty.
+func (s *segmentSet) freeDrained(cutoff hlc.Timestamp) {
+	for len(s.draining) > 0 && (s.draining[0].drainingSince < cutoff || s.activeCount+len(s.draining)+int(headCount) > s.limit) {
+		oldest := s.draining[0]
+		s.draining, s.liveBytes, s.rowCount = s.draining[1:], s.liveBytes-oldest.liveBytes, s.rowCount-oldest.rowCount
+		s.memory.FreeSegment(oldest.index)
+		*oldest = segment{}
+	}
+}

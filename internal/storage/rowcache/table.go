@@ -1,0 +1,161 @@
+package rowcache
+
+import (
+	"bytes"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
+)
+
+const (
+	slotsPerBucket = 16 // two cache lines, which overflow a tenth as often as one
+	bucketBytes    = int(unsafe.Sizeof(bucket{}))
+	// A slot has tagBits of the hash. The other bits hold an aligned address.
+	tagBits = 64 - arena.AddressBits + 3
+	tagMask = 1<<tagBits - 1
+	// A table of at least minStagedTableBytes uses only initialTableBytes until that is half full,
+	// so that a node with few keys does not touch all of it.
+	initialTableBytes   = 2 << 20
+	minStagedTableBytes = 4 * initialTableBytes
+)
+
+// slot holds the address of a row's newest version. It is empty if that is not valid.
+type slot struct{ word atomic.Uint64 }
+
+type bucket [slotsPerBucket]slot
+
+func (s *slot) setRow(hash keyHash, address arena.Address) {
+	s.word.Store(uint64(address)/arena.Alignment<<tagBits | uint64(hash)&tagMask)
+}
+
+func (s *slot) getAddress() arena.Address {
+	return arena.Address(s.word.Load() >> tagBits * arena.Alignment)
+}
+
+// getMatch returns the address if the tag is that of hash, and otherwise zero.
+func (s *slot) getMatch(hash keyHash) arena.Address {
+	if word := s.word.Load(); (word^uint64(hash))&tagMask == 0 {
+		return arena.Address(word >> tagBits * arena.Alignment)
+	}
+	return 0
+}
+
+// rowTable is a set-associative hash table: a key has one bucket, and a full bucket evicts a row.
+type rowTable struct {
+	memory          *arena.Arena
+	words           []uint64 // the memory of buckets
+	buckets         []bucket
+	usedBucketCount atomic.Uint64
+}
+
+func (t *rowTable) initializeTable(memory *arena.Arena, sizeBytes int) error {
+	bucketCount := sizeBytes / bucketBytes
+	words, err := arena.AllocateWords(memory, bucketCount*slotsPerBucket)
+	if err != nil {
+		return err
+	}
+	t.memory, t.words, t.buckets = memory, words, unsafe.Slice((*bucket)(unsafe.Pointer(&words[0])), bucketCount)
+	if sizeBytes >= minStagedTableBytes {
+		bucketCount = initialTableBytes / bucketBytes
+	}
+	t.usedBucketCount.Store(uint64(bucketCount))
+	return nil
+}
+
+// needsExpansion reports whether the table should expand.
+func (t *rowTable) needsExpansion(rowCount int) bool {
+	bucketCount := int(t.usedBucketCount.Load())
+	return bucketCount < len(t.buckets) && rowCount > bucketCount*slotsPerBucket/2
+}
+
+// expandBuckets starts using all buckets. It empties the table, and returns the addresses of its rows.
+func (t *rowTable) expandBuckets() []arena.Address {
+	usedBuckets := t.buckets[:t.usedBucketCount.Load()]
+	addresses := make([]arena.Address, 0, len(usedBuckets)*slotsPerBucket)
+	for bucketIndex := range usedBuckets {
+		for index := range slotsPerBucket {
+			slot := &usedBuckets[bucketIndex][index]
+			if address := slot.getAddress(); t.memory.IsValid(address) {
+				addresses = append(addresses, address)
+			}
+			slot.setRow(0, 0)
+		}
+	}
+	t.usedBucketCount.Store(uint64(len(t.buckets)))
+	return addresses
+}
+
+func (t *rowTable) getBucket(hash keyHash) *bucket {
+	index, _ := bits.Mul64(uint64(hash), t.usedBucketCount.Load())
+	return &t.buckets[index]
+}
+
+func (t *rowTable) getSizeBytes() int { return len(t.buckets) * bucketBytes }
+
+// findRow returns the slot and address of key's row, or nil and zero.
+func (t *rowTable) findRow(hash keyHash, key []byte) (*slot, arena.Address) {
+	bucket := t.getBucket(hash)
+	for index := range bucket {
+		if address := bucket[index].getMatch(hash); address != 0 && t.memory.IsValid(address) && bytes.Equal(getRecord(t.memory, address).getKey(), key) {
+			return &bucket[index], address
+		}
+	}
+	return nil, 0
+}
+
+// findNewest returns the newest version of key, or nil.
+func (t *rowTable) findNewest(hash keyHash, key []byte) *record {
+	if slot, address := t.findRow(hash, key); slot != nil {
+		return getRecord(t.memory, address)
+	}
+	return nil
+}
+
+// findFreeSlot returns an empty slot for hash, or else preferably one whose row has not been read.
+func (t *rowTable) findFreeSlot(hash keyHash) *slot {
+	bucket := t.getBucket(hash)
+	for index := range bucket {
+		if !t.memory.IsValid(bucket[index].getAddress()) {
+			return &bucket[index]
+		}
+	}
+	const probeCount = 4 // Each costs a cache miss.
+	index := hash >> tagBits % slotsPerBucket
+	for count := 1; count < probeCount && getRecord(t.memory, bucket[index].getAddress()).isReferenced(); count++ {
+		index = (index + 1) % slotsPerBucket
+	}
+	return &bucket[index]
+}
+
+// prefetchKey prefetches the bucket of key, and returns its hash.
+func (t *rowTable) prefetchKey(key []byte) keyHash {
+	hash := hashKey(key)
+	prefetch.LoadObject(t.getBucket(hash))
+	return hash
+}
+
+// prefetchRow prefetches and returns the first row that may have hash, or nil.
+func (t *rowTable) prefetchRow(hash keyHash) *record {
+	bucket := t.getBucket(hash)
+	for index := range bucket {
+		if address := bucket[index].getMatch(hash); address != 0 && t.memory.IsValid(address) {
+			r := getRecord(t.memory, address)
+			r.prefetchStart()
+			return r
+		}
+	}
+	return nil
+}
+
+// prefetchRows hashes keys, and prefetches their buckets and then their rows.
+func (t *rowTable) prefetchRows(keys [][]byte, hashes *[prefetch.GroupSize]keyHash) {
+	for index, key := range keys {
+		hashes[index] = t.prefetchKey(key)
+	}
+	for _, hash := range hashes[:len(keys)] {
+		t.prefetchRow(hash)
+	}
+}
