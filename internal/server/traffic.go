@@ -147,3 +147,13 @@ func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 	return result, refusal
 }
 
+// ReadPoints gives each sampled read the time of its whole batch.
+func (s *timedStore) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
+	if rand.IntN(readSamplingRatio) >= len(reads) {
+		s.Store.ReadPoints(reads, output)
+		return
+	}
+	startedAt := s.meter.time.ReadMonotonic()
+	s.Store.ReadPoints(reads, output)
+	s.meter.readLatency.Observe(s.meter.time.ReadMonotonic().Sub(startedAt).Seconds())
+}

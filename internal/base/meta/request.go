@@ -69,6 +69,24 @@ type RowWriter interface {
 	WriteRow(key, value []byte, timestamp hlc.Timestamp)
 }
 
+// PointRead is a Read of one key, with a RangeID and with ReadExact or ReadBounded, as part of a batch.
+type PointRead struct {
+	RangeID   RangeID
+	Timestamp hlc.Timestamp
+	Key       []byte
+	// Index is the caller's.
+	Index int
+	Mode  ReadMode
+	// IsAnswered is set once a PointWriter has taken the answer.
+	IsAnswered bool
+}
+
+// PointWriter receives the answers of a batch of reads.
+type PointWriter interface {
+	// WritePoint must copy value, and must not block. timestamp is zero if the key is absent. It returns false to decline the answer.
+	WritePoint(read *PointRead, result ReadResult, value []byte, timestamp hlc.Timestamp) bool
+}
+
 // ReadResult describes a successful Read.
 type ReadResult struct {
 	Timestamp     hlc.Timestamp

@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
 // replicaIndex finds replicas by range ID and by key. Lookups are safe for concurrent use.
@@ -17,8 +18,11 @@ type replicaIndex struct {
 	// concurrent map costs five. The first level is replaced when it changes.
 	byID atomic.Pointer[[]*indexPage]
 
-	mutex   sync.RWMutex
-	byStart *btree.BTreeG[indexEntry]
+	_ [128]byte // keeps what readers write out of the cache line of byID
+	// pointReadCount selects the reads of ReadPoints that are sampled. A counter per replica would cost each a cache miss.
+	pointReadCount atomic.Uint32
+	mutex          sync.RWMutex
+	byStart        *btree.BTreeG[indexEntry]
 }
 
 const indexPageSize = 512
@@ -116,6 +120,25 @@ func (x *replicaIndex) visitFrom(key []byte, visit func(indexEntry) bool) {
 		return false
 	})
 	x.byStart.AscendGreaterOrEqual(first, visit)
+}
+
+// prefetchViews prefetches the replicas and views of up to prefetch.GroupSize ranges. It is safe for concurrent use.
+func (x *replicaIndex) prefetchViews(rangeIDs []meta.RangeID) {
+	for _, rangeID := range rangeIDs {
+		if slot := x.findSlot(rangeID); slot != nil {
+			prefetch.LoadObject(slot.view.Load())
+			if r := slot.replica.Load(); r != nil {
+				prefetch.LoadObject(&r.view)
+			}
+		}
+	}
+	for _, rangeID := range rangeIDs {
+		if slot := x.findSlot(rangeID); slot != nil {
+			if v := slot.view.Load(); v != nil {
+				prefetch.LoadObject(v.info.Descriptor)
+			}
+		}
+	}
 }
 
 // The remaining methods run on the store's thread, the only writer, and so need no lock.

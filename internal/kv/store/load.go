@@ -88,9 +88,14 @@ func (s *Store) GetLoad() meta.NodeLoad {
 // sampleLoad counts a request, and passes on the key of every few thousandth. It is safe for concurrent use.
 func (r *localReplica) sampleLoad(key []byte, units uint32) {
 	if r.loadUnits.Add(units)%unitsPerSample < units {
-		sample := bytes.Clone(key)
-		r.store.postTask(func() { r.addSample(sample) })
+		r.postSample(key)
 	}
+}
+
+// postSample counts unitsPerSample of load at key. It is safe for concurrent use.
+func (r *localReplica) postSample(key []byte) {
+	sample := bytes.Clone(key)
+	r.store.postTask(func() { r.addSample(sample) })
 }
 
 func (r *localReplica) addSample(key []byte) {

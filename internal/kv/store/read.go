@@ -30,6 +30,7 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 	}
 
 	// The storage view opens only now, so it includes everything that the closed timestamp covers.
+	var resumeKey []byte
 	var err error
 	switch {
 	case !read.IsScan && read.IsCacheOnly:
@@ -37,9 +38,9 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 	case !read.IsScan:
 		err = s.data.Get(read.Keys, result.Timestamp, rows)
 	case read.RowLimit > 0 && read.IsCacheOnly:
-		result.ResumeKey, err = s.data.ScanCached(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
+		resumeKey, err = s.data.ScanCached(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
 	case read.RowLimit > 0:
-		result.ResumeKey, err = s.data.Scan(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
+		resumeKey, err = s.data.Scan(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
 	}
 	if errors.Is(err, mvcc.ErrNotCached) {
 		return meta.ReadResult{}, meta.ErrNotCached
@@ -56,9 +57,13 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 		}
 	}
 	r.sampleLoad(getFirstKey(read), readLoadUnits)
-	result.Generation = s.config.Generation
-	result.IsLeaseholder = before.info.Leaseholder == s.config.NodeID
+	result = s.newReadResult(before, result.Timestamp)
+	result.ResumeKey = resumeKey
 	return result, nil
+}
+
+func (s *Store) newReadResult(v *view, at hlc.Timestamp) meta.ReadResult {
+	return meta.ReadResult{Timestamp: at, Generation: s.config.Generation, IsLeaseholder: v.info.Leaseholder == s.config.NodeID}
 }
 
 // checkView refuses a read whose data the replica does not hold.

@@ -16,6 +16,10 @@ type discardedRows struct{}
 
 func (discardedRows) WriteRow(_, _ []byte, _ hlc.Timestamp) {}
 
+func (discardedRows) WritePoint(*meta.PointRead, meta.ReadResult, []byte, hlc.Timestamp) bool {
+	return true
+}
+
 // BenchmarkReadManyReplicas reads one cached key of a random replica, in batches as a connection does.
 func BenchmarkReadManyReplicas(b *testing.B) {
 	const replicaCount, batchLength, keyBytes = 83_000, 32, len("shipment/0000000000")
@@ -39,21 +43,20 @@ func BenchmarkReadManyReplicas(b *testing.B) {
 		b.Fatal(err)
 	}
 	var keyBuffer []byte
-	keys, rangeIDs := make([][]byte, 1<<20), make([]meta.RangeID, 1<<20)
-	for i := range keys {
+	reads := make([]meta.PointRead, 1<<20)
+	for i := range reads {
 		index := rand.IntN(replicaCount)
 		keyBuffer = appendKey(keyBuffer, index)
-		keys[i], rangeIDs[i] = keyBuffer[len(keyBuffer)-keyBytes:], ranges[index].Descriptor.RangeID
-	}
-	read := meta.Read{Mode: meta.ReadBounded}
-	for count := 0; b.Loop(); count++ {
-		i := count % len(keys)
-		if i%batchLength == 0 {
-			s.PrefetchReads(rangeIDs[i:i+batchLength], keys[i:i+batchLength])
-		}
-		read.RangeID, read.Keys = rangeIDs[i], keys[i:i+1]
-		if _, refusal := s.Read(&read, discardedRows{}); refusal != nil {
+		reads[i] = meta.PointRead{RangeID: ranges[index].Descriptor.RangeID, Mode: meta.ReadBounded, Key: keyBuffer[len(keyBuffer)-keyBytes:]}
+		if _, refusal := s.Read(&meta.Read{RangeID: reads[i].RangeID, Mode: meta.ReadBounded, Keys: [][]byte{reads[i].Key}}, discardedRows{}); refusal != nil {
 			b.Fatal(refusal)
+		}
+	}
+	for count := 0; b.Loop(); count++ {
+		if i := count % len(reads); i%batchLength == 0 {
+			if s.ReadPoints(reads[i:i+batchLength], discardedRows{}); !reads[i].IsAnswered {
+				b.Fatalf("key %q was not answered", reads[i].Key)
+			}
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (s *Store) visitNamedReplicas(ranges []meta.RangeGeneration, visit func(ind
 		for i, named := range group {
 			rangeIDs[i] = named.RangeID
 		}
-		s.prefetchReplicas(rangeIDs[:len(group)])
+		s.replicas.prefetchViews(rangeIDs[:len(group)])
 		for _, named := range group {
 			visit(index, s.replicas.getReplica(named.RangeID))
 			index++

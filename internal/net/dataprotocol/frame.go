@@ -125,14 +125,6 @@ func (r *FrameReader) TakeFrame() (Frame, bool) {
 	return frame, true
 }
 
-// PeekFrames iterates over the frames that have arrived in full, and leaves them to TakeFrame.
-func (r *FrameReader) PeekFrames(yield func(Frame) bool) {
-	lookahead := FrameReader{unread: r.unread}
-	for frame, isComplete := lookahead.TakeFrame(); isComplete && yield(frame); {
-		frame, isComplete = lookahead.TakeFrame()
-	}
-}
-
 // Fill reads from the source once. It may be called only after TakeFrame has returned false.
 func (r *FrameReader) Fill() error {
 	frameBytes := r.GetNextFrameBytes()

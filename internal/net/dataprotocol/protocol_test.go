@@ -160,3 +160,29 @@ func reencodeFrame(frame Frame) (encoded []byte) {
 	}
 	return encoded
 }
+
+func FuzzPointReadAgreesWithDecode(f *testing.F) {
+	for _, request := range []ReadRequest{
+		{Read: meta.Read{RangeID: 300, Mode: meta.ReadExact, Timestamp: 5, Keys: [][]byte{[]byte("key")}}, CanClose: true},
+		{Read: meta.Read{Mode: meta.ReadBounded, Keys: [][]byte{make([]byte, meta.MaxKeyBytes+1)}}},
+		{Read: meta.Read{Mode: meta.ReadExact, Keys: [][]byte{{1}}}, NeedsLeaseholder: true},
+		{Read: meta.Read{Mode: meta.ReadStrong, Keys: [][]byte{{1}}}},
+	} {
+		f.Add(request.AppendTo(nil, 1)[HeaderBytes:])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var point meta.PointRead
+		var request ReadRequest
+		isExpected := request.Decode(body) == nil && request.Validate() == nil &&
+			len(request.Keys) == 1 && request.Mode != meta.ReadStrong && !request.NeedsLeaseholder && !request.ChecksRange
+		if !DecodePointRead(body, &point) {
+			// Only the encoding of AppendTo has to be recognized.
+			isExpected = isExpected && bytes.Equal(body, request.AppendTo(nil, 1)[HeaderBytes:])
+			if isExpected {
+				t.Fatalf("%+v was not decoded as a point read", request)
+			}
+		} else if !isExpected || point.RangeID != request.RangeID || point.Mode != request.Mode || point.Timestamp != request.Timestamp || !bytes.Equal(point.Key, request.Keys[0]) {
+			t.Fatalf("the point read is %+v, and the request %+v", point, request)
+		}
+	})
+}

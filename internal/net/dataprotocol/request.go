@@ -55,6 +55,15 @@ type ReadRequest struct {
 	LeaseSequence meta.LeaseSequence
 }
 
+// The flags of a read, in the order of AppendTo.
+const (
+	flagScan = 1 << iota
+	flagCanClose
+	flagNeedsLeaseholder
+	flagChecksRange
+	flagTrustsLease
+)
+
 // GetFirstKey returns the key by which the read's range is looked up.
 func (r *ReadRequest) GetFirstKey() []byte {
 	if len(r.Keys) > 0 {
@@ -103,8 +112,8 @@ func (r *ReadRequest) Decode(body []byte) error {
 	r.Mode = wire.ReadInt[meta.ReadMode](decoder)
 	r.Timestamp = readTimestamp(decoder)
 	flags := wire.ReadInt[uint8](decoder)
-	r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0
-	r.TrustsLease = flags&16 != 0
+	r.IsScan, r.CanClose, r.NeedsLeaseholder = flags&flagScan != 0, flags&flagCanClose != 0, flags&flagNeedsLeaseholder != 0
+	r.ChecksRange, r.TrustsLease = flags&flagChecksRange != 0, flags&flagTrustsLease != 0
 	if r.ChecksRange {
 		r.Generation, r.LeaseSequence = wire.ReadInt[meta.Generation](decoder), wire.ReadInt[meta.LeaseSequence](decoder)
 	}
@@ -121,6 +130,22 @@ func (r *ReadRequest) Decode(body []byte) error {
 		r.Keys = append(r.Keys, decoder.ReadBytes())
 	}
 	return decoder.Finish()
+}
+
+// DecodePointRead is Decode and Validate for the most frequent request. It returns false for any other body. The key aliases body.
+func DecodePointRead(body []byte, read *meta.PointRead) bool {
+	// The mode, the flags and the key count of a point read take one byte each.
+	const flagsOffset, keyCountOffset, keyLengthOffset = 1 + timestampBytes, 2 + timestampBytes, 3 + timestampBytes
+	rangeID, size := binary.Uvarint(body)
+	if size <= 0 || len(body) <= size+keyLengthOffset {
+		return false
+	}
+	body = body[size:]
+	keyLength, size := binary.Uvarint(body[keyLengthOffset:])
+	read.RangeID, read.Mode, read.IsAnswered = meta.RangeID(rangeID), meta.ReadMode(body[0]), false
+	read.Timestamp, read.Key = hlc.Timestamp(binary.LittleEndian.Uint64(body[1:])), body[keyLengthOffset+max(size, 0):]
+	return size > 0 && keyLength == uint64(len(read.Key)) && keyLength > 0 && keyLength <= meta.MaxKeyBytes && read.Timestamp >= 0 &&
+		(read.Mode == meta.ReadExact || read.Mode == meta.ReadBounded) && body[flagsOffset]&^(flagCanClose|flagTrustsLease) == 0 && body[keyCountOffset] == 1
 }
 
 // Validate checks the request against the limits.

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
@@ -18,30 +17,30 @@ const (
 	helloTimeout = 10 * time.Second
 	// refreshInterval is how often a busy connection is authorized again.
 	refreshInterval = time.Second
-	// maxPrefetchedRequestBytes spares requests with many keys, which the store prefetches by itself, a second decoding.
-	maxPrefetchedRequestBytes = 256
-	maxHelloBytes             = 16 << 10
+	maxHelloBytes   = 16 << 10
 )
 
 // connection is one client's stream. While its goroutine is blocked in a write it reads no requests,
 // which is the backpressure on a slow client.
 type connection struct {
-	service    *Service
-	stream     net.Conn
-	client     *admission.Conn
-	memory     *budget.Share
-	largeReads largeReadQueue
+	service *Service
+	stream  net.Conn
+	client  *admission.Conn
+	memory  *budget.Share
+	// Reads that take long leave the goroutine. Those that the cache can answer never queue behind the others.
+	largeReads, uncachedReads largeReadQueue
+	misses                    missQueue
 
 	// Used only by the connection's goroutine.
-	reader             *dataprotocol.FrameReader
-	inline             responder
-	request            dataprotocol.ReadRequest
-	prefetchedKeys     [prefetch.GroupSize][]byte
-	prefetchedRangeIDs [prefetch.GroupSize]meta.RangeID
-	authorize          AuthorizeFunc
-	token              string
-	canWrite           bool
-	authorizedAt       hlc.Instant
+	reader       *dataprotocol.FrameReader
+	inline       responder
+	request      dataprotocol.ReadRequest
+	points       pointBatch
+	newMisses    []*deferredRead
+	authorize    AuthorizeFunc
+	token        string
+	canWrite     bool
+	authorizedAt hlc.Instant
 
 	// writeMutex keeps frames whole.
 	writeMutex sync.Mutex
@@ -52,7 +51,8 @@ type connection struct {
 func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *connection {
 	client := admission.FindConn(stream)
 	c := &connection{service: service, stream: stream, client: client, memory: client.OpenShare(service.memory), authorize: authorize}
-	c.largeReads.bufferTokens = make(chan struct{}, maxLargeBuffers)
+	c.largeReads.bufferTokens, c.uncachedReads.bufferTokens = make(chan struct{}, maxLargeBuffers), make(chan struct{}, maxLargeBuffers)
+	c.points.replies = &c.inline
 	inlineMemory, completionMemory := c.memory.NewReservation(), c.memory.NewReservation()
 	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory}
 	c.completions.responder = responder{service: service, store: &service.backgroundReader, memory: &completionMemory}
@@ -120,6 +120,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 // serveRequests alternates between one read of the stream and one write, until either fails.
 func (c *connection) serveRequests() {
 	defer c.inline.resetBuffer()
+	defer c.flushMisses()
 	for {
 		bufferBytes := c.client.GetBufferBytes()
 		c.inline.freeBytes = bufferBytes
@@ -131,41 +132,29 @@ func (c *connection) serveRequests() {
 		} else if c.reader.Fill() != nil {
 			return
 		}
-		if c.renewAuthorization() != nil {
-			return
-		}
-		for frameCount := c.prefetchKeys(); frameCount > 0; frameCount = c.prefetchKeys() {
-			for range frameCount {
-				frame, _ := c.reader.TakeFrame()
-				if !c.handleFrame(frame) || c.inline.needsFlush() && !c.flushReplies(&c.inline) {
-					return
-				}
-			}
-		}
-		if !c.flushReplies(&c.inline) {
+		if c.renewAuthorization() != nil || !c.serveFrames() {
 			return
 		}
 	}
 }
 
-// prefetchKeys lets the store overlap the cache misses of the next frames' reads, and returns how many frames that covers.
-func (c *connection) prefetchKeys() (frameCount int) {
-	rangeIDs, keys := c.prefetchedRangeIDs[:0], c.prefetchedKeys[:0]
-	for frame := range c.reader.PeekFrames {
-		if frame.Kind == dataprotocol.KindRead && len(frame.Body) <= maxPrefetchedRequestBytes &&
-			c.request.Decode(frame.Body) == nil && len(c.request.Keys) > 0 {
-			rangeIDs, keys = append(rangeIDs, c.request.RangeID), append(keys, c.request.Keys[0])
-		}
-		if frameCount++; frameCount == len(c.prefetchedKeys) {
-			break
+// serveFrames answers the frames that have arrived, and reports whether the connection is still usable.
+func (c *connection) serveFrames() bool {
+	for frame, isComplete := c.reader.TakeFrame(); isComplete; frame, isComplete = c.reader.TakeFrame() {
+		if !c.points.tryAdd(frame) {
+			if !c.handleFrame(frame) || !c.flushIfFull() {
+				return false
+			}
+		} else if c.points.isFull() && !c.servePoints() {
+			return false
 		}
 	}
-	if len(keys) > 1 {
-		c.service.config.Store.PrefetchReads(rangeIDs, keys)
-	}
-	clear(keys)
-	return frameCount
+	isUsable := c.servePoints()
+	c.flushMisses()
+	return isUsable && c.flushReplies(&c.inline)
 }
+
+func (c *connection) flushIfFull() bool { return !c.inline.needsFlush() || c.flushReplies(&c.inline) }
 
 // serveLargeFrame receives a frame that needs a buffer of its own, or refuses it unread if memory is short.
 func (c *connection) serveLargeFrame(frameBytes int) bool {
@@ -213,8 +202,10 @@ func (c *connection) handleRead(frame dataprotocol.Frame) {
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
 	} else if refusal := c.request.Validate(); refusal != nil {
 		c.sendRefusal(frame.CallID, refusal)
-	} else if isLargeRead(&c.request) || !c.inline.tryRead(frame.CallID, &c.request) {
-		c.deferRead(frame.CallID, len(frame.Body))
+	} else if isLargeRead(&c.request) && c.request.Mode != meta.ReadStrong {
+		c.deferRead(frame, outcomeLarge)
+	} else if outcome := c.inline.tryRead(frame.CallID, &c.request); outcome != outcomeAnswered {
+		c.deferRead(frame, outcome)
 	}
 }
 

@@ -29,87 +29,109 @@ type deferredRequest struct {
 
 func (r *deferredRequest) releaseMemory() { r.memory.Close() }
 
-// deferredRead is a read that is large, or that waits for its timestamp to be closed, or both.
+// deferredRead is a read that is large, that waits for its timestamp to be closed, that needs the disk, or several of these.
 type deferredRead struct {
 	deferredRequest
 	request dataprotocol.ReadRequest
+	// isClosed is true once timestamp and refusal are set. outcome is that of appendReply.
+	isClosed bool
+	outcome  readOutcome
+}
+
+// needsGoroutine reports whether the next step of a read may take long by itself.
+func needsGoroutine(request *dataprotocol.ReadRequest, outcome readOutcome) bool {
+	return isLargeRead(request) || request.IsScan && outcome == outcomeNotCached
 }
 
 // deferRead takes over c.request.
-func (c *connection) deferRead(callID dataprotocol.CallID, encodedBytes int) {
-	isLarge := isLargeRead(&c.request)
-	size := encodedBytes + requestOverheadBytes + keyOverheadBytes*len(c.request.Keys)
-	if isLarge {
+func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
+	size := len(frame.Body) + requestOverheadBytes + keyOverheadBytes*len(c.request.Keys)
+	hasGoroutine := needsGoroutine(&c.request, outcome)
+	if hasGoroutine {
 		size += largeReadOverheadBytes
 	}
-	if isLarge && c.largeReads.isCongested() {
-		c.inline.appendRefusal(callID, &c.request, errLargeReadsCongested)
+	if hasGoroutine && c.getLargeQueue(outcome).isCongested() {
+		c.inline.appendRefusal(frame.CallID, &c.request, errLargeReadsCongested)
 		return
 	}
-	read := &deferredRead{deferredRequest: deferredRequest{conn: c, callID: callID, memory: c.memory.NewWaitingReservation()}}
-	isImmediate := isLarge && c.request.Mode != meta.ReadStrong
-	if isImmediate {
-		read.memory = c.memory.NewReservation()
+	read := &deferredRead{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewReservation()}}
+	if outcome == outcomeNotClosed {
+		read.memory = c.memory.NewWaitingReservation()
 	}
 	if !read.memory.Reserve(size) {
-		c.inline.appendRefusal(callID, &c.request, budget.ErrExhausted)
+		c.inline.appendRefusal(frame.CallID, &c.request, budget.ErrExhausted)
 		return
 	}
-	if read.request = c.request.Clone(); isImmediate {
-		read.startLarge(false)
-	} else {
-		read.closeTimestamp()
+	if read.request = c.request.Clone(); outcome != outcomeNotCached || hasGoroutine {
+		read.continueRead(outcome)
+	} else if c.newMisses = append(c.newMisses, read); len(c.newMisses) == maxMissGroupLength {
+		c.flushMisses()
 	}
 }
 
-func (r *deferredRead) closeTimestamp() {
-	if r.memory.MarkWaiting() {
+// continueRead starts the next step, or follows the write of the reply.
+func (r *deferredRead) continueRead(outcome readOutcome) {
+	switch {
+	case outcome == outcomeAnswered:
+		r.memory.Close()
+	case outcome == outcomeNotClosed && r.memory.MarkWaiting():
 		r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.completeRequest)
-	} else {
+	case outcome == outcomeNotClosed:
 		r.completeRequest(0, budget.ErrExhausted)
+	case outcome == outcomeNotCached && needsGoroutine(&r.request, outcome) && r.conn.uncachedReads.isCongested():
+		r.completeRequest(0, errLargeReadsCongested)
+	case needsGoroutine(&r.request, outcome):
+		r.conn.getLargeQueue(outcome).length.Add(1)
+		go r.runLarge(outcome)
+	case !r.conn.queueMisses(r):
+		r.completeRequest(0, errMissesCongested)
 	}
 }
 
 func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
-	r.timestamp, r.refusal = timestamp, refusal
+	r.timestamp, r.refusal, r.isClosed = timestamp, refusal, true
 	if isLargeRead(&r.request) {
-		r.startLarge(true)
+		r.continueRead(outcomeLarge)
 	} else {
 		r.conn.queueCompletion(r)
 	}
 }
 
-func (r *deferredRead) appendReply(replies *responder) {
-	replies.finishRead(r.callID, &r.request, r.timestamp, r.refusal)
+func (r *deferredRead) tryAnswer(replies *responder) readOutcome {
+	if r.isClosed {
+		return replies.finishRead(r.callID, &r.request, r.timestamp, r.refusal)
+	}
+	return replies.tryRead(r.callID, &r.request)
 }
 
-func (r *deferredRead) startLarge(isClosed bool) {
-	r.conn.largeReads.length.Add(1)
-	go r.runLarge(isClosed)
+func (r *deferredRead) appendReply(replies *responder) { r.outcome = r.tryAnswer(replies) }
+
+// releaseMemory keeps the memory of a read that appendReply could not answer, and passes that read on.
+func (r *deferredRead) releaseMemory() { r.continueRead(r.outcome) }
+
+func (c *connection) getLargeQueue(outcome readOutcome) *largeReadQueue {
+	if outcome == outcomeNotCached {
+		return &c.uncachedReads
+	}
+	return &c.largeReads
 }
 
 // runLarge reads into a buffer of its own, so that the connection's other requests wait only for the write.
-func (r *deferredRead) runLarge(isClosed bool) {
-	service := r.conn.service
-	replies := responder{service: service, store: &service.backgroundReader, memory: &r.memory}
-	r.conn.largeReads.bufferTokens <- struct{}{}
+func (r *deferredRead) runLarge(outcome readOutcome) {
+	service, queue, gate := r.conn.service, r.conn.getLargeQueue(outcome), r.conn.service.largeReadGate
+	replies := responder{service: service, store: &service.backgroundReader, memory: &r.memory, mayReadDisk: outcome == outcomeNotCached}
+	if replies.mayReadDisk {
+		gate = service.uncachedReadGate
+	}
+	queue.bufferTokens <- struct{}{}
 	startedAt := service.config.Time.ReadMonotonic()
-	service.largeReadGate.Enter()
+	gate.Enter()
 	// If this is refused, the buffer grows with the rows.
-	replies.growBuffer(int(r.conn.largeReads.lastReplyBytes.Load()))
-	isAnswered := true
-	if isClosed {
-		r.appendReply(&replies)
-	} else {
-		isAnswered = replies.tryRead(r.callID, &r.request)
-	}
-	service.largeReadGate.Leave()
-	r.conn.largeReads.lastReplyBytes.Store(int64(min(len(replies.buffer), maxPresizedBytes)))
+	replies.growBuffer(int(queue.lastReplyBytes.Load()))
+	outcome = r.tryAnswer(&replies)
+	gate.Leave()
+	queue.lastReplyBytes.Store(int64(min(len(replies.buffer), maxPresizedBytes)))
 	r.conn.flushReplies(&replies)
-	r.conn.largeReads.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
-	if isAnswered {
-		r.releaseMemory()
-	} else {
-		r.closeTimestamp()
-	}
+	queue.releaseToken(service.config.Time.ReadMonotonic().Sub(startedAt))
+	r.continueRead(outcome)
 }

@@ -48,7 +48,11 @@ func (s *constantStore) Write(_ meta.RangeID, _ *meta.Write, done func(hlc.Times
 	done(3, nil)
 }
 
-func (s *constantStore) PrefetchReads([]meta.RangeID, [][]byte) {}
+func (s *constantStore) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
+	for index := range reads {
+		reads[index].IsAnswered = output.WritePoint(&reads[index], meta.ReadResult{Timestamp: reads[index].Timestamp}, s.value, 1)
+	}
+}
 
 func (s *constantStore) FindRange([]byte) (meta.RangeInfo, bool) { return meta.RangeInfo{}, false }
 

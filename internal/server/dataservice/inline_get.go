@@ -39,6 +39,7 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []
 	if !isLocal {
 		return nil, false
 	}
+	read.IsCacheOnly = true
 	g.reply, g.maxReplyLength, g.isTooLarge = reply, len(reply)+inlinegrpc.MaxResponseBytes, false
 	result, refusal := g.service.config.Store.Read(&read, g)
 	if refusal != nil {

@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// flushRequestCount replies are written although more requests wait. Otherwise a node whose
-	// reads go to disk would look silent, and its clients would repeat them.
+	// flushRequestCount replies are written although more requests wait, which bounds the wait of the first.
 	flushRequestCount = 256
 	// maxSmallReadRows is the most rows of a read that runs between point reads.
 	maxSmallReadRows = 128
@@ -19,12 +18,27 @@ func isLargeRead(request *dataprotocol.ReadRequest) bool {
 	return max(len(request.Keys), request.RowLimit) > maxSmallReadRows
 }
 
+// readOutcome is the next step of a read.
+type readOutcome uint8
+
+const (
+	outcomeAnswered readOutcome = iota
+	// outcomeLarge is a read that has not been tried, since it would hold up the connection.
+	outcomeLarge
+	// outcomeNotClosed needs the leaseholder to close a timestamp.
+	outcomeNotClosed
+	// outcomeNotCached needs a responder with mayReadDisk.
+	outcomeNotCached
+)
+
 // responder runs reads and collects their reply frames. One goroutine uses it at a time.
 type responder struct {
 	service *Service
 	store   reader
 	memory  *budget.Reservation
-	buffer  []byte
+	// mayReadDisk is false on every goroutine that cached reads depend on.
+	mayReadDisk bool
+	buffer      []byte
 	// freeBytes is how far buffer grows without a charge. It is written at half of that size.
 	freeBytes int
 	// reservedBytes is zero, or the capacity of a buffer from takeBuffer.
@@ -93,26 +107,36 @@ func (r *responder) resetBuffer() {
 	r.requestCount, r.followerReadCount, r.leaseholderReadCount = 0, 0, 0
 }
 
-// tryRead appends the reply to a valid request, or returns false if the leaseholder must first close a timestamp.
-func (r *responder) tryRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest) bool {
+// tryRead appends the reply to a valid request, or says what that needs.
+func (r *responder) tryRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest) readOutcome {
 	if request.Mode == meta.ReadStrong {
-		return false
+		return outcomeNotClosed
 	}
 	refusal := r.appendRows(callID, request, false)
 	if refusal == nil {
-		return true
+		return outcomeAnswered
 	}
 	// A follower refuses without involving the store's thread, which a lagging node would otherwise flood.
 	mayHoldLease := len(refusal.Ranges) == 0 || refusal.Ranges[0].Leaseholder == r.service.config.NodeID
 	if refusal.Code == meta.CodeNotClosed && request.CanClose && mayHoldLease {
-		return false
+		return outcomeNotClosed
 	}
-	r.appendRefusal(callID, request, refusal)
-	return true
+	return r.settleRefusal(callID, request, refusal)
 }
 
-// finishRead appends the reply to a request for which Store.CloseTimestamp has returned timestamp or refusal.
-func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, timestamp hlc.Timestamp, refusal *meta.Error) {
+// settleRefusal appends refusal, unless that is nil or only asks for the disk.
+func (r *responder) settleRefusal(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, refusal *meta.Error) readOutcome {
+	if refusal == meta.ErrNotCached {
+		return outcomeNotCached
+	}
+	if refusal != nil {
+		r.appendRefusal(callID, request, refusal)
+	}
+	return outcomeAnswered
+}
+
+// finishRead is tryRead for a request for which Store.CloseTimestamp has returned timestamp or refusal.
+func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, timestamp hlc.Timestamp, refusal *meta.Error) readOutcome {
 	switch {
 	case refusal == nil:
 		request.Mode, request.Timestamp = meta.ReadExact, timestamp
@@ -123,9 +147,7 @@ func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol
 	case refusal.Code == meta.CodeNotLeaseholder:
 		refusal = r.addClosedTimestamp(refusal, request)
 	}
-	if refusal != nil {
-		r.appendRefusal(callID, request, refusal)
-	}
+	return r.settleRefusal(callID, request, refusal)
 }
 
 // addClosedTimestamp lets a client that may not leave this replica report what it could read instead.
@@ -142,7 +164,7 @@ func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotoco
 // appendRows appends a KindRows frame, or nothing. isClosedOnDemand means that this node closed the timestamp
 // for this request, and so answers as the leaseholder even if the lease has moved since.
 func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
-	r.replyStart, r.rowError = len(r.buffer), nil
+	r.replyStart, r.rowError, request.IsCacheOnly = len(r.buffer), nil, !r.mayReadDisk
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
 	result, refusal := r.store.Read(&request.Read, r)
 	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
@@ -154,7 +176,9 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 		refusal = meta.NewError(meta.CodeNotLeaseholder, "node %d does not hold the lease of range %d", r.service.config.NodeID, request.RangeID)
 	default:
 		r.buffer = dataprotocol.EndRows(r.buffer, r.replyStart, result, r.findNewerRange(request))
-		r.countSuccess(request, result.IsLeaseholder)
+		if len(request.Keys) > 0 || request.RowLimit > 0 { // Others only resolve a timestamp.
+			r.countSuccess(result.IsLeaseholder)
+		}
 		return nil
 	}
 	r.buffer = r.buffer[:r.replyStart]
@@ -172,13 +196,10 @@ func (r *responder) findNewerRange(request *dataprotocol.ReadRequest) []meta.Ran
 	return []meta.RangeInfo{info}
 }
 
-// countSuccess skips the requests that only resolve a timestamp.
-func (r *responder) countSuccess(request *dataprotocol.ReadRequest, isLeaseholder bool) {
-	switch {
-	case len(request.Keys) == 0 && request.RowLimit == 0:
-	case isLeaseholder:
+func (r *responder) countSuccess(isLeaseholder bool) {
+	if isLeaseholder {
 		r.leaseholderReadCount++
-	default:
+	} else {
 		r.followerReadCount++
 	}
 }

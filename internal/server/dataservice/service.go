@@ -1,7 +1,7 @@
 // Package dataservice serves reads and writes: per-range requests in the data protocol from this node's store,
 // and the public gRPC KV service through a gateway client.
 //
-// A connection's goroutine reads a batch of requests, answers the small reads into one buffer, and writes it.
+// A connection's goroutine reads a batch of requests, answers the small cached reads into one buffer, and writes it.
 // That path has no allocation, lock or goroutine switch per read. Everything that waits or takes long leaves it.
 package dataservice
 
@@ -24,7 +24,7 @@ const defaultMaxPendingBytes = 256 << 20
 // Store is the part of store.Store that serves users. Its methods may be called from any goroutine.
 type Store interface {
 	reader
-	PrefetchReads(rangeIDs []meta.RangeID, keys [][]byte)
+	ReadPoints(reads []meta.PointRead, output meta.PointWriter)
 	CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error))
 	ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error))
 	Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error))
@@ -56,9 +56,10 @@ type Service struct {
 	memory           *budget.Pool
 	metrics          *readMetrics
 	backgroundReader closableReader
-	// largeReadGate leaves processor time for point reads while large reads queue.
-	largeReadGate    *budget.Gate
-	inlineResponders sync.Pool
+	// largeReadGate leaves processor time for point reads while large reads queue. Those that need the disk have their own gate.
+	largeReadGate, uncachedReadGate *budget.Gate
+	diskReadTokens                  chan struct{}
+	responders                      sync.Pool
 	// inlineMemory holds the replies of ReadInline for callers without a reservation.
 	inlineMemory budget.Reservation
 
@@ -73,18 +74,18 @@ type Service struct {
 func New(config Config) *Service {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
 	s := &Service{
-		config:        config,
-		memory:        budget.NewPool(config.MaxPendingBytes),
-		metrics:       newReadMetrics(config.Registerer),
-		largeReadGate: budget.NewGate(),
-		connections:   map[*connection]struct{}{},
-		drained:       make(chan struct{}),
+		config:           config,
+		memory:           budget.NewPool(config.MaxPendingBytes),
+		metrics:          newReadMetrics(config.Registerer),
+		largeReadGate:    budget.NewGate(),
+		uncachedReadGate: budget.NewGate(),
+		diskReadTokens:   make(chan struct{}, maxDiskReadCount),
+		connections:      map[*connection]struct{}{},
+		drained:          make(chan struct{}),
 	}
 	s.inlineMemory = s.memory.NewShare().NewReservation()
 	s.backgroundReader.store = config.Store
-	s.inlineResponders.New = func() any {
-		return &responder{service: s, store: &s.backgroundReader, freeBytes: dataprotocol.MaxBufferBytes}
-	}
+	s.responders.New = func() any { return &responder{service: s, store: &s.backgroundReader} }
 	return s
 }
 
@@ -160,19 +161,28 @@ func (s *Service) Connect() net.Conn {
 }
 
 // ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
+// It leaves those that need the disk to a connection.
 func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool) {
 	if isLargeRead(request) {
 		s.largeReadGate.Enter()
 		defer s.largeReadGate.Leave()
 	}
-	inline := s.inlineResponders.Get().(*responder)
-	inline.memory = cmp.Or(memory, &s.inlineMemory)
-	isAnswered := inline.tryRead(0, request)
-	buffer = append(buffer, inline.buffer...)
-	inline.resetBuffer()
-	inline.memory = nil
-	s.inlineResponders.Put(inline)
-	return buffer, isAnswered
+	inline := s.acquireResponder(cmp.Or(memory, &s.inlineMemory))
+	defer s.releaseResponder(inline)
+	outcome := inline.tryRead(0, request)
+	return append(buffer, inline.buffer...), outcome == outcomeAnswered
+}
+
+func (s *Service) acquireResponder(memory *budget.Reservation) *responder {
+	replies := s.responders.Get().(*responder)
+	replies.memory, replies.freeBytes, replies.mayReadDisk = memory, dataprotocol.MaxBufferBytes, false
+	return replies
+}
+
+func (s *Service) releaseResponder(replies *responder) {
+	replies.resetBuffer()
+	replies.memory = nil
+	s.responders.Put(replies)
 }
 
 // GetMemory returns the pool of Config.MaxPendingBytes.

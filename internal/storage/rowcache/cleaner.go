@@ -62,7 +62,7 @@ func (c *Cache) cleanSegmentsLocked(budgetBytes int) {
 
 func (c *Cache) freeDrainedLocked() {
 	c.runs.publishChanges() // no reader that pins later may get an index that points into a freed segment
-	c.segments.freeDrained(c.newestWrite.Add(-drainDuration))
+	c.segments.freeDrained(c.newestWrite)
 }
 
 // chooseVictimLocked prefers to compact the segment with the best ratio of benefit to cost, as a log-structured
@@ -90,6 +90,9 @@ func (c *Cache) chooseVictimLocked() bool {
 	switch {
 	case best != nil && (isFull || garbageBytes > max(minGarbageBytes, s.liveBytes/2)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
+	case best != nil && s.isDrainShort && best.liveBytes < s.segmentBytes/2:
+		// Garbage is cheap to collect, so its memory is better spent on one more draining segment.
+		c.cleaner, s.isDrainShort = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}, false
 	case isFull:
 		c.cleaner = cleaner{victim: oldest, isEvicting: true, keptBytes: max(c.cleaner.keptBytes, 0) - s.segmentBytes + s.segmentBytes/evictionDivisor}
 	}

@@ -65,6 +65,8 @@ type segmentSet struct {
 	// allocatedBytes and needsReview tell the cleaner what has happened since it last reset them.
 	allocatedBytes int
 	needsReview    bool
+	// isDrainShort is set when a segment is freed before its superseded versions have passed recentAge.
+	isDrainShort bool
 }
 
 // getActiveLimit returns the number of active segments above which the cache is full.
@@ -129,12 +131,13 @@ func (s *segmentSet) startDraining(cleaned *segment, now hlc.Timestamp) {
 	s.activeCount, s.draining = s.activeCount-1, append(s.draining, cleaned)
 }
 
-// freeDrained frees the segments that have been draining since before cutoff, and as many more as the next allocations need.
+// freeDrained frees the segments that have been draining for drainDuration, and as many more as the next allocations need.
 // Their rows that are still live are evicted: a slot with a stale address is empty.
-func (s *segmentSet) freeDrained(cutoff hlc.Timestamp) {
-	for len(s.draining) > 0 && (s.draining[0].drainingSince < cutoff || s.activeCount+len(s.draining)+int(headCount) > s.limit) {
+func (s *segmentSet) freeDrained(now hlc.Timestamp) {
+	for len(s.draining) > 0 && (now.Sub(s.draining[0].drainingSince) > drainDuration || s.activeCount+len(s.draining)+int(headCount) > s.limit) {
 		oldest := s.draining[0]
 		s.draining, s.liveBytes, s.rowCount = s.draining[1:], s.liveBytes-oldest.liveBytes, s.rowCount-oldest.rowCount
+		s.isDrainShort = now.Sub(oldest.drainingSince) < recentAge
 		s.memory.FreeSegment(oldest.index)
 		*oldest = segment{}
 	}

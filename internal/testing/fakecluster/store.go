@@ -50,7 +50,8 @@ func (c *Cluster) findVersionLocked(key string, at hlc.Timestamp) version {
 // store is one node's dataservice.Store.
 type store struct{ *Node }
 
-func (s store) PrefetchReads([]meta.RangeID, [][]byte) {}
+// ReadPoints leaves every read to Read.
+func (s store) ReadPoints([]meta.PointRead, meta.PointWriter) {}
 
 func (s store) FindRange(key []byte) (meta.RangeInfo, bool) {
 	s.cluster.mutex.Lock()

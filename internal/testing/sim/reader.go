@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -94,7 +96,7 @@ func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) *meta.Error {
 			}
 		}
 	}
-	result, refusal := p.node.Store.Read(&read, call)
+	result, refusal := p.readStore(&read, call)
 	p.engine.onNextIterator = nil
 	if s.trace != nil {
 		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, refusal)
@@ -122,4 +124,51 @@ func (p *process) suspendRead() {
 		s.counts[CounterReadAcrossDeletion]++
 	}
 	s.isReadSuspended = false
+}
+
+// readStore reads as the data service does: a single key first in a batch, then only from the cache, and then from storage.
+func (p *process) readStore(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	var answer readAnswer
+	if !read.IsScan && len(read.Keys) == 1 && read.Mode != meta.ReadStrong {
+		reads := []meta.PointRead{{RangeID: read.RangeID, Mode: read.Mode, Timestamp: read.Timestamp, Key: read.Keys[0]}}
+		if p.node.Store.ReadPoints(reads, &answer); reads[0].IsAnswered {
+			answer.writeRows(rows)
+			return answer.result, nil
+		}
+	}
+	cacheOnly := *read
+	cacheOnly.IsCacheOnly = true
+	if result, refusal := p.node.Store.Read(&cacheOnly, &answer); refusal == nil {
+		answer.writeRows(rows)
+		return result, nil
+	}
+	return p.node.Store.Read(read, rows)
+}
+
+// readAnswer holds the rows of an attempt that may be abandoned.
+type readAnswer struct {
+	result meta.ReadResult
+	rows   []answerRow
+}
+
+type answerRow struct {
+	key, value []byte
+	timestamp  hlc.Timestamp
+}
+
+func (a *readAnswer) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
+	a.rows = append(a.rows, answerRow{bytes.Clone(key), bytes.Clone(value), timestamp})
+}
+
+func (a *readAnswer) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp hlc.Timestamp) bool {
+	if a.result = result; timestamp != 0 {
+		a.WriteRow(read.Key, value, timestamp)
+	}
+	return true
+}
+
+func (a *readAnswer) writeRows(output meta.RowWriter) {
+	for _, row := range a.rows {
+		output.WriteRow(row.key, row.value, row.timestamp)
+	}
 }

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
+)
+
+// ReadPoints answers those of reads that Read would answer from the cache, and leaves the others, refusals included, to Read.
+// It is safe for concurrent use and never waits.
+func (s *Store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
+	for group := range slices.Chunk(reads, rowcache.MaxLookupCount) {
+		s.readPointGroup(group, output)
+	}
+}
+
+// readPointGroup takes each step for all reads, so that their cache misses overlap.
+func (s *Store) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
+	cache := s.data.GetCache()
+	var slots [rowcache.MaxLookupCount]*indexSlot
+	var views [rowcache.MaxLookupCount]*view
+	var lookups [rowcache.MaxLookupCount]rowcache.Lookup
+	for index := range reads {
+		slots[index] = s.replicas.findSlot(reads[index].RangeID)
+		prefetch.LoadObject(slots[index])
+		lookups[index] = cache.PrepareLookup(reads[index].Key, reads[index].Timestamp)
+	}
+	for index, slot := range slots[:len(reads)] {
+		if slot != nil {
+			views[index] = slot.view.Load()
+			prefetch.LoadObject(views[index])
+		}
+	}
+	// The reads that their views allow move to the front of views and lookups.
+	var allowedBuffer [rowcache.MaxLookupCount]*meta.PointRead
+	allowed := allowedBuffer[:0]
+	for index, v := range views[:len(reads)] {
+		read, lookup := &reads[index], &lookups[index]
+		if v == nil {
+			continue
+		}
+		closed, isCurrent := v.getClosed()
+		if read.Mode == meta.ReadBounded {
+			lookup.At = max(closed, lookup.At)
+		}
+		if isCurrent && lookup.At <= closed && lookup.At >= v.threshold && v.span.ContainsKey(read.Key) {
+			views[len(allowed)], lookups[len(allowed)] = v, *lookup
+			allowed = append(allowed, read)
+		}
+	}
+
+	// The cache is read only now, so it includes everything that the closed timestamps cover.
+	reader := cache.OpenReader()
+	defer reader.Close()
+	reader.FindVersions(lookups[:len(allowed)])
+	sampledIndex := unitsPerSample - 1 - int((s.replicas.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
+	for index, read := range allowed {
+		// Data is deleted only after the view is replaced.
+		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.isReplaced.Load() {
+			version := lookup.GetVersion()
+			if version.IsTombstone {
+				version.Timestamp = 0
+			}
+			read.IsAnswered = output.WritePoint(read, s.newReadResult(v, lookup.At), version.Value, version.Timestamp)
+			if index == sampledIndex && read.IsAnswered {
+				v.replica.postSample(read.Key)
+			}
+		}
+	}
+}
