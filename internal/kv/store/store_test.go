@@ -24,7 +24,7 @@ func openEmptyStore(t testing.TB) *Store {
 		t.Fatal(err)
 	}
 	clock := hlc.NewClusterClock(hlc.NewSystemSource(), time.Second, 0)
-	s, err := Open(NewConfig(1), Dependencies{Time: clock, Engine: storage, Log: memlog.New(), Logger: slog.New(slog.DiscardHandler)})
+	s, err := Open(NewConfig(1), Dependencies{Time: clock, Engine: storage, Log: memlog.New(), Executor: stoppedExecutor{}, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}

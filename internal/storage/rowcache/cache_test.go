@@ -96,7 +96,7 @@ func TestTableExpandsInATaskAndKeepsItsRows(t *testing.T) {
 
 // A tenth of the keys are overwritten until the cache's memory has been reused twice, as the others stay unread.
 func TestNearlyFullCacheKeepsItsRowsAndTheirRecentVersions(t *testing.T) {
-	const maxBytes, interval, readAge = 32 << 20, 4 * time.Millisecond, time.Second
+	const maxBytes, interval, readAge = 30 << 20, 4 * time.Millisecond, time.Second
 	const keyCount = maxBytes * 10 / 14 / (keyBytes + valueBytes)
 	c, random := newTestCache(t, maxBytes), rand.New(rand.NewPCG(1, 1))
 	c.loadKeys(keyCount)

@@ -4,11 +4,12 @@ import (
 	"math/bits"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
 )
 
 const (
-	// A segment, and so the largest record, is about 1/segmentShareDivisor of the cache.
+	// A segment, and so the largest record, is about 1/segmentShareDivisor of the cache, or more if that admits the largest row.
 	segmentShareDivisor, minSegmentBytes, maxSegmentBytes = 64, 256, 4 << 20
 	// A full cache leaves 1/reserveShareDivisor of its segments to draining ones, to relocation and to pinned readers.
 	reserveShareDivisor, minReserveCount = 32, 3
@@ -17,7 +18,12 @@ const (
 )
 
 func chooseSegmentBytes(cacheBytes int) int {
-	return min(max(1<<(bits.Len(uint(cacheBytes/segmentShareDivisor))-1), minSegmentBytes), maxSegmentBytes)
+	const largestRowBytes = 2 * meta.MaxValueBytes
+	targetBytes := cacheBytes / segmentShareDivisor
+	if cacheBytes >= 2*minSegmentCount*largestRowBytes {
+		targetBytes = max(targetBytes, largestRowBytes)
+	}
+	return min(max(1<<(bits.Len(uint(targetBytes))-1), minSegmentBytes), maxSegmentBytes)
 }
 
 // headIndex selects an open segment. Most written versions are soon superseded and most other records are not,
