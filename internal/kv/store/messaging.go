@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
@@ -73,7 +74,9 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 	}
 }
 
+// handleEnvelopes takes ownership of payload.
 func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
+	defer bufferpool.RecycleBuffer(payload)
 	decoder := wire.NewDecoder(payload)
 	p.outbox.readUrgency(decoder, s.now)
 	// A delayed message of an earlier process would be missing from the reports that the current one relies on.

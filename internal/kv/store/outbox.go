@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -119,7 +120,7 @@ func (s *Store) queueEnvelope(to meta.NodeID, e *envelope, level urgency) {
 		p.flushOutbox(&s.deps)
 	}
 	if len(o.message) == 0 {
-		o.message = wire.AppendInt(make([]byte, 1, o.averageBytes+o.averageBytes/4+minOutboxBytes), s.checks.startEpoch)
+		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(o.averageBytes+o.averageBytes/4+minOutboxBytes), byte(urgencyDeferred)), s.checks.startEpoch)
 	}
 	if level == urgencyReply && s.outboxes.deferral > 0 && s.now >= o.promptUntil {
 		level = urgencyDeferred

@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 )
 
 // A frame is the payload's length and CRC-32C, both little-endian uint32, and then the payload.
@@ -42,7 +44,9 @@ func writeFrame(writer io.Writer, payload []byte) error {
 type frameReader struct {
 	reader     io.Reader
 	limitBytes uint32
-	header     [frameHeaderBytes]byte
+	// isPooled takes the payloads from bufferpool.
+	isPooled bool
+	header   [frameHeaderBytes]byte
 }
 
 // readFrame returns the next payload in a buffer of its own.
@@ -54,7 +58,12 @@ func (r *frameReader) readFrame() ([]byte, error) {
 	if size > r.limitBytes {
 		return nil, fmt.Errorf("%w: length %d exceeds %d bytes", errCorruptFrame, size, r.limitBytes)
 	}
-	payload := make([]byte, size)
+	var payload []byte
+	if r.isPooled {
+		payload = bufferpool.TakeBuffer(int(size))[:size]
+	} else {
+		payload = make([]byte, size)
+	}
 	if _, err := io.ReadFull(r.reader, payload); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
@@ -63,6 +64,9 @@ func (l *link) writeLocked(payload []byte) bool {
 	} else if writeFrame(l.conn, payload) == nil {
 		l.isUsed = true
 		l.transport.metrics.countMessage(l.channel, frameHeaderBytes+len(payload))
+		if l.channel == meta.ChannelRaft {
+			bufferpool.RecycleBuffer(payload)
+		}
 		return true
 	}
 	l.resetLocked()

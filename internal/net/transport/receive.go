@@ -67,7 +67,7 @@ func (t *Transport) receiveFrames(conn net.Conn, from *peer, channel meta.Channe
 		t.systemRequesterCount.Add(1)
 		defer t.systemRequesterCount.Add(-1)
 	}
-	reader := frameReader{reader: bufio.NewReaderSize(conn, bufferBytes), limitBytes: maxPayloadBytes}
+	reader := frameReader{reader: bufio.NewReaderSize(conn, bufferBytes), limitBytes: maxPayloadBytes, isPooled: channel == meta.ChannelRaft}
 	for {
 		if unbatched != nil && t.systemRequesterCount.Load() >= minBatchedCount {
 			unbatched.MoveToPoller(&t.poller)

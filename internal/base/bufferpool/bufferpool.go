@@ -1,0 +1,58 @@
+// Package bufferpool recycles the byte slices of messages and replies, by size class. It is safe for concurrent use.
+//
+// A recycled buffer needs no zeroing and no garbage collection, and is often still in the processor's cache.
+package bufferpool
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	// Class k holds buffers of 2^k bytes and some slack, so that a value of that size fits with its key.
+	minClass, maxClass = 10, 23
+	maxSlackBytes      = 8 << 10
+)
+
+// pools holds *[]byte by class.
+var pools [maxClass + 1]sync.Pool
+
+func getCapacity(class int) int { return 1<<class + min(1<<class/2, maxSlackBytes) }
+
+// getClass returns the lowest class that holds size bytes, which may be above maxClass.
+func getClass(size int) int {
+	class := max(bits.Len(uint(size))-1, minClass)
+	if size > getCapacity(class) {
+		class++
+	}
+	return class
+}
+
+// RoundSize returns the capacity for a buffer that has reached size, and may grow.
+func RoundSize(size int) int {
+	if class := getClass(size); class <= maxClass {
+		return getCapacity(class)
+	}
+	return size + size/4
+}
+
+// TakeBuffer returns an empty buffer, with arbitrary content, of at least the given capacity.
+// That is exact if it is a result of RoundSize, or too small or too large to be pooled.
+func TakeBuffer(capacity int) []byte {
+	class := getClass(capacity)
+	if capacity < 1<<minClass || class > maxClass {
+		return make([]byte, 0, capacity)
+	}
+	if pooled, isPooled := pools[class].Get().(*[]byte); isPooled {
+		return (*pooled)[:0]
+	}
+	return make([]byte, 0, getCapacity(class))
+}
+
+// RecycleBuffer must follow the last use of buffer. It ignores one whose capacity is not that of a class.
+func RecycleBuffer(buffer []byte) {
+	if class := getClass(cap(buffer)); class <= maxClass && cap(buffer) == getCapacity(class) {
+		pooled := buffer
+		pools[class].Put(&pooled)
+	}
+}
