@@ -162,8 +162,19 @@ func (x *replicaIndex) getCount() int { return x.byStart.Len() }
 
 // visitAll is for events that concern every replica of the node, such as a new epoch.
 func (x *replicaIndex) visitAll(visit func(*localReplica)) {
+	group := make([]*localReplica, 0, prefetch.GroupSize)
+	visitGroup := func() {
+		for _, r := range group {
+			visit(r)
+		}
+		group = group[:0]
+	}
 	x.byStart.Ascend(func(entry indexEntry) bool {
-		visit(entry.replica)
+		prefetch.LoadObject(&entry.replica.machine.State)
+		if group = append(group, entry.replica); len(group) == cap(group) {
+			visitGroup()
+		}
 		return true
 	})
+	visitGroup()
 }
