@@ -46,9 +46,12 @@ type heapLimiter struct {
 
 	mutex        sync.Mutex
 	requestPools []*budget.Pool
-	adjustedAt   time.Time
-	hasWarned    bool
-	isStopped    bool
+	loan         cacheLoan
+	// neededBytes and adjustedAt are those of the last collection.
+	neededBytes int64
+	adjustedAt  time.Time
+	hasWarned   bool
+	isStopped   bool
 }
 
 // startHeapLimiter adjusts the limits after every collection, until stopAdjusting. With GOMEMLIMIT it does nothing.
@@ -80,21 +83,33 @@ func (l *heapLimiter) handleCollection() {
 	if l.isStopped {
 		return
 	}
-	neededBytes := measureNeededBytes()
-	debug.SetMemoryLimit(max(l.budgetBytes, neededBytes))
-	l.limitRequestsLocked(neededBytes)
+	l.neededBytes, l.adjustedAt = measureNeededBytes(), time.Now()
+	l.applyLimitsLocked()
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
 	runtime.AddCleanup(new(*heapLimiter), (*heapLimiter).handleCollection, l)
+}
+
+func (l *heapLimiter) applyLimitsLocked() {
+	l.loan.adjustLoan(l.budgetBytes, l.neededBytes)
+	debug.SetMemoryLimit(max(l.budgetBytes-l.loan.lentBytes, l.neededBytes))
+	l.limitRequestsLocked(l.neededBytes)
+}
+
+// setCacheLoan replaces the cache that may borrow from the budget.
+func (l *heapLimiter) setCacheLoan(loan cacheLoan) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.loan = loan
+	loan.cache.SetLimit(loan.ownBytes)
 }
 
 func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
 	roomBytes := l.budgetBytes - neededBytes
 	// The requests in progress are part of neededBytes, with their copies.
 	for _, pool := range l.requestPools {
-		pool.SetSoftLimit(max(int(roomBytes)/requestCopyCount+pool.GetUsedBytes(), minRequestBytes))
+		pool.SetSoftLimit(max(int(roomBytes-l.loan.lentBytes)/requestCopyCount+pool.GetUsedBytes(), minRequestBytes))
 	}
 	l.isShort.Store(roomBytes < l.getRecordReserveBytes())
-	l.adjustedAt = time.Now()
 	if roomBytes < 0 && !l.hasWarned {
 		l.hasWarned = true
 		l.logger.Warn("the node uses more than --memory; raise it", "needed_heap_bytes", neededBytes, "heap_budget_bytes", l.budgetBytes)
@@ -145,6 +160,10 @@ func (l *heapLimiter) startSecond() {
 	const bytesPerWriteRate = placement.ReplicationFactor * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	l.writeAllowance.Store(l.getRecordReserveBytes() / bytesPerWriteRate)
 	l.mutex.Lock()
+	// The cache grows without any collection.
+	if l.loan.decayPeak(); l.loan.maxBytes > 0 && !l.isStopped {
+		l.applyLimitsLocked()
+	}
 	isStale := l.isShort.Load() && time.Since(l.adjustedAt) > staleSampleAge
 	l.mutex.Unlock()
 	if isStale {

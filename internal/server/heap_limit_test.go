@@ -97,7 +97,7 @@ func TestShortMemoryLimitsRequestsAndWrites(t *testing.T) {
 func TestMemoryPlanIncludesTheProgram(t *testing.T) {
 	for totalBytes := int64(minMemoryBytes); totalBytes < 1<<40; totalBytes += totalBytes / 8 {
 		plan := planMemory(totalBytes)
-		plannedBytes := plan.goHeapBytes + plan.cacheBytes + textBytes
+		plannedBytes := plan.goHeapBytes + plan.cacheBytes - plan.maxLoanBytes + textBytes
 		if !pebbleengine.UsesGoHeap {
 			plannedBytes += plan.engineBytes
 		}

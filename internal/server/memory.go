@@ -12,8 +12,8 @@ type memoryPlan struct {
 	engineBytes int64
 	// bufferBytes is one write buffer. The Go heap holds two.
 	bufferBytes int64
-	// cacheBytes is the read cache, which is outside the Go heap.
-	cacheBytes int64
+	// cacheBytes is the read cache, which is outside the Go heap. It gets maxLoanBytes of that only out of goHeapBytes.
+	cacheBytes, maxLoanBytes int64
 	// goHeapBytes is the soft limit of the Go runtime, which holds all the parts below.
 	goHeapBytes      int64
 	pendingBytes     int64
@@ -35,6 +35,9 @@ const minBacklogBytes = 8 << 20
 // maxBufferBytes bounds the log that a restart replays.
 const maxBufferBytes = 128 << 20
 
+// Beyond largeEngineBytes, the block cache grows only enough for the indexes and filters of data of several times the budget.
+const largeEngineBytes = 256 << 20
+
 // minGoHeapBytes is what the read cache leaves to the Go heap and the program in the lowest budget.
 const minGoHeapBytes = 96 << 20
 
@@ -48,17 +51,20 @@ func planMemory(totalBytes int64) memoryPlan {
 	// The Go heap's queues have fixed minimums, so a small budget gives the cache less than its half.
 	bufferBytes := min(totalBytes/32, maxBufferBytes)
 	engineBytes, cacheBytes := totalBytes/8-2*bufferBytes, min(totalBytes/2, totalBytes*7/8-minGoHeapBytes)
+	engineBytes = min(engineBytes, max(totalBytes/32, largeEngineBytes))
 	cacheBytes = max(cacheBytes-programBytes-totalBytes/16, cacheBytes/4)
 	// The runtime's limit is soft, so it keeps a distance from the budget.
 	goHeapBytes := totalBytes - cacheBytes - textBytes - totalBytes/32
 	if !pebbleengine.UsesGoHeap {
 		goHeapBytes -= engineBytes + engineBytes/4 // malloc keeps freed blocks.
 	}
+	maxLoanBytes := max(goHeapBytes-minHeapRoomBytes-2*bufferBytes, 0)
 	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
 		engineBytes:      engineBytes,
 		bufferBytes:      bufferBytes,
-		cacheBytes:       cacheBytes,
+		cacheBytes:       cacheBytes + maxLoanBytes,
+		maxLoanBytes:     maxLoanBytes,
 		goHeapBytes:      goHeapBytes,
 		pendingBytes:     max(totalBytes/32, 2*minBacklogBytes),
 		minWindowBytes:   max(totalBytes/256, minBacklogBytes/2),
@@ -68,4 +74,8 @@ func planMemory(totalBytes int64) memoryPlan {
 		gatewayBytes:     4 * clientBytes,
 		backlogBytes:     int(max(totalBytes/64, minBacklogBytes)),
 	}
+}
+
+func (p memoryPlan) newCacheLoan(cache resizableCache) cacheLoan {
+	return cacheLoan{cache: cache, ownBytes: p.cacheBytes - p.maxLoanBytes, maxBytes: p.maxLoanBytes}
 }

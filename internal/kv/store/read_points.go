@@ -70,3 +70,6 @@ func (s *Store) readPointGroup(reads []meta.PointRead, output meta.PointWriter) 
 		}
 	}
 }
+
+// GetCache returns the read cache, whose limit the caller may change.
+func (s *Store) GetCache() *rowcache.Cache { return s.data.GetCache() }

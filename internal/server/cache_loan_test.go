@@ -1,0 +1,36 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
+)
+
+// growingCache takes all the memory that it may, up to dataBytes.
+type growingCache struct{ dataBytes, limitBytes int64 }
+
+func (c *growingCache) GetStats() rowcache.Stats {
+	return rowcache.Stats{ResidentBytes: min(c.dataBytes, c.limitBytes)}
+}
+
+func (c *growingCache) SetLimit(limitBytes int64) { c.limitBytes = limitBytes }
+
+func TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed(t *testing.T) {
+	const totalBytes, gibibyte = 16 << 30, 1 << 30
+	plan, cache := planMemory(totalBytes), &growingCache{}
+	loan := plan.newCacheLoan(cache)
+	for _, step := range []struct{ dataBytes, neededBytes, minCacheBytes, maxCacheBytes int64 }{
+		{gibibyte, gibibyte, loan.ownBytes, loan.ownBytes},
+		{totalBytes, gibibyte, totalBytes * 8 / 10, totalBytes},
+		{totalBytes, 4 * gibibyte, loan.ownBytes + 1, 10 * gibibyte},
+		{totalBytes, totalBytes, loan.ownBytes, loan.ownBytes},
+	} {
+		cache.dataBytes = step.dataBytes
+		for range 10 {
+			loan.adjustLoan(plan.goHeapBytes, step.neededBytes)
+		}
+		if cache.limitBytes < step.minCacheBytes || cache.limitBytes > step.maxCacheBytes || cache.limitBytes != loan.ownBytes+loan.lentBytes {
+			t.Errorf("the cache's limit is %d with a loan of %d, expected %+v", cache.limitBytes, loan.lentBytes, step)
+		}
+	}
+}
