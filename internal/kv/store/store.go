@@ -114,6 +114,7 @@ func (s *Store) openStorage() (err error) {
 	}
 	s.local, s.requests = localKeys{s.versions.GetUnversioned()}, requeststore.New(s.versions.GetUnversioned())
 	s.pipeline.batch = applyBatch{Batch: s.data.NewBatch(), data: s.data, requests: s.requests}
+	s.pipeline.batch.StartWorker = func(task func()) { s.deps.Executor.Go(task) }
 	s.tombstones, err = loadTombstones(s.local)
 	return err
 }

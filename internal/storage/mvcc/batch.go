@@ -3,19 +3,33 @@ package mvcc
 import (
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
-// Batch collects mutations, which take effect in order and atomically at Commit. It copies its arguments.
+// A batch with more than minOverlappedWrites passes its writes to the cache on another thread, in groups of overlappedGroupWrites.
+const (
+	minOverlappedWrites   = 512
+	overlappedGroupWrites = 128
+)
+
+// Batch collects mutations, which take effect in order, and atomically at Commit. It copies its arguments.
 type Batch struct {
 	store *Store
 	// writes holds the uncommitted puts and deletes that were not cleared. Their keys and values are in the write buffer.
 	writes []rowcache.Write
 	// replaced holds the spans of the uncommitted calls of ClearSpan and Import. Both lists stay empty without a cache.
 	replaced []replacedSpan
+
+	// StartWorker, if it is set, runs a task on another thread at once. A large batch then overlaps the update of the cache
+	// with its caller's work, and the puts and deletes that precede any ClearSpan or Import may take effect before Commit.
+	StartWorker func(task func())
+	cacheStage  eventloop.Stage
+	// submittedCount is the prefix of writes that cacheStage has been given.
+	submittedCount int
 }
 
 // NewBatch returns the store's only batch, which can be reused after each Commit.
@@ -35,6 +49,20 @@ func (b *Batch) addWrite(key []byte, v history.Version) {
 	if key, v = b.store.versions.AddVersion(key, v); b.store.cache != nil {
 		b.writes = append(b.writes, b.store.cache.PrepareWrite(key, v))
 	}
+	if count := len(b.writes); count >= max(minOverlappedWrites, b.submittedCount+overlappedGroupWrites) && b.StartWorker != nil && len(b.replaced) == 0 {
+		group := b.writes[b.submittedCount:]
+		b.submittedCount = count
+		b.store.versions.Commit()
+		b.cacheStage.Submit(b.StartWorker, func() { b.store.cache.ApplyCommit(group, nil) })
+	}
+}
+
+// finishCacheStage removes the writes that took effect early, once the cache has them.
+func (b *Batch) finishCacheStage() {
+	if b.submittedCount > 0 {
+		b.cacheStage.Finish()
+		b.writes, b.submittedCount = slices.Delete(b.writes, 0, b.submittedCount), 0
+	}
 }
 
 // ClearSpan removes all versions in span: the committed ones, and those added earlier to this batch. It reads nothing.
@@ -47,6 +75,7 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 	if b.store.cache == nil {
 		return nil
 	}
+	b.finishCacheStage()
 	b.writes = slices.DeleteFunc(b.writes, func(w rowcache.Write) bool { return span.ContainsKey(w.Key) })
 	span = cloneSpan(span)
 	former, err := b.store.versions.OpenCursor(span)
@@ -74,6 +103,7 @@ func cloneSpan(span meta.Span) meta.Span {
 // Reads that start after it returns see all of them. It must precede each history.Store.Seal.
 func (b *Batch) Commit() {
 	b.store.versions.Commit()
+	b.finishCacheStage()
 	if len(b.writes)+len(b.replaced) == 0 {
 		return
 	}

@@ -16,6 +16,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
+// The buffer of a group is always reused up to minBufferBytes, and never above maxBufferBytes.
+const minBufferBytes, maxBufferBytes = 256 << 10, 8 << 20
+
 var errNotWritable = errors.New("the Raft log is closed or has not been replayed")
 
 // Log implements store.Log in one directory, which the caller has locked. It is safe for concurrent use.
@@ -119,7 +122,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) runWriter() {
-	work := newGroup()
+	work, peakBytes := newGroup(), 0
 	var failure error // final: a retried fdatasync can report success for pages that the kernel has dropped
 	for l.swapGroup(&work) {
 		if failure == nil {
@@ -133,8 +136,10 @@ func (l *Log) runWriter() {
 		}
 		clear(work.callbacks)
 		clear(work.blocks[1:])
-		if !wire.IsWorthReusing(work.blocks[0].pages) {
-			work.blocks[0].pages = nil
+		// Large and small blocks alternate under load, so the buffer follows a slowly decaying peak.
+		first := &work.blocks[0]
+		if peakBytes = max(peakBytes-peakBytes/16, len(first.pages)); cap(first.pages) > min(4*peakBytes+minBufferBytes, maxBufferBytes) {
+			first.pages = nil
 		}
 		work = group{work.blocks[:1], work.callbacks[:0]}
 	}
