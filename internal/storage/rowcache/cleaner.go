@@ -8,9 +8,9 @@ import (
 const (
 	// drainDuration is how long a superseded version stays readable at least, unless memory is short.
 	drainDuration = 2 * recentAge
-	// A cache that has room keeps superseded versions up to minGarbageBytes, or up to half of its live bytes.
+	// A cache that has room keeps superseded versions up to minGarbageBytes, or up to 1/garbageShareDivisor of its live bytes.
 	// More would cost page faults and serve few reads.
-	minGarbageBytes = 256 << 20
+	minGarbageBytes, garbageShareDivisor = 256 << 20, 8
 	// A segment is compacted only if 1/compactionDivisor of it is garbage, and evictions free on average at least 1/evictionDivisor of one.
 	compactionDivisor, evictionDivisor = 4, 8
 	// The cleaner visits cleaningFactor bytes per allocated byte, which outpaces the allocations, in steps of cleaningStepBytes.
@@ -88,7 +88,7 @@ func (c *Cache) chooseVictimLocked() bool {
 	}
 	isFull := s.activeCount > s.getActiveLimit()
 	switch {
-	case best != nil && (isFull || garbageBytes > max(minGarbageBytes, s.liveBytes/2)):
+	case best != nil && (isFull || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
 	case best != nil && s.isDrainShort && best.liveBytes < s.segmentBytes/2:
 		// Garbage is cheap to collect, so its memory is better spent on one more draining segment.

@@ -53,6 +53,7 @@ func ListGroups() []Group {
 		{"Old disks", oldDiskMutations},
 		{"Durability and storage", durabilityMutations},
 		{"Checkpoints and merges", historyMutations},
+		{"Reads and the row cache", readPathMutations},
 		{"Limits on clients", clientMutations},
 		{"Pacing", pacingMutations},
 	}
