@@ -51,6 +51,10 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	if err != nil {
 		return nil, err
 	}
+	storedView, err := p.readView()
+	if err != nil {
+		return nil, err
+	}
 	identity := p.directory.GetIdentity()
 	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version, p.guard)}
 	connectionLimits := p.descriptors.connections
@@ -61,6 +65,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		Self:          p.describeSelf(),
 		ClusterID:     identity.ClusterID,
 		Generation:    identity.Generation,
+		StoredView:    storedView,
 		SeedAddresses: seedAddresses,
 		TLS:           p.guard.NewPeerTLSConfig(),
 		Logger:        p.config.Logger,

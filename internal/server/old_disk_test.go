@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -58,4 +59,62 @@ func TestDecommissionEndsTheWaitForALostNode(t *testing.T) {
 	nodes[0].waitForHTTP("/v1/admin/decommission", fmt.Sprintf(`{"node_id": %d}`, lostID), `"is_complete":true`)
 	waitUntilReady(nodes...)
 	lost.waitForLocalValue("a", "kept")
+}
+
+// growFromACopy returns three stopped nodes that have the value "delivered". The first is on a copy from when it was alone.
+func growFromACopy(t *testing.T) []*testNode {
+	t.Helper()
+	nodes := startCluster(t, 1)
+	first, oldCopy := nodes[0], filepath.Join(t.TempDir(), "copy")
+	first.putValue("a", "in transit")
+	stopNodes(first)
+	testkit.RequireNoError(t, os.CopyFS(oldCopy, os.DirFS(first.config.DataDirectory)))
+	first.startNode()
+	for _, region := range testRegions[1:] {
+		nodes = append(nodes, newTestNode(t, func(c *Config) { c.Region, c.JoinAddresses = region, []string{first.config.ListenAddress} }).startNode())
+	}
+	waitUntilReady(nodes...)
+	first.putValue("a", "delivered")
+	for _, n := range nodes {
+		n.waitForLocalValue("a", "delivered")
+	}
+	stopNodes(nodes...)
+	first.config.DataDirectory = oldCopy
+	return nodes
+}
+
+func TestCopyOfASoleNodeWaitsForItsJoinAddresses(t *testing.T) {
+	nodes := growFromACopy(t)
+	restored := nodes[0]
+	restored.config.JoinAddresses = []string{nodes[1].config.ListenAddress, nodes[2].config.ListenAddress}
+	restored.startNode()
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if status, reply := restored.callHTTP("/v1/get?key=a&timeout=1s", ""); status == http.StatusOK {
+			t.Fatalf("a strong read without the other nodes returned %s, expected a refusal", reply)
+		}
+	}
+	nodes[1].startNode()
+	nodes[2].startNode()
+	for _, n := range nodes {
+		n.waitForLocalValue("a", "delivered")
+	}
+}
+
+func TestCopyOfASoleNodeIsSetAsideWhenAnotherNodeReachesIt(t *testing.T) {
+	nodes := growFromACopy(t)
+	restored := nodes[0].startNode()
+	waitUntilReady(restored)
+	nodes[1].startNode()
+	nodes[2].startNode()
+	testkit.WaitUntil(t, testTimeout, "the copy is set aside", func() bool {
+		kept, _ := filepath.Glob(restored.config.DataDirectory + "/set-aside-node-1-*")
+		return len(kept) == 1
+	})
+	stopNodes(restored)
+	restored.config.JoinAddresses = []string{nodes[1].config.ListenAddress}
+	restored.startNode()
+	nodes[1].waitForHTTP("/v1/admin/decommission", `{"node_id": 1}`, `"is_complete":true`)
+	for _, n := range nodes {
+		n.waitForLocalValue("a", "delivered")
+	}
 }

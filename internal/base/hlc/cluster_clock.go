@@ -11,6 +11,8 @@ const (
 	estimateDelay = 2 * time.Second
 	// MaxSampleError is the most that a clock may be behind after a sample that confirms it.
 	MaxSampleError = 500 * time.Millisecond
+	// rateErrorDivisor bounds the difference between the rates of a monotonic clock and of the slewing cluster time.
+	rateErrorDivisor = 25
 )
 
 // ClusterClock is one process's copy of the cluster time, from which all timestamps come. It advances with the
@@ -27,9 +29,11 @@ type ClusterClock struct {
 	// state is nil until the first sample. Readers take no lock.
 	state atomic.Pointer[clockState]
 
-	// mutex serializes changes of state, and guards shortestRoundTrip.
+	// mutex serializes changes of state, and guards the fields below.
 	mutex             sync.Mutex
 	shortestRoundTrip time.Duration
+	// suspectUntil is the end of the notice of the first sample that isFromStoppedClock has refused since the last accepted one, or zero.
+	suspectUntil Instant
 }
 
 // clockState is immutable once it is published.
@@ -66,6 +70,9 @@ func NewClientClock(source Source) *ClusterClock {
 	c.mayRunAhead = true
 	return c
 }
+
+// RaiseSavedTime takes another cluster time from before the start. It must be called before the clock is shared.
+func (c *ClusterClock) RaiseSavedTime(savedTime Timestamp) { c.savedTime = max(c.savedTime, savedTime) }
 
 // ReadMonotonic implements ClusterSource.
 func (c *ClusterClock) ReadMonotonic() Instant { return c.source.ReadMonotonic() }
@@ -114,11 +121,12 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 	earliest, latest := sample.Time.Add(c.shortestRoundTrip/2), sample.Time.Add(roundTrip-c.shortestRoundTrip/2)
 	previous, steadyUntil := c.state.Load(), sample.SentAt.Add(sample.Notice)
 
-	next := clockState{origin: earliest.Add(-now.Sub(0)), quality: sample.Quality, steadyUntil: -Never / 2}
+	next := clockState{origin: earliest.Add(-now.Sub(0)), correctedAt: now, quality: sample.Quality, steadyUntil: -Never / 2}
 	if previous != nil && previous.quality == QualitySynchronized {
-		if sample.Quality != QualitySynchronized || steadyUntil <= previous.steadyUntil {
+		if sample.Quality != QualitySynchronized || steadyUntil <= previous.steadyUntil || c.isFromStoppedClock(sample, latest, now) {
 			return
 		}
+		c.suspectUntil = 0
 		next = previous.correctTo(min(max(previous.origin.Add(now.Sub(0)), earliest), latest), now)
 	} else if previous != nil && sample.Quality < previous.quality {
 		return
@@ -132,6 +140,20 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 		next.era, next.steadyUntil = sample.Era, steadyUntil
 	}
 	c.state.Store(&next)
+}
+
+// isFromStoppedClock reports whether a sample that would set a client back may come from a machine that was suspended.
+// Such a node repeats its old notice, whereas the system group renews the notice of a time that is really behind.
+func (c *ClusterClock) isFromStoppedClock(sample Sample, latest Timestamp, now Instant) bool {
+	state := c.state.Load()
+	tolerance := MaxSampleError + now.Sub(state.correctedAt)/rateErrorDivisor
+	if !c.mayRunAhead || sample.Era > state.era || state.getTime(now).Sub(latest) <= tolerance {
+		return false
+	}
+	if c.suspectUntil == 0 {
+		c.suspectUntil = now.Add(max(sample.Notice, 0) + MaxSampleError)
+	}
+	return sample.SentAt < c.suspectUntil || sample.Notice <= 0
 }
 
 // Confirm takes a sample of this clock itself, which the system group's leader gets in answer to its own heartbeat.

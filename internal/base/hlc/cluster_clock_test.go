@@ -75,3 +75,25 @@ func TestSmallCorrectionNeverRunsTheClockBackward(t *testing.T) {
 		t.Errorf("the clock shows %+d and then %+d, expected +0 and +100", stopped-testStartTime, resumed-testStartTime)
 	}
 }
+
+func TestClientFollowsAnEarlierTimeOnlyAfterItsNoticeIsRenewed(t *testing.T) {
+	const pause = 6 * time.Second
+	source := &manualSource{now: 1}
+	clock := NewClientClock(source)
+	exchangeSample(clock, 0, 0, 0)
+	source.now = source.now.Add(pause)
+	sampleAt := func(notice time.Duration) time.Duration {
+		present := testStartTime.Add(source.now.Sub(0))
+		reading := Reading{Time: present.Add(-pause), Quality: QualitySynchronized, Era: Era(testStartTime), Notice: notice}
+		clock.Synchronize(Sample{Reading: reading, SentAt: source.now}, source.now)
+		return present.Sub(clock.GetReading(source.now).Time)
+	}
+	for notice := 3 * time.Second; notice > -3*time.Second; notice, source.now = notice-time.Second, source.now.Add(time.Second) {
+		if lag := sampleAt(notice); lag != 0 {
+			t.Fatalf("a suspended node with a notice of %v sets the clock back by %v", notice, lag)
+		}
+	}
+	if lag := sampleAt(3 * time.Second); lag != pause {
+		t.Errorf("after a renewed notice the clock is set back by %v, expected %v", lag, pause)
+	}
+}

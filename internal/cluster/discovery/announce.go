@@ -2,17 +2,23 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// announceTimeout bounds how long an unreachable seed delays a restart.
-const announceTimeout = time.Second
+const (
+	// announceTimeout bounds how long an unreachable seed delays the restart of a node that knows others.
+	announceTimeout    = time.Second
+	announceInterval   = 200 * time.Millisecond
+	attemptsPerWarning = 50
+)
 
 // AnnounceResult holds the node records that the seeds have beyond a node's own.
 type AnnounceResult struct {
@@ -24,7 +30,28 @@ type AnnounceResult struct {
 
 // AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
 // have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation.
+//
+// Before the start of a node that knows of no other, it waits until all seeds have answered or one names more nodes.
+// The data directory may be a copy from before the cluster grew, and only the seeds can be its witnesses.
 func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
+	_, running := s.getState()
+	for attemptCount := 0; ; attemptCount++ {
+		result, failures, err := s.announceOnce(ctx, nodeID, view)
+		if err != nil || running != nil || len(result.View.Nodes) > 1 || len(failures) == 0 {
+			return result, err
+		}
+		if attemptCount%attemptsPerWarning == 0 {
+			s.config.Logger.Warn("waiting for the --join addresses, because the data directory knows no other node and may be an old copy; "+
+				"if this is the only node, start it without --join", "error", errors.Join(failures...))
+		}
+		if err := retry.SleepFor(ctx, announceInterval); err != nil {
+			return result, err
+		}
+	}
+}
+
+// announceOnce also returns the failures of the seeds that have not answered.
+func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *system.View) (_ AnnounceResult, failures []error, _ error) {
 	clusterID, _ := s.getState()
 	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version)}
 	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
@@ -36,13 +63,13 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	responses, _ := callAddresses(ctx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
+	responses, failures := callAddresses(ctx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
 	var mismatch error
 	isConfirmed := false
 	for address, response := range responses {
 		if response.GetClusterId() == clusterID {
 			if response.GetGeneration() > request.GetGeneration() {
-				return result, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
+				return result, failures, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
 			}
 			isConfirmed = true
 			result.addResponse(response)
@@ -52,9 +79,9 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 		}
 	}
 	if isConfirmed {
-		return result, nil
+		return result, failures, nil
 	}
-	return result, mismatch
+	return result, failures, mismatch
 }
 
 func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
@@ -80,10 +107,12 @@ func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceReques
 		s.movedNodes.addValue(meta.NodeID(moved.GetId()), moved)
 	}
 	response.MovedNodes = s.movedNodes.listValues()
+	view := s.config.StoredView
 	if s.running != nil {
-		if view := s.running.GetView(); view.Version > system.ViewVersion(request.GetViewVersion()) {
-			response.View = view.Encode()
-		}
+		view = s.running.GetView()
+	}
+	if view != nil && view.Version > system.ViewVersion(request.GetViewVersion()) {
+		response.View = view.Encode()
 	}
 	return response, nil
 }

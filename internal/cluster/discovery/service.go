@@ -25,6 +25,8 @@ type Config struct {
 	// ClusterID is empty unless the data directory belongs to a cluster.
 	ClusterID  string
 	Generation meta.ClusterGeneration
+	// StoredView is that of the data directory, or nil.
+	StoredView *system.View
 	// SeedAddresses are where the node asks to join, and announces itself.
 	SeedAddresses []string
 	// TLS is used for dialling. Nil means plain TCP.

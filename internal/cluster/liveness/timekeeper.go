@@ -169,7 +169,8 @@ func (k *Timekeeper) getMajorityWall(present hlc.Timestamp, nodeCount int) hlc.T
 	return min(max(present, k.walls[len(k.walls)-quorum]), k.walls[quorum-1])
 }
 
-// tryStart waits up to a TTL for a cluster time that is still running, or for a majority of wall clocks that agree.
+// tryStart waits up to a TTL for a cluster time that is still running, or for all nodes and a majority of wall clocks that agree.
+// A silent node may still rely on the notice of an earlier leader, and the wall clocks may be a step ahead of its time.
 func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, running, recent hlc.Timestamp) {
 	if len(k.walls) == 0 {
 		return
@@ -184,7 +185,7 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, running, recent hl
 	switch {
 	case k.isPlausible(recent):
 		start = recent
-	case 2*agreeingCount <= nodeCount && now.Sub(k.startedAt) < k.ttl:
+	case (len(k.walls) < nodeCount || 2*agreeingCount <= nodeCount) && now.Sub(k.startedAt) < k.ttl:
 		return
 	case k.isPlausible(running):
 		start = running

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,10 +41,12 @@ func TestTimekeeperStart(t *testing.T) {
 		waited   time.Duration
 		expected hlc.Timestamp // zero if the time must not start
 	}{
-		{"a majority agrees", []ClockReport{fast, fast, fast, correct, correct, correct, correct, correct}, 0, correct.Wall},
+		{"a majority agrees", []ClockReport{fast, fast, fast, fast, correct, correct, correct, correct, correct}, 0, correct.Wall},
+		{"a silent node may be running", slices.Repeat([]ClockReport{fast}, 8), 0, 0},
+		{"no majority agrees", slices.Repeat([]ClockReport{fast, correct, slow}, 3), 0, 0},
 		{"the first to report are wrong", []ClockReport{fast, fast, fast, correct, correct}, 0, 0},
 		{"no majority reports in time", []ClockReport{fast, correct, correct}, ttl, correct.Wall},
-		{"all are set back", []ClockReport{slow, slow, slow, slow, slow}, 0, floor.Add(2 * ttl)},
+		{"all are set back", slices.Repeat([]ClockReport{slow}, 9), 0, floor.Add(2 * ttl)},
 		{"one node is running", []ClockReport{{Wall: fast.Wall, ClusterTime: running, IsRecent: true}}, 0, running},
 		{"one node has run through an outage", []ClockReport{fast, {Wall: fast.Wall, ClusterTime: running}}, ttl, running},
 		{"a running node has missed a step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: slow.Wall}}, ttl, correct.Wall},

@@ -67,6 +67,8 @@ type Member struct {
 	replica *replica // nil while inactive
 	// lastMemberID is the ID of the latest replica. Messages for a lower or a removed ID are dropped.
 	lastMemberID memberID
+	// unknownSender is the last node that AdmitSender has refused, or zero.
+	unknownSender meta.NodeID
 }
 
 // OpenMember recovers a member from its log.
@@ -119,6 +121,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 		}
 		r.publishAwaited(now)
 	}
+	m.checkUnknownSender()
 	if m.writer.needsSync() {
 		m.Log.Append(encodeExclusionRecord(m.exclusion.current))
 		m.writer.startSync(now)

@@ -119,6 +119,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		return nil, err
 	}
 	agent.SetStore(localStore)
+	localStore.VisitViews(func(_ meta.RangeInfo, closed, _ hlc.Timestamp) { clock.RaiseSavedTime(closed) })
 	return &Node{
 		Store:          localStore,
 		Member:         member,
@@ -149,6 +150,19 @@ func (n *Node) ProcessSystem() (hlc.Instant, error) { return n.Member.Process() 
 
 // Deliver hands a message to its channel's thread, and keeps payload. It is safe for concurrent use.
 func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
+	if !n.agent.GetView().IsUnknownToSoleNode(n.id, from) {
+		n.enqueueMessage(from, channel, payload, from == n.id)
+		return
+	}
+	n.systemExecutor.Post(func() {
+		if n.Member.AdmitSender(from) {
+			n.enqueueMessage(from, channel, payload, true)
+		}
+	})
+}
+
+// enqueueMessage takes isOnOwnThread from a caller on one of the node's two threads, which must not do the other's work.
+func (n *Node) enqueueMessage(from meta.NodeID, channel meta.Channel, payload []byte, isOnOwnThread bool) {
 	queuedBytes, sizeBytes := &n.queuedBytes[channel], int64(len(payload))+messageOverheadBytes
 	if channel == meta.ChannelRaft && !n.intake.admitMessage(sizeBytes) {
 		return
@@ -171,9 +185,8 @@ func (n *Node) Deliver(from meta.NodeID, channel meta.Channel, payload []byte) {
 			n.Store.HandleMessage(from, channel, payload)
 		}
 	}
-	// A message from this node arrives on one of its two threads, which must not do the other's work.
 	switch executor := n.GetExecutor(channel); {
-	case from == n.id:
+	case isOnOwnThread:
 		executor.Post(handleMessage)
 	case isUrgent(channel, payload):
 		executor.Expedite(handleMessage)

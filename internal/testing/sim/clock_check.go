@@ -15,9 +15,10 @@ const (
 	// stalenessRateDivisor allows a staleness the monotonic rate error and the slew of the cluster time.
 	stalenessRateDivisor = 25
 
-	counterStalenessChecked Counter = "staleness checked against real time"
-	counterTimeStepped      Counter = "step of the running cluster time"
-	counterTimeRestarted    Counter = "cluster time restarted on wrong wall clocks"
+	counterStalenessChecked    Counter = "staleness checked against real time"
+	counterTimeStepped         Counter = "step of the running cluster time"
+	counterTimeRestartedAhead  Counter = "cluster time restarted on fast wall clocks"
+	counterTimeRestartedBehind Counter = "cluster time restarted on slow wall clocks"
 )
 
 // timeChecker compares the nodes' cluster time and collection thresholds with real time.
@@ -53,7 +54,8 @@ func (c *timeChecker) hasLeaderStepped(era hlc.Era) bool {
 	return slices.ContainsFunc(c.continuing, func(p *process) bool { return p.node.Member.GetLeader() == p.nodeID && p.readClock().Era == era })
 }
 
-// observeClock notices when the cluster time restarts. Only wall clocks can then tell how long it was down.
+// observeClock notices when the cluster time restarts. Only wall clocks can then tell how long it was down,
+// and slow ones make the writes before the restart look younger.
 func (p *process) observeClock() {
 	s, reading := p.machine.simulation, p.readClock()
 	c, offset := &s.time, reading.Time.Sub(s.readTrueTime())
@@ -64,8 +66,10 @@ func (p *process) observeClock() {
 		case (offset - c.offset).Abs() <= s.parameters.node.Store.MaxClockOffset/2:
 		case c.hasLeaderStepped(reading.Era):
 			s.counts[counterTimeStepped]++
+		case offset > c.offset:
+			s.counts[counterTimeRestartedAhead]++
 		default:
-			s.counts[counterTimeRestarted]++
+			s.counts[counterTimeRestartedBehind]++
 			c.timeline.ExcuseStaleness(s.now + s.parameters.node.System.LivenessTTL)
 		}
 		s.tracef("%v: the cluster time starts an era at true time %+v", p.machine, offset)

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
@@ -149,5 +151,42 @@ func TestSuspendedLeaderCatchesUpWithTheOtherNodes(t *testing.T) {
 		s.suspendMachine(s.findSystemLeader().machine, 2*time.Second)
 		s.runFor(4 * time.Second)
 		s.requireClusterOffset(0)
+	})
+}
+
+// The oracle checks the staleness on the node that keeps running.
+func TestRestartOnFastClocksWaitsForTheNoticeOfACutOffNode(t *testing.T) {
+	p := newParameters(8)
+	p.regionLatency, p.node.Store.MaxClockOffset = time.Millisecond, 100*time.Millisecond
+	runScenario(t, p, func(s *scenario) {
+		voters := s.listSystemVoters(s.findSystemLeader())
+		cutOff := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool {
+			_, isMember := s.model.GetRange(0).Descriptor.FindNode(m.disk.nodeID)
+			return !isMember && !slices.Contains(voters, m.disk.nodeID)
+		})]
+		s.isolateMachine(cutOff, allChannels, lastingFaultDuration)
+		s.stepAllClocks(time.Hour)
+		for _, m := range s.machines {
+			if m != cutOff {
+				m.restartAfter(0)
+			}
+		}
+		s.requireWritable(availabilityTimeout, s.listRanges())
+		s.runFor(2 * followerReadAge)
+	})
+}
+
+func TestRestartedNodeCountsItsUptimeFromItsClosedTimestamps(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		closedBefore := s.readClusterTime().Add(-followerReadAge)
+		s.isolateMachine(s.follower, allChannels, lastingFaultDuration)
+		s.setClockOffset(s.follower, -time.Hour)
+		s.follower.crashProcess()
+		s.follower.disk.ages = new(hlc.AgeLog).Encode() // A server saves them only once a minute.
+		s.follower.startProcess()
+		const uptime = 20 * time.Second
+		s.runFor(uptime)
+		estimate := s.follower.process.readClock().Time
+		oracle.Require(estimate >= closedBefore.Add(uptime), "the estimate is %d, expected at least %d", estimate, closedBefore.Add(uptime))
 	})
 }

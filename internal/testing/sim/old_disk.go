@@ -22,17 +22,23 @@ const (
 // a second node from the copy on, and stop or cut off a third at the restore, which is then the only witness.
 func injectOldDisk(s *simulation, p *process, duration time.Duration) {
 	m, r := p.machine, s.random
-	if s.updateGrowth(); !s.canLoseNode || !s.isLossTolerated(m) {
-		return
-	}
 	backup, age := m.copyDisk(), r.drawSkewedDuration(s.parameters.maxFaultDuration, 8)
 	s.tracef("%v: the disk is copied", m)
 	if lagging := s.drawMachine(); lagging != m && r.drawChance(70) {
 		s.isolateMachine(lagging, drawElement(r, allChannels, storeChannels, systemChannels), age)
 	}
 	s.recordFault(age)
-	s.scheduleEvent(age, func() {
-		if !s.isInjectingFaults || !s.canLoseNode || m.process == nil || m.disk.nodeID != backup.nodeID {
+	var restore func()
+	restore = func() {
+		if !s.isInjectingFaults || m.process == nil || m.disk.nodeID != backup.nodeID {
+			return
+		}
+		// Until then, the disk that the copy replaces may be a majority by itself.
+		if s.updateGrowth(); !s.isLossTolerated(m) {
+			s.scheduleEvent(pollInterval, restore)
+			return
+		}
+		if !s.canLoseNode {
 			return
 		}
 		m.restoreDisk(backup, r.drawSkewedDuration(duration, 4))
@@ -41,7 +47,8 @@ func injectOldDisk(s *simulation, p *process, duration time.Duration) {
 			drawElement(r, injectCrash, injectIsolation, injectQuickRestart)(s, witness, witnessFaultDuration)
 			s.recordFault(witnessFaultDuration)
 		}
-	})
+	}
+	s.scheduleEvent(age, restore)
 }
 
 // copyDisk returns what a snapshot of the block device would hold.
@@ -54,6 +61,10 @@ func (m *machine) copyDisk() *disk {
 // restoreDisk restarts a running machine on a copy of its disk.
 func (m *machine) restoreDisk(backup *disk, downtime time.Duration) {
 	m.simulation.tracef("%v: gets an old disk", m)
+	// A server whose disk knows no other node first gets the view from its --join addresses.
+	if len(backup.view.Nodes) == 1 {
+		backup.view = m.disk.view
+	}
 	m.restartAfter(downtime)
 	m.simulation.canLoseNode, m.hasOldDisk, m.disk = false, true, backup
 }

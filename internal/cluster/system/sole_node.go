@@ -1,0 +1,42 @@
+package system
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// A disk that was copied while its node was alone knows no witness. But that node has applied every join itself,
+// so a message from a node that it does not know proves that the disk is old. No such message may be answered:
+// the sender would take this node's diverged logs for those of its witness.
+
+// IsUnknownToSoleNode reports whether sender has no record, and no node but ownID is a witness.
+func (v *View) IsUnknownToSoleNode(ownID, sender meta.NodeID) bool {
+	return int(sender) > len(v.Nodes) && !slices.ContainsFunc(v.Nodes, func(record meta.NodeRecord) bool { return record.ID != ownID && record.CanBeWitness() })
+}
+
+// AdmitSender reports whether a message may be handled although the agent's view, which lags, lacks its sender.
+func (m *Member) AdmitSender(sender meta.NodeID) bool {
+	if !m.isUnknownToSoleVoter(sender) {
+		return true
+	}
+	m.unknownSender = sender
+	return false
+}
+
+func (m *Member) isUnknownToSoleVoter(sender meta.NodeID) bool {
+	return m.hasState() && slices.Equal(m.replica.voters.listAll(), []memberID{m.replica.id}) &&
+		m.replica.state.getView().IsUnknownToSoleNode(m.config.NodeID, sender)
+}
+
+// checkUnknownSender waits until the member leads, because the sender's join may be among its unapplied entries.
+func (m *Member) checkUnknownSender() {
+	if m.unknownSender == 0 || m.replica == nil || m.replica.leader == nil {
+		return
+	}
+	if m.isUnknownToSoleVoter(m.unknownSender) {
+		m.recordFatalError(fmt.Errorf("%w: it was copied before node %d joined", ErrStaleDisk, m.unknownSender))
+	}
+	m.unknownSender = 0
+}
