@@ -42,43 +42,48 @@ type disaster struct {
 }
 
 // runDisaster loses nodes at the end of a fault phase, when replicas differ most, and recovers.
-// It demands progress from the survivors, and again with new nodes on the lost machines.
 func (s *simulation) runDisaster() {
 	s.injectFaults()
-	d := &disaster{simulation: s, suspended: map[*machine]*suspendedMachine{}}
-	formerlyRetired := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.isRetired })
-	if d.loseMachines() {
-		s.removeFaults()
-		d.recoverCluster()
-		s.requireProgress()
-		for _, m := range s.machines {
-			if m.isRetired && !slices.Contains(formerlyRetired, m) {
-				m.disk, m.isRetired, m.isDecommissioning, m.hasOldDisk = newDisk(), false, false, false
-				m.startProcess()
-			}
-		}
-		// The cluster grows no further in a phase that loses a disk, and its first node may be gone.
-		s.growth = growth{isComplete: true}
-		if s.requireProgress(); s.random.drawChance(20) {
-			s.injectFaults()
-		}
+	if s.recoverFromLoss(drawElement(s.random, 30, 60, 100)) && s.random.drawChance(20) {
+		s.injectFaults()
 	}
 	s.finishFaultPhase()
 }
 
-// loseMachines leaves at least one, and reports whether it could. Some of the survivors lose power at the same moment.
-func (d *disaster) loseMachines() bool {
-	canSurvive := func(m *machine) bool {
-		return m.disk.nodeID != 0 && !m.isRetired && !m.isDecommissioning && !m.hasOldDisk
-	}
-	survivor := d.drawMachine()
-	if !canSurvive(survivor) {
+// recoverFromLoss loses about lossPercent of the nodes, and recovers. It demands progress from the survivors,
+// and again with new nodes on the lost machines. It does nothing and returns false if no node can survive.
+func (s *simulation) recoverFromLoss(lossPercent int) bool {
+	d := &disaster{simulation: s, suspended: map[*machine]*suspendedMachine{}}
+	formerlyRetired := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.isRetired })
+	if !d.loseMachines(lossPercent) {
 		return false
 	}
-	lossPercent, restartPercent := drawElement(d.random, 30, 60, 100), drawElement(d.random, 0, 50, 100, 100)
+	s.removeFaults()
+	d.recoverCluster()
+	s.requireProgress()
+	for _, m := range s.machines {
+		if m.isRetired && !slices.Contains(formerlyRetired, m) {
+			m.disk, m.isRetired, m.isDecommissioning, m.hasOldDisk = newDisk(), false, false, false
+			m.startProcess()
+		}
+	}
+	// The cluster grows no further in a phase that loses a disk, and its first node may be gone.
+	s.growth = growth{isComplete: true}
+	s.requireProgress()
+	return true
+}
+
+// loseMachines leaves at least one, and reports whether it could. Some of the survivors lose power at the same moment.
+func (d *disaster) loseMachines(lossPercent int) bool {
+	cannotSurvive := func(m *machine) bool { return m.disk.nodeID == 0 || m.isRetired || m.isDecommissioning || m.hasOldDisk }
+	candidates := slices.DeleteFunc(slices.Clone(d.machines), cannotSurvive)
+	if len(candidates) == 0 {
+		return false
+	}
+	survivor, restartPercent := drawElement(d.random, candidates...), drawElement(d.random, 0, 50, 100, 100)
 	for _, m := range d.machines {
 		switch {
-		case m != survivor && (!canSurvive(m) || d.random.drawChance(lossPercent)):
+		case m != survivor && (cannotSurvive(m) || d.random.drawChance(lossPercent)):
 			d.loseMachine(m)
 		case m.process != nil && d.random.drawChance(restartPercent):
 			m.restartAfter(d.random.drawDuration(0, time.Second))

@@ -8,7 +8,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
+
+// CounterLostMajorityWhileGrowing counts the small or new clusters that one lost disk has stopped.
+const CounterLostMajorityWhileGrowing Counter = "majority lost while growing"
 
 const (
 	// growthPercent is the share of fault phases in which a cluster of one or two nodes grows to three.
@@ -94,20 +98,50 @@ func (s *simulation) isLossTolerated(m *machine) bool {
 	return s.growth.isComplete || s.parameters.machineCount >= placement.ReplicationFactor && m.index != 0
 }
 
-// hasLostMajority reports whether the lost disk was a majority of a group that had promised nothing yet: that of the node which
-// received init, before a new cluster's first acknowledgement, or one that a cluster of one or two nodes depended on.
-func (s *simulation) hasLostMajority() bool {
+// waitForLostMajority reports whether the disk that was lost during the growth has turned out to be a majority. That is
+// possible only in a cluster of one or two nodes, and before the first acknowledgement of a new cluster.
+func (s *simulation) waitForLostMajority() bool {
 	lostNodeID := s.growth.lostNodeID
-	if lostNodeID == 0 || s.parameters.machineCount >= placement.ReplicationFactor {
-		return lostNodeID == 1 && s.counts[CounterAcknowledgedWrite] == 0
+	if lostNodeID == 0 || s.parameters.machineCount >= placement.ReplicationFactor && (lostNodeID != 1 || s.counts[CounterAcknowledgedWrite] > 0) {
+		return false
 	}
-	// The lost node may still be promoted until its peers notice.
-	s.runFor(2 * s.parameters.node.Store.PeerTimeout)
-	isNeeded := lostNodeID == 1
+	// A promotion of the lost node may be in a log, or a newer configuration on its way.
+	for deadline := s.now + progressTimeout; s.now < deadline; s.runFor(pollInterval) {
+		if s.checkRecovery() == nil {
+			return false
+		}
+	}
+	needsLostNode := func(descriptor *meta.Descriptor) bool {
+		return !descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != lostNodeID })
+	}
+	isNeeded := lostNodeID == 1 && s.findSystemLeader() == nil ||
+		slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return needsLostNode(r.Descriptor) })
 	for _, p := range s.listProcesses() {
-		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
-			isNeeded = isNeeded || !info.Descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != lostNodeID })
-		})
+		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || needsLostNode(info.Descriptor) })
 	}
 	return isNeeded
+}
+
+// recoverFromLostMajority demands that the ranges with a promise continue by themselves, and keep it through recover, which the others need.
+func (s *simulation) recoverFromLostMajority() {
+	s.counts[CounterLostMajorityWhileGrowing]++
+	s.requireWritable(progressTimeout, slices.DeleteFunc(s.listPromisedRanges(), s.dependsOnUnappliedSplit))
+	g := s.growth
+	s.recoverFromLoss(0)
+	for _, w := range g.probes {
+		oracle.Require(g.hasDeadNode || w.acknowledgedAt == 0 || w.call.IsInHistory(), "the recovery has dropped the write at %d to key %s", w.acknowledgedAt, w.key)
+	}
+}
+
+// dependsOnUnappliedSplit reports whether a voter of r still holds its keys in the range that r was split from.
+// It can take a snapshot of r only after one of that range, which may be the one that has lost its majority.
+func (s *simulation) dependsOnUnappliedSplit(r rangeState) bool {
+	return slices.ContainsFunc(r.Descriptor.Replicas, func(member meta.Replica) bool {
+		p := s.findProcess(member.NodeID)
+		if p == nil {
+			return false
+		}
+		held, isHeld := p.node.Store.FindRange(r.key.GetKey())
+		return isHeld && held.Descriptor.RangeID != r.Descriptor.RangeID
+	})
 }

@@ -82,11 +82,10 @@ func Run(seed Seed, trace io.Writer) Result {
 	return Result{Seed: seed, Err: err, Counts: s.counts, SimulatedTime: s.now, Fingerprint: s.fingerprint}
 }
 
-// finishFaultPhase heals the cluster and demands its recovery. If it has lost a majority while
-// growing, only the ranges with a promise must recover, and the result is false.
+// finishFaultPhase heals the cluster and demands its recovery. The result is false if it had lost a majority while growing.
 func (s *simulation) finishFaultPhase() bool {
-	if s.removeFaults(); s.hasLostMajority() {
-		s.requireWritable(progressTimeout, s.listPromisedRanges())
+	if s.removeFaults(); s.waitForLostMajority() {
+		s.recoverFromLostMajority()
 		return false
 	}
 	s.requireProgress()
