@@ -72,20 +72,43 @@ func TestSwapOfAVoterSurvivesALostDiskAfterEachStep(t *testing.T) {
 	}
 }
 
+// No member restarts, so no witness report brings the commit index.
+func TestSwapOfAVoterSurvivesALostLeaderAfterEachStep(t *testing.T) {
+	const nodeCount, stepCount = 4, 4
+	for i := range stepCount * nodeCount {
+		step, informed := 1+i/nodeCount, i%nodeCount
+		t.Run(fmt.Sprintf("step %d informed %d", step, informed+1), func(t *testing.T) {
+			c := startTestCluster(t, nodeCount, 10, nil)
+			leader := c.startSwap()
+			c.runThroughChanges(leader, step)
+			c.isBlocked = func(from, to meta.NodeID) bool { return from == leader.id && to != c.nodes[informed].id }
+			c.runFor(500 * time.Millisecond)
+			leader.killProcess()
+			c.waitUntil("the group has a leader", time.Minute, func() bool { return c.findLeader() != nil })
+		})
+	}
+}
+
 func TestPromotedMemberWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 	c := startTestCluster(t, 4, 10, nil)
 	leader, promoted := c.startSwap(), c.nodes[3]
 	c.waitUntil("the swap is proposed", time.Minute, leader.getReplica().hasProposedJointChange)
 	// All members get the promotion. Only the new one gets the next entry, and only the others get the commit index.
+	promotionIndex := leader.getReplica().getLastIndex()
+	for _, node := range c.nodes[:3] {
+		if node != leader {
+			node.stalledUntil = c.now.Add(300 * time.Millisecond)
+		}
+	}
 	c.isBlocked = func(from, to meta.NodeID) bool { return from == leader.id && to != promoted.id }
-	leader.process.member.SetMembership(promoted.id, meta.MembershipActive, func(NodeSummary, error) {})
-	c.runFor(20 * time.Millisecond)
+	c.waitUntil("the new member has a later entry", time.Second, func() bool { return promoted.getReplica().getLastIndex() > promotionIndex })
 	c.isBlocked = func(from, _ meta.NodeID) bool { return from == leader.id }
-	c.runFor(60 * time.Millisecond)
+	c.waitUntil("the leader has applied the promotion", time.Second, func() bool { return leader.getReplica().voters.isJoint() })
+	c.runFor(50 * time.Millisecond)
 	c.isBlocked = func(from, to meta.NodeID) bool { return to == leader.id || from == leader.id && to == promoted.id }
 	c.runFor(400 * time.Millisecond)
-	if !c.nodes[0].getReplica().voters.isJoint() || promoted.getReplica().voters.isJoint() {
-		t.Fatalf("expected only the old voters to apply the promotion\n%s", c.describeNodes())
+	if old := c.nodes[0].getReplica(); !old.voters.isJoint() || promoted.getReplica().voters.isJoint() || old.getLastIndex() >= promoted.getReplica().getLastIndex() {
+		t.Fatalf("expected only the old voters to apply the promotion, and the new one to have the longest log\n%s", c.describeNodes())
 	}
 	leader.killProcess()
 	c.waitUntil("the group has a leader", time.Minute, func() bool { return c.findLeader() != nil })

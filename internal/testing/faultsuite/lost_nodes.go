@@ -3,7 +3,6 @@ package faultsuite
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -21,8 +20,8 @@ type lostDisk struct {
 
 // isGone reports whether nothing will run under nodeID again. A copy does until the node sets it aside.
 func (d lostDisk) isGone() bool {
-	_, err := os.Stat(filepath.Join(d.node.GetNode().DataDirectory, fmt.Sprintf("set-aside-node-%d", d.nodeID)))
-	return !d.hasCopy || err == nil
+	setAside, _ := filepath.Glob(filepath.Join(d.node.GetNode().DataDirectory, fmt.Sprintf("set-aside-node-%d-*", d.nodeID)))
+	return !d.hasCopy || len(setAside) > 0
 }
 
 // decommissionAwaitedNodes does what an operator must if a node has restarted while another lost its disk.

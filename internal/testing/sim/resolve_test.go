@@ -110,3 +110,17 @@ func TestSplittingRangeResolvesNothing(t *testing.T) {
 		s.requireStrongResolve(s.getLeaseholder(0), ranges, 0)
 	})
 }
+
+func TestNewLeaseholderResolvesAboveAWriteThatIsAheadOfItsClock(t *testing.T) {
+	p := newManualMoveParameters()
+	p.regionLatency = time.Millisecond
+	runScenario(t, p, func(s *scenario) {
+		write := s.makePut(0)
+		write.MinTimestamp = s.readClusterTime().Add(p.node.Store.MaxClockOffset / 2)
+		s.requireAcknowledgement(s.newWriter(0, write))
+		s.holder.process.transferLease(0, s.follower.disk.nodeID)
+		s.requireTakeover()
+		s.runFor(50 * time.Millisecond)
+		s.requireStrongResolve(s.follower, s.listRanges()[:1], 1)
+	})
+}

@@ -18,15 +18,27 @@ func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 		for _, isIsolated := range []bool{false, true} {
 			runScenario(t, p, func(s *scenario) {
 				ranges := s.listRanges()[:1]
-				s.suspendMachine(s.holder, availabilityTimeout)
-				s.setClockOffset(s.holder, -availabilityTimeout)
 				// Without isolation, the followers' reports of their terms are the first news of the takeover.
-				if s.isolateMachine(s.holder, allChannels, availabilityTimeout); isIsolated {
+				if s.isolateMachine(s.holder, allChannels&^raftChannel, lastingFaultDuration); isIsolated {
 					s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 				}
-				s.requireFailover()
+				s.suspendHolderUntilFailover()
 				requireRefusal(s, ranges)
 			})
+		}
+	}
+}
+
+// suspendHolderUntilFailover returns right after the successor's first write, before the followers exclude the old holder.
+func (s *scenario) suspendHolderUntilFailover() {
+	const step = 50 * time.Millisecond
+	before := s.model.GetVersionTimestamp(0)
+	for deadline := s.now + availabilityTimeout; s.model.GetVersionTimestamp(0) == before; s.runFor(step) {
+		oracle.Require(s.now < deadline, "no write has committed within %v", availabilityTimeout)
+		s.suspendMachine(s.holder, step)
+		s.setClockOffset(s.holder, s.holder.clock.offset-step)
+		if s.isolateMachine(s.holder, allChannels, step); s.getLeaseholder(0) != s.holder {
+			s.startPut(s.getLeaseholder(0), 0)
 		}
 	}
 }

@@ -86,7 +86,7 @@ var wrongAnswerMutations = []Mutation{
 		newEdit("kv/store/resolve.go", " && r.leader.controlIndex <= r.state.AppliedIndex", "")),
 	newMutation("A strong timestamp is resolved for the span before a split", inPackage("testing/sim", "TestSplittingRangeResolvesNothing"),
 		newEdit("kv/store/resolve.go", "r.state.Descriptor.Generation == generation && ", "")),
-	newMutation("A resolved strong timestamp is below the previous holder's writes", inPackage("testing/sim", "TestResolveUnderRandomFaults"),
+	newMutation("A resolved strong timestamp is below the previous holder's writes", inPackage("testing/sim", "TestNewLeaseholderResolvesAboveAWriteThatIsAheadOfItsClock"),
 		newEdit("kv/store/resolve.go", "s.clock.Next(floor, ", "s.clock.Next(0*floor, ")),
 	newMutation("A bounded timestamp is resolved for the span before a split", inPackage("testing/sim", "TestResolveUnderRandomFaults"),
 		newEdit("kv/store/resolve.go", " && v.info.Descriptor.Generation == request.Ranges[index].Generation", "")),

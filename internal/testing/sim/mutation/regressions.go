@@ -40,7 +40,7 @@ var regressionMutations = []Mutation{
 		newEdit("cluster/system/election.go", "e.wasCandidate || role ==", "role ==")),
 	newMutation("The system group removes a voter without demoting it", inPackage("cluster/system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
 		newEdit("cluster/system/leader_membership.go", "ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode", "ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode")),
-	newMutation("A demoted system voter with the longest log blocks all elections", inPackage("cluster/system", "TestSwapOfAVoterSurvivesALostDiskAfterEachStep"),
+	newMutation("A demoted system voter with the longest log blocks all elections", inPackage("cluster/system", "TestSwapOfAVoterSurvivesALostLeaderAfterEachStep"),
 		newEdit("cluster/system/replica.go", "r.commitLoggedChange(&message)", "")),
 	newMutation("A promoted system voter with the longest log never learns that it votes", inPackage("cluster/system", "TestPromotedMemberWithTheLongestLogLearnsThatItVotes"),
 		newEdit("cluster/system/replica.go", "r.commitLoggedChange(&message)", "if message.Reject { r.commitLoggedChange(&message) }")),
