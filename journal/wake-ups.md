@@ -89,7 +89,47 @@ Four idle clusters of 30 nodes ran side by side, once. The mean node, and a foll
 
 The target of 0.25 cores is not reached. What is left is one wake-up for each batch of reads, message, sync and simulated delay, about 2,000 a second, with their TCP processing; the store is a fifth of the time.
 
-## Not built
+## Second round: periods, deferral, gathering and io_uring
 
-Sending appends to the far follower only with the next closed timestamp update would halve the messages again. It would also make writes
-wait up to 200 ms whenever the near follower is slow, for a second, until it is found dead.
+With the new storage, sockets, futexes and the scheduler were 30% of `steady` and over half at the design density. Below, *light* is 15 nodes with 3,333 reads and 267 writes a second each,
+and *busy* is three nodes with 400,000 reads and 32,000 writes a second. Each figure is one run of 10 s on an 8-core VM with a shared host, at a pacing interval of 500 µs. Repeats differ by about 5%.
+
+A light node made 2,430 reads, 1,450 writes, 670 polls and 170 log submissions a second under `strace`. Its thread that runs Go code slept 1,240 times a second, and the monitor thread 1,090 times.
+A sleep with its wake-up costs 26 µs, a write to a loopback socket 16, and a log write 90. So 1,700 batches of reads cost about 0.085 cores, and the syncs and messages 0.04: the floor is near the target of 0.15.
+
+| Change | Load | Cores per node | Read p99, ms | Write p99 beyond the round trip, ms | Messages per node and second |
+|---|---|---|---|---|---|
+| Start | light | 0.256, 0.264 | 6.8, 5.5 | 23, 22 | 850 |
+| Periods and deferral | light | 0.237, 0.247 | 3.8, 4.4 | 17, 17 | 565 |
+| And io_uring | light | 0.213 | 2.9 | 15 | 570 |
+| Before gathering | busy | 1.16 | 9.2 | | 347 |
+| Gathering | busy | 0.92 | 5.3 | | 341 |
+| Start | 30,000 strong reads/s | 1.18 (118 µs a read) | 216 | | 10,135 |
+| Periods and deferral | the same | 0.65 (65 µs) | 227 | | 486 |
+
+**Periods.** Every batch of client writes woke the store's thread, which then waited for its next sync anyway. Now writes wait in the inbox until the period ends, which costs them nothing.
+Strong reads wait too, and share a round, but only if the period follows from the round trip. On a local network a period that follows the rate would slow 16 callers about fivefold, by calculation.
+
+**Deferral.** The far follower's entries and term requests wait up to twelve periods. Deferring only those would not work: each acknowledgement carries the other direction's deferred entries with it,
+which are acknowledged in turn. So a message says whether anyone waits for its acknowledgements. The price is paid when the near follower becomes slow: for about 200 ms, until a report
+shows it 50 ms late, writes take up to 96 ms longer than the far round trip.
+
+**io_uring.** A raw `io_submit` gains as much (0.216), but blocks on a frozen file system. io_uring does not, and needed no worker thread on ext4. It has two faults of its own.
+The submission updates the file's time, which can wait for the journal. And the completion runs on the submitting thread: a trace showed a sync that ended 18 ms late, because that thread had gone on to a long `madvise`.
+So it is used only within 20 ms of the previous write's start, and a slow disk gets AIO as before. Where io_uring is blocked, the gain is lost.
+`io_destroy` takes 50 ms, and used to delay the first write of every segment.
+
+**Gathering.** A connection with 10,000 to 400,000 requests a second writes once a millisecond. That would cut callers that wait for each reply to a fifth, so the client compares its rate with and without,
+and stops if it falls. Packets to distant nodes went from 2 to 4 ms apart in both rows. At the light load gathering gave 0.202 cores for 0.5 ms more at the median, and is not used.
+
+**Not kept.**
+
+| Option | Result |
+|---|---|
+| Two processors instead of six when busy | 0.98 against 0.92 cores, and p99 of 14 ms. One idle processor causes as many wake-ups as five |
+| `GOGC=400` | No gain when light. When busy 1.78 against about 1.5 cores, probably from first touches of memory |
+| A time slice of 0.1 ms for all threads | Busy p99 of 17 against 19 to 24 ms, with more switches |
+| Skipping the read that finds nothing | Not built. Go's poller forgets readiness at the start of each read, so the request loop would have to run inside its callback, for an estimated 1% |
+
+**The simulated delay** costs a timer per period and region: 280 wake-ups a second on a busy node, an estimated 2%. On a light node, timers of all kinds are 1.6% of the profile,
+and growing the stack of a new goroutine for each expiry was up to 2% more. One goroutine per region now sends.
