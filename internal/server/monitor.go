@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -36,6 +37,7 @@ type monitor struct {
 	startTime  time.Time
 	setServing func(bool)
 	disk       *diskMonitor
+	files      *diskspace.FS
 	limiter    *heapLimiter
 	trimmer    heapTrimmer
 	lags       lagHistogram
@@ -56,7 +58,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
-	m.limiter = p.limiter
+	m.files, m.limiter = p.guardedFS, p.limiter
 	m.trimmer = heapTrimmer{readUsage: readHeapUsage, trimHeap: func() {
 		p.scaler.expandProcessors() // Returning pages cannot be preempted.
 		debug.FreeOSMemory()
@@ -69,6 +71,9 @@ func (m *monitor) runChecks(ctx context.Context) {
 	lastNotLiveTime := time.Now()
 	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()
+		if err := m.files.RestoreBallast(); err != nil {
+			m.logger.Warn("cannot reserve disk space", "error", err)
+		}
 		m.traffic.takeSample()
 		m.limiter.startSecond()
 		status := m.sampleStatus(ctx)

@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/server/node"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
 
 // process holds what outlives a node ID.
@@ -38,9 +39,10 @@ type process struct {
 	isSuspended bool
 	// earlierCommitsEnd is as in router.GatewayConfig. A commit can be ahead of the cluster time by the clock bound.
 	earlierCommitsEnd hlc.Instant
-	// fs passes through disk if fault injection is on.
-	fs   vfs.FS
-	disk faults.Disk
+	// fs is guardedFS, behind disk if fault injection is on.
+	fs        vfs.FS
+	guardedFS *diskspace.FS
+	disk      faults.Disk
 }
 
 // Run serves until ctx ends or the node fails. When ctx ends, it hands over the node's leases, finishes the
@@ -51,6 +53,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer p.directory.Close()
+	defer context.AfterFunc(ctx, p.guardedFS.StopWaiting)()
 	p.limiter = startHeapLimiter(p.memory.goHeapBytes, config.Logger)
 	defer p.limiter.stopAdjusting()
 	for {
@@ -94,6 +97,7 @@ func newProcess(config Config) (*process, error) {
 	if p.directory, err = datadir.Open(config.DataDirectory, config.Region); err != nil {
 		return nil, err
 	}
+	p.guardFiles()
 	if config.HasFaultInjection {
 		p.fs = p.disk.WrapFS(p.fs)
 	}

@@ -10,9 +10,21 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog"
 )
+
+// minBallastBytes lets the engine rewrite one table beside the log.
+const minBallastBytes = 32 << 20
+
+// guardFiles reserves enough space for the checkpoint of both write buffers.
+func (p *process) guardFiles() {
+	p.guardedFS = diskspace.Wrap(p.fs, diskspace.Config{
+		BallastPath: p.directory.GetBallastPath(), BallastBytes: max(2*p.memory.bufferBytes, minBallastBytes), Logger: p.config.Logger,
+	})
+	p.fs = p.guardedFS
+}
 
 // storage is a node's open engine and logs.
 type storage struct {

@@ -1,15 +1,21 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
 // earlyExpiryDivisor shortens the pause between expiries while waiting gains nothing, or space is short.
 const earlyExpiryDivisor = 4
+
+// noSpacePause is the time after which a merge that has found no space is tried again.
+const noSpacePause = time.Second
 
 // merger runs the merges of the node's history, one at a time. An expiry follows a checkpoint that has raised the
 // collection thresholds, so that they are durable before anything is collected. No decision involves another node.
@@ -17,6 +23,12 @@ type merger struct {
 	// running is nil between merges.
 	running      *history.Merge
 	lastExpiryAt hlc.Instant
+	// isExpiryPartial asks for the next expiry without a pause.
+	isExpiryPartial bool
+	// resumeAt follows a merge that has found no space.
+	resumeAt hlc.Instant
+	// The counts since the process started.
+	expiryCount, joinCount, noSpaceCount uint64
 }
 
 // expiryPlan holds the thresholds that a checkpoint has saved.
@@ -54,8 +66,12 @@ func (r *localReplica) limitThreshold(threshold hlc.Timestamp) hlc.Timestamp {
 
 // isExpiryDue spaces the expiries by the retention. The more versions of a key one covers, the fewer reach the base.
 func (s *Store) isExpiryDue() bool {
-	pause, elapsed := s.config.Retention, s.now.Sub(s.merges.lastExpiryAt)
-	if s.merges.running != nil || elapsed < pause/earlyExpiryDivisor {
+	m := &s.merges
+	pause, elapsed := s.config.Retention, s.now.Sub(m.lastExpiryAt)
+	if m.isExpiryPartial {
+		pause = 0
+	}
+	if m.running != nil || s.now < m.resumeAt || elapsed < pause/earlyExpiryDivisor {
 		return false
 	}
 	oldest, newest := s.versions.GetTimestampBounds()
@@ -72,7 +88,7 @@ func (s *Store) scheduleMerges() {
 
 // planExpiry raises the thresholds of the replicas that have writes above them. A checkpoint must save them next.
 func (s *Store) planExpiry() *expiryPlan {
-	s.merges.lastExpiryAt = s.now
+	s.merges.lastExpiryAt, s.merges.isExpiryPartial = s.now, false
 	plan := &expiryPlan{threshold: s.getCollectableThreshold()}
 	s.replicas.visitAll(func(r *localReplica) {
 		if r.state.LastWrite <= r.state.CollectionThreshold || !r.isInstalled() {
@@ -92,7 +108,7 @@ func (s *Store) planExpiry() *expiryPlan {
 // startMerge starts the expiry of plan, which may be nil, or else a join if one is needed.
 func (s *Store) startMerge(plan *expiryPlan) {
 	m := &s.merges
-	if m.running != nil {
+	if m.running != nil || s.now < m.resumeAt {
 		return
 	}
 	if plan != nil {
@@ -108,21 +124,38 @@ func (s *Store) startMerge(plan *expiryPlan) {
 
 // continueMerge returns to the store's thread after each step, so that a shutdown waits for no more than one.
 func (s *Store) continueMerge(plan *expiryPlan) {
-	merge, isDone := s.merges.running, false
+	m := &s.merges
+	merge, isDone, lacksSpace := m.running, false, false
 	s.runInBackground("merging history", func() (err error) {
 		isDone, err = merge.WriteNext(s.config.MergeStepBytes)
+		if lacksSpace = errors.Is(err, engine.ErrNoSpace); lacksSpace {
+			return merge.Discard()
+		}
 		return err
 	}, func() {
-		if !isDone {
+		switch {
+		case lacksSpace:
+			m.running, m.resumeAt, m.isExpiryPartial = nil, s.now.Add(noSpacePause), m.isExpiryPartial || plan != nil
+			m.noSpaceCount++
+		case isDone:
+			s.finishMerge(plan)
+		default:
 			s.continueMerge(plan)
-			return
 		}
-		merge.Publish()
-		if plan != nil {
-			plan.updateSizes()
-		}
-		s.runInBackground("removing merged history", merge.RemoveInputs, func() { s.merges.running = nil })
 	})
+}
+
+func (s *Store) finishMerge(plan *expiryPlan) {
+	m := &s.merges
+	m.running.Publish()
+	if plan != nil {
+		plan.updateSizes()
+		m.isExpiryPartial = m.running.IsPartial()
+		m.expiryCount++
+	} else {
+		m.joinCount++
+	}
+	s.runInBackground("removing merged history", m.running.RemoveInputs, func() { m.running = nil })
 }
 
 // updateSizes measures a replica once the versions that may have replaced others in the base add up to a whole range.

@@ -2,6 +2,7 @@
 //
 //	identity            format version, cluster, node and store identifiers
 //	nodes               the last persisted node records, with which a restarting node finds its peers
+//	ballast             space that the node frees when the disk is full
 //	store/engine/       the storage engine
 //	store/log/          the Raft log of all ranges
 //	store/system-log/   the system group's log
@@ -62,7 +63,8 @@ func Open(path string, region meta.Region) (*Directory, error) {
 
 func (d *Directory) loadIdentity(region meta.Region) error {
 	var err error
-	d.identity, err = readIdentity(filepath.Join(d.path, identityName))
+	var version int
+	d.identity, version, err = readIdentity(filepath.Join(d.path, identityName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		if err := d.checkEmpty(); err != nil {
@@ -76,7 +78,7 @@ func (d *Directory) loadIdentity(region meta.Region) error {
 	case d.identity.Region != region:
 		return fmt.Errorf("node %d joined in region %q, but --region is %q", d.identity.NodeID, d.identity.Region, region)
 	}
-	if err := d.checkComplete(); err != nil {
+	if err := d.checkComplete(); err != nil || version == formatVersion {
 		return err
 	}
 	// Rewriting the identity raises its format version, before anything that an earlier release would misread is stored.
@@ -120,6 +122,9 @@ func (d *Directory) GetIdentity() Identity { return d.identity }
 
 // GetEnginePath returns the storage engine's directory.
 func (d *Directory) GetEnginePath() string { return filepath.Join(d.path, storeName, "engine") }
+
+// GetBallastPath returns the file of package diskspace.
+func (d *Directory) GetBallastPath() string { return filepath.Join(d.path, "ballast") }
 
 // GetLogPath returns the directory of the ranges' Raft log.
 func (d *Directory) GetLogPath() string { return filepath.Join(d.path, storeName, "log") }

@@ -36,19 +36,19 @@ func writeIdentity(path string, identity Identity) error {
 	return writeChecksummed(path, append(content, '\n'))
 }
 
-func readIdentity(path string) (Identity, error) {
+func readIdentity(path string) (identity Identity, version int, err error) {
 	content, err := readChecksummed(path)
 	if err != nil {
-		return Identity{}, err
+		return Identity{}, 0, err
 	}
 	var file identityFile
 	err = json.Unmarshal(content, &file)
 	if file.FormatVersion > formatVersion {
-		return Identity{}, fmt.Errorf("%s has format version %d, and this binary supports up to %d; use a newer release",
+		return Identity{}, 0, fmt.Errorf("%s has format version %d, and this binary supports up to %d; use a newer release",
 			path, file.FormatVersion, formatVersion)
 	}
 	if err != nil {
-		return Identity{}, fmt.Errorf("%s is corrupt: %w", path, err)
+		return Identity{}, 0, fmt.Errorf("%s is corrupt: %w", path, err)
 	}
-	return file.Identity, nil
+	return file.Identity, file.FormatVersion, nil
 }

@@ -3,6 +3,11 @@
 // An engine has no log and no write buffer. It changes only by ingestions of sorted tables, which are atomic and durable.
 package engine
 
+import "errors"
+
+// ErrNoSpace ends an optional ingestion. It has changed nothing, and the engine stays usable.
+var ErrNoSpace = errors.New("the disk has too little free space")
+
 // Key prefixes. The first byte of every engine key is one of these.
 const (
 	// PrefixLocal keys hold the store's own state.
@@ -41,7 +46,12 @@ type Engine interface {
 	// NewIterator returns an iterator over [lower, upper) that sees exactly the changes made so far.
 	// It may be handed to another goroutine.
 	NewIterator(lower, upper []byte) (Iterator, error)
+	// NewIngestion returns an ingestion that waits while the disk is full.
 	NewIngestion() Ingestion
+	// NewOptionalIngestion returns one that fails with ErrNoSpace instead, while there is still space for the other kind.
+	NewOptionalIngestion() Ingestion
+	// GetFreeBytes returns the free space of the disk.
+	GetFreeBytes() int64
 	// Excise durably removes the keys in [lower, upper). Tables that lie within are deleted without being read.
 	Excise(lower, upper []byte) error
 	// IsOverloaded reports whether compactions are so far behind that writes should wait.
@@ -54,6 +64,10 @@ type Engine interface {
 type Ingestion interface {
 	// NewTableWriter returns a writer whose keys must all be below, or all above, those of each other writer.
 	NewTableWriter() TableWriter
+	// Err returns the first error of any writer so far.
+	Err() error
+	// MakeRequired makes the tables so far complete. After it, an optional ingestion no longer fails with ErrNoSpace.
+	MakeRequired() error
 	// Commit applies everything that was written, atomically and durably. It returns the first error of any writer.
 	Commit() error
 	// Discard frees what has not been committed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -89,7 +90,27 @@ func (g *generation) openSource(v *view, span meta.Span) source {
 	if interval := g.findInterval(span.Start); interval == nil || !span.EndsAfter(interval.first) {
 		return nil
 	}
+	// A partial expiry removes the versions before the first interval only after it is published.
+	if first := g.intervals[0].first; bytes.Compare(span.Start, first) < 0 {
+		span.Start = first
+	}
 	return g.tableLayer.openSource(v, span)
+}
+
+// cutBefore returns the part of g from key on, which g holds. The part before has removedBytes.
+func (g *generation) cutBefore(key []byte, removedBytes int64) *generation {
+	rest := *g
+	rest.sizeBytes, rest.fences = max(g.sizeBytes-removedBytes, 0), fenceSet{}
+	rest.intervals = slices.DeleteFunc(slices.Clone(g.intervals), func(interval keyInterval) bool { return bytes.Compare(interval.last, key) < 0 })
+	key = bytes.Clone(key)
+	rest.intervals[0].first = key
+	for f := range g.fences.listOverlapping(meta.Span{Start: key}) {
+		if f.ContainsKey(key) {
+			f.Start = key
+		}
+		rest.fences = rest.fences.withFence(f)
+	}
+	return &rest
 }
 
 func (g *generation) encodeSummary() []byte {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -23,6 +24,9 @@ type Limit struct {
 //
 // Its steps are WriteNext until that is done, Publish and RemoveInputs. One merge runs at a time, beside flushes.
 // Its result is one atomic ingestion, so a crash at any step loses nothing.
+//
+// A merge frees its inputs only at its end, so it takes no more of them than the disk has space for.
+// The expiry of one larger generation stops at a key, and leaves the rest of that generation to the next.
 type Merge struct {
 	store *Store
 	// inputs is ordered from the newest to the oldest.
@@ -39,7 +43,20 @@ type Merge struct {
 	// isShadowed is true once the base has a version of the cursor's key.
 	isShadowed bool
 	written    *generation
+
+	// scratchBytes is what the merge may still write.
+	scratchBytes, readBytes int64
+	// remainder is nil, or the part of the only input that is left.
+	remainder *generation
+	// hasOmittedInputs is true if further generations have expired.
+	hasOmittedInputs bool
 }
+
+// IsPartial reports whether a lack of space has left versions that have expired.
+func (m *Merge) IsPartial() bool { return m.hasOmittedInputs || m.remainder != nil }
+
+// getScratchBytes returns what a merge may write. The ballast of a full disk has space for the minimum.
+func (s *Store) getScratchBytes() int64 { return max(s.storage.GetFreeBytes()/2, s.config.BufferBytes) }
 
 // GetTimestampBounds covers the versions above the base. Without any, oldest is hlc.MaxTimestamp.
 func (s *Store) GetTimestampBounds() (oldest, newest hlc.Timestamp) {
@@ -68,8 +85,13 @@ func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 	if start == len(generations) {
 		return nil
 	}
-	merge := s.newMerge(generations[start:])
-	merge.isExpiry, merge.limits = true, limits
+	inputs, scratchBytes := generations[start:], s.getScratchBytes()
+	for sizeBytes := sumSizes(inputs); len(inputs) > 1 && sizeBytes > scratchBytes; inputs = inputs[1:] {
+		sizeBytes -= inputs[0].sizeBytes
+	}
+	merge := s.newMerge(inputs)
+	merge.isExpiry, merge.limits, merge.scratchBytes = true, limits, scratchBytes
+	merge.hasOmittedInputs = len(inputs) < len(generations)-start
 	return merge
 }
 
@@ -83,15 +105,19 @@ func (s *Store) NewJoin() *Merge {
 	if len(generations) <= s.config.MaxGenerationCount {
 		return nil
 	}
-	best, lowestShare := generations[:2], 1.0
+	var best []*generation
+	lowestShare, scratchBytes := 1.0, s.getScratchBytes()
 	for start := range generations {
 		var largestBytes, totalBytes int64
 		for index, g := range generations[start:min(start+max(s.config.MaxGenerationCount/2, 2), len(generations))] {
 			largestBytes, totalBytes = max(largestBytes, g.sizeBytes+1), totalBytes+g.sizeBytes+1
-			if share := float64(largestBytes) / float64(totalBytes); share < lowestShare {
+			if share := float64(largestBytes) / float64(totalBytes); share < lowestShare && totalBytes <= scratchBytes {
 				best, lowestShare = generations[start:start+index+1], share
 			}
 		}
+	}
+	if best == nil {
+		return nil
 	}
 	return s.newMerge(best)
 }
@@ -105,11 +131,11 @@ func sumSizes(generations []*generation) (sizeBytes int64) {
 
 func (s *Store) newMerge(inputs []*generation) *Merge {
 	s.lastID++
-	return &Merge{store: s, inputs: inputs, outputID: s.lastID}
+	return &Merge{store: s, inputs: inputs, outputID: s.lastID, scratchBytes: math.MaxInt64}
 }
 
 // WriteNext merges about maxBytes, and after the last of them stores the result durably.
-// It blocks, and may run on any goroutine. After an error, the caller calls Discard.
+// It blocks, and may run on any goroutine. After an error, such as engine.ErrNoSpace, the caller calls Discard.
 func (m *Merge) WriteNext(maxBytes int64) (isDone bool, err error) {
 	if m.cursor == nil {
 		if err := m.startMerge(appendGenerations(nil, m.inputs)); err != nil {
@@ -118,11 +144,16 @@ func (m *Merge) WriteNext(maxBytes int64) (isDone bool, err error) {
 	}
 	c := m.cursor
 	for ; c.IsValid && maxBytes > 0; c.MoveToNextVersion() {
-		maxBytes -= GetVersionSize(c.Key, c.Value)
+		if m.scratchBytes <= 0 && c.IsNewKey && len(m.inputs) == 1 {
+			m.remainder = m.inputs[0].cutBefore(c.Key, m.readBytes)
+			return true, m.finishMerge()
+		}
+		sizeBytes := GetVersionSize(c.Key, c.Value)
+		maxBytes, m.readBytes = maxBytes-sizeBytes, m.readBytes+sizeBytes
 		m.addVersion(c)
 	}
 	if c.IsValid || c.err != nil {
-		return false, c.err
+		return false, cmp.Or(c.err, m.ingestion.Err())
 	}
 	return true, m.finishMerge()
 }
@@ -145,7 +176,7 @@ func (m *Merge) startMerge(inputs []layer) (err error) {
 	if m.isExpiry {
 		outputFences, baseFences = baseFences, outputFences
 	}
-	m.ingestion = m.store.storage.NewIngestion()
+	m.ingestion = m.store.storage.NewOptionalIngestion()
 	m.base = newTableWriter(m.ingestion, baseFormat{}, baseFences)
 	m.output = m.store.newGenerationWriter(m.ingestion, m.outputID, m.inputs[0].lastFlushID, outputFences)
 	return nil
@@ -158,6 +189,7 @@ func (m *Merge) addVersion(c *Cursor) {
 	var limit *Limit
 	if m.limits, limit = findLimit(m.limits, c.Key); !m.isExpiry || limit != nil && c.Timestamp > limit.Threshold {
 		m.output.addVersion(c.Key, c.Version)
+		m.scratchBytes -= GetVersionSize(c.Key, c.Value)
 		return
 	}
 	if limit != nil && (m.isShadowed || c.IsTombstone) {
@@ -169,6 +201,7 @@ func (m *Merge) addVersion(c *Cursor) {
 	if !m.isShadowed {
 		m.isShadowed = true
 		m.base.replaceKey(c.Key, c.Version)
+		m.scratchBytes -= GetVersionSize(c.Key, c.Value)
 	}
 }
 
@@ -187,7 +220,11 @@ func (m *Merge) finishMerge() (err error) {
 	m.base.finishTables()
 	summaries := m.ingestion.NewTableWriter()
 	for _, input := range slices.SortedFunc(slices.Values(m.inputs), func(a, b *generation) int { return cmp.Compare(a.id, b.id) }) {
-		summaries.Delete(input.id.getSummaryKey())
+		if m.remainder != nil {
+			summaries.Set(input.id.getSummaryKey(), m.remainder.encodeSummary())
+		} else {
+			summaries.Delete(input.id.getSummaryKey())
+		}
 	}
 	if m.written, err = m.output.finishGeneration(summaries); err == nil {
 		err = m.ingestion.Commit()
@@ -211,16 +248,18 @@ func (m *Merge) Publish() {
 	layers := m.store.layers.Load()
 	generations := slices.Clone(layers.generations)
 	start := slices.Index(generations, m.inputs[0])
-	if generations = slices.Delete(generations, start, start+len(m.inputs)); m.written != nil {
-		generations = slices.Insert(generations, start, m.written)
-	}
-	m.store.publishLayers(layers.buffers, generations)
+	results := slices.DeleteFunc([]*generation{m.written, m.remainder}, func(g *generation) bool { return g == nil })
+	m.store.publishLayers(layers.buffers, slices.Replace(generations, start, start+len(m.inputs), results...))
 }
 
 // RemoveInputs frees the space of the inputs. It blocks, and may run on any goroutine.
 func (m *Merge) RemoveInputs() error {
+	var merged meta.Span
+	if m.remainder != nil {
+		merged.End = m.remainder.intervals[0].first
+	}
 	for _, input := range m.inputs {
-		if err := m.store.storage.Excise(input.format.encodeSpan(meta.Span{})); err != nil {
+		if err := m.store.storage.Excise(input.format.encodeSpan(merged)); err != nil {
 			return err
 		}
 	}

@@ -140,6 +140,32 @@ func (m *storeMachine) CompleteFlush(t *rapid.T) {
 	}
 }
 
+// StageSpan replaces a span's versions, or adds newer ones.
+func (m *storeMachine) StageSpan(t *rapid.T) {
+	span, cleared := meta.Span{}, (*meta.Span)(nil)
+	if replaced := drawSpan(t); replaced.EndsAfter(replaced.Start) {
+		span, cleared = replaced, &replaced
+	}
+	stage := m.store.NewStage(cleared)
+	m.CompleteFlush(t)
+	m.CompleteFlush(t)
+	maps.DeleteFunc(m.pending.versions, func(key string, _ []Version) bool { return cleared != nil && span.ContainsKey([]byte(key)) })
+	keys := rapid.SliceOfNDistinct(keyGenerator, 0, 10, func(key []byte) string { return string(key) }).Draw(t, "keys")
+	for _, key := range slices.SortedFunc(slices.Values(keys), bytes.Compare) {
+		if span.ContainsKey(key) {
+			m.now++
+			v := Version{Timestamp: m.now, Value: fmt.Append(nil, m.now)}
+			stage.AddVersion(key, v)
+			m.pending.versions[string(key)] = slices.Concat(m.pending.versions[string(key)], []Version{v})
+		}
+	}
+	testkit.RequireNoError(t, stage.Finish())
+	stage.Seal()
+	testkit.RequireNoError(t, stage.Commit())
+	stage.Publish()
+	m.committed, m.durable = m.pending.cloneModel(), m.pending.cloneModel()
+}
+
 func (m *storeMachine) ContinueMerge(t *rapid.T) {
 	if m.mergeStep != nil {
 		m.mergeStep(t)
@@ -307,6 +333,9 @@ func (m *storeMachine) Check(t *rapid.T) {
 }
 
 func runStoreMachine(t *rapid.T, storage engine.Engine) {
+	if rapid.Bool().Draw(t, "isDiskFull") {
+		storage = fullEngine{storage}
+	}
 	empty := model{map[string][]Version{}, map[string]string{}}
 	m := &storeMachine{storage: storage, pending: empty.cloneModel(), committed: empty, durable: empty, config: Config{
 		// The smallest buffer leaves generations without a filter, and joins their intervals.

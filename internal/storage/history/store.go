@@ -98,7 +98,7 @@ func releaseBuffers(pairs []*bufferPair) {
 	}
 }
 
-// Open loads the generations in storage, and removes the tables that a crash has left without a summary.
+// Open loads the generations in storage, and removes the tables that a crash has left outside them.
 func Open(storage engine.Engine, config Config) (*Store, error) {
 	s := &Store{config: config, storage: storage, lastChange: storedTimestamp}
 	if s.config.FindRangeEnd == nil {
@@ -127,9 +127,9 @@ func (s *Store) loadGenerations() (generations []*generation, err error) {
 			break
 		}
 		var loaded *generation
-		s.lastID = generationID(binary.BigEndian.Uint64(iterator.Key()[1:]))
-		loaded, err = decodeSummary(s.lastID, bytes.Clone(iterator.Value()))
-		generations = append(generations, loaded)
+		if loaded, err = decodeSummary(generationID(binary.BigEndian.Uint64(iterator.Key()[1:])), bytes.Clone(iterator.Value())); err == nil {
+			generations, s.lastID = append(generations, loaded), max(s.lastID, loaded.id, loaded.lastFlushID)
+		}
 	}
 	if err = cmp.Or(iterator.Close(), err); err != nil {
 		return nil, err
@@ -146,11 +146,16 @@ func (s *Store) removeOrphans(generations []*generation) error {
 	}
 	for err == nil && iterator.SeekGE(lower) {
 		format := versionFormat(iterator.Key()[:min(len(iterator.Key()), len(s.lastID.getFormat()))])
-		var upper []byte
-		if lower, upper = format.encodeSpan(meta.Span{}); !slices.ContainsFunc(generations, func(g *generation) bool { return g.format == format }) {
-			err = s.storage.Excise(lower, upper)
+		// A partial expiry has merged the versions before a generation's first interval.
+		var orphaned meta.Span
+		index := slices.IndexFunc(generations, func(g *generation) bool { return g.format == format && len(g.intervals) > 0 })
+		if index >= 0 {
+			orphaned.End = generations[index].intervals[0].first
 		}
-		lower = upper
+		if start, end := format.encodeSpan(orphaned); index < 0 || len(orphaned.End) > 0 && bytes.Compare(iterator.Key(), end) < 0 {
+			err = s.storage.Excise(start, end)
+		}
+		_, lower = format.encodeSpan(meta.Span{})
 	}
 	return cmp.Or(iterator.Close(), err)
 }

@@ -57,6 +57,33 @@ func (o *observedStorage) NewIngestion() engine.Ingestion {
 	return observedIngestion{o.Engine.NewIngestion(), o}
 }
 
+// isDiskFull is drawn anew for each use, so that merges and staged snapshots meet a full disk at any step.
+func (o *observedStorage) isDiskFull() bool {
+	s := o.owner.machine.simulation
+	return s.isInjectingFaults && s.random.drawChance(4*s.parameters.storageCrashPercent)
+}
+
+func (o *observedStorage) GetFreeBytes() int64 {
+	if o.isDiskFull() {
+		return 0
+	}
+	return o.Engine.GetFreeBytes()
+}
+
+func (o *observedStorage) NewOptionalIngestion() engine.Ingestion {
+	if o.isDiskFull() {
+		return failedIngestion{o.Engine.NewIngestion()}
+	}
+	return o.NewIngestion()
+}
+
+// failedIngestion has found no space.
+type failedIngestion struct{ engine.Ingestion }
+
+func (failedIngestion) Err() error          { return engine.ErrNoSpace }
+func (failedIngestion) MakeRequired() error { return engine.ErrNoSpace }
+func (failedIngestion) Commit() error       { return engine.ErrNoSpace }
+
 func (o *observedStorage) Excise(lower, upper []byte) error {
 	o.owner.machine.simulation.counts[CounterExcision]++
 	return o.changeEngine(func() error { return o.Engine.Excise(lower, upper) })

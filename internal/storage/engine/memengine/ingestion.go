@@ -81,4 +81,8 @@ func (w *tableWriter) applyTo(next *tree) {
 	}
 }
 
+func (i *ingestion) Err() error { return i.err }
+
+func (i *ingestion) MakeRequired() error { return i.err }
+
 func (i *ingestion) Discard() { i.writers = nil }

@@ -3,6 +3,7 @@ package memengine
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -41,6 +42,12 @@ func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 
 // NewIngestion implements engine.Engine.
 func (e *Engine) NewIngestion() engine.Ingestion { return &ingestion{engine: e} }
+
+// NewOptionalIngestion implements engine.Engine.
+func (e *Engine) NewOptionalIngestion() engine.Ingestion { return e.NewIngestion() }
+
+// GetFreeBytes implements engine.Engine.
+func (e *Engine) GetFreeBytes() int64 { return math.MaxInt64 }
 
 // Excise implements engine.Engine.
 func (e *Engine) Excise(lower, upper []byte) error {

@@ -10,51 +10,87 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 const (
 	// stagingName is the subdirectory that holds tables until they are ingested. Open empties it.
 	stagingName = "staging"
-	// A table of versions is never compacted, so it can be large.
-	maxTableBytes, maxVersionTableBytes = 16 << 20, 64 << 20
+	// maxTableBytes bounds the scratch space of a rewrite or a merge, which frees a table only once it has copied all of it.
+	maxTableBytes = 16 << 20
 	// versionBlockBytes is four times Pebble's default, because most versions are written and never read.
 	versionBlockBytes = 16 << 10
+	// Keys that differ only at their end take their whole length in the index. So a table with a key above
+	// maxShortKeyBytes has blocks of at least minKeysPerBlock times its length, in the index too.
+	maxShortKeyBytes = 256
+	minKeysPerBlock  = 8
 )
 
 type ingestion struct {
-	engine  *Engine
-	writers []*tableWriter
-	paths   []string
-	err     error
+	engine   *Engine
+	category vfs.DiskWriteCategory
+	writers  []*tableWriter
+	paths    []string
+	err      error
 }
 
 // NewIngestion implements engine.Engine.
-func (e *Engine) NewIngestion() engine.Ingestion { return &ingestion{engine: e} }
+func (e *Engine) NewIngestion() engine.Ingestion {
+	return &ingestion{engine: e, category: vfs.WriteCategoryUnspecified}
+}
+
+// NewOptionalIngestion implements engine.Engine.
+func (e *Engine) NewOptionalIngestion() engine.Ingestion {
+	return &ingestion{engine: e, category: diskspace.CategoryOptional}
+}
 
 func (i *ingestion) NewTableWriter() engine.TableWriter {
 	i.writers = append(i.writers, &tableWriter{ingestion: i})
 	return i.writers[len(i.writers)-1]
 }
 
-func (i *ingestion) Commit() error {
+// Err fails the engine, unless an optional ingestion lacks space.
+func (i *ingestion) Err() error {
+	if i.category == diskspace.CategoryOptional && diskspace.IsNoSpace(i.err) {
+		return engine.ErrNoSpace
+	}
+	return cmp.Or(i.engine.checkError(i.err), i.engine.getFailure())
+}
+
+func (i *ingestion) closeTables() error {
 	for _, w := range i.writers {
 		w.closeTable()
 	}
-	if i.err = cmp.Or(i.err, i.engine.getFailure()); i.err == nil && len(i.paths) > 0 {
-		// Pebble links the files into its directory, and removes these paths.
-		if i.err = i.engine.db.Ingest(context.Background(), i.paths); i.err == nil {
-			i.paths = nil
-		}
-		i.engine.requestLoadCheck()
+	return i.Err()
+}
+
+func (i *ingestion) MakeRequired() error {
+	err := i.closeTables()
+	if err == nil {
+		i.category = vfs.WriteCategoryUnspecified
 	}
-	return i.engine.checkError(i.err)
+	return err
+}
+
+func (i *ingestion) Commit() error {
+	if err := i.closeTables(); err != nil || len(i.paths) == 0 {
+		return err
+	}
+	e := i.engine
+	defer e.handleTableChange()
+	e.commitMutex.RLock()
+	defer e.commitMutex.RUnlock()
+	// Pebble links the files into its directory, and removes these paths.
+	if err := e.db.Ingest(context.Background(), i.paths); err != nil {
+		return e.checkError(err)
+	}
+	i.paths = nil
+	return nil
 }
 
 func (i *ingestion) Discard() {
-	for _, w := range i.writers {
-		w.closeTable()
-	}
+	_ = i.closeTables() // The engine keeps an error that matters.
 	for _, path := range i.paths {
 		_ = i.engine.options.FS.Remove(path) // The next Open removes what is left.
 	}
@@ -66,6 +102,8 @@ type tableWriter struct {
 	ingestion *ingestion
 	table     *sstable.Writer // nil between tables
 	freeBytes int
+	// maxKeyBytes is the longest key that suits the blocks of the table. It never decreases.
+	maxKeyBytes int
 	// deletedEnd is the end of the last deleted range. A table cannot end before it.
 	deletedEnd []byte
 }
@@ -91,10 +129,11 @@ func (w *tableWriter) DeleteRange(lower, upper []byte) {
 
 // prepareTable reports whether table can take an entry for key.
 func (w *tableWriter) prepareTable(key []byte, valueBytes int) bool {
-	if w.freeBytes <= 0 && bytes.Compare(key, w.deletedEnd) >= 0 {
+	if (w.freeBytes <= 0 || len(key) > w.maxKeyBytes) && bytes.Compare(key, w.deletedEnd) >= 0 {
 		w.closeTable()
 	}
 	if w.table == nil && w.ingestion.err == nil {
+		w.maxKeyBytes = max(w.maxKeyBytes, maxShortKeyBytes, len(key)+len(key)/4)
 		w.createTable(engine.HasVersions(key[0]))
 	}
 	w.freeBytes -= len(key) + valueBytes
@@ -105,7 +144,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	i, e := w.ingestion, w.ingestion.engine
 	fs := e.options.FS
 	path := fs.PathJoin(e.config.Directory, stagingName, fmt.Sprintf("%d.sst", e.lastTableNumber.Add(1)))
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path, i.category)
 	if i.err = err; err != nil {
 		return
 	}
@@ -114,8 +153,10 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
 	if w.freeBytes = maxTableBytes; hasVersions {
-		w.freeBytes, options.BlockSize = maxVersionTableBytes, versionBlockBytes
+		options.BlockSize = versionBlockBytes
 	}
+	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
+	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 }

@@ -1,7 +1,6 @@
 package pebbleengine
 
 import (
-	"bytes"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -10,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
 
 // MinMemoryBytes is the lowest Config.MemoryBytes.
@@ -41,34 +40,9 @@ type Config struct {
 	// MaxOpenFiles bounds the file descriptors of tables. Zero selects Pebble's default.
 	MaxOpenFiles int
 	Logger       *slog.Logger
-	// OnFatalError is called at most once, from any goroutine, for corruption or a failed read, ingestion or
-	// compaction. It must not block or call the engine. Afterwards every operation fails.
+	// OnFatalError is called at most once, from any goroutine, for corruption or a read, ingestion or compaction
+	// that fails for another reason than a full disk. It must not block or call the engine. Afterwards every operation fails.
 	OnFatalError func(error)
-}
-
-// comparer orders keys bytewise. Split lets the bloom filters hold user keys instead of versions.
-// Index keys are not shortened, because a truncated version suffix would change a key's prefix.
-var comparer = &pebble.Comparer{
-	Name:                 "tidemark.v1",
-	Compare:              pebble.DefaultComparer.Compare,
-	Equal:                pebble.DefaultComparer.Equal,
-	AbbreviatedKey:       pebble.DefaultComparer.AbbreviatedKey,
-	Split:                engine.GetPrefixLength,
-	ComparePointSuffixes: bytes.Compare,
-	CompareRangeSuffixes: bytes.Compare,
-	Separator:            func(buffer, key, _ []byte) []byte { return append(buffer, key...) },
-	Successor:            func(buffer, key []byte) []byte { return append(buffer, key...) },
-	ImmediateSuccessor:   appendNextPrefix,
-}
-
-// appendNextPrefix appends a bound above all keys that have prefix and below all higher prefixes.
-func appendNextPrefix(buffer, prefix []byte) []byte {
-	buffer = append(buffer, prefix...)
-	if bytes.HasSuffix(prefix, []byte(engine.KeyTerminator)) && engine.HasVersions(prefix[0]) {
-		buffer[len(buffer)-1]++
-		return buffer
-	}
-	return append(buffer, 0)
 }
 
 func (e *Engine) newOptions() *pebble.Options {
@@ -89,12 +63,17 @@ func (e *Engine) newOptions() *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     logger{e},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { e.recordFailure(err) },
+			BackgroundError: func(err error) {
+				// Pebble repeats a compaction that has found no space.
+				if !diskspace.IsNoSpace(err) {
+					e.recordFailure(err)
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				e.recordFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
 			},
 			CompactionBegin: func(pebble.CompactionInfo) { e.requestLoadCheck() },
-			CompactionEnd:   func(pebble.CompactionInfo) { e.requestLoadCheck() },
+			CompactionEnd:   func(pebble.CompactionInfo) { e.handleTableChange() },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { e.requestLoadCheck() },
 		},
 	}
@@ -105,7 +84,10 @@ func (e *Engine) newOptions() *pebble.Options {
 	}
 	// The writer of columnar tables wakes another goroutine for each block, which adds half to the cost of a flush.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
-	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = maxTableBytes
+	}
+	options.TargetFileSizes[0] /= 2
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
 	options.EnsureDefaults()
 	return options

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,11 @@ type Engine struct {
 	// lastTableNumber names the tables of ingestions.
 	lastTableNumber atomic.Uint64
 
+	// commitMutex keeps ingestions out of the slice that is being rewritten.
+	commitMutex  sync.RWMutex
+	tableChanges chan struct{}
+	rewriteCount atomic.Uint64
+
 	isOverloaded  atomic.Bool
 	checkRequests chan struct{}
 	closing       chan struct{}
@@ -34,6 +40,7 @@ type Engine struct {
 }
 
 // Open opens the database in config.Directory, creating it if there is none, and locks the directory.
+// No other process may be using it.
 func Open(config Config) (*Engine, error) {
 	if config.MemoryBytes < MinMemoryBytes {
 		return nil, fmt.Errorf("engine MemoryBytes %d is below the minimum %d", config.MemoryBytes, MinMemoryBytes)
@@ -41,18 +48,24 @@ func Open(config Config) (*Engine, error) {
 	e := &Engine{
 		config:        config,
 		checkRequests: make(chan struct{}, 1),
+		tableChanges:  make(chan struct{}, 1),
 		closing:       make(chan struct{}),
 	}
 	e.options = e.newOptions()
-	var err error
-	if e.db, err = pebble.Open(config.Directory, e.options); err != nil {
+	// Pebble needs space to open, which these files may hold.
+	staging := config.FS.PathJoin(config.Directory, stagingName)
+	err := config.FS.RemoveAll(staging)
+	if err == nil {
+		e.db, err = pebble.Open(config.Directory, e.options)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open storage engine in %s: %w", config.Directory, err)
 	}
-	staging := config.FS.PathJoin(config.Directory, stagingName)
-	if err := errors.Join(config.FS.RemoveAll(staging), config.FS.MkdirAll(staging, 0o700)); err != nil {
+	if err := config.FS.MkdirAll(staging, 0o700); err != nil {
 		return nil, errors.Join(err, e.db.Close())
 	}
 	e.monitor.Go(e.monitorLoad)
+	e.monitor.Go(e.runRewrites)
 	return e, nil
 }
 
@@ -66,6 +79,15 @@ func (e *Engine) IsOverloaded() bool { return e.isOverloaded.Load() }
 
 // GetDiskBytes returns the size of the engine's files.
 func (e *Engine) GetDiskBytes() uint64 { return e.db.Metrics().DiskSpaceUsage() }
+
+// GetFreeBytes implements engine.Engine. It reports no limit if the file system does not.
+func (e *Engine) GetFreeBytes() int64 {
+	usage, err := e.config.FS.GetDiskUsage(e.config.Directory)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes)
+}
 
 // Close must follow that of all iterators and ingestions, and no call may follow it.
 func (e *Engine) Close() error {
@@ -100,9 +122,16 @@ func (e *Engine) isBehind(metrics *pebble.Metrics) bool {
 	return metrics.Compact.NumInProgress > 0 && hasBacklog
 }
 
-func (e *Engine) requestLoadCheck() {
+func (e *Engine) requestLoadCheck() { sendSignal(e.checkRequests) }
+
+func (e *Engine) handleTableChange() {
+	e.requestLoadCheck()
+	sendSignal(e.tableChanges)
+}
+
+func sendSignal(signals chan struct{}) {
 	select {
-	case e.checkRequests <- struct{}{}:
+	case signals <- struct{}{}:
 	default:
 	}
 }

@@ -1,0 +1,224 @@
+package pebbleengine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+)
+
+// Pebble compacts only when tables accumulate, can need as much scratch space as the whole database, and uses one block
+// size for keys of any length. So the engine itself rewrites the spans that waste space, one slice at a time.
+
+const (
+	// A span is rewritten if deletions cover minDeletedBytes and minDeletedShare of it. minUrgentDeletedShare is
+	// enough if they are worth 1/urgentFreeDivisor of the free space.
+	minDeletedBytes                        = 1 << 20
+	minDeletedShare, minUrgentDeletedShare = 1.0 / 8, 1.0 / 256
+	urgentFreeDivisor                      = 16
+	// maxTopLevelIndexBytes is more than any table of a tableWriter has. Every lookup in a table reads that block.
+	maxTopLevelIndexBytes = 256 << 10
+	// rewriteSliceBytes is the size of tables from which a slice takes no further one.
+	rewriteSliceBytes = 8 << 20
+	// rewriteDelay gives Pebble time to compute the statistics of new tables, and spaces the attempts on a full disk.
+	rewriteDelay = time.Second
+	// maxRewriteDelay is the period of checks while deletions are too few, in case the free space shrinks.
+	maxRewriteDelay = 10 * time.Second
+)
+
+// rewritableSpan omits the store's own keys, which every checkpoint replaces, and the generations, which never change.
+var rewritableSpan = pebble.KeyRange{Start: []byte{engine.PrefixRequest}, End: []byte{engine.PrefixHistory}}
+
+// tableSpan is the part of a table in rewritableSpan.
+type tableSpan struct {
+	pebble.KeyRange
+	info *pebble.SSTableInfo
+}
+
+func (t tableSpan) getDeletedBytes() uint64 {
+	return t.info.TableStats.PointDeletionsBytesEstimate + t.info.TableStats.RangeDeletionsBytesEstimate
+}
+
+// runRewrites sleeps while no table changes and no deletion is left.
+func (e *Engine) runRewrites() {
+	for delay := rewriteDelay; e.sleepFor(delay); {
+		nextDelay, err := e.rewriteNextSpan()
+		if errors.Is(err, engine.ErrNoSpace) {
+			nextDelay = rewriteDelay
+		} else if e.checkError(err) != nil {
+			return
+		}
+		var nextCheck <-chan time.Time
+		if nextDelay >= 0 {
+			nextCheck = time.After(nextDelay)
+		}
+		select {
+		case <-e.closing:
+			return
+		case <-e.tableChanges:
+			delay = rewriteDelay
+		case <-nextCheck:
+			delay = 0
+		}
+	}
+}
+
+// sleepFor returns false if the engine closes first.
+func (e *Engine) sleepFor(duration time.Duration) bool {
+	select {
+	case <-e.closing:
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// rewriteNextSpan returns the time until the next check, which is negative if only a change of tables calls for one.
+func (e *Engine) rewriteNextSpan() (time.Duration, error) {
+	tables, err := e.listTables()
+	if err != nil {
+		return 0, err
+	}
+	span, hasDeletions, err := e.findDeletedSpan(tables)
+	if span.Start == nil && err == nil {
+		span, err = e.findOversizedIndex(tables)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case span.Start != nil:
+		return 0, e.rewriteSpan(span, tables)
+	case hasDeletions:
+		return maxRewriteDelay, nil
+	case slices.ContainsFunc(tables, func(t tableSpan) bool {
+		return t.info.TableStats.CompressionType == nil && t.info.TableStats.NumEntries == 0
+	}):
+		return rewriteDelay, nil // Pebble has not computed these statistics yet.
+	}
+	return -1, nil
+}
+
+// listTables returns the tables of all levels, by their first key.
+func (e *Engine) listTables() (tables []tableSpan, err error) {
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rewritableSpan.Start, rewritableSpan.End))
+	for _, level := range levels {
+		for index := range level {
+			info := &level[index]
+			end := info.Largest.UserKey
+			if !info.Largest.IsExclusiveSentinel() {
+				end = append(bytes.Clone(end), 0)
+			}
+			tables = append(tables, tableSpan{pebble.KeyRange{
+				Start: slices.MaxFunc([][]byte{info.Smallest.UserKey, rewritableSpan.Start}, bytes.Compare),
+				End:   slices.MinFunc([][]byte{end, rewritableSpan.End}, bytes.Compare),
+			}, info})
+		}
+	}
+	slices.SortFunc(tables, func(a, b tableSpan) int { return bytes.Compare(a.Start, b.Start) })
+	return tables, err
+}
+
+// findDeletedSpan assumes that a table's deletions are spread evenly over its span. It returns the zero span if none has enough.
+func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasDeletions bool, err error) {
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return t.getDeletedBytes() == 0 })
+	shares := make([]float64, len(tables))
+	for index, table := range tables {
+		sizeBytes, err := e.db.EstimateDiskUsage(table.Start, table.End)
+		if err != nil {
+			return span, false, err
+		}
+		shares[index] = float64(table.getDeletedBytes()) / float64(sizeBytes+1)
+	}
+	freeBytes := e.GetFreeBytes()
+	for _, table := range tables {
+		var deletedBytes int64
+		var share float64
+		for index, other := range tables {
+			if table.OverlapsKeyRange(bytes.Compare, other.KeyRange) {
+				deletedBytes, share = deletedBytes+int64(other.getDeletedBytes()), share+shares[index]
+			}
+		}
+		if deletedBytes < minDeletedBytes {
+			continue
+		}
+		if hasDeletions = true; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= freeBytes/urgentFreeDivisor {
+			return table.KeyRange, true, nil
+		}
+	}
+	return span, hasDeletions, nil
+}
+
+// findOversizedIndex finds the output of a compaction whose long keys differ only at their end, or returns the zero span.
+func (e *Engine) findOversizedIndex(tables []tableSpan) (pebble.KeyRange, error) {
+	for _, table := range tables {
+		if stats := &table.info.TableStats; table.info.Virtual || stats.RawKeySize <= stats.NumEntries*maxShortKeyBytes {
+			continue
+		}
+		levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(table.Start, table.End), pebble.WithProperties())
+		if err != nil || slices.ContainsFunc(slices.Concat(levels...), func(info pebble.SSTableInfo) bool {
+			return info.FileNum == table.info.FileNum && info.Properties.TopLevelIndexSize > maxTopLevelIndexBytes
+		}) {
+			return table.KeyRange, err
+		}
+	}
+	return pebble.KeyRange{}, nil
+}
+
+// rewriteSpan cuts span where tables start, so that each slice frees the files before it. It takes at most half of a core.
+func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
+	var ends [][]byte
+	var sliceBytes uint64
+	for _, table := range tables {
+		if !table.OverlapsKeyRange(bytes.Compare, span) {
+			continue
+		}
+		if sliceBytes >= rewriteSliceBytes && bytes.Compare(table.Start, span.Start) > 0 {
+			ends, sliceBytes = append(ends, table.Start), 0
+		}
+		sliceBytes += table.info.Size
+	}
+	start := span.Start
+	for _, end := range slices.CompactFunc(append(ends, span.End), bytes.Equal) {
+		startTime := time.Now()
+		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil || !e.sleepFor(time.Since(startTime)) {
+			return err
+		}
+		start = end
+	}
+	return nil
+}
+
+// rewriteSlice atomically replaces the entries of all levels in slice by those that are visible.
+func (e *Engine) rewriteSlice(slice pebble.KeyRange) error {
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	iterator, err := e.NewIterator(slice.Start, slice.End)
+	if err != nil {
+		return err
+	}
+	output := &ingestion{engine: e, category: diskspace.CategoryOptional}
+	defer output.Discard()
+	writer := output.NewTableWriter()
+	for isValid := iterator.SeekGE(slice.Start); isValid && output.err == nil; isValid = iterator.Next() {
+		writer.Set(iterator.Key(), iterator.Value())
+	}
+	if err := cmp.Or(iterator.Close(), output.closeTables()); err != nil {
+		return err
+	}
+	e.rewriteCount.Add(1)
+	if len(output.paths) == 0 {
+		return e.db.Excise(context.Background(), slice)
+	}
+	_, err = e.db.IngestAndExcise(context.Background(), output.paths, nil, nil, slice)
+	return err
+}
+
+// GetRewriteCount returns the number of slices that have been rewritten since Open.
+func (e *Engine) GetRewriteCount() uint64 { return e.rewriteCount.Load() }

@@ -1,0 +1,73 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+)
+
+// Stage writes versions straight to a generation, past the write buffer, together with changes of unversioned keys.
+//
+// Its steps are AddVersion and NewUnversionedWriter, Finish, Seal, Commit and Publish. Seal and Publish belong to the writer's
+// thread; the others block, and may run on any goroutine. Nothing of it is visible or durable before Commit.
+// From Seal to Publish, no flush runs, and the write buffer holds none of the keys that the stage changes or clears.
+type Stage struct {
+	store     *Store
+	ingestion engine.Ingestion
+	output    *generationWriter
+	written   *generation
+}
+
+// NewStage returns a stage that clears the versions in cleared, unless that is nil. Otherwise it must add only versions
+// that are newer than those of the same keys in the store.
+func (s *Store) NewStage(cleared *meta.Span) *Stage {
+	var fences fenceSet
+	if cleared != nil {
+		fences = fences.withFence(fence{Span: *cleared})
+	}
+	s.lastID++
+	ingestion := s.storage.NewOptionalIngestion()
+	return &Stage{store: s, ingestion: ingestion, output: s.newGenerationWriter(ingestion, s.lastID, 0, fences)}
+}
+
+// AddVersion takes versions in the order of a Cursor.
+func (s *Stage) AddVersion(key []byte, v Version) {
+	if observer := s.store.config.Observer; observer != nil {
+		observer.ObserveVersion(key, v)
+	}
+	s.output.addVersion(key, v)
+}
+
+// NewUnversionedWriter returns a writer for the keys of one prefix. It may be used until Commit.
+func (s *Stage) NewUnversionedWriter() engine.TableWriter { return s.ingestion.NewTableWriter() }
+
+// Err returns the first error so far, such as engine.ErrNoSpace.
+func (s *Stage) Err() error { return s.ingestion.Err() }
+
+// Finish follows the last version. It is the last step that can fail with engine.ErrNoSpace.
+func (s *Stage) Finish() error { return s.ingestion.MakeRequired() }
+
+// Seal orders the generation after all flushes so far, and before all later ones.
+func (s *Stage) Seal() {
+	s.store.lastID++
+	s.output.lastFlushID = s.store.lastID
+}
+
+// Commit stores everything, atomically and durably. Readers see the unversioned keys at once, and the versions after Publish.
+func (s *Stage) Commit() (err error) {
+	if s.written, err = s.output.finishGeneration(s.ingestion.NewTableWriter()); err != nil {
+		return err
+	}
+	return s.ingestion.Commit()
+}
+
+// Publish makes readers use the generation.
+func (s *Stage) Publish() {
+	if layers := s.store.layers.Load(); s.written != nil {
+		s.store.publishLayers(layers.buffers, slices.Concat([]*generation{s.written}, layers.generations))
+	}
+}
+
+// Discard frees the files of a stage that is not committed.
+func (s *Stage) Discard() { s.ingestion.Discard() }
