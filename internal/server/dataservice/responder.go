@@ -2,6 +2,7 @@ package dataservice
 
 import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
@@ -41,7 +42,7 @@ type responder struct {
 	buffer      []byte
 	// freeBytes is how far buffer grows without a charge. It is written at half of that size.
 	freeBytes int
-	// reservedBytes is zero, or the capacity of a buffer from takeBuffer.
+	// reservedBytes is zero, or the capacity of a buffer from bufferpool.TakeBuffer.
 	reservedBytes int
 	// replyStart is where the current reply begins in buffer, and rowError is why its rows are being dropped.
 	replyStart int
@@ -74,13 +75,13 @@ func (r *responder) reserveBuffer(size int) bool {
 // growBuffer moves the replies to a charged buffer of at least size bytes, or returns false.
 func (r *responder) growBuffer(size int) bool {
 	// WriteRow checks the size of the reply only when the buffer is full.
-	capacity := min(roundBufferSize(size), r.replyStart+meta.MaxResponseBytes)
+	capacity := min(bufferpool.RoundSize(size), r.replyStart+meta.MaxResponseBytes)
 	if !r.memory.Reserve(capacity - r.reservedBytes) {
 		return false
 	}
 	previous := r.buffer
-	r.buffer, r.reservedBytes = append(takeBuffer(capacity), previous...), capacity
-	recycleBuffer(previous)
+	r.buffer, r.reservedBytes = append(bufferpool.TakeBuffer(capacity), previous...), capacity
+	bufferpool.RecycleBuffer(previous)
 	return true
 }
 
@@ -95,7 +96,7 @@ func (r *responder) resetBuffer() {
 	r.buffer = r.buffer[:0]
 	if r.reservedBytes > 0 {
 		r.memory.Release(r.reservedBytes)
-		recycleBuffer(r.buffer)
+		bufferpool.RecycleBuffer(r.buffer)
 		r.buffer, r.reservedBytes = nil, 0
 	}
 	if r.followerReadCount > 0 {
