@@ -153,7 +153,9 @@ type packedDescriptor struct {
 }
 
 // Prefetch loads the descriptor into the processor's cache, with its replicas and keys if DecodeDescriptor has packed them.
-func (d *Descriptor) Prefetch() { prefetch.LoadBytesAt(d, unsafe.Sizeof(packedDescriptor{})) }
+func (d *Descriptor) Prefetch() {
+	prefetch.LoadBytes(unsafe.Pointer(d), int(unsafe.Sizeof(packedDescriptor{})))
+}
 
 // DecodeDescriptor consumes a descriptor. The result does not alias the decoder's buffer.
 func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {

@@ -25,11 +25,6 @@ func LoadObject[T any](object *T) {
 	}
 }
 
-// LoadBytesAt prefetches the sizeBytes that start at object, which may extend beyond it.
-func LoadBytesAt[T any](object *T, sizeBytes uintptr) {
-	loadRange(uintptr(unsafe.Pointer(object)), sizeBytes)
-}
-
 // LoadSlice prefetches the first elements of slice.
 func LoadSlice[T any](slice []T) {
 	if len(slice) > 0 {

@@ -27,8 +27,8 @@ type directProgress struct {
 //   - The configuration is not joint, no change of it is pending, and the leadership is not being transferred.
 //   - No follower is being probed or sent a snapshot, and none has a full window.
 type directLeader struct {
-	followers     [maxDirectFollowers]directProgress
 	followerCount uint8
+	followers     [maxDirectFollowers]directProgress
 }
 
 func (l *directLeader) getFollowers() []directProgress { return l.followers[:l.followerCount] }

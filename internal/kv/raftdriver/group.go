@@ -42,7 +42,6 @@ const (
 // It has no election timer and is never ticked on a schedule: its owner calls Campaign and
 // SendHeartbeats when node-level failure detection says so.
 type Group struct {
-	Log Log
 	// state is the replica's applied state.
 	state     *replica.State
 	hardState raftpb.HardState
@@ -62,7 +61,10 @@ type Group struct {
 	mode          mode
 	// isReadyInProgress is true from TakeReady to Advance.
 	isReadyInProgress bool
-	leader            directLeader
+
+	Log Log
+	// leader is last, so that PrefetchState can omit it.
+	leader directLeader
 }
 
 // Init starts the group with an empty log after state. logBytes accounts for the entries in memory.

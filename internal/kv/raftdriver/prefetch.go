@@ -1,6 +1,10 @@
 package raftdriver
 
-import "github.com/tidemark-db/tidemark/internal/base/prefetch"
+import (
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+)
 
 // maxPrefetchedEntries is what a range with 50 writes a second has in flight to a distant follower.
 const maxPrefetchedEntries = 7
@@ -18,4 +22,15 @@ func (g *Group) GetNextEntryData() []byte {
 		return entries[0].Data
 	}
 	return nil
+}
+
+// PrefetchState prefetches all of the group that a follower uses.
+func (g *Group) PrefetchState() {
+	prefetch.LoadBytes(unsafe.Pointer(g), int(unsafe.Offsetof(g.leader)))
+}
+
+// PrefetchLeader prefetches the last index, and the progress of two followers.
+func (g *Group) PrefetchLeader() {
+	prefetch.LoadObject(&g.lastIndex)
+	prefetch.LoadBytes(unsafe.Pointer(&g.leader), int(unsafe.Offsetof(g.leader.followers)+2*unsafe.Sizeof(directProgress{})))
 }

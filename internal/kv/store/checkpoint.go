@@ -34,7 +34,7 @@ func (s *Store) startCheckpoint() {
 		return
 	}
 	segment := s.deps.Log.Rotate()
-	for r := range visitReplicasPrefetched(c.dirty, 0) {
+	for r := range visitReplicasPrefetched(c.dirty, partReplication) {
 		if entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex); len(entries) > 0 {
 			s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
 		}

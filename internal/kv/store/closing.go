@@ -28,7 +28,7 @@ func (r *localReplica) markChanged() {
 // on this thread, so every write at or below the closed timestamp is at or below its range's last index.
 func (s *Store) closeInterval() {
 	closed := s.clock.Close(s.health.liveness.Expiration)
-	for r := range visitReplicasPrefetched(s.closing.changed, partDescriptor) {
+	for r := range visitReplicasPrefetched(s.closing.changed, partDescriptor|partLeadership) {
 		r.isChanged = false
 		r.announceLastIndex()
 	}

@@ -30,7 +30,7 @@ func (s *Store) GetStatus() Status {
 
 	activeCounts := map[*peer]int{}
 	var lagging []*localReplica
-	for r := range visitReplicasPrefetched(s.listActiveReplicas(), partDescriptor|partView) {
+	for r := range visitReplicasPrefetched(s.listActiveReplicas(), partDescriptor|partLeadership|partView) {
 		status.ActiveCount++
 		if !r.isServing() && (r.followed == nil || !r.followed.isServing) {
 			status.UnservedCount++

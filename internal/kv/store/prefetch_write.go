@@ -2,18 +2,21 @@ package store
 
 import (
 	"iter"
+	"unsafe"
 
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
-// replicaParts selects the objects, beyond the localReplica itself, that the work on a replica will touch.
-// Each costs a miss in the cache and one in the TLB.
+// replicaParts selects what, beyond the applied state and the promises, the work on a replica will touch.
+// Each cache line costs about 25 ns even when prefetched.
 type replicaParts uint8
 
 const (
 	partDescriptor replicaParts = 1 << iota
 	partView
-	// partReplication is the end of the log, and the leader's followers and proposals.
+	// partLeadership is a leader's own state, and its last index.
+	partLeadership
+	// partReplication is the Raft group with the end of its log, and a leader's proposals.
 	partReplication
 	// partNextEntry is the data of the next entry to apply, and the end of the retry records.
 	partNextEntry
@@ -22,7 +25,7 @@ const (
 	// partRecords is the retry records and their saved chunks.
 	partRecords
 
-	partsForMessages = partDescriptor | partReplication
+	partsForMessages = partDescriptor | partLeadership | partReplication
 	partsForApply    = partsForMessages | partView | partNextEntry | partWrites
 )
 
@@ -62,12 +65,22 @@ func visitReplicasPrefetched(replicas []*localReplica, parts replicaParts) iter.
 // prefetchForWork requests one level of pointers per loop, so that the misses of a level overlap.
 func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 	for _, r := range replicas {
-		prefetch.LoadObject(r)
+		prefetch.LoadBytes(unsafe.Pointer(r), int(unsafe.Offsetof(r.election)))
+		if parts&(partReplication|partRecords) != 0 {
+			prefetch.LoadObject(&r.election)
+			r.group.PrefetchState()
+		}
+		if parts&partRecords != 0 {
+			prefetch.LoadObject(&r.savedRequests)
+		}
 	}
 	for _, r := range replicas {
 		if parts&partDescriptor != 0 {
 			r.state.Descriptor.Prefetch()
+		}
+		if parts&partLeadership != 0 && r.leader != nil {
 			prefetch.LoadObject(r.leader)
+			r.group.PrefetchLeader()
 		}
 		if v := r.view.Load(); parts&partView != 0 && v != nil {
 			prefetch.LoadObject(&v.closed)

@@ -11,41 +11,11 @@ import (
 )
 
 // localReplica is this node's replica of a range. Only view and loadUnits are shared with readers.
+// The fields are in the order of how often they are used, because prefetchForWork loads only a prefix.
 type localReplica struct {
 	// view is nil before the replica's data is installed and after it is destroyed.
 	view      atomic.Pointer[view]
 	loadUnits atomic.Uint32
-
-	store           *Store
-	machine         replica.Machine
-	state           *replica.State // &machine.State
-	group           raftdriver.Group
-	history         closedts.History
-	loggedWatermark loggedWatermark
-
-	// leader is not nil while the replica leads its group.
-	leader   *leadership
-	election election
-	waiting  *waitingRequests
-	order    *activeOrder
-	// check is nil unless the replica may have forgotten a vote or an acknowledgement.
-	check *witnessCheck
-	// unlistedSenders are senders that the applied descriptor does not list yet, so that replies can reach them.
-	unlistedSenders []meta.Replica
-
-	// announced is the descriptor to whose nodes this node has announced the range, or nil.
-	announced *meta.Descriptor
-	// followed is the peer whose stream history follows, or nil.
-	followed *peer
-
-	// compactableIndex is what the leader knows all replicas to have applied.
-	compactableIndex meta.LogIndex
-	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
-	unmeasuredBytes int64
-	savedRequests   savedRequests
-	sampler         *loadSampler
-	heldUntil       hlc.Instant
-	wakeTick        tick
 
 	// Membership of the store's work lists, which hold each replica at most once.
 	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool
@@ -58,6 +28,38 @@ type localReplica struct {
 	// isRemoved replicas take no more input, and are destroyed once their Ready is finished.
 	isRemoved   bool
 	isDestroyed bool
+
+	store *Store
+	state *replica.State // &machine.State
+	// leader is not nil while the replica leads its group.
+	leader  *leadership
+	waiting *waitingRequests
+	// check is nil unless the replica may have forgotten a vote or an acknowledgement.
+	check *witnessCheck
+	// announced is the descriptor to whose nodes this node has announced the range, or nil.
+	announced *meta.Descriptor
+	// followed is the peer whose stream history follows, or nil.
+	followed *peer
+	// compactableIndex is what the leader knows all replicas to have applied.
+	compactableIndex meta.LogIndex
+	heldUntil        hlc.Instant
+	wakeTick         tick
+
+	history         closedts.History
+	loggedWatermark loggedWatermark
+	machine         replica.Machine
+	election        election
+	group           raftdriver.Group
+
+	// A write touches none of the remaining fields.
+
+	order *activeOrder
+	// unlistedSenders are senders that the applied descriptor does not list yet, so that replies can reach them.
+	unlistedSenders []meta.Replica
+	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
+	unmeasuredBytes int64
+	savedRequests   savedRequests
+	sampler         *loadSampler
 }
 
 // addReplica registers a replica, which reserves its span. It is not readable until it publishes a view.

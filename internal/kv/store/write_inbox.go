@@ -55,7 +55,7 @@ func (s *Store) distributeWrites() {
 		prefetch.LoadObject(w.write)
 		return s.replicas.getReplica(w.rangeID)
 	}
-	for w := range visitPrefetched(writes, partDescriptor, getReplica) {
+	for w := range visitPrefetched(writes, partDescriptor|partLeadership, getReplica) {
 		prefetch.LoadSlice(w.write.Key)
 		prefetch.LoadSlice(w.write.Value)
 		if r := s.findReplica(w.rangeID, w.write.Key); r != nil {
