@@ -43,7 +43,9 @@ func (r *testReplica) advanceReady(t rapid.TB) {
 		if r.group.TakeReady(&r.ready); len(r.ready.Entries) > 0 && !r.ready.MustSync {
 			t.Fatalf("entries %v need no sync", r.ready.Entries)
 		}
-		testkit.RequireNoError(t, r.group.AppendReady(&r.ready))
+		if err := r.group.AppendReady(&r.ready); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -177,3 +177,29 @@ func TestReplicationAllocatesOnlyTheEntry(t *testing.T) {
 		t.Errorf("the follower applies index %d with %v allocations per write, expected %d and 1", follower.state.AppliedIndex, allocationCount, 2+writeCount)
 	}
 }
+
+// BenchmarkLeaderWrite measures a proposal and both acknowledgements, on a leader that is in the processor's cache.
+func BenchmarkLeaderWrite(b *testing.B) {
+	for name, isLibraryOnly := range map[string]bool{"direct": false, "library": true} {
+		b.Run(name, func(b *testing.B) {
+			l := newElectedLeader(b, 3, 0, isLibraryOnly)
+			l.handleMessage = func(*raftpb.Message) {}
+			for b.Loop() {
+				index, _ := l.group.Propose(&testCommand, 16)
+				l.drainReadies(b)
+				for id := uint64(2); id <= 3; id++ {
+					l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: id, Term: electedTerm, Index: uint64(index)})
+					l.drainReadies(b)
+				}
+				l.group.Log.Compact(index)
+			}
+		})
+	}
+}
+
+func BenchmarkRestoreLeaderNode(b *testing.B) {
+	l := newElectedLeader(b, 3, 0, false)
+	for b.Loop() {
+		l.group.restoreLeaderNode()
+	}
+}
