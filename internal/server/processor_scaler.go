@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/cputime"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 )
 
 const (
@@ -35,16 +35,8 @@ type processorScaler struct {
 	periodDuration, periodCPUTime time.Duration
 }
 
-// newProcessorScaler returns a scaler that expands to the present GOMAXPROCS.
 func newProcessorScaler() *processorScaler {
-	maxCount := runtime.GOMAXPROCS(0)
-	return &processorScaler{setExpanded: func(isExpanded bool) {
-		if isExpanded {
-			runtime.GOMAXPROCS(maxCount)
-		} else {
-			runtime.GOMAXPROCS(1)
-		}
-	}}
+	return &processorScaler{setExpanded: func(isExpanded bool) { processors.SetShrunk(!isExpanded) }}
 }
 
 // followLoad scales until ctx ends, and leaves the processors expanded.
