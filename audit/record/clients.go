@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -59,6 +61,42 @@ func sendAndStall(ctx context.Context, address string, request []byte) {
 	<-ctx.Done()
 }
 
+// stallingConn stops reading after remainingBytes, until done is closed.
+type stallingConn struct {
+	net.Conn
+	remainingBytes int
+	done           <-chan struct{}
+}
+
+func (c *stallingConn) Read(buffer []byte) (int, error) {
+	if c.remainingBytes <= 0 {
+		<-c.done
+	}
+	count, err := c.Conn.Read(buffer)
+	c.remainingBytes -= count
+	return count, err
+}
+
+// getAndStall sends several gRPC gets of keys on a new connection, and takes only the start of the first reply.
+func getAndStall(ctx context.Context, address string, keys []string) {
+	const callCount = 10
+	api, err := dialGRPC(address, grpc.WithContextDialer(func(dialContext context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(dialContext, "tcp", address)
+		return &stallingConn{connection, paddingValueBytes, ctx.Done()}, err
+	}))
+	if err != nil {
+		return
+	}
+	defer api.connection.Close()
+	var group sync.WaitGroup
+	for range callCount {
+		group.Go(func() {
+			_, _ = api.kv.Get(ctx, &pb.GetRequest{Keys: convertKeys(keys)}, grpc.MaxCallRecvMsgSize(64*mebibyte))
+		})
+	}
+	group.Wait()
+}
+
 // stallClients has clients that never take their large replies, or never finish their requests.
 func (in *injection) stallClients() error {
 	const clientCount, keyCount = 24, 32
@@ -74,7 +112,11 @@ func (in *injection) stallClients() error {
 		fmt.Appendf(nil, "POST /v1/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n{\"value\": \"%s", mebibyte, strings.Repeat("v", mebibyte/2)),
 	}
 	return in.runClients(clientCount, func(ctx context.Context, n *node, clientIndex int) {
-		sendAndStall(ctx, n.HTTPAddress, requests[clientIndex%len(requests)])
+		if kind := clientIndex % (len(requests) + 1); kind < len(requests) {
+			sendAndStall(ctx, n.HTTPAddress, requests[kind])
+		} else {
+			getAndStall(ctx, n.Address, keys)
+		}
 	})
 }
 
@@ -82,25 +124,33 @@ func (in *injection) stallClients() error {
 func (in *injection) sendOversizedRequests() error {
 	const clientCount = 16
 	url := fmt.Appendf(nil, "GET /v1/get?key=%s HTTP/1.1\r\nHost: localhost\r\n\r\n", strings.Repeat("k", 20*mebibyte))
-	batch := &pb.WriteRequest{}
-	mutation := encodeMutation(attempt{Write: &history.Write{Key: "padding/oversized", Value: strings.Repeat("v", mebibyte)}})
-	for range 18 {
-		batch.Mutations = append(batch.Mutations, mutation)
-	}
 	return in.runClients(clientCount, func(ctx context.Context, n *node, clientIndex int) {
 		if clientIndex%2 == 0 {
 			sendAndStall(ctx, n.HTTPAddress, url)
-			return
-		}
-		api, err := dialGRPC(n.Address)
-		if err != nil {
-			return
-		}
-		defer api.connection.Close()
-		for ; ctx.Err() == nil; sleepFor(ctx, time.Second) {
-			_, _ = api.kv.Write(ctx, batch, grpc.WaitForReady(true))
+		} else {
+			repeatBatch(ctx, n.Address, 18)
 		}
 	})
+}
+
+// sendLargeBatches sends valid batches, together several times the node's memory.
+func (in *injection) sendLargeBatches() error {
+	const clientCount = 64
+	return in.runClients(clientCount, func(ctx context.Context, n *node, _ int) { repeatBatch(ctx, n.Address, 15) })
+}
+
+// repeatBatch sends a gRPC batch of putCount values of 1 MiB every second, on a new connection. Failures do not matter.
+func repeatBatch(ctx context.Context, address string, putCount int) {
+	mutation := encodeMutation(attempt{Write: &history.Write{Key: "padding/batch", Value: strings.Repeat("v", mebibyte)}})
+	batch := &pb.WriteRequest{Mutations: slices.Repeat([]*pb.Mutation{mutation}, putCount)}
+	api, err := dialGRPC(address)
+	if err != nil {
+		return
+	}
+	defer api.connection.Close()
+	for ; ctx.Err() == nil; sleepFor(ctx, time.Second) {
+		_, _ = api.kv.Write(ctx, batch, grpc.WaitForReady(true))
+	}
 }
 
 // openConnections opens more connections than the node admits. Half of them make a request first.

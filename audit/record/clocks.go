@@ -77,8 +77,7 @@ func (in *injection) restartWithWrongClocks() error {
 		return err
 	}
 	for _, index := range in.nodes {
-		n := in.cluster.Nodes[index]
-		n.Command = append(slices.DeleteFunc(n.Command, func(argument string) bool { return strings.HasPrefix(argument, clockOffsetFlag) }), clockOffsetFlag+offset)
+		in.cluster.Nodes[index].setSimulatedOffset(offset)
 	}
 	sleepFor(in.ctx, chooseDuration(in.random, 0, 5*time.Second))
 	if err := in.healNodes(); err != nil {
@@ -88,6 +87,31 @@ func (in *injection) restartWithWrongClocks() error {
 	_, err := waitForSelection(in.ctx, in.chooseSystemLeader)
 	in.addClockStop(killedAt, 0)
 	return err
+}
+
+// restartCutOffWithSlowClock restarts the affected node where it reaches no other, so that it has only its wall clock and its disk.
+func (in *injection) restartCutOffWithSlowClock() error {
+	const isolationDuration = 8 * time.Second
+	n, killedAt := in.cluster.Nodes[in.nodes[0]], in.getNow()
+	command := n.Command
+	n.setSimulatedOffset("-1m")
+	isAffected := func(index history.NodeIndex) bool { return index == in.nodes[0] }
+	isolate := func() error {
+		return in.selectOthers().setFaults(jsonObject{"blocked_nodes": in.listNodeIDs(isAffected)})
+	}
+	if err := runSteps(in.killNodes, isolate, in.startNodes); err != nil {
+		return err
+	}
+	in.addClockStop(killedAt, isolationDuration)
+	sleepFor(in.ctx, isolationDuration)
+	n.Command = command
+	return in.killNodes()
+}
+
+// setSimulatedOffset takes effect at the node's next start. It leaves the former Command unchanged.
+func (n *node) setSimulatedOffset(offset string) {
+	isOffset := func(argument string) bool { return strings.HasPrefix(argument, clockOffsetFlag) }
+	n.Command = append(slices.DeleteFunc(slices.Clone(n.Command), isOffset), clockOffsetFlag+offset)
 }
 
 // getSimulatedOffset returns the offset that the demo gave the node's clock. A fault's clock_offset adds to it.

@@ -31,10 +31,10 @@ type grpcEndpoint struct {
 	kv         pb.KVClient
 }
 
-func dialGRPC(address string) (grpcEndpoint, error) {
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(grpc.ConnectParams{
+func dialGRPC(address string, options ...grpc.DialOption) (grpcEndpoint, error) {
+	connection, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff: backoff.Config{BaseDelay: pollInterval, Multiplier: 1, MaxDelay: pollInterval}, MinConnectTimeout: responseTimeout,
-	}))
+	}))...)
 	return grpcEndpoint{connection, pb.NewKVClient(connection)}, err
 }
 

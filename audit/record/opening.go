@@ -105,3 +105,16 @@ func (in *injection) loseDiskOfGrowingCluster() error {
 		in.waitForWrite, lost.eraseDisk, lost.healNodes,
 	)
 }
+
+// restoreDiskOfSingleNode restores the first node from the time when it was a majority by itself, and starts it before the others.
+func (in *injection) restoreDiskOfSingleNode() error {
+	first := in.narrowTo(0)
+	others, delay := first.selectOthers(), in.createDelay(0, 2*time.Second)
+	if err := in.createCluster(1); err != nil {
+		return err
+	}
+	return in.runWithWriters(
+		in.waitForWrite, delay, first.backUpDisk, others.startNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
+		others.killNodes, first.restoreDisk, first.startNodes, in.createDelay(5*time.Second, 10*time.Second),
+	)
+}

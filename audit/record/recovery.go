@@ -92,7 +92,7 @@ func (r *recorder) probeKey(gateway history.NodeIndex, key string, read history.
 	return r.getKeys(selectHTTP(gateway), read).Call
 }
 
-// verifyRangeServes requires that each of voters serves a 3 s read of key. A learner or a removed replica may serve it too,
+// verifyRangeServes requires that voters cover all regions, and that each serves a 3 s read of key. A learner or a removed replica may serve it too,
 // but does not count toward a majority. The strong read of all history keys in verifyRecovered omits the padding ranges, so they get one here.
 func (r *recorder) verifyRangeServes(key string, voters []history.NodeID) error {
 	read := history.Read{Route: history.RouteLocal, Mode: history.ModeStaleness, Staleness: followerStaleness}
@@ -101,6 +101,11 @@ func (r *recorder) verifyRangeServes(key string, voters []history.NodeID) error 
 	if len(voters) < replicaCount || slices.ContainsFunc(voters, isMissing) {
 		return fmt.Errorf("the nodes at the indexes %v serve a 3 s read of %q; expected at least %d voters and all of the node IDs %v",
 			servingNodes, key, replicaCount, voters)
+	}
+	for _, n := range r.cluster.Nodes {
+		if !slices.ContainsFunc(voters, func(id history.NodeID) bool { return r.cluster.Nodes[r.findCurrentNode(id)].Region == n.Region }) {
+			return fmt.Errorf("the voters %v of %q include no node in %s", voters, key, n.Region)
+		}
 	}
 	if key >= r.keys[0] {
 		return nil

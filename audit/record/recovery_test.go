@@ -63,3 +63,11 @@ func TestRecoveryRequiresEveryVoterOfEveryRange(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryRequiresAVoterInEveryRegion(t *testing.T) {
+	r := startMockCluster(t, func(history.NodeID, url.Values) bool { return false })
+	r.cluster.Nodes[3].Region = "west"
+	if err := r.verifyRecovered(); err == nil {
+		t.Error("got no error; expected one, because the region west has only a learner")
+	}
+}
