@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
@@ -179,7 +180,7 @@ func (p *expiryPlan) updateSizes() {
 // runInBackground runs work on another thread, and then finish on the store's. An error of work is fatal.
 func (s *Store) runInBackground(action string, work func() error, finish func()) {
 	s.deps.Executor.Go(func() {
-		err := work()
+		err := processors.RunLongTask(work)
 		s.postTask(func() {
 			if err != nil {
 				s.recordFatalError(fmt.Errorf("%s: %w", action, err))
