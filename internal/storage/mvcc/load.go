@@ -46,6 +46,8 @@ type runLimits struct {
 type loadedRun struct {
 	// isStarted is false if other fills have made this one unnecessary or too many.
 	isStarted, hasVisibleKey bool
+	// isUseless is true if the first sample of stopsAtCachedRows ended the fill.
+	isUseless bool
 	// nextKey is the first key that a limit excluded, or nil.
 	nextKey []byte
 	// validFrom is the newest tombstone of the keys that were omitted.
@@ -79,9 +81,9 @@ func (s *Store) loadRun(rows *rowcache.Rows, span meta.Span, at hlc.Timestamp, l
 	}
 	keyCount, deletedCount, listBytes := 0, 0, 0
 	for c.SeekKey(span.Start); c.IsValid; {
-		if keyCount == limits.keyCount || deletedCount == maxRunDeletedCount || listBytes >= s.cache.GetMaxListBytes() || rows.GetSizeBytes() >= maxRunFillBytes ||
-			limits.stopsAtCachedRows && (keyCount+1)%cachedRowSampleInterval == 0 && s.cache.HasVersion(c.Key, at) {
-			loaded.nextKey = cloneKey(c.Key)
+		isCached := limits.stopsAtCachedRows && (keyCount+1)%cachedRowSampleInterval == 0 && s.cache.HasVersion(c.Key, at)
+		if isCached || keyCount == limits.keyCount || deletedCount == maxRunDeletedCount || listBytes >= s.cache.GetMaxListBytes() || rows.GetSizeBytes() >= maxRunFillBytes {
+			loaded.nextKey, loaded.isUseless = cloneKey(c.Key), isCached && keyCount < cachedRowSampleInterval
 			break
 		}
 		if c.IsTombstone && c.Timestamp <= at {

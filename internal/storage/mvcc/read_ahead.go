@@ -12,6 +12,8 @@ const (
 	maxReadAheadCount = 32
 	// scanReadAheadRunCount runs follow a scan's miss. With one, scans leave many short runs, and gaps that each cost a miss.
 	scanReadAheadRunCount = 8
+	// maxReadAheadBackoff bounds the misses of point reads that are ignored after a read-ahead that found its rows cached.
+	maxReadAheadBackoff = 1024
 )
 
 // readAheadQueue warms an empty cache with the keys that follow each miss. That takes thirty times as long as
@@ -19,6 +21,10 @@ const (
 type readAheadQueue struct {
 	requests  chan readAheadRequest
 	isRunning atomic.Bool
+	// A read-ahead makes the write buffer sort its keys, so the rare misses of a warm cache should not start one each.
+	// remainingSkips counts down from backoff, which belongs to the task.
+	remainingSkips atomic.Int64
+	backoff        int64
 }
 
 type readAheadRequest struct {
@@ -30,6 +36,9 @@ type readAheadRequest struct {
 
 func (s *Store) requestReadAhead(key []byte, at hlc.Timestamp, isForScan bool) {
 	queue := &s.readAhead
+	if !isForScan && queue.remainingSkips.Add(-1) >= 0 {
+		return
+	}
 	select {
 	case queue.requests <- readAheadRequest{cloneKey(key), at, isForScan}:
 	default:
@@ -57,6 +66,17 @@ func (s *Store) loadRuns(request readAheadRequest) {
 	for key := request.key; runCount > 0 && key != nil && s.cache.HasRoom(); runCount-- {
 		// A failed fill caches nothing, so a read that needs the data meets the error itself.
 		loaded, _ := s.fillRun(meta.Span{Start: key}, request.at, limits)
-		key = loaded.nextKey
+		if key = loaded.nextKey; loaded.isStarted && !request.isForScan {
+			s.readAhead.adjustBackoff(loaded.isUseless)
+		}
 	}
+}
+
+func (q *readAheadQueue) adjustBackoff(isUseless bool) {
+	if isUseless {
+		q.backoff = min(2*q.backoff+1, maxReadAheadBackoff)
+	} else {
+		q.backoff = 0
+	}
+	q.remainingSkips.Store(q.backoff)
 }

@@ -28,11 +28,12 @@ type testCache struct {
 	buffer []byte
 }
 
-func newTestCache(t testing.TB, maxBytes int64) *testCache {
+func newTestCache(tb testing.TB, maxBytes int64) *testCache {
+	tb.Helper()
 	c := &testCache{now: hlc.Timestamp(time.Hour)}
 	var err error
 	c.Cache, err = New(maxBytes, func(task func()) { c.tasks = append(c.tasks, task) })
-	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(tb, err)
 	return c
 }
 
@@ -64,7 +65,8 @@ func (c *testCache) loadKeys(keyCount int) {
 }
 
 // findTimestamp returns that of the visible version, or zero if it is not cached.
-func (c *testCache) findTimestamp(t testing.TB, index int, at hlc.Timestamp) hlc.Timestamp {
+func (c *testCache) findTimestamp(t *testing.T, index int, at hlc.Timestamp) hlc.Timestamp {
+	t.Helper()
 	reader, lookups := c.OpenReader(), []Lookup{c.PrepareLookup(appendKey(nil, index), at)}
 	defer reader.Close()
 	if reader.FindVersions(lookups); !lookups[0].IsCached {

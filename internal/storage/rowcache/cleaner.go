@@ -44,6 +44,7 @@ func (c *Cache) maintainSegmentsLocked() {
 // cleanSegmentsLocked visits about budgetBytes of records, if any segment should be cleaned.
 func (c *Cache) cleanSegmentsLocked(budgetBytes int) {
 	s, state := &c.segments, &c.cleaner
+	c.freeDrainedLocked()
 	for budgetBytes > 0 && (state.victim != nil || c.chooseVictimLocked()) {
 		budgetBytes -= c.cleanRecordsLocked()
 		if state.visitedBytes == state.victim.usedBytes {
@@ -52,7 +53,6 @@ func (c *Cache) cleanSegmentsLocked(budgetBytes int) {
 			c.freeDrainedLocked()
 		}
 	}
-	c.freeDrainedLocked()
 	// Once the last victim is done, the next allocation reviews the segments again.
 	s.allocatedBytes, s.needsReview = 0, state.victim == nil && budgetBytes <= 0
 	if hasRoom := s.activeCount < s.getActiveLimit() || s.liveBytes < s.getActiveLimit()*s.segmentBytes/compactionDivisor*(compactionDivisor-1); hasRoom != c.hasRoom.Load() {
@@ -90,9 +90,9 @@ func (c *Cache) chooseVictimLocked() bool {
 	switch {
 	case best != nil && (isFull || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
-	case best != nil && s.isDrainShort && best.liveBytes < s.segmentBytes/2:
+	case best != nil && s.drainDeficit > 0 && best.liveBytes < s.segmentBytes/2:
 		// Garbage is cheap to collect, so its memory is better spent on one more draining segment.
-		c.cleaner, s.isDrainShort = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}, false
+		c.cleaner, s.drainDeficit = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}, s.drainDeficit-1
 	case isFull:
 		c.cleaner = cleaner{victim: oldest, isEvicting: true, keptBytes: max(c.cleaner.keptBytes, 0) - s.segmentBytes + s.segmentBytes/evictionDivisor}
 	}

@@ -71,8 +71,8 @@ type segmentSet struct {
 	// allocatedBytes and needsReview tell the cleaner what has happened since it last reset them.
 	allocatedBytes int
 	needsReview    bool
-	// isDrainShort is set when a segment is freed before its superseded versions have passed recentAge.
-	isDrainShort bool
+	// drainDeficit is the number of segments to clean early, because one was freed before its superseded versions had passed recentAge.
+	drainDeficit int
 }
 
 // getActiveLimit returns the number of active segments above which the cache is full.
@@ -143,7 +143,9 @@ func (s *segmentSet) freeDrained(now hlc.Timestamp) {
 	for len(s.draining) > 0 && (now.Sub(s.draining[0].drainingSince) > drainDuration || s.activeCount+len(s.draining)+int(headCount) > s.limit) {
 		oldest := s.draining[0]
 		s.draining, s.liveBytes, s.rowCount = s.draining[1:], s.liveBytes-oldest.liveBytes, s.rowCount-oldest.rowCount
-		s.isDrainShort = now.Sub(oldest.drainingSince) < recentAge
+		if now.Sub(oldest.drainingSince) < recentAge {
+			s.drainDeficit = 2 // One replaces it, and one lengthens the queue.
+		}
 		s.memory.FreeSegment(oldest.index)
 		*oldest = segment{}
 	}
