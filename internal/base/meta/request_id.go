@@ -95,6 +95,3 @@ func (w *Write) CheckExpiration(timestamp hlc.Timestamp) *Error {
 	refusal.Timestamp = timestamp
 	return refusal
 }
-
-// GetOrderFloor returns the timestamp above which the write commits in order to follow its sender's earlier writes.
-func (w *Write) GetOrderFloor() hlc.Timestamp { return w.PreviousCommit }

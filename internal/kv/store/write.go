@@ -115,7 +115,7 @@ func (r *localReplica) stampWrite(write *meta.Write) (hlc.Timestamp, *meta.Error
 		}
 	}
 	// Another leaseholder has committed at that timestamp, so it need not be within this node's clock bound.
-	if previous := write.GetOrderFloor(); previous > floor && !s.clock.Advance(previous, s.health.liveness.Expiration) {
+	if previous := write.PreviousCommit; previous > floor && !s.clock.Advance(previous, s.health.liveness.Expiration) {
 		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", s.config.NodeID, previous)
 	}
 	timestamp, isStamped := s.clock.Next(floor, s.health.liveness.Expiration)
