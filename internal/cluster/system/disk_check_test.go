@@ -64,7 +64,7 @@ func TestOldDiskOfANonMemberIsRefused(t *testing.T) {
 		node.restartProcess()
 	}
 	agent := node.process.agent
-	c.runFor(5 * time.Second)
+	c.runFor(2 * time.Second)
 	requireErrorIs(t, node.exitError, ErrStaleDisk)
 	requireEqual(t, "the epoch that the process held", agent.GetLiveness().Epoch, 0)
 	requireEqual(t, "the disk counter", node.disk.storeCounter, backup.storeCounter)

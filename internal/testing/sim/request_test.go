@@ -73,7 +73,17 @@ func TestRequestRetentionCountsElapsedTime(t *testing.T) {
 }
 
 func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
-	runScenario(t, newRequestParameters(), func(s *scenario) {
+	// With frequent checkpoints the floor is restored from the engine, and otherwise from the log.
+	for _, checkpointBytes := range []int64{200, 128 << 20} {
+		p := newRequestParameters()
+		p.node.Store.CheckpointBytes = checkpointBytes
+		runExpiredUUIDScenario(t, p)
+	}
+}
+
+func runExpiredUUIDScenario(t *testing.T, p parameters) {
+	t.Helper()
+	runScenario(t, p, func(s *scenario) {
 		// Releasing the records of the setup's writes saves the state, which must not happen between the steps below.
 		s.runFor(2 * meta.MaxNonceLifetime)
 		now := s.readClusterTime()

@@ -5,35 +5,38 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
 // A transfer outlasts several writes. If their entries are compacted, each snapshot is followed by another.
 func TestFollowerCatchesUpFromTheLogAfterASnapshot(t *testing.T) {
-	runCatchUpScenario(t, newCompactingParameters(), 200)
+	runCatchUpScenario(t, newCompactingParameters(), func(s *scenario) { s.requirePut(s.holder) })
 }
 
-// Garbage collection keeps the range small, so its request records determine the length of a transfer.
+// Failed conditions leave the range small, so its request records determine the length of a transfer.
 func TestFollowerCatchesUpAfterASnapshotOfRequestRecords(t *testing.T) {
-	p := newCompactingParameters()
-	p.node.Store.Retention = 200 * time.Millisecond
-	runCatchUpScenario(t, p, 40)
+	runCatchUpScenario(t, newCompactingParameters(), func(s *scenario) {
+		write := s.makePut(0)
+		write.HasCondition, write.IfTimestamp = true, 1
+		s.requireWriteRefusal(s.newWriter(0, write), meta.CodeConditionFailed)
+	})
 }
 
-func runCatchUpScenario(t *testing.T, p parameters, chunkBytes int) {
+func runCatchUpScenario(t *testing.T, p parameters, requireWrite func(*scenario)) {
 	t.Helper()
-	p.node.Store.SnapshotChunkBytes = chunkBytes
+	p.node.Store.SnapshotChunkBytes = 200
 	// The follower acknowledges the snapshot after its sync, so well after the last piece.
 	p.syncLatency = 50 * time.Millisecond
 	runScenario(t, p, func(s *scenario) {
 		s.isolateMachine(s.follower, snapshotChannel, time.Minute)
 		s.isolateMachine(s.follower, raftChannel, 5*time.Second)
 		for range 200 {
-			s.requirePut(s.holder)
+			requireWrite(s)
 		}
 		s.requireWithin(progressTimeout, func() error {
 			expectedIndex := s.holder.getReplicaStatus(0).AppliedIndex
-			s.requirePut(s.holder)
+			requireWrite(s)
 			if index := s.follower.getReplicaStatus(0).AppliedIndex; index < expectedIndex {
 				return fmt.Errorf("%v has applied index %d, expected at least %d", s.follower, index, expectedIndex)
 			}

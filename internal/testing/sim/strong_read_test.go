@@ -9,7 +9,7 @@ import (
 )
 
 func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
-	p := newParameters(3)
+	p := newParameters(5)
 	p.hasSuspensions = true
 	for _, requireRefusal := range []func(s *scenario, ranges []rangeState){
 		func(s *scenario, _ []rangeState) { s.requireRefusedStrongRead(s.holder) },
@@ -22,25 +22,26 @@ func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 				if s.isolateMachine(s.holder, allChannels&^raftChannel, lastingFaultDuration); isIsolated {
 					s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
 				}
-				s.suspendHolderUntilFailover()
+				s.suspendMachine(s.holder, availabilityTimeout)
+				s.setClockOffset(s.holder, -availabilityTimeout)
+				s.isolateMachine(s.holder, allChannels, availabilityTimeout)
+				s.failOverUnnoticedByAFollower()
 				requireRefusal(s, ranges)
 			})
 		}
 	}
 }
 
-// suspendHolderUntilFailover returns right after the successor's first write, before the followers exclude the old holder.
-func (s *scenario) suspendHolderUntilFailover() {
-	const step = 50 * time.Millisecond
-	before := s.model.GetVersionTimestamp(0)
-	for deadline := s.now + availabilityTimeout; s.model.GetVersionTimestamp(0) == before; s.runFor(step) {
-		oracle.Require(s.now < deadline, "no write has committed within %v", availabilityTimeout)
-		s.suspendMachine(s.holder, step)
-		s.setClockOffset(s.holder, s.holder.clock.offset-step)
-		if s.isolateMachine(s.holder, allChannels, step); s.getLeaseholder(0) != s.holder {
-			s.startPut(s.getLeaseholder(0), 0)
-		}
+// failOverUnnoticedByAFollower keeps the end of the holder's epoch from one follower, which would otherwise exclude the holder and not answer it.
+func (s *scenario) failOverUnnoticedByAFollower() {
+	s.requireTakeover()
+	uninformed := s.follower
+	if s.getLeaseholder(0) == uninformed {
+		uninformed = s.otherFollower
 	}
+	s.isolateMachine(uninformed, systemChannels, lastingFaultDuration)
+	s.runFor(2 * s.parameters.node.System.LivenessTTL)
+	s.requirePut(s.getLeaseholder(0))
 }
 
 // measureStrongRead returns the latency of a strong read of key 0 that succeeds.

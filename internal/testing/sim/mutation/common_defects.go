@@ -54,7 +54,7 @@ var wrongAnswerMutations = []Mutation{
 		newEdit("kv/store/read.go", "\tif after := r.view.Load();", `
 			if closed = max(closed, r.getClosed()); result.Timestamp > closed { return result, newNotClosedError(before.info, closed, result.Timestamp) }
 			if after := r.view.Load();`)),
-	newMutation("Garbage collection passes the timestamp during a read", randomSeeds,
+	newMutation("Garbage collection passes the timestamp during a read", inPackage("testing/sim", "TestReadFailsIfItsVersionIsCollectedBeforeItOpensStorage"),
 		newEdit("kv/store/read.go", "s.checkView(after, read, result.Timestamp)", "s.checkView(after, read, hlc.MaxTimestamp)")),
 	newMutation("A snapshot arrives without its collection threshold", randomSeeds,
 		newEdit("kv/store/snapshot.go", "max(sn.state.CollectionThreshold, r.state.CollectionThreshold)", "r.state.CollectionThreshold")),
