@@ -52,6 +52,14 @@ passed unchanged afterwards, and tested nothing. They now skew the node's copy o
 The simulation found one bug, in 1 of 30,000 seeds. The leader stepped by 1.7 s, its own store wrote above the step within its old expiration, and it crashed.
 The next leader continued the old time, so that write stayed hidden. A step now takes effect only once a heartbeat that includes it has committed.
 
+Three more wrong answers came from reading the oracle's excuses, and from the audit:
+
+| Case | Fix |
+|---|---|
+| A majority restarted on fast clocks while another node was cut off. The new time was a step without notice, which the oracle excused | The start waits for all nodes, or for one TTL. Only slow clocks are still excused |
+| A suspended node resumed with its old notice, and set a client back by 6 s, although the client's own clock had run | A client accepts an earlier time only after its notice has been renewed |
+| A node restarted with a slow clock and no majority counted from a time saved up to a minute earlier, and answered `max_staleness=3s` with data 22 s old | It counts from its highest closed timestamp |
+
 ## Price
 
 Three nodes in three simulated regions, on a machine that was shared and busy.
@@ -66,4 +74,4 @@ Three nodes in three simulated regions, on a machine that was shared and busy.
 With all wall clocks an hour ahead for good, the time stepped after 63.4 s. Of 487 writes and 8,877 reads at 3 s, none failed and none missed a write.
 The longest write took 410 ms and the longest read 152 ms, and history from before the step stayed readable.
 
-A cluster whose system group has a majority while most nodes are down starts up to 3 s later. History is kept about 5% longer.
+A cluster that restarts while any node is down starts up to 3 s later. History is kept about 5% longer.

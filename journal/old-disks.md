@@ -47,6 +47,17 @@ A start has two more round trips, one to the system group's leader and one to th
 The failures that now wait are listed in [the manual](../docs/system-group.md#old-disks). The worst is a power loss after which one system voter stays down: the cluster used to
 continue, and now needs `decommission`. In the simulation, which overlaps faults on purpose, 3,000 seeds needed 1,929 such requests, counting repeats.
 
-## Not solved
+## A copy that knows no witness
 
-A copy from the time when the node was a majority by itself, and no other node had started, knows no witness.
+A copy from a cluster of one node led alone after a restore, although the cluster had grown to three. It served an overwritten value. When the other two returned on their current disks,
+they took its higher term for that of their witness, and all three served the old value. The simulation had excused every copy that was taken before the third node was ready.
+
+Nothing inside can tell that copy from a single node's restart, so the evidence has to come from outside. There are two sources, and both are used:
+
+- `--join`. A node that knows no other waits for those addresses, and any node of the cluster answers with its node records, even before it runs. The usual wait for witnesses follows.
+- A message from a node ID that a sole voter has never admitted. It is not answered, and the node sets its data aside once it has applied its whole log.
+
+Without `--join`, the copy still runs alone until a later node reaches it. The price is that a single node whose `--join` names absent machines no longer restarts.
+
+The simulation now copies a disk at any time, and restores it once it is no longer a majority by itself. Restores before that failed 10 of 3,000 seeds.
+Nine were a sole voter that had lost entries which only it held, and the tenth was a stall that I did not examine.

@@ -48,7 +48,7 @@ That adds up to two bytes to each command's lease sequence, in a recovered clust
 | Finding | Fix |
 |---|---|
 | A survivor that had just joined was in no other survivor's stored records, and was left out (1 seed in 30,000) | Reports list the transport's peers too; `--other-hosts` covers the rest |
-| All survivors had restarted with wall clocks an hour behind, and so could not bound the lost nodes' expirations | None is possible. Writes are above every known expiration, and above the survivors' median clock |
+| All survivors had restarted with wall clocks an hour behind, and so could not bound the lost nodes' expirations | None is possible. Writes are above every known expiration, and above any survivor's running cluster time, and above their median clock |
 
 ## Measurements
 
