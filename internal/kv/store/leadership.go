@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
@@ -40,7 +41,7 @@ func (r *localReplica) observeRole() {
 	term, isLeader := r.group.GetRole()
 	if r.leader != nil && (!isLeader || r.leader.term != term) {
 		r.endLeadership()
-		r.election.postponeCampaign(r.store.now)
+		r.search.Postpone(r.store.now)
 		r.requestReconcile()
 	}
 	if r.leader == nil && isLeader {
@@ -49,7 +50,7 @@ func (r *localReplica) observeRole() {
 		for i := range r.leader.followers {
 			r.leader.followers[i].WaitingSince = r.store.now
 		}
-		r.election.resetAttempts()
+		r.search.Reset()
 		r.requestReconcile()
 	}
 }
@@ -160,7 +161,7 @@ func (r *localReplica) awaitCommit() {
 		if leader.lookUpAt != 0 {
 			s.deps.Cluster.LookUpRange(r.getRangeID())
 		}
-		leader.lookUpAt = s.now.Add(maxElectionBackoff)
+		leader.lookUpAt = s.now.Add(election.MaxBackoff)
 	}
 	r.wakeAfter(retransmitTimeout)
 }

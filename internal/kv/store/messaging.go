@@ -176,7 +176,7 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 		}
 		r.compactableIndex = max(r.compactableIndex, e.compactable)
 		if term, _ := r.group.GetRole(); meta.Term(e.message.Term) >= term {
-			r.election.recordLeader(sender, r.store.now)
+			r.search.RecordLeader(sender, r.store.now)
 		}
 	case raftpb.MsgPreVote:
 		if !r.isTermSuperseded(&e.message) && r.hasLiveLeaderOtherThan(sender.NodeID) {

@@ -282,8 +282,8 @@ func (p *pendingReady) finishReady() {
 	if p.isFromRaft || p.snapshot != nil {
 		r.isPersisting = false
 	}
-	if hasApplied && !hasReported && r.leader == nil && r.election.leader.ID != 0 {
-		r.sendToReplica(r.election.leader, &envelope{kind: envelopeApplied})
+	if hasApplied && !hasReported && r.leader == nil && r.search.Leader.ID != 0 {
+		r.sendToReplica(r.search.Leader, &envelope{kind: envelopeApplied})
 	}
 	r.acknowledgeProposals()
 	r.compactLog()

@@ -65,9 +65,9 @@ func visitReplicasPrefetched(replicas []*localReplica, parts replicaParts) iter.
 // prefetchForWork requests one level of pointers per loop, so that the misses of a level overlap.
 func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 	for _, r := range replicas {
-		prefetch.LoadBytes(unsafe.Pointer(r), int(unsafe.Offsetof(r.election)))
+		prefetch.LoadBytes(unsafe.Pointer(r), int(unsafe.Offsetof(r.search)))
 		if parts&(partReplication|partRecords) != 0 {
-			prefetch.LoadObject(&r.election)
+			prefetch.LoadObject(&r.search)
 			r.group.PrefetchState()
 		}
 		if parts&partRecords != 0 {

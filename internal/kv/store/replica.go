@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
@@ -48,8 +49,10 @@ type localReplica struct {
 	history         closedts.History
 	loggedWatermark loggedWatermark
 	machine         replica.Machine
-	election        election
-	group           raftdriver.Group
+	search          election.Search
+	// failedHandover is a lease whose holder did not take over the leadership when offered.
+	failedHandover meta.LeaseSequence
+	group          raftdriver.Group
 
 	// A write touches none of the remaining fields.
 

@@ -175,6 +175,6 @@ func (s *Store) acceptSnapshot(transfer *incomingSnapshot) (bool, error) {
 			Snapshot: &raftpb.Snapshot{Metadata: raftdriver.DescribeSnapshot(&decoded.state), Data: transfer.encoded},
 		})
 	}
-	r.election.recordLeader(sender, s.now)
+	r.search.RecordLeader(sender, s.now)
 	return true, nil
 }

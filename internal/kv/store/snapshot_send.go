@@ -59,7 +59,7 @@ func (o *snapshotSender) isSending(r *localReplica) bool {
 // send it: a candidate must, if it needs the missing member's vote.
 func (r *localReplica) handleMissingReplica(missing meta.Replica) {
 	member, isMember := r.state.Descriptor.FindReplica(missing.ID)
-	if !isMember || r.leader == nil && r.election.attemptCount < 2 {
+	if !isMember || r.leader == nil && !r.search.HasRetried() {
 		return
 	}
 	// A member that lacks the right half of a fresh split has usually just not applied the split yet.

@@ -67,7 +67,7 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	right.scheduleMaintenance()
 	right.unmeasuredBytes = r.unmeasuredBytes
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
-		right.election.recordLeader(holder, s.now)
+		right.search.RecordLeader(holder, s.now)
 	}
 	r.checkRightHalf(right)
 	right.isSplitOff = true

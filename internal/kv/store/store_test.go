@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
@@ -146,33 +147,15 @@ func TestUnservedReplicasSleepUntilTheNodeCanLead(t *testing.T) {
 	r := s.replicas.getReplica(1)
 	s.now = s.now.Add(time.Hour)
 	s.timers.startWheel(s.now)
-	r.election.unservedSince, s.health.couldLead = s.now.Add(-time.Minute), true
 	r.seekLeader()
-	if delay := r.wakeTick.getInstant().Sub(s.now); delay < maxElectionBackoff {
-		t.Errorf("the replica wakes after %v, expected at least %v", delay, maxElectionBackoff)
+	s.now, s.health.couldLead, r.wakeTick = s.now.Add(time.Minute), true, 0
+	s.timers.startWheel(s.now)
+	r.seekLeader()
+	if delay := r.wakeTick.getInstant().Sub(s.now); delay < election.MaxBackoff {
+		t.Errorf("the replica wakes after %v, expected at least %v", delay, election.MaxBackoff)
 	}
 	s.health.liveness.ValidUntil = s.now.Add(time.Second)
 	if s.resumeElections(); !r.needsReconcile {
 		t.Error("the replica is not woken when the node can lead again")
-	}
-}
-
-func TestRetriesWaitOnlyForABurstOfCampaigns(t *testing.T) {
-	s := openFollowerStore(t)
-	r := s.replicas.getReplica(1)
-	for _, test := range []struct {
-		campaignCount     int
-		isExpectedWaiting bool
-	}{{500, false}, {10_000, true}} {
-		for range test.campaignCount {
-			r.startCampaign()
-		}
-		if isWaiting := r.waitForCampaignBurst(); isWaiting != test.isExpectedWaiting {
-			t.Errorf("waitForCampaignBurst is %t after %d more campaigns", isWaiting, test.campaignCount)
-		}
-	}
-	r.waiting = &waitingRequests{}
-	if r.waitForCampaignBurst() {
-		t.Error("a range with waiting requests waits for the burst")
 	}
 }

@@ -53,7 +53,7 @@ func (r *localReplica) acquireLease() {
 // first reads all the messages that it has missed, and nothing would be closed meanwhile.
 func (r *localReplica) canResumeLease(holder *peer) bool {
 	current := r.state.Lease
-	return holder.stream.GetEpoch() == current.Holder.Epoch && r.election.failedHandover != current.Sequence && !holder.hasFailedRecently(r.store.now)
+	return holder.stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.hasFailedRecently(r.store.now)
 }
 
 func (r *localReplica) proposeLease(next lease.Lease, done func(*meta.Error)) {

@@ -4,10 +4,11 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/election"
 )
 
 const (
-	tickInterval = 25 * time.Millisecond
+	tickInterval = election.TickInterval
 	wheelSize    = 512
 )
 
@@ -24,13 +25,7 @@ type timerWheel struct {
 	// current is the last tick that has expired.
 	current tick
 	slots   [wheelSize][]*localReplica
-	// pace counts the lease moves requested in one tick.
-	pace struct {
-		tick         tick
-		requestCount int
-		// busyUntil estimates when the first campaigns of all ranges will have finished.
-		busyUntil hlc.Instant
-	}
+	pace    election.Pace
 }
 
 func (w *timerWheel) startWheel(now hlc.Instant) { w.current = getTick(now) }
@@ -56,7 +51,10 @@ func (w *timerWheel) expireTimers(now hlc.Instant, wake func(*localReplica)) {
 		}
 		w.slots[t%wheelSize] = nil
 	}
-	w.current = last
+	if w.current != last {
+		w.current = last
+		w.pace.StartTick()
+	}
 }
 
 // getNext returns the instant of the next timer, or limit if that is earlier.

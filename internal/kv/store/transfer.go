@@ -93,7 +93,7 @@ func (r *localReplica) startTransfer(target meta.Replica, done func(*meta.Error)
 func (r *localReplica) continueHandover() {
 	s, handover := r.store, r.leader.handover
 	if s.now >= handover.deadline {
-		r.election.failedHandover = r.state.Lease.Sequence
+		r.failedHandover = r.state.Lease.Sequence
 		r.stepDown()
 		r.group.Campaign()
 		return

@@ -80,7 +80,7 @@ func (r *localReplica) expectsToServe() bool {
 // mayBeReplaced reports whether the other replicas take this node for failed, or the leader that was handing over to it does.
 // It cannot learn of their new lease, so a request that waited here would only be kept from finding it.
 func (r *localReplica) mayBeReplaced() bool {
-	s, leaderNodeID := r.store, r.election.leader.NodeID
+	s, leaderNodeID := r.store, r.search.Leader.NodeID
 	isLeaderSilent := r.leader == nil && leaderNodeID != 0 && s.now >= s.getSuspicionTime(leaderNodeID)
 	return isLeaderSilent || s.health.isDiskStalled || !s.hasLiveQuorum(r.state.Descriptor)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
@@ -216,8 +217,8 @@ func (r *localReplica) passCheck() {
 	c := r.check
 	c.hasPassed = true
 	r.group.EnterTerm(c.floor.GetTerm())
-	if !c.isRecovered && r.election.leader.ID != 0 {
-		r.sendToReplica(r.election.leader, &envelope{kind: envelopeApplied})
+	if !c.isRecovered && r.search.Leader.ID != 0 {
+		r.sendToReplica(r.search.Leader, &envelope{kind: envelopeApplied})
 	}
 	if c.deferred != nil && !r.store.exclusions.isExcluded(c.deferredSender.NodeID) {
 		r.handleEnvelope(c.deferredSender, c.deferred)
@@ -235,11 +236,11 @@ func (r *localReplica) requestReports(witnesses []meta.Replica) {
 		c.retryInterval = 0
 	}
 	if s.now.Sub(c.requestedAt) >= c.retryInterval {
-		c.requestedAt, c.retryInterval = s.now, min(max(2*c.retryInterval, retransmitTimeout), maxElectionBackoff)
+		c.requestedAt, c.retryInterval = s.now, min(max(2*c.retryInterval, retransmitTimeout), election.MaxBackoff)
 		for _, member := range witnesses {
 			r.requestReport(member)
 		}
-		if c.retryInterval == maxElectionBackoff && s.canLead() {
+		if c.retryInterval == election.MaxBackoff && s.canLead() {
 			s.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
 		}
 	}

@@ -71,7 +71,7 @@ func (s *Store) answerWitnessRequest(requester meta.Replica, r *localReplica, e 
 	case r == nil && s.wasDestroyed(e.rangeID, e.to):
 		return // Its log is gone. The requester must learn which replicas have succeeded it.
 	case r == nil:
-	case !r.isInstalled() || r.election.leader.NodeID == requester.NodeID && r.group.HasReady():
+	case !r.isInstalled() || r.search.Leader.NodeID == requester.NodeID && r.group.HasReady():
 		return // Raft may hold an entry of the requester's previous process that the log does not show yet.
 	default:
 		answer.report, answer.logged = r.group.BuildReport(requester.ID), r.group.ListLoggedDescriptors()

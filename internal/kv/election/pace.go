@@ -1,0 +1,43 @@
+package election
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+const (
+	// TickInterval is the period of a Pace.
+	TickInterval = 25 * time.Millisecond
+	// movesPerTick bounds the elections and transfers that a node starts without a request waiting.
+	movesPerTick = 512
+	// campaignDuration is a generous estimate of the thread time, on all replicas, from a campaign until the range serves.
+	campaignDuration = 500 * time.Microsecond
+	// maxBurstBacklog is the work on campaigns behind which a message is still answered before it is repeated.
+	maxBurstBacklog = 400 * time.Millisecond
+)
+
+// Pace spreads a node's mass elections and transfers over time. Ranges with waiting requests bypass it.
+type Pace struct {
+	// requestCount is the number of moves requested in this tick.
+	requestCount int
+	// busyUntil estimates when the first campaigns of all ranges will have finished.
+	busyUntil hlc.Instant
+}
+
+// StartTick renews the allowance of moves.
+func (p *Pace) StartTick() { p.requestCount = 0 }
+
+// RequestMove returns, if it refuses, the delay after which the requests before this one will have been granted.
+func (p *Pace) RequestMove() (delay time.Duration, isGranted bool) {
+	p.requestCount++
+	return time.Duration(p.requestCount/movesPerTick-1) * TickInterval, p.requestCount <= movesPerTick
+}
+
+func (p *Pace) addCampaign(now hlc.Instant) {
+	p.busyUntil = max(p.busyUntil, now).Add(campaignDuration)
+}
+
+// GetBurstEnd returns until when retries should wait. While thousands of campaigns are in progress,
+// an unanswered message is queued, not lost, and repeating it would lengthen the queues.
+func (p *Pace) GetBurstEnd() hlc.Instant { return p.busyUntil.Add(-maxBurstBacklog) }

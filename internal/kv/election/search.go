@@ -1,0 +1,185 @@
+// Package election decides when a range's follower campaigns. It sends nothing, and reads no clock.
+//
+// Ranges have no election timer: a follower is idle as long as a live peer announces its range.
+// Only once none does, the follower asks its Search what to do.
+package election
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// candidateStagger separates the campaigns of a range's replicas by about one election.
+	candidateStagger = 450 * time.Millisecond
+	// holderPriorityPeriod delays the campaigns of other replicas for an eligible leaseholder, which after a restart
+	// has thousands of elections to run.
+	holderPriorityPeriod = 5 * time.Second
+	// holderPriorityPerReplica extends it once the holder is known to be live. Campaigns against a holder that is
+	// still busy with its own add to its load, until no range is served (journal/node-startup.md).
+	holderPriorityPerReplica = campaignDuration / 2
+	// MaxBackoff bounds the pause between the attempts of a range that stays unserved.
+	MaxBackoff = 4 * time.Second
+	// attemptsPerLookUp spaces the questions to the directory, which may know that the replica was removed.
+	attemptsPerLookUp = 3
+)
+
+// Node is the state of the follower's node.
+type Node struct {
+	// StartedAt is when the node got its first epoch.
+	Now, StartedAt             hlc.Instant
+	PeerTimeout, CloseInterval time.Duration
+	ReplicaCount               int
+	CanLead                    bool
+}
+
+// Range is what the follower knows about its range.
+type Range struct {
+	// Rank is the number of eligible voters that should campaign before the follower.
+	Rank int
+	// IsCandidate means that the follower could win.
+	IsCandidate        bool
+	HasWaitingRequests bool
+	Holder             HolderState
+	// HolderFailedAt accompanies HolderFailed.
+	HolderFailedAt hlc.Instant
+}
+
+// HolderState describes the node of the range's last lease.
+type HolderState uint8
+
+// The states of a holder.
+const (
+	HolderUnknown HolderState = iota
+	HolderSelf
+	// HolderFailed was live since this node started.
+	HolderFailed
+	// HolderRestarted accepts leases in a later epoch.
+	HolderRestarted
+)
+
+// Action is what a follower does next.
+type Action uint8
+
+// The actions. RecordAttempt follows Campaign and Probe.
+const (
+	// Wait lasts until the instant that Decide returns.
+	Wait Action = iota
+	// WaitToLead also ends when the node can lead again.
+	WaitToLead
+	Campaign
+	// Probe asks the other replicas, which may know a leader, or that this one was removed.
+	Probe
+)
+
+// Search is a follower's state while it looks for a leader.
+type Search struct {
+	// Leader is the last replica that sent a message as leader, and LeaderContactAt is when it arrived.
+	Leader          meta.Replica
+	LeaderContactAt hlc.Instant
+	// unservedSince is when the range was found unserved, or zero.
+	unservedSince hlc.Instant
+	// retryAt is the earliest time of the next campaign or probe.
+	retryAt      hlc.Instant
+	attemptCount int32
+	skipsDelay   bool
+	// isProbing means that the last attempt was a probe.
+	isProbing bool
+}
+
+// IsActive reports whether the range was unserved at the last decision.
+func (s *Search) IsActive() bool { return s.unservedSince != 0 }
+
+// HasRetried reports whether the first attempt has found no leader.
+func (s *Search) HasRetried() bool { return s.attemptCount > 1 }
+
+// Reset ends the search.
+func (s *Search) Reset() { *s = Search{Leader: s.Leader, LeaderContactAt: s.LeaderContactAt} }
+
+// RecordLeader ends the search after a message of leader.
+func (s *Search) RecordLeader(leader meta.Replica, now hlc.Instant) {
+	*s = Search{Leader: leader, LeaderContactAt: now}
+}
+
+// Postpone gives another replica's election or leadership time to take effect.
+func (s *Search) Postpone(now hlc.Instant) { s.RecordLeader(s.Leader, now) }
+
+// SkipDelay follows the request for a vote of a candidate with a shorter log, which cannot win.
+func (s *Search) SkipDelay() { s.skipsDelay = true }
+
+// Decide is called while no node serves the range. A follower campaigns after the delay of its rank.
+func (s *Search) Decide(node Node, r Range, pace *Pace) (action Action, wakeAt hlc.Instant) {
+	now := node.Now
+	if r.IsCandidate && s.isProbing {
+		// The backoff of the probes must not delay the first campaign that can succeed.
+		s.unservedSince, s.retryAt, s.attemptCount, s.isProbing = 0, 0, 0, false
+	}
+	if s.unservedSince == 0 {
+		s.unservedSince = now
+	}
+	dueAt := max(s.unservedSince, s.LeaderContactAt.Add(node.PeerTimeout))
+	if !s.skipsDelay {
+		dueAt = getHolderPriorityEnd(node, r, dueAt).Add(time.Duration(r.Rank) * candidateStagger)
+	}
+	dueAt = max(dueAt, s.retryAt)
+	switch burstEnd := pace.GetBurstEnd(); {
+	case s.attemptCount > 0 && !r.HasWaitingRequests && now < burstEnd:
+		return Wait, burstEnd
+	case now < dueAt:
+		return Wait, min(dueAt, now.Add(node.PeerTimeout))
+	case !node.CanLead:
+		// A node that has lost the system group must not flood it, or its peers, with a request per range.
+		return WaitToLead, now.Add(MaxBackoff)
+	case !r.IsCandidate && s.attemptCount == 0 && now.Sub(s.unservedSince) < node.PeerTimeout:
+		return Wait, now.Add(node.CloseInterval)
+	}
+	if !r.HasWaitingRequests {
+		if delay, isGranted := pace.RequestMove(); !isGranted {
+			return Wait, now.Add(delay)
+		}
+	}
+	if s.isProbing = !r.IsCandidate; s.isProbing {
+		return Probe, 0
+	}
+	if s.attemptCount == 0 {
+		pace.addCampaign(now)
+	}
+	return Campaign, 0
+}
+
+// RecordAttempt returns when to decide again, and whether to ask the directory about the range.
+func (s *Search) RecordAttempt(now hlc.Instant, random *rand.Rand) (wakeAt hlc.Instant, needsLookUp bool) {
+	s.attemptCount++
+	backoff := min(time.Duration(s.attemptCount)*2*candidateStagger, MaxBackoff)
+	s.retryAt, s.skipsDelay = now.Add(backoff+time.Duration(random.Int64N(int64(backoff/2)))), false
+	return s.retryAt, s.attemptCount%attemptsPerLookUp == 0
+}
+
+// getHolderPriorityEnd returns until when the follower leaves an election that is due at dueAt to the leaseholder.
+func getHolderPriorityEnd(node Node, r Range, dueAt hlc.Instant) hlc.Instant {
+	switch r.Holder {
+	case HolderSelf:
+		return dueAt
+	case HolderFailed:
+		// The range may have been unserved for a while. Counted from then, every rank would be due at once, and split the vote.
+		return max(dueAt, r.HolderFailedAt)
+	case HolderRestarted:
+		return dueAt.Add(holderPriorityPeriod + time.Duration(node.ReplicaCount)*holderPriorityPerReplica)
+	default:
+		// A node that has just started cannot tell a failed holder from one that is starting too, unless it has seen it fail.
+		return max(dueAt, node.StartedAt.Add(holderPriorityPeriod))
+	}
+}
+
+// GetPriority orders a range's nodes as leaders: the holder first, then in an order that differs between ranges.
+func GetPriority(rangeID meta.RangeID, holder, nodeID meta.NodeID) uint32 {
+	if nodeID == holder {
+		return 1 << 31
+	}
+	const goldenRatio = 0x9e3779b97f4a7c15
+	mixed := (uint64(rangeID)<<20 ^ uint64(nodeID)) * goldenRatio
+	return uint32((mixed ^ mixed>>32) * goldenRatio >> 33)
+}
