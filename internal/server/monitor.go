@@ -40,6 +40,7 @@ type monitor struct {
 	files      *diskspace.FS
 	limiter    *heapLimiter
 	trimmer    heapTrimmer
+	joiner     pageJoiner
 	lags       lagHistogram
 	traffic    *trafficMeter
 
@@ -82,6 +83,9 @@ func (m *monitor) runChecks(ctx context.Context) {
 		case m.hasStarted.Load():
 			m.lags.addSamples(status.FollowerLags)
 			m.trimmer.takeSample(m.traffic.hasRecentRequests())
+			if m.trimmer.idleSampleCount == 0 {
+				m.joiner.joinNextPages()
+			}
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
 			lastNotLiveTime = time.Now()
