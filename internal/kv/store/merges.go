@@ -77,7 +77,15 @@ func (s *Store) isExpiryDue() bool {
 	}
 	oldest, newest := s.versions.GetTimestampBounds()
 	threshold := s.getCollectableThreshold()
-	return oldest <= threshold && (elapsed >= pause || newest <= threshold || s.health.isDiskLow)
+	return oldest <= threshold && (m.isExpiryPartial || s.hasExpiryPeriodEnded() || newest <= threshold || s.health.isDiskLow)
+}
+
+// hasExpiryPeriodEnded divides time into retention periods at a random offset. Nodes that started together would
+// otherwise merge together forever, and slow all replicas of a range at once.
+func (s *Store) hasExpiryPeriodEnded() bool {
+	period := uint64(s.config.Retention)
+	offset := s.config.RandomSeed % period
+	return s.merges.lastExpiryAt == 0 || (uint64(s.now)+offset)/period != (uint64(s.merges.lastExpiryAt)+offset)/period
 }
 
 // scheduleMerges runs once per interval. A running checkpoint may have planned an expiry, which a join must not precede.

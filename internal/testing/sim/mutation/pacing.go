@@ -12,6 +12,10 @@ var pacingMutations = []Mutation{
 		newEdit("kv/store/outbox.go", "p.outbox.lateUntil = now.Add(lateDuration)", "")),
 	newMutation("The near follower defers its acknowledgements", inPackage("testing/sim", "TestStrongReadTakesOneRoundTripBesideWrites"),
 		newEdit("kv/store/outbox.go", "o.promptUntil = now.Add(promptDuration)", "")),
+	newMutation("Nodes that start together merge together", inPackage("kv/store", "TestNodesExpireOncePerRetentionAtDifferentTimes"),
+		newEdit("kv/store/merges.go", "s.config.RandomSeed % period", "uint64(0)")),
+	newMutation("A flush or merge shares the only processor with requests", inPackage("base/processors", "TestLongTaskGetsAProcessorOfItsOwn"),
+		newEdit("base/processors/processors.go", "min(1+state.longTaskCount, state.fullCount)", "1")),
 	newMutation("A client gathers requests although its callers wait for replies", inPackage("kv/router", "TestGatheringDoesNotSlowCallersThatWaitForReplies"),
 		newEdit("kv/router/gathering.go", "case g.meter.rate < minRateFraction*g.baseRate:", "case false:")),
 }

@@ -1,0 +1,31 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+func TestNodesExpireOncePerRetentionAtDifferentTimes(t *testing.T) {
+	const nodeCount, periodCount, startedAt = 20, 5, hlc.Instant(time.Hour)
+	seeds := rand.NewPCG(1, 1)
+	lastExpiries := map[hlc.Instant]bool{}
+	for range nodeCount {
+		s := &Store{config: Config{Retention: time.Minute, RandomSeed: seeds.Uint64()}, now: startedAt, merges: merger{lastExpiryAt: startedAt}}
+		expiryCount := 0
+		for range periodCount * s.config.Retention / time.Second {
+			if s.now = s.now.Add(time.Second); s.hasExpiryPeriodEnded() {
+				s.merges.lastExpiryAt = s.now
+				expiryCount++
+			}
+		}
+		if lastExpiries[s.merges.lastExpiryAt] = true; expiryCount != periodCount {
+			t.Errorf("a node expires %d times in %d retention periods", expiryCount, periodCount)
+		}
+	}
+	if len(lastExpiries) < nodeCount/2 {
+		t.Errorf("%d nodes expire at %d different times, expected at least %d", nodeCount, len(lastExpiries), nodeCount/2)
+	}
+}
