@@ -84,6 +84,8 @@ func (f *frontend) trackRequests(next http.Handler) http.Handler {
 type httpListener struct {
 	net.Listener
 	frontend *frontend
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
 }
 
 func (l httpListener) Accept() (net.Conn, error) {
@@ -92,15 +94,11 @@ func (l httpListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	conn := socket.New(accepted.(*net.TCPConn))
-	return httpapi.NewConn(l.frontend.connections.AddConn(conn), l.frontend.gatewayMemory), nil
+	return httpapi.NewConn(l.frontend.connections.AddConn(conn), l.tlsConfig, l.frontend.gatewayMemory), nil
 }
 
 func (f *frontend) serveHTTP(listener net.Listener) {
-	listener = httpListener{listener, f}
-	if tlsConfig := f.guard.NewServerTLSConfig("http/1.1"); tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
-	}
-	_ = f.httpServer.Serve(listener)
+	_ = f.httpServer.Serve(httpListener{listener, f, f.guard.NewServerTLSConfig("http/1.1")})
 }
 
 func (f *frontend) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

@@ -215,6 +215,12 @@ func checkOversizedInput(n limitedNode) {
 	expectPrefix(t, n.dialHTTP().sendRequest(largestGet), "200 ")
 	oversizedGet := formatGet("/v1/get?key=" + strings.Repeat("k", 17<<20))
 	expectPrefix(t, n.dialHTTP().sendRequest(oversizedGet), "431 ")
+	// These 2 MB take over ten times as much once they are parsed.
+	var fields strings.Builder
+	for index := range 250_000 {
+		fmt.Fprintf(&fields, "%x:\r\n", index)
+	}
+	expectPrefix(t, n.dialHTTP().sendRequest("GET /healthz HTTP/1.1\r\nHost: 127.0.0.1\r\n"+fields.String()+"\r\n"), overloadedResponse)
 
 	// Unfinished bodies take the memory, and the requests that follow are refused before they are buffered.
 	// On a slow machine the bodies can reach their stall timeout first, and are then replaced.

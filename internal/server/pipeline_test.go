@@ -28,6 +28,7 @@ type testPipeline struct {
 }
 
 func openPipeline(ctx context.Context, t *testing.T, connection *grpc.ClientConn) testPipeline {
+	t.Helper()
 	return testPipeline{requireValue(v1.NewKVClient(connection).Pipeline(ctx)), t}
 }
 

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
@@ -53,7 +52,8 @@ func (s *PipelineServer) StartDraining() {
 // WaitUntilDrained follows StartDraining. It returns once every stream has ended, or ctx has.
 func (s *PipelineServer) WaitUntilDrained(ctx context.Context) {
 	const pollInterval = 10 * time.Millisecond
-	for s.streamCount.Load() > 0 && retry.SleepFor(ctx, pollInterval) == nil {
+	for s.streamCount.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(pollInterval)
 	}
 }
 

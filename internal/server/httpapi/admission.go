@@ -25,7 +25,7 @@ const (
 type connKey struct{}
 
 // EnableAdmission makes server charge each request to its connection's memory, from the first byte of its header to
-// the last byte of its response. It wraps the server's handler. The listener must yield results of NewConn, with or without TLS.
+// the last byte of its response. It wraps the server's handler. The listener must yield results of NewConn.
 func EnableAdmission(server *http.Server) {
 	// Over HTTP/2, net/http buffers the headers and bodies of many requests before a handler can admit them.
 	server.Protocols = new(http.Protocols)
@@ -34,7 +34,7 @@ func EnableAdmission(server *http.Server) {
 		conn := findConn(stream)
 		return budget.WithReservation(context.WithValue(ctx, connKey{}, conn), &conn.memory)
 	}
-	server.ConnState = func(stream net.Conn, state http.ConnState) { findConn(stream).handleState(stream, state) }
+	server.ConnState = func(stream net.Conn, state http.ConnState) { findConn(stream).handleState(state) }
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*clientConn)

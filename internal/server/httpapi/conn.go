@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net"
@@ -13,11 +14,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 )
 
+// headerFieldBytes is what net/http allocates for a field of a header besides its text.
+const headerFieldBytes = 192
+
+var endOfHeader = []byte("\r\n\r\n")
+
 // drainTimeout is how long the rest of a refused request is discarded. Closing a socket with unread input
 // resets the connection, and the client then loses the refusal.
 const drainTimeout = time.Second
 
-// clientConn is an HTTP/1 connection below TLS. It charges a request's header as it arrives, because net/http
+// clientConn is an HTTP/1 connection above TLS. It charges a request's header as it arrives, because net/http
 // buffers the whole header before it calls a handler, and a get has its keys there.
 type clientConn struct {
 	net.Conn
@@ -30,15 +36,20 @@ type clientConn struct {
 	isRefused, hasSentRefusal atomic.Bool
 }
 
-// NewConn returns the connection to give to a server of EnableAdmission, in place of socket.
-func NewConn(socket net.Conn, memory *budget.Pool) net.Conn {
+// NewConn returns the connection to give to a server of EnableAdmission, in place of socket. tlsConfig may be nil.
+func NewConn(socket net.Conn, tlsConfig *tls.Config, memory *budget.Pool) net.Conn {
 	client := admission.FindConn(socket)
-	return &clientConn{Conn: socket, client: client, memory: client.OpenShare(memory).NewReservation()}
+	conn := &clientConn{Conn: socket, client: client, memory: client.OpenShare(memory).NewReservation()}
+	if tlsConfig == nil {
+		return conn
+	}
+	conn.Conn = tls.Server(socket, tlsConfig)
+	return securedConn{conn}
 }
 
 func findConn(stream net.Conn) *clientConn {
-	if secured, isSecured := stream.(interface{ NetConn() net.Conn }); isSecured {
-		stream = secured.NetConn()
+	if secured, isSecured := stream.(securedConn); isSecured {
+		return secured.clientConn
 	}
 	return stream.(*clientConn)
 }
@@ -50,12 +61,18 @@ func (c *clientConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 && !c.isPastHeader.Load() {
 		c.setReceiving(true)
-		if !c.memory.Reserve(size) {
+		if !c.memory.Reserve(estimateHeaderBytes(buffer[:size])) {
 			c.isRefused.Store(true)
 			return 0, io.EOF
 		}
 	}
 	return size, err
+}
+
+// estimateHeaderBytes returns the memory of the next input of a header, which the start of a body may follow.
+func estimateHeaderBytes(input []byte) int {
+	fields, _, _ := bytes.Cut(input, endOfHeader)
+	return len(input) + headerFieldBytes*bytes.Count(fields, []byte{'\n'})
 }
 
 func (c *clientConn) Write(data []byte) (int, error) {
@@ -73,7 +90,7 @@ func (c *clientConn) Close() error {
 	_ = c.SetReadDeadline(time.Now().Add(drainTimeout))
 	// http.Server closes its connections one after another.
 	go func() {
-		_, _ = io.Copy(io.Discard, c.Conn)
+		_, _ = io.Copy(io.Discard, c.client)
 		_ = c.Conn.Close()
 	}()
 	return nil
@@ -88,8 +105,8 @@ func (c *clientConn) setReceiving(isReceiving bool) {
 	}
 }
 
-// handleState is the server's ConnState hook. stream is c, or the TLS connection above it.
-func (c *clientConn) handleState(stream net.Conn, state http.ConnState) {
+// handleState is the server's ConnState hook.
+func (c *clientConn) handleState(state http.ConnState) {
 	switch {
 	case state == http.StateIdle:
 		c.setReceiving(false)
@@ -100,7 +117,7 @@ func (c *clientConn) handleState(stream net.Conn, state http.ConnState) {
 		// net/http has failed to read the header, and would answer "400 Bad Request".
 		c.memory.Close()
 		c.needsDrain.Store(true)
-		_ = writeRefusal(stream)
+		_ = writeRefusal(c.Conn)
 		c.hasSentRefusal.Store(true)
 	}
 }
