@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/console"
@@ -78,6 +80,16 @@ func (f *frontend) trackRequests(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 		}
 	})
+}
+
+// waitForInlineGets follows http.Server.Shutdown, which does not see the gets that httpapi serves inline.
+func (f *frontend) waitForInlineGets(ctx context.Context) {
+	for !f.httpRequests.TryLock() {
+		if retry.SleepFor(ctx, handoverPollInterval) != nil {
+			return
+		}
+	}
+	f.httpRequests.Unlock()
 }
 
 // httpListener subjects the connections of --http to the node's limits.

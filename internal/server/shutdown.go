@@ -34,7 +34,10 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	var group sync.WaitGroup
-	group.Go(func() { front.finishRequests(ctx) })
+	group.Go(func() {
+		front.finishRequests(ctx)
+		front.waitForInlineGets(ctx)
+	})
 	group.Go(func() {
 		// A pipeline still starts calls, and the gateway reaches this node's replicas through the data service.
 		front.services.pipelines.WaitUntilDrained(ctx)

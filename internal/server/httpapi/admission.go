@@ -32,7 +32,9 @@ func EnableAdmission(server *http.Server) {
 	server.Protocols.SetHTTP1(true)
 	server.ConnContext = func(ctx context.Context, stream net.Conn) context.Context {
 		conn := findConn(stream)
-		return budget.WithReservation(context.WithValue(ctx, connKey{}, conn), &conn.memory)
+		ctx = budget.WithReservation(context.WithValue(ctx, connKey{}, conn), &conn.memory)
+		conn.inline.initializeServer(ctx, conn, server)
+		return ctx
 	}
 	server.ConnState = func(stream net.Conn, state http.ConnState) { findConn(stream).handleState(state) }
 	next := server.Handler

@@ -34,6 +34,10 @@ type clientConn struct {
 	isPastHeader, isReceiving, needsDrain atomic.Bool
 	// isRefused ends the input, and hasSentRefusal the output.
 	isRefused, hasSentRefusal atomic.Bool
+
+	inline inlineServer
+	// idleSteps counts down the calls of SetReadDeadline after a response. net/http waits for the next request between the first two.
+	idleSteps atomic.Int32
 }
 
 // NewConn returns the connection to give to a server of EnableAdmission, in place of socket. tlsConfig may be nil.
@@ -58,7 +62,11 @@ func (c *clientConn) Read(buffer []byte) (int, error) {
 	if c.isRefused.Load() {
 		return 0, io.EOF
 	}
-	size, err := c.Conn.Read(buffer)
+	read := c.Conn.Read
+	if c.idleSteps.Swap(0) == 1 && len(buffer) == serverBufferBytes {
+		read = c.inline.readOtherRequest
+	}
+	size, err := read(buffer)
 	if size > 0 && !c.isPastHeader.Load() {
 		c.setReceiving(true)
 		if !c.memory.Reserve(estimateHeaderBytes(buffer[:size])) {
@@ -82,7 +90,15 @@ func (c *clientConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+func (c *clientConn) SetReadDeadline(deadline time.Time) error {
+	c.idleSteps.Store(max(c.idleSteps.Load()-1, 0))
+	return c.Conn.SetReadDeadline(deadline)
+}
+
 func (c *clientConn) Close() error {
+	if c.inline.deferClose() {
+		return nil
+	}
 	c.memory.Close()
 	if !c.needsDrain.Swap(false) {
 		return c.Conn.Close()
@@ -105,14 +121,19 @@ func (c *clientConn) setReceiving(isReceiving bool) {
 	}
 }
 
+func (c *clientConn) finishRequest() {
+	c.setReceiving(false)
+	c.memory.Reset()
+	c.needsDrain.Store(false)
+	c.isPastHeader.Store(false)
+}
+
 // handleState is the server's ConnState hook.
 func (c *clientConn) handleState(state http.ConnState) {
 	switch {
 	case state == http.StateIdle:
-		c.setReceiving(false)
-		c.memory.Reset()
-		c.needsDrain.Store(false)
-		c.isPastHeader.Store(false)
+		c.finishRequest()
+		c.idleSteps.Store(2)
 	case state == http.StateActive && c.isRefused.Load():
 		// net/http has failed to read the header, and would answer "400 Bad Request".
 		c.memory.Close()

@@ -22,5 +22,6 @@ func (c securedConn) ConnectionState() tls.ConnectionState {
 		_, _ = io.WriteString(failure.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 		c.hasSentRefusal.Store(true)
 	}
-	return secured.ConnectionState()
+	c.inline.tlsState = new(secured.ConnectionState())
+	return *c.inline.tlsState
 }

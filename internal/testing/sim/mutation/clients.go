@@ -24,6 +24,8 @@ var clientMutations = []Mutation{
 		newEdit("server/dataservice/kv_admission.go", "ValidateRequestSize(elementCount, 0)", "ValidateRequestSize(0, 0)")),
 	newMutation("An HTTP header is buffered without a charge", clientLimits,
 		newEdit("server/httpapi/conn.go", "!c.memory.Reserve(estimateHeaderBytes(buffer[:size]))", "false")),
+	newMutation("The rest of an HTTP request is served as a get", inPackage("server/httpapi", "TestOnlyWholeSimpleGetsAreServedInline"),
+		newEdit("server/httpapi/conn.go", "c.idleSteps.Swap(0) == 1 && len(buffer) == serverBufferBytes", "!c.isPastHeader.Load()")),
 	newMutation("The fields of an HTTP header are charged only for their text", clientLimits,
 		newEdit("server/httpapi/conn.go", "headerFieldBytes = 192", "headerFieldBytes = 0")),
 	newMutation("A stalled client is never disconnected", inPackage("net/admission", "TestStalledTransferIsDisconnected"),
