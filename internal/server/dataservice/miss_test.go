@@ -3,7 +3,9 @@ package dataservice
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
@@ -38,6 +40,8 @@ func TestCachedReadsNeverWaitForMisses(t *testing.T) {
 		{Mode: meta.ReadExact, Keys: keys}, {Mode: meta.ReadStrong, Keys: keys},
 	}
 	store := &coldStore{diskGate: make(chan struct{})}
+	finishDiskReads := sync.OnceFunc(func() { close(store.diskGate) })
+	defer time.AfterFunc(testTimeout, finishDiskReads).Stop()
 	service := newTestService(store, 0)
 	c := connectClient(t, dialTCP(t, service, authorizeWriter))
 	for _, read := range reads {
@@ -54,7 +58,7 @@ func TestCachedReadsNeverWaitForMisses(t *testing.T) {
 			t.Fatalf("the reply is to call %d, expected %d", callID, cachedCallID)
 		}
 	}
-	close(store.diskGate)
+	finishDiskReads()
 	for range missCount * len(reads) {
 		c.expectFrame(dataprotocol.KindRows)
 	}
