@@ -78,7 +78,7 @@ var regressionMutations = []Mutation{
 	newMutation("A removed replica holds requests while its disk is stalled", inPackage("kv/store", "TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds"),
 		newEdit("kv/store/pipeline.go", "false\n\t\tr.serveWaiting()", "false")),
 	newMutation("Both followers campaign at once when a silent holder fails", inPackage("testing/sim", "TestOneFollowerCampaignsAfterAHolderStallsInATransfer"),
-		newEdit("kv/store/election.go", "return max(dueAt, p.failedAt)", "return dueAt")),
+		newEdit("kv/election/search.go", "return max(dueAt, r.HolderFailedAt)", "return dueAt")),
 	newMutation("A call trusts an entry that names a removed node", inPackage("kv/router", "TestCallsCorrectAnEntryThatNamesARemovedNode"),
 		newEdit("kv/router/call.go", "c.isMisrouted(target) || ", "")),
 	newMutation("A batched read trusts an entry that names a removed node", inPackage("kv/router", "TestBatchedReadsCorrectAnEntryThatNamesARemovedNode"),
