@@ -70,9 +70,12 @@ func (c *Cache) freeDrainedLocked() {
 func (c *Cache) chooseVictimLocked() bool {
 	s := &c.segments
 	var oldest, best *segment
-	garbageBytes, bestScore := 0, 0.0
+	garbageBytes, recentCount, bestScore := 0, 0, 0.0
 	for index := range s.all {
 		candidate := &s.all[index]
+		if candidate.state != stateFree && c.newestWrite.Sub(candidate.openedAt) < recentAge {
+			recentCount++
+		}
 		if candidate.state != stateSealed {
 			continue
 		}
@@ -87,12 +90,11 @@ func (c *Cache) chooseVictimLocked() bool {
 		}
 	}
 	isFull := s.activeCount > s.getActiveLimit()
+	// Segments drain for recentAge if as many are left to them as are opened in that time. That is worth cheap compactions.
+	needsDrainRoom := best != nil && s.activeCount+recentCount > s.getActiveLimit() && best.liveBytes < s.segmentBytes/2
 	switch {
-	case best != nil && (isFull || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
+	case best != nil && (isFull || needsDrainRoom || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
-	case best != nil && s.drainDeficit > 0 && best.liveBytes < s.segmentBytes/2:
-		// Garbage is cheap to collect, so its memory is better spent on one more draining segment.
-		c.cleaner, s.drainDeficit = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}, s.drainDeficit-1
 	case isFull:
 		c.cleaner = cleaner{victim: oldest, isEvicting: true, keptBytes: max(c.cleaner.keptBytes, 0) - s.segmentBytes + s.segmentBytes/evictionDivisor}
 	}

@@ -109,7 +109,7 @@ func (c *Cache) allocateRecordLocked(head headIndex, kind recordKind, key []byte
 	if len(key) > math.MaxUint16 {
 		return 0, nil
 	}
-	address := c.segments.allocateBytes(head, getRecordBytes(len(key), valueLength))
+	address := c.segments.allocateBytes(head, getRecordBytes(len(key), valueLength), c.newestWrite)
 	if address == 0 {
 		return 0, nil
 	}

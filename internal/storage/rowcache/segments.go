@@ -53,8 +53,8 @@ type segment struct {
 	usedBytes, liveBytes, rowCount int
 	// openNumber orders the segments by age.
 	openNumber int
-	// drainingSince is a reading of Cache.newestWrite.
-	drainingSince hlc.Timestamp
+	// These are readings of Cache.newestWrite.
+	openedAt, drainingSince hlc.Timestamp
 }
 
 // segmentSet allocates records, and counts the live ones. It belongs to the cache's writer.
@@ -71,8 +71,6 @@ type segmentSet struct {
 	// allocatedBytes and needsReview tell the cleaner what has happened since it last reset them.
 	allocatedBytes int
 	needsReview    bool
-	// drainDeficit is the number of segments to clean early, because one was freed before its superseded versions had passed recentAge.
-	drainDeficit int
 }
 
 // getActiveLimit returns the number of active segments above which the cache is full.
@@ -81,7 +79,7 @@ func (s *segmentSet) getActiveLimit() int {
 }
 
 // allocateBytes returns zero if there is no room. It never frees anything.
-func (s *segmentSet) allocateBytes(index headIndex, sizeBytes int) arena.Address {
+func (s *segmentSet) allocateBytes(index headIndex, sizeBytes int, now hlc.Timestamp) arena.Address {
 	if sizeBytes > s.segmentBytes {
 		return 0
 	}
@@ -97,7 +95,7 @@ func (s *segmentSet) allocateBytes(index headIndex, sizeBytes int) arena.Address
 			head.state = stateSealed
 		}
 		s.activeCount, s.openCount, head = s.activeCount+1, s.openCount+1, &s.all[taken]
-		*head, s.heads[index] = segment{state: stateOpen, index: taken, openNumber: s.openCount}, head
+		*head, s.heads[index] = segment{state: stateOpen, index: taken, openNumber: s.openCount, openedAt: now}, head
 	}
 	head.usedBytes += sizeBytes
 	return s.memory.GetStart(head.index) + arena.Address(head.usedBytes-sizeBytes)
@@ -143,9 +141,6 @@ func (s *segmentSet) freeDrained(now hlc.Timestamp) {
 	for len(s.draining) > 0 && (now.Sub(s.draining[0].drainingSince) > drainDuration || s.activeCount+len(s.draining)+int(headCount) > s.limit) {
 		oldest := s.draining[0]
 		s.draining, s.liveBytes, s.rowCount = s.draining[1:], s.liveBytes-oldest.liveBytes, s.rowCount-oldest.rowCount
-		if now.Sub(oldest.drainingSince) < recentAge {
-			s.drainDeficit = 2 // One replaces it, and one lengthens the queue.
-		}
 		s.memory.FreeSegment(oldest.index)
 		*oldest = segment{}
 	}
