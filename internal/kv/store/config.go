@@ -38,6 +38,8 @@ type Config struct {
 	MaxGenerationCount int
 	// MergeStepBytes is the input of one step of a merge.
 	MergeStepBytes int64
+	// MaxWritesPerPass is the number of applied writes after which the store starts a sync and sends its messages.
+	MaxWritesPerPass int
 	// RetainedLogBytes bounds the applied entries kept in memory for followers that are behind.
 	RetainedLogBytes int64
 	// PendingBytes bounds the requests that are accepted and not yet answered.
@@ -72,6 +74,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		BufferBytes:            128 << 20,
 		MaxGenerationCount:     32,
 		MergeStepBytes:         32 << 20,
+		MaxWritesPerPass:       2048,
 		RetainedLogBytes:       64 << 20,
 		PendingBytes:           64 << 20,
 		MinWindowBytes:         8 << 20,

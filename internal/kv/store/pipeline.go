@@ -36,6 +36,8 @@ type pipeline struct {
 	// syncStartedAt is zero while no sync is in progress.
 	syncStartedAt hlc.Instant
 	pacer         pacer
+	// passStartCount is pacer.writeCount at the start of this pass.
+	passStartCount int
 	// durable waits for stage 3.
 	durable syncGroup
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
@@ -109,6 +111,7 @@ func (p *pipeline) enqueueReplica(r *localReplica) {
 func (s *Store) runPipeline() {
 	p := &s.pipeline
 	s.releaseDelayedApplies()
+	p.passStartCount = p.pacer.writeCount
 	for budget := maxReplicasPerPass; s.err == nil; {
 		// An acknowledgement leaves before the next apply, which may change the voters that it counted.
 		s.deliverResults()
@@ -219,24 +222,41 @@ func (s *Store) startSync() hlc.Instant {
 	return hlc.Never
 }
 
+// isPassFull reports whether stage 3 must continue in the next pass. Syncs start and messages leave between passes, so that
+// a backlog keeps the disk and the peers busy while it is applied. A callback of afterSync waits for no further pass.
+func (s *Store) isPassFull() bool {
+	p := &s.pipeline
+	return p.pacer.writeCount-p.passStartCount >= s.config.MaxWritesPerPass && len(p.durable.callbacks) == 0
+}
+
 // finishDurable is stage 3.
 func (s *Store) finishDurable() {
 	durable := &s.pipeline.durable
 	if s.pipeline.inputLoads.runningCount > 0 {
 		durable.postponeLoading()
 	}
-	for batch := range slices.Chunk(durable.readies, maxReadiesPerBatch) {
-		for ready := range visitPrefetched(batch, partsForApply, (*pendingReady).getReplica) {
+	rest := durable.readies
+	for len(rest) > 0 && !s.isPassFull() {
+		count := 0
+		for ready := range visitPrefetched(rest[:min(len(rest), maxReadiesPerBatch)], partsForApply, (*pendingReady).getReplica) {
 			ready.applyCommitted()
+			if count++; s.isPassFull() {
+				break
+			}
 		}
 		if s.commitBatch(); s.err != nil {
 			return
 		}
-		for i := range batch {
-			batch[i].finishReady()
+		for i := range rest[:count] {
+			rest[i].finishReady()
 		}
+		rest = rest[count:]
 	}
 	if s.commitBatch(); s.err != nil {
+		return
+	}
+	if len(rest) > 0 {
+		durable.readies = slices.Delete(durable.readies, 0, len(durable.readies)-len(rest))
 		return
 	}
 	callbacks := durable.callbacks

@@ -166,7 +166,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 	}
 	nextFlushAt := s.outboxes.flushMessages(&s.deps, s.now, isCloseDue)
 	nextPieceAt := s.sendSnapshots()
-	if len(s.pipeline.queue) > 0 {
+	if len(s.pipeline.queue) > 0 || len(s.pipeline.durable.readies) > 0 {
 		s.postTask(func() {})
 	}
 	return min(s.timers.getNext(s.closing.nextAt), nextSyncAt, s.pipeline.pacer.getDeadline(s.now), nextFlushAt, nextPieceAt), s.err
