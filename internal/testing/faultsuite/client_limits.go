@@ -227,8 +227,7 @@ func (s *session) runLargeBatches(ctx context.Context, target *process) {
 func (s *session) runLargeGoBatches(ctx context.Context, target *process) {
 	writes := slices.Repeat([]client.Write{{Key: []byte("large-batch"), Value: make([]byte, 1_000_000)}}, 15)
 	outcomes := s.countOutcomes(50, func(record func(string)) {
-		// This process uploads 750 MB at once, which can outlast the default timeout.
-		db, err := client.Dial(s.ctx, client.Config{Addresses: []string{target.GetNode().Address}, Timeout: progressTimeout})
+		db, err := client.Dial(s.ctx, client.Config{Addresses: []string{target.GetNode().Address}})
 		s.requireNoError(err)
 		defer db.Close()
 		for ; ctx.Err() == nil; s.sleepFor(time.Second) {
