@@ -52,10 +52,12 @@ passed unchanged afterwards, and tested nothing. They now skew the node's copy o
 The simulation found one bug, in 1 of 30,000 seeds. The leader stepped by 1.7 s, its own store wrote above the step within its old expiration, and it crashed.
 The next leader continued the old time, so that write stayed hidden. A step now takes effect only once a heartbeat that includes it has committed.
 
-Three more wrong answers came from reading the oracle's excuses, and from the audit:
+More wrong answers came from further seeds, from reading the oracle's excuses, and from the audit:
 
 | Case | Fix |
 |---|---|
+| A node missed a step of 1 s, and led after both others had restarted. Elapsed time had carried its clock past the last heartbeat, so it set the time back (2 of 30,000 seeds) | A clock continues the time only if its notice covers the last committed heartbeat. Any other is only a lower bound |
+| A first sample that a pause had delayed by 1 s confirmed a clock that was 750 ms behind, because the initial guess of the round trip counted as measured (1 of 30,000 seeds) | Only a measured round trip narrows a sample's bounds |
 | A majority restarted on fast clocks while another node was cut off. The new time was a step without notice, which the oracle excused | The start waits for all nodes, or for one TTL. Only slow clocks are still excused |
 | A suspended node resumed with its old notice, and set a client back by 6 s, although the client's own clock had run | A client accepts an earlier time only after its notice has been renewed |
 | A node restarted with a slow clock and no majority counted from a time saved up to a minute earlier, and answered `max_staleness=3s` with data 22 s old | It counts from its highest closed timestamp |

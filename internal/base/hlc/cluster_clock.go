@@ -103,6 +103,10 @@ func (c *ClusterClock) getEstimate(now Instant) Reading {
 func (c *ClusterClock) GetOneWayDelay() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.getOneWayDelayLocked()
+}
+
+func (c *ClusterClock) getOneWayDelayLocked() time.Duration {
 	if c.shortestRoundTrip == MaxSampleError {
 		return 0
 	}
@@ -118,7 +122,7 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 	defer c.mutex.Unlock()
 	roundTrip := max(now.Sub(sample.SentAt)-sample.Held, 0)
 	c.shortestRoundTrip = min(c.shortestRoundTrip, roundTrip)
-	earliest, latest := sample.Time.Add(c.shortestRoundTrip/2), sample.Time.Add(roundTrip-c.shortestRoundTrip/2)
+	earliest, latest := sample.Time.Add(c.shortestRoundTrip/2), sample.Time.Add(roundTrip-c.getOneWayDelayLocked())
 	previous, steadyUntil := c.state.Load(), sample.SentAt.Add(sample.Notice)
 
 	next := clockState{origin: earliest.Add(-now.Sub(0)), correctedAt: now, quality: sample.Quality, steadyUntil: -Never / 2}

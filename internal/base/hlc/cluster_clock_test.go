@@ -60,6 +60,15 @@ func TestSlowSampleConfirmsOnlyTheSameEra(t *testing.T) {
 	}
 }
 
+func TestSlowFirstSampleConfirmsNoClockThatIsFarBehind(t *testing.T) {
+	for inbound := time.Duration(0); inbound < 2*time.Second; inbound += 50 * time.Millisecond {
+		clock := NewClusterClock(&manualSource{now: 1}, testBound, 0)
+		if reading, clockError := exchangeSample(clock, 0, 0, inbound); reading.CanMeasure(0) && clockError < -MaxSampleError {
+			t.Errorf("after a delay of %v the clock is confirmed with an error of %v", inbound, clockError)
+		}
+	}
+}
+
 func TestClientClockIsNeverBehindAfterASlowSample(t *testing.T) {
 	clock := NewClientClock(&manualSource{now: 1})
 	if reading, clockError := exchangeSample(clock, 0, 0, 2*time.Second); clockError < -testBound/2 || !reading.CanMeasure(0) {

@@ -16,19 +16,20 @@ const slewDivisor = 50
 type ClockReport struct {
 	// Wall comes from a WallFilter.
 	Wall hlc.Timestamp
-	// ClusterTime is zero unless the process has been synchronized, and IsRecent is true if that was within two TTLs.
-	ClusterTime hlc.Timestamp
-	IsRecent    bool
+	// ClusterTime is zero unless the process has been synchronized. It can have missed a step only after SteadyUntil.
+	ClusterTime, SteadyUntil hlc.Timestamp
 }
 
 // AppendTo appends the report's encoding to buffer.
 func (r ClockReport) AppendTo(buffer []byte) []byte {
-	return wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.IsRecent)
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
 }
 
 // DecodeClockReport consumes a report.
 func DecodeClockReport(decoder *wire.Decoder) ClockReport {
-	return ClockReport{Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), IsRecent: decoder.ReadBool()}
+	return ClockReport{
+		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
+	}
 }
 
 // Timekeeper sets the cluster time during one leadership of the system group.
@@ -64,8 +65,7 @@ func NewTimekeeper(clock *hlc.ClusterClock, maxOffset, ttl time.Duration, highes
 		clock: clock, maxOffset: maxOffset, ttl: ttl, floor: max(highestExpiration.Add(-ttl), 0),
 		startedAt: now, updatedAt: now, reports: make(map[meta.NodeID]receivedReport),
 	}
-	// A clock below the floor has missed a step.
-	if own := clock.GetReading(now); own.Era != 0 && k.isPlausible(own.Time) {
+	if own := clock.GetReading(now); own.Era != 0 && k.isPlausible(own.Time) && k.hasMissedNoStep(own.Time.Add(own.Notice)) {
 		k.isRunning = true
 	}
 	return k
@@ -74,6 +74,9 @@ func NewTimekeeper(clock *hlc.ClusterClock, maxOffset, ttl time.Duration, highes
 func (k *Timekeeper) isPlausible(timestamp hlc.Timestamp) bool {
 	return timestamp > 0 && timestamp >= k.floor.Add(-k.maxOffset)
 }
+
+// hasMissedNoStep reports whether a clock's notice covers all committed heartbeats. Elapsed time can carry any other clock past the floor.
+func (k *Timekeeper) hasMissedNoStep(steadyUntil hlc.Timestamp) bool { return steadyUntil >= k.floor }
 
 // IsRunning reports whether the cluster time is known. Until then the leader extends no epoch.
 func (k *Timekeeper) IsRunning() bool { return k.isRunning }
@@ -111,20 +114,20 @@ func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hl
 // Update starts or corrects the cluster time, and returns the size of a step, or zero. nodeCount includes the nodes
 // that have not reported, so that those that have are never taken for a majority.
 func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration) {
-	running, recent := k.collectReports(now)
+	times := k.collectReports(now)
 	elapsed := min(now.Sub(k.updatedAt), k.ttl)
 	k.updatedAt = now
 	if !k.isRunning {
-		k.tryStart(now, nodeCount, running, recent)
+		k.tryStart(now, nodeCount, times)
 		return 0
 	}
 	present := k.clock.GetReading(now).Time
 	target := k.getMajorityWall(present, nodeCount)
 	k.dueStep = 0
 	switch lead := target.Sub(present); {
-	case recent.Sub(present) > k.maxOffset:
+	case times.recent.Sub(present) > k.maxOffset:
 		// This node's monotonic clock has stood still, or it was synchronized by a late answer.
-		target, step = recent, recent.Sub(present)
+		target, step = times.recent, times.recent.Sub(present)
 	case lead <= k.maxOffset:
 		k.stepAt, target = 0, present.Add(min(max(lead, -elapsed/slewDivisor), elapsed/slewDivisor))
 	case k.stepAt == 0:
@@ -138,9 +141,14 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	return step
 }
 
-// collectReports carries the reports of the last TTL forward to now. It sorts the wall clocks into k.walls,
-// and returns the highest cluster time of all reports and of the recent ones, or zero.
-func (k *Timekeeper) collectReports(now hlc.Instant) (running, recent hlc.Timestamp) {
+// reportedTimes holds the highest cluster time of a subset of the reports, or zero.
+type reportedTimes struct {
+	// running covers all, steady those that have missed no step, and recent those of them that were synchronized within two TTLs.
+	running, steady, recent hlc.Timestamp
+}
+
+// collectReports carries the reports of the last TTL forward to now, and sorts the wall clocks into k.walls.
+func (k *Timekeeper) collectReports(now hlc.Instant) (times reportedTimes) {
 	k.walls = k.walls[:0]
 	for nodeID, report := range k.reports {
 		age := now.Sub(report.receivedAt)
@@ -149,15 +157,19 @@ func (k *Timekeeper) collectReports(now hlc.Instant) (running, recent hlc.Timest
 			continue
 		}
 		k.walls = append(k.walls, report.Wall.Add(age))
-		if report.ClusterTime != 0 {
-			running = max(running, report.ClusterTime.Add(age))
+		if report.ClusterTime == 0 {
+			continue
 		}
-		if report.IsRecent {
-			recent = max(recent, report.ClusterTime.Add(age))
+		present := report.ClusterTime.Add(age)
+		times.running = max(times.running, present)
+		if k.hasMissedNoStep(report.SteadyUntil) {
+			if times.steady = max(times.steady, present); report.ClusterTime.Sub(report.SteadyUntil) <= k.ttl {
+				times.recent = max(times.recent, present)
+			}
 		}
 	}
 	slices.Sort(k.walls)
-	return running, recent
+	return times
 }
 
 // getMajorityWall returns the time furthest from present that the wall clocks of a majority are all at or beyond.
@@ -171,7 +183,7 @@ func (k *Timekeeper) getMajorityWall(present hlc.Timestamp, nodeCount int) hlc.T
 
 // tryStart waits up to a TTL for a cluster time that is still running, or for all nodes and a majority of wall clocks that agree.
 // A silent node may still rely on the notice of an earlier leader, and the wall clocks may be a step ahead of its time.
-func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, running, recent hlc.Timestamp) {
+func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTimes) {
 	if len(k.walls) == 0 {
 		return
 	}
@@ -183,17 +195,17 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, running, recent hl
 	}
 	var start hlc.Timestamp
 	switch {
-	case k.isPlausible(recent):
-		start = recent
+	case k.isPlausible(times.recent):
+		start = times.recent
 	case (len(k.walls) < nodeCount || 2*agreeingCount <= nodeCount) && now.Sub(k.startedAt) < k.ttl:
 		return
-	case k.isPlausible(running):
-		start = running
+	case k.isPlausible(times.steady):
+		start = times.steady
 	case k.isPlausible(median):
-		start = median
+		start = max(median, times.running)
 	default:
 		// The wall clocks say nothing about the downtime. One TTL passes all writes, and another lets reads of that staleness see them.
-		start = k.floor.Add(2 * k.ttl)
+		start = max(k.floor.Add(2*k.ttl), times.running)
 	}
 	k.clock.SetTime(max(start, k.floor), now)
 	k.isRunning = true

@@ -18,6 +18,7 @@ func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
 	const start, ttl, step = hlc.Timestamp(1000 * time.Hour), 3 * time.Second, 2 * time.Second
 	clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
 	clock.SetTime(start, 1)
+	clock.Confirm(hlc.Sample{SentAt: 1})
 	keeper, now := NewTimekeeper(clock, time.Second, ttl, start), hlc.Instant(1)
 	keeper.RecordReport(1, ClockReport{Wall: start.Add(step)}, now)
 	keeper.Update(now, 1)
@@ -27,6 +28,18 @@ func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
 	keeper.HandleCommit(keeper.GetExpiration(now), now, now)
 	if after := clock.GetReading(now).Time; before != start.Add(ttl) || after != before.Add(step) {
 		t.Errorf("the time is %d before the commit and %d after it, expected %d and a step of %v", before, after, start.Add(ttl), step)
+	}
+}
+
+func TestLeaderDoesNotContinueATimeThatMayHaveMissedAStep(t *testing.T) {
+	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
+	for notice, expected := range map[time.Duration]bool{-time.Second: true, -2 * time.Second: false} {
+		clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
+		clock.SetTime(floor.Add(time.Second), 1)
+		clock.Confirm(hlc.Sample{Reading: hlc.Reading{Notice: notice}, SentAt: 1})
+		if isRunning := NewTimekeeper(clock, time.Second, ttl, floor.Add(ttl)).IsRunning(); isRunning != expected {
+			t.Errorf("with a notice of %v, IsRunning is %t, expected %t", notice, isRunning, expected)
+		}
 	}
 }
 
@@ -47,8 +60,10 @@ func TestTimekeeperStart(t *testing.T) {
 		{"the first to report are wrong", []ClockReport{fast, fast, fast, correct, correct}, 0, 0},
 		{"no majority reports in time", []ClockReport{fast, correct, correct}, ttl, correct.Wall},
 		{"all are set back", slices.Repeat([]ClockReport{slow}, 9), 0, floor.Add(2 * ttl)},
-		{"one node is running", []ClockReport{{Wall: fast.Wall, ClusterTime: running, IsRecent: true}}, 0, running},
-		{"one node has run through an outage", []ClockReport{fast, {Wall: fast.Wall, ClusterTime: running}}, ttl, running},
+		{"one node is running", []ClockReport{{Wall: fast.Wall, ClusterTime: running, SteadyUntil: running}}, 0, running},
+		{"one node has run through an outage", []ClockReport{fast, {Wall: fast.Wall, ClusterTime: correct.Wall, SteadyUntil: running}}, ttl, correct.Wall},
+		{"a running node may have missed a small step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: running, SteadyUntil: floor - 1}}, ttl, correct.Wall},
+		{"such a node is ahead of the wall clocks", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: fast.Wall}}, ttl, fast.Wall},
 		{"a running node has missed a step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: slow.Wall}}, ttl, correct.Wall},
 	} {
 		clock, now := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), hlc.Instant(1+test.waited)

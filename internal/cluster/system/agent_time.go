@@ -30,7 +30,7 @@ func newTimeFollower(config Config, dependencies AgentDependencies) timeFollower
 func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	report := liveness.ClockReport{Wall: f.wall.FilterReading(f.source.ReadWall(), now).Add(f.clock.GetOneWayDelay())}
 	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
-		report.ClusterTime, report.IsRecent = reading.Time, reading.CanMeasure(f.config.LivenessTTL)
+		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
 	}
 	return report
 }

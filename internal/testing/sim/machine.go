@@ -165,6 +165,7 @@ func (m *machine) crashProcess() {
 	m.process.collectCounts()
 	if m.process.node != nil {
 		m.disk.ages = m.process.node.EncodeAgeLog()
+		m.simulation.getClockLimit() // Its writes may commit later, so the limit must have seen its clock.
 	}
 	m.process, m.pausedUntil = nil, 0
 	m.disk.engine.SetOverloaded(false)
