@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
 )
@@ -21,6 +22,9 @@ const (
 	CommandChangeReplicas
 	CommandExpireRequests
 )
+
+// The store prefetches the first prefetchedBytes of an entry, and Decode the rest up to maxPrefetchedBytes.
+const prefetchedBytes, maxPrefetchedBytes = 384, 64 << 10
 
 // encodedReadingWrite is the encoded kind of a CommandWrite that has a write for which ReadsStorage is true.
 const encodedReadingWrite = 64
@@ -112,6 +116,8 @@ func (c *Command) Decode(data []byte) error {
 	switch c.Kind {
 	case CommandWrite, encodedReadingWrite:
 		c.Kind = CommandWrite
+		// Each write's position depends on the previous one, so without this each is a cache miss of its own.
+		prefetch.LoadWholeSlice(data[min(len(data), prefetchedBytes):min(len(data), maxPrefetchedBytes)])
 		for count := decoder.ReadCount(); count > 0 && decoder.Err() == nil; count-- {
 			c.Writes = append(c.Writes, decodeWrite(decoder))
 		}

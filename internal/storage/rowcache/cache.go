@@ -102,9 +102,9 @@ type Write struct {
 	hash keyHash
 }
 
-// PrepareWrite returns a write for ApplyCommit, and prefetches its bucket.
+// PrepareWrite returns a write for ApplyCommit.
 func (c *Cache) PrepareWrite(key []byte, v history.Version) Write {
-	return Write{Key: key, Version: v, hash: c.table.prefetchKey(key)}
+	return Write{Key: key, Version: v, hash: hashKey(key)}
 }
 
 // ApplyCommit makes the cache agree with a batch that storage has committed. A fill may have loaded the batch's result
@@ -128,8 +128,11 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 	}
 }
 
-// prefetchForWrites prefetches the newest versions, and then their directories.
+// prefetchForWrites prefetches the buckets, then the newest versions, and then their directories.
 func (c *Cache) prefetchForWrites(writes []Write) {
+	for index := range writes {
+		prefetch.LoadObject(c.table.getBucket(writes[index].hash))
+	}
 	var newest [prefetch.GroupSize]*record
 	for index := range writes {
 		newest[index] = c.table.prefetchRow(writes[index].hash)
