@@ -2,7 +2,9 @@ package dataservice
 
 import (
 	"sync"
+	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -11,6 +13,9 @@ const (
 	maxMissGroupLength = 16
 	// maxMissWorkerCount bounds the workers of one connection, and maxDiskReadCount the threads of all that wait for the disk.
 	maxMissWorkerCount, maxDiskReadCount = 16, 128
+	// A miss that the page cache serves takes a tenth of maxMissDelay. Until the queue has not moved for that long, or holds
+	// a whole group, another worker would only add a wake-up and a cold processor cache.
+	maxMissDelay = 300 * time.Microsecond
 	// maxQueuedMissCount is about a tenth of a second of work for the workers.
 	maxQueuedMissCount = 8192
 )
@@ -22,6 +27,8 @@ type missQueue struct {
 	mutex       sync.Mutex
 	queued      []*deferredRead
 	workerCount int
+	// movedAt is when a worker last started, or took a group.
+	movedAt hlc.Instant
 }
 
 // queueMisses hands reads to a worker, or returns false if too many wait.
@@ -32,19 +39,23 @@ func (c *connection) queueMisses(reads ...*deferredRead) bool {
 	if len(queue.queued) >= maxQueuedMissCount {
 		return false
 	}
-	if queue.queued = append(queue.queued, reads...); queue.workerCount < maxMissWorkerCount {
-		queue.workerCount++
+	queue.queued = append(queue.queued, reads...)
+	now := c.service.config.Time.ReadMonotonic()
+	isBehind := len(queue.queued) >= maxMissGroupLength || now.Sub(queue.movedAt) > maxMissDelay
+	if queue.workerCount == 0 || isBehind && queue.workerCount < maxMissWorkerCount {
+		queue.workerCount, queue.movedAt = queue.workerCount+1, now
 		go c.serveMisses()
 	}
 	return true
 }
 
 // takeGroup moves the oldest reads to group. If there are none, the worker must end.
-func (q *missQueue) takeGroup(group []*deferredRead) []*deferredRead {
+func (q *missQueue) takeGroup(group []*deferredRead, now hlc.Instant) []*deferredRead {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := copy(group, q.queued)
 	clear(q.queued[:count])
+	q.movedAt = now
 	if q.queued = q.queued[count:]; count == 0 {
 		q.workerCount--
 	}
@@ -57,7 +68,11 @@ func (c *connection) serveMisses() {
 	defer service.releaseResponder(replies)
 	replies.mayReadDisk, replies.freeBytes = true, c.client.GetBufferBytes()
 	var buffer [maxMissGroupLength]*deferredRead
-	for group := c.misses.takeGroup(buffer[:]); len(group) > 0; group = c.misses.takeGroup(buffer[:]) {
+	for {
+		group := c.misses.takeGroup(buffer[:], service.config.Time.ReadMonotonic())
+		if len(group) == 0 {
+			return
+		}
 		var outcomes [maxMissGroupLength]readOutcome
 		for index, read := range group {
 			service.diskReadTokens <- struct{}{}

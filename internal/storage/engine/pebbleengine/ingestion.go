@@ -79,6 +79,7 @@ func (i *ingestion) Commit() error {
 	}
 	e := i.engine
 	defer e.handleTableChange()
+	defer e.idleIterators.closeAll()
 	e.commitMutex.RLock()
 	defer e.commitMutex.RUnlock()
 	// Pebble links the files into its directory, and removes these paths.

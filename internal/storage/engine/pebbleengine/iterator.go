@@ -13,7 +13,18 @@ func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 	if err := e.getFailure(); err != nil {
 		return nil, err
 	}
-	return e.wrapIterator(e.db.NewIter(newIteratorOptions(lower, upper)))
+	if lower != nil {
+		return e.wrapIterator(e.db.NewIter(newIteratorOptions(lower, upper)))
+	}
+	idle, generation := e.idleIterators.takeIterator(upper)
+	if idle != nil {
+		return idle, nil
+	}
+	inner, err := e.db.NewIter(newIteratorOptions(nil, upper))
+	if err != nil {
+		return nil, e.checkError(err)
+	}
+	return &iterator{engine: e, inner: inner, isReusable: true, upper: bytes.Clone(upper), generation: generation}, nil
 }
 
 // newIteratorOptions uses the filters of the last level only for versions. In the base, a key that is looked up usually exists.
@@ -37,6 +48,10 @@ type iterator struct {
 	inner  *pebble.Iterator
 	value  []byte
 	err    error
+	// upper and generation are set if isReusable is.
+	isReusable bool
+	upper      []byte
+	generation uint64
 }
 
 func (i *iterator) SeekGE(key []byte) bool { return i.err == nil && i.finishMove(i.inner.SeekGE(key)) }
@@ -68,6 +83,9 @@ func (i *iterator) Value() []byte { return i.value }
 func (i *iterator) Err() error    { return i.err }
 
 func (i *iterator) Close() error {
+	if i.isReusable && i.err == nil && i.engine.idleIterators.tryKeep(i) {
+		return nil
+	}
 	if err := i.inner.Close(); i.err == nil {
 		i.err = i.engine.checkError(err)
 	}

@@ -27,6 +27,7 @@ type Engine struct {
 	failure atomic.Pointer[error]
 	// lastTableNumber names the tables of ingestions.
 	lastTableNumber atomic.Uint64
+	idleIterators   idleIterators
 
 	// commitMutex keeps ingestions out of the slice that is being rewritten.
 	commitMutex  sync.RWMutex
@@ -71,6 +72,7 @@ func Open(config Config) (*Engine, error) {
 
 // Excise implements engine.Engine.
 func (e *Engine) Excise(lower, upper []byte) error {
+	defer e.idleIterators.closeAll()
 	return e.checkError(cmp.Or(e.getFailure(), e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper})))
 }
 
@@ -93,6 +95,7 @@ func (e *Engine) GetFreeBytes() int64 {
 func (e *Engine) Close() error {
 	close(e.closing)
 	e.monitor.Wait()
+	e.idleIterators.closeAll()
 	return e.db.Close()
 }
 
