@@ -58,7 +58,7 @@ var (
 func listSuites() []suite {
 	const smallMemoryBytes, largeValueBytes = 128 * mebibyte, 1024
 	return []suite{
-		{sample: shipments, cases: slices.Concat(listSizeCases(), listModeCases(), listSkewCases(), listHistoryCases(), listValueCases(), []inputCase{
+		{sample: shipments, cases: slices.Concat(listSizeCases(), listModeCases(), listSkewCases(), listHistoryCases(), listValueCases(), listWriteCases(), []inputCase{
 			{name: "command line", run: (*session).measureCommands},
 		})},
 		{
@@ -162,6 +162,26 @@ func listValueCases() (cases []inputCase) {
 		})
 	}
 	return cases
+}
+
+// listWriteCases has keys of its own, because it deletes some.
+func listWriteCases() []inputCase {
+	const keyCount, longKeyBytes = 20_000, 1000
+	all := workload.Popularity{Distribution: workload.DistributionUniform, Scope: workload.ScopeAll}
+	newWriteCase := func(name string, keys sample.KeyShape, operation workload.Operation) inputCase {
+		return newMixCase("mix, "+name, func(c *inputCase) {
+			c.keys, c.keyCount, c.read, c.write.RequestSpec = keys, keyCount, newGet(1, all), newRequest(operation, 1, all)
+			c.hasDeletedKeys = operation == workload.OperationDelete
+			c.run = func(s *session, ctx context.Context) error {
+				return s.loadKeys(ctx, keys, keyCount, workload.DefaultValueBytes)
+			}
+		})
+	}
+	return []inputCase{
+		newWriteCase("conditional puts", sample.KeyShape{Prefix: "conditional/", DigitCount: 10}, workload.OperationConditionalPut),
+		newWriteCase("deletes", sample.KeyShape{Prefix: "expiring/", DigitCount: 10}, workload.OperationDelete),
+		newWriteCase("long keys", sample.KeyShape{Prefix: "long/", DigitCount: 10, SuffixBytes: longKeyBytes}, workload.OperationPut),
+	}
 }
 
 func listLargeDataCases() []inputCase {
