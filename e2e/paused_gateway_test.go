@@ -20,23 +20,27 @@ import (
 func TestPausedGatewayStartsNoWriteOfACallerThatHasGone(t *testing.T) {
 	t.Parallel()
 	// The gRPC calls fill the receive window, so their cancellations wait in the client.
-	callCounts := map[string]int{"grpc": 1000, "pipeline": 200, "http": 50}
+	callCounts := map[string]int{"grpc": 1000, "pipeline": 1000, "http": 50}
 	gateway, ctx := clustertest.Start(t, localcluster.Config{NodeCount: 1}).ListProcesses()[0], clustertest.NewContext(t)
-	conn, err := grpc.NewClient(gateway.GetNode().Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	testkit.RequireNoError(t, err)
-	defer conn.Close()
-	kv := tidemarkv1.NewKVClient(conn)
+	dialKV := func() tidemarkv1.KVClient {
+		conn, err := grpc.NewClient(gateway.GetNode().Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		testkit.RequireNoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return tidemarkv1.NewKVClient(conn)
+	}
+	kv, pipelineKV := dialKV(), dialKV()
 	putFuncs := map[string]func(ctx context.Context, key string) error{
 		"grpc": func(ctx context.Context, key string) error {
 			_, err := kv.Put(ctx, &tidemarkv1.PutRequest{Key: []byte(key), Value: make([]byte, 1<<10)})
 			return err
 		},
 		"pipeline": func(ctx context.Context, key string) error {
-			stream, err := kv.Pipeline(ctx)
+			stream, err := pipelineKV.Pipeline(ctx)
 			if err != nil {
 				return err
 			}
-			_ = stream.Send(&tidemarkv1.PipelineRequest{Calls: []*tidemarkv1.Call{{Request: &tidemarkv1.Call_Put{Put: &tidemarkv1.PutRequest{Key: []byte(key)}}}}})
+			put := &tidemarkv1.Call_Put{Put: &tidemarkv1.PutRequest{Key: []byte(key), Value: make([]byte, 1<<10)}}
+			_ = stream.Send(&tidemarkv1.PipelineRequest{Calls: []*tidemarkv1.Call{{Request: put}}})
 			_, err = stream.Recv()
 			return err
 		},

@@ -135,14 +135,14 @@ func (c *comparison) runComparison(ctx context.Context, environment *harness.Env
 	return err
 }
 
-// startForwardingCluster starts a second cluster, with three nodes on the cores of each member.
+// startForwardingCluster starts a second cluster, whose nodes share the cores of the members.
 func (c *comparison) startForwardingCluster(ctx context.Context) (subject *store, stop func(), err error) {
 	cluster, err := c.startTidemark(ctx, forwardingNodeCount)
 	if err != nil {
 		return nil, nil, err
 	}
-	for i, node := range cluster.GetManifest().Nodes {
-		err = errors.Join(err, pinProcess(ctx, node.PID, i%nodeCount*c.coresPerNode, c.coresPerNode))
+	for _, node := range cluster.GetManifest().Nodes {
+		err = errors.Join(err, pinProcess(ctx, node.PID, 0, nodeCount*c.coresPerNode))
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, cluster.Close())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -139,6 +140,39 @@ func TestPipelineCallsHaveTheirOwnTimeouts(t *testing.T) {
 	if reply := p.receiveReplies(1)[1]; reply.GetError() == nil {
 		t.Fatalf("the first reply is %v, expected the error of the call with the short timeout", reply)
 	}
+}
+
+// gatedConn delivers its input only while gate is not locked.
+type gatedConn struct {
+	net.Conn
+	gate *sync.Mutex
+}
+
+func (c gatedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.gate.Lock()
+	defer c.gate.Unlock()
+	return size, err
+}
+
+// A cancellation can wait behind a large message, so the node asks the client, which here answers only after it has canceled.
+func TestPipelineStartsNoWriteOfACallerThatHasGone(t *testing.T) {
+	n := limitedNode{testNode: startCluster(t, 1)[0]}
+	var gate sync.Mutex
+	ctx, cancel := context.WithCancel(newContext(t))
+	defer cancel()
+	p := openPipeline(ctx, t, n.dialGRPC(grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return gatedConn{conn, &gate}, err
+	})))
+	expectPrefix(t, p.runCall(newPutCall(1, "a", "booked", nil)), "ok")
+	gate.Lock()
+	defer gate.Unlock()
+	p.sendCalls(newPutCall(2, "a", strings.Repeat("v", 512<<10), nil))
+	time.Sleep(500 * time.Millisecond) // A write that is started at once commits within this time.
+	cancel()
+	n.waitForMetric(noReservedBytes)
+	n.expectValue("a", "booked")
 }
 
 func TestShutdownDrainsPipelines(t *testing.T) {

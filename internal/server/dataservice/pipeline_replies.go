@@ -21,6 +21,8 @@ const (
 	maxReplyMessageBytes = 256 << 10
 	// minReplyMessageBytes is the least capacity of a message, because grpc-go does not report when it has written a smaller one.
 	minReplyMessageBytes = 2 << 10
+	// pooledMessageBytes is the capacity of the messages that are reused. A message of over an eighth of that takes one.
+	pooledMessageBytes = 64 << 10
 	// maxUnwrittenBytes of replies make a stream start no further call.
 	maxUnwrittenBytes = 1 << 20
 	// maxReplyDelay is how long a reply of get_each waits for the others, so that they share a message.
@@ -31,6 +33,8 @@ const (
 	drainingField protowire.Number = 2
 	errorField    protowire.Number = 2
 )
+
+var messageBuffers = sync.Pool{New: func() any { return new([pooledMessageBytes]byte) }}
 
 type encodable interface {
 	SizeVT() int
@@ -219,6 +223,9 @@ func (q *replyQueue) growLocked(message *replyMessage, requiredBytes int, canRef
 	requiredBytes = max(requiredBytes, minReplyMessageBytes)
 	oldBytes := cap(message.encoded)
 	newBytes := max(requiredBytes, min(max(2*oldBytes, q.lastMessageBytes*5/4), maxReplyMessageBytes))
+	if newBytes > pooledMessageBytes/8 {
+		newBytes = max(newBytes, pooledMessageBytes)
+	}
 	if !message.memory.Resize(newBytes) {
 		if newBytes = requiredBytes; !message.memory.Resize(newBytes) {
 			if canRefuse {
@@ -228,7 +235,11 @@ func (q *replyQueue) growLocked(message *replyMessage, requiredBytes int, canRef
 			message.memory.Charge(newBytes - oldBytes)
 		}
 	}
-	message.encoded = slices.Grow(message.encoded, newBytes-len(message.encoded))[:len(message.encoded):newBytes]
+	if newBytes == pooledMessageBytes {
+		message.encoded = append(messageBuffers.Get().(*[pooledMessageBytes]byte)[:0], message.encoded...)
+	} else {
+		message.encoded = append(make([]byte, 0, newBytes), message.encoded...)
+	}
 	q.unwrittenBytes += newBytes - oldBytes
 	return true
 }
@@ -269,4 +280,7 @@ func (m *replyMessage) Put(*[]byte) {
 	m.queue.mutex.Lock()
 	defer m.queue.mutex.Unlock()
 	m.queue.releaseLocked(m)
+	if cap(m.encoded) == pooledMessageBytes {
+		messageBuffers.Put((*[pooledMessageBytes]byte)(m.encoded[:pooledMessageBytes]))
+	}
 }

@@ -6,11 +6,11 @@ var pipelineLimits = inPackage("server", "TestPipelineLimits")
 var pipelineMutations = []Mutation{
 	newMutation("A reader writes through a pipeline", inPackage("server", "TestRolesOverTLS"),
 		newEdit("server/dataservice/pipeline_calls.go", "c.authorize(ctx, unaryMethods[c.requestField])", "c.authorize(ctx, unaryMethods[getField])")),
-	newMutation("A pipeline starts the write of a caller that has gone", Test{"e2e", "TestPausedGatewayStartsNoWriteOfACallerThatHasGone"},
+	newMutation("A pipeline starts the write of a caller that has gone", inPackage("server", "TestPipelineStartsNoWriteOfACallerThatHasGone"),
 		newEdit("server/dataservice/pipeline_calls.go", "inlinegrpc.IsCanceled(ctx) {", "inlinegrpc.GetCall(ctx) == nil {")),
 	newMutation("A pipeline starts calls whose replies its client does not read", pipelineLimits,
 		newEdit("server/dataservice/pipeline_replies.go", "q.unwrittenBytes > maxUnwrittenBytes", "false")),
-	newMutation("The replies of a pipeline exceed its connection's share", pipelineLimits,
+	newMutation("The replies of a pipeline exceed its connection's share", inPackage("server/dataservice", "TestUnreadRepliesStayWithinTheShare"),
 		newEdit("server/dataservice/pipeline_replies.go", "if canRefuse {", "if false {")),
 	newMutation("The point reads of a pipeline keep their memory", pipelineLimits,
 		newEdit("server/dataservice/pipeline_calls.go", "\tc.memory.Close()\n\tc.replies.endCall()", "\tc.replies.endCall()")),
