@@ -78,7 +78,7 @@ const (
 	minRetention         = 5 * time.Second
 	minDeadNodeTimeout   = 5 * time.Second
 	minSplitBytes        = 64 << 10
-	// maxSplitBytes keeps the largest range, of twice that size, within one snapshot.
+	// maxSplitBytes bounds the time in which a range that can split is measured or moved.
 	maxSplitBytes  = 256 << 20
 	minMemoryBytes = 128 << 20
 )

@@ -39,7 +39,8 @@ func replicateWrites(r *localReplica, writes ...replica.StampedWrite) {
 		Type: raftpb.MsgApp, From: 2, To: 1, Term: 2, Index: index, LogTerm: term, Commit: index + 1,
 		Entries: []raftpb.Entry{{Index: index + 1, Term: 2, Data: command.AppendTo(nil)}},
 	})
-	r.persistReady()
+	r.group.TakeReady(&r.store.pipeline.ready)
+	r.persistReady(&r.store.pipeline.ready, nil)
 	s.pipeline.open.moveTo(&s.pipeline.durable)
 	s.finishDurable()
 }

@@ -17,6 +17,9 @@ type checkpointer struct {
 	isRunning bool
 	// isExpiryDue asks for a checkpoint, which the expiry then follows.
 	isExpiryDue bool
+	// adoptions holds the staged snapshots that wait for a checkpoint. The running one has logged the first loggedAdoptionCount.
+	adoptions           []adoption
+	loggedAdoptionCount int
 }
 
 func (r *localReplica) markDirty() {
@@ -29,7 +32,7 @@ func (r *localReplica) markDirty() {
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (s *Store) startCheckpoint() {
 	c := &s.checkpoints
-	isDue := c.logBytes >= s.config.CheckpointBytes || s.versions.NeedsFlush() || c.isExpiryDue
+	isDue := c.logBytes >= s.config.CheckpointBytes || s.versions.NeedsFlush() || c.isExpiryDue || len(c.adoptions) > 0
 	if c.isRunning || !isDue || !s.health.isVerified() {
 		return
 	}
@@ -39,6 +42,7 @@ func (s *Store) startCheckpoint() {
 			s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: entries})
 		}
 	}
+	c.logAdoptions()
 	s.logWatermarks(true)
 	s.logExclusions()
 	c.isRunning, c.logBytes = true, 0
@@ -60,7 +64,9 @@ func (s *Store) sealCheckpoint(segment uint64) {
 	s.runInBackground("flushing the write buffer", flush.Write, func() {
 		flush.Publish()
 		s.startMerge(plan)
-		s.runInBackground("removing log segments", func() error { return s.deps.Log.RemoveBefore(segment) }, func() { s.checkpoints.isRunning = false })
+		s.finishAdoptions(func() {
+			s.runInBackground("removing log segments", func() error { return s.deps.Log.RemoveBefore(segment) }, func() { s.checkpoints.isRunning = false })
+		})
 	})
 }
 

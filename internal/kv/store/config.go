@@ -27,8 +27,6 @@ type Config struct {
 	ExpiryPageBytes int64
 	// SplitBytes is the size, all versions and request records included, above which a range splits.
 	SplitBytes int64
-	// MaxRangeBytes is the size above which a range that cannot split refuses puts. It bounds a snapshot.
-	MaxRangeBytes int64
 	// SplitRequestsPerSecond is the load on one replica above which its range splits.
 	SplitRequestsPerSecond int
 	// A checkpoint starts when the log has grown by CheckpointBytes, or the write buffer holds BufferBytes.
@@ -48,9 +46,9 @@ type Config struct {
 	MinWindowBytes int64
 	// CacheBytes is the memory of the read cache, which is outside the Go heap.
 	CacheBytes int64
-	// IncomingSnapshotBytes bounds the snapshots being assembled in memory. A larger one is accepted when it is the only one.
+	// IncomingSnapshotBytes bounds the memory of the snapshots being received. One above a quarter of it is staged on disk.
 	IncomingSnapshotBytes int64
-	// SnapshotChunkBytes is the size of one message of a snapshot.
+	// SnapshotChunkBytes is the highest size of one message of a snapshot.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond limits all outgoing snapshots together.
 	SnapshotBytesPerSecond int64
@@ -68,7 +66,6 @@ func NewConfig(nodeID meta.NodeID) Config {
 		RequestRetention:       24 * time.Hour,
 		ExpiryPageBytes:        64 << 10,
 		SplitBytes:             16 << 20,
-		MaxRangeBytes:          512 << 20,
 		SplitRequestsPerSecond: 20_000,
 		CheckpointBytes:        128 << 20,
 		BufferBytes:            128 << 20,

@@ -60,7 +60,7 @@ func (s *Store) refreshPeer(p *peer) {
 		p.liveSince = s.now
 	} else if !isLive && p.isLive {
 		p.failedAt = s.now
-		s.incoming.abandonTransfers(p.id)
+		s.incoming.AbandonTransfers(p.id)
 	}
 	p.isLive, p.isServing = isLive, isServing
 	for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {

@@ -11,6 +11,7 @@ import (
 
 // The store's local keys start with one of these bytes.
 const (
+	keyAdoption     = 'a' // + range ID: the applied index of a staged snapshot that no checkpoint includes yet
 	keyWatermark    = 'c' // + range ID: closedts.SavedWatermark
 	keyIdentity     = 'i' // format version, node ID
 	keyFirstSegment = 'l' // the log segment at which replay starts

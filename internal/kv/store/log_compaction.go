@@ -41,7 +41,7 @@ func (s *Store) limitRetainedLog() {
 // or has yet to apply the entries that committed during the transfer.
 func (r *localReplica) hasFollowerRestoringSnapshot() bool {
 	s := r.store
-	return s.outgoing.isSending(r) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
+	return s.outgoing.IsSending(r.getRangeID()) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
 		return follower.Applied < follower.CatchUpIndex && s.peers.isLive(follower.NodeID)
 	})
 }

@@ -213,6 +213,9 @@ func (r *localReplica) commitLoggedChange(sender meta.Replica, message *raftpb.M
 
 // stepMessage delivers a Raft message, and notices at once if it ends or starts a leadership.
 func (r *localReplica) stepMessage(message *raftpb.Message) {
+	if r.isAdopting {
+		return
+	}
 	r.group.Step(message)
 	r.observeRole()
 	// The far follower's acknowledgement causes no work, and finishReady looks for the work of a persisting replica.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
 // maxReplicasPerPass bounds one call of Process, so that closing and heartbeats run on time
@@ -83,7 +84,7 @@ type pendingReady struct {
 	replica *localReplica
 	// isFromRaft is false for a snapshot that creates the replica, and for a delayed apply.
 	isFromRaft  bool
-	snapshot    *snapshot
+	snapshot    *snapshot.Snapshot
 	commitIndex meta.LogIndex
 	outbox      raftdriver.Outbox
 	// inputs is nil if the entries through commitIndex read nothing.
@@ -143,7 +144,7 @@ func (r *localReplica) processQueued() {
 		s.appendRecord(r, &logRecord{kind: recordDestroy})
 		r.destroyReplica()
 	}
-	if r.isRemoved || !r.isInstalled() {
+	if r.isRemoved || r.isAdopting || !r.isInstalled() {
 		// A removed replica is destroyed only after its sync, which on a stalled disk outlasts the requests' timeouts.
 		r.needsReconcile = false
 		r.serveWaiting()
@@ -157,18 +158,15 @@ func (r *localReplica) processQueued() {
 	if s.now < r.heldUntil {
 		s.timers.scheduleWake(r, r.heldUntil)
 	} else if !r.isPersisting && r.group.HasReady() {
-		r.persistReady()
+		r.group.TakeReady(&s.pipeline.ready)
+		r.persistReady(&s.pipeline.ready, nil)
 	}
 }
 
-func (r *localReplica) persistReady() {
-	s, ready := r.store, &r.store.pipeline.ready
-	r.group.TakeReady(ready)
-	pending := pendingReady{replica: r, isFromRaft: true, outbox: ready.Outbox, commitIndex: ready.CommitIndex}
-	if ready.Snapshot != nil {
-		r.applyAllCommitted()
-		pending.snapshot = r.persistSnapshot(ready.Snapshot)
-	}
+// persistReady takes sn, which has been persisted, if and only if ready restores a snapshot.
+func (r *localReplica) persistReady(ready *raftdriver.Ready, sn *snapshot.Snapshot) {
+	s := r.store
+	pending := pendingReady{replica: r, isFromRaft: true, snapshot: sn, outbox: ready.Outbox, commitIndex: ready.CommitIndex}
 	if len(ready.Entries) > 0 || !raft.IsEmptyHardState(ready.HardState) {
 		s.recordFatalError(r.group.AppendReady(ready))
 		s.appendRecord(r, &logRecord{kind: recordAppend, hardState: r.group.GetHardState(), entries: ready.Entries})

@@ -3,6 +3,7 @@ package store
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
@@ -15,7 +16,7 @@ const (
 	// recordAppend sets the hard state, and replaces the replica's log from its first entry on.
 	recordAppend recordKind = iota
 	// recordSnapshot replaces the replica, or creates it. Keeping the data in the log makes a
-	// snapshot durable with the next group commit, instead of a flush of the engine.
+	// small snapshot durable with the next group commit. That of a staged one is in the engine; see adoption.
 	recordSnapshot
 	// recordDestroy deletes the replica.
 	recordDestroy
@@ -37,6 +38,9 @@ type logRecord struct {
 	snapshot   []byte           // recordSnapshot
 	watermarks closedts.Record  // recordWatermarks
 	exclusions absences         // recordExclusions
+	// These are the fields of snapshot.Snapshot. A recordSnapshot of format 1 ends before them.
+	snapshotAfter hlc.Timestamp
+	isStaged      bool
 }
 
 // AppendTo implements wire.Appender.
@@ -46,7 +50,9 @@ func (l *logRecord) AppendTo(buffer []byte) []byte {
 	case recordAppend:
 		buffer = raftutil.AppendEntries(raftutil.AppendHardState(buffer, l.hardState), l.entries)
 	case recordSnapshot:
-		buffer = wire.AppendBytes(buffer, l.snapshot)
+		if buffer = wire.AppendBytes(buffer, l.snapshot); l.snapshotAfter != 0 || l.isStaged {
+			buffer = wire.AppendBool(wire.AppendInt(buffer, l.snapshotAfter), l.isStaged)
+		}
 	case recordWatermarks:
 		buffer = l.watermarks.AppendTo(buffer)
 	case recordExclusions:
@@ -68,7 +74,9 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 	case recordAppend:
 		l.hardState, l.entries = raftutil.DecodeHardState(decoder), raftutil.DecodeEntries(decoder)
 	case recordSnapshot:
-		l.snapshot = decoder.ReadBytes()
+		if l.snapshot = decoder.ReadBytes(); decoder.HasMore() {
+			l.snapshotAfter, l.isStaged = wire.ReadInt[hlc.Timestamp](decoder), decoder.ReadBool()
+		}
 	case recordWatermarks:
 		l.watermarks = closedts.DecodeRecord(decoder)
 	case recordExclusions:

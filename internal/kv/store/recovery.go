@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
@@ -116,14 +117,17 @@ func (s *Store) replayRecord(encoded []byte) error {
 }
 
 func (s *Store) replaySnapshot(r *localReplica, record *logRecord) error {
-	decoded, err := decodeSnapshot(record.snapshot)
+	decoded, err := snapshot.Decode(record.snapshot)
 	if err != nil {
 		return err
 	}
+	if decoded.After, decoded.IsStaged = record.snapshotAfter, record.isStaged; decoded.IsStaged && !s.wasAdopted(decoded) {
+		return nil
+	}
 	if r == nil {
-		r = s.addReplica(record.replicaID, &replica.Machine{State: decoded.state})
+		r = s.addReplica(record.replicaID, &replica.Machine{State: decoded.State})
 		r.installSnapshot(decoded)
-	} else if decoded.state.AppliedIndex > r.state.AppliedIndex {
+	} else if decoded.State.AppliedIndex > r.state.AppliedIndex {
 		r.installSnapshot(decoded)
 	}
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)

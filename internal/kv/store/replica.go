@@ -26,6 +26,8 @@ type localReplica struct {
 	isSplitOff bool
 	// isPersisting is true from taking a Ready until it is finished.
 	isPersisting bool
+	// isAdopting is true while a staged snapshot waits for its installation. The replica takes no input meanwhile.
+	isAdopting bool
 	// isRemoved replicas take no more input, and are destroyed once their Ready is finished.
 	isRemoved   bool
 	isDestroyed bool

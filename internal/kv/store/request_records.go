@@ -2,10 +2,8 @@ package store
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
@@ -39,42 +37,3 @@ func measureData(versions *mvcc.Store, requests requeststore.Store, span meta.Sp
 	}
 	return versionBytes + requestBytes, middleKey, cmp.Or(versionErr, requestErr)
 }
-
-// dataExporter reads the chunks of a snapshot: those of the versions, an empty one, and those of the request records.
-type dataExporter struct {
-	versions *mvcc.Exporter
-	requests *requeststore.Cursor
-	// hasReadVersions is true after the empty chunk.
-	hasReadVersions bool
-}
-
-// newDataExporter opens a view of span. No batch may commit during the call.
-func newDataExporter(versions *mvcc.Store, requests requeststore.Store, span meta.Span) (*dataExporter, error) {
-	exporter, err := versions.NewExporter(span)
-	if err != nil {
-		return nil, err
-	}
-	cursor, err := requests.OpenCursor(span)
-	if err != nil {
-		return nil, errors.Join(err, exporter.Close())
-	}
-	return &dataExporter{versions: exporter, requests: cursor}, nil
-}
-
-// readChunks returns the next chunks of about maxBytes, each after its length, and whether they are the last.
-func (e *dataExporter) readChunks(maxBytes int) (buffer []byte, isLast bool, err error) {
-	var chunk []byte
-	if !e.hasReadVersions {
-		if chunk, e.hasReadVersions, err = e.versions.ReadChunk(maxBytes); len(chunk) > 0 {
-			buffer = wire.AppendBytes(buffer, chunk)
-		}
-		if err != nil || !e.hasReadVersions {
-			return buffer, false, err
-		}
-		buffer = wire.AppendBytes(buffer, "")
-	}
-	chunk, isLast, err = e.requests.ReadChunk(maxBytes)
-	return wire.AppendBytes(buffer, chunk), isLast, err
-}
-
-func (e *dataExporter) Close() error { return errors.Join(e.versions.Close(), e.requests.Close()) }

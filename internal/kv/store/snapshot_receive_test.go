@@ -3,29 +3,36 @@ package store
 import (
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
-func TestBrokenTransferFreesItsRoomAtOnce(t *testing.T) {
+// recordingDestination needs every snapshot, and counts the offers that reach it.
+type recordingDestination struct {
+	snapshot.Destination
+	offerCount int
+}
+
+func (d *recordingDestination) ReviewOffer(*snapshot.Offer) (hlc.Timestamp, bool) {
+	d.offerCount++
+	return 0, true
+}
+
+// A receiver ignores the duplicate of an offer for as long as it keeps that transfer.
+func TestFailedSenderLosesItsTransfersAtOnce(t *testing.T) {
 	const sender meta.NodeID = 4
-	for name, breakTransfer := range map[string]func(*Store){
-		"failed sender": func(s *Store) {
-			failed := s.peers.getPeer(sender)
-			failed.isLive = true
-			s.refreshPeer(failed)
-		},
-		"lost piece": func(s *Store) {
-			if isAccepted, err := s.receiveSnapshotMessage(sender, &snapshotMessage{kind: snapshotPiece, sequence: 2}); isAccepted || err != nil {
-				t.Errorf("piece 2 after the offer returned %t, %v; expected a refusal", isAccepted, err)
-			}
-		},
-	} {
-		s := openFollowerStore(t)
-		unaffected := &incomingSnapshot{sender: 2}
-		s.incoming.transfers = []*incomingSnapshot{{sender: sender}, unaffected}
-		breakTransfer(s)
-		if transfers := s.incoming.transfers; len(transfers) != 1 || transfers[0] != unaffected {
-			t.Errorf("%s: %d transfers remain, expected only that of node 2", name, len(transfers))
-		}
+	s, destination := openFollowerStore(t), &recordingDestination{}
+	s.incoming.Destination, s.incoming.Send = destination, func(meta.NodeID, []byte) {}
+	sendOffers := func() {
+		s.incoming.HandleMessage(sender, &snapshot.Message{})
+		s.incoming.HandleMessage(2, &snapshot.Message{})
+	}
+	sendOffers()
+	failed := s.peers.getPeer(sender)
+	failed.isLive = true
+	s.refreshPeer(failed)
+	if sendOffers(); destination.offerCount != 3 {
+		t.Errorf("%d offers were new, expected the first two and the second of node %d", destination.offerCount, sender)
 	}
 }

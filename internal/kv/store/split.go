@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// remeasureInterval is the pause before a range that could not split is measured again.
+// remeasureInterval is the pause, per Config.SplitBytes of its size, before a range that could not split is read and measured again.
 const remeasureInterval = 10 * time.Second
 
 // Split makes key the start of a range, and calls done once a majority has applied that.
@@ -132,10 +132,11 @@ func (r *localReplica) measureSize(done func(middleKey []byte, isCurrent bool)) 
 // splitForSize takes a nil key for a range that holds the versions of a single key.
 func (r *localReplica) splitForSize(key []byte) {
 	s, leader := r.store, r.leader
-	leader.measureAt = s.now.Add(remeasureInterval)
 	if key == nil {
+		leader.measureAt = s.now.Add(remeasureInterval * time.Duration(r.state.SizeBytes/s.config.SplitBytes))
 		return
 	}
+	leader.measureAt = s.now.Add(remeasureInterval)
 	r.requestSplit(key, func(*meta.Error) {
 		leader.measureAt = 0
 		r.wakeAfter(0)

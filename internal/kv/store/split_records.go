@@ -28,7 +28,7 @@ func (s *Store) applySplitOf(right *meta.Descriptor, informer meta.ReplicaID) {
 // A snapshot or a removal would erase the entry, and with it one of the majority's copies of the right half.
 func (r *localReplica) applyLoggedSplit(splits []replica.EntryID, informer meta.ReplicaID) bool {
 	for _, split := range slices.Backward(splits) {
-		if r.group.CommitEntry(split, informer) {
+		if !r.isAdopting && r.group.CommitEntry(split, informer) {
 			r.store.pipeline.enqueueReplica(r)
 			return true
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
@@ -61,8 +62,8 @@ type Store struct {
 	checkpoints checkpointer
 	merges      merger
 	retention   retainer
-	outgoing    snapshotSender
-	incoming    snapshotReceiver
+	outgoing    snapshot.Sender
+	incoming    snapshot.Receiver
 	load        loadMeter
 	// splitLookups maps the right halves that pruneSplitRecords has asked the directory about to their left halves.
 	splitLookups map[meta.RangeID]meta.RangeID
@@ -85,6 +86,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	if err := s.openStorage(); err != nil {
 		return nil, err
 	}
+	s.initializeTransfers()
 	s.timers.startWheel(s.now)
 	if err := s.recoverReplicas(); err != nil {
 		return nil, fmt.Errorf("recovering the replicas of node %d: %w", config.NodeID, err)
@@ -128,11 +130,11 @@ func (s *Store) Close() error {
 	if s.merges.running != nil {
 		err = errors.Join(err, s.merges.running.Discard())
 	}
-	for _, snapshot := range s.outgoing.active {
-		err = errors.Join(err, snapshot.exporter.Close())
+	for _, a := range s.checkpoints.adoptions {
+		a.snapshot.Stage.Discard()
 	}
-	s.outgoing.active = nil
-	return err
+	s.incoming.Close()
+	return errors.Join(err, s.outgoing.Close())
 }
 
 // Process runs the timers and all pending work, and returns when it must be called again.
@@ -150,13 +152,16 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.runMaintenance()
 		s.scheduleMerges()
 		s.rollLoadWindow()
-		s.expireSnapshots()
+		s.outgoing.ExpireTransfers()
+		s.incoming.ExpireTransfers()
 	}
 	s.timers.expireTimers(s.now, (*localReplica).requestReconcile)
 	for _, task := range s.pipeline.pacer.takeTasks(s.now) {
 		task()
 	}
-	s.runPipeline()
+	if s.runPipeline(); s.incoming.DeliverSnapshots() {
+		s.runPipeline()
+	}
 	nextSyncAt := s.startSync()
 	if s.err != nil {
 		return 0, s.err
@@ -165,7 +170,7 @@ func (s *Store) Process() (hlc.Instant, error) {
 		s.closeInterval()
 	}
 	nextFlushAt := s.outboxes.flushMessages(&s.deps, s.now, isCloseDue)
-	nextPieceAt := s.sendSnapshots()
+	nextPieceAt := s.outgoing.AdvanceTransfers()
 	if len(s.pipeline.queue) > 0 || len(s.pipeline.durable.readies) > 0 {
 		s.postTask(func() {})
 	}

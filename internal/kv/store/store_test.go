@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/storage/raftlog/memlog"
 )
@@ -101,9 +102,9 @@ func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
 		}
 		right := *left.state.Descriptor
 		right.RangeID, right.Span.Start = offeredID, split.Split.Key
-		offer := snapshotHeader{from: 3, to: 1, state: replica.NewState(meta.RangeInfo{Descriptor: &right})}
-		if isAccepted, err := s.receiveSnapshotMessage(3, &snapshotMessage{kind: snapshotOffer, offer: offer}); isAccepted || err != nil {
-			t.Fatalf("the overlapping snapshot is accepted: %t, error %v", isAccepted, err)
+		offer := snapshot.Offer{From: 3, To: 1, State: replica.NewState(meta.RangeInfo{Descriptor: &right})}
+		if _, isNeeded := (snapshotDestination{s}).ReviewOffer(&offer); isNeeded {
+			t.Fatal("the overlapping snapshot is accepted")
 		}
 		var actual meta.LogIndex
 		if left.group.HasReady() {

@@ -134,11 +134,6 @@ func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
 	if write.IsDelete {
 		return nil
 	}
-	if r.state.SizeBytes > s.config.MaxRangeBytes {
-		r.checkSize()
-		return meta.NewError(meta.CodeOverloaded, "range %d holds %d bytes of versions and request records, above the limit of %d, until it splits or they expire",
-			r.getRangeID(), r.state.SizeBytes, s.config.MaxRangeBytes)
-	}
 	for _, member := range r.state.Descriptor.Replicas {
 		p := s.peers.getPeer(member.NodeID)
 		if p.isLive && p.status.isDiskLow || p == s.peers.self && s.health.isDiskLow {

@@ -142,14 +142,14 @@ func (m *storeMachine) CompleteFlush(t *rapid.T) {
 
 // StageSpan replaces a span's versions, or adds newer ones.
 func (m *storeMachine) StageSpan(t *rapid.T) {
-	span, cleared := meta.Span{}, (*meta.Span)(nil)
-	if replaced := drawSpan(t); replaced.EndsAfter(replaced.Start) {
-		span, cleared = replaced, &replaced
+	span, stage := drawSpan(t), m.store.NewStage()
+	isCleared := span.EndsAfter(span.Start) && rapid.Bool().Draw(t, "isCleared")
+	if isCleared {
+		stage.ClearSpan(span)
 	}
-	stage := m.store.NewStage(cleared)
 	m.CompleteFlush(t)
 	m.CompleteFlush(t)
-	maps.DeleteFunc(m.pending.versions, func(key string, _ []Version) bool { return cleared != nil && span.ContainsKey([]byte(key)) })
+	maps.DeleteFunc(m.pending.versions, func(key string, _ []Version) bool { return isCleared && span.ContainsKey([]byte(key)) })
 	keys := rapid.SliceOfNDistinct(keyGenerator, 0, 10, func(key []byte) string { return string(key) }).Draw(t, "keys")
 	for _, key := range slices.SortedFunc(slices.Values(keys), bytes.Compare) {
 		if span.ContainsKey(key) {

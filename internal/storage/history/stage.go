@@ -9,7 +9,7 @@ import (
 
 // Stage writes versions straight to a generation, past the write buffer, together with changes of unversioned keys.
 //
-// Its steps are AddVersion and NewUnversionedWriter, Finish, Seal, Commit and Publish. Seal and Publish belong to the writer's
+// Its steps are the changes, Finish, Seal, Commit and Publish. Seal and Publish belong to the writer's
 // thread; the others block, and may run on any goroutine. Nothing of it is visible or durable before Commit.
 // From Seal to Publish, no flush runs, and the write buffer holds none of the keys that the stage changes or clears.
 type Stage struct {
@@ -19,16 +19,16 @@ type Stage struct {
 	written   *generation
 }
 
-// NewStage returns a stage that clears the versions in cleared, unless that is nil. Otherwise it must add only versions
-// that are newer than those of the same keys in the store.
-func (s *Store) NewStage(cleared *meta.Span) *Stage {
-	var fences fenceSet
-	if cleared != nil {
-		fences = fences.withFence(fence{Span: *cleared})
-	}
+// NewStage returns an empty stage.
+func (s *Store) NewStage() *Stage {
 	s.lastID++
 	ingestion := s.storage.NewOptionalIngestion()
-	return &Stage{store: s, ingestion: ingestion, output: s.newGenerationWriter(ingestion, s.lastID, 0, fences)}
+	return &Stage{store: s, ingestion: ingestion, output: s.newGenerationWriter(ingestion, s.lastID, 0, fenceSet{})}
+}
+
+// ClearSpan removes the store's versions in span. Elsewhere, the stage must add only versions that are newer than the store's.
+func (s *Stage) ClearSpan(span meta.Span) {
+	s.output.fences = s.output.fences.withFence(fence{Span: span})
 }
 
 // AddVersion takes versions in the order of a Cursor.

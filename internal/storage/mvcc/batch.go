@@ -66,12 +66,16 @@ func (b *Batch) finishCacheStage() {
 }
 
 // ClearSpan removes all versions in span: the committed ones, and those added earlier to this batch. It reads nothing.
-// Until Commit, the caller may also add versions in span to the history.Store itself.
 func (b *Batch) ClearSpan(span meta.Span) error {
 	if !span.EndsAfter(span.Start) {
 		return nil
 	}
 	b.store.versions.ClearSpan(span)
+	return b.InvalidateSpan(span)
+}
+
+// InvalidateSpan lets the caller change the versions in span in the history.Store itself, until Commit.
+func (b *Batch) InvalidateSpan(span meta.Span) error {
 	if b.store.cache == nil {
 		return nil
 	}
@@ -83,7 +87,7 @@ func (b *Batch) ClearSpan(span meta.Span) error {
 	return err
 }
 
-// Import adds the versions of a chunk from an Exporter, after a ClearSpan of span in the same batch.
+// Import adds the versions of a chunk from an Exporter, which are newer than those that span holds.
 // If the chunk is not valid for span, it adds none.
 func (b *Batch) Import(span meta.Span, chunk []byte) error {
 	if err := ValidateChunk(span, chunk); err != nil || len(chunk) == 0 {
@@ -92,7 +96,7 @@ func (b *Batch) Import(span meta.Span, chunk []byte) error {
 	if count := len(b.replaced); b.store.cache != nil && (count == 0 || !b.replaced[count-1].span.ContainsSpan(span)) {
 		b.replaced = append(b.replaced, replacedSpan{span: cloneSpan(span)})
 	}
-	return visitChunk(span, chunk, func(key []byte, v history.Version) { b.store.versions.AddVersion(key, v) })
+	return VisitChunk(span, chunk, func(key []byte, v history.Version) { b.store.versions.AddVersion(key, v) })
 }
 
 func cloneSpan(span meta.Span) meta.Span {

@@ -17,6 +17,7 @@ import (
 type Exporter struct {
 	cursor    *history.Cursor
 	isStarted bool
+	after     hlc.Timestamp
 }
 
 // NewExporter opens a view of span. It reads nothing yet.
@@ -28,6 +29,9 @@ func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
 	return &Exporter{cursor: c}, nil
 }
 
+// SkipThrough omits the versions at or below after. It must precede ReadChunk.
+func (e *Exporter) SkipThrough(after hlc.Timestamp) { e.after = after }
+
 // ReadChunk returns the next versions, up to the one with which the chunk reaches maxBytes.
 // The caller owns the chunk. Only a last chunk can be empty.
 func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
@@ -36,13 +40,18 @@ func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error
 		e.isStarted = true
 		c.SeekKey(nil)
 	}
-	for ; c.IsValid && len(chunk) < max(maxBytes, 1); c.MoveToNextVersion() {
+	for c.IsValid && len(chunk) < max(maxBytes, 1) {
+		if c.Timestamp <= e.after {
+			c.MoveToNextKey()
+			continue
+		}
 		chunk = wire.AppendBytes(chunk, c.Key)
 		chunk = wire.AppendInt(chunk, c.Timestamp)
 		chunk = wire.AppendBool(chunk, c.IsTombstone)
 		if !c.IsTombstone {
 			chunk = wire.AppendBytes(chunk, c.Value)
 		}
+		c.MoveToNextVersion()
 	}
 	if err := c.Err(); err != nil {
 		return nil, false, err
@@ -55,10 +64,11 @@ func (e *Exporter) Close() error { return e.cursor.Close() }
 
 // ValidateChunk returns an error unless chunk is well formed and all its keys are in span.
 func ValidateChunk(span meta.Span, chunk []byte) error {
-	return visitChunk(span, chunk, func([]byte, history.Version) {})
+	return VisitChunk(span, chunk, func([]byte, history.Version) {})
 }
 
-func visitChunk(span meta.Span, chunk []byte, visit func(key []byte, v history.Version)) error {
+// VisitChunk visits the versions of a chunk, and fails at the first that is malformed or outside span.
+func VisitChunk(span meta.Span, chunk []byte, visit func(key []byte, v history.Version)) error {
 	for decoder := wire.NewDecoder(chunk); decoder.HasMore(); {
 		key := decoder.ReadBytes()
 		v := history.Version{Timestamp: wire.ReadInt[hlc.Timestamp](decoder), IsTombstone: decoder.ReadBool()}

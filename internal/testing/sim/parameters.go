@@ -98,6 +98,7 @@ func drawParameters(r random) parameters {
 	storeConfig.MinWindowBytes = storeConfig.PendingBytes / 16
 	storeConfig.CacheBytes = drawElement[int64](r, 4<<10, 16<<10, 64<<10)
 	storeConfig.SnapshotChunkBytes = drawElement(r, 200, 2000, 1<<20)
+	storeConfig.IncomingSnapshotBytes = drawElement[int64](r, 800, 8000, 1<<20)
 	if p.faultPhase > maxShortFaultPhase {
 		// Four chunks take a round trip, and a long run's snapshot must still arrive within progressTimeout.
 		storeConfig.SnapshotChunkBytes *= 10
@@ -107,6 +108,7 @@ func drawParameters(r random) parameters {
 		// The run of splits needs its keys, and makes the phase long.
 		p.operationInterval, p.faultInterval, p.writeInterval, p.readInterval = 10*time.Second, 4*time.Second, 500*ms, 500*ms
 		storeConfig.SplitBytes, storeConfig.SnapshotChunkBytes, storeConfig.RetainedLogBytes = 1<<20, 1<<20, 0
+		storeConfig.IncomingSnapshotBytes = 1 << 20
 	}
 	systemConfig.ClockStepDelay = drawElement(r, 0, time.Second, 10*time.Second)
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)

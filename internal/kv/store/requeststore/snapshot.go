@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // ReadChunk encodes the next records for VisitChunk, up to the one with which the chunk reaches maxBytes.
@@ -34,4 +35,19 @@ func VisitChunk(span meta.Span, chunk []byte, visit func(replica.RequestKey, rep
 		visit(key, record)
 	}
 	return nil
+}
+
+// TableWriter replaces the records of a span as part of an ingestion.
+type TableWriter struct{ output engine.TableWriter }
+
+// NewTableWriter removes the records of span.
+func NewTableWriter(output engine.TableWriter, span meta.Span) *TableWriter {
+	bounds := encodeSpan(span)
+	output.DeleteRange(bounds.Start, bounds.End)
+	return &TableWriter{output}
+}
+
+// WriteRecord takes records in the order of a Cursor.
+func (w *TableWriter) WriteRecord(key replica.RequestKey, record replica.RequestRecord) {
+	w.output.Set(encodeKey(key), appendRecord(nil, record))
 }

@@ -48,7 +48,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("Rows vanish because the replica is removed during a read", randomSeeds,
 		newEdit("kv/store/read.go", "after != before {", "after != before && after != nil {")),
 	newMutation("Rows vanish because a snapshot is installed during a read", randomSeeds,
-		newEdit("kv/store/snapshot.go", "\tr.restrictView(sn.state.Descriptor, sn.state.CollectionThreshold)\n", "")),
+		newEdit("kv/store/snapshot.go", "\tr.restrictView(sn.State.Descriptor, sn.State.CollectionThreshold)\n", "")),
 	newMutation("The storage view is older than the check of the closed timestamp", randomSeeds,
 		newEdit("kv/store/read.go", "result.Timestamp > closed || read.Mode", "read.Mode"),
 		newEdit("kv/store/read.go", "\tif after := r.view.Load();", `
@@ -57,7 +57,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("Garbage collection passes the timestamp during a read", inPackage("testing/sim", "TestReadFailsIfItsVersionIsCollectedBeforeItOpensStorage"),
 		newEdit("kv/store/read.go", "s.checkView(after, read, result.Timestamp)", "s.checkView(after, read, hlc.MaxTimestamp)")),
 	newMutation("A snapshot arrives without its collection threshold", randomSeeds,
-		newEdit("kv/store/snapshot.go", "max(sn.state.CollectionThreshold, r.state.CollectionThreshold)", "r.state.CollectionThreshold")),
+		newEdit("kv/store/snapshot.go", "max(sn.State.CollectionThreshold, r.state.CollectionThreshold)", "r.state.CollectionThreshold")),
 	newMutation("A restarted replica's applied state is ahead of its data", randomSeeds,
 		newEdit("storage/history/flush.go", "c.IsValid; c.MoveToNextVersion() {", "c.IsValid; c.MoveToNextKey() {")),
 	newMutation("A node carries on after a failed sync", randomSeeds,

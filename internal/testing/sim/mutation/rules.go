@@ -60,7 +60,7 @@ var ruleMutations = []Mutation{
 	newMutation("A split drops the right half's request records", randomSeeds,
 		newEdit("kv/replica/machine.go", "Retries: m.Retries.cloneRecords(), ", "")),
 	newMutation("A snapshot drops the request records", randomSeeds,
-		newEdit("kv/store/snapshot.go", "r.machine.LoadRecords(sn.requests)", "r.machine.LoadRecords(nil)")),
+		newEdit("kv/store/snapshot.go", "r.machine.LoadRecords(sn.Records)", "r.machine.LoadRecords(nil)")),
 	newMutation("A retry is accepted after its record has expired", randomSeeds,
 		newEdit("kv/store/write.go", "write.CheckExpiration(timestamp)", "nil")),
 
@@ -68,7 +68,7 @@ var ruleMutations = []Mutation{
 	newMutation("A replica ID is used twice", randomSeeds,
 		newEdit("kv/store/replica_change.go", "\t\tnext.NextReplicaID++\n", "")),
 	newMutation("A destroyed replica is created again", inPackage("testing/sim", "TestSnapshotDoesNotRecreateADestroyedReplica"),
-		newEdit("kv/store/snapshot_receive.go", " && !s.wasDestroyed(descriptor.RangeID, header.to)", "")),
+		newEdit("kv/store/snapshot_receive.go", " && !s.wasDestroyed(descriptor.RangeID, header.To)", "")),
 	newMutation("A snapshot overlaps a replica that has yet to split, and the split resets its Raft state", randomSeeds,
 		newEdit("kv/store/snapshot_receive.go", " && !s.replicas.overlapsOther(descriptor)", "")),
 

@@ -25,7 +25,7 @@ var survivorMutations = []Mutation{
 	newMutation("A replica inherits the saved closed timestamp of an earlier replica of its range", inPackage("kv/store", "TestSavedWatermarkBelongsToOneReplica"),
 		newEdit("kv/store/saved_watermarks.go", " && r.group.GetID() == logged.ReplicaID", "")),
 	newMutation("A replica that a snapshot has created has only its last write closed", movedReplica,
-		newEdit("kv/store/snapshot_receive.go", "r.history.Raise(header.closed)", "")),
+		newEdit("kv/store/snapshot_receive.go", "r.history.Raise(header.Closed)", "")),
 	newMutation("A replica that a snapshot has created votes before it has saved its closed timestamp", movedReplica,
 		newEdit("kv/store/snapshot_receive.go", "s.logWatermarks(false)", "")),
 	newMutation("A range without a majority collects the survivors' last common snapshot", inPackage("testing/sim", "TestRangeWithoutAMajorityCollectsNothing"),

@@ -1,0 +1,51 @@
+package snapshot
+
+import (
+	"errors"
+
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+)
+
+// Exporter encodes a snapshot from a view of storage.
+type Exporter struct {
+	head     []byte
+	versions *mvcc.Exporter
+	requests *requeststore.Cursor
+	// hasReadVersions is true after the empty chunk.
+	hasReadVersions bool
+}
+
+// NewExporter fixes the snapshot's content. Storage must match machine, and no batch may commit during the call.
+func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests requeststore.Store) (*Exporter, error) {
+	span := machine.State.Descriptor.Span
+	exporter, err := versions.NewExporter(span)
+	if err != nil {
+		return nil, err
+	}
+	cursor, err := requests.OpenCursor(span)
+	if err != nil {
+		return nil, errors.Join(err, exporter.Close())
+	}
+	return &Exporter{head: wire.AppendBytes(machine.State.AppendTo(nil), machine.AppendRecords(nil, 0)), versions: exporter, requests: cursor}, nil
+}
+
+// readChunks returns about the next maxBytes of the encoding, and whether they are the last. It blocks.
+func (e *Exporter) readChunks(maxBytes int) (buffer []byte, isLast bool, err error) {
+	var chunk []byte
+	if buffer, e.head = e.head, nil; !e.hasReadVersions {
+		if chunk, e.hasReadVersions, err = e.versions.ReadChunk(maxBytes); len(chunk) > 0 {
+			buffer = wire.AppendBytes(buffer, chunk)
+		}
+		if err != nil || !e.hasReadVersions {
+			return buffer, false, err
+		}
+		buffer = wire.AppendBytes(buffer, "")
+	}
+	chunk, isLast, err = e.requests.ReadChunk(maxBytes)
+	return wire.AppendBytes(buffer, chunk), isLast, err
+}
+
+func (e *Exporter) closeViews() error { return errors.Join(e.versions.Close(), e.requests.Close()) }

@@ -1,0 +1,96 @@
+package snapshot
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+)
+
+// progressTimeout is how long either side waits for the next message of a transfer. The window keeps their delay far below it.
+const progressTimeout = 5 * time.Second
+
+// Environment is what both sides of a transfer need from their node.
+type Environment struct {
+	// GetTime reads the monotonic clock.
+	GetTime func() hlc.Instant
+	// Send sends a message on meta.ChannelSnapshot.
+	Send func(to meta.NodeID, payload []byte)
+	// RunInBackground runs work on another thread, and then finish on the caller's. An error of work stops the node.
+	RunInBackground func(action string, work func() error, finish func())
+}
+
+type messageKind uint8
+
+// A transfer is an offer and, once that is accepted, the pieces of the encoded snapshot.
+// An acceptance covers all messages up to its own, and a refusal ends the transfer.
+const (
+	kindOffer messageKind = iota
+	kindPiece
+	kindLastPiece
+	kindAccept
+	kindRefuse
+)
+
+// TransferID is unique among the transfers that one node ever sends.
+type TransferID uint64
+
+// Message is a message on meta.ChannelSnapshot.
+type Message struct {
+	kind       messageKind
+	transferID TransferID
+	// sequence numbers the messages of a transfer from 0. A reply repeats it.
+	sequence int
+	// after is Snapshot.After. The acceptance of the offer sets it, and each piece repeats it.
+	after hlc.Timestamp
+	offer Offer  // kindOffer
+	piece []byte // kindPiece, kindLastPiece
+}
+
+// Offer describes a snapshot.
+type Offer struct {
+	From, To meta.ReplicaID
+	// LeaderTerm is zero if the sender is not the leader. Then it can create the replica, but not update it.
+	LeaderTerm meta.Term
+	State      replica.State
+	// Closed is a promise for the applied index of State.
+	Closed hlc.Timestamp
+}
+
+// IsReply reports whether the message is for a Sender, and not for a Receiver.
+func (m *Message) IsReply() bool { return m.kind == kindAccept || m.kind == kindRefuse }
+
+func (m *Message) encodeMessage() []byte {
+	buffer := wire.AppendInt(wire.AppendInt(make([]byte, 0, 48+len(m.piece)), m.kind), m.transferID)
+	if buffer = wire.AppendInt(wire.AppendInt(buffer, m.sequence), m.after); m.kind == kindOffer {
+		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.From), m.offer.To), m.offer.LeaderTerm)
+		buffer = wire.AppendInt(m.offer.State.AppendTo(buffer), m.offer.Closed)
+	}
+	return wire.AppendBytes(buffer, m.piece)
+}
+
+// DecodeMessage returns a message that aliases payload.
+func DecodeMessage(payload []byte) (*Message, error) {
+	decoder := wire.NewDecoder(payload)
+	m := &Message{
+		kind:       wire.ReadInt[messageKind](decoder),
+		transferID: wire.ReadInt[TransferID](decoder),
+		sequence:   wire.ReadInt[int](decoder),
+		after:      wire.ReadInt[hlc.Timestamp](decoder),
+	}
+	if m.kind == kindOffer {
+		m.offer = Offer{
+			From:       wire.ReadInt[meta.ReplicaID](decoder),
+			To:         wire.ReadInt[meta.ReplicaID](decoder),
+			LeaderTerm: wire.ReadInt[meta.Term](decoder),
+			State:      replica.DecodeState(decoder),
+			Closed:     wire.ReadInt[hlc.Timestamp](decoder),
+		}
+	} else if m.kind > kindRefuse {
+		decoder.Fail()
+	}
+	m.piece = decoder.ReadBytes()
+	return m, decoder.Finish()
+}

@@ -1,0 +1,248 @@
+package snapshot
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+)
+
+const (
+	maxIncomingCount = 512
+	// A snapshot is staged once it exceeds 1/stagingDivisor of Receiver.MemoryBytes.
+	stagingDivisor = 4
+	// The snapshots of one sync are installed in one pass, during which the thread sends no heartbeat.
+	// A sync takes no further snapshot once it has maxCountPerSync, or maxBytesPerSync.
+	maxCountPerSync = 16
+	maxBytesPerSync = 1 << 20
+)
+
+// Verdict is a Destination's answer to a complete snapshot.
+type Verdict uint8
+
+// A destination owns the snapshots that it has accepted. It is asked again about those that it has postponed.
+const (
+	VerdictRefused Verdict = iota
+	VerdictPostponed
+	VerdictAccepted
+)
+
+// Destination is a receiver's view of the local replicas.
+type Destination interface {
+	// ReviewOffer returns Snapshot.After, and whether the snapshot is needed.
+	ReviewOffer(offer *Offer) (after hlc.Timestamp, isNeeded bool)
+	AcceptSnapshot(sender meta.NodeID, offer *Offer, complete *Snapshot) Verdict
+	// AfterInstallation calls done once the accepted snapshots that are not staged have been installed.
+	AfterInstallation(done func())
+}
+
+// Receiver collects snapshots, within a bound on memory whatever their size.
+type Receiver struct {
+	Environment
+	Destination Destination
+	Versions    *history.Store
+	MemoryBytes int64
+	Logger      *slog.Logger
+
+	transfers []*incoming
+	// installingCount and installingBytes cover the accepted snapshots that wait for a sync.
+	installingCount, installingBytes int
+}
+
+type incoming struct {
+	sender   meta.NodeID
+	id       TransferID
+	offer    Offer
+	deadline hlc.Instant
+	// sequence is that of the last message, and hasLastPiece whether that ends the transfer.
+	sequence     int
+	hasLastPiece bool
+	after        hlc.Timestamp
+	// encoded holds what has arrived, and has not been passed to stager.
+	encoded []byte
+	// stager is nil for a small snapshot. It belongs to a background task while isStaging is true.
+	stager    *stager
+	isStaging bool
+	// complete is not nil once the snapshot waits for the destination. Its last piece is answered after that.
+	complete *Snapshot
+}
+
+// HandleMessage takes a message for which IsReply is false. It ignores duplicates.
+func (r *Receiver) HandleMessage(from meta.NodeID, m *Message) {
+	index := slices.IndexFunc(r.transfers, func(t *incoming) bool { return t.sender == from && t.id == m.transferID })
+	if index < 0 {
+		r.startTransfer(&incoming{sender: from, id: m.transferID, offer: m.offer, sequence: m.sequence}, m.kind == kindOffer)
+		return
+	}
+	t := r.transfers[index]
+	if m.sequence <= t.sequence || t.hasLastPiece {
+		return
+	}
+	isNext := m.sequence == t.sequence+1
+	if t.sequence = m.sequence; !isNext {
+		// A piece was lost, and none is sent twice.
+		r.endTransfer(t, kindRefuse)
+		return
+	}
+	t.encoded, t.after, t.hasLastPiece = append(t.encoded, m.piece...), m.after, m.kind == kindLastPiece
+	t.deadline = r.GetTime().Add(progressTimeout)
+	if t.stager == nil && int64(len(t.encoded)) > r.MemoryBytes/stagingDivisor {
+		t.stager, t.encoded = newStager(r.Versions, t.encoded, t.after)
+	}
+	switch {
+	case t.stager != nil:
+		r.stagePieces(t)
+	case t.hasLastPiece:
+		r.completeTransfer(t, t.encoded)
+	default:
+		r.sendReply(t, kindAccept, t.sequence)
+	}
+}
+
+func (r *Receiver) startTransfer(t *incoming, isOffer bool) {
+	isNeeded := false
+	if isOffer {
+		t.after, isNeeded = r.Destination.ReviewOffer(&t.offer)
+	}
+	if !isNeeded || !r.hasCapacityFor(t) {
+		r.sendReply(t, kindRefuse, t.sequence)
+		return
+	}
+	t.deadline, r.transfers = r.GetTime().Add(progressTimeout), append(r.transfers, t)
+	r.sendReply(t, kindAccept, t.sequence)
+}
+
+// hasCapacityFor counts a new transfer twice, so that large ones, which last long, leave memory for small ones.
+func (r *Receiver) hasCapacityFor(added *incoming) bool {
+	getMemoryBytes := func(t *incoming) int64 {
+		return max(min(t.offer.State.SizeBytes, r.MemoryBytes/stagingDivisor), int64(len(t.encoded)))
+	}
+	sizeBytes := 2 * getMemoryBytes(added)
+	for _, t := range r.transfers {
+		sizeBytes += getMemoryBytes(t)
+	}
+	return len(r.transfers) < maxIncomingCount && sizeBytes <= r.MemoryBytes
+}
+
+// stagePieces answers pieces only once they are written, so the sender's window bounds those in memory.
+func (r *Receiver) stagePieces(t *incoming) {
+	if t.isStaging {
+		return
+	}
+	encoded, sequence, isLast := t.encoded, t.sequence, t.hasLastPiece
+	t.encoded, t.isStaging = nil, true
+	var err error
+	r.RunInBackground("staging a snapshot", func() error {
+		err = t.stager.writePieces(encoded, isLast)
+		return nil
+	}, func() {
+		switch t.isStaging = false; {
+		case !slices.Contains(r.transfers, t):
+			r.discardStage(t)
+		case err != nil:
+			r.dropTransfer(t, err)
+		case isLast:
+			r.completeTransfer(t, t.stager.head)
+		default:
+			t.deadline = r.GetTime().Add(progressTimeout)
+			if r.sendReply(t, kindAccept, sequence); t.sequence > sequence {
+				r.stagePieces(t)
+			}
+		}
+	})
+}
+
+func (r *Receiver) completeTransfer(t *incoming, encoded []byte) {
+	complete, err := Decode(encoded)
+	if err == nil {
+		err = complete.validateContent()
+	}
+	if err != nil {
+		r.dropTransfer(t, err)
+		return
+	}
+	if complete.After = t.after; t.stager != nil {
+		complete.IsStaged, complete.Stage = true, t.stager.stage
+	}
+	t.complete, t.offer.State, t.deadline = complete, complete.State, r.GetTime().Add(progressTimeout)
+}
+
+// DeliverSnapshots passes on as many complete snapshots as one sync may take, and reports whether it has ended any transfer.
+// The senders of the others get no reply meanwhile, which slows them down to the rate at which this node installs.
+func (r *Receiver) DeliverSnapshots() bool {
+	count := len(r.transfers)
+	for index := 0; index < len(r.transfers) && r.installingCount < maxCountPerSync && r.installingBytes < maxBytesPerSync; {
+		t, verdict := r.transfers[index], VerdictPostponed
+		if t.complete != nil {
+			verdict = r.Destination.AcceptSnapshot(t.sender, &t.offer, t.complete)
+		}
+		switch verdict {
+		case VerdictPostponed:
+			index++
+		case VerdictRefused:
+			r.endTransfer(t, kindRefuse)
+		case VerdictAccepted:
+			if r.installingCount == 0 {
+				r.Destination.AfterInstallation(func() { r.installingCount, r.installingBytes = 0, 0 })
+			}
+			r.installingCount, r.installingBytes, t.stager = r.installingCount+1, r.installingBytes+len(t.complete.Encoded), nil
+			r.endTransfer(t, kindAccept)
+		}
+	}
+	return len(r.transfers) < count
+}
+
+func (r *Receiver) sendReply(t *incoming, kind messageKind, sequence int) {
+	r.Send(t.sender, (&Message{kind: kind, transferID: t.id, sequence: sequence, after: t.after}).encodeMessage())
+}
+
+func (r *Receiver) dropTransfer(t *incoming, err error) {
+	r.Logger.Warn("dropped a peer's snapshot", "node", t.sender, "error", err)
+	r.endTransfer(t, kindRefuse)
+}
+
+func (r *Receiver) endTransfer(t *incoming, reply messageKind) {
+	r.sendReply(t, reply, t.sequence)
+	r.removeTransfers(func(other *incoming) bool { return other == t })
+}
+
+func (r *Receiver) removeTransfers(isRemoved func(*incoming) bool) {
+	r.transfers = slices.DeleteFunc(r.transfers, func(t *incoming) bool {
+		if !isRemoved(t) {
+			return false
+		}
+		if t.stager != nil && !t.isStaging {
+			r.discardStage(t)
+		}
+		return true
+	})
+}
+
+func (r *Receiver) discardStage(t *incoming) {
+	r.RunInBackground("discarding a snapshot", func() error {
+		t.stager.stage.Discard()
+		return nil
+	}, func() {})
+}
+
+// AbandonTransfers frees the memory of a failed sender's transfers at once, because its ranges may need this node for their majority.
+func (r *Receiver) AbandonTransfers(sender meta.NodeID) {
+	r.removeTransfers(func(t *incoming) bool { return t.sender == sender && !t.hasLastPiece })
+}
+
+// ExpireTransfers abandons the transfers that have made no progress. Call it periodically.
+func (r *Receiver) ExpireTransfers() {
+	r.removeTransfers(func(t *incoming) bool { return !t.isStaging && r.GetTime() > t.deadline })
+}
+
+// Close frees the files of all transfers. No background task may be running.
+func (r *Receiver) Close() {
+	for _, t := range r.transfers {
+		if t.stager != nil {
+			t.stager.stage.Discard()
+		}
+	}
+	r.transfers = nil
+}

@@ -1,0 +1,274 @@
+package snapshot
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// maxOutgoingCount is high because most ranges are small, and a transfer mostly waits for round trips.
+	maxOutgoingCount = 64
+	// maxLongCount bounds the transfers of more than one window, each of which keeps its view's write buffers in memory.
+	maxLongCount = 4
+	// maxBurst is how much unused rate a sender may catch up on.
+	maxBurst = 100 * time.Millisecond
+	// maxInflightPieces lets one transfer fill the window.
+	maxInflightPieces = 4
+)
+
+// Request names the snapshot that a local replica owes to another.
+type Request struct {
+	RangeID meta.RangeID
+	From    meta.ReplicaID
+	Target  meta.Replica
+}
+
+// Source is a sender's view of the local replicas.
+type Source interface {
+	// OpenSnapshot returns a nil exporter if the request has become pointless.
+	OpenSnapshot(request Request) (Offer, *Exporter)
+	// RecordProgress follows each reply.
+	RecordProgress(request Request)
+	// FinishRequest is called once for each request, whatever its result. err is that of the exporter.
+	FinishRequest(request Request, err error)
+	NewTransferID() TransferID
+	IsLive(nodeID meta.NodeID) bool
+}
+
+// Sender streams snapshots, within one rate limit for the node and one window per target.
+type Sender struct {
+	Environment
+	Source Source
+	// MaxPieceBytes is the size of one message on a fast link.
+	MaxPieceBytes  int
+	BytesPerSecond int64
+
+	links []*link
+	// active is in the order in which the transfers get their next turn.
+	active []*outgoing
+	// requested holds what is waiting or active.
+	requested map[Request]struct{}
+	// nextPieceAt is when the rate limit allows the next piece.
+	nextPieceAt hlc.Instant
+}
+
+// link is the way to one node.
+type link struct {
+	window
+	target  meta.NodeID
+	waiting []sizedRequest
+}
+
+type sizedRequest struct {
+	Request
+	// unsentBytes is an estimate.
+	unsentBytes int64
+}
+
+type outgoing struct {
+	sizedRequest
+	link  *link
+	id    TransferID
+	after hlc.Timestamp
+	// inflight holds the unanswered messages, and acceptedCount counts those before them. The offer is the first.
+	inflight      []sentMessage
+	acceptedCount int
+	// unsent is encoded, and waits to be cut into pieces. After it comes what exporter has not yet read.
+	unsent                            []byte
+	exporter                          *Exporter
+	isExported, isReading, isFinished bool
+	// replyDeadline applies while inflight is not empty.
+	replyDeadline hlc.Instant
+}
+
+type sentMessage struct {
+	sizeBytes int64
+	sentAt    hlc.Instant
+}
+
+// AddRequest queues a snapshot of about sizeBytes, unless it is queued or being sent.
+func (s *Sender) AddRequest(request Request, sizeBytes int64) {
+	if _, isRequested := s.requested[request]; isRequested {
+		return
+	}
+	if s.requested == nil {
+		s.requested = map[Request]struct{}{}
+	}
+	s.requested[request] = struct{}{}
+	index := slices.IndexFunc(s.links, func(l *link) bool { return l.target == request.Target.NodeID })
+	if index < 0 {
+		index, s.links = len(s.links), append(s.links, &link{window: window{limitBytes: minWindowBytes}, target: request.Target.NodeID})
+	}
+	s.links[index].waiting = append(s.links[index].waiting, sizedRequest{request, sizeBytes})
+}
+
+// IsSending reports whether a snapshot of the range is on its way.
+func (s *Sender) IsSending(rangeID meta.RangeID) bool {
+	return slices.ContainsFunc(s.active, func(t *outgoing) bool { return t.RangeID == rangeID })
+}
+
+// AdvanceTransfers returns when it must be called again, unless a message or a background task comes first.
+func (s *Sender) AdvanceTransfers() hlc.Instant {
+	if len(s.requested) == 0 {
+		return hlc.Never
+	}
+	s.active = slices.DeleteFunc(s.active, func(t *outgoing) bool {
+		isDone := t.isFinished && !t.isReading
+		if isDone {
+			for _, sent := range t.inflight {
+				t.link.inflightBytes -= sent.sizeBytes
+			}
+			s.finishRequest(t.Request, t.exporter.closeViews())
+		}
+		return isDone
+	})
+	s.startTransfers()
+	for {
+		index := slices.IndexFunc(s.active, (*outgoing).canContinue)
+		if index < 0 {
+			return hlc.Never
+		}
+		if s.GetTime() < s.nextPieceAt {
+			return s.nextPieceAt
+		}
+		t := s.active[index]
+		if pieceBytes := min(s.MaxPieceBytes, int(t.link.limitBytes/maxInflightPieces)); len(t.unsent) < pieceBytes && !t.isExported {
+			s.readPiece(t, pieceBytes)
+		} else {
+			s.sendPiece(t, min(len(t.unsent), pieceBytes))
+			s.active = append(slices.Delete(s.active, index, index+1), t)
+		}
+	}
+}
+
+func (s *Sender) finishRequest(request Request, err error) {
+	delete(s.requested, request)
+	s.Source.FinishRequest(request, err)
+}
+
+// startTransfers takes the links in turn, and moves a long snapshot that cannot start behind the others of its link.
+func (s *Sender) startTransfers() {
+	for hasStarted := true; hasStarted; {
+		hasStarted = false
+		for _, l := range s.links {
+			if len(l.waiting) == 0 || len(s.active) == maxOutgoingCount {
+				continue
+			}
+			if next := l.waiting[0]; s.canStart(l, next.unsentBytes) {
+				l.waiting, hasStarted = l.waiting[1:], true
+				s.sendOffer(l, next)
+			} else if next.unsentBytes > maxWindowBytes {
+				l.waiting = append(l.waiting[1:], next)
+			}
+		}
+	}
+	if len(s.links) > 1 && len(s.active) == maxOutgoingCount {
+		s.links = append(s.links[1:], s.links[0])
+	}
+}
+
+// canStart admits only as many transfers as keep the link busy, so that each gets a turn often. None waits for a far larger one.
+func (s *Sender) canStart(l *link, sizeBytes int64) bool {
+	var queuedBytes int64
+	longCount := 0
+	for _, t := range s.active {
+		if t.link == l && t.unsentBytes <= 2*max(sizeBytes, l.limitBytes) {
+			queuedBytes += t.unsentBytes
+		}
+		if t.unsentBytes > maxWindowBytes {
+			longCount++
+		}
+	}
+	return queuedBytes < 2*l.limitBytes && (sizeBytes <= maxWindowBytes || longCount < maxLongCount)
+}
+
+func (s *Sender) sendOffer(l *link, request sizedRequest) {
+	offer, exporter := s.Source.OpenSnapshot(request.Request)
+	if exporter == nil {
+		s.finishRequest(request.Request, nil)
+		return
+	}
+	t := &outgoing{sizedRequest: request, link: l, id: s.Source.NewTransferID(), exporter: exporter}
+	s.active = append(s.active, t)
+	s.sendMessage(t, &Message{kind: kindOffer, offer: offer})
+}
+
+func (s *Sender) sendMessage(t *outgoing, m *Message) {
+	m.transferID, m.sequence, m.after = t.id, t.acceptedCount+len(t.inflight), t.after
+	sent := sentMessage{sizeBytes: int64(len(m.piece)), sentAt: s.GetTime()}
+	t.inflight, t.replyDeadline = append(t.inflight, sent), sent.sentAt.Add(progressTimeout)
+	t.link.inflightBytes += sent.sizeBytes
+	s.Send(t.Target.NodeID, m.encodeMessage())
+}
+
+func (s *Sender) readPiece(t *outgoing, pieceBytes int) {
+	var chunks []byte
+	var isLast bool
+	t.isReading = true
+	s.RunInBackground("reading a snapshot", func() (err error) {
+		chunks, isLast, err = t.exporter.readChunks(pieceBytes)
+		return err
+	}, func() { t.unsent, t.isExported, t.isReading = append(t.unsent, chunks...), isLast, false })
+}
+
+func (s *Sender) sendPiece(t *outgoing, sizeBytes int) {
+	m := Message{kind: kindPiece, piece: t.unsent[:sizeBytes]}
+	if t.unsent, t.unsentBytes = t.unsent[sizeBytes:], max(t.unsentBytes-int64(sizeBytes), 0); t.isAllSent() {
+		m.kind, t.unsentBytes = kindLastPiece, 0
+	}
+	s.sendMessage(t, &m)
+	cost := time.Duration(int64(sizeBytes) * int64(time.Second) / s.BytesPerSecond)
+	s.nextPieceAt = max(s.nextPieceAt, s.GetTime().Add(-maxBurst)).Add(cost)
+}
+
+func (t *outgoing) isAllSent() bool { return t.isExported && len(t.unsent) == 0 }
+
+func (t *outgoing) canContinue() bool {
+	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && len(t.inflight) < maxInflightPieces && t.link.isOpen()
+}
+
+// HandleReply takes a message for which IsReply is true.
+func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
+	index := slices.IndexFunc(s.active, func(t *outgoing) bool { return t.id == m.transferID && t.Target.NodeID == from })
+	if index < 0 {
+		return
+	}
+	t, now := s.active[index], s.GetTime()
+	count := m.sequence + 1 - t.acceptedCount
+	if count < 1 || count > len(t.inflight) {
+		return
+	}
+	if t.acceptedCount == 0 {
+		t.after = m.after
+		t.exporter.versions.SkipThrough(m.after)
+	}
+	for _, sent := range t.inflight[:count] {
+		t.link.recordReply(sent.sizeBytes, now.Sub(sent.sentAt))
+	}
+	t.inflight, t.acceptedCount, t.replyDeadline = t.inflight[count:], t.acceptedCount+count, now.Add(progressTimeout)
+	t.isFinished = t.isFinished || m.kind == kindRefuse || len(t.inflight) == 0 && t.isAllSent()
+	s.Source.RecordProgress(t.Request)
+}
+
+// ExpireTransfers abandons the transfers whose target has failed or stopped answering. Call it periodically.
+func (s *Sender) ExpireTransfers() {
+	for _, t := range s.active {
+		if len(t.inflight) > 0 && s.GetTime() > t.replyDeadline || !s.Source.IsLive(t.Target.NodeID) {
+			t.isFinished = true
+			t.link.recordTimeout()
+		}
+	}
+}
+
+// Close releases the views of storage. No background task may be running.
+func (s *Sender) Close() (err error) {
+	for _, t := range s.active {
+		err = errors.Join(err, t.exporter.closeViews())
+	}
+	s.active = nil
+	return err
+}

@@ -1,0 +1,68 @@
+// Package snapshot moves a replica's state and data from one node to another.
+//
+// A Sender offers a snapshot, and streams it in pieces once the Receiver has accepted. The receiver keeps a small one
+// in memory, and writes a large one to a history.Stage as it arrives. A replica that still has a usable state gets
+// only the versions that it lacks, so one that falls behind during a long transfer catches up with a shorter one.
+//
+// Both types belong to one thread, and do no I/O on it. journal/snapshot-transfer.md has the reasons.
+package snapshot
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+)
+
+// Snapshot is a replica's whole state. It is encoded as the replica.State, and then with length prefixes:
+// the machine's records, the chunks of versions, an empty chunk, and the chunks of request records.
+type Snapshot struct {
+	Encoded []byte
+	State   replica.State
+	// Records and the chunks alias Encoded.
+	Records                      []byte
+	VersionChunks, RequestChunks [][]byte
+
+	// After is zero, or the receiving replica's last write. The snapshot then omits the versions up to it.
+	After hlc.Timestamp
+	// IsStaged means that the chunks have gone to a stage, and Encoded ends before them. Stage is nil in a replay.
+	IsStaged bool
+	Stage    *history.Stage
+}
+
+// Decode returns a snapshot that aliases encoded.
+func Decode(encoded []byte) (*Snapshot, error) {
+	decoder := wire.NewDecoder(encoded)
+	s := decodeHead(decoder)
+	for s.Encoded = encoded; decoder.HasMore(); {
+		s.VersionChunks = append(s.VersionChunks, decoder.ReadBytes())
+	}
+	if index := slices.IndexFunc(s.VersionChunks, func(chunk []byte) bool { return len(chunk) == 0 }); index >= 0 {
+		s.VersionChunks, s.RequestChunks = s.VersionChunks[:index], s.VersionChunks[index+1:]
+	}
+	return s, decoder.Err()
+}
+
+// decodeHead reads what precedes the chunks.
+func decodeHead(decoder *wire.Decoder) *Snapshot {
+	return &Snapshot{State: replica.DecodeState(decoder), Records: decoder.ReadBytes()}
+}
+
+// validateContent makes sure that a snapshot can be installed before it enters the log, where it would be replayed forever.
+func (s *Snapshot) validateContent() error {
+	for _, chunk := range s.VersionChunks {
+		if err := mvcc.ValidateChunk(s.State.Descriptor.Span, chunk); err != nil {
+			return err
+		}
+	}
+	for _, chunk := range s.RequestChunks {
+		if err := requeststore.VisitChunk(s.State.Descriptor.Span, chunk, func(replica.RequestKey, replica.RequestRecord) {}); err != nil {
+			return err
+		}
+	}
+	return new(replica.Machine).LoadRecords(s.Records)
+}

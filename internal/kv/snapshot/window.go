@@ -1,0 +1,34 @@
+package snapshot
+
+import "time"
+
+const (
+	// maxWindowBytes reaches the default rate limit between distant regions.
+	minWindowBytes, maxWindowBytes = 64 << 10, 4 << 20
+	// maxQueueDelay is the delay above the lowest round trip at which a window shrinks. Heartbeats share the link.
+	maxQueueDelay = 200 * time.Millisecond
+)
+
+// window bounds the unanswered bytes of all transfers to one node, so that they wait only briefly on a link of any speed.
+// It doubles with each round trip that meets no queue, and halves with each that does.
+type window struct {
+	limitBytes, inflightBytes int64
+	lowestRoundTrip           time.Duration
+}
+
+func (w *window) isOpen() bool { return w.inflightBytes < w.limitBytes }
+
+func (w *window) recordReply(sizeBytes int64, roundTrip time.Duration) {
+	if w.lowestRoundTrip == 0 || roundTrip < w.lowestRoundTrip {
+		w.lowestRoundTrip = roundTrip
+	}
+	if roundTrip > w.lowestRoundTrip+maxQueueDelay {
+		w.limitBytes = max(w.limitBytes-sizeBytes/2, minWindowBytes)
+	} else if 2*w.inflightBytes >= w.limitBytes {
+		w.limitBytes = min(w.limitBytes+sizeBytes, maxWindowBytes)
+	}
+	w.inflightBytes -= sizeBytes
+}
+
+// recordTimeout forgets what was known of the link.
+func (w *window) recordTimeout() { w.limitBytes, w.lowestRoundTrip = minWindowBytes, 0 }
