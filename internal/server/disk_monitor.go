@@ -1,13 +1,14 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
-// minReservedBytes leaves room for a memtable flush, a compaction and the log that deletes append.
+// minReservedBytes leaves room for a checkpoint, a merge and the log that deletes append.
 const minReservedBytes = 1 << 30
 
 // diskMonitor decides when the disk is low. It is safe for concurrent use.
@@ -53,6 +54,18 @@ func (m *diskMonitor) checkSpace() {
 			m.logger.Warn("the disk is nearly full; refusing puts", "available_bytes", space.AvailableBytes, "reserved_bytes", requiredBytes)
 		} else {
 			m.logger.Info("the disk has space again; accepting puts", "available_bytes", space.AvailableBytes)
+		}
+	}
+}
+
+// checkOnSignal runs until ctx ends.
+func (m *diskMonitor) checkOnSignal(ctx context.Context, signals <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signals:
+			m.checkSpace()
 		}
 	}
 }

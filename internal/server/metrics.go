@@ -55,6 +55,7 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	output.addGauge("tidemark_disk_available_bytes", "Free space of the data directory's file system.", int64(space.AvailableBytes))
 	output.addGauge("tidemark_disk_total_bytes", "Size of the data directory's file system.", int64(space.TotalBytes))
 	output.addGauge("tidemark_engine_bytes", "Size of the storage engine's files.", int64(c.engine.GetDiskBytes()))
+	output.addCounter("tidemark_engine_rewrites_total", "Slices of the base that were rewritten to free space.", c.engine.GetRewriteCount())
 	output.addFlag("tidemark_engine_overloaded", "1 while writes wait or are refused because flushes or compactions are behind.", c.engine.IsOverloaded())
 
 	isLeader := running.node.Member.GetLeader() == running.id
@@ -83,6 +84,12 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addGauge("tidemark_cache_rows", "Keys in the read cache.", int64(status.Cache.RowCount))
 	o.addGauge("tidemark_cache_live_bytes", "Size of the newest versions and key lists in the read cache.", int64(status.Cache.LiveBytes))
 	o.addCounter("tidemark_cache_misses_total", "Key lookups and span reads that went to the storage engine.", status.Cache.EngineReadCount)
+	o.addGauge("tidemark_history_buffer_bytes", "Size of the write buffers.", status.History.BufferBytes)
+	o.addGauge("tidemark_history_generations", "Generations of versions that have not been merged into the base.", int64(status.History.GenerationCount))
+	o.addGauge("tidemark_history_generation_bytes", "Size of the versions in those generations.", status.History.GenerationBytes)
+	o.addCounter("tidemark_history_expiries_total", "Merges of expired generations into the base.", status.ExpiryCount)
+	o.addCounter("tidemark_history_joins_total", "Merges that have reduced the number of generations.", status.JoinCount)
+	o.addCounter("tidemark_history_postponed_merges_total", "Merges that have found too little disk space.", status.NoSpaceCount)
 	o.addFlag("tidemark_clock_healthy", "1 if the wall clock is within the clock bound of the cluster time.", status.IsClockHealthy)
 	o.addGauge("tidemark_clock_offset_milliseconds", "The wall clock minus the cluster time.", status.WallClockOffset.Milliseconds())
 	o.addFlag("tidemark_disk_low", "1 while puts are refused for lack of disk space.", status.IsDiskLow)

@@ -69,6 +69,7 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 }
 
 func (m *monitor) runChecks(ctx context.Context) {
+	go m.disk.checkOnSignal(ctx, m.files.GetReleases())
 	lastNotLiveTime := time.Now()
 	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()

@@ -25,7 +25,7 @@ func (s *Store) GetStatus() Status {
 	status.IsVerified = s.health.isVerified()
 	status.WallClockOffset, status.IsClockHealthy = s.deps.Time.MeasureWallOffset()
 	status.AwaitedNodes = s.listAwaitedNodes()
-	status.Cache = s.data.GetCacheStats()
+	status.Cache, status.History = s.data.GetCacheStats(), s.versions.GetStats()
 	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled
 
 	activeCounts := map[*peer]int{}

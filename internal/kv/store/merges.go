@@ -28,8 +28,6 @@ type merger struct {
 	isExpiryPartial bool
 	// resumeAt follows a merge that has found no space.
 	resumeAt hlc.Instant
-	// The counts since the process started.
-	expiryCount, joinCount, noSpaceCount uint64
 }
 
 // expiryPlan holds the thresholds that a checkpoint has saved.
@@ -145,7 +143,7 @@ func (s *Store) continueMerge(plan *expiryPlan) {
 		switch {
 		case lacksSpace:
 			m.running, m.resumeAt, m.isExpiryPartial = nil, s.now.Add(noSpacePause), m.isExpiryPartial || plan != nil
-			m.noSpaceCount++
+			s.counts.NoSpaceCount++
 		case isDone:
 			s.finishMerge(plan)
 		default:
@@ -160,9 +158,9 @@ func (s *Store) finishMerge(plan *expiryPlan) {
 	if plan != nil {
 		plan.updateSizes()
 		m.isExpiryPartial = m.running.IsPartial()
-		m.expiryCount++
+		s.counts.ExpiryCount++
 	} else {
-		m.joinCount++
+		s.counts.JoinCount++
 	}
 	s.runInBackground("removing merged history", m.running.RemoveInputs, func() { m.running = nil })
 }

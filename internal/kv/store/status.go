@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
@@ -29,6 +30,7 @@ type Status struct {
 	IsDiskLow       bool
 	IsDiskStalled   bool
 	Cache           mvcc.CacheStats
+	History         history.Stats
 	// AwaitedNodes are the nodes whose answer some replica needs before it votes, in ascending order.
 	AwaitedNodes []meta.NodeID
 	// FollowerLags covers every follower replica, idle ones included.
@@ -37,6 +39,8 @@ type Status struct {
 	LaggingRanges []ReplicaStatus
 	// Counts since the process started.
 	ElectionCount, TakeoverCount, TransferCount, SplitCount, SnapshotCount, FullUpdateCount uint64
+	// ExpiryCount and JoinCount count the merges that have finished, and NoSpaceCount those that have found no disk space.
+	ExpiryCount, JoinCount, NoSpaceCount uint64
 }
 
 // LagSample is the closed timestamp lag that ReplicaCount follower replicas share.

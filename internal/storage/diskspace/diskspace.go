@@ -55,10 +55,16 @@ type FS struct {
 
 	mutex      sync.Mutex
 	hasBallast bool
+	releases   chan struct{}
 }
 
 // Wrap does no I/O. A ballast that an earlier process has left is used.
-func Wrap(inner vfs.FS, config Config) *FS { return &FS{FS: inner, config: config} }
+func Wrap(inner vfs.FS, config Config) *FS {
+	return &FS{FS: inner, config: config, releases: make(chan struct{}, 1)}
+}
+
+// GetReleases returns a channel that signals each release of the ballast, whose space must not go to new data.
+func (fs *FS) GetReleases() <-chan struct{} { return fs.releases }
 
 // Unwrap implements vfs.FS.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
@@ -89,6 +95,10 @@ func (fs *FS) releaseBallast() bool {
 		return false
 	}
 	fs.config.Logger.Warn("the disk is full; using the reserved space", "reserved_bytes", fs.config.BallastBytes)
+	select {
+	case fs.releases <- struct{}{}:
+	default:
+	}
 	return true
 }
 

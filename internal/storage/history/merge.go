@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -44,8 +45,9 @@ type Merge struct {
 	isShadowed bool
 	written    *generation
 
-	// scratchBytes is what the merge may still write.
+	// scratchBytes is what the merge may still write, if isLimited is true.
 	scratchBytes, readBytes int64
+	isLimited               bool
 	// remainder is nil, or the part of the only input that is left.
 	remainder *generation
 	// hasOmittedInputs is true if further generations have expired.
@@ -86,11 +88,16 @@ func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 		return nil
 	}
 	inputs, scratchBytes := generations[start:], s.getScratchBytes()
+	if s.hasLackedSpace.Swap(false) {
+		// Together with the deletions in newer generations, the oldest may need no space at all.
+		scratchBytes = math.MaxInt64
+	}
 	for sizeBytes := sumSizes(inputs); len(inputs) > 1 && sizeBytes > scratchBytes; inputs = inputs[1:] {
 		sizeBytes -= inputs[0].sizeBytes
 	}
 	merge := s.newMerge(inputs)
 	merge.isExpiry, merge.limits, merge.scratchBytes = true, limits, scratchBytes
+	merge.isLimited = scratchBytes < math.MaxInt64
 	merge.hasOmittedInputs = len(inputs) < len(generations)-start
 	return merge
 }
@@ -137,6 +144,7 @@ func (s *Store) newMerge(inputs []*generation) *Merge {
 // WriteNext merges about maxBytes, and after the last of them stores the result durably.
 // It blocks, and may run on any goroutine. After an error, such as engine.ErrNoSpace, the caller calls Discard.
 func (m *Merge) WriteNext(maxBytes int64) (isDone bool, err error) {
+	defer func() { m.store.hasLackedSpace.Store(m.isLimited && errors.Is(err, engine.ErrNoSpace)) }()
 	if m.cursor == nil {
 		if err := m.startMerge(appendGenerations(nil, m.inputs)); err != nil {
 			return false, err

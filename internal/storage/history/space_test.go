@@ -1,7 +1,9 @@
 package history
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -40,4 +42,49 @@ func TestExpiryOnAFullDiskNeedsLittleScratchSpace(t *testing.T) {
 		}
 		requireEqual(t, countEntries(t, storage, engine.PrefixBase), keyCount)
 	}
+}
+
+// exhaustedEngine has space for no row.
+type exhaustedEngine struct{ fullEngine }
+
+type exhaustedIngestion struct {
+	engine.Ingestion
+	hasRow bool
+}
+
+func (e exhaustedEngine) NewOptionalIngestion() engine.Ingestion {
+	return &exhaustedIngestion{Ingestion: e.NewIngestion()}
+}
+
+func (i *exhaustedIngestion) NewTableWriter() engine.TableWriter {
+	return exhaustedWriter{i.Ingestion.NewTableWriter(), i}
+}
+
+func (i *exhaustedIngestion) Commit() error {
+	if i.hasRow {
+		return engine.ErrNoSpace
+	}
+	return i.Ingestion.Commit()
+}
+
+type exhaustedWriter struct {
+	engine.TableWriter
+	ingestion *exhaustedIngestion
+}
+
+func (w exhaustedWriter) Set([]byte, []byte) { w.ingestion.hasRow = true }
+
+func TestDeletedVersionsExpireWithoutAnyScratchSpace(t *testing.T) {
+	const valueBytes = 1000
+	storage := exhaustedEngine{fullEngine{memengine.New()}}
+	s, err := Open(storage, Config{BufferBytes: valueBytes})
+	testkit.RequireNoError(t, err)
+	for _, v := range []Version{{Timestamp: 1, Value: make([]byte, valueBytes)}, {Timestamp: 2, IsTombstone: true}} {
+		s.AddVersion([]byte("a"), v)
+		testkit.RequireNoError(t, s.FlushNow())
+	}
+	_, err = s.NewExpiry(2, nil).WriteNext(math.MaxInt64)
+	requireEqual(t, errors.Is(err, engine.ErrNoSpace), true)
+	runMerge(t, s.NewExpiry(2, nil))
+	requireEqual(t, countEntries(t, storage, engine.PrefixHistory), 0)
 }

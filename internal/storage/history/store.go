@@ -52,6 +52,8 @@ type Store struct {
 	// lastChange numbers the changes of unversioned keys.
 	lastChange hlc.Timestamp
 	lastID     generationID
+	// hasLackedSpace is true if the last merge was an expiry that failed although it was fitted to the free space.
+	hasLackedSpace atomic.Bool
 }
 
 // layerSet is immutable. Both lists are ordered from the newest to the oldest.
