@@ -23,8 +23,21 @@ A C loop of 500 writes, each followed by `fdatasync` unless `O_DSYNC` is set, on
 - Overwriting zeros saves 40 to 55% of the CPU, and `O_DIRECT` about a quarter of the rest. `O_DSYNC` adds nothing.
 - A write that extends the file therefore carries up to 1 MiB of zeros, fewer while the segment is small.
   That writes each byte twice, so blocks above 128 KiB add none. It shows in the p99 at 40 records below.
-- Recycling old segments would avoid the second write, and to the file system it is the same overwrite. It was not built:
-  each node would keep a spare 128 MiB file.
+- Recycling old segments would avoid the second write, and to the file system it is the same overwrite. It came later: see below.
+
+## Reusing files
+
+Once history was cheap, the zeros were a third of all bytes written: 4.0 bytes per byte of a write in `steady`, against a target of 3.
+A removed segment is now renamed to `segment.spare`, and the next segment overwrites it. `steady` then wrote 2.39 bytes per byte
+(one run at 48,000 writes a second; the tables had changed slightly too). Only a log's first two segments, and one that outgrows its file, still extend a file.
+
+- The format is unchanged. Old blocks have another marker, so they are as invalid as zeros, and the first write clears the slots.
+- The rename is synced before the header changes. Otherwise a crash could leave a segment whose header names another.
+- The price is a second file of up to a checkpoint's size. It is reused only if it is at most four times the last segment's blocks, so a quiet log returns it at its next checkpoint.
+- Records are encoded into the aligned buffer of the write, behind space for the previous block's last page. That removes two of three copies.
+- Dropping a buffer that is less than an eighth full, as elsewhere, failed under load: large and small blocks alternate, and regrowing
+  it took up to 5% of the store's thread. The buffer now follows a decaying peak.
+- Pebble's `errorfs` does not wrap the file of `ReuseForWrite`, so the crash test saw none of its writes. The log renames and opens instead.
 
 ## Idle syncs
 
