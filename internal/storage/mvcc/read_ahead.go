@@ -10,8 +10,8 @@ import (
 const (
 	// maxReadAheadCount bounds the queued requests, and the work of one background task.
 	maxReadAheadCount = 32
-	// scanReadAheadRunCount runs follow a scan's miss. With one, scans leave many short runs, and gaps that each cost a miss.
-	scanReadAheadRunCount = 8
+	// scanReadAheadRunCount runs follow a scan's miss. With few, scans leave many short runs, and gaps that each cost a miss.
+	scanReadAheadRunCount = 32
 	// maxReadAheadBackoff bounds the misses of point reads that are ignored after a read-ahead that found its rows cached.
 	maxReadAheadBackoff = 1024
 )
@@ -57,17 +57,22 @@ func (s *Store) runReadAhead() {
 	}
 }
 
-// loadRuns loads adjacent runs from the request's key on, and stops at one that is cached.
+// loadRuns loads the run at the request's key, and for a scan also those of the next gaps.
+// A failed fill caches nothing, so a read that needs the data meets the error itself.
 func (s *Store) loadRuns(request readAheadRequest) {
-	limits, runCount := runLimits{keyCount: maxRunKeyCount, stopsAtCachedRows: !request.isForScan}, 1
-	if request.isForScan {
-		runCount = scanReadAheadRunCount
-	}
-	for key := request.key; runCount > 0 && key != nil && s.cache.HasRoom(); runCount-- {
-		// A failed fill caches nothing, so a read that needs the data meets the error itself.
-		loaded, _ := s.fillRun(meta.Span{Start: key}, request.at, limits)
-		if key = loaded.nextKey; loaded.isStarted && !request.isForScan {
+	limits := runLimits{keyCount: maxRunKeyCount, stopsAtCachedRows: !request.isForScan}
+	if !request.isForScan {
+		if loaded, _ := s.fillRun(meta.Span{Start: request.key}, request.at, limits); loaded.isStarted {
 			s.readAhead.adjustBackoff(loaded.isUseless)
+		}
+		return
+	}
+	for key, count := request.key, 0; count < scanReadAheadRunCount && s.cache.HasRoom(); count++ {
+		if key = s.cache.FindGap(key, request.at, scanReadAheadRunCount); key == nil {
+			return
+		}
+		if loaded, err := s.fillRun(meta.Span{Start: key}, request.at, limits); err != nil || !loaded.isStarted {
+			return
 		}
 	}
 }

@@ -105,20 +105,25 @@ func (s *fillingScan) scanThroughCache() (isComplete bool) {
 // tryRunFill loads the next run, if that is worthwhile.
 func (s *fillingScan) tryRunFill() bool {
 	store, hasRoom := s.store, s.store.cache.HasRoom()
+	if hasRoom && !s.hasFilledRun {
+		store.requestReadAhead(s.span.Start, s.at, true)
+	}
 	// A short scan would load a tiny run, or wait for rows that it does not need.
 	if hasRoom && s.output.RowLimit < minRunKeyCount {
-		store.requestReadAhead(s.span.Start, s.at, true)
 		return false
 	}
 	if s.remainingRunFills == 0 || !hasRoom && !s.hasFilledRun && store.uncoveredScanCount.Add(1)%scanAdmissionInterval != 0 {
 		return false
 	}
 	keyCount := max(min(s.output.RowLimit, maxRunKeyCount-1)+1, minRunKeyCount)
+	if hasRoom {
+		keyCount = maxRunKeyCount
+	}
 	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount})
 	// A run without a visible key costs no more than skipping its keys in the engine, and spares the next scans that.
-	if loaded.hasVisibleKey || !store.cache.HasRun(s.span.Start, s.at) {
+	if !loaded.isStarted || loaded.hasVisibleKey || !store.cache.HasRun(s.span.Start, s.at) {
 		s.remainingRunFills--
 	}
 	s.err, s.hasFilledRun = err, true
-	return loaded.isStarted
+	return loaded.isStarted || store.cache.HasRun(s.span.Start, s.at)
 }

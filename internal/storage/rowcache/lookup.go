@@ -161,3 +161,18 @@ func (c *Cache) HasRun(key []byte, at hlc.Timestamp) bool {
 	found, isFound := c.runs.findRun(c.runs.published.Load(), key)
 	return isFound && at < found.getValidUntil()
 }
+
+// FindGap returns the first key from key on that HasRun denies, or nil if there is none within maxRunCount runs.
+func (c *Cache) FindGap(key []byte, at hlc.Timestamp, maxRunCount int) []byte {
+	defer c.memory.Pin().Release()
+	for range maxRunCount {
+		found, isFound := c.runs.findRun(c.runs.published.Load(), key)
+		if !isFound || at >= found.getValidUntil() {
+			return append([]byte{}, key...)
+		}
+		if key = found.getSpan().End; len(key) == 0 {
+			break
+		}
+	}
+	return nil
+}

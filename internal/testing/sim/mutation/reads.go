@@ -6,7 +6,7 @@ var cacheModel = inPackage("storage/mvcc", "TestCachedStoreMatchesModel")
 var readPathMutations = []Mutation{
 	newMutation("A batch of point reads ignores the closed timestamp", randomSeeds,
 		newEdit("kv/store/read_points.go", "lookup.At <= closed && ", "")),
-	newMutation("A batch of point reads ignores the replica's span", randomSeeds,
+	newMutation("A batch of point reads ignores the replica's span", inPackage("kv/store", "TestBatchAnswersOnlyCachedReadsThatTheViewAllows"),
 		newEdit("kv/store/read_points.go", " && v.span.ContainsKey(read.Key)", "")),
 	newMutation("A cache miss blocks its connection", inPackage("server/dataservice", "TestCachedReadsNeverWaitForMisses"),
 		newEdit("server/dataservice/responder.go", "nil, !r.mayReadDisk", "nil, false")),

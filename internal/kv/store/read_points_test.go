@@ -1,0 +1,38 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
+	const threshold, closed hlc.Timestamp = 10, 20
+	s := openFollowerStore(t)
+	for _, key := range []string{"a", "z"} {
+		s.pipeline.batch.Put([]byte(key), nil, 1)
+	}
+	s.commitBatch()
+	r := s.replicas.getReplica(1)
+	r.state.CollectionThreshold = threshold
+	r.history.Raise(closed)
+	r.publishView()
+	reads := []meta.PointRead{
+		{RangeID: 1, Key: []byte("z"), Timestamp: closed},
+		{RangeID: 1, Key: []byte("a"), Timestamp: closed + 1},
+		{RangeID: 1, Key: []byte("a"), Timestamp: threshold - 1},
+		{RangeID: 1, Key: []byte("b"), Timestamp: closed},
+		{RangeID: 3, Key: []byte("a"), Timestamp: closed},
+		{RangeID: 1 << 40, Key: []byte("a"), Timestamp: closed},
+		{RangeID: 1, Key: []byte("a"), Timestamp: threshold},
+		{RangeID: 1, Key: []byte("a"), Mode: meta.ReadBounded},
+	}
+	const firstAllowedIndex = 6
+	s.ReadPoints(reads, discardedRows{})
+	for index, read := range reads {
+		if isExpected := index >= firstAllowedIndex; read.IsAnswered != isExpected {
+			t.Errorf("IsAnswered of %+v is %t, expected %t", read, read.IsAnswered, isExpected)
+		}
+	}
+}
