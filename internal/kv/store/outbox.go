@@ -18,7 +18,6 @@ import (
 const (
 	// periodsPerDeferral makes that delay 48 ms at the longest pacing period, and nothing on a quiet local network.
 	periodsPerDeferral = 12
-	minDeferral        = 5 * time.Millisecond
 	// A follower is late if it takes lateMargin longer than its round trip. For lateDuration, nothing then relies on it alone.
 	lateMargin   = 50 * time.Millisecond
 	lateDuration = 500 * time.Millisecond
@@ -64,12 +63,6 @@ type outboxSet struct {
 	deferral time.Duration
 	// flushAt is when the deferred envelopes of all peers leave, in one wake-up. It is zero if there are none.
 	flushAt hlc.Instant
-}
-
-func (o *outboxSet) updateDeferral(pacingPeriod time.Duration) {
-	if o.deferral = pacingPeriod * periodsPerDeferral; o.deferral < minDeferral {
-		o.deferral = 0
-	}
 }
 
 // flushMessages sends the messages that are due, and returns when the next will be.

@@ -12,6 +12,8 @@ import (
 // periods, where that is hard to notice or pays most (journal/wake-ups.md). A request to a quiet store never waits.
 const (
 	maxPacingPeriod = 4 * time.Millisecond
+	// A period below minPacingPeriod is zero, because the runtime's timers would round it up to a millisecond.
+	minPacingPeriod = 500 * time.Microsecond
 	// roundTripsPerPeriod keeps the period small beside the round trip that a write takes anyway.
 	roundTripsPerPeriod = 16
 	// writeRateAtMaxPeriod is the rate of applied writes, per second, from which the period is the longest.
@@ -45,7 +47,10 @@ func (p *pacer) updatePeriod(roundTrip, interval time.Duration) {
 	writeRate := float64(p.writeCount) / interval.Seconds()
 	periodForRate := time.Duration(float64(maxPacingPeriod) * writeRate / writeRateAtMaxPeriod)
 	p.period, p.writeCount = min(max(roundTrip/roundTripsPerPeriod, periodForRate), maxPacingPeriod), 0
-	p.isPeerDistant.Store(2*roundTrip/roundTripsPerPeriod >= p.period)
+	if p.period < minPacingPeriod {
+		p.period = 0
+	}
+	p.isPeerDistant.Store(p.period > 0 && 2*roundTrip/roundTripsPerPeriod >= p.period)
 }
 
 // addTask returns what the caller must post to the store's thread, if anything. It is safe for concurrent use.
@@ -110,5 +115,5 @@ func (s *Store) postPacedTask(task func()) {
 // updatePacing runs once per closing interval.
 func (s *Store) updatePacing() {
 	s.pipeline.pacer.updatePeriod(s.peers.findShortestRoundTrip(), s.config.CloseInterval)
-	s.outboxes.updateDeferral(s.pipeline.pacer.period)
+	s.outboxes.deferral = s.pipeline.pacer.period * periodsPerDeferral
 }

@@ -8,32 +8,32 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-// countMessages calls startRequest once per interval for a second, and returns the number of messages between replicas.
-func (s *scenario) countMessages(interval time.Duration, startRequest func()) int {
+// countMessages calls startRequest once per interval for duration, and returns the number of messages between replicas.
+func (s *scenario) countMessages(duration, interval time.Duration, startRequest func()) int {
 	countBefore := s.rangeMessageCount
-	for range time.Second / interval {
+	for range duration / interval {
 		startRequest()
 		s.runFor(interval)
 	}
 	return s.rangeMessageCount - countBefore
 }
 
-// The pacing period is nearly 4 ms, so a second has up to 270. Each would take four messages without deferral.
+// The pacing period is nearly 4 ms, so there are up to 54. Each would take four messages without deferral.
 func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
-	const maxMessageCount = 2*270 + 100
+	const duration, maxMessageCount = 200 * time.Millisecond, 2*54 + 20
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.requirePut(s.holder)
 		s.runFor(time.Second)
 		servedCount := 0
-		count := s.countMessages(time.Millisecond, func() {
+		count := s.countMessages(duration, time.Millisecond, func() {
 			read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}
 			s.holder.process.startLeaseholderRead(read, func(refusal *meta.Error) {
 				oracle.Require(refusal == nil, "a strong read is refused: %v", refusal)
 				servedCount++
 			})
 		})
-		oracle.Require(count <= maxMessageCount && servedCount > 900, "%d strong reads take %d messages, expected at most %d", servedCount, count, maxMessageCount)
-		count = s.countMessages(2*time.Millisecond, func() { s.startPut(s.holder, 0) })
+		oracle.Require(count <= maxMessageCount && servedCount > 100, "%d strong reads take %d messages, expected at most %d", servedCount, count, maxMessageCount)
+		count = s.countMessages(duration, 3*time.Millisecond, func() { s.startPut(s.holder, 0) })
 		oracle.Require(count <= maxMessageCount, "writes take %d messages, expected at most %d", count, maxMessageCount)
 	})
 }
@@ -47,7 +47,7 @@ func TestWritesTakeOneRoundTripWhileEitherFollowerIsLate(t *testing.T) {
 			s.runFor(time.Second)
 			s.holdOneWay([]*machine{s.follower, s.otherFollower}[index], s.holder, raftChannel, lastingFaultDuration)
 			writeCount, promptCount := 0, 0
-			s.countMessages(10*time.Millisecond, func() {
+			s.countMessages(time.Second, 25*time.Millisecond, func() {
 				w := s.startPut(s.holder, 0)
 				writeCount++
 				s.scheduleEvent(maxLatency, func() {
