@@ -92,7 +92,7 @@ The target of 0.25 cores is not reached. What is left is one wake-up for each ba
 ## Second round: periods, deferral, gathering and io_uring
 
 With the new storage, sockets, futexes and the scheduler were 30% of `steady` and over half at the design density. Below, *light* is 15 nodes with 3,333 reads and 267 writes a second each,
-and *busy* is three nodes with 400,000 reads and 32,000 writes a second. Each figure is one run of 10 s on an 8-core VM with a shared host, at a pacing interval of 500 µs. Repeats differ by about 5%.
+and *busy* is three nodes with 400,000 reads and 32,000 writes a second. Each figure is one run of 10 s on an 8-core VM with a shared host, at a pacing interval of 500 µs. Adjacent runs differ by about 5%, and the host's speed drifted by up to 40% within an hour.
 
 A light node made 2,430 reads, 1,450 writes, 670 polls and 170 log submissions a second under `strace`. Its thread that runs Go code slept 1,240 times a second, and the monitor thread 1,090 times.
 A sleep with its wake-up costs 26 µs, a write to a loopback socket 16, and a log write 90. So 1,700 batches of reads cost about 0.085 cores, and the syncs and messages 0.04: the floor is near the target of 0.15.
@@ -109,6 +109,7 @@ A sleep with its wake-up costs 26 µs, a write to a loopback socket 16, and a lo
 
 **Periods.** Every batch of client writes woke the store's thread, which then waited for its next sync anyway. Now writes wait in the inbox until the period ends, which costs them nothing.
 Strong reads wait too, and share a round, but only if the period follows from the round trip. On a local network a period that follows the rate would slow 16 callers about fivefold, by calculation.
+My first version kept periods of 20 µs there. Go's timers rounded them up, and 48 callers of strong reads lost 15%. Without periods below 0.5 ms they are level with the start, at 96,000 a second.
 
 **Deferral.** The far follower's entries and term requests wait up to twelve periods. Deferring only those would not work: each acknowledgement carries the other direction's deferred entries with it,
 which are acknowledged in turn. So a message says whether anyone waits for its acknowledgements. The price is paid when the near follower becomes slow: for about 200 ms, until a report
@@ -122,6 +123,22 @@ So it is used only within 20 ms of the previous write's start, and a slow disk g
 **Gathering.** A connection with 10,000 to 400,000 requests a second writes once a millisecond. That would cut callers that wait for each reply to a fifth, so the client compares its rate with and without,
 and stops if it falls. Packets to distant nodes went from 2 to 4 ms apart in both rows. At the light load gathering gave 0.202 cores for 0.5 ms more at the median, and is not used.
 
+**Flushes and merges** on the only processor made reads wait for whole time slices. In a light period with merges, read p99 was 15.7 ms, and 5.6 to 7.4 with more processors during those tasks; each now gets one of its own.
+The rest was that all nodes merged at the same instant, because they had started together. Each now has a random offset. Both together, over 40 s with a retention of 20 s, one run each
+(the later build also has cheaper storage, reads and replication):
+
+| Light | Cores per node | Read p50 / p99 / p99.9, ms | Write p99 beyond the round trip, ms |
+|---|---|---|---|
+| Start | 0.237 | 0.82 / 15.7 / 173 | 133 |
+| End | 0.169 | 0.66 / 1.75 / 7.1 | 14 |
+| End, pacing interval of 100 µs, 4% steal | 0.192 | 0.43 / 4.1 / 9.5 | 19 |
+
+The target of 0.15 cores is missed. A quarter of the time is still sleeping and waking, a quarter socket calls, 15% the store and 8% log writes. Fewer wake-ups would take read latency that the target does not have.
+
+**Why a busy node had a read p99 of 9 to 24 ms beside idle cores.** Its threads waited 2.0 s a second in the kernel's run queues, for 1.3 s of running: this VM's kernel packs threads onto few cores.
+Every wake-up risks that wait. With fewer of them it is 0.3 s, and p99 is 3.8 to 5.3 ms. Collections took 7 to 50 ms every few seconds, and were not the cause.
+What remains in traces is first touches of memory, which hold the address space's lock for up to 25 ms. Write p99 is 30 to 130 ms beyond the round trip, because log writes take up to 67 ms while flushes and merges use the one disk.
+
 **Not kept.**
 
 | Option | Result |
@@ -129,6 +146,7 @@ and stops if it falls. Packets to distant nodes went from 2 to 4 ms apart in bot
 | Two processors instead of six when busy | 0.98 against 0.92 cores, and p99 of 14 ms. One idle processor causes as many wake-ups as five |
 | `GOGC=400` | No gain when light. When busy 1.78 against about 1.5 cores, probably from first touches of memory |
 | A time slice of 0.1 ms for all threads | Busy p99 of 17 against 19 to 24 ms, with more switches |
+| A time slice of 10 ms for flushes and merges, so that others preempt them | Busy p99 of 4.7 and 4.0 against 3.8 and 4.9 ms |
 | Skipping the read that finds nothing | Not built. Go's poller forgets readiness at the start of each read, so the request loop would have to run inside its callback, for an estimated 1% |
 
 **The simulated delay** costs a timer per period and region: 280 wake-ups a second on a busy node, an estimated 2%. On a light node, timers of all kinds are 1.6% of the profile,
