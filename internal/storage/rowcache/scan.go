@@ -1,8 +1,6 @@
 package rowcache
 
 import (
-	"slices"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
@@ -165,7 +163,8 @@ func (s *scan) findListedRows(found run, firstIndex int, rows []*record) {
 			staleOffsets = append(staleOffsets, uint8(offset))
 		}
 	}
-	for offsets := range slices.Chunk(staleOffsets, prefetch.GroupSize) {
+	for start := 0; start < len(staleOffsets); start += prefetch.GroupSize { // slices.Chunk would move offsetBuffer to the heap
+		offsets := staleOffsets[start:min(start+prefetch.GroupSize, len(staleOffsets))]
 		var keys [prefetch.GroupSize][]byte
 		var hashes [prefetch.GroupSize]keyHash
 		for i, offset := range offsets {
@@ -197,7 +196,8 @@ func (s *scan) findVisibleRows(rows []*record, isMissing *[scanGroupSize]bool) (
 			deletedCount++
 		}
 	}
-	for offsets := range slices.Chunk(newerOffsets, MaxLookupCount) {
+	for start := 0; start < len(newerOffsets); start += MaxLookupCount {
+		offsets := newerOffsets[start:min(start+MaxLookupCount, len(newerOffsets))]
 		var lookups [MaxLookupCount]Lookup
 		var pending [MaxLookupCount]uint8
 		for i, offset := range offsets {
