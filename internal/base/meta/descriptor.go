@@ -152,25 +152,30 @@ type packedDescriptor struct {
 	keys     [48]byte
 }
 
-// Prefetch loads the descriptor into the processor's cache, with its replicas and keys if DecodeDescriptor has packed them.
+// Pack returns a deep copy that is one allocation, if its replicas and keys fit.
+func (d *Descriptor) Pack() *Descriptor {
+	packed := &packedDescriptor{Descriptor: *d}
+	packed.Span = copySpan(packed.keys[:0], d.Span.Start, d.Span.End)
+	packed.Replicas = slices.Clip(append(packed.replicas[:0], d.Replicas...))
+	return &packed.Descriptor
+}
+
+// Prefetch loads the descriptor into the processor's cache, with its replicas and keys if it is a result of Pack.
 func (d *Descriptor) Prefetch() {
 	prefetch.LoadBytes(unsafe.Pointer(d), int(unsafe.Sizeof(packedDescriptor{})))
 }
 
 // DecodeDescriptor consumes a descriptor. The result does not alias the decoder's buffer.
 func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
-	packed := new(packedDescriptor)
-	d := &packed.Descriptor
-	*d = Descriptor{
+	d := Descriptor{
 		RangeID:       wire.ReadInt[RangeID](decoder),
 		Generation:    wire.ReadInt[Generation](decoder),
-		Span:          copySpan(packed.keys[:0], decoder.ReadBytes(), decoder.ReadBytes()),
+		Span:          Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()},
 		NextReplicaID: wire.ReadInt[ReplicaID](decoder),
 		Incoming:      wire.ReadInt[ReplicaID](decoder),
 		Outgoing:      wire.ReadInt[ReplicaID](decoder),
+		Replicas:      make([]Replica, decoder.ReadCount()),
 	}
-	replicaCount := decoder.ReadCount()
-	d.Replicas = slices.Grow(packed.replicas[:0], replicaCount)[:replicaCount:replicaCount]
 	for i := range d.Replicas {
 		d.Replicas[i] = Replica{
 			NodeID:    wire.ReadInt[NodeID](decoder),
@@ -178,7 +183,7 @@ func DecodeDescriptor(decoder *wire.Decoder) *Descriptor {
 			ID:        wire.ReadInt[ReplicaID](decoder),
 		}
 	}
-	return d
+	return d.Pack()
 }
 
 // DescriptorParts is the encoding of a descriptor, cut around its keys.

@@ -156,13 +156,13 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 		return nil, err
 	}
 	leftDescriptor, rightDescriptor := m.State.Descriptor.CloneNextGeneration(), m.State.Descriptor.CloneNextGeneration()
-	leftDescriptor.Span.End = bytes.Clone(split.Key)
-	rightDescriptor.RangeID, rightDescriptor.Span.Start = split.RightID, leftDescriptor.Span.End
+	leftDescriptor.Span.End = split.Key
+	rightDescriptor.RangeID, rightDescriptor.Span.Start = split.RightID, split.Key
 
-	m.State.Descriptor = leftDescriptor
+	m.State.Descriptor = leftDescriptor.Pack()
 	m.State.SizeBytes /= 2
 	right := &Machine{State: m.State, Retries: m.Retries.cloneRecords(), Requests: m.Requests}
-	right.State.Descriptor = rightDescriptor
+	right.State.Descriptor = rightDescriptor.Pack()
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm
 	right.State.UnconfirmedSplits = nil
 	m.State.UnconfirmedSplits = append(slices.Clip(m.State.UnconfirmedSplits), SplitRecord{
