@@ -33,19 +33,10 @@ type loggedWatermark struct {
 // markWatermarkChanged must follow each new view.
 // Otherwise a restart would join the later timestamps of a stream to a replica that has left it.
 func (r *localReplica) markWatermarkChanged() {
-	// A write usually raises the watermark only to the last write, which a restart restores anyway.
-	if !r.loggedWatermark.isChanged && r.findUnsavedView() != nil {
+	if !r.loggedWatermark.isChanged {
 		r.loggedWatermark.isChanged = true
 		r.store.closing.saver.changed = append(r.store.closing.saver.changed, r)
 	}
-}
-
-// findUnsavedView returns the view if a restart would not restore its closed timestamp, or else nil.
-func (r *localReplica) findUnsavedView() *view {
-	if v := r.view.Load(); v != nil && !v.closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
-		return v
-	}
-	return nil
 }
 
 // logWatermarks appends the closed timestamps that readers see now, unless none has changed and mustAppend is false.
@@ -63,7 +54,7 @@ func (s *Store) logWatermarks(mustAppend bool) {
 	}
 	for r := range visitReplicasPrefetched(saver.changed, partView) {
 		r.loggedWatermark.isChanged = false
-		if v := r.findUnsavedView(); v != nil {
+		if v := r.view.Load(); v != nil && !v.closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
 			r.setLoggedWatermark(v.closed.Load().Save())
 			record.Replicas = append(record.Replicas, closedts.ReplicaWatermark{
 				RangeID: r.getRangeID(), ReplicaID: r.group.GetID(), Watermark: r.loggedWatermark.value,

@@ -22,3 +22,19 @@ func TestSavedWatermarkBelongsToOneReplica(t *testing.T) {
 		}
 	}
 }
+
+// Replay publishes a view early if it meets a split or a snapshot, and the last view of the recovery may equal that one.
+func TestRestartedReplicaLeavesItsSavedStream(t *testing.T) {
+	s := openFollowerStore(t)
+	var history closedts.History
+	stream := closedts.NewStream(closedts.StreamID{Sender: 2, Epoch: 1})
+	history.Follow(stream, 0, 0)
+	s.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: 1, Watermark: history.Advance(0).Save()}}})
+	r := s.replicas.getReplica(1)
+	r.restoreWatermark()
+	r.publishView()
+	s.logWatermarks(false)
+	if closed := r.loggedWatermark.value.Restore([]closedts.StreamTimestamp{{ID: stream.GetID(), Closed: 100}}); closed != 0 {
+		t.Errorf("the next restart would close %d from a stream that the replica does not follow, expected 0", closed)
+	}
+}

@@ -2,7 +2,7 @@ package mutation
 
 var directLeaderAgreement = inPackage("kv/raftdriver", "TestDirectLeaderAgreesWithRaft")
 
-// directReplicationMutations break the leader that has no Raft node, and the restoration of that node.
+// directReplicationMutations break the leader that has no Raft node, the restoration of that node, and other shortcuts of the write path.
 var directReplicationMutations = []Mutation{
 	newMutation("A direct leader commits with half of the voters", directLeaderAgreement,
 		newEdit("kv/raftdriver/direct_leader.go", "return balance > 0", "return balance >= 0")),
@@ -14,4 +14,7 @@ var directReplicationMutations = []Mutation{
 		newEdit("kv/raftdriver/direct_leader.go", ">= maxInflightMessages/divisor", "< 0")),
 	newMutation("A restored leader forgets a paused follower's acknowledgement", directLeaderAgreement,
 		newEdit("kv/raftdriver/restore.go", "if follower.match > 0 {", "if !follower.isPaused {")),
+	newMutation("A restarted replica stays on the stream of its saved watermark", inPackage("kv/store", "TestRestartedReplicaLeavesItsSavedStream"),
+		newEdit("kv/store/saved_watermarks.go", "if !r.loggedWatermark.isChanged {",
+			"if !r.loggedWatermark.isChanged && !r.view.Load().closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {")),
 }
