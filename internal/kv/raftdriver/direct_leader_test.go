@@ -23,10 +23,12 @@ type electedLeader struct {
 	testReplica
 	// sent is the highest index, and sentCommit the highest commit index, of the appends to each follower.
 	sent, sentCommit map[uint64]uint64
+	// wasPaused marks the followers whose commit index needs a heartbeat, because the store drops the messages to an unreachable one.
+	wasPaused map[uint64]bool
 }
 
 func newElectedLeader(t rapid.TB, voterCount, learnerCount int, isLibraryOnly bool) *electedLeader {
-	l := &electedLeader{sent: map[uint64]uint64{}, sentCommit: map[uint64]uint64{}}
+	l := &electedLeader{sent: map[uint64]uint64{}, sentCommit: map[uint64]uint64{}, wasPaused: map[uint64]bool{}}
 	l.state, l.isLibraryOnly = newTestState(), isLibraryOnly
 	l.state.Descriptor.Replicas = nil
 	for i := range voterCount + learnerCount {
@@ -65,7 +67,10 @@ func (l *electedLeader) describeReplication() string {
 	node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		description += fmt.Sprintln(id, progress.State, progress.Match, progress.Next, l.group.BuildReport(meta.ReplicaID(id)).Acknowledged.Index*meta.LogIndex(min(id-1, 1)))
 		if progress.State == tracker.StateReplicate {
-			description += fmt.Sprintln(l.sent[id], l.sentCommit[id])
+			description += fmt.Sprintln(l.sent[id])
+		}
+		if progress.State == tracker.StateReplicate && !l.wasPaused[id] {
+			description += fmt.Sprintln(l.sentCommit[id])
 		}
 	})
 	return description
@@ -88,7 +93,10 @@ func drawLeaderInput(t *rapid.T, actual, expected *electedLeader) func(*electedL
 			l.group.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, Term: electedTerm})
 		}
 	case "pause":
-		return func(l *electedLeader) { l.group.PauseReplication(meta.ReplicaID(id)) }
+		return func(l *electedLeader) {
+			l.wasPaused[id] = true
+			l.group.PauseReplication(meta.ReplicaID(id))
+		}
 	case "restore":
 		return func(l *electedLeader) { l.group.CancelLeadershipTransfer() }
 	}
