@@ -47,7 +47,7 @@ type Config struct {
 
 func (e *Engine) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                         bufferingFS{e.config.FS},
+		FS:                         bufferingFS{pacingFS{e.config.FS, e}},
 		BytesPerSync:               2 << 20,
 		Comparer:                   comparer,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,

@@ -34,7 +34,8 @@ type Engine struct {
 	tableChanges chan struct{}
 	rewriteCount atomic.Uint64
 
-	isOverloaded  atomic.Bool
+	isOverloaded, isCompactionUrgent atomic.Bool
+
 	checkRequests chan struct{}
 	closing       chan struct{}
 	monitor       sync.WaitGroup
@@ -113,7 +114,9 @@ func (e *Engine) monitorLoad() {
 		case <-e.checkRequests:
 		case <-nextCheck:
 		}
-		e.isOverloaded.Store(e.isBehind(e.db.Metrics()))
+		metrics := e.db.Metrics()
+		e.isOverloaded.Store(e.isBehind(metrics))
+		e.isCompactionUrgent.Store(metrics.Levels[0].Sublevels >= urgentSublevelCount)
 	}
 }
 

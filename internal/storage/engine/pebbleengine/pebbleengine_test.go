@@ -250,7 +250,7 @@ type blockingFS struct {
 }
 
 func (fs blockingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-compaction" {
+	if category == categoryCompaction {
 		<-fs.released
 	}
 	return fs.FS.Create(name, category)
