@@ -47,12 +47,14 @@ type timedMessage struct {
 }
 
 func openHistory(t *testing.T) *history.Store {
+	t.Helper()
 	versions, err := history.Open(memengine.New(), history.Config{BufferBytes: 1 << 20})
 	testkit.RequireNoError(t, err)
 	return versions
 }
 
 func newPair(t *testing.T, versionCount int, bytesPerSecond, memoryBytes int64) *pair {
+	t.Helper()
 	p := &pair{t: t, source: openHistory(t), versionCount: versionCount, bytesPerSecond: bytesPerSecond}
 	environment := Environment{GetTime: func() hlc.Instant { return p.now }, Send: p.sendPayload, RunInBackground: func(_ string, work func() error, finish func()) {
 		p.tasks = append(p.tasks, func() { testkit.RequireNoError(t, work()); finish() })

@@ -91,7 +91,7 @@ func (fs *FS) RestoreBallast() error {
 func (fs *FS) releaseBallast() bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if fs.hasBallast = false; fs.FS.Remove(fs.config.BallastPath) != nil {
+	if fs.hasBallast = false; fs.Remove(fs.config.BallastPath) != nil {
 		return false
 	}
 	fs.config.Logger.Warn("the disk is full; using the reserved space", "reserved_bytes", fs.config.BallastBytes)
