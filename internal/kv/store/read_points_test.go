@@ -36,3 +36,24 @@ func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
 		}
 	}
 }
+
+// collectingWriter raises the replica's threshold when it gets an answer.
+type collectingWriter struct{ replica *localReplica }
+
+func (w collectingWriter) WritePoint(*meta.PointRead, meta.ReadResult, []byte, hlc.Timestamp) bool {
+	w.replica.restrictView(w.replica.state.Descriptor, hlc.MaxTimestamp)
+	return true
+}
+
+func TestBatchAnswersNothingOnceItsViewIsReplaced(t *testing.T) {
+	s := openFollowerStore(t)
+	s.pipeline.batch.Put([]byte("a"), nil, 1)
+	s.commitBatch()
+	r := s.replicas.getReplica(1)
+	r.history.Raise(1)
+	r.publishView()
+	reads := []meta.PointRead{{RangeID: 1, Key: []byte("a"), Timestamp: 1}, {RangeID: 1, Key: []byte("a"), Timestamp: 1}}
+	if s.ReadPoints(reads, collectingWriter{r}); !reads[0].IsAnswered || reads[1].IsAnswered {
+		t.Errorf("the reads are %+v, expected an answer to the first only", reads)
+	}
+}

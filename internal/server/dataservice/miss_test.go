@@ -67,9 +67,13 @@ func TestCachedReadsNeverWaitForMisses(t *testing.T) {
 
 func TestMissesBeyondTheQueueAreRefused(t *testing.T) {
 	store := &coldStore{diskGate: make(chan struct{})}
-	defer close(store.diskGate)
-	c := connectClient(t, dialTCP(t, newTestService(store, 0), authorizeWriter))
+	service := newTestService(store, 0)
+	c := connectClient(t, dialTCP(t, service, authorizeWriter))
 	request := dataprotocol.ReadRequest{Read: meta.Read{RangeID: coldRangeID, Mode: meta.ReadExact, Keys: [][]byte{[]byte("k")}}}
 	c.sendFrames(bytes.Repeat(request.AppendTo(nil, 1), maxQueuedMissCount+(maxMissWorkerCount+2)*maxMissGroupLength))
 	c.expectError(meta.CodeOverloaded)
+	_ = c.stream.Close()
+	close(store.diskGate)
+	service.Close()
+	testkit.WaitUntil(t, testTimeout, "all memory is released", func() bool { return service.memory.GetUsedBytes() == 0 })
 }
