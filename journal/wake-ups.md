@@ -106,6 +106,7 @@ A sleep with its wake-up costs 26 µs, a write to a loopback socket 16, and a lo
 | Gathering | busy | 0.92 | 5.3 | | 341 |
 | Start | 30,000 strong reads/s | 1.18 (118 µs a read) | 216 | | 10,135 |
 | Periods and deferral | the same | 0.65 (65 µs) | 227 | | 486 |
+| End, with all other work on reads, on a faster host | the same | 0.25 (25 µs) | 222 | | 512 |
 
 **Periods.** Every batch of client writes woke the store's thread, which then waited for its next sync anyway. Now writes wait in the inbox until the period ends, which costs them nothing.
 Strong reads wait too, and share a round, but only if the period follows from the round trip. On a local network a period that follows the rate would slow 16 callers about fivefold, by calculation.
