@@ -69,6 +69,7 @@ per replica and the copy of its retry records. It delays writes, but no read.
 
 - **Fewer cache lines did not make prefetching cheaper.** It stays at a quarter of the thread. My guess is that page walks and the move between cores
   cost more than the lines: the stages of one write run on the goroutines of the connection and of the log.
+  In one later run with huge pages for the heap (1c4e2c0), prefetching fell from 2.3 to 1.4 µs with 80,000 ranges, and the thread took 6.9 µs.
 - **A watermark that a restart would restore was not queued for saving.** That saved one pass, and was wrong. Replay can publish a view before it has
   loaded the saved watermark, so a replica stayed on a stream that it had left, and after a second restart it served a read without a write.
   The short simulation passed; one of 8,000 further seeds failed, and so did other batches. The shortcut is removed, and has a test and a mutation.
