@@ -207,6 +207,10 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 		// The wall clocks say nothing about the downtime. One TTL passes all writes, and another lets reads of that staleness see them.
 		start = max(k.floor.Add(2*k.ttl), times.running)
 	}
+	// Unlike a report, this node's own time has not been delayed.
+	if own := k.clock.GetReading(now); own.Era != 0 {
+		start = max(start, own.Time)
+	}
 	k.clock.SetTime(max(start, k.floor), now)
 	k.isRunning = true
 }

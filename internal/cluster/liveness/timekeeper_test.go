@@ -43,6 +43,17 @@ func TestLeaderDoesNotContinueATimeThatMayHaveMissedAStep(t *testing.T) {
 	}
 }
 
+func TestDelayedReportDoesNotSetTheLeaderBack(t *testing.T) {
+	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
+	clock, own := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(2*time.Second)
+	clock.SetTime(own, 1)
+	keeper := NewTimekeeper(clock, time.Second, ttl, floor.Add(ttl))
+	keeper.RecordReport(2, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1)
+	if keeper.Update(1, 3); !keeper.IsRunning() || keeper.GetReading(1).Time != own {
+		t.Errorf("IsRunning is %t and the time %d, expected true and %d", keeper.IsRunning(), keeper.GetReading(1).Time, own)
+	}
+}
+
 // The cluster has nine nodes, and its last heartbeat was at floor.
 func TestTimekeeperStart(t *testing.T) {
 	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second

@@ -22,6 +22,8 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "return steadyUntil >= k.floor", "return true")),
 	newMutation("A slow first sample confirms a clock that is far behind", inPackage("base/hlc", "TestSlowFirstSampleConfirmsNoClockThatIsFarBehind"),
 		newEdit("base/hlc/cluster_clock.go", "roundTrip-c.getOneWayDelayLocked()", "roundTrip-c.shortestRoundTrip/2")),
+	newMutation("A delayed report sets a new leader's time back", inPackage("cluster/liveness", "TestDelayedReportDoesNotSetTheLeaderBack"),
+		newEdit("cluster/liveness/timekeeper.go", "start = max(start, own.Time)", "")),
 	newMutation("A suspended node sets a client's clock back", inPackage("base/hlc", "TestClientFollowsAnEarlierTimeOnlyAfterItsNoticeIsRenewed"),
 		newEdit("base/hlc/cluster_clock.go", " || c.isFromStoppedClock(sample, latest, now)", "")),
 	newMutation("A restarted node with a slow clock ignores its closed timestamps", inPackage("testing/sim", "TestRestartedNodeCountsItsUptimeFromItsClosedTimestamps"),
