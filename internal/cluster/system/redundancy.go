@@ -46,8 +46,10 @@ func (l *leader) findRedundancy() meta.Redundancy {
 	// The other voters must know of the last membership change, or they would wait for the voters of the one before.
 	isGroupRedundant := l.growth.report.level >= meta.RedundancyOfSystemGroup ||
 		l.voters.toleratesVoterLoss() && l.state.appliedIndex > l.lastIndexAtChange
+	// The directory may lack a half of a split, which has its parent's voters of that time.
+	areAllListed := l.growth.report.level == meta.RedundancyComplete || l.state.counts.IsContiguous()
 	switch {
-	case isGroupRedundant && l.state.counts.GetRedundancyCounts().NonRedundantCount == 0:
+	case isGroupRedundant && areAllListed && l.state.counts.GetRedundancyCounts().NonRedundantCount == 0:
 		return meta.RedundancyComplete
 	case isGroupRedundant:
 		return meta.RedundancyOfSystemGroup

@@ -8,16 +8,22 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-func TestNodeIsNotRemovedWhileARightHalfIsUnlisted(t *testing.T) {
-	c := startTestCluster(t, 9, 1, nil)
+// splitFirstRange returns halves that have not been published.
+func (c *testCluster) splitFirstRange() (left, right meta.RangeInfo) {
 	whole, _ := c.getState().directory.FindID(1)
-	leaving := c.listNodes(func(node *nodeState) bool {
-		_, isReplica := whole.Descriptor.FindNode(node.id)
-		return node.memberID == 0 && !isReplica
-	})[0]
-	left, right := whole, whole
+	left, right = whole, whole
 	left.Descriptor, right.Descriptor = whole.Descriptor.CloneNextGeneration(), whole.Descriptor.CloneNextGeneration()
 	left.Descriptor.Span.End, right.Descriptor.Span.Start, right.Descriptor.RangeID = []byte("m"), []byte("m"), 2
+	return left, right
+}
+
+func TestNodeIsNotRemovedWhileARightHalfIsUnlisted(t *testing.T) {
+	c := startTestCluster(t, 9, 1, nil)
+	left, right := c.splitFirstRange()
+	leaving := c.listNodes(func(node *nodeState) bool {
+		_, isReplica := left.Descriptor.FindNode(node.id)
+		return node.memberID == 0 && !isReplica
+	})[0]
 
 	publisher := c.getLeaderNode()
 	publisher.runOnStore(func(agent *Agent) { agent.PublishRange(left) })
@@ -28,6 +34,19 @@ func TestNodeIsNotRemovedWhileARightHalfIsUnlisted(t *testing.T) {
 	requireEqual(t, "the membership", c.getSummary().Nodes[leaving.id-1].Record.Membership, meta.MembershipDecommissioning)
 	publisher.runOnStore(func(agent *Agent) { agent.PublishRange(right) })
 	c.waitUntilRemoved(leaving)
+}
+
+func TestClusterIsNotRedundantWhileARightHalfIsUnlisted(t *testing.T) {
+	c := startTestCluster(t, 3, 1, nil)
+	left, right := c.splitFirstRange()
+	leader, publisher := c.getLeaderNode(), c.listFollowers()[0]
+	publisher.runOnStore(func(agent *Agent) { agent.PublishRange(left) })
+	c.runFor(time.Second)
+	leader.restartProcess()
+	c.runFor(5 * time.Second)
+	requireEqual(t, "the redundancy", c.findLeader().growth.report.level, meta.RedundancyOfSystemGroup)
+	publisher.runOnStore(func(agent *Agent) { agent.PublishRange(right) })
+	c.waitUntil("the cluster is redundant", time.Minute, func() bool { return c.findLeader().growth.report.level == meta.RedundancyComplete })
 }
 
 func TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion(t *testing.T) {

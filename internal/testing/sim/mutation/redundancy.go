@@ -28,6 +28,8 @@ var redundancyMutations = []Mutation{
 		newEdit("kv/store/replica_change.go", "if !current.ToleratesVoterLoss() && ", "if false && ")),
 	newMutation("A follower holds its range's growth without knowing that it is committed", inPackage("kv/raftdriver", "TestGrowthCommitsEarlyOnlyWithAQuorum"),
 		newEdit("kv/raftdriver/followers.go", "if !g.isGrowing() {", "if true {")),
+	newMutation("A node is ready while the directory lacks a range with two voters", inPackage("cluster/system", "TestClusterIsNotRedundantWhileARightHalfIsUnlisted"),
+		newEdit("cluster/system/redundancy.go", "|| l.state.counts.IsContiguous()", "|| true")),
 	newMutation("A delayed order removes the third voter", inPackage("testing/sim", "TestDelayedOrderDoesNotRemoveTheThirdVoter"),
 		newEdit("kv/store/orders.go", " || r.order.reducesRedundancy(r.state.Descriptor)", "")),
 	newMutation("A node is removed while the directory lacks a range that it may vote in", inPackage("cluster/system", "TestNodeIsNotRemovedWhileARightHalfIsUnlisted"),
