@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -31,13 +32,16 @@ type AnnounceResult struct {
 // AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
 // have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation.
 //
-// Before the start of a node that knows of no other, it waits until all seeds have answered or one names more nodes.
+// Before the start of a node that knows of no other that has run, it waits until all seeds have answered or one names such a node.
 // The data directory may be a copy from before the cluster grew, and only the seeds can be its witnesses.
 func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
 	_, running := s.getState()
 	for attemptCount := 0; ; attemptCount++ {
 		result, failures, err := s.announceOnce(ctx, nodeID, view)
-		if err != nil || running != nil || len(result.View.Nodes) > 1 || len(failures) == 0 {
+		hasOtherStarted := slices.ContainsFunc(result.View.Nodes, func(record meta.NodeRecord) bool {
+			return record.ID != nodeID && (record.IsLive || record.EndedExpiration != 0)
+		})
+		if err != nil || running != nil || hasOtherStarted || len(failures) == 0 {
 			return result, err
 		}
 		if attemptCount%attemptsPerWarning == 0 {

@@ -28,7 +28,7 @@ type diskCheck struct {
 	isBypassed bool
 	// awaited are the witnesses that have not answered, or once the check has passed those whose log is ahead.
 	awaited []meta.NodeID
-	// overridden are the nodes that an operator has declared lost.
+	// overridden are the nodes that an operator has declared lost, or that have yet to join.
 	overridden []meta.NodeID
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed            bool
@@ -71,9 +71,11 @@ func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
 	ids := c.newest.voters.listAll()
 	witnesses := map[meta.NodeID]memberID{}
 	if slices.Equal(ids, []memberID{r.id}) && r.state != nil {
-		// A sole voter adds other voters alone, so any node may have become one.
+		// A sole voter adds other voters alone, so any node may have become one, even if it had not started yet.
+		// A new cluster need not wait for those: none has its ID before the first election.
+		hasLed := r.getLastIndex() > 1
 		for _, record := range slices.Concat(view.Nodes, r.state.getView().Nodes) {
-			if record.CanBeWitness() {
+			if record.CanBeWitness() || hasLed && !record.IsWrittenOff() {
 				witnesses[record.ID] = 0
 			}
 		}

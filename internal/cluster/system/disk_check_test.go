@@ -236,3 +236,39 @@ func TestDiskCheckPassesAlthoughTheRecoveredVotersHaveLeft(t *testing.T) {
 	}
 	c.waitUntil("the node is live", 10*time.Second, absent.process.agent.IsLive)
 }
+
+func TestSoleVoterWaitsForNodesThatHadNotStartedWhenItsDiskWasCopied(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 10, nil)
+	c.runFor(time.Second)
+	first := c.nodes[0]
+	backup := first.copyDisk()
+	c.startAll()
+	c.waitUntilHealthy()
+	c.isolateNodes(first)
+	first.restartOn(backup)
+	c.runFor(5 * time.Second)
+	requireEqual(t, "the awaited nodes", fmt.Sprint(first.process.member.ListAwaitedNodes()), "[2 3]")
+}
+
+func TestJoinRequestEndsTheWaitForANodeThatHasNeverStarted(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 10, nil)
+	c.runFor(time.Second)
+	first := c.nodes[0]
+	first.restartProcess()
+	c.requireWait(first, c.nodes[1])
+	first.process.member.Join(c.nodes[1].identity, func(JoinResult, error) {})
+	c.waitUntil("the group has a leader", 5*time.Second, func() bool { return c.findLeader() != nil })
+}
+
+func TestExcludedVoterReturnsAfterTheThirdHasLostItsState(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	excluded, third := c.listFollowers()[0], c.listFollowers()[1]
+	excluded.killProcess()
+	c.runFor(6 * time.Second)
+	third.killProcess()
+	third.disk.systemLog = memlog.New()
+	third.startProcess()
+	c.runFor(5 * time.Second)
+	excluded.startProcess()
+	c.waitUntil("the node is live", 15*time.Second, excluded.process.agent.IsLive)
+}

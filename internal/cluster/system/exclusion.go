@@ -130,6 +130,14 @@ func (r *replica) findReadmitter(now hlc.Instant) meta.NodeID {
 	return 0
 }
 
+// endExclusionWithoutThirdVoter ends the exclusion if the probe is from a third voter that has lost its state.
+// That one can neither confirm the exclusion, nor vote for the leader whose commit would end it.
+func (r *replica) endExclusionWithoutThirdVoter(from meta.NodeID, probe *memberMessage) {
+	if probe.report.Applied.Index == 0 && r.voters.getRole(memberID(probe.raft.From)) != roleNonVoter && !r.exclusion.isExcluded(from) {
+		r.exclusion.current = absence{}
+	}
+}
+
 // judgeExclusion says what this replica knows of the exclusion in a probe.
 func (r *replica) judgeExclusion(from meta.NodeID, probe *memberMessage) standing {
 	claimed, found, contact := probe.absence, r.findAbsence(), r.getContact(from)

@@ -40,3 +40,18 @@ func (m *Member) checkUnknownSender() {
 	}
 	m.unknownSender = 0
 }
+
+// recordJoiningNode ends the wait for an admitted node that has never started. It cannot answer a probe before it has its ID, which takes a leader.
+func (m *Member) recordJoiningNode(request JoinRequest) {
+	if !m.hasState() || !m.replica.isAwaitingWitnesses() {
+		return
+	}
+	c := m.replica.diskCheck
+	for _, node := range m.replica.state.nodes {
+		record, _ := m.GetView().GetNode(node.id)
+		isRequester := node.identity.StoreID == request.StoreID || node.identity.Address == request.Address
+		if isRequester && !node.getRecord().CanBeWitness() && !record.CanBeWitness() && !slices.Contains(c.overridden, node.id) {
+			c.overridden = append(c.overridden, node.id)
+		}
+	}
+}

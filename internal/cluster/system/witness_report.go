@@ -106,6 +106,7 @@ func (h *host) recordSender(from meta.NodeID, message *memberMessage) bool {
 func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
 	reply := memberMessage{kind: messageProbeReply, nonce: uint64(probe.incarnation)}
 	if to := memberID(probe.raft.To); m.hasState() {
+		m.replica.endExclusionWithoutThirdVoter(from, probe)
 		m.replica.commitReportedChange(probe)
 		m.replica.handleReady()
 		reply.raft.From = uint64(m.replica.id)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -88,7 +89,8 @@ func (m *machine) joinCluster(request system.JoinRequest) {
 			return
 		}
 		s.scheduleEvent(joinRetryInterval, attempt)
-		if leader := s.findSystemLeader(); leader != nil {
+		// Without a leader, the request ends at a member that knows of none.
+		if leader := cmp.Or(s.findSystemLeader(), s.drawMachine().getRunningProcess()); leader != nil {
 			leader.node.Member.Join(request, func(result system.JoinResult, err error) {
 				s.scheduleEvent(0, func() {
 					if err == nil && emptyDisk.nodeID == 0 && m.disk == emptyDisk {
