@@ -223,7 +223,7 @@ type History struct {
 	WrongClockSamples []ClockSample
 	MemorySamples     []MemorySample
 	ClockStops        []ClockStop
-	// TimeOfDayUntil, if nonzero, is when most wall clocks became wrong for good. Later timestamps are not the time of day.
+	// TimeOfDayUntil, if nonzero, is when most clocks became wrong for over a minute. Later timestamps are not the time of day.
 	TimeOfDayUntil Instant
 	Recovery       *Recovery `json:",omitempty"`
 }

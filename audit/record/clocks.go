@@ -57,10 +57,22 @@ func (r *recorder) leaveTimeOfDay() {
 }
 
 // addClockStop records that the affected nodes' clocks have not run since start, and that they reconnect after isolation.
+// To a node, a stop looks like a step of its wall clock, which it ignores for a minute. If most do, the cluster time slews.
 func (in *injection) addClockStop(start history.Instant, isolation time.Duration) {
+	recentNodes := map[history.NodeIndex]bool{}
 	in.updateHistory(func(h *history.History) {
 		h.ClockStops = append(h.ClockStops, history.ClockStop{Nodes: in.nodes, Start: start, End: in.getNow(), ReconnectAt: in.getNow().Add(isolation)})
+		for _, stop := range h.ClockStops {
+			for _, index := range stop.Nodes {
+				if stop.End.Add(outageDuration) > start {
+					recentNodes[index] = true
+				}
+			}
+		}
 	})
+	if 2*len(recentNodes) > len(in.cluster.Nodes) {
+		in.leaveTimeOfDay()
+	}
 }
 
 // stepClocksForGood keeps the clocks ahead for longer than the minute after which the cluster time follows them.

@@ -21,7 +21,12 @@ func (in *injection) loseRegions() error {
 		return nil
 	}
 	restart := func() error {
-		return runSteps(chooseElement(in.random, survivors.killNodes, survivors.terminateNodes), survivors.startNodes)
+		stoppedAt := in.getNow()
+		err := runSteps(chooseElement(in.random, survivors.killNodes, survivors.terminateNodes), survivors.startNodes)
+		if in.history.TimeOfDayUntil != 0 { // No clock then measures the downtime, and the survivors never reconnect.
+			survivors.addClockStop(stoppedAt, time.Hour)
+		}
+		return err
 	}
 	delay := in.createDelay(0, 8*time.Second)
 	if in.random.IntN(3) == 0 {

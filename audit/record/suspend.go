@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
 )
 
 // monotonicOriginSymbol is the variable that Go subtracts from each reading of the monotonic clock.
@@ -42,26 +44,28 @@ func rewindMonotonicClock(pid int, address int64, duration time.Duration) error 
 	return err
 }
 
-// suspendAndIsolate stops the affected node with its monotonic clock, and sometimes its wall clock, as a hypervisor does.
-// The others take its leases meanwhile. It resumes in isolation, so its own clocks say that it still holds them.
-func (in *injection) suspendAndIsolate() error {
-	const suspendDuration, isolationDuration = 6 * time.Second, 2 * time.Second
-	n := in.cluster.Nodes[in.nodes[0]]
-	address, err := findSymbolAddress(n.Command[0], monotonicOriginSymbol)
+// suspendNodes stops the affected nodes with their monotonic clocks, and sometimes their wall clocks, as a hypervisor does.
+// The others take their leases meanwhile. They mostly resume in isolation, so their own clocks say that they still hold them.
+func (in *injection) suspendNodes() error {
+	const suspendDuration = 6 * time.Second
+	address, err := findSymbolAddress(in.cluster.Nodes[0].Command[0], monotonicOriginSymbol)
 	if err != nil {
 		return err
 	}
-	faults := jsonObject{"blocked_nodes": in.listUnaffectedNodeIDs(), "clock_offset": chooseElement(in.random, 0, -suspendDuration).String()}
+	faults := jsonObject{"clock_offset": chooseElement(in.random, 0, -suspendDuration).String()}
+	isolationDuration := chooseElement(in.random, 0, 2*time.Second, 2*time.Second)
+	if isolationDuration > 0 {
+		faults["blocked_nodes"] = in.listUnaffectedNodeIDs()
+	}
 	if err := errors.Join(in.setFaults(faults), in.pauseNodes()); err != nil {
 		return err
 	}
 	stoppedAt := in.getNow()
 	sleepFor(in.ctx, pollInterval+suspendDuration) // A signal is asynchronous, and the clock must not go back.
-	if err := rewindMonotonicClock(n.process.Pid, address, suspendDuration); err != nil {
-		return err
-	}
 	in.addClockStop(stoppedAt, isolationDuration)
-	err = n.ensureRunning()
+	err = in.forEachNode(func(_ history.NodeIndex, n *node) error {
+		return errors.Join(rewindMonotonicClock(n.process.Pid, address, suspendDuration), n.ensureRunning())
+	})
 	sleepFor(in.ctx, isolationDuration)
 	return err
 }
