@@ -46,12 +46,15 @@ func (m *Member) recordJoiningNode(request JoinRequest) {
 	if !m.hasState() || !m.replica.isAwaitingWitnesses() {
 		return
 	}
-	c := m.replica.diskCheck
-	for _, node := range m.replica.state.nodes {
-		record, _ := m.GetView().GetNode(node.id)
-		isRequester := node.identity.StoreID == request.StoreID || node.identity.Address == request.Address
-		if isRequester && !node.getRecord().CanBeWitness() && !record.CanBeWitness() && !slices.Contains(c.overridden, node.id) {
-			c.overridden = append(c.overridden, node.id)
+	c, s := m.replica.diskCheck, m.replica.state
+	// The view can have a join that the restarted member has yet to apply again.
+	for _, record := range slices.Concat(m.GetView().Nodes, s.getView().Nodes) {
+		viewed, _ := m.GetView().GetNode(record.ID)
+		applied, _ := s.getView().GetNode(record.ID)
+		joining := s.findStore(request.StoreID)
+		isRequester := record.Address == request.Address || joining != nil && joining.id == record.ID
+		if isRequester && !viewed.CanBeWitness() && !applied.CanBeWitness() && !slices.Contains(c.overridden, record.ID) {
+			c.overridden = append(c.overridden, record.ID)
 		}
 	}
 }
