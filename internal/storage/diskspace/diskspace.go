@@ -157,15 +157,32 @@ func (fs *FS) runCompactionWrite(sizeBytes int64, operation func() error) error 
 
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	created := &file{fs: fs, category: category}
+	return fs.openFile(category, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+// OpenReadWrite implements vfs.FS.
+func (fs *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return fs.openFile(category, func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+}
+
+// ReuseForWrite implements vfs.FS. It renames separately, because a repeated rename would fail.
+func (fs *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(newName, category)
+}
+
+func (fs *FS) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	opened := &file{fs: fs, category: category}
 	err := fs.runWrite(category, 0, func() (err error) {
-		created.File, err = fs.FS.Create(name, category)
+		opened.File, err = open()
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return created, nil
+	return opened, nil
 }
 
 // Link implements vfs.FS. A directory entry can take space.

@@ -35,6 +35,11 @@ func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return smallDiskFile{created, d}, err
 }
 
+func (d *smallDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	opened, err := d.FS.OpenReadWrite(name, category)
+	return smallDiskFile{opened, d}, err
+}
+
 func (d *smallDisk) Remove(name string) error {
 	err := d.FS.Remove(name)
 	if err == nil {
@@ -104,4 +109,13 @@ func TestOptionalWritesLeaveSpaceForRequiredOnes(t *testing.T) {
 			t.Errorf("category %q ended with %v after %d bytes, expected ENOSPC after %d", category, err, info.Size(), expectedBytes)
 		}
 	}
+}
+
+func TestWriteToAReusedFileUsesTheBallast(t *testing.T) {
+	fs, _, former := createFile(t, vfs.WriteCategoryUnspecified, 0)
+	testkit.RequireNoError(t, former.Close())
+	reused, err := fs.ReuseForWrite("file", "reused", vfs.WriteCategoryUnspecified)
+	testkit.RequireNoError(t, err)
+	_, err = reused.Write(make([]byte, ballastBytes))
+	testkit.RequireNoError(t, err)
 }
