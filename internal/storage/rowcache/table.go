@@ -16,7 +16,7 @@ const (
 	// A slot has tagBits of the hash. The other bits hold an aligned address.
 	tagBits = 64 - arena.AddressBits + 3
 	tagMask = 1<<tagBits - 1
-	// A table of at least minStagedTableBytes uses only initialTableBytes until that is half full,
+	// A table of at least minStagedTableBytes uses only initialTableBytes until that is a quarter full,
 	// so that a node with few keys does not touch all of it.
 	initialTableBytes   = 2 << 20
 	minStagedTableBytes = 4 * initialTableBytes
@@ -68,7 +68,7 @@ func (t *rowTable) initializeTable(memory *arena.Arena, sizeBytes int) error {
 // needsExpansion reports whether the table should expand.
 func (t *rowTable) needsExpansion(rowCount int) bool {
 	bucketCount := int(t.usedBucketCount.Load())
-	return bucketCount < len(t.buckets) && rowCount > bucketCount*slotsPerBucket/2
+	return bucketCount < len(t.buckets) && rowCount > bucketCount*slotsPerBucket/4
 }
 
 // expandBuckets starts using all buckets. It empties the table, and returns the addresses of its rows.
