@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,9 +11,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
-
-// maxInputLoads is the number of ranges whose applyInputs are read from storage at a time.
-const maxInputLoads = 64
 
 // applyInputs is what a range's next entries read from storage: the version of each conditional write's key, and the
 // record of each request ID. It is loaded on another thread while the Ready is synced, so a disk read delays only its range.
@@ -24,9 +22,11 @@ type applyInputs struct {
 	appliedIndex meta.LogIndex
 	versions     map[string]versionInput
 	records      map[requestInputKey]requestInput
-	// isLoading is true while another thread owns the maps. waitingReady is then the Ready, once that is durable.
-	isLoading    bool
-	waitingReady *pendingReady
+	// needsLoad is true until the inputLoader releases the Ready. Its worker owns the maps and err until it sets isLoaded.
+	needsLoad bool
+	queuedAt  hlc.Instant
+	isLoaded  atomic.Bool
+	err       error
 }
 
 type versionInput struct {
@@ -66,16 +66,8 @@ func (r *localReplica) startLoadingInputs(commitIndex meta.LogIndex) *applyInput
 			inputs.addWrite(&command.Writes[j])
 		}
 	}
-	if inputs.isLoading {
-		s.pipeline.inputLoads.addLimitedJob(s, maxInputLoads, func() func() {
-			err := inputs.loadFromStorage()
-			return func() {
-				s.recordFatalError(err)
-				if inputs.isLoading = false; inputs.waitingReady != nil {
-					s.pipeline.durable.readies = append(s.pipeline.durable.readies, *inputs.waitingReady)
-				}
-			}
-		})
+	if inputs.needsLoad {
+		s.pipeline.loader.addLoad(inputs, s.now)
 	}
 	return inputs
 }
@@ -90,11 +82,11 @@ func (in *applyInputs) addWrite(write *replica.StampedWrite) {
 		version := versionInput{readAt: write.Timestamp - 1}
 		version.timestamp, version.isCached = in.data.FindCachedVersionTimestamp(write.Key, version.readAt)
 		in.versions[string(write.Key)] = version
-		in.isLoading = in.isLoading || !version.isCached
+		in.needsLoad = in.needsLoad || !version.isCached
 	}
 	if write.HasRequestID() {
 		in.records[requestInputKey{string(write.Key), write.RequestID.Digest}] = requestInput{}
-		in.isLoading = true
+		in.needsLoad = true
 	}
 }
 
@@ -113,17 +105,6 @@ func (in *applyInputs) loadFromStorage() (err error) {
 		}
 	}
 	return err
-}
-
-// postponeLoading removes the Readies whose inputs are being loaded. Each returns to stage 3 after its load.
-func (g *syncGroup) postponeLoading() {
-	g.readies = slices.DeleteFunc(g.readies, func(ready pendingReady) bool {
-		isLoading := ready.inputs != nil && ready.inputs.isLoading
-		if isLoading {
-			ready.inputs.waitingReady = new(ready)
-		}
-		return isLoading
-	})
 }
 
 func (in *applyInputs) GetVersionTimestamp(key []byte, _ hlc.Timestamp) (hlc.Timestamp, error) {

@@ -43,6 +43,7 @@ func replicateWrites(r *localReplica, writes ...replica.StampedWrite) {
 	r.persistReady(&r.store.pipeline.ready, nil)
 	s.pipeline.open.moveTo(&s.pipeline.durable)
 	s.finishDurable()
+	s.pipeline.loader.startWorkers(s.deps.Executor, s.now)
 }
 
 func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
@@ -94,6 +95,27 @@ func TestConditionSeesADelayedApplyThatFollowsItsLoad(t *testing.T) {
 	s.finishDurable()
 	if actual, err := s.data.GetVersionTimestamp(key, 100); actual != 11 || err != nil {
 		t.Errorf("the key's version is %d with error %v, expected 11", actual, err)
+	}
+}
+
+func TestLoadBehindASlowOneGetsItsOwnWorker(t *testing.T) {
+	s, executor := openFollowerStore(t), &slowDiskExecutor{}
+	s.deps.Executor = executor
+	for i, key := range []string{"a", "z"} {
+		write := replica.StampedWrite{Write: meta.Write{Key: []byte(key), HasCondition: true}, Timestamp: 10}
+		replicateWrites(s.replicas.getReplica(meta.RangeID(i+1)), write)
+	}
+	if len(executor.background) != 1 {
+		t.Fatalf("two loads have started %d workers, expected 1", len(executor.background))
+	}
+	// The first worker takes the first load, and never returns.
+	executor.background = nil
+	s.pipeline.loader.takeLoad()
+	s.pipeline.loader.startWorkers(executor, s.now.Add(maxLoadDelay))
+	executor.runBackground()
+	s.finishDurable()
+	if actual := s.replicas.getReplica(2).state.AppliedIndex; actual != replica.InitialIndex+1 {
+		t.Errorf("the second range has applied %d, expected %d", actual, replica.InitialIndex+1)
 	}
 }
 

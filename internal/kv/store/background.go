@@ -1,6 +1,6 @@
 package store
 
-// maxBackgroundScans is the usual concurrency of one scanQueue.
+// maxBackgroundScans is the concurrency of one scanQueue.
 const maxBackgroundScans = 2
 
 // scanJob reads storage on another thread, and returns what to do with the result on the store's.
@@ -12,11 +12,8 @@ type scanQueue struct {
 	runningCount int
 }
 
-func (q *scanQueue) addJob(s *Store, job scanJob) { q.addLimitedJob(s, maxBackgroundScans, job) }
-
-// addLimitedJob is addJob for a queue that runs up to maxCount jobs at a time.
-func (q *scanQueue) addLimitedJob(s *Store, maxCount int, job scanJob) {
-	if q.waiting = append(q.waiting, job); q.runningCount < maxCount {
+func (q *scanQueue) addJob(s *Store, job scanJob) {
+	if q.waiting = append(q.waiting, job); q.runningCount < maxBackgroundScans {
 		q.startNext(s)
 	}
 }

@@ -43,9 +43,8 @@ type pipeline struct {
 	durable syncGroup
 	// delayed holds the applies that Faults.ApplyDelay has postponed, in order.
 	delayed []delayedApply
-	// inputLoads reads applyInputs from storage.
-	inputLoads scanQueue
-	results    writeResults
+	loader  inputLoader
+	results writeResults
 
 	envelopes     [prefetch.GroupSize]envelope
 	batch         applyBatch
@@ -230,9 +229,7 @@ func (s *Store) isPassFull() bool {
 // finishDurable is stage 3.
 func (s *Store) finishDurable() {
 	durable := &s.pipeline.durable
-	if s.pipeline.inputLoads.runningCount > 0 {
-		durable.postponeLoading()
-	}
+	durable.readies = s.pipeline.loader.releaseLoaded(durable.readies)
 	rest := durable.readies
 	for len(rest) > 0 && !s.isPassFull() {
 		count := 0

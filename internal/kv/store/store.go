@@ -171,10 +171,11 @@ func (s *Store) Process() (hlc.Instant, error) {
 	}
 	nextFlushAt := s.outboxes.flushMessages(&s.deps, s.now, isCloseDue)
 	nextPieceAt := s.outgoing.AdvanceTransfers()
+	nextLoadAt := s.pipeline.loader.startWorkers(s.deps.Executor, s.now)
 	if len(s.pipeline.queue) > 0 || len(s.pipeline.durable.readies) > 0 {
 		s.postTask(func() {})
 	}
-	return min(s.timers.getNext(s.closing.nextAt), nextSyncAt, s.pipeline.pacer.getDeadline(s.now), nextFlushAt, nextPieceAt), s.err
+	return min(s.timers.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pipeline.pacer.getDeadline(s.now), nextFlushAt, nextPieceAt), s.err
 }
 
 // HandleMessage handles a peer's message on one of the store's channels.
