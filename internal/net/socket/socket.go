@@ -114,6 +114,7 @@ func (s *Conn) MoveToPoller(poller *BatchPoller) {
 	}
 }
 
+// Close also removes the connection from its BatchPoller.
 func (s *Conn) Close() error {
 	err := s.Conn.Close()
 	if batched := s.batched.Load(); batched != nil {
