@@ -409,10 +409,10 @@ func TestReadsBehindAppendsStayInMemory(t *testing.T) {
 }
 
 func TestCacheOnlyScanStopsAtALongSeriesOfDeletedKeys(t *testing.T) {
-	const keyCount = 5000
+	const keyCount = 30_000
 	store := newCachedStore(t, openVersions(t, memengine.New()), 16<<20)
 	putKeys(t, store, keyCount, 16, 1)
-	for range keyCount / maxRunKeyCount {
+	for range 1 + keyCount/maxRunKeyCount/maxRunFillsPerRead {
 		scanAll(t, store, 1)
 	}
 	_, err := store.ScanCached(meta.Span{}, 1, keyCount, 0, new(rowList))

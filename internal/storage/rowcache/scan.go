@@ -11,7 +11,8 @@ import (
 const (
 	// A scan finds scanGroupSize rows together, and prefetches each value scanLookaheadCount rows before it copies it.
 	scanGroupSize, scanLookaheadCount = 128, 8
-	// One call of Scan skips at most maxSkipCount keys that have no visible value, in about 50 µs. A run counts as runSkipCount.
+	// One call of Scan skips at most maxSkipCount keys that have no visible value, in about 50 µs, and one more per row
+	// that it writes. A run counts as runSkipCount.
 	maxSkipCount, runSkipCount = 1024, 16
 )
 
@@ -80,8 +81,8 @@ func (s *scan) scanRuns() StopReason {
 	if s.cache.fences.overlapsSpan(s.span) {
 		return StopUncacheable
 	}
-	for ; s.span.EndsAfter(s.span.Start); s.skipCount += runSkipCount {
-		if s.skipCount > maxSkipCount {
+	for firstLimit := s.output.RowLimit; s.span.EndsAfter(s.span.Start); s.skipCount += runSkipCount {
+		if writtenCount := firstLimit - s.output.RowLimit; s.skipCount > maxSkipCount+writtenCount {
 			return StopSkipLimit
 		}
 		found, isCovered := s.findRun(s.span.Start)
