@@ -15,7 +15,7 @@ var readPathMutations = []Mutation{
 	newMutation("A cache miss blocks its connection", inPackage("server/dataservice", "TestCachedReadsNeverWaitForMisses"),
 		newEdit("server/dataservice/responder.go", "nil, !r.mayReadDisk", "nil, false")),
 	newMutation("A cached scan skips any number of deleted keys on its connection", inPackage("storage/mvcc", "TestCacheOnlyScanStopsAtALongSeriesOfDeletedKeys"),
-		newEdit("storage/rowcache/scan.go", "s.skipCount > maxSkipCount", "false")),
+		newEdit("storage/rowcache/scan.go", "s.skipCount > maxSkipCount+writtenCount", "writtenCount < 0")),
 	newMutation("A new key ends the use of its run for earlier reads too", inPackage("storage/mvcc", "TestReadsBehindAppendsStayInMemory"),
 		newEdit("storage/rowcache/cache.go", "found.setValidUntil(w.Timestamp)", "found.setValidUntil(0)")),
 	newMutation("A run hides a new key", cacheModel,
