@@ -62,10 +62,11 @@ Without `--join`, the copy still runs alone until a later node reaches it. The p
 The simulation now copies a disk at any time, and restores it once it is no longer a majority by itself. Restores before that failed 10 of 3,000 seeds.
 Nine were a sole voter that had lost entries which only it held, and the tenth was a stall that I did not examine.
 
-With those copies, 30,000 seeds found two more faults, and later ones a third:
+With those copies, batches of 10,000 to 30,000 seeds found more faults:
 
 | Fault | Fix |
 |---|---|
 | A copy from just after `init` skipped the nodes that had no epoch yet, and led alone | A sole voter waits for every admitted node. One that has no ID cannot answer a probe, so its join request counts as the answer |
 | A node was ready while the directory lacked a right half with two voters, which an old disk then stopped | Full redundancy needs a directory without gaps |
 | A voter stayed excluded for good, because the third one, on a copy from before its membership, could not vote | A probe from a voter without state ends the exclusion |
+| A waiting witness kept an append for later, reported a log without it to the restored leader, and then committed it | A kept message is dropped once its sender has restarted |

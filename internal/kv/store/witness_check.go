@@ -48,6 +48,8 @@ type witnessCheck struct {
 	// deferred is the last Raft message that arrived while the replica waited. Its sender would repeat it only after a timeout.
 	deferred       *envelope
 	deferredSender meta.Replica
+	// deferredStartEpoch identifies the sender's process. A later one may rely on a report that lacks the message's entries.
+	deferredStartEpoch meta.Epoch
 }
 
 // startWitnessChecks runs at the first epoch of the process.
@@ -220,7 +222,7 @@ func (r *localReplica) passCheck() {
 	if !c.isRecovered && r.search.Leader.ID != 0 {
 		r.sendToReplica(r.search.Leader, &envelope{kind: envelopeApplied})
 	}
-	if c.deferred != nil && !r.store.exclusions.isExcluded(c.deferredSender.NodeID) {
+	if sender := c.deferredSender.NodeID; c.deferred != nil && !r.store.exclusions.isExcluded(sender) && r.store.peers.getPeer(sender).startEpoch == c.deferredStartEpoch {
 		r.handleEnvelope(c.deferredSender, c.deferred)
 	}
 	c.deferred = nil
@@ -267,7 +269,7 @@ func (r *localReplica) admitEnvelope(sender meta.Replica, e *envelope) bool {
 	if e.kind == envelopeRaft {
 		deferred := *e
 		deferred.message.Entries = slices.Clone(e.message.Entries)
-		c.deferred, c.deferredSender = &deferred, sender
+		c.deferred, c.deferredSender, c.deferredStartEpoch = &deferred, sender, r.store.peers.getPeer(sender.NodeID).startEpoch
 	}
 	return e.kind == envelopeRemoved
 }

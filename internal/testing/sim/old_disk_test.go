@@ -171,6 +171,29 @@ func TestDelayedAppendOfALostProcessIsDropped(t *testing.T) {
 	})
 }
 
+// The append arrives while its receiver waits for its own witnesses, and that wait ends after the receiver has answered.
+func TestDeferredAppendOfALostProcessIsDropped(t *testing.T) {
+	runScenario(t, newParameters(3), func(s *scenario) {
+		backup := s.holder.copyDisk()
+		s.cutOneWay(s.holder, s.otherFollower, raftChannel, witnessOutage)
+		s.holdOneWay(s.otherFollower, s.follower, raftChannel, 10*time.Second)
+		s.holdOneWay(s.holder, s.follower, raftChannel, time.Second)
+		s.startPut(s.holder, 0)
+		s.runFor(20 * time.Millisecond)
+		s.cutOneWay(s.holder, s.follower, raftChannel, witnessOutage)
+		s.follower.restartAfter(0)
+		s.runFor(1100 * time.Millisecond)
+		s.cutOneWay(s.otherFollower, s.follower, raftChannel, witnessOutage)
+		s.holder.restoreUndetectably(backup)
+		// The holder exchanges reports with the follower, and starts a new term only afterwards.
+		s.cutOneWay(s.otherFollower, s.holder, raftChannel, 5*time.Second)
+		s.runFor(4 * time.Second)
+		s.cutOneWay(s.holder, s.follower, storeChannels, witnessOutage)
+		s.runFor(witnessOutage)
+		s.requireProgress()
+	})
+}
+
 func TestRollingRestartWithOneNodeDown(t *testing.T) {
 	for _, machineCount := range []int{3, 7} {
 		t.Run(fmt.Sprintf("%d nodes", machineCount), func(t *testing.T) {
