@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
 
@@ -89,6 +90,8 @@ func (e *Engine) newOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] /= 2
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
+	// A compaction cannot fit its blocks to its keys. These hold several of the longest, until a rewrite replaces them.
+	options.Levels[1].BlockSize, options.Levels[1].IndexBlockSize = 2*meta.MaxKeyBytes, 8*meta.MaxKeyBytes
 	options.EnsureDefaults()
 	return options
 }
