@@ -10,7 +10,7 @@ import (
 
 func TestReadFailsIfItsVersionIsCollectedBeforeItOpensStorage(t *testing.T) {
 	p := newParameters(3)
-	p.node.Store.Retention, p.node.Store.CacheBytes = time.Second, 4 << 10
+	p.node.Store.Retention, p.node.Store.CacheBytes = time.Second, 4<<10
 	runScenario(t, p, func(s *scenario) {
 		s.requirePut(s.holder)
 		read := meta.Read{Mode: meta.ReadExact, Timestamp: s.model.GetVersionTimestamp(0), Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}
