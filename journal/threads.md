@@ -52,6 +52,17 @@ A condition and a request ID are evaluated at apply, on every replica. The optio
 | **Load the inputs into a map that belongs to the Ready** | Always makes progress, and also spares the commit of the whole batch before each lookup |
 
 The load starts when the Ready is taken, so on a follower it overlaps the sync. A range applies nothing else meanwhile, so the map plus the
-entries' own writes is exact. A cached condition starts no task. A request ID always does, which costs it a hand-off; that price was not measured.
+entries' own writes is exact. A cached condition starts no task. A request ID always does.
 Finding such writes by decoding each entry twice took 5% of the thread, so their entries have a kind of their own. Tombstones of replicas, which a split reads, stay in memory.
 
+One run each on a quiet 8-core machine. The first load is 6,000 uniform writes a second, half of them conditional, to 1.5 M keys in 512 MiB, with the tables dropped
+from the page cache about twice a second. The second is 4,000 callers whose puts have a request ID, without injected delay.
+
+| Reads at apply | Cold: longest plain put, p99 | Cold: cores | Request IDs: writes/s | CPU µs per write |
+|---|---|---|---|---|
+| On the store's thread | 289 ms, 233 ms | 1.84 | 75,000 | 57 |
+| A goroutine and a posted task per range | 236 ms, 225 ms | 2.45 | 63,000 | 86 |
+| **One worker per pass, and more behind a load that has waited for 2 ms** | 242 ms, 225 ms | 2.28 | 88,000 | 57 |
+
+Cold conditional writes therefore cost a quarter more CPU time. This disk is fast, so the first row hides little. With the earlier, slower cache misses
+the same load gave plain puts a p99 of 593 ms before this change and 241 ms after.
