@@ -1,5 +1,7 @@
 # The read path
 
+The ring and the jumps that this entry describes were later [replaced](row-cache.md).
+
 A whole follower point read has a budget of about 2 µs of CPU, and a 100-row scan 30 µs. With all blocks cached, Pebble alone
 takes 8 to 30 µs for a point read. The roofline of an in-memory read is two dependent memory misses (index, then row),
 about 0.4 µs each on these machines, and that of a scan is copying 33 KB.
