@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -87,4 +88,18 @@ func TestDeletedVersionsExpireWithoutAnyScratchSpace(t *testing.T) {
 	requireEqual(t, errors.Is(err, engine.ErrNoSpace), true)
 	runMerge(t, s.NewExpiry(2, nil))
 	requireEqual(t, countEntries(t, storage, engine.PrefixHistory), 0)
+}
+
+// A fence before the cut would hide the rows that the expiry has just moved to the base.
+func TestPartialExpiryKeepsTheRestOfItsFences(t *testing.T) {
+	g := &generation{intervals: []keyInterval{{[]byte("a"), []byte("z")}}}
+	for _, span := range []meta.Span{{Start: []byte("a"), End: []byte("c")}, {Start: []byte("k"), End: []byte("p")}, {Start: []byte("x")}} {
+		g.fences = g.fences.withFence(fence{Span: span})
+	}
+	rest := g.cutBefore([]byte("m"), 0)
+	for key, expected := range map[string]bool{"b": false, "l": false, "m": true, "o": true, "q": false, "y": true} {
+		if _, isHidden := rest.fences.findFence([]byte(key)); isHidden != expected {
+			t.Errorf("key %q is hidden: %t, expected %t", key, isHidden, expected)
+		}
+	}
 }

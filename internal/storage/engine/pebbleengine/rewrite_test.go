@@ -72,7 +72,7 @@ func TestDeletionsFreeSpaceWithoutFurtherWrites(t *testing.T) {
 
 func TestLongKeysKeepTheIndexSmall(t *testing.T) {
 	t.Parallel()
-	const keyCount, keyBytes = 4000, 4096
+	const keyCount, keyBytes = 16000, 4096
 	padding := bytes.Repeat([]byte{'x'}, keyBytes)
 	for name, test := range map[string]struct {
 		makeKey       func(index int) []byte
@@ -81,7 +81,7 @@ func TestLongKeysKeepTheIndexSmall(t *testing.T) {
 		"different start": {func(index int) []byte { return append(makeBaseKey(index), padding...) }, keyCount * 20},
 		"different end": {func(index int) []byte {
 			return slices.Concat([]byte{engine.PrefixBase}, padding, []byte(formatKey(index)))
-		}, keyCount * keyBytes / 20},
+		}, keyCount * keyBytes / 80},
 	} {
 		e, _ := openEngine(t, vfs.NewMem())
 		measureIndex := func() (sizeBytes uint64) {

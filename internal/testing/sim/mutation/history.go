@@ -27,7 +27,7 @@ var historyMutations = []Mutation{
 		newEdit("storage/history/buffer_layer.go", "at < s.layer.cut.end && ", "")),
 	newMutation("History: a migration keeps versions that the log adds again", inPackage("storage/history", "TestMigrationKeepsWhatTheSavedStatesInclude"),
 		newEdit("storage/history/migration.go", " && current.Timestamp <= state.Threshold", "")),
-	newMutation("History: a partial expiry drops the fences of the rest", historyModel,
+	newMutation("History: a partial expiry drops the fences of the rest", inPackage("storage/history", "TestPartialExpiryKeepsTheRestOfItsFences"),
 		newEdit("storage/history/generation.go", "rest.fences = rest.fences.withFence(f)", "")),
 	newMutation("History: an expiry ignores the free space", inPackage("storage/history", "TestExpiryOnAFullDiskNeedsLittleScratchSpace"),
 		newEdit("storage/history/merge.go", "max(s.storage.GetFreeBytes()/2, s.config.BufferBytes)", "math.MaxInt64")),
