@@ -73,7 +73,7 @@ func (p *process) observeClock() {
 			c.timeline.ExcuseStaleness(s.now + s.parameters.node.System.LivenessTTL)
 		}
 		s.tracef("%v: the cluster time starts an era at true time %+v", p.machine, offset)
-		c.eras[reading.Era], c.era = true, reading.Era
+		c.eras[reading.Era], c.era, c.offset = true, reading.Era, offset
 	}
 	if reading.Era == c.era && reading.Notice > 0 && s.now >= p.machine.clock.unreliableUntil {
 		c.offset = offset
