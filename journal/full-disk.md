@@ -45,3 +45,17 @@ One run each, `--memory 256MiB`, on a shared and busy machine; the read rates va
 | End | Of 8 KiB, with index blocks of 32 KiB (chosen) | 36 s | 2,200 to 3,500 | 101 MiB | 242 MiB |
 
 The larger blocks cost an uncached lookup of a short key in a compacted table about 1.5 µs: 9.1 to 12.8 µs, against 7.5 to 11.9.
+
+## Bulk loads and the migration
+
+One node with `--memory 256MiB`, rows of 1 KiB through gRPC, one run each. The two random loads ran side by side on an overloaded machine, so only their CPU time and bytes compare well.
+
+| Load | Build | Time | CPU | Read from files | Peak resident size | Refusals |
+|---|---|---|---|---|---|---|
+| 3 M random keys, `--retention 24h` | Before | 358 s | 669 s | 45 GiB | 253 MiB | 1.3 M |
+| The same | After, ending with 31 generations | 218 s | 323 s | 15 GiB | 235 MiB | None |
+| Ascending keys | Before | 1.5 M not finished in 4 minutes; 0.5 GiB written | | | | Not counted |
+| The same, `--retention 60s` | After | 3 M not finished in 4 minutes; 1.7 GiB written | | | | The heap limiter refuses most attempts. **The cause is not known** |
+
+The migration of a directory of 1,074 MiB took about 5 s, at most 1,856 MiB of disk and 222 MiB of memory, including the start that followed.
+It was killed seven times, after 0.1 to 5 s, and then finished. Of 15,511 sampled keys, 5.8% were absent, which matches the 5.9% whose puts the old build had refused; the keys were not compared one by one.
