@@ -55,7 +55,10 @@ One node with `--memory 256MiB`, rows of 1 KiB through gRPC, one run each. The t
 | 3 M random keys, `--retention 24h` | Before | 358 s | 669 s | 45 GiB | 253 MiB | 1.3 M |
 | The same | After, ending with 31 generations | 218 s | 323 s | 15 GiB | 235 MiB | None |
 | Ascending keys | Before | 1.5 M not finished in 4 minutes; 0.5 GiB written | | | | Not counted |
-| The same, `--retention 60s` | After | 3 M not finished in 4 minutes; 1.7 GiB written | | | | The heap limiter refuses most attempts. **The cause is not known** |
+| The same, `--retention 60s` | After | 3 M not finished in 4 minutes; 1.7 GiB written | | | | The heap limiter refuses most attempts |
+
+Each split copies all retry records to both halves, and under ascending keys the left half kept its copy until its next maintenance visit, up to 30 s later.
+The halves now release them as they expire. In 35 s, side by side, that raised the rate from 6,400 to 15,000 rows a second. The heap limiter still refuses a third of the attempts, since the copies remain until they expire.
 
 The migration of a directory of 1,074 MiB took about 5 s, at most 1,856 MiB of disk and 222 MiB of memory, including the start that followed.
 It was killed seven times, after 0.1 to 5 s, and then finished. Of 15,511 sampled keys, 5.8% were absent, which matches the 5.9% whose puts the old build had refused; the keys were not compared one by one.

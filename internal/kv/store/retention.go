@@ -1,9 +1,11 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 const (
@@ -23,6 +25,8 @@ type retainer struct {
 	// visits is in order of dueAt.
 	visits      []maintenanceVisit
 	expiryScans scanQueue
+	// splitHalves lists the halves of recent splits, each until the time by which its copies of the retry records have expired.
+	splitHalves []maintenanceVisit
 }
 
 type maintenanceVisit struct {
@@ -48,8 +52,24 @@ func (r *localReplica) scheduleMaintenance() {
 	s.retention.visits = append(s.retention.visits, maintenanceVisit{replica: r, dueAt: s.now.Add(max(interval, time.Millisecond))})
 }
 
+// watchSplitHalves releases the retry records of replicas as they expire. A split copies them all, and under
+// ascending keys the left half gets no further write, so a copy per split would wait for the next visit.
+func (s *Store) watchSplitHalves(halves ...*localReplica) {
+	for _, r := range halves {
+		s.retention.splitHalves = append(s.retention.splitHalves, maintenanceVisit{replica: r, dueAt: s.now.Add(meta.MaxNonceLifetime)})
+	}
+}
+
 func (s *Store) runMaintenance() {
 	retention := &s.retention
+	retention.splitHalves = slices.DeleteFunc(retention.splitHalves, func(visit maintenanceVisit) bool {
+		r := visit.replica
+		if r.isDestroyed || !r.isInstalled() {
+			return true
+		}
+		r.machine.Retries.ReleaseExpired(r.getClosed())
+		return r.machine.Retries.IsEmpty() || s.now > visit.dueAt
+	})
 	for count := 0; count < maxMaintenanceVisits && len(retention.visits) > 0 && retention.visits[0].dueAt <= s.now; count++ {
 		r := retention.visits[0].replica
 		retention.visits[0], retention.visits = maintenanceVisit{}, retention.visits[1:]

@@ -65,6 +65,7 @@ func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *repl
 	r.handleDescriptorChange(previous)
 	r.sampler = nil
 	right.scheduleMaintenance()
+	s.watchSplitHalves(r, right)
 	right.unmeasuredBytes = r.unmeasuredBytes
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
 		right.search.RecordLeader(holder, s.now)
