@@ -55,6 +55,7 @@ func (p *process) runRecovery(ctx context.Context, front *frontend, view *system
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, stopped.Store.Close()) }()
 	if staged == nil || staged.Generation != p.directory.GetGeneration() {
 		if staged, err = p.waitForCommit(ctx, front, stopped, staged); err != nil {
 			return err
