@@ -58,6 +58,7 @@ More wrong answers came from further seeds, from reading the oracle's excuses, a
 |---|---|
 | A node missed a step of 1 s, and led after both others had restarted. Elapsed time had carried its clock past the last heartbeat, so it set the time back (2 of 30,000 seeds) | A clock continues the time only if its notice covers the last committed heartbeat. Any other is only a lower bound |
 | That fix let a delayed report set such a leader's own time back (2 of 45,000 seeds) | Its own time is a lower bound too |
+| A restarted leader started 1.8 s behind, at the only running node's delayed report (1 of 170,000 seeds) | It waits a second for a later report if any wall clock is ahead of that one. Two delayed reports in a row would still set it back until the next prompt one |
 | A first sample that a pause had delayed by 1 s confirmed a clock that was 750 ms behind, because the initial guess of the round trip counted as measured (1 of 30,000 seeds) | Only a measured round trip narrows a sample's bounds |
 | A majority restarted on fast clocks while another node was cut off. The new time was a step without notice, which the oracle excused | The start waits for all nodes, or for one TTL. Only slow clocks are still excused |
 | A suspended node resumed with its old notice, and set a client back by 6 s, although the client's own clock had run | A client accepts an earlier time only after its notice has been renewed |

@@ -196,6 +196,10 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	var start hlc.Timestamp
 	switch {
 	case k.isPlausible(times.recent):
+		// A report that is behind a wall clock may have been delayed, and then the next one is prompt.
+		if k.walls[len(k.walls)-1].Sub(times.recent) > k.maxOffset && now.Sub(k.startedAt) < k.ttl/3 {
+			return
+		}
 		start = times.recent
 	case (len(k.walls) < nodeCount || 2*agreeingCount <= nodeCount) && now.Sub(k.startedAt) < k.ttl:
 		return

@@ -24,6 +24,8 @@ var clockMutations = []Mutation{
 		newEdit("base/hlc/cluster_clock.go", "roundTrip-c.getOneWayDelayLocked()", "roundTrip-c.shortestRoundTrip/2")),
 	newMutation("A delayed report sets a new leader's time back", inPackage("cluster/liveness", "TestDelayedReportDoesNotSetTheLeaderBack"),
 		newEdit("cluster/liveness/timekeeper.go", "start = max(start, own.Time)", "")),
+	newMutation("A restarted leader starts at a delayed report", inPackage("cluster/liveness", "TestTimekeeperStart"),
+		newEdit("cluster/liveness/timekeeper.go", "< k.ttl/3 {", "< 0 {")),
 	newMutation("A suspended node sets a client's clock back", inPackage("base/hlc", "TestClientFollowsAnEarlierTimeOnlyAfterItsNoticeIsRenewed"),
 		newEdit("base/hlc/cluster_clock.go", " || c.isFromStoppedClock(sample, latest, now)", "")),
 	newMutation("A restarted node with a slow clock ignores its closed timestamps", inPackage("testing/sim", "TestRestartedNodeCountsItsUptimeFromItsClosedTimestamps"),
