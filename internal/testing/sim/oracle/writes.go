@@ -16,6 +16,8 @@ type WriteCall struct {
 	startIndex int
 	// committedAt is zero until the write commits.
 	committedAt hlc.Timestamp
+	// committedIn is the range as it was then.
+	committedIn *meta.Descriptor
 	isRefused   bool
 }
 
@@ -57,7 +59,7 @@ func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
 		"a write to key %s commits at %d, not above its sender's acknowledged write at %d", c.key, timestamp, write.PreviousCommit)
 	Require(!write.HasCondition || write.IfTimestamp == previous.getVisibleTimestamp(),
 		"a write to key %s with if_timestamp %d commits over version %d", c.key, write.IfTimestamp, previous.getVisibleTimestamp())
-	c.committedAt = timestamp
+	c.committedAt, c.committedIn = timestamp, c.model.GetRange(c.key).Descriptor
 }
 
 // IsInHistory reports whether the write has committed, and no recovery has dropped it.
@@ -70,6 +72,12 @@ func (c *WriteCall) IsInHistory() bool {
 func (c *WriteCall) CheckAcknowledgement(timestamp hlc.Timestamp, descriptor *meta.Descriptor) {
 	Require(timestamp == c.committedAt, "P1: the write of %q to key %s is acknowledged at %d, and committed at %d",
 		c.write.Value, c.key, timestamp, c.committedAt)
+	// The reply may be delivered after a later change of the voters.
+	Require(c.isAppliedOnMajority(descriptor) || c.isAppliedOnMajority(c.committedIn),
+		"P1: the write to key %s at %d is acknowledged before a majority of %v has applied it", c.key, timestamp, descriptor.Replicas)
+}
+
+func (c *WriteCall) isAppliedOnMajority(descriptor *meta.Descriptor) bool {
 	// A joint configuration is two configurations, each of which lacks one of the voters, unless a sole voter is joined by all others.
 	omissions := []func(meta.ReplicaID) bool{
 		func(id meta.ReplicaID) bool { return id == descriptor.Incoming },
@@ -84,13 +92,15 @@ func (c *WriteCall) CheckAcknowledgement(timestamp hlc.Timestamp, descriptor *me
 			if member.IsLearner || isOmitted(member.ID) {
 				continue
 			}
-			if voterCount++; c.model.keys[c.key].closedByNode[member.NodeID] >= timestamp {
+			if voterCount++; c.model.keys[c.key].closedByNode[member.NodeID] >= c.committedAt {
 				appliedCount++
 			}
 		}
-		Require(2*appliedCount > voterCount, "P1: the write to key %s at %d is acknowledged when %d of %d voters have applied it",
-			c.key, timestamp, appliedCount, voterCount)
+		if 2*appliedCount <= voterCount {
+			return false
+		}
 	}
+	return true
 }
 
 // CheckRefusal checks the final refusal of a call, after which the write must never commit.
