@@ -169,6 +169,24 @@ func TestRecoverFromTheLastRegion(t *testing.T) {
 }
 
 // TestRecoverFinishesAfterCrashes has no member of the system group left, and ranges without a survivor.
+func TestSurvivorKeepsRunningAfterItGivesUpAReplica(t *testing.T) {
+	t.Parallel()
+	// The small memory makes the nodes write the sample to tables.
+	cluster := clustertest.Start(t, localcluster.Config{
+		NodeCount: 3, MemoryBytes: 256 << 20, Sample: localcluster.Sample{KeyCount: 40_000, RangeCount: 2, ValueBytes: 1000},
+	})
+	processes := cluster.ListProcesses()
+	current, lagging, lost := processes[0], processes[1], processes[2]
+	cli := newCLI(t, current.GetNode())
+	testkit.RequireNoError(t, lagging.Kill())
+	for _, key := range []string{"a", "z"} {
+		cli.waitForOutput("", "put", key, "value")
+	}
+	testkit.RequireNoError(t, errors.Join(lost.Kill(), current.Kill(), current.Restart(), lagging.Restart()))
+	cli.waitForOutput("Recovered", "recover", "--lost-regions", string(lost.GetNode().Region), "--confirm-stopped")
+	cli.waitForOutput("value", "get", "z", "--staleness", "3s", "--route", "local", "--host", lagging.GetNode().Address)
+}
+
 func TestRecoverFinishesAfterCrashes(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()

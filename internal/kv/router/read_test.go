@@ -194,13 +194,19 @@ func TestRangeThatLeftAllCachedNodesIsFound(t *testing.T) {
 	expectEqual(t, "node", getKey(t, db, "k", stale).ServedBy.NodeID, 6)
 }
 
+// A refresh in the background can overtake one read, so the test has several clients.
 func TestFirstReadReachesANodeThatJoinedAfterDial(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"a", "b", "c", "c"}})
 	cluster.GetNode(4).SetListed(false)
-	db := dialNode(t, cluster, 3)
+	var clients []*router.Client
+	for range 30 {
+		clients = append(clients, dialNode(t, cluster, 3))
+	}
 	cluster.GetNode(4).SetListed(true)
 	cluster.MoveReplicas("", 1, 2, 4)
-	expectEqual(t, "node", getKey(t, db, "k", stale).ServedBy.NodeID, 4)
+	for _, db := range clients {
+		expectEqual(t, "node", getKey(t, db, "k", stale).ServedBy.NodeID, 4)
+	}
 }
 
 func TestWarmCacheAndListRangesUseTheNearestMember(t *testing.T) {
