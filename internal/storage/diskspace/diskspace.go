@@ -22,8 +22,8 @@ import (
 const (
 	// CategoryOptional may use the space of the ballast.
 	CategoryOptional vfs.DiskWriteCategory = "optional"
-	// categoryCompaction is Pebble's. It does not fit its compactions to the free space, so they leave the ballast alone.
-	categoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
+	// CategoryCompaction is Pebble's. It does not fit its compactions to the free space, so they leave the ballast alone.
+	CategoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 const (
@@ -116,7 +116,7 @@ func IsNoSpace(err error) bool {
 // runWrite runs an operation that allocates sizeBytes, and can be repeated after it has failed.
 func (fs *FS) runWrite(category vfs.DiskWriteCategory, sizeBytes int, operation func() error) error {
 	switch category {
-	case categoryCompaction:
+	case CategoryCompaction:
 		return fs.runCompactionWrite(int64(sizeBytes), operation)
 	case CategoryOptional:
 		if requiredBytes := int64(sizeBytes) + fs.config.BallastBytes/reserveDivisor; !fs.hasFreeBytes(requiredBytes) && !fs.releaseBallast() {

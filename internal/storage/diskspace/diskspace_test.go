@@ -99,7 +99,7 @@ func TestRequiredWriteUsesTheBallastAndThenWaits(t *testing.T) {
 }
 
 func TestOptionalWritesLeaveSpaceForRequiredOnes(t *testing.T) {
-	for category, expectedBytes := range map[vfs.DiskWriteCategory]int64{CategoryOptional: 2750, categoryCompaction: 1500} {
+	for category, expectedBytes := range map[vfs.DiskWriteCategory]int64{CategoryOptional: 2750, CategoryCompaction: 1500} {
 		_, _, table := createFile(t, category, 2*ballastBytes)
 		var err error
 		for err == nil {

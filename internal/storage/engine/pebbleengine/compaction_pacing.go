@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
 
 const (
-	// categoryCompaction is how Pebble marks the tables that its compactions create.
-	categoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
 	// A disk that takes longer than maxIdleWriteDuration for Options.BytesPerSync has a queue, in which the log's syncs wait too.
 	// The compaction then pauses for pauseFactor times the excess.
 	maxIdleWriteDuration = 10 * time.Millisecond
@@ -27,7 +27,7 @@ type pacingFS struct {
 
 func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || category != categoryCompaction {
+	if err != nil || category != diskspace.CategoryCompaction {
 		return file, err
 	}
 	return pacedTable{file, fs.engine}, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -17,10 +18,10 @@ func TestOnlyCompactionsOnABusyDiskPause(t *testing.T) {
 		isUrgent               bool
 		latency, expectedPause time.Duration
 	}{
-		"idle disk":    {categoryCompaction, false, time.Millisecond, 0},
-		"busy disk":    {categoryCompaction, false, 10 * time.Millisecond, 160 * time.Millisecond},
-		"stalled disk": {categoryCompaction, false, time.Minute, maxPause},
-		"backlog":      {categoryCompaction, true, time.Second, 0},
+		"idle disk":    {diskspace.CategoryCompaction, false, time.Millisecond, 0},
+		"busy disk":    {diskspace.CategoryCompaction, false, 10 * time.Millisecond, 160 * time.Millisecond},
+		"stalled disk": {diskspace.CategoryCompaction, false, time.Minute, maxPause},
+		"backlog":      {diskspace.CategoryCompaction, true, time.Second, 0},
 		"checkpoint":   {vfs.WriteCategoryUnspecified, false, time.Second, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -250,7 +251,7 @@ type blockingFS struct {
 }
 
 func (fs blockingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == categoryCompaction {
+	if category == diskspace.CategoryCompaction {
 		<-fs.released
 	}
 	return fs.FS.Create(name, category)
