@@ -102,8 +102,14 @@ func TestCopyOfASoleNodeWaitsForItsJoinAddresses(t *testing.T) {
 
 func TestCopyOfASoleNodeIsSetAsideWhenAnotherNodeReachesIt(t *testing.T) {
 	nodes := growFromACopy(t)
-	restored := nodes[0].startNode()
-	waitUntilReady(restored)
+	restored := nodes[0]
+	// Each start raises its terms, until they are above those of the other nodes.
+	for range 6 {
+		waitUntilReady(restored.startNode())
+		restored.putValue("a", "diverged")
+		stopNodes(restored)
+	}
+	waitUntilReady(restored.startNode())
 	nodes[1].startNode()
 	nodes[2].startNode()
 	testkit.WaitUntil(t, testTimeout, "the copy is set aside", func() bool {

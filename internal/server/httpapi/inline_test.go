@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type inlineClient struct {
 	t      *testing.T
 	server *http.Server
 	reader *bufio.Reader
+	// isIdle is false while net/http has a request. Its background read would then take the first byte of the next.
+	isIdle *atomic.Bool
 }
 
 // dialInline returns a connection that has had its first request. A response tells which path served it, and its query.
@@ -54,6 +57,11 @@ func dialInline(t *testing.T, wait func(context.Context)) inlineClient {
 		_, _ = fmt.Fprint(w, map[bool]string{true: "inline ", false: "server "}[isInline], r.URL.RawQuery)
 	})}
 	EnableAdmission(server)
+	isIdle, handleState := new(atomic.Bool), server.ConnState
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		handleState(conn, state)
+		isIdle.Store(state == http.StateIdle)
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.RequireNoError(t, err)
 	limiter := admission.NewLimiter(admission.Config{SlotCount: 8, SpareCount: 8, Registerer: prometheus.NewRegistry()})
@@ -62,9 +70,15 @@ func dialInline(t *testing.T, wait func(context.Context)) inlineClient {
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _, _ = conn.Close(), server.Close() })
 	_ = conn.SetDeadline(time.Now().Add(30 * time.Second))
-	client := inlineClient{conn, t, server, bufio.NewReader(conn)}
+	client := inlineClient{conn, t, server, bufio.NewReader(conn), isIdle}
 	client.expectResponses(simpleGet, "200 server key=a")
+	client.waitUntilIdle()
 	return client
+}
+
+func (c inlineClient) waitUntilIdle() {
+	c.t.Helper()
+	testkit.WaitUntil(c.t, 30*time.Second, "the connection is idle", c.isIdle.Load)
 }
 
 func (c inlineClient) expectResponses(input string, expectedPrefixes ...string) {
@@ -85,8 +99,10 @@ func TestOnlyWholeSimpleGetsAreServedInline(t *testing.T) {
 	client := dialInline(t, nil)
 	client.expectResponses(simpleGet, "200 inline key=a")
 	client.expectResponses(simpleGet+simpleGet, "200 server key=a", "200 server key=a")
+	client.waitUntilIdle()
 	client.expectResponses(simpleGet, "200 inline key=a")
 	client.expectResponses("GET /v1/get?body HTTP/1.1\r\nHost: node\r\nContent-Length: 4\r\n\r\n\r\n\r\n", "200 server body")
+	client.waitUntilIdle()
 	client.expectResponses(simpleGet, "200 inline key=a")
 
 	// What looks like a get is the rest of a request whose start net/http has buffered or parsed.

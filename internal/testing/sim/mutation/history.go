@@ -23,7 +23,7 @@ var historyMutations = []Mutation{
 		newEdit("storage/history/flush.go", "newTableWriter(ingestion, baseFormat{}, fences).finishTables()", "")),
 	newMutation("History: a join drops its fences", historyModel,
 		newEdit("storage/history/merge.go", "if m.isExpiry {\n\t\toutputFences", "if true {\n\t\toutputFences")),
-	newMutation("History: a cursor sees records that were committed after it opened", historyModel,
+	newMutation("History: a cursor sees records that were committed after it opened", inPackage("storage/history", "TestCursorIgnoresRecordsThatALaterCursorHasSorted"),
 		newEdit("storage/history/buffer_layer.go", "at < s.layer.cut.end && ", "")),
 	newMutation("History: a migration keeps versions that the log adds again", inPackage("storage/history", "TestMigrationKeepsWhatTheSavedStatesInclude"),
 		newEdit("storage/history/migration.go", " && current.Timestamp <= state.Threshold", "")),
