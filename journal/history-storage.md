@@ -72,6 +72,25 @@ A retention of a day leaves thousands of checkpoints. Above 32 generations, a no
 A test that counts rewritten bytes showed each version being rewritten 20 times, because the joined generation kept being the smallest neighbour of the newest.
 The present policy joins the window whose largest member is the smallest share of its sum, which makes the rewrites logarithmic.
 
+## After a bulk load
+
+`benchmarks/steady --profile dense` loads 11 GB into nine nodes that share one disk, and then runs the customer's whole load. Two minutes later the load's generations expire.
+Their merges overlap, so Pebble compacts most of the base again, in up to 36 streams at once. One run each, measured from 125 to 255 s after the load, on 32 cores:
+
+| Build | Failed of 15.6 M writes and 195 M reads | Write p99 | Read p99 | Cores |
+|---|---|---|---|---|
+| 26c337c | 21.7 M | Timeout | 6.1 s | 17.3 |
+| 4da50b9: the rows fit the cache, and a miss blocks no connection | 2.1 M writes | Timeout | 6.5 ms | 9.4 |
+| 4487ea8: a compaction pauses while the disk has a queue | 117,000 | 849 ms | 6.7 ms | 8.7 |
+
+Other changes landed between these builds. In the second run, up to 39 threads waited for the disk for 45 s. Once the compactions had ended, the load wrote 240 to 310 MB a second.
+
+My first guess was the base's steady write amplification: the written tenth of a node's keys is 380 MB, and Pebble's first level holds 256. In a benchmark of one such node,
+`LBaseMaxBytes` of 1 GiB gave 24,693 MiB of writes after ten merges, against 24,412, and 2 GiB was no better at the sixth. The load's own rows are the cost, and it is paid once.
+
+So the disk's queue is the problem, not the bytes. A compaction now waits for each 2 MiB that it writes, and pauses for 16 times the excess over 10 ms, unless level 0 is far behind.
+Merges and checkpoints are not paced, which is probably why writes still fail there.
+
 ## What it costs
 
 - The disk holds up to two retention periods of history instead of one.
