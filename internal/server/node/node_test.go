@@ -97,9 +97,9 @@ func TestInboxIsBoundedPerChannel(t *testing.T) {
 	config.InboxBytes = 10_000
 	n := openSingleNode(t, config)
 	for range 100 {
-		n.Deliver(2, meta.ChannelRaft, make([]byte, 1000))
+		n.Deliver(1, meta.ChannelRaft, make([]byte, 1000))
 	}
-	n.Deliver(2, meta.ChannelSnapshot, make([]byte, 20_000))
+	n.Deliver(1, meta.ChannelSnapshot, make([]byte, 20_000))
 	if queued := n.queuedBytes[meta.ChannelRaft].Load(); queued < 9000 || queued > config.InboxBytes {
 		t.Errorf("the Raft inbox holds %d bytes, expected just below %d", queued, config.InboxBytes)
 	}
@@ -114,7 +114,7 @@ func TestRaftIntakeIsBoundedBetweenSyncs(t *testing.T) {
 	n := openSingleNode(t, config)
 	for round := range int64(2) {
 		for range 100 {
-			n.Deliver(2, meta.ChannelRaft, make([]byte, 1000-messageOverheadBytes))
+			n.Deliver(1, meta.ChannelRaft, make([]byte, 1000-messageOverheadBytes))
 		}
 		if queued, expected := n.queuedBytes[meta.ChannelRaft].Load(), (round+1)*config.IntakeBytes; queued != expected {
 			t.Fatalf("%d bytes are accepted after %d syncs, expected %d", queued, round, expected)
