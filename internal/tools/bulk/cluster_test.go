@@ -129,8 +129,11 @@ func TestExportOutlastsRetentionAndANodeFailure(t *testing.T) {
 	cluster, database := startCluster(t, localcluster.Config{
 		NodeCount: 3, Sample: localcluster.Sample{RangeCount: 60, KeyCount: keyCount}, NodeArguments: []string{"--retention", retention.String()},
 	})
-	ctx, expected := clustertest.NewContext(t), scanAll(t, database)
-	collectedTimestamp := database.ReadClock().Add(-time.Second)
+	// A threshold rises only while there are versions to collect, so this write precedes the hold.
+	ctx := clustertest.NewContext(t)
+	written, err := database.Put(ctx, fmt.Appendf(nil, "shipment/%010d", keyCount-1), []byte("last"), client.WriteOptions{})
+	testkit.RequireNoError(t, err)
+	expected, collectedTimestamp := scanAll(t, database), written-1
 
 	// The export reads only a few partitions ahead of this pipe.
 	reader, writer := io.Pipe()
