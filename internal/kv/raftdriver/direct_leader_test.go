@@ -88,6 +88,7 @@ func drawLeaderInput(t *rapid.T, actual, expected *electedLeader) func(*electedL
 	case "heartbeat":
 		match := expected.group.BuildReport(meta.ReplicaID(id)).Acknowledged.Index
 		return func(l *electedLeader) {
+			delete(l.wasPaused, id)
 			l.group.SendHeartbeats()
 			l.group.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: id, Term: electedTerm, Index: uint64(match)})
 			l.group.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: id, Term: electedTerm})

@@ -198,7 +198,17 @@ func TestSmallSnapshotDoesNotWaitForALargeOne(t *testing.T) {
 func TestBrokenTransferFreesItsMemoryAtOnce(t *testing.T) {
 	for name, breakTransfer := range map[string]func(*Receiver){
 		"failed sender": func(r *Receiver) { r.AbandonTransfers(senderID) },
-		"lost piece":    func(r *Receiver) { r.HandleMessage(senderID, &Message{kind: kindPiece, sequence: 2}) },
+		"lost piece": func(r *Receiver) {
+			var replies []messageKind
+			r.Send = func(_ meta.NodeID, payload []byte) {
+				reply, err := DecodeMessage(payload)
+				testkit.RequireNoError(t, err)
+				replies = append(replies, reply.kind)
+			}
+			if r.HandleMessage(senderID, &Message{kind: kindPiece, sequence: 2}); !slices.Equal(replies, []messageKind{kindRefuse}) {
+				t.Errorf("piece 2 after the offer gets replies of the kinds %v, expected one refusal", replies)
+			}
+		},
 	} {
 		r, unaffected := &newPair(t, 0, 1<<20, 1<<20).receiver, &incoming{sender: 3}
 		r.transfers = []*incoming{{sender: senderID}, unaffected}

@@ -110,10 +110,13 @@ func TestIdleLogDoesNotGrowAndKeepsItsCounter(t *testing.T) {
 }
 
 func TestSyncsDuringASyncShareOneWriteAndCompleteInOrder(t *testing.T) {
-	var syncCount atomic.Int64
+	var syncCount, writeCount atomic.Int64
 	var isBlocking atomic.Bool
 	blocked, released := make(chan struct{}), make(chan struct{})
 	log := openLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && isBlocking.Load() {
+			writeCount.Add(1)
+		}
 		if op.Kind == errorfs.OpFileSyncData && isBlocking.Load() && syncCount.Add(1) == 1 {
 			close(blocked)
 			<-released
@@ -132,8 +135,9 @@ func TestSyncsDuringASyncShareOneWriteAndCompleteInOrder(t *testing.T) {
 	}
 	close(released)
 	completed.Wait()
-	if syncCount.Load() != 2 || !slices.IsSorted(order) {
-		t.Fatalf("%d writes, expected 2; completion order %v", syncCount.Load(), order)
+	// The third write is the zero fill that extends the file.
+	if syncCount.Load() != 2 || writeCount.Load() != 3 || !slices.IsSorted(order) {
+		t.Fatalf("%d syncs and %d writes, expected 2 and 3; completion order %v", syncCount.Load(), writeCount.Load(), order)
 	}
 }
 
