@@ -59,7 +59,9 @@ func (c *timeChecker) hasLeaderStepped(era hlc.Era) bool {
 func (p *process) observeClock() {
 	s, reading := p.machine.simulation, p.readClock()
 	c, offset := &s.time, reading.Time.Sub(s.readTrueTime())
-	if reading.Era != 0 && !c.eras[reading.Era] {
+	// A restarted leader can start at the same time as an earlier one that committed no heartbeat.
+	isRepeated := reading.Era == c.era && p.node.Member.GetLeader() == p.nodeID && !slices.Contains(c.continuing, p)
+	if reading.Era != 0 && (!c.eras[reading.Era] || isRepeated) {
 		switch {
 		case c.eras == nil:
 			c.eras = map[hlc.Era]bool{}

@@ -39,6 +39,8 @@ type disaster struct {
 	failurePercent int
 	// isCommandDead makes the remaining calls of the current attempt fail.
 	isCommandDead bool
+	// canLoseMore allows further losses between the attempts.
+	canLoseMore bool
 }
 
 // runDisaster loses nodes at the end of a fault phase, when replicas differ most, and recovers.
@@ -53,7 +55,7 @@ func (s *simulation) runDisaster() {
 // recoverFromLoss loses about lossPercent of the nodes, and recovers. It demands progress from the survivors,
 // and again with new nodes on the lost machines. It does nothing and returns false if no node can survive.
 func (s *simulation) recoverFromLoss(lossPercent int) bool {
-	d := &disaster{simulation: s, suspended: map[*machine]*suspendedMachine{}}
+	d := &disaster{simulation: s, suspended: map[*machine]*suspendedMachine{}, canLoseMore: lossPercent > 0}
 	formerlyRetired := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.isRetired })
 	if !d.loseMachines(lossPercent) {
 		return false
@@ -128,7 +130,7 @@ func (d *disaster) loseAnotherMachine() {
 	survivors := d.listSurvivors()
 	m := drawElement(d.random, survivors...)
 	isReplaceable := slices.ContainsFunc(survivors, func(other *machine) bool { return other != m && other.disk.generation >= m.disk.generation })
-	if isReplaceable && d.random.drawChance(d.failurePercent) {
+	if isReplaceable && d.random.drawChance(d.failurePercent) && d.canLoseMore {
 		d.loseMachine(m)
 	}
 }
