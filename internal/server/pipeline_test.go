@@ -10,6 +10,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -250,9 +251,17 @@ func checkPipelineMessages(n limitedNode) {
 	expectPrefix(t, p.runCall(newBatch(200_000, 0)), "invalid_argument")
 
 	// Replies beyond the share fail one by one, and the stream continues.
+	metrics, readCounter := n.dialHTTP(), regexp.MustCompile(`tidemark_reads_total{.*} (\d+)`)
+	countReads := func() (total int) {
+		for _, match := range readCounter.FindAllStringSubmatch(metrics.sendRequest(formatGet("/metrics")), -1) {
+			count, _ := strconv.Atoi(match[1])
+			total += count
+		}
+		return total
+	}
+	earlierCount := countReads()
 	p.sendCalls(newGetEachCall(0, largeGet.GetOptions(), slices.Repeat([]string{"large"}, 60)...))
-	metrics, overTenMegabytes := n.dialHTTP(), regexp.MustCompile(`tidemark_request_bytes{protocol="gateway"} [0-9.]+e\+07`)
-	testkit.WaitUntil(t, testTimeout, "unread replies fill the share", func() bool { return overTenMegabytes.MatchString(metrics.sendRequest(formatGet("/metrics"))) })
+	testkit.WaitUntil(t, testTimeout, "all reads are served, and their replies unread", func() bool { return countReads() >= earlierCount+60 })
 	codes := map[string]bool{}
 	for _, reply := range p.receiveReplies(60) {
 		codes[reply.GetError().GetCode()] = true
