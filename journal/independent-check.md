@@ -4,6 +4,7 @@
 [audit](../audit) was written from the requirements and the documentation, by a separately instructed model that wrote none of the product and read neither of those checkers.
 The product's source was read afterwards, to plant defects and to explain findings.
 Another separately instructed model, which read no implementation at all, extended it for the [second check](#second-check), and further ones for the [third](#third-check) and the [fourth](#fourth-check).
+The [sixth](#sixth-check) added the promises about clocks, old disks and disasters, and replaced the rows below that they outdate.
 
 ## The promises, and how each is checked
 
@@ -290,3 +291,64 @@ The weaknesses listed under the fourth check remain.
 a follower's commit index, had only a randomized test, which passed without the defence in 5 of 3,000 further runs. It now has a fixed case (5aa1d08), which catches it.
 On 0b9e1ac the [hour of faults](fault-tests.md#results) passed, as did eight minutes on a build without cgo, and 27 of the 28 scenarios at `--duration 2m`. `retention` failed at that duration: its first
 collection came after 100 s, so disk and memory were still growing. At its default of five minutes, with the same seed, it passed.
+
+## Sixth check
+
+The promises had grown: no answer depends on a clock, a request ID has no window, and no single old disk loses a write. A separately instructed model, which wrote none of those fixes,
+extended the audit. It read the product's source only to explain findings.
+
+| Promise | Fault | Check on the record |
+|---|---|---|
+| An old disk never votes or answers | Two replicas commit without the third. One fails; the other returns on an old disk, with the third. Also with a restart of all nodes, and with a copy from a cluster of one node | P1, P2, P5 |
+| A restarted node waits for a lost one until `decommission` | One node, or all, restart just after a disk is lost | Recovery within a minute of the manual's steps |
+| An acknowledgement survives one disk in a new or growing cluster | A disk is erased at the first acknowledgement after `init`, or after the third node has joined | P1, and recovery |
+| Missed splits lose no range | 40 splits and a truncated log behind an isolated replica, a low disk, then a lost one | The same |
+| A request ID takes effect once | Opaque IDs and UUIDv7 (some an hour off), repeated until they settle and up to 3 minutes later; pauses of 68 s | One result. In a healthy phase, a repeat is never `outcome_unknown` |
+| No write starts after its caller has gone | A gateway is paused for 68 s | A put with an unknown outcome replaces no version that was sent 2 s after its last timeout |
+| One caller's writes rise | All | Each commit is above every earlier acknowledgement of its Go client or node, also across that node's restarts |
+| No clock step hides, expires or stops anything | Any number of clocks, from -1 h to +48 h; for seconds, for good, across a restart, and during an election | Staleness and retention in elapsed time. Reads and writes continue through every node, which keeps its epoch |
+| Strong reads depend on no clock | A leaseholder, the system leader or a region is suspended with its monotonic clock | P5 |
+| Clients cannot starve a node | Stalled readers and senders, oversized URLs and batches, 64 callers with 15 MiB each, 5,000 connections | Resident memory within the manual's limit. Except under the large batches, other requests continue, also through that node |
+| The last region gives its data back | Two regions are lost; the survivors may restart | The export has every write from 3 s before the loss. `recover` reports such a timestamp, keeps each key's version at it or a later one, starts above all earlier timestamps, and rejects the lost nodes |
+
+**Exemptions removed:** the 40 s limit on repeats; staleness through a node with a wrong clock; availability during clock steps; strong reads in the first 3 s of a cut-off;
+500 ms of the retention period; and holds that ended before their first renewal. The check that a wrong clock costs its leases became the opposite.
+Recovery now also requires a voter in every region, because healthy phases began while replicas were still spreading, which failed P4 in three runs.
+
+**What is still allowed.** Staleness assumes running monotonic clocks, so a read through a node may be older by exactly the time for which that node was suspended, or down with a wrong wall clock.
+A Go client gets that only if no node's clock ran. Once most clocks have been wrong or stopped for a minute, timestamps are no longer compared with the time of day; the checks in elapsed time go on.
+The weaknesses in availability listed under the fourth check remain.
+
+### Do the new faults find anything?
+
+The same recorder ran against the first release, on three nodes, once per row. Every run with the full load also violated the order of one caller's writes.
+
+| Fault | Result on the first release |
+|---|---|
+| An old disk without its witness | 7,891 reads missed an acknowledged write |
+| A gateway paused for 68 s | 167 abandoned puts took effect; 174 violations of `request_id` |
+| All clocks step | 1,162 stale reads missed a write; 486 writes and strong reads failed or were late |
+| A suspended leaseholder | 17 stale strong reads |
+| Stalled, oversized and large requests | 46 samples above the memory limit; 108 failed 3 s reads |
+| A growing cluster loses a disk | It never recovered |
+| Two regions are lost | Both exports failed |
+| A new cluster loses a disk; missed splits | **Not found.** Both need an exact order of events, which random delays seldom give. Scripts with that order fail there, and pass now |
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 38 | A copy from a cluster of one node was restored while the two later nodes were down. It led alone, and they then followed it: an acknowledged write was lost everywhere. The manual admitted the case | Fixed by 4d01ff7, if the node has `--join`. **Open without it:** the node serves old values and acknowledges writes until a later node reaches it |
+| 39 | A Go client took its time from a suspended node that had resumed, and read `staleness=3s` 9 s in the past | Fixed by 4d01ff7 |
+| 40 | A cut-off node that had restarted with a slow clock answered `max_staleness=3s` with data 22 s old | Fixed by 4d01ff7 |
+| 41 | A write with a `max_timestamp` above its caller's previous commit could commit below that commit | Fixed; not seen since 29084f5 |
+| 42 | `recover` made two of three survivors panic: the engine was closed with an iterator open | FINDING42 |
+| 43 | After repeated suspensions of most nodes, the cluster time was up to 0.83 s behind correct wall clocks. A node ignores such a step for a minute, so the time slews | No promise is broken. The audit was wrong to compare with the time of day there |
+| 44 | At 256 MiB, 24 stalled clients delayed other callers' writes and strong reads through that gateway by up to 2.7 s, about as long as the stall timeout. In an earlier run, 9 were late on all nodes at once, on a busy machine | Open. No request failed, and 3 s reads were not delayed |
+| 45 | One restart of all nodes with clocks a year ahead moves the cluster time there for good, so RFC 3339 timestamps lose their meaning. Staleness, history and request IDs stayed right | Open, and documented. Nothing distinguishes it from a year of downtime |
+
+By hand, and as documented: an import of 3 M ascending rows of 1 KiB into one default node, with an identical export after a kill; duplicate and composite keys; 9,000 connections under `ulimit -n 4096`;
+restarts with clocks in and before 1970; and two old disks of three, which stop the cluster and serve no old value.
+
+One scenario was no longer valid. It took its copy of a disk by killing two of three nodes and restarting one, and then expected a write. That node cannot know that its disk is current, so it must wait:
+the setup is the fault. With the copy taken from the paused process, the same scenario passes.
