@@ -334,17 +334,33 @@ The same recorder ran against the first release, on three nodes, once per row. E
 | Two regions are lost | Both exports failed |
 | A new cluster loses a disk; missed splits | **Not found.** Both need an exact order of events, which random delays seldom give. Scripts with that order fail there, and pass now |
 
+### Runs on the last commit
+
+On bd6d898, two runs at a time on 8-core virtual machines. The faults were divided in two halves by name, and each half ran on three and on six nodes.
+
+| Seeds | Nodes | Faults and settings | Successful reads | Commits | Wrong answers | Other violations |
+|---|---|---|---|---|---|---|
+| 101, 103 | 6 | Both halves; one with a retention of 5 s and a padding writer | 924,221 | 107,443 | 0 | 2 late strong reads (44) |
+| 105, 106 | 3 | Both halves; one with a retention of 5 s | 805,661 | 92,234 | 0 | 0 |
+| 102 | 9 | The first half | 349,034 | 39,681 | 0 | 0 |
+| 104 | 6 | Kills, an old disk and the disaster; 1,000 ranges at 128 MiB | 151,148 | 15,794 | 0 | 0 |
+| 107 | 3 | Kills, old disks and transfers, at 5,000 operations a second | 673,852 | 74,854 | 0 | 0 |
+| 108, 109 | 3 | A growing and a new cluster | 332 | 1,061 | 0 | 0 |
+| 111 | 3 | Kills, pauses, cuts and others, with half of the gRPC calls on `KV.Pipeline` | 305,000 | 34,128 | 0 | 0 |
+
+Only the last run had the pipeline. It sends one call per message, and one key per `get_each`.
+
 ### Findings
 
 | | Finding | State |
 |---|---|---|
 | 38 | A copy from a cluster of one node was restored while the two later nodes were down. It led alone, and they then followed it: an acknowledged write was lost everywhere. The manual admitted the case | Fixed by 4d01ff7, if the node has `--join`. **Open without it:** the node serves old values and acknowledges writes until a later node reaches it |
 | 39 | A Go client took its time from a suspended node that had resumed, and read `staleness=3s` 9 s in the past | Fixed by 4d01ff7 |
-| 40 | A cut-off node that had restarted with a slow clock answered `max_staleness=3s` with data 22 s old | Fixed by 4d01ff7 |
-| 41 | A write with a `max_timestamp` above its caller's previous commit could commit below that commit | Fixed; not seen since 29084f5 |
-| 42 | `recover` made two of three survivors panic: the engine was closed with an iterator open | FINDING42 |
+| 40 | A cut-off node that had restarted with a slow clock answered `max_staleness=3s` with data 22 s old | Fixed by 4d01ff7. Its downtime is still measured on its wall clock |
+| 41 | A write with a `max_timestamp` above its caller's previous commit could commit below that commit | Fixed; last seen on e790c52 |
+| 42 | `recover` made two of three survivors panic: the engine was closed with an iterator open | Fixed by 0a36ac0. Both seeds that showed it now pass |
 | 43 | After repeated suspensions of most nodes, the cluster time was up to 0.83 s behind correct wall clocks. A node ignores such a step for a minute, so the time slews | No promise is broken. The audit was wrong to compare with the time of day there |
-| 44 | At 256 MiB, 24 stalled clients delayed other callers' writes and strong reads through that gateway by up to 2.7 s, about as long as the stall timeout. In an earlier run, 9 were late on all nodes at once, on a busy machine | Open. No request failed, and 3 s reads were not delayed |
+| 44 | At 256 and 512 MiB, 24 stalled clients delayed other callers' writes and strong reads through that gateway by up to 2.7 s, about as long as the stall timeout. In an earlier run, 9 were late on all nodes at once, on a busy machine | **Open**, and the audit still fails on it in some runs. In the run that was analyzed, 3 s reads were not delayed |
 | 45 | One restart of all nodes with clocks a year ahead moves the cluster time there for good, so RFC 3339 timestamps lose their meaning. Staleness, history and request IDs stayed right | Open, and documented. Nothing distinguishes it from a year of downtime |
 
 By hand, and as documented: an import of 3 M ascending rows of 1 KiB into one default node, with an identical export after a kill; duplicate and composite keys; 9,000 connections under `ulimit -n 4096`;

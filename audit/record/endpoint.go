@@ -38,7 +38,7 @@ type attempt struct {
 type target struct {
 	gateway history.NodeIndex
 	api     history.Interface
-	isAsync bool // Only with the Go client.
+	isAsync bool // The Go client's callbacks, or gRPC's pipeline.
 }
 
 func selectHTTP(gateway history.NodeIndex) target {
@@ -55,7 +55,7 @@ func (r *recorder) chooseTarget(random *rand.Rand) target {
 
 func chooseInterface(random *rand.Rand, gateway history.NodeIndex) target {
 	api := chooseElement(random, history.InterfaceHTTP, history.InterfaceGRPC, history.InterfaceGo)
-	return target{gateway, api, api == history.InterfaceGo && random.IntN(2) == 0}
+	return target{gateway, api, api != history.InterfaceHTTP && random.IntN(2) == 0}
 }
 
 // connectClients opens a gRPC connection and a Go client for every node. The caller must call closeAll, also after an error.
@@ -74,6 +74,7 @@ func (r *recorder) connectClients() (closeAll func(), err error) {
 		}
 		closers = append(closers, func() { _ = grpcAPI.connection.Close() })
 		r.endpoints[target{gateway: index, api: history.InterfaceGRPC}] = grpcAPI
+		r.endpoints[target{index, history.InterfaceGRPC, true}] = grpcEndpoint{grpcAPI.connection, &pipelineClient{KVClient: grpcAPI.kv}}
 		goAPI, err := dialGoClient(address)
 		if err != nil {
 			return closeAll, err

@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -47,6 +48,9 @@ func invokeGRPC[Request, Reply any](method func(context.Context, Request, ...grp
 	reply, err := method(ctx, request, grpc.Peer(&server))
 	if err == nil {
 		return reply, history.Call{}
+	}
+	if failure, isOnStream := errors.AsType[pipelineError](err); isOnStream {
+		return reply, failure.Call
 	}
 	failure := status.Convert(err)
 	call := history.Call{Code: history.CodeMalformed, Message: failure.Message(), GRPCStatus: failure.Code().String()}
@@ -98,6 +102,11 @@ func decodeGRPCPage(reply grpcReadReply, call history.Call) page {
 		})
 	}
 	return result
+}
+
+// decodeGRPCError decodes an error that has no gRPC status. It may be nil.
+func decodeGRPCError(failure *pb.Error) history.Call {
+	return history.Call{Code: history.Code(failure.GetCode()), Message: failure.GetMessage(), Timestamp: history.Timestamp(failure.GetTimestamp())}
 }
 
 // completeGRPCCall sets the timestamp of a successful call.
@@ -159,10 +168,7 @@ func (e grpcEndpoint) sendBatch(attempts []attempt) (calls []history.Call) {
 		return slices.Repeat([]history.Call{call}, len(attempts))
 	}
 	for _, result := range reply.GetResults() {
-		failure := result.GetError()
-		calls = append(calls, completeGRPCCall(history.Call{
-			Code: history.Code(failure.GetCode()), Message: failure.GetMessage(), Timestamp: history.Timestamp(failure.GetTimestamp()),
-		}, result.GetTimestamp()))
+		calls = append(calls, completeGRPCCall(decodeGRPCError(result.GetError()), result.GetTimestamp()))
 	}
 	return calls
 }
