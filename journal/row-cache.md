@@ -70,3 +70,9 @@ And a long scan counted its runs as skipped keys, and so ran twice.
 - Prefetching one line of a bucket instead of two, or a whole row instead of its header, changed nothing: 298 and 206 ns against 316 and 209, and 285 and 207. The page walk is the cost, not the lines.
 - Read-ahead looked free in a warm cache. Each rare miss started one, which sorted the write buffer: 2 to 5% of the CPU time. It now backs off while it finds its rows cached.
 - Overwriting a row in place would avoid compaction, but only for values of one size, and readers would need to validate each copy. It was not built.
+
+## A deleted row that stayed
+
+Seed 60817161, one of 140,000 on bd6d898, had a leaseholder refuse a conditional write that its followers committed. Its cache still held a row that had been deleted six seconds before.
+A snapshot that only adds newer versions had brought the tombstone. The background task listed the span's keys when it ran, and by then a merge had collected the key.
+Each part was right by itself: the fault needed the background invalidation, partial snapshots and a late task together. The task's cursor is now opened at the commit.

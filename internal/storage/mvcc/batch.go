@@ -83,7 +83,7 @@ func (b *Batch) InvalidateSpan(span meta.Span) error {
 	b.writes = slices.DeleteFunc(b.writes, func(w rowcache.Write) bool { return span.ContainsKey(w.Key) })
 	span = cloneSpan(span)
 	former, err := b.store.versions.OpenCursor(span)
-	b.replaced = append(b.replaced, replacedSpan{span, former})
+	b.replaced = append(b.replaced, replacedSpan{span: span, former: former})
 	return err
 }
 

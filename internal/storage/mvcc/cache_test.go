@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -363,6 +364,30 @@ func TestImportDuringAFillDiscardsIt(t *testing.T) {
 		}
 		requireRows(t, scanAll(t, store, 1), rowList{{"b", "", 1}, {"c", "", 1}})
 	}
+}
+
+func TestImportedTombstoneInvalidatesItsRowAlsoOnceCollected(t *testing.T) {
+	source := NewStore(openVersions(t, openPebble(t)))
+	batch := source.NewBatch()
+	batch.Delete(formatKey(0), 2)
+	batch.Commit()
+	exporter, err := source.NewExporter(meta.Span{})
+	testkit.RequireNoError(t, err)
+	chunk, _, err := exporter.ReadChunk(1 << 20)
+	testkit.RequireNoError(t, cmp.Or(err, exporter.Close()))
+
+	var tasks []func()
+	store, err := NewCachedStore(openVersions(t, openPebble(t)), 1<<20, func(task func()) { tasks = append(tasks, task) })
+	testkit.RequireNoError(t, err)
+	putKeys(t, store, 1, 1, 1)
+	batch = store.NewBatch()
+	testkit.RequireNoError(t, batch.Import(meta.Span{}, chunk))
+	batch.Commit()
+	collectGarbage(t, store, 2)
+	for i := 0; i < len(tasks); i++ {
+		tasks[i]()
+	}
+	requireRows(t, getKey(t, store, formatKey(0), 3), nil)
 }
 
 func TestClearSpanReadsNothingOnTheWritersThread(t *testing.T) {

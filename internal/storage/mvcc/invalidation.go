@@ -13,8 +13,10 @@ import (
 // replacedSpan is a span whose content a commit replaces.
 type replacedSpan struct {
 	span meta.Span
-	// former, if not nil, reads the span as it was before the commit.
-	former *history.Cursor
+	// former and current, if not nil, read the span as it was before and right after the commit.
+	// A later cursor would miss a key whose new tombstone has been collected since.
+	former, current *history.Cursor
+	err             error
 }
 
 // invalidationQueue holds the spans that have a fence in the cache, oldest first. A background task reads their keys,
@@ -28,6 +30,9 @@ type invalidationQueue struct {
 }
 
 func (s *Store) queueInvalidations(spans []replacedSpan) {
+	for i := range spans {
+		spans[i].current, spans[i].err = s.versions.OpenCursor(spans[i].span)
+	}
 	queue := &s.invalidations
 	queue.mutex.Lock()
 	queue.spans = append(queue.spans, spans...)
@@ -46,9 +51,8 @@ func (s *Store) invalidateOldestSpan() {
 	queue.spans[0], queue.spans = replacedSpan{}, queue.spans[1:]
 	queue.mutex.Unlock()
 
-	formerErr := s.removeRows(oldest.former)
-	current, err := s.versions.OpenCursor(oldest.span)
-	if err = cmp.Or(formerErr, err, s.removeRows(current)); err == nil {
+	err := cmp.Or(oldest.err, s.removeRows(oldest.former), s.removeRows(oldest.current))
+	if err == nil {
 		s.cache.LiftOldestFence()
 	}
 
@@ -82,8 +86,10 @@ func (s *Store) removeRows(c *history.Cursor) error {
 func (s *Store) Close() error {
 	err := s.invalidations.err
 	for _, replaced := range s.invalidations.spans {
-		if replaced.former != nil {
-			err = errors.Join(err, replaced.former.Close())
+		for _, c := range []*history.Cursor{replaced.former, replaced.current} {
+			if c != nil {
+				err = errors.Join(err, c.Close())
+			}
 		}
 	}
 	s.invalidations.spans = nil
