@@ -40,6 +40,7 @@ func (s *scenario) requireAllLive() {
 }
 
 func TestBriefStepOfAllClocksLeavesNoTrace(t *testing.T) {
+	t.Parallel()
 	for _, machineCount := range []int{1, 3} {
 		for _, step := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
 			runScenario(t, newParameters(machineCount), func(s *scenario) {
@@ -56,6 +57,7 @@ func TestBriefStepOfAllClocksLeavesNoTrace(t *testing.T) {
 }
 
 func TestMinorityOfClocksNeverMovesTheClusterTime(t *testing.T) {
+	t.Parallel()
 	p := newParameters(5)
 	p.node.System.ClockStepDelay = time.Second
 	runScenario(t, p, func(s *scenario) {
@@ -75,6 +77,7 @@ func TestMinorityOfClocksNeverMovesTheClusterTime(t *testing.T) {
 
 // The oracle checks the retention, and the staleness on the node that misses the step.
 func TestLastingStepMovesTheClusterTimeAndHidesNothing(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.node.Store.Retention, p.node.System.ClockStepDelay = 20*time.Second, 5*time.Second
 	runScenario(t, p, func(s *scenario) {
@@ -99,6 +102,7 @@ func (s *scenario) findSystemFollower() *machine {
 }
 
 func TestClusterTimeSlewsBackToTheWallClocks(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.node.System.ClockStepDelay = time.Second
 	runScenario(t, p, func(s *scenario) {
@@ -109,6 +113,7 @@ func TestClusterTimeSlewsBackToTheWallClocks(t *testing.T) {
 }
 
 func TestRestartFollowsTheWallClocksAtOnceAndExpiresNothing(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.node.Store.Retention = 20 * time.Second
 	runScenario(t, p, func(s *scenario) {
@@ -124,6 +129,7 @@ func TestRestartFollowsTheWallClocksAtOnceAndExpiresNothing(t *testing.T) {
 }
 
 func TestRestartWithAllClocksSetBackHidesNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, machineCount := range []int{1, 3} {
 		runScenario(t, newParameters(machineCount), func(s *scenario) {
 			s.requirePut(s.holder)
@@ -138,6 +144,7 @@ func TestRestartWithAllClocksSetBackHidesNoWrite(t *testing.T) {
 }
 
 func TestRestartedLeaderContinuesTheRunningClusterTime(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(2), func(s *scenario) {
 		s.stepAllClocks(time.Hour)
 		s.findSystemLeader().machine.restartAfter(10 * time.Second)
@@ -147,6 +154,7 @@ func TestRestartedLeaderContinuesTheRunningClusterTime(t *testing.T) {
 }
 
 func TestSuspendedLeaderCatchesUpWithTheOtherNodes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(2), func(s *scenario) {
 		s.suspendMachine(s.findSystemLeader().machine, 2*time.Second)
 		s.runFor(4 * time.Second)
@@ -156,6 +164,7 @@ func TestSuspendedLeaderCatchesUpWithTheOtherNodes(t *testing.T) {
 
 // The oracle checks the staleness on the node that keeps running.
 func TestRestartOnFastClocksWaitsForTheNoticeOfACutOffNode(t *testing.T) {
+	t.Parallel()
 	p := newParameters(8)
 	p.regionLatency, p.node.Store.MaxClockOffset = time.Millisecond, 100*time.Millisecond
 	runScenario(t, p, func(s *scenario) {
@@ -177,6 +186,7 @@ func TestRestartOnFastClocksWaitsForTheNoticeOfACutOffNode(t *testing.T) {
 }
 
 func TestRestartedNodeCountsItsUptimeFromItsClosedTimestamps(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		closedBefore := s.readClusterTime().Add(-followerReadAge)
 		s.isolateMachine(s.follower, allChannels, lastingFaultDuration)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestReadFailsIfItsVersionIsCollectedBeforeItOpensStorage(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.node.Store.Retention, p.node.Store.CacheBytes = time.Second, 4<<10
 	runScenario(t, p, func(s *scenario) {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestStalledDiskEndsTheEpoch(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		injectDiskStall(s.simulation, s.holder.process, lastingFaultDuration)
 		s.runFor(s.parameters.node.System.LivenessTTL + 500*time.Millisecond)
@@ -17,6 +18,7 @@ func TestStalledDiskEndsTheEpoch(t *testing.T) {
 }
 
 func TestOldDiskNeitherVotesNorAcknowledges(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		backup := s.follower.disk.cloneDisk()
 		backup.losePower(s.random)
@@ -32,6 +34,7 @@ func TestOldDiskNeitherVotesNorAcknowledges(t *testing.T) {
 }
 
 func TestOldDiskIsDetectedAfterRunningCutOff(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(4), func(s *scenario) {
 		// The system group has three voters, so only its heartbeats can reveal this node's old disk.
 		m := s.machines[3]
@@ -48,6 +51,7 @@ func TestOldDiskIsDetectedAfterRunningCutOff(t *testing.T) {
 }
 
 func TestFailedNodeUsesNoFurtherPromise(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.runFor(time.Second)
 		log := s.follower.disk.storeLog

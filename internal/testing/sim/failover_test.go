@@ -9,6 +9,7 @@ import (
 )
 
 func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.initialRangeCount = 6
 	runScenario(t, p, func(s *scenario) {
@@ -18,6 +19,7 @@ func TestFollowersKeepServingWhenTheLeaseholderDies(t *testing.T) {
 }
 
 func TestFollowersKeepServingWhenTheLeaseholderDiesJustAfterARestart(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		for _, m := range s.machines {
 			m.restartAfter(0)
@@ -40,6 +42,7 @@ func (s *scenario) requireContinuousFollowerReads() {
 }
 
 func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.follower.crashProcess()
 		s.requirePut(s.holder)
@@ -48,6 +51,7 @@ func TestDeadNodeKeepsNoRangeAwake(t *testing.T) {
 }
 
 func TestRangeDoesNotWaitOutItsBackoffWhenItsQuorumReturns(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.crashProcess()
 		s.isolateMachine(s.follower, allChannels, 20*time.Second) // After a restart it would wait for the holder.
@@ -63,6 +67,7 @@ func TestRangeDoesNotWaitOutItsBackoffWhenItsQuorumReturns(t *testing.T) {
 }
 
 func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		injectPause(s.simulation, s.holder.process, availabilityTimeout)
 		s.isolateMachine(s.holder, allChannels, lastingFaultDuration)
@@ -74,6 +79,7 @@ func TestReplacedLeaseholderServesNoStrongRead(t *testing.T) {
 }
 
 func TestReplacedLeaseholderRefusesWithoutWaiting(t *testing.T) {
+	t.Parallel()
 	for _, inject := range []func(s *scenario){
 		func(s *scenario) { s.isolateMachine(s.holder, allChannels, lastingFaultDuration) },
 		func(s *scenario) { injectDiskStall(s.simulation, s.holder.process, lastingFaultDuration) },
@@ -88,6 +94,7 @@ func TestReplacedLeaseholderRefusesWithoutWaiting(t *testing.T) {
 
 // The transfer ends the holder's announcements at once, but it counts as failed only when it has noticed the stall.
 func TestOneFollowerCampaignsAfterAHolderStallsInATransfer(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		countElections := func() uint64 {
 			return s.follower.process.node.Store.GetStatus().ElectionCount + s.otherFollower.process.node.Store.GetStatus().ElectionCount
@@ -104,6 +111,7 @@ func TestOneFollowerCampaignsAfterAHolderStallsInATransfer(t *testing.T) {
 }
 
 func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
 		s.requireTakeover()
@@ -114,6 +122,7 @@ func TestUnsettledLeaseServesNoStrongRead(t *testing.T) {
 }
 
 func TestLeaseholderCutFromItsFollowersLosesItsLease(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
 		s.requireFailover()
@@ -121,6 +130,7 @@ func TestLeaseholderCutFromItsFollowersLosesItsLease(t *testing.T) {
 }
 
 func TestLeaseholderThatGetsNoHeartbeatRepliesLosesItsLease(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		for _, other := range s.machines {
 			s.cutOneWay(other, s.holder, systemChannels, lastingFaultDuration)
@@ -130,6 +140,7 @@ func TestLeaseholderThatGetsNoHeartbeatRepliesLosesItsLease(t *testing.T) {
 }
 
 func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.otherFollower.crashProcess()
 		for range 100 {
@@ -149,6 +160,7 @@ func TestReplicasConvergeAfterLossWithoutAnotherWrite(t *testing.T) {
 }
 
 func TestNewLeaderServesNothingBeforeItsFirstEntryApplies(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		// The transfer reaches nobody in its term. The holder has the longest log, and is elected again.
 		term := s.holder.getReplicaStatus(0).Term

@@ -12,6 +12,7 @@ import (
 
 // The window holds one entry, and the followers report none for 3 s. So entries leave the window only by age.
 func TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut(t *testing.T) {
+	t.Parallel()
 	const rangeCount = 15
 	p := newParameters(3)
 	p.initialRangeCount, p.keyCount, p.node.System.PlanInterval, p.node.Store.MinWindowBytes = rangeCount, rangeCount, time.Hour, 1
@@ -44,6 +45,7 @@ func TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut(t *testing.T) {
 }
 
 func TestWritesWaitForAnOverloadedEngineOnlyAtFirst(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		storage := s.holder.disk.engine
 		storage.SetOverloaded(true)

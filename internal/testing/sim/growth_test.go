@@ -34,6 +34,7 @@ func (s *scenario) requireRecoveryFromLostDisk(m *machine) {
 }
 
 func TestFirstWriteOfANewClusterSurvivesAnyLostDisk(t *testing.T) {
+	t.Parallel()
 	for seed := range Seed(3 * scenarioSeedCount) {
 		s := &scenario{simulation: newSimulation(newRandom(seed), newParameters(3), nil)}
 		err := s.runScript(func() {
@@ -47,6 +48,7 @@ func TestFirstWriteOfANewClusterSurvivesAnyLostDisk(t *testing.T) {
 }
 
 func TestFirstWriteAfterTheThirdNodeSurvivesAnyLostDisk(t *testing.T) {
+	t.Parallel()
 	for machineCount := 1; machineCount < 3; machineCount++ {
 		for lostIndex := range 3 {
 			runScenario(t, newParameters(machineCount), func(s *scenario) {
@@ -59,6 +61,7 @@ func TestFirstWriteAfterTheThirdNodeSurvivesAnyLostDisk(t *testing.T) {
 }
 
 func TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy(t *testing.T) {
+	t.Parallel()
 	p := newParameters(2)
 	p.node.System.PlanInterval = time.Hour
 	runScenario(t, p, func(s *scenario) {
@@ -76,6 +79,7 @@ func TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy(t *testing.T) {
 }
 
 func TestWritesContinueWhileTheSecondNodeIsCopying(t *testing.T) {
+	t.Parallel()
 	const copyDuration = 10 * time.Second
 	runScenario(t, newParameters(1), func(s *scenario) {
 		second, third := s.addMachine(), s.addMachine()
@@ -90,6 +94,7 @@ func TestWritesContinueWhileTheSecondNodeIsCopying(t *testing.T) {
 }
 
 func TestThirdNodeStartsOnlyAfterEveryWaiverHasEnded(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(2), func(s *scenario) {
 		first, second := s.machines[0], s.machines[1]
 		s.requireWithin(availabilityTimeout, s.moveLeaseTo(second))
@@ -113,6 +118,7 @@ func (s *scenario) moveLeaseTo(target *machine) func() error {
 }
 
 func TestSoleVoterNeverDependsOnANewDisk(t *testing.T) {
+	t.Parallel()
 	p := newParameters(1)
 	p.node.System.PlanInterval = time.Hour
 	runScenario(t, p, func(s *scenario) {
@@ -134,6 +140,7 @@ func TestSoleVoterNeverDependsOnANewDisk(t *testing.T) {
 }
 
 func TestDelayedOrderDoesNotRemoveTheThirdVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID)
 		isReduced := s.waitUntil(5*time.Second, func() bool { return s.model.GetRange(0).Descriptor.CountVoters() < 3 })

@@ -7,6 +7,7 @@ import (
 )
 
 func TestRangeSurvivesMissedSplitsAndALostDisk(t *testing.T) {
+	t.Parallel()
 	const splitCount = missedSplitsKeyCount - 2
 	p := newCompactingParameters()
 	p.keyCount = missedSplitsKeyCount

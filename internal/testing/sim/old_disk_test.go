@@ -51,6 +51,7 @@ func (s *scenario) awaitReports(restored *machine) {
 }
 
 func TestOldDiskWaitsForTheOnlyWitness(t *testing.T) {
+	t.Parallel()
 	scripts := map[string]func(s *scenario) (restored, witness *machine){
 		"follower": func(s *scenario) (restored, witness *machine) {
 			backup := s.follower.copyDisk()
@@ -101,6 +102,7 @@ func TestOldDiskWaitsForTheOnlyWitness(t *testing.T) {
 
 // The witness answers, and is gone again before the restored replica has caught up.
 func TestOldDiskVotesOnlyForTheLogOfItsWitness(t *testing.T) {
+	t.Parallel()
 	for _, hasWitnessRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprintf("witness restarted %t", hasWitnessRestarted), func(t *testing.T) {
 			runScenario(t, newParameters(3), func(s *scenario) {
@@ -118,6 +120,7 @@ func TestOldDiskVotesOnlyForTheLogOfItsWitness(t *testing.T) {
 
 // The witness answers for the left half only, because the copy has no right half yet.
 func TestOldDiskCopiedBeforeASplitWaitsInTheRightHalf(t *testing.T) {
+	t.Parallel()
 	for name, p := range map[string]parameters{"by log": newParameters(3), "by snapshot": newCompactingParameters()} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, p, func(s *scenario) {
@@ -137,6 +140,7 @@ func TestOldDiskCopiedBeforeASplitWaitsInTheRightHalf(t *testing.T) {
 }
 
 func TestOldDiskCopiedBeforeAReplicaChangeWaitsForTheNewVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		backup := s.follower.copyDisk()
 		spare := s.startReplicaMove()
@@ -155,6 +159,7 @@ func TestOldDiskCopiedBeforeAReplicaChangeWaitsForTheNewVoter(t *testing.T) {
 
 // The append is in flight while its sender is restored, and arrives after its receiver has answered.
 func TestDelayedAppendOfALostProcessIsDropped(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		backup := s.holder.copyDisk()
 		s.cutOneWay(s.holder, s.otherFollower, raftChannel, 20*time.Millisecond)
@@ -173,6 +178,7 @@ func TestDelayedAppendOfALostProcessIsDropped(t *testing.T) {
 
 // The append arrives while its receiver waits for its own witnesses, and that wait ends after the receiver has answered.
 func TestDeferredAppendOfALostProcessIsDropped(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		backup := s.holder.copyDisk()
 		s.cutOneWay(s.holder, s.otherFollower, raftChannel, witnessOutage)
@@ -195,6 +201,7 @@ func TestDeferredAppendOfALostProcessIsDropped(t *testing.T) {
 }
 
 func TestRollingRestartWithOneNodeDown(t *testing.T) {
+	t.Parallel()
 	for _, machineCount := range []int{3, 7} {
 		t.Run(fmt.Sprintf("%d nodes", machineCount), func(t *testing.T) {
 			p := newParameters(machineCount)
@@ -216,6 +223,7 @@ func TestRollingRestartWithOneNodeDown(t *testing.T) {
 
 // The copy records the exclusion of a node that has since returned, witnessed a write, and failed again.
 func TestOldExclusionIsNoEvidence(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(7), func(s *scenario) {
 		witness, ttl := s.otherFollower, s.parameters.node.System.LivenessTTL
 		witness.restartAfter(2 * ttl)
@@ -232,6 +240,7 @@ func TestOldExclusionIsNoEvidence(t *testing.T) {
 
 // The old disk answers the others before it gives up its ID, or that ID is written off, so no operator is needed.
 func TestPowerLossOnAllNodesWithOneOldDisk(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		backup := s.follower.copyDisk()
 		s.runFor(2 * time.Second)
@@ -247,6 +256,7 @@ func TestPowerLossOnAllNodesWithOneOldDisk(t *testing.T) {
 }
 
 func TestDecommissionEndsTheWaitForALostDisk(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.loseDisk(s.holder, 0)
 		s.follower.restartAfter(0)

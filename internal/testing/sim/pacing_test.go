@@ -20,6 +20,7 @@ func (s *scenario) countMessages(duration, interval time.Duration, startRequest 
 
 // The pacing period is nearly 4 ms, so there are up to 54. Each would take four messages without deferral.
 func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
+	t.Parallel()
 	const duration, maxMessageCount = 200 * time.Millisecond, 2*54 + 20
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.requirePut(s.holder)
@@ -40,6 +41,7 @@ func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
 
 // One of the followers is the nearer. Its beacons still arrive, so it stays live.
 func TestWritesTakeOneRoundTripWhileEitherFollowerIsLate(t *testing.T) {
+	t.Parallel()
 	const maxLatency = 100 * time.Millisecond
 	for index := range 2 {
 		runScenario(t, newParameters(3), func(s *scenario) {

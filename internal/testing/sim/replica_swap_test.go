@@ -12,6 +12,7 @@ import (
 
 // Of four voters, the outgoing and the incoming one are usually in one region, whose loss would stop the range.
 func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(4), func(s *scenario) {
 		var targets []meta.NodeID
 		for _, m := range s.machines {
@@ -35,6 +36,7 @@ func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
 
 // The former holder's descriptor has a majority of live nodes, but neither of its peers can tell it the new term.
 func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
+	t.Parallel()
 	const isolationDuration = 20 * time.Second
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.findNonMember()
@@ -57,6 +59,7 @@ func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
 
 // The old followers are a quorum of the outgoing voters, and need the incoming voter for the other quorum.
 func TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		s.startReplicaMove()
 		s.requireEvent(availabilityTimeout, "the joint configuration", s.holder.hasJointConfiguration)
@@ -71,6 +74,7 @@ func TestLeaderWithoutAJointQuorumReleasesTheVoterThatItReaches(t *testing.T) {
 }
 
 func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare, followers := s.startReplicaMove(), []*machine{s.follower, s.otherFollower}
 		s.requireEvent(availabilityTimeout, "the learner", func() bool { return len(s.holder.getReplicaStatus(0).Range.Descriptor.Replicas) == 4 })
@@ -94,6 +98,7 @@ func TestPromotedReplicaWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 }
 
 func TestRemovedReplicaNamesItsReplacement(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.startReplicaMove()
 		s.requireEvent(availabilityTimeout, "the removal", func() bool { return !s.otherFollower.hasReplica(0) })
@@ -105,6 +110,7 @@ func TestRemovedReplicaNamesItsReplacement(t *testing.T) {
 }
 
 func TestMoveOfSeveralReplicasKeepsAVoterInEachRegion(t *testing.T) {
+	t.Parallel()
 	p := newManualMoveParameters()
 	p.machineCount = 6
 	for firstIndex := range 3 {

@@ -53,6 +53,7 @@ func (m *machine) measureRequestRecords() int64 {
 }
 
 func TestRequestRetentionCountsElapsedTime(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newRequestParameters(), func(s *scenario) {
 		start, unnamed := s.now, s.newWriter(0, s.makePut(0))
 		writers := []*writer{s.newNamedWriter(0, 0), s.newNamedWriter(0, s.readClusterTime())}
@@ -73,6 +74,7 @@ func TestRequestRetentionCountsElapsedTime(t *testing.T) {
 }
 
 func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
+	t.Parallel()
 	// With frequent checkpoints the floor is restored from the engine, and otherwise from the log.
 	for _, checkpointBytes := range []int64{200, 128 << 20} {
 		p := newRequestParameters()
@@ -111,6 +113,7 @@ func runExpiredUUIDScenario(t *testing.T, p parameters) {
 }
 
 func TestRetryGetsItsResultAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	p := newRequestParameters()
 	p.node.Store.CheckpointBytes = 1
 	runScenario(t, p, func(s *scenario) {
@@ -127,6 +130,7 @@ func TestRetryGetsItsResultAfterAnOutage(t *testing.T) {
 
 // The versions alone stay below SplitBytes.
 func TestRangeSplitsForItsRequestRecords(t *testing.T) {
+	t.Parallel()
 	p := newRequestParameters()
 	p.node.Store.SplitBytes = 300
 	runScenario(t, p, func(s *scenario) {
@@ -144,6 +148,7 @@ func TestRangeSplitsForItsRequestRecords(t *testing.T) {
 }
 
 func TestWriteFollowsACommitBeyondTheClockBound(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		write := s.makePut(0)
 		// The commit stands for one at a leaseholder whose clock is ahead by the bound.

@@ -41,6 +41,7 @@ func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []ra
 }
 
 func TestResolveUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	const resolveSeedCount, interval = 40, 50 * time.Millisecond
 	resolvedCounts := map[meta.ReadMode]int{}
 	for seed := range Seed(resolveSeedCount) {
@@ -78,6 +79,7 @@ func (s *scenario) requireStrongResolve(m *machine, ranges []rangeState, expecte
 }
 
 func TestReplacedLeaseholderResolvesNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		ranges := s.listRanges()[:1]
 		s.requireStrongResolve(s.holder, ranges, 1)
@@ -90,6 +92,7 @@ func TestReplacedLeaseholderResolvesNothing(t *testing.T) {
 }
 
 func TestUnsettledLeaseResolvesNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, storeChannels, lastingFaultDuration)
 		s.requireTakeover()
@@ -99,6 +102,7 @@ func TestUnsettledLeaseResolvesNothing(t *testing.T) {
 }
 
 func TestSplittingRangeResolvesNothing(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		ranges := s.listRanges()[:1]
 		s.cutOneWay(s.follower, s.holder, raftChannel, 2*time.Second)
@@ -112,6 +116,7 @@ func TestSplittingRangeResolvesNothing(t *testing.T) {
 }
 
 func TestNewLeaseholderResolvesAboveAWriteThatIsAheadOfItsClock(t *testing.T) {
+	t.Parallel()
 	p := newManualMoveParameters()
 	p.regionLatency = time.Millisecond
 	runScenario(t, p, func(s *scenario) {

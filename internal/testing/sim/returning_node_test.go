@@ -10,6 +10,7 @@ import (
 
 // A pass that installs hundreds of snapshots delays the node's heartbeats until its epoch ends.
 func TestReturningNodeInstallsFewSnapshotsInOnePass(t *testing.T) {
+	t.Parallel()
 	const rangeCount, maxSnapshotsPerPass = 120, 32
 	p := newCompactingParameters()
 	p.keyCount, p.initialRangeCount, p.syncLatency = rangeCount, rangeCount, 100*time.Millisecond
@@ -35,6 +36,7 @@ func TestReturningNodeInstallsFewSnapshotsInOnePass(t *testing.T) {
 
 // Clients still know the node as the leaseholder, and so does its own applied state.
 func TestReturningNodeRedirectsAtOnceWhileItIsBehind(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.crashProcess()
 		s.requireFailover()
@@ -49,6 +51,7 @@ func TestReturningNodeRedirectsAtOnceWhileItIsBehind(t *testing.T) {
 }
 
 func TestReturningNodeNeedsNoSnapshotOfAnIdleRange(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.requirePut(s.holder)
 		s.runFor(time.Second)
@@ -65,6 +68,7 @@ func TestReturningNodeNeedsNoSnapshotOfAnIdleRange(t *testing.T) {
 
 // The pauses are too short to make the node look dead, but show that it is short of CPU time.
 func TestLeaseReturnsOnlyToANodeThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.crashProcess()
 		s.requireFailover()
@@ -83,6 +87,7 @@ func TestLeaseReturnsOnlyToANodeThatHasCaughtUp(t *testing.T) {
 
 // The holder returns while the others elect a leader. Giving it the leadership would stop closing until it has read its backlog.
 func TestLeaderThatReplacesAPausedHolderTakesItsLease(t *testing.T) {
+	t.Parallel()
 	for pause := time.Second; pause < 2*time.Second; pause += 50 * time.Millisecond {
 		runScenario(t, newParameters(3), func(s *scenario) {
 			injectPause(s.simulation, s.holder.process, pause)

@@ -19,6 +19,7 @@ func (s *scenario) requireClosedTimestamps(m *machine, lowest hlc.Timestamp) {
 }
 
 func TestLastSurvivorKeepsItsClosedTimestampsAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	for _, checkpointBytes := range []int64{200, 1 << 20} {
 		p := newParameters(3)
 		p.initialRangeCount, p.node.Store.CheckpointBytes = 4, checkpointBytes
@@ -43,6 +44,7 @@ func TestLastSurvivorKeepsItsClosedTimestampsAcrossRestarts(t *testing.T) {
 }
 
 func TestRestartDoesNotJoinALaterTimestampToALaggingReplica(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.initialRangeCount = 4
 	runScenario(t, p, func(s *scenario) {
@@ -58,6 +60,7 @@ func TestRestartDoesNotJoinALaterTimestampToALaggingReplica(t *testing.T) {
 }
 
 func TestMovedReplicaOfAnIdleRangeHasSavedItsClosedTimestampOnceItVotes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		s.runFor(10 * time.Second)
 		s.cutOneWay(s.holder, s.findNonMember(), updateChannel, 800*time.Millisecond)
@@ -70,6 +73,7 @@ func TestMovedReplicaOfAnIdleRangeHasSavedItsClosedTimestampOnceItVotes(t *testi
 }
 
 func TestIdleRangesAddNothingToTheLogAndCheckpointsBoundIt(t *testing.T) {
+	t.Parallel()
 	const maxRecordBytes = 48
 	p := newParameters(3)
 	p.keyCount, p.initialRangeCount, p.node.Store.CheckpointBytes = 16, 16, 4000
@@ -87,6 +91,7 @@ func TestIdleRangesAddNothingToTheLogAndCheckpointsBoundIt(t *testing.T) {
 
 // The system group keeps its majority here, as it does if the surviving region has most of its voters.
 func TestRangeWithoutAMajorityCollectsNothing(t *testing.T) {
+	t.Parallel()
 	p := newParameters(3)
 	p.node.Store.Retention = 5 * time.Second
 	runScenario(t, p, func(s *scenario) {

@@ -42,6 +42,7 @@ func TestRandomSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {
+	t.Parallel()
 	fingerprints := map[uint32]bool{}
 	const replayCount = 10
 	for seed := range Seed(replayCount) {

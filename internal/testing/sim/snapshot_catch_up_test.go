@@ -11,11 +11,13 @@ import (
 
 // A transfer outlasts several writes. If their entries are compacted, each snapshot is followed by another.
 func TestFollowerCatchesUpFromTheLogAfterASnapshot(t *testing.T) {
+	t.Parallel()
 	runCatchUpScenario(t, newCompactingParameters(), func(s *scenario) { s.requirePut(s.holder) })
 }
 
 // Failed conditions leave the range small, so its request records determine the length of a transfer.
 func TestFollowerCatchesUpAfterASnapshotOfRequestRecords(t *testing.T) {
+	t.Parallel()
 	runCatchUpScenario(t, newCompactingParameters(), func(s *scenario) {
 		write := s.makePut(0)
 		write.HasCondition, write.IfTimestamp = true, 1
@@ -47,6 +49,7 @@ func runCatchUpScenario(t *testing.T, p parameters, requireWrite func(*scenario)
 
 // The leader drops each entry as it applies it, so the new replica must be sent the entries that promote it at once.
 func TestNewReplicaNeedsOneSnapshot(t *testing.T) {
+	t.Parallel()
 	p := newManualMoveParameters()
 	p.node.Store.RetainedLogBytes = 0
 	runScenario(t, p, func(s *scenario) {
@@ -61,6 +64,7 @@ func TestNewReplicaNeedsOneSnapshot(t *testing.T) {
 }
 
 func TestSnapshotSendsSeveralPiecesPerRoundTrip(t *testing.T) {
+	t.Parallel()
 	p := newCompactingParameters()
 	p.node.Store.SnapshotChunkBytes = 100
 	runScenario(t, p, func(s *scenario) {
@@ -79,6 +83,7 @@ func TestSnapshotSendsSeveralPiecesPerRoundTrip(t *testing.T) {
 }
 
 func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		s.cutOneWay(s.holder, s.follower, raftChannel|snapshotChannel, lastingFaultDuration)
 		s.requirePut(s.holder)
@@ -91,6 +96,7 @@ func TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot(t *testing.T) {
 }
 
 func TestFollowerThatNeedsNoSnapshotCountsForTheQuorum(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		// The follower applies the write, and the leader compacts it without having received that report.
 		s.cutOneWay(s.follower, s.holder, storeChannels, 1500*time.Millisecond)

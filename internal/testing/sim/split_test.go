@@ -27,6 +27,7 @@ func (s *scenario) requireSkippedSplit() {
 }
 
 func TestSnapshotDoesNotEraseALoggedSplit(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		s.commitSplitOnTwoReplicas(splitKey)
 		s.holder.crashProcess()
@@ -40,6 +41,7 @@ func TestSnapshotDoesNotEraseALoggedSplit(t *testing.T) {
 }
 
 func TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newCompactingParameters(), func(s *scenario) {
 		// One follower commits the entries without applying them, and the other skips them.
 		s.follower.process.node.Store.SetFaults(store.Faults{ApplyDelay: time.Minute})
@@ -54,6 +56,7 @@ func TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf(t *testing.T) {
 }
 
 func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		p := newParameters(4)
 		p.node.Store.RetainedLogBytes = 0

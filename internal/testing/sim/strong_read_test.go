@@ -9,6 +9,7 @@ import (
 )
 
 func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
+	t.Parallel()
 	p := newParameters(5)
 	p.hasSuspensions = true
 	for _, requireRefusal := range []func(s *scenario, ranges []rangeState){
@@ -54,6 +55,7 @@ func (s *scenario) measureStrongRead(trustsLease bool) time.Duration {
 }
 
 func TestStrongReadTakesOneRoundTripBesideWrites(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		oneWay := s.parameters.regionLatency
 		latency := s.measureStrongRead(true)
@@ -65,6 +67,7 @@ func TestStrongReadTakesOneRoundTripBesideWrites(t *testing.T) {
 }
 
 func TestStrongReadSurvivesALostRound(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, raftChannel, 100*time.Millisecond)
 		s.measureStrongRead(false)

@@ -17,6 +17,7 @@ func (m *machine) getEpoch() meta.Epoch {
 const relayCutDuration = 10 * time.Second
 
 func TestLeaseSettlesThroughARelayWithoutEndingAnEpoch(t *testing.T) {
+	t.Parallel()
 	runRelayScenario(t, func(s *scenario, holder *machine, r rangeState) {
 		for _, member := range r.Descriptor.Replicas {
 			s.cutBothWays(holder, s.machinesByNode[member.NodeID], allChannels, relayCutDuration)
@@ -25,6 +26,7 @@ func TestLeaseSettlesThroughARelayWithoutEndingAnEpoch(t *testing.T) {
 }
 
 func TestAnySystemMemberRelays(t *testing.T) {
+	t.Parallel()
 	runRelayScenario(t, func(s *scenario, holder *machine, r rangeState) {
 		leader := s.findSystemLeader()
 		voters := s.listSystemVoters(leader)
@@ -42,6 +44,7 @@ func TestAnySystemMemberRelays(t *testing.T) {
 }
 
 func TestRelaySettlesTheRightHalfOfAnUnappliedSplit(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(5), func(s *scenario) {
 		s.skewClusterTime(s.holder, 400*time.Millisecond, relayCutDuration)
 		s.holder.startSplit(splitKey)
@@ -103,6 +106,7 @@ func runTakeoverScenario(t *testing.T, isolationDuration time.Duration) {
 }
 
 func TestSuccessorWritesAboveTheEndedEpoch(t *testing.T) {
+	t.Parallel()
 	runTakeoverScenario(t, lastingFaultDuration)
 }
 
@@ -110,6 +114,7 @@ func TestSuccessorWritesAboveTheReportedFloor(t *testing.T) { runTakeoverScenari
 
 // A write that is stamped an hour ahead would be a floor for every later write to its range.
 func TestHolderWithAFastClockWritesBelowItsExpiration(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.isolateMachine(s.holder, systemChannels, lastingFaultDuration)
 		s.skewClusterTime(s.holder, time.Hour, lastingFaultDuration)
@@ -120,6 +125,7 @@ func TestHolderWithAFastClockWritesBelowItsExpiration(t *testing.T) {
 
 // The successor fails before it takes the lease, so the followers see the holder announce the range again.
 func TestIdleHolderLearnsThatItWasDeposed(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		const isolationDuration = 3 * time.Second
 		before := s.holder.getReplicaStatus(0)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.findNonMember()
 		hasRightHalf := func() bool { return spare.hasReplica(splitKey) }
@@ -38,6 +39,7 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 }
 
 func TestSnapshotDoesNotRecreateADestroyedReplica(t *testing.T) {
+	t.Parallel()
 	p := newManualMoveParameters()
 	// The sender's beacons end with the removal. If it counted as failed before its piece arrives, the transfer would be abandoned.
 	p.node.Store.PeerTimeout = 4 * time.Second

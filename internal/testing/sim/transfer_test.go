@@ -9,6 +9,7 @@ import (
 )
 
 func TestTransferAcrossAFailedLinkIsReversed(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.cutBothWays(s.holder, s.follower, storeChannels, lastingFaultDuration)
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
@@ -19,6 +20,7 @@ func TestTransferAcrossAFailedLinkIsReversed(t *testing.T) {
 }
 
 func TestTargetOfAReversedTransferRefusesWithoutWaiting(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
 		s.runFor(5 * time.Millisecond)
@@ -32,6 +34,7 @@ func TestTargetOfAReversedTransferRefusesWithoutWaiting(t *testing.T) {
 
 // The link fails at each point of the transfer, also after the target has begun to serve with a fast clock.
 func TestLinkFailsDuringATransfer(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 10 * time.Millisecond {
 		runScenario(t, newParameters(3), func(s *scenario) {
 			s.skewClusterTime(s.follower, 400*time.Millisecond, lastingFaultDuration)
@@ -45,6 +48,7 @@ func TestLinkFailsDuringATransfer(t *testing.T) {
 }
 
 func TestLeaseDoesNotMoveToASilentNode(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.follower.crashProcess()
 		s.runFor(600 * time.Millisecond)
@@ -56,6 +60,7 @@ func TestLeaseDoesNotMoveToASilentNode(t *testing.T) {
 }
 
 func TestLeaseOfAnEarlierTermIsNotReclaimed(t *testing.T) {
+	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		// The holder misses an election, and goes on closing timestamps ahead of the other clocks.
 		s.skewClusterTime(s.holder, 450*time.Millisecond, lastingFaultDuration)
