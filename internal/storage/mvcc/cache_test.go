@@ -384,8 +384,8 @@ func TestImportedTombstoneInvalidatesItsRowAlsoOnceCollected(t *testing.T) {
 	testkit.RequireNoError(t, batch.Import(meta.Span{}, chunk))
 	batch.Commit()
 	collectGarbage(t, store, 2)
-	for i := 0; i < len(tasks); i++ {
-		tasks[i]()
+	for ; len(tasks) > 0; tasks = tasks[1:] {
+		tasks[0]()
 	}
 	requireRows(t, getKey(t, store, formatKey(0), 3), nil)
 }
