@@ -79,3 +79,16 @@ With all wall clocks an hour ahead for good, the time stepped after 63.4 s. Of 4
 The longest write took 410 ms and the longest read 152 ms, and history from before the step stayed readable.
 
 A cluster that restarts while any node is down starts up to 3 s later. History is kept about 5% longer.
+
+## Seeds that still fail
+
+Seed 21011430 had a resumed machine win the system group's election, and continue its own time, which had stopped during the pause. A new leader now takes the highest time that has missed no step.
+
+Six other seeds fail at bc9b86b. The first five come from 150,000 seeds. None has been diagnosed, so each may be a fault of the product or of the check.
+
+| Seed | Failure |
+|---|---|
+| 70713944, 70715070, 71209403 | A read with a staleness would miss an older write. The write's timestamp is 1.7 s, 21 ms and 2.7 hours above the read's |
+| 70602155 | A replica has no snapshot a minute after healing |
+| 71202305 | A node on an old disk exits, where the simulation does not expect it |
+| 24000695 | The same as the first, by 37 ms, under two clock skews. The write was 0.9 s ahead, probably through `min_timestamp` |

@@ -200,7 +200,8 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 		if k.walls[len(k.walls)-1].Sub(times.recent) > k.maxOffset && now.Sub(k.startedAt) < k.ttl/3 {
 			return
 		}
-		start = times.recent
+		// A node that was suspended takes its time for recent, although the others' has run on.
+		start = times.steady
 	case (len(k.walls) < nodeCount || 2*agreeingCount <= nodeCount) && now.Sub(k.startedAt) < k.ttl:
 		return
 	case k.isPlausible(times.steady):

@@ -54,6 +54,16 @@ func TestDelayedReportDoesNotSetTheLeaderBack(t *testing.T) {
 	}
 }
 
+func TestResumedNodeDoesNotSetTheTimeBack(t *testing.T) {
+	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
+	keeper, running := NewTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), time.Second, ttl, floor.Add(ttl)), floor.Add(2*ttl)
+	keeper.RecordReport(1, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1)
+	keeper.RecordReport(2, ClockReport{Wall: floor, ClusterTime: running, SteadyUntil: floor}, 1)
+	if keeper.Update(1, 3); !keeper.IsRunning() || keeper.GetReading(1).Time != running {
+		t.Errorf("IsRunning is %t and the time %d, expected true and %d", keeper.IsRunning(), keeper.GetReading(1).Time, running)
+	}
+}
+
 // The cluster has nine nodes, and its last heartbeat was at floor.
 func TestTimekeeperStart(t *testing.T) {
 	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
