@@ -93,7 +93,7 @@ func (s *session) measureRegionFailure(ctx context.Context) error {
 
 // killUnderLoad kills processes of one region when the measured period begins, and restarts them after it.
 func (s *session) killUnderLoad(ctx context.Context, label string, targets ...*localcluster.Process) (*workload.Report, survivorTraffic, error) {
-	config := s.configureLoad(s.readsPerSecond)
+	config := s.configureLoad(s.ReadsPerSecond)
 	config.Duration = failureDuration
 	killErrors := make(chan error, len(targets))
 	config.OnMeasurementStart = func() {

@@ -25,7 +25,6 @@ import (
 )
 
 const (
-	warmUp      = 5 * time.Second
 	clockOffset = 100 * time.Millisecond
 	// requestTimeout is above every failover target, so that a request's wait measures the failover.
 	requestTimeout = 15 * time.Second
@@ -34,52 +33,40 @@ const (
 
 var warningPattern = regexp.MustCompile(`level=(WARN|ERROR) msg="[^"]*"`)
 
-// profile is a cluster size, a load and what to measure.
-type profile struct {
-	nodeCount, rangeCount, keyCount, valueBytes int
-	readsPerSecond                              float64
-	duration                                    time.Duration
-	isLoadOnly                                  bool
-	measure                                     func(*session, context.Context) error
-}
-
-var profiles = map[string]profile{
-	"slice": {nodeCount: 30, rangeCount: 16_700, keyCount: 2_700_000, readsPerSecond: 100_000, duration: 20 * time.Second, measure: (*session).measureSlice},
-	"dense": {nodeCount: 9, rangeCount: 250_000, keyCount: 40_000_000, readsPerSecond: 1_500_000, duration: 10 * time.Minute, measure: (*session).measureDense},
-	"wide":  {nodeCount: 450, rangeCount: 250_000, keyCount: 1_000_000, readsPerSecond: 12_500, duration: 10 * time.Second, measure: (*session).measureWide},
+// measurements holds what to measure for each profile.
+var measurements = map[string]func(*session, context.Context) error{
+	"slice": (*session).measureSlice, "dense": (*session).measureDense, "wide": (*session).measureWide,
 }
 
 func main() {
-	if len(os.Args) < 2 || profiles[os.Args[1]].measure == nil {
+	if len(os.Args) < 2 || measurements[os.Args[1]] == nil {
 		log.Fatal("usage: profile slice|dense|wide [flags]")
 	}
 	name := os.Args[1]
-	s := &session{profile: profiles[name]}
+	s := &session{Profile: harness.Profiles[name]}
 	flags := flag.NewFlagSet(name, flag.ExitOnError)
-	flags.IntVar(&s.nodeCount, "nodes", s.nodeCount, "`number` of nodes")
-	flags.IntVar(&s.rangeCount, "ranges", s.rangeCount, "`number` of ranges")
-	flags.IntVar(&s.keyCount, "keys", s.keyCount, "`number` of keys")
+	s.AddFlags(flags)
 	flags.IntVar(&s.valueBytes, "value-size", workload.DefaultValueBytes, "`bytes` per value")
-	flags.Float64Var(&s.readsPerSecond, "reads-per-second", s.readsPerSecond, "read `rate`, with one write per 12.5 reads; wide doubles it while the cluster holds it")
-	flags.DurationVar(&s.duration, "duration", s.duration, "length of a measured period")
+	flags.Float64Var(&s.ReadsPerSecond, "reads-per-second", s.ReadsPerSecond, "read `rate`, with one write per 12.5 reads; wide doubles it while the cluster holds it")
 	flags.BoolVar(&s.isLoadOnly, "load-only", false, "skip the idle, restart, multi-key and failure measurements")
 	flags.BoolVar(&s.hasTLS, "tls", false, "use TLS")
 	harness.RunMain(flags, os.Args[2:], func(ctx context.Context, environment *harness.Environment) error {
 		s.Environment = environment
 		s.Table.Setup = fmt.Sprintf("%s: %d nodes, %d ranges, %d keys of %d bytes, round trips of 66, 64 and 146 ms, clock offsets within %s, periods of %s",
-			name, s.nodeCount, s.rangeCount, s.keyCount, s.valueBytes, clockOffset, s.duration)
+			name, s.NodeCount, s.RangeCount, s.KeyCount, s.valueBytes, clockOffset, s.Duration)
 		defer s.stopCluster()
-		return s.measure(s, ctx)
+		return measurements[name](s, ctx)
 	})
 }
 
 // session is one execution of a profile.
 type session struct {
-	profile
+	harness.Profile
 	*harness.Environment
-	hasTLS     bool
-	cluster    *localcluster.Cluster
-	connection *workload.Connection
+	valueBytes         int
+	isLoadOnly, hasTLS bool
+	cluster            *localcluster.Cluster
+	connection         *workload.Connection
 	// runCount seeds each run differently, so that it has other hot keys.
 	runCount uint64
 }
@@ -87,14 +74,14 @@ type session struct {
 // startCluster starts the cluster, or reopens it, and returns the time until every range served.
 func (s *session) startCluster(ctx context.Context) (time.Duration, error) {
 	s.stopCluster()
-	log.Printf("starting %d nodes", s.nodeCount)
+	log.Printf("starting %d nodes", s.NodeCount)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	start := time.Now()
 	var err error
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Executable: s.Executable, Directory: filepath.Join(s.Directory, "cluster"), NodeArguments: s.NodeArguments, HasTLS: s.hasTLS,
-		NodeCount: s.nodeCount, Sample: localcluster.Sample{KeyCount: s.keyCount, RangeCount: s.rangeCount}, SkipsLoad: true,
+		Executable: s.Executable, Directory: filepath.Join(s.Directory, "cluster"), NodeArguments: slices.Concat(s.ListNodeFlags(), s.NodeArguments), HasTLS: s.hasTLS,
+		NodeCount: s.NodeCount, Sample: localcluster.Sample{KeyCount: s.KeyCount, RangeCount: s.RangeCount}, SkipsLoad: true,
 		RoundTrips: localcluster.NewRoundTrips(66*time.Millisecond, 64*time.Millisecond, 146*time.Millisecond), ClockOffset: clockOffset,
 		ReportExit: func(process *localcluster.Process, err error) {
 			log.Printf("node %d exited: %v\n%s", process.GetNode().ID, err, process.ReadLogTail(30))
@@ -145,9 +132,9 @@ func (s *session) logNodeWarnings() {
 }
 
 func (s *session) loadSample(ctx context.Context) error {
-	log.Printf("loading %d keys", s.keyCount)
+	log.Printf("loading %d keys", s.KeyCount)
 	start := time.Now()
-	load := sample.Load{Shape: sample.Shipments, KeyCount: s.keyCount, ValueBytes: s.valueBytes}
+	load := sample.Load{Shape: sample.Shipments, KeyCount: s.KeyCount, ValueBytes: s.valueBytes}
 	if err := load.Run(ctx, sample.NewPutRows(s.connection.GetClient())); err != nil {
 		return err
 	}
@@ -159,7 +146,7 @@ func (s *session) loadSample(ctx context.Context) error {
 func (s *session) configureLoad(readsPerSecond float64) workload.Config {
 	s.runCount++
 	return workload.Config{
-		Target: s.connection.Target, KeyCount: s.keyCount, ValueBytes: s.valueBytes, IsLoaded: true, Seed: s.runCount, Timeout: requestTimeout,
-		ReadsPerSecond: workload.Rate(readsPerSecond), WritesPerSecond: workload.Rate(readsPerSecond / harness.ReadsPerWrite), WarmUp: warmUp, Duration: s.duration,
+		Target: s.connection.Target, KeyCount: s.KeyCount, ValueBytes: s.valueBytes, IsLoaded: true, Seed: s.runCount, Timeout: requestTimeout,
+		ReadsPerSecond: workload.Rate(readsPerSecond), WritesPerSecond: workload.Rate(readsPerSecond / harness.ReadsPerWrite), WarmUp: s.GetWarmUp(), Duration: s.Duration,
 	}
 }

@@ -42,7 +42,7 @@ func (s *session) measureSlice(ctx context.Context) error {
 
 // measureMultiKeyReads replaces one read in fifty with a 32-key get or a 100-row scan.
 func (s *session) measureMultiKeyReads(ctx context.Context) error {
-	config := s.configureLoad(s.readsPerSecond)
+	config := s.configureLoad(s.ReadsPerSecond)
 	config.Duration /= 2
 	config.Spec.Reads = []workload.ReadSpec{
 		{RequestSpec: workload.RequestSpec{Weight: 98}},
@@ -91,7 +91,7 @@ func (s *session) measureWide(ctx context.Context) error {
 		return err
 	}
 	var highest *workload.Report
-	for rate := s.readsPerSecond; rate > 0; rate *= 2 {
+	for rate := s.ReadsPerSecond; rate > 0; rate *= 2 {
 		config := s.configureLoad(rate)
 		report, err := s.RunLoad(ctx, fmt.Sprintf("%.0f reads/s", rate), config)
 		if err != nil {
@@ -103,7 +103,7 @@ func (s *session) measureWide(ctx context.Context) error {
 		highest = report
 	}
 	if highest == nil {
-		s.Table.AddFigure("Highest load held", fmt.Sprintf("below %.0f reads/s", s.readsPerSecond))
+		s.Table.AddFigure("Highest load held", fmt.Sprintf("below %.0f reads/s", s.ReadsPerSecond))
 	} else {
 		s.Table.AddFigure("Highest load held", fmt.Sprintf("%s, read p99 %.2f ms", formatRates(highest), highest.ReadP99Milliseconds))
 		s.addHitFractions(highest)
@@ -127,8 +127,8 @@ func (s *session) measureStartAndIdle(ctx context.Context) (*workload.ServerUsag
 	if err != nil {
 		return nil, err
 	}
-	if report.Server.NodeCount < s.nodeCount {
-		return nil, fmt.Errorf("only %d of %d idle nodes answered /metrics", report.Server.NodeCount, s.nodeCount)
+	if report.Server.NodeCount < s.NodeCount {
+		return nil, fmt.Errorf("only %d of %d idle nodes answered /metrics", report.Server.NodeCount, s.NodeCount)
 	}
 	return report.Server, nil
 }
@@ -146,7 +146,7 @@ func (s *session) measureRestart(ctx context.Context) error {
 
 // measureLoad runs the default workload, and adds the rows that all profiles share.
 func (s *session) measureLoad(ctx context.Context, maxReadP99Milliseconds float64) (*workload.Report, error) {
-	config := s.configureLoad(s.readsPerSecond)
+	config := s.configureLoad(s.ReadsPerSecond)
 	report, err := s.RunLoad(ctx, "load", config)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -60,10 +61,10 @@ func (r *clusterRun) measureRates(ctx context.Context, readRates []float64) erro
 
 func (r *clusterRun) startCluster(ctx context.Context, directory string) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	demo := exec.CommandContext(ctx, r.executable, append([]string{
-		"demo", "--data-dir", directory, "--memory", r.memory, "--retention", r.retention.String(), "--round-trips", r.roundTrips,
-		fmt.Sprint("--nodes=", r.nodeCount), fmt.Sprint("--ranges=", r.rangeCount), fmt.Sprint("--keys=", r.keyCount), "--",
-	}, r.NodeArguments...)...)
+	demo := exec.CommandContext(ctx, r.executable, slices.Concat([]string{
+		"demo", "--data-dir", directory, "--round-trips", r.roundTrips,
+		fmt.Sprint("--nodes=", r.NodeCount), fmt.Sprint("--ranges=", r.RangeCount), fmt.Sprint("--keys=", r.KeyCount),
+	}, r.ListNodeFlags(), []string{"--"}, r.NodeArguments)...)
 	var output bytes.Buffer
 	demo.Stderr, demo.Cancel = &output, func() error { return demo.Process.Signal(syscall.SIGTERM) }
 	var exitError error
@@ -84,12 +85,11 @@ func (r *clusterRun) startCluster(ctx context.Context, directory string) (stop f
 }
 
 func (r *clusterRun) measureRate(ctx context.Context, readRate float64) (isHeld bool, err error) {
-	warmUp := 2*r.retention + samplingMargin
 	config := workload.Config{ReadsPerSecond: workload.Rate(readRate), WritesPerSecond: workload.Rate(readRate / harness.ReadsPerWrite)}
 	group, ctx := errgroup.WithContext(ctx)
 	bench := exec.CommandContext(ctx, r.executable, "bench", "--cluster", r.manifestPath, "--json", "--expect-loaded", fmt.Sprint("--seed=", r.seed),
 		"--history", filepath.Join(r.Directory, "history"), "--workload", r.workloadPath, "--pacing-interval", r.PacingInterval.String(),
-		"--warm-up", warmUp.String(), "--duration", r.duration.String(),
+		"--warm-up", r.GetWarmUp().String(), "--duration", r.Duration.String(),
 		fmt.Sprintf("--reads-per-second=%.0f", readRate), fmt.Sprintf("--writes-per-second=%.0f", float64(config.WritesPerSecond)))
 	var report workload.Report
 	group.Go(func() error {
@@ -100,10 +100,10 @@ func (r *clusterRun) measureRate(ctx context.Context, readRate float64) (isHeld 
 		return errors.Join(err, json.Unmarshal(output, &report))
 	})
 	var disk diskUsage
-	sampledDuration := r.duration - 2*samplingMargin
+	sampledDuration := r.Duration - 2*samplingMargin
 	select {
 	case <-ctx.Done():
-	case <-time.After(warmUp + samplingMargin):
+	case <-time.After(r.GetWarmUp() + samplingMargin):
 		group.Go(func() (err error) { disk, err = measureDisks(ctx, r.manifest.Nodes, sampledDuration); return err })
 		group.Go(func() error { return r.saveCPUProfile(ctx, readRate, sampledDuration) })
 	}
@@ -126,6 +126,9 @@ func (r *clusterRun) addResult(report *workload.Report, disk diskUsage, isHeld b
 		fmt.Sprintf("%.0f", report.Server.MaxNodeResidentBytes/mebibyte), fmt.Sprint(isHeld),
 	}
 	log.Printf("%q; generator %.1f cores, steal %.0f%%", cells, report.GeneratorCPUSeconds/report.DurationSeconds, 100*report.StealFraction)
+	if report.FailedReadCount+report.FailedWriteCount > 0 {
+		log.Printf("failed reads by code: %v; failed writes: %v", report.ReadFailures, report.WriteFailures)
+	}
 	r.Table.CountChecks(report)
 	r.Table.AddCells(cells...)
 }
