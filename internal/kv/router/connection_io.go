@@ -119,24 +119,33 @@ func (c *connection) writeRequests(stream net.Conn) {
 	var batch []byte
 	var writtenAt hlc.Instant
 	var meter rateMeter
-	var gatherTime time.Duration
+	var requestCount int
+	var flushed <-chan struct{}
+	gatherTimer := time.NewTimer(gatherInterval)
 	for clock := c.node.client.time; ; {
 		select {
 		case <-c.wakeWriter:
 		case <-c.lifetime.Done():
 			return
 		}
-		if interval := max(c.getWriteInterval(), gatherTime); interval >= minWriteInterval {
+		if interval := c.getWriteInterval(); interval >= minWriteInterval {
 			time.Sleep(interval - clock.ReadMonotonic().Sub(writtenAt))
+		} else if flushed != nil {
+			gatherTimer.Reset(gatherInterval - clock.ReadMonotonic().Sub(writtenAt))
+			select {
+			case <-gatherTimer.C:
+			case <-flushed:
+				gatherTimer.Stop()
+			}
 		}
 		now := clock.ReadMonotonic()
-		var requestCount int
+		if !c.node.isInProcess {
+			flushed = c.node.client.gatherer.planWrite(&meter, requestCount, now)
+		}
 		if batch, requestCount = c.takeQueue(batch[:0], now); len(batch) == 0 {
 			continue
 		}
-		if writtenAt = now; !c.node.isInProcess {
-			gatherTime = c.node.client.gatherer.recordWrite(&meter, requestCount, now)
-		}
+		writtenAt = now
 		if _, err := stream.Write(batch); err != nil {
 			// The reader delivers the replies that have arrived, and then sees the same failure.
 			return

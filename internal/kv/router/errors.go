@@ -63,7 +63,8 @@ func addContextError(ctx context.Context, err error) error {
 
 // waitForCall waits until done is readable, and returns false if ctx is canceled first. At ctx's deadline
 // it keeps waiting, because the call is about to end by itself, with a more specific error.
-func waitForCall(ctx context.Context, done <-chan struct{}) bool {
+func (c *Client) waitForCall(ctx context.Context, done <-chan struct{}) bool {
+	c.gatherer.flushRequests()
 	if canceled := ctx.Done(); canceled != nil {
 		select {
 		case <-done:

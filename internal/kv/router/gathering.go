@@ -2,6 +2,7 @@ package router
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -11,14 +12,16 @@ import (
 // writes once per gatherInterval, unless that slows its callers (journal/wake-ups.md).
 const (
 	gatherInterval = time.Millisecond
-	// minGatherRate is in requests per second and connection. From maxGatherRate on, batches are large without waiting.
-	minGatherRate = 10_000
+	// minGatherRate is in requests per second and connection. Below it, the node has time to spare between two requests.
+	// From maxGatherRate on, batches are large without waiting.
+	minGatherRate = 50_000
 	maxGatherRate = 400_000
 
 	// rateWindow is the time over which a rate is measured.
 	rateWindow = 50 * time.Millisecond
-	// Gathering pauses for one window after gatherWindowCount, to measure the rate without it again.
-	gatherWindowCount = 20
+	// Gathering pauses for one window, to measure the rate without it again. The time between pauses doubles within these bounds.
+	minGatherWindowCount = 20
+	maxGatherWindowCount = 160
 	// If the rate falls below minRateFraction of that, gathering stops for a time that grows by suspensionFactor.
 	minRateFraction  = 0.85
 	minSuspension    = 250 * time.Millisecond
@@ -46,22 +49,29 @@ func (m *rateMeter) addRequests(requestCount int, now hlc.Instant) bool {
 }
 
 // gatherer decides whether a client's busy connections gather requests. Callers that send at their own pace lose
-// at most gatherInterval. Callers that wait for each reply would lose most of their throughput, which shows as a
-// lower rate. They share the connections, so one decision covers all. It is safe for concurrent use.
+// at most gatherInterval. A blocking call ends the wait. Asynchronous callers that wait for each reply would lose most
+// of their throughput, which shows as a lower rate. They share the connections, so one decision covers all.
+// It is safe for concurrent use.
 type gatherer struct {
+	// flushed is closed by the next blocking call. It is nil if no connection has gathered since the last one.
+	flushed atomic.Pointer[chan struct{}]
+
 	mutex sync.Mutex
 	meter rateMeter
 	// windowsLeft is zero unless connections gather, and baseRate is the rate before they began.
 	windowsLeft int
 	baseRate    float64
+	// windowCount is the length of the last period of gathering, or zero if that has lowered the rate.
+	windowCount int
 	suspension  time.Duration
 	resumeAt    hlc.Instant
 }
 
-// recordWrite counts the requests of one write in the connection's meter, and returns the least time until its next write.
-func (g *gatherer) recordWrite(connectionMeter *rateMeter, requestCount int, now hlc.Instant) time.Duration {
+// planWrite precedes a write, and counts the requests of the previous one in the connection's meter. Unless it
+// returns nil, the write after this one waits for gatherInterval, or until the result is closed.
+func (g *gatherer) planWrite(connectionMeter *rateMeter, requestCount int, now hlc.Instant) (flushed <-chan struct{}) {
 	if connectionMeter.addRequests(requestCount, now); connectionMeter.rate < minGatherRate {
-		return 0
+		return nil
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -69,9 +79,21 @@ func (g *gatherer) recordWrite(connectionMeter *rateMeter, requestCount int, now
 		g.finishWindowLocked(now)
 	}
 	if g.windowsLeft == 0 || connectionMeter.rate >= maxGatherRate {
-		return 0
+		return nil
 	}
-	return gatherInterval
+	signal := g.flushed.Load()
+	if signal == nil {
+		signal = new(make(chan struct{}))
+		g.flushed.Store(signal)
+	}
+	return *signal
+}
+
+// flushRequests makes the connections write what they have gathered.
+func (g *gatherer) flushRequests() {
+	if signal := g.flushed.Load(); signal != nil && g.flushed.CompareAndSwap(signal, nil) {
+		close(*signal)
+	}
 }
 
 func (g *gatherer) finishWindowLocked(now hlc.Instant) {
@@ -79,12 +101,13 @@ func (g *gatherer) finishWindowLocked(now hlc.Instant) {
 	case g.windowsLeft == 0:
 		// A rate that is still rising would hide a loss.
 		if now >= g.resumeAt && g.meter.rate >= minGatherRate && g.meter.rate*minRateFraction <= g.baseRate {
-			g.windowsLeft = gatherWindowCount
+			g.windowCount = min(max(2*g.windowCount, minGatherWindowCount), maxGatherWindowCount)
+			g.windowsLeft = g.windowCount
 		}
 		g.baseRate = g.meter.rate
 	case g.meter.rate < minRateFraction*g.baseRate:
 		g.suspension = min(max(g.suspension*suspensionFactor, minSuspension), maxSuspension)
-		g.windowsLeft, g.resumeAt = 0, now.Add(g.suspension)
+		g.windowsLeft, g.windowCount, g.resumeAt = 0, 0, now.Add(g.suspension)
 	default:
 		if g.windowsLeft--; g.windowsLeft == 0 {
 			g.suspension = 0

@@ -14,14 +14,17 @@ func simulateWrites(g *gatherer, now *hlc.Instant, duration, period time.Duratio
 	for end, elapsed := now.Add(duration), period; *now < end; writeCount++ {
 		*now = now.Add(elapsed)
 		requestCount += countRequests(elapsed)
-		elapsed = max(period, g.recordWrite(&meter, countRequests(elapsed), *now))
+		isGathering := g.planWrite(&meter, countRequests(elapsed), *now) != nil
+		if elapsed = period; isGathering {
+			elapsed = gatherInterval
+		}
 	}
 	return writeCount, requestCount
 }
 
 func TestOnlyBusyConnectionsGather(t *testing.T) {
 	const period, duration = 200 * time.Microsecond, 10 * time.Second
-	for rate, isExpected := range map[int]bool{minGatherRate / 2: false, 10 * minGatherRate: true, 2 * maxGatherRate: false} {
+	for rate, isExpected := range map[int]bool{20_000: false, 2 * minGatherRate: true, 2 * maxGatherRate: false} {
 		writeCount, _ := simulateWrites(&gatherer{}, new(hlc.Instant), duration, period, func(elapsed time.Duration) int {
 			return int(elapsed * time.Duration(rate) / time.Second)
 		})
@@ -41,5 +44,29 @@ func TestGatheringDoesNotSlowCallersThatWaitForReplies(t *testing.T) {
 		if expected := callerCount * int(duration/roundTrip) * 95 / 100; requestCount < expected {
 			t.Errorf("%d callers finish %d requests, expected at least %d", callerCount, requestCount, expected)
 		}
+	}
+}
+
+func TestBlockingCallEndsGathering(t *testing.T) {
+	client, meter := &Client{gatherer: gatherer{windowsLeft: minGatherWindowCount}}, rateMeter{rate: 2 * minGatherRate}
+	finished := make(chan struct{})
+	close(finished)
+	for callIndex := range 2 {
+		flushed := client.gatherer.planWrite(&meter, 1, 0)
+		if flushed == nil || isClosed(flushed) {
+			t.Fatalf("a busy connection does not gather before call %d", callIndex)
+		}
+		if client.waitForCall(t.Context(), finished); !isClosed(flushed) {
+			t.Fatalf("the connection still gathers during blocking call %d", callIndex)
+		}
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
 	}
 }

@@ -30,7 +30,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetR
 	get := c.readCalls.Get().(*getCall)
 	get.callerMemory = c.findReservation(ctx)
 	get.beginCall(c, key, &options, now, c.getDeadline(ctx, now), ctx.Done())
-	if !waitForCall(ctx, get.finished) {
+	if !c.waitForCall(ctx, get.finished) {
 		// The call may still be in flight, so it does not return to the pool.
 		return GetResult{}, addContextError(ctx, exportError(errCanceled))
 	}

@@ -91,7 +91,7 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	for index := range callCount {
 		startCall(index, current)
 	}
-	if !waitForCall(m.ctx, current.finished) {
+	if !m.client.waitForCall(m.ctx, current.finished) {
 		current.finishBatch(errCanceled)
 	}
 	return current.err

@@ -109,7 +109,7 @@ func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
 		pending.group, pending.groupIndex = group, i
 		pending.beginCall(c, &writes[i], now, deadline, canceled)
 	}
-	if !waitForCall(ctx, group.finished) {
+	if !c.waitForCall(ctx, group.finished) {
 		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
 	}
 	for i := range group.results {

@@ -56,6 +56,7 @@ func ListGroups() []Group {
 		{"Reads and the row cache", readPathMutations},
 		{"Limits on clients", clientMutations},
 		{"Pacing", pacingMutations},
+		{"Gateways", gatewayMutations},
 	}
 }
 
