@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -62,8 +61,8 @@ func (p *process) attachLog(log *memlog.Log, owner *thread) {
 	}
 	log.OnSync = func() {
 		latency := s.parameters.syncLatency
-		if s.now < m.diskSlowUntil {
-			latency = 400 * time.Millisecond
+		if s.now < m.slowDisk.until {
+			latency = m.slowDisk.syncLatency
 		}
 		p.scheduleTask(s.random.drawDuration(latency/4, latency), completeSync)
 	}

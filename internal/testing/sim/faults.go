@@ -17,7 +17,7 @@ func listFaults() []fault {
 		injectIsolation, injectIsolation, injectOneWayIsolation, injectPartialIsolation, injectLinkCut, injectBipartition, injectHeldLinks,
 		injectCrash, injectCrash, injectQuickRestart, injectPowerLoss, injectGracefulRestart, injectPause, injectSuspension,
 		injectSlowDisk, injectDiskStall, injectSyncFailure, injectResourceShortage, injectEmptyDisk, injectOldDisk, injectOldDisk,
-		injectClockStep, injectClockStep, injectClusterClockStep, injectClusterTimeSkew, injectSlowStore,
+		injectClockStep, injectClockStep, injectClusterClockStep, injectClusterTimeSkew, injectSlowStore, injectSlowNetwork,
 	}
 }
 
@@ -199,11 +199,6 @@ func injectGracefulRestart(s *simulation, p *process, duration time.Duration) {
 func injectPause(s *simulation, p *process, duration time.Duration) {
 	s.tracef("%v: pauses for %v", p.machine, duration)
 	p.machine.pausedUntil = max(p.machine.pausedUntil, s.now+duration)
-}
-
-func injectSlowDisk(s *simulation, p *process, duration time.Duration) {
-	s.tracef("%v: the disk is slow for %v", p.machine, duration)
-	p.machine.diskSlowUntil = s.now + duration
 }
 
 func injectDiskStall(s *simulation, p *process, duration time.Duration) {

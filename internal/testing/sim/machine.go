@@ -32,7 +32,9 @@ type machine struct {
 	// process is nil while the machine is down or joining.
 	process *process
 
-	pausedUntil, diskSlowUntil, diskStalledUntil time.Duration
+	pausedUntil, diskStalledUntil time.Duration
+	slowNetwork                   slowNetwork
+	slowDisk                      slowDisk
 	// hasOldDisk is true from the restore of an old copy until the node gives up its ID, or the system group accepts the copy.
 	hasOldDisk bool
 	// isDecommissioning is true once the operator has asked for it, and isRetired once the process has exited permanently.

@@ -60,7 +60,7 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if s.now < l.cutUntil || s.random.drawChance(s.noise.lossPercent) {
 		return
 	}
-	delay := max(l.heldUntil-s.now, 0) + s.drawLatency(source, destination)
+	delay := max(l.heldUntil-s.now, 0) + s.drawLatency(source, destination) + s.drawImpairment(source, destination, len(payload))
 	if s.random.drawChance(s.noise.duplicatePercent) {
 		deliver(bytes.Clone(payload), delay+s.random.drawSkewedDuration(8*time.Second, 8))
 	}
