@@ -51,6 +51,7 @@ type dispatcher struct {
 	*net.TCPListener
 	connections *admission.Limiter
 	tlsConfig   *tls.Config
+	impairment  socket.Impairment
 	logger      *slog.Logger
 	// serveData and servePeer block, and close the connection. servePeer may instead return a tunnelled stream.
 	serveData func(*acceptedConn)
@@ -75,7 +76,7 @@ func (d *dispatcher) serveConnections(ctx context.Context) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		tracked := d.connections.AddConn(socket.New(conn))
+		tracked := d.connections.AddConn(socket.NewImpaired(conn, d.impairment))
 		d.handlers.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = tracked.Close() })()
 			d.serveConnection(tracked)

@@ -10,8 +10,17 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 	"github.com/tidemark-db/tidemark/internal/server/httpapi"
 )
+
+// getImpairment returns nil without fault injection.
+func (p *process) getImpairment() socket.Impairment {
+	if p.config.HasFaultInjection {
+		return &p.network
+	}
+	return nil
+}
 
 // faultInjector serves /v1/faults. POST replaces the node's faults, and both methods return the current ones.
 type faultInjector struct {
@@ -55,7 +64,8 @@ func (i *faultInjector) replaceFaults(ctx context.Context, next faults.Faults) e
 		r.transport.DropConnections()
 	}
 	p.time.SetOffset(p.config.ClockOffset + time.Duration(next.ClockOffset))
-	p.disk.SetState(next.DiskStall, next.DiskFull)
+	p.network.SetFaults(next.NetworkFaults)
+	p.disk.SetFaults(next.DiskFaults)
 	r.monitor.disk.checkSpace()
 	storeFaults := store.Faults{ApplyDelay: time.Duration(next.ApplyDelay)}
 	if hold := next.HoldWrites; hold != nil {

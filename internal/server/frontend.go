@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/security"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // frontend owns the listeners and the servers behind them.
@@ -33,6 +34,8 @@ type frontend struct {
 	services grpcServices
 
 	connections *admission.Limiter
+	// impairment is nil without fault injection.
+	impairment socket.Impairment
 	// gatewayMemory holds the requests and replies of gRPC and HTTP.
 	gatewayMemory *budget.Pool
 
@@ -56,7 +59,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		return nil, err
 	}
 	identity := p.directory.GetIdentity()
-	f := &frontend{guard: p.guard, registry: newRegistry(p.config.Version, p.guard)}
+	f := &frontend{guard: p.guard, impairment: p.getImpairment(), registry: newRegistry(p.config.Version, p.guard)}
 	connectionLimits := p.descriptors.connections
 	connectionLimits.Registerer = f.registry
 	f.connections, f.gatewayMemory = admission.NewLimiter(connectionLimits), budget.NewPool(p.memory.clientBytes)
@@ -76,6 +79,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	sharedPort := &dispatcher{
 		TCPListener: listener.(*net.TCPListener),
 		connections: f.connections,
+		impairment:  f.impairment,
 		tlsConfig:   p.guard.NewServerTLSConfig("h2", dataprotocol.ALPN),
 		logger:      p.config.Logger,
 		serveData:   f.serveData,

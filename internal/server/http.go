@@ -105,7 +105,7 @@ func (l httpListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := socket.New(accepted.(*net.TCPConn))
+	conn := socket.NewImpaired(accepted.(*net.TCPConn), l.frontend.impairment)
 	return httpapi.NewConn(l.frontend.connections.AddConn(conn), l.tlsConfig, l.frontend.gatewayMemory), nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/faults"
 	"github.com/tidemark-db/tidemark/internal/net/transport"
 	"github.com/tidemark-db/tidemark/internal/server/admin"
 	"github.com/tidemark-db/tidemark/internal/server/dataservice"
@@ -90,7 +91,8 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	front.stopServers()
 	r.data.Close()
 	// The loops wait for their background tasks, which an injected stall would hold forever.
-	p.disk.SetState(false, false)
+	p.disk.SetFaults(faults.DiskFaults{})
+	p.network.SetFaults(faults.NetworkFaults{})
 	p.time.SetOffset(p.config.ClockOffset)
 	tasks.Wait()
 	p.saveAgeLog(r.node.EncodeAgeLog())
@@ -110,6 +112,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View, s
 		Address:           p.config.AdvertiseAddress,
 		TLS:               p.guard.NewPeerTLSConfig(),
 		RoundTrips:        p.config.RoundTrips,
+		Impairment:        p.getImpairment(),
 		BacklogBytes:      p.memory.backlogBytes,
 		IdleTimeout:       peerIdleTimeout,
 		Registerer:        front.registry,

@@ -43,6 +43,7 @@ type process struct {
 	fs        vfs.FS
 	guardedFS *diskspace.FS
 	disk      faults.Disk
+	network   faults.Network
 }
 
 // Run serves until ctx ends or the node fails. When ctx ends, it hands over the node's leases, finishes the

@@ -1,4 +1,4 @@
-// Package faults describes the faults that POST /v1/faults injects, and simulates those of the disk.
+// Package faults describes the faults that POST /v1/faults injects, and simulates those of the disk and the network.
 package faults
 
 import (
@@ -14,6 +14,10 @@ const (
 	maxClockOffset = 10 * 365 * 24 * time.Hour
 	// maxBlockedNodes bounds each list of nodes.
 	maxBlockedNodes = 10_000
+	// Within these bounds, the request that clears a fault still gets through.
+	maxNetworkDelay   = 10 * time.Second
+	maxLossPercent    = 50
+	minBytesPerSecond = 16 << 10
 )
 
 // Faults is the complete set of faults of one node. The zero value is a healthy node.
@@ -28,10 +32,8 @@ type Faults struct {
 	ClockOffset Duration   `json:"clock_offset,omitempty"`
 	HoldWrites  *WriteHold `json:"hold_writes,omitempty"`
 	ApplyDelay  Duration   `json:"apply_delay,omitempty"`
-	// DiskStall blocks every sync.
-	DiskStall bool `json:"disk_stall,omitempty"`
-	// DiskFull makes the node see no free space. Writes to files still succeed.
-	DiskFull bool `json:"disk_full,omitempty"`
+	NetworkFaults
+	DiskFaults
 }
 
 // WriteHold holds the replication of a range for Duration, after a write to Key has its timestamp and index.
@@ -50,11 +52,24 @@ func (f *Faults) Validate() error {
 		return meta.NewError(meta.CodeInvalidArgument, "clock_offset %s exceeds %s", time.Duration(f.ClockOffset), maxClockOffset)
 	case f.ApplyDelay < 0:
 		return meta.NewError(meta.CodeInvalidArgument, "apply_delay %s is negative", time.Duration(f.ApplyDelay))
+	case f.NetworkDelay < 0 || time.Duration(f.NetworkDelay) > maxNetworkDelay:
+		return meta.NewError(meta.CodeInvalidArgument, "network_delay is %s, expected 0 to %s", time.Duration(f.NetworkDelay), maxNetworkDelay)
+	case f.NetworkLossPercent < 0 || f.NetworkLossPercent > maxLossPercent:
+		return meta.NewError(meta.CodeInvalidArgument, "network_loss_percent is %g, expected 0 to %d", f.NetworkLossPercent, maxLossPercent)
+	case f.DiskOperationsPerSecond < 0:
+		return meta.NewError(meta.CodeInvalidArgument, "disk_operations_per_second %d is negative", f.DiskOperationsPerSecond)
+	case !isValidBandwidth(f.NetworkBytesPerSecond) || !isValidBandwidth(f.DiskBytesPerSecond):
+		return meta.NewError(meta.CodeInvalidArgument, "network_bytes_per_second is %d and disk_bytes_per_second is %d, expected 0 or at least %d",
+			f.NetworkBytesPerSecond, f.DiskBytesPerSecond, minBytesPerSecond)
 	case f.HoldWrites != nil && (f.HoldWrites.Key == "" || f.HoldWrites.Duration <= 0):
 		return meta.NewError(meta.CodeInvalidArgument, "hold_writes needs a key and a positive duration, and has %q and %s",
 			f.HoldWrites.Key, time.Duration(f.HoldWrites.Duration))
 	}
 	return nil
+}
+
+func isValidBandwidth(bytesPerSecond int64) bool {
+	return bytesPerSecond == 0 || bytesPerSecond >= minBytesPerSecond
 }
 
 // ListBlockedNodes returns the nodes to which, and from which, traffic is dropped.

@@ -19,6 +19,8 @@ type Conn struct {
 	drain          drainTracker
 	// batched is nil until MoveToPoller, and then takes the place of the embedded connection.
 	batched atomic.Pointer[io.ReadCloser]
+	// impaired is nil without fault injection.
+	impaired *impairedOutput
 }
 
 // socketCall is the state of the calls in one direction, so that a call allocates no closure.
@@ -78,10 +80,20 @@ func (s *Conn) Read(buffer []byte) (int, error) {
 	if size == 0 && err == nil && len(buffer) > 0 {
 		return 0, io.EOF
 	}
+	if s.impaired != nil {
+		s.impaired.WaitToReceive(size)
+	}
 	return size, err
 }
 
-func (s *Conn) Write(data []byte) (writtenBytes int, err error) {
+func (s *Conn) Write(data []byte) (int, error) {
+	if size, isHandled, err := s.impaired.queueData(data, true); isHandled {
+		return size, err
+	}
+	return s.writeAll(data)
+}
+
+func (s *Conn) writeAll(data []byte) (writtenBytes int, err error) {
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	for err == nil && writtenBytes < len(data) {
@@ -94,6 +106,9 @@ func (s *Conn) Write(data []byte) (writtenBytes int, err error) {
 
 // tryWrite writes what the kernel takes at once.
 func (s *Conn) tryWrite(data []byte) (int, error) {
+	if size, isHandled, err := s.impaired.queueData(data, false); isHandled {
+		return size, err
+	}
 	s.writer.mutex.Lock()
 	defer s.writer.mutex.Unlock()
 	return s.writer.runLocked("write", s.raw.Write, data, false)
@@ -116,6 +131,13 @@ func (s *Conn) MoveToPoller(poller *BatchPoller) {
 
 // Close also removes the connection from its BatchPoller.
 func (s *Conn) Close() error {
+	if s.impaired != nil && s.impaired.deferClose() {
+		return nil
+	}
+	return s.closeSocket()
+}
+
+func (s *Conn) closeSocket() error {
 	err := s.Conn.Close()
 	if batched := s.batched.Load(); batched != nil {
 		return (*batched).Close()
@@ -135,5 +157,5 @@ func FindConn(conn net.Conn) *Conn {
 // AbortConnection closes the connection and discards the bytes that the kernel still holds.
 func (s *Conn) AbortConnection() {
 	_ = s.Conn.(*net.TCPConn).SetLinger(0)
-	_ = s.Close()
+	_ = s.closeSocket()
 }

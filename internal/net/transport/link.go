@@ -122,7 +122,7 @@ func (l *link) dialPeer(address string) (net.Conn, *socket.BacklogConn, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	backlogConn := &socket.BacklogConn{Conn: socket.New(tcpConn)}
+	backlogConn := &socket.BacklogConn{Conn: socket.NewImpaired(tcpConn, l.transport.config.Impairment)}
 	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer, l.channel)
 	if err != nil {
 		return nil, nil, err

@@ -30,6 +30,8 @@ type Config struct {
 	// TLS is used for dialling. Nil means plain TCP.
 	TLS        *tls.Config
 	RoundTrips socket.RoundTrips
+	// Impairment applies to the connections that this node opens. It is nil without fault injection.
+	Impairment socket.Impairment
 	// BacklogBytes bounds the unsent bytes of each (peer, channel) pair. One message may exceed it.
 	BacklogBytes int
 	// IdleTimeout closes a connection after one to two such periods without a message.

@@ -32,7 +32,7 @@ func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Con
 	if err != nil {
 		return nil, err
 	}
-	conn, err := t.startSession(ctx, socket.New(tcpConn), to, tunnelChannel)
+	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), to, tunnelChannel)
 	if err != nil {
 		return nil, err
 	}

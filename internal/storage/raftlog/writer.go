@@ -22,9 +22,9 @@ const (
 // getZeros returns maxZeroFillBytes of page-aligned zeros, which all logs share.
 var getZeros = sync.OnceValue(func() []byte { return allocatePages(maxZeroFillBytes) })
 
-// syncGate is a file system that stalls syncs for fault injection. AIO bypasses its files, so it is asked directly.
+// syncGate is a file system that delays syncs for fault injection. AIO bypasses its files, so it is asked directly.
 type syncGate interface {
-	WaitUntilResumed()
+	WaitForSync(byteCount int64)
 }
 
 // segmentWriter appends to the newest segment. It writes only whole aligned pages, as direct I/O requires,
@@ -115,7 +115,7 @@ func (w *segmentWriter) writeSynced(pages []byte, offset, zeroFillBytes int64) e
 	// Extending the file would block in the kernel even with AIO.
 	if w.async != nil && end <= w.fileBytes {
 		if gate, isGated := w.fs.(syncGate); isGated {
-			gate.WaitUntilResumed()
+			gate.WaitForSync(int64(len(pages)))
 		}
 		return w.async.writeSynced(pages, offset)
 	}

@@ -75,6 +75,20 @@ var (
 		}
 	}}
 
+	faultSlowNetwork = fault{name: "network delay", isTolerated: true, inject: func(s *session, target *process) {
+		delay := drawElement(s.random, []time.Duration{150 * time.Millisecond, time.Second})
+		s.impairNode(target, func(next *faults.Faults) { next.NetworkDelay = faults.Duration(delay) })
+	}}
+	faultPacketLoss = fault{name: "packet loss", isTolerated: true, inject: func(s *session, target *process) {
+		s.impairNode(target, func(next *faults.Faults) { next.NetworkLossPercent = 5 })
+	}}
+	faultLowBandwidth = fault{name: "low bandwidth", isTolerated: true, inject: func(s *session, target *process) {
+		s.impairNode(target, func(next *faults.Faults) { next.NetworkBytesPerSecond = 500_000 })
+	}}
+
+	faultSlowDisk = fault{name: "slow disk", isTolerated: true, inject: func(s *session, target *process) {
+		s.impairNode(target, func(next *faults.Faults) { next.DiskOperationsPerSecond, next.DiskBytesPerSecond = 100, 4*mebibyte })
+	}}
 	faultDiskStall = fault{name: "disk stall", isTolerated: true, inject: func(s *session, target *process) {
 		s.impairNode(target, func(next *faults.Faults) { next.DiskStall = true })
 	}}
@@ -102,6 +116,7 @@ var (
 	allFaults = []fault{
 		faultKill, faultPause, faultKillAll, faultRestartWithOldClock, faultClockStep,
 		faultIsolateNode, faultIsolateRegion, faultBlockLink, faultBlockOneWay, faultBlockFollowers, faultBlockSystemQuorum, faultDropConnections,
+		faultSlowNetwork, faultPacketLoss, faultLowBandwidth, faultSlowDisk,
 		faultDiskStall, faultDiskFull, faultApplyDelay, faultHoldWrite, faultEmptyDisk, faultOldDisk,
 	}
 )
