@@ -71,6 +71,8 @@ type call struct {
 	lastError *Error
 	// isChargedToCaller is true if the gateway's own node answered the last inline attempt within the caller's memory.
 	isChargedToCaller bool
+	// largeReplyBytes is reserved for a reply whose size a replica has reported, or zero.
+	largeReplyBytes int
 	// isAmbiguous is true once an attempt of a write may have taken effect.
 	isAmbiguous bool
 }
@@ -110,7 +112,7 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 			return
 		}
 	}
-	conn := c.target.getConnection()
+	conn := c.chooseConnection()
 	if c.measurement.needsSample {
 		conn.requestPing()
 	}

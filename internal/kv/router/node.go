@@ -66,10 +66,11 @@ type node struct {
 	clock  atomic.Pointer[clockSample]
 	delays atomic.Pointer[delayHistory]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
-	roundTrip   atomic.Int64
-	warmUpEnd   atomic.Int64
-	probedAt    atomic.Int64
-	connections [maxConnectionsPerNode]atomic.Pointer[connection]
+	roundTrip atomic.Int64
+	warmUpEnd atomic.Int64
+	probedAt  atomic.Int64
+	// The last connection is for large replies.
+	connections [maxConnectionsPerNode + 1]atomic.Pointer[connection]
 	// mutex serializes opening connections.
 	mutex sync.Mutex
 }
@@ -153,7 +154,7 @@ func (n *node) startProbe(now hlc.Instant) {
 // getConnection returns the connection for the next request, which may still be opening.
 func (n *node) getConnection() *connection {
 	var best *connection
-	for i := range n.connections {
+	for i := range maxConnectionsPerNode {
 		conn := n.connections[i].Load()
 		if conn == nil {
 			if best != nil && n.client.congestion.isCongested() {

@@ -72,7 +72,7 @@ func (r *readCall) prepareAttempt() *Error {
 	} else if len(request.Keys) > 1 && !entry.Span.EndsAfter(request.Keys[len(request.Keys)-1]) {
 		return errRangeSplit
 	}
-	request.RangeID = entry.RangeID
+	request.RangeID, request.DefersLargeReply = entry.RangeID, r.client.gateway != nil && r.largeReplyBytes == 0
 	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
 	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target)
 	request.Generation, request.LeaseSequence = entry.Generation, entry.LeaseSequence
@@ -80,8 +80,12 @@ func (r *readCall) prepareAttempt() *Error {
 }
 
 func (r *readCall) runInline(local LocalNode) ([]byte, bool) {
+	// An inline reply is charged as it is built, and shares no connection.
 	var isAnswered bool
+	defersLargeReply := r.request.DefersLargeReply
+	r.request.DefersLargeReply = false
 	r.inlineBuffer, isAnswered = local.ReadInline(&r.request, r.inlineBuffer[:0], r.callerMemory)
+	r.request.DefersLargeReply = defersLargeReply
 	r.isChargedToCaller = isAnswered && r.callerMemory != nil
 	return r.inlineBuffer, isAnswered
 }
@@ -91,7 +95,9 @@ func (r *readCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []by
 }
 
 func (r *readCall) handleSuccess(frame dataprotocol.Frame) error {
-	if frame.Kind != dataprotocol.KindRows {
+	if frame.Kind == dataprotocol.KindReplySize && r.largeReplyBytes == 0 {
+		return r.fetchLargeReply(frame)
+	} else if frame.Kind != dataprotocol.KindRows {
 		return wire.ErrMalformed
 	}
 	if err := r.reply.Decode(frame.Body); err != nil {
@@ -100,10 +106,14 @@ func (r *readCall) handleSuccess(frame dataprotocol.Frame) error {
 	if len(r.reply.Ranges) > 0 {
 		r.client.ranges.Update(r.reply.Ranges...)
 	}
+	r.releaseLargeReply()
 	return r.receiver.receiveRows()
 }
 
-func (r *readCall) failCall(cause *Error) { r.receiver.receiveError(cause) }
+func (r *readCall) failCall(cause *Error) {
+	r.releaseLargeReply()
+	r.receiver.receiveError(cause)
+}
 
 // getResumeKey returns a copy of the key at which the span continues after a successful scan, or nil.
 func (r *readCall) getResumeKey() []byte {

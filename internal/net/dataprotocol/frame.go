@@ -37,6 +37,8 @@ const (
 	// KindGoAway asks the client to send its next requests elsewhere, and to close after the last reply.
 	KindGoAway
 	KindResolved
+	// KindReplySize answers a read with DefersLargeReply by the size of its rows.
+	KindReplySize
 )
 
 // CallID pairs a reply with its request. The client may reuse it after the reply.

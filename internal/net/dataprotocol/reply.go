@@ -32,6 +32,20 @@ func DecodeTimestampReply(body []byte) (hlc.Timestamp, error) {
 	return timestamp, decoder.Finish()
 }
 
+// AppendReplySize appends a KindReplySize frame.
+func AppendReplySize(buffer []byte, callID CallID, byteCount int) []byte {
+	return endFrame(wire.AppendInt(beginFrame(buffer, KindReplySize, callID), byteCount), len(buffer))
+}
+
+// DecodeReplySize decodes the body of a KindReplySize frame.
+func DecodeReplySize(body []byte) (byteCount int, err error) {
+	decoder := wire.NewDecoder(body)
+	if byteCount = wire.ReadInt[int](decoder); byteCount <= 0 || byteCount > meta.MaxResponseBytes {
+		return 0, wire.ErrMalformed
+	}
+	return byteCount, decoder.Finish()
+}
+
 // AppendError appends a KindError frame.
 func AppendError(buffer []byte, callID CallID, refusal *meta.Error) []byte {
 	start := len(buffer)

@@ -49,6 +49,8 @@ type ReadRequest struct {
 	CanClose bool
 	// NeedsLeaseholder makes a follower refuse the read.
 	NeedsLeaseholder bool
+	// DefersLargeReply asks for KindReplySize instead of more than GetMaxUndeferredBytes of rows.
+	DefersLargeReply bool
 	// ChecksRange asks for the range's descriptor and lease if either is newer than the two fields below.
 	ChecksRange   bool
 	Generation    meta.Generation
@@ -62,7 +64,15 @@ const (
 	flagNeedsLeaseholder
 	flagChecksRange
 	flagTrustsLease
+	flagDefersLargeReply
 )
+
+// GetMaxUndeferredBytes returns the most bytes of rows that answer the request despite DefersLargeReply.
+// It grows with the number of rows, so that an ordinary page of a scan takes one round trip.
+func (r *ReadRequest) GetMaxUndeferredBytes() int {
+	const minBytes, bytesPerRow, maxBytes = 128 << 10, 1 << 10, 1 << 20
+	return min(max(max(len(r.Keys), r.RowLimit)*bytesPerRow, minBytes), maxBytes)
+}
 
 // GetFirstKey returns the key by which the read's range is looked up.
 func (r *ReadRequest) GetFirstKey() []byte {
@@ -89,7 +99,7 @@ func (r *ReadRequest) AppendTo(buffer []byte, callID CallID) []byte {
 	start := len(buffer)
 	buffer = wire.AppendInt(beginFrame(buffer, KindRead, callID), r.RangeID)
 	buffer = appendTimestamp(append(buffer, byte(r.Mode)), r.Timestamp)
-	buffer = append(buffer, packFlags(r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange, r.TrustsLease))
+	buffer = append(buffer, packFlags(r.IsScan, r.CanClose, r.NeedsLeaseholder, r.ChecksRange, r.TrustsLease, r.DefersLargeReply))
 	if r.ChecksRange {
 		buffer = wire.AppendInt(wire.AppendInt(buffer, r.Generation), r.LeaseSequence)
 	}
@@ -113,7 +123,7 @@ func (r *ReadRequest) Decode(body []byte) error {
 	r.Timestamp = readTimestamp(decoder)
 	flags := wire.ReadInt[uint8](decoder)
 	r.IsScan, r.CanClose, r.NeedsLeaseholder = flags&flagScan != 0, flags&flagCanClose != 0, flags&flagNeedsLeaseholder != 0
-	r.ChecksRange, r.TrustsLease = flags&flagChecksRange != 0, flags&flagTrustsLease != 0
+	r.ChecksRange, r.TrustsLease, r.DefersLargeReply = flags&flagChecksRange != 0, flags&flagTrustsLease != 0, flags&flagDefersLargeReply != 0
 	if r.ChecksRange {
 		r.Generation, r.LeaseSequence = wire.ReadInt[meta.Generation](decoder), wire.ReadInt[meta.LeaseSequence](decoder)
 	}
@@ -145,7 +155,7 @@ func DecodePointRead(body []byte, read *meta.PointRead) bool {
 	read.RangeID, read.Mode, read.IsAnswered = meta.RangeID(rangeID), meta.ReadMode(body[0]), false
 	read.Timestamp, read.Key = hlc.Timestamp(binary.LittleEndian.Uint64(body[1:])), body[keyLengthOffset+max(size, 0):]
 	return size > 0 && keyLength == uint64(len(read.Key)) && keyLength > 0 && keyLength <= meta.MaxKeyBytes && read.Timestamp >= 0 &&
-		(read.Mode == meta.ReadExact || read.Mode == meta.ReadBounded) && body[flagsOffset]&^(flagCanClose|flagTrustsLease) == 0 && body[keyCountOffset] == 1
+		(read.Mode == meta.ReadExact || read.Mode == meta.ReadBounded) && body[flagsOffset]&^(flagCanClose|flagTrustsLease|flagDefersLargeReply) == 0 && body[keyCountOffset] == 1
 }
 
 // Validate checks the request against the limits.

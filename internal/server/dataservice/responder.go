@@ -47,6 +47,8 @@ type responder struct {
 	// replyStart is where the current reply begins in buffer, and rowError is why its rows are being dropped.
 	replyStart int
 	rowError   *meta.Error
+	// rowBytes is the size of the current reply's keys and values. Beyond maxRowBytes they are only counted.
+	rowBytes, maxRowBytes int
 	// requestCount counts the calls of needsFlush since the last reset.
 	requestCount int
 	// Successful reads since the last reset.
@@ -55,6 +57,9 @@ type responder struct {
 
 // WriteRow implements meta.RowWriter.
 func (r *responder) WriteRow(key, value []byte, timestamp hlc.Timestamp) {
+	if r.rowBytes += len(key) + len(value); r.rowBytes > r.maxRowBytes {
+		return
+	}
 	if size := len(r.buffer) + len(key) + len(value); size > max(r.freeBytes, r.reservedBytes) && !r.reserveBuffer(size) {
 		return
 	}
@@ -162,19 +167,27 @@ func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotoco
 	return &extended
 }
 
-// appendRows appends a KindRows frame, or nothing. isClosedOnDemand means that this node closed the timestamp
-// for this request, and so answers as the leaseholder even if the lease has moved since.
+// appendRows appends a KindRows or KindReplySize frame, or nothing. isClosedOnDemand means that this node closed the
+// timestamp for this request, and so answers as the leaseholder even if the lease has moved since.
 func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
 	r.replyStart, r.rowError, request.IsCacheOnly = len(r.buffer), nil, !r.mayReadDisk
+	if r.rowBytes, r.maxRowBytes = 0, meta.MaxResponseBytes; request.DefersLargeReply {
+		r.maxRowBytes = request.GetMaxUndeferredBytes()
+	}
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
 	result, refusal := r.store.Read(&request.Read, r)
 	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
 	switch {
 	case refusal != nil:
+	case r.rowBytes > meta.MaxResponseBytes:
+		refusal = meta.NewResponseSizeError()
 	case r.rowError != nil:
 		refusal = r.rowError
 	case request.NeedsLeaseholder && !result.IsLeaseholder:
 		refusal = meta.NewError(meta.CodeNotLeaseholder, "node %d does not hold the lease of range %d", r.service.config.NodeID, request.RangeID)
+	case r.rowBytes > r.maxRowBytes:
+		r.buffer = dataprotocol.AppendReplySize(r.buffer[:r.replyStart], callID, r.rowBytes)
+		return nil
 	default:
 		r.buffer = dataprotocol.EndRows(r.buffer, r.replyStart, result, r.findNewerRange(request))
 		if len(request.Keys) > 0 || request.RowLimit > 0 { // Others only resolve a timestamp.
