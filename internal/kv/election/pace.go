@@ -29,7 +29,10 @@ type Pace struct {
 func (p *Pace) StartTick() { p.requestCount = 0 }
 
 // RequestMove returns, if it refuses, the delay after which the requests before this one will have been granted.
-func (p *Pace) RequestMove() (delay time.Duration, isGranted bool) {
+func (p *Pace) RequestMove(hasWaitingRequests bool) (delay time.Duration, isGranted bool) {
+	if hasWaitingRequests {
+		return 0, true
+	}
 	p.requestCount++
 	return time.Duration(p.requestCount/movesPerTick-1) * TickInterval, p.requestCount <= movesPerTick
 }
@@ -40,4 +43,9 @@ func (p *Pace) addCampaign(now hlc.Instant) {
 
 // GetBurstEnd returns until when retries should wait. While thousands of campaigns are in progress,
 // an unanswered message is queued, not lost, and repeating it would lengthen the queues.
-func (p *Pace) GetBurstEnd() hlc.Instant { return p.busyUntil.Add(-maxBurstBacklog) }
+func (p *Pace) GetBurstEnd(hasWaitingRequests bool) hlc.Instant {
+	if hasWaitingRequests {
+		return 0
+	}
+	return p.busyUntil.Add(-maxBurstBacklog)
+}

@@ -125,8 +125,8 @@ func (s *Search) Decide(node Node, r Range, pace *Pace) (action Action, wakeAt h
 		dueAt = getHolderPriorityEnd(node, r, dueAt).Add(time.Duration(r.Rank) * candidateStagger)
 	}
 	dueAt = max(dueAt, s.retryAt)
-	switch burstEnd := pace.GetBurstEnd(); {
-	case s.attemptCount > 0 && !r.HasWaitingRequests && now < burstEnd:
+	switch burstEnd := pace.GetBurstEnd(r.HasWaitingRequests); {
+	case s.attemptCount > 0 && now < burstEnd:
 		return Wait, burstEnd
 	case now < dueAt:
 		return Wait, min(dueAt, now.Add(node.PeerTimeout))
@@ -136,10 +136,8 @@ func (s *Search) Decide(node Node, r Range, pace *Pace) (action Action, wakeAt h
 	case !r.IsCandidate && s.attemptCount == 0 && now.Sub(s.unservedSince) < node.PeerTimeout:
 		return Wait, now.Add(node.CloseInterval)
 	}
-	if !r.HasWaitingRequests {
-		if delay, isGranted := pace.RequestMove(); !isGranted {
-			return Wait, now.Add(delay)
-		}
+	if delay, isGranted := pace.RequestMove(r.HasWaitingRequests); !isGranted {
+		return Wait, now.Add(delay)
 	}
 	if s.isProbing = !r.IsCandidate; s.isProbing {
 		return Probe, 0

@@ -82,7 +82,7 @@ func TestMovesBeyondATickWait(t *testing.T) {
 	var lastDelay time.Duration
 	for range 4 * movesPerTick {
 		var isGranted bool
-		if lastDelay, isGranted = pace.RequestMove(); isGranted {
+		if lastDelay, isGranted = pace.RequestMove(false); isGranted {
 			grantedCount++
 		}
 	}

@@ -23,6 +23,8 @@ const (
 // admission bounds the requests in progress by memory and, under overload, by the time that they would wait.
 // A limit on memory alone lets the queue grow until every write in it times out with an unknown outcome.
 type admission struct {
+	*environment
+
 	pendingBytes, limitBytes atomic.Int64
 	// largeBytes is the part of pendingBytes that is not in small requests.
 	largeBytes atomic.Int64
@@ -37,17 +39,17 @@ type admission struct {
 }
 
 // reserveBytes reserves memory for a request until releaseBytes. It is safe for concurrent use.
-func (a *admission) reserveBytes(sizeBytes int64) bool {
+func (ad *admission) reserveBytes(sizeBytes int64) bool {
 	isLarge := sizeBytes > maxSmallRequestBytes
 	if isLarge {
-		a.largeBytes.Add(sizeBytes)
+		ad.largeBytes.Add(sizeBytes)
 	}
-	pendingBytes, limitBytes := a.pendingBytes.Add(sizeBytes), a.limitBytes.Load()
-	if pendingBytes <= limitBytes || !isLarge && pendingBytes-a.largeBytes.Load() <= limitBytes/smallRequestDivisor {
+	pendingBytes, limitBytes := ad.pendingBytes.Add(sizeBytes), ad.limitBytes.Load()
+	if pendingBytes <= limitBytes || !isLarge && pendingBytes-ad.largeBytes.Load() <= limitBytes/smallRequestDivisor {
 		return true
 	}
-	a.releaseBytes(sizeBytes)
-	a.hasRefused.Store(true)
+	ad.releaseBytes(sizeBytes)
+	ad.hasRefused.Store(true)
 	return false
 }
 
@@ -60,52 +62,52 @@ func (b *admittedBytes) addRequest(sizeBytes int64) {
 	}
 }
 
-func (a *admission) releaseBytes(sizeBytes int64) {
+func (ad *admission) releaseBytes(sizeBytes int64) {
 	var released admittedBytes
 	released.addRequest(sizeBytes)
-	a.releaseAll(released)
+	ad.releaseAll(released)
 }
 
-func (a *admission) releaseAll(released admittedBytes) {
-	a.pendingBytes.Add(-released.totalBytes)
+func (ad *admission) releaseAll(released admittedBytes) {
+	ad.pendingBytes.Add(-released.totalBytes)
 	if released.largeBytes > 0 {
-		a.largeBytes.Add(-released.largeBytes)
+		ad.largeBytes.Add(-released.largeBytes)
 	}
 }
 
-func (a *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration) {
-	if a.acknowledged.intervalBytes == 0 || latency < a.lowestLatency {
-		a.lowestLatency = latency
+func (ad *admission) recordAcknowledgement(sizeBytes int64, latency time.Duration) {
+	if ad.acknowledged.intervalBytes == 0 || latency < ad.lowestLatency {
+		ad.lowestLatency = latency
 	}
-	a.acknowledged.intervalBytes += sizeBytes
+	ad.acknowledged.intervalBytes += sizeBytes
 }
 
 // isLimiting reports whether the node is overloaded, and so admits less than its memory would hold.
-func (a *admission) isLimiting(now hlc.Instant) bool { return now < a.limitedUntil }
+func (ad *admission) isLimiting(now hlc.Instant) bool { return now < ad.limitedUntil }
 
 // updateLimit runs once per interval. From the time that a queue grows until
-// limitHoldTime after the last refusal, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
-// A queue that shrinks is what a pause has left, and needs no refusal.
-func (a *admission) updateLimit(now hlc.Instant, maxBytes int64) {
-	hasAcknowledged := a.acknowledged.intervalBytes > 0
-	a.acknowledged.finishInterval(now)
-	isRefusing := a.hasRefused.Swap(false) && a.isLimiting(now)
-	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
+// limitHoldTime after the last rejection, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
+// A queue that shrinks is what a pause has left, and needs no rejection.
+func (ad *admission) updateLimit(now hlc.Instant, maxBytes int64) {
+	hasAcknowledged := ad.acknowledged.intervalBytes > 0
+	ad.acknowledged.finishInterval(now)
+	isRefusing := ad.hasRefused.Swap(false) && ad.isLimiting(now)
+	isGrowing := hasAcknowledged && ad.standingLatency > 0 && ad.lowestLatency >= ad.standingLatency
 	if hasAcknowledged {
-		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
-			a.standingLatency = a.lowestLatency
+		if ad.standingLatency = 0; ad.lowestLatency > maxStandingLatency {
+			ad.standingLatency = ad.lowestLatency
 		}
 	}
 	if isRefusing || isGrowing {
-		a.limitedUntil = now.Add(limitHoldTime)
+		ad.limitedUntil = now.Add(limitHoldTime)
 	}
 	limitBytes := maxBytes
-	if a.isLimiting(now) {
-		limitBytes = min(max(a.acknowledged.averageBytes, minPendingLimitBytes), maxBytes)
+	if ad.isLimiting(now) {
+		limitBytes = min(max(ad.acknowledged.averageBytes, minPendingLimitBytes), maxBytes)
 	}
-	a.limitBytes.Store(limitBytes)
+	ad.limitBytes.Store(limitBytes)
 }
 
-func (s *Store) newOverloadedError() *meta.Error {
-	return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d bytes of requests in progress", s.config.NodeID, s.admission.limitBytes.Load())
+func (ad *admission) newOverloadedError() *meta.Error {
+	return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d bytes of requests in progress", ad.config.NodeID, ad.limitBytes.Load())
 }

@@ -29,7 +29,7 @@ func TestAdmissionFollowsThroughputOnlyAfterAQueueGrows(t *testing.T) {
 	expectLimit(maxBytes, interval, 300*time.Millisecond)
 	expectLimit(maxBytes, interval, 450*time.Millisecond)
 	expectLimit(2*acknowledgedBytes, interval, time.Second, 500*time.Millisecond)
-	// Neither a long interval nor one without a refusal raises the limit.
+	// Neither a long interval nor one without a rejection raises the limit.
 	expectLimit(2*acknowledgedBytes, 5*interval, 70*time.Millisecond)
 	if a.reserveBytes(2*acknowledgedBytes+1) || !a.reserveBytes(2*acknowledgedBytes) {
 		t.Fatal("the limit is not enforced exactly")

@@ -13,6 +13,23 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
+// applier applies committed entries.
+type applier struct {
+	*environment
+	scheduler *scheduler
+	pacer     *pacer
+	storage   *storage
+	log       *logWriter
+	views     *viewPublisher
+	closing   *closer
+	retention *retainer
+	lifecycle *lifecycle
+
+	loader  inputLoader
+	command replica.Command
+	effect  replica.Effect
+}
+
 // applyBatch is the one batch into which all replicas apply. It implements replica.Data.
 type applyBatch struct {
 	*mvcc.Batch
@@ -34,50 +51,42 @@ func (b *applyBatch) GetVersionTimestamp(key []byte, at hlc.Timestamp) (hlc.Time
 	return b.data.GetVersionTimestamp(key, at)
 }
 
-func (s *Store) commitBatch() {
-	if s.err == nil {
-		s.pipeline.batch.Commit()
-	}
-}
-
 // applyAllCommitted applies whatever is durably committed, as recovery would before the next record.
 // Only a delayed apply can have left anything.
-func (r *localReplica) applyAllCommitted() {
-	r.applyThrough(meta.LogIndex(r.group.GetHardState().Commit))
-	r.store.commitBatch()
-	r.publishView()
+func (ap *applier) applyAllCommitted(r *localReplica) {
+	ap.applyThrough(r, meta.LogIndex(r.group.GetHardState().Commit))
+	ap.storage.commitBatch()
+	ap.views.publishView(r)
 }
 
 // applyThrough is applyEntries without applyInputs, so it may wait for the disk. It serves recovery and delayed applies.
-func (r *localReplica) applyThrough(index meta.LogIndex) {
-	r.applyEntries(index, &r.store.pipeline.batch)
+func (ap *applier) applyThrough(r *localReplica, index meta.LogIndex) {
+	ap.applyEntries(r, index, &ap.storage.batch)
 }
 
 // applyEntries applies the entries through index into the batch. The caller commits the batch, then publishes a view.
-func (r *localReplica) applyEntries(index meta.LogIndex, data replica.Data) {
-	s := r.store
+func (ap *applier) applyEntries(r *localReplica, index meta.LogIndex, data replica.Data) {
 	if index <= r.state.AppliedIndex {
 		return
 	}
 	if r.group.Log.GetCompactedIndex() > r.state.AppliedIndex || index > r.group.Log.GetLastIndex() {
-		s.recordFatalError(fmt.Errorf("range %d: the log lacks committed entries %d to %d", r.getRangeID(), r.state.AppliedIndex+1, index))
+		ap.recordFatalError(fmt.Errorf("range %d: the log lacks committed entries %d to %d", r.getRangeID(), r.state.AppliedIndex+1, index))
 		return
 	}
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)[:index-r.state.AppliedIndex]
-	for i := 0; i < len(entries) && s.err == nil; i++ {
-		if err := r.applyEntry(&entries[i], data); err != nil {
-			s.recordFatalError(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
+	for i := 0; i < len(entries) && ap.err == nil; i++ {
+		if err := ap.applyEntry(r, &entries[i], data); err != nil {
+			ap.recordFatalError(fmt.Errorf("applying entry %d of range %d: %w", entries[i].Index, r.getRangeID(), err))
 		}
 	}
-	r.markDirty()
+	ap.log.markDirty(r)
 }
 
-func (r *localReplica) applyEntry(entry *raftpb.Entry, data replica.Data) error {
-	p := &r.store.pipeline
-	if observer := r.store.deps.RaftObserver; observer != nil {
+func (ap *applier) applyEntry(r *localReplica, entry *raftpb.Entry, data replica.Data) error {
+	if observer := ap.deps.RaftObserver; observer != nil {
 		observer.ObserveApply(r.getRangeID(), entry)
 	}
-	command, effect := &p.command, &p.effect
+	command, effect := &ap.command, &ap.effect
 	if err := replica.DecodeEntry(entry, command); err != nil {
 		return err
 	}
@@ -87,9 +96,9 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry, data replica.Data) error 
 		return err
 	}
 	r.recordOutcome(entry, effect)
-	p.pacer.writeCount += len(command.Writes)
+	ap.pacer.writeCount += len(command.Writes)
 	if command.Kind != replica.CommandWrite {
-		r.requestReconcile()
+		ap.scheduler.requestReconcile(r)
 	}
 	if effect.IsRejected {
 		return nil
@@ -99,47 +108,29 @@ func (r *localReplica) applyEntry(entry *raftpb.Entry, data replica.Data) error 
 		if closed := r.getClosed(); timestamp <= closed {
 			return fmt.Errorf("timestamp %d is not above the closed timestamp %d", timestamp, closed)
 		}
-		r.scheduleMaintenance()
+		ap.retention.scheduleMaintenance(r)
 	}
 	switch command.Kind {
 	case replica.CommandLease:
-		r.handleLeaseChange(previous.Leaseholder, previousEpoch)
+		ap.handleLeaseChange(r, previous.Leaseholder, previousEpoch)
 	case replica.CommandSplit:
-		r.handleSplit(previous.Descriptor, effect.Right)
+		ap.lifecycle.handleSplit(r, previous.Descriptor, effect.Right)
 	case replica.CommandChangeReplicas:
 		r.group.ApplyDescriptor(previous.Descriptor)
-		r.handleDescriptorChange(previous.Descriptor)
-		r.publishToDirectory(r.state.GetInfo())
+		ap.lifecycle.handleDescriptorChange(r, previous.Descriptor)
+		ap.views.publishToDirectory(r, r.state.GetInfo())
 		if r.state.Descriptor.HasRemoved(r.group.GetID()) {
-			r.markRemoved()
+			ap.scheduler.markRemoved(r)
 		}
 	case replica.CommandExpireRequests, replica.CommandNone, replica.CommandWrite:
 	}
 	return nil
 }
 
-func (r *localReplica) handleLeaseChange(previousNode meta.NodeID, previousEpoch meta.Epoch) {
-	r.markChanged()
+func (ap *applier) handleLeaseChange(r *localReplica, previousNode meta.NodeID, previousEpoch meta.Epoch) {
+	ap.closing.markChanged(r)
 	// The directory already names the planned holder of a new cluster's range.
 	if previousEpoch != 0 || previousNode != r.state.Lease.Holder.NodeID {
-		r.publishToDirectory(r.state.GetInfo())
-	}
-}
-
-// publishOnServing reports the changes that an earlier leader may have failed to report, and that this
-// replica may know only from a snapshot. The directory already holds the first lease of a new cluster's range.
-func (r *localReplica) publishOnServing() {
-	if r.state.Lease.Sequence > 1 || r.state.Descriptor.Generation > 1 {
-		r.publishToDirectory(r.state.GetInfo())
-	}
-}
-
-// publishToDirectory reports a change, on the leader and the holder. If both fail first, publishOnServing reports it.
-func (r *localReplica) publishToDirectory(ranges ...meta.RangeInfo) {
-	s := r.store
-	if s.health.isVerified() && (r.leader != nil || r.state.Lease.Holder == s.getHolder()) {
-		for _, info := range ranges {
-			s.deps.Cluster.PublishRange(info)
-		}
+		ap.views.publishToDirectory(r, r.state.GetInfo())
 	}
 }

@@ -50,14 +50,13 @@ type requestInput struct {
 }
 
 // startLoadingInputs returns the inputs of the entries through commitIndex, or nil if they read nothing. The batch must be committed.
-func (r *localReplica) startLoadingInputs(commitIndex meta.LogIndex) *applyInputs {
-	s := r.store
+func (ap *applier) startLoadingInputs(r *localReplica, commitIndex meta.LogIndex) *applyInputs {
 	entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex)
 	entries = entries[:min(len(entries), int(max(commitIndex, r.state.AppliedIndex)-r.state.AppliedIndex))]
 	if !slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return replica.EntryReadsStorage(&entry) }) {
 		return nil
 	}
-	inputs, command := newApplyInputs(&s.pipeline.batch, r.state.AppliedIndex), &s.pipeline.command
+	inputs, command := newApplyInputs(&ap.storage.batch, r.state.AppliedIndex), &ap.command
 	for i := range entries {
 		if replica.DecodeEntry(&entries[i], command) != nil {
 			return nil // Applying it reports the error.
@@ -67,7 +66,7 @@ func (r *localReplica) startLoadingInputs(commitIndex meta.LogIndex) *applyInput
 		}
 	}
 	if inputs.needsLoad {
-		s.pipeline.loader.addLoad(inputs, s.now)
+		ap.loader.addLoad(inputs, ap.now)
 	}
 	return inputs
 }

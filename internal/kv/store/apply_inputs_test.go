@@ -29,21 +29,21 @@ func (e *slowDiskExecutor) runBackground() {
 }
 
 // replicateWrites sends a follower one committed entry, and completes its sync.
-func replicateWrites(r *localReplica, writes ...replica.StampedWrite) {
-	s, command := r.store, replica.Command{Kind: replica.CommandWrite, LeaseSequence: r.state.Lease.Sequence, Writes: writes}
+func replicateWrites(s *Store, r *localReplica, writes ...replica.StampedWrite) {
+	command := replica.Command{Kind: replica.CommandWrite, LeaseSequence: r.state.Lease.Sequence, Writes: writes}
 	index, term := uint64(r.group.GetLastIndex()), uint64(2)
 	if index == uint64(replica.InitialIndex) {
 		term = uint64(replica.InitialTerm)
 	}
-	r.stepMessage(&raftpb.Message{
+	s.roles.stepMessage(r, &raftpb.Message{
 		Type: raftpb.MsgApp, From: 2, To: 1, Term: 2, Index: index, LogTerm: term, Commit: index + 1,
 		Entries: []raftpb.Entry{{Index: index + 1, Term: 2, Data: command.AppendTo(nil)}},
 	})
-	r.group.TakeReady(&r.store.pipeline.ready)
-	r.persistReady(&r.store.pipeline.ready, nil)
-	s.pipeline.open.moveTo(&s.pipeline.durable)
-	s.finishDurable()
-	s.pipeline.loader.startWorkers(s.deps.Executor, s.now)
+	r.group.TakeReady(&s.pipeline.ready)
+	s.pipeline.persistReady(r, &s.pipeline.ready, nil)
+	s.log.open.moveTo(&s.log.durable)
+	s.pipeline.finishDurable()
+	s.applier.loader.startWorkers(s.deps.Executor, s.now)
 }
 
 func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
@@ -67,15 +67,15 @@ func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
 			s, executor := openFollowerStore(t), &slowDiskExecutor{}
 			s.deps.Executor = executor
 			slow, other := s.replicas.getReplica(1), s.replicas.getReplica(2)
-			replicateWrites(slow, test.writes...)
-			replicateWrites(other, replica.StampedWrite{Write: meta.Write{Key: []byte("z")}, Timestamp: 10})
+			replicateWrites(s, slow, test.writes...)
+			replicateWrites(s, other, replica.StampedWrite{Write: meta.Write{Key: []byte("z")}, Timestamp: 10})
 			if slow.state.AppliedIndex != replica.InitialIndex || other.state.AppliedIndex != replica.InitialIndex+1 {
 				t.Fatalf("before the read, the ranges have applied %d and %d, expected only the second to advance", slow.state.AppliedIndex, other.state.AppliedIndex)
 			}
 			executor.runBackground()
-			s.finishDurable()
+			s.pipeline.finishDurable()
 			testkit.RequireNoError(t, s.err)
-			if actual, err := s.data.GetVersionTimestamp(key, 100); actual != test.expected || err != nil {
+			if actual, err := s.storage.data.GetVersionTimestamp(key, 100); actual != test.expected || err != nil {
 				t.Errorf("the key's version is %d with error %v, expected %d", actual, err, test.expected)
 			}
 		})
@@ -87,13 +87,13 @@ func TestConditionSeesADelayedApplyThatFollowsItsLoad(t *testing.T) {
 	s.deps.Executor = executor
 	r := s.replicas.getReplica(1)
 	s.SetFaults(Faults{ApplyDelay: time.Hour})
-	replicateWrites(r, replica.StampedWrite{Write: meta.Write{Key: key}, Timestamp: 10})
-	replicateWrites(r, replica.StampedWrite{Write: meta.Write{Key: key, HasCondition: true, IfTimestamp: 10}, Timestamp: 11})
+	replicateWrites(s, r, replica.StampedWrite{Write: meta.Write{Key: key}, Timestamp: 10})
+	replicateWrites(s, r, replica.StampedWrite{Write: meta.Write{Key: key, HasCondition: true, IfTimestamp: 10}, Timestamp: 11})
 	s.SetFaults(Faults{})
-	s.releaseDelayedApplies()
+	s.pipeline.releaseDelayedApplies()
 	executor.runBackground()
-	s.finishDurable()
-	if actual, err := s.data.GetVersionTimestamp(key, 100); actual != 11 || err != nil {
+	s.pipeline.finishDurable()
+	if actual, err := s.storage.data.GetVersionTimestamp(key, 100); actual != 11 || err != nil {
 		t.Errorf("the key's version is %d with error %v, expected 11", actual, err)
 	}
 }
@@ -103,40 +103,18 @@ func TestLoadBehindASlowOneGetsItsOwnWorker(t *testing.T) {
 	s.deps.Executor = executor
 	for i, key := range []string{"a", "z"} {
 		write := replica.StampedWrite{Write: meta.Write{Key: []byte(key), HasCondition: true}, Timestamp: 10}
-		replicateWrites(s.replicas.getReplica(meta.RangeID(i+1)), write)
+		replicateWrites(s, s.replicas.getReplica(meta.RangeID(i+1)), write)
 	}
 	if len(executor.background) != 1 {
 		t.Fatalf("two loads have started %d workers, expected 1", len(executor.background))
 	}
 	// The first worker takes the first load, and never returns.
 	executor.background = nil
-	s.pipeline.loader.takeLoad()
-	s.pipeline.loader.startWorkers(executor, s.now.Add(maxLoadDelay))
+	s.applier.loader.takeLoad()
+	s.applier.loader.startWorkers(executor, s.now.Add(maxLoadDelay))
 	executor.runBackground()
-	s.finishDurable()
+	s.pipeline.finishDurable()
 	if actual := s.replicas.getReplica(2).state.AppliedIndex; actual != replica.InitialIndex+1 {
 		t.Errorf("the second range has applied %d, expected %d", actual, replica.InitialIndex+1)
-	}
-}
-
-func TestAnswersAreDeliveredTogether(t *testing.T) {
-	for _, count := range []int{2, minBackgroundResults} {
-		var a admission
-		var results writeResults
-		executor, doneCount := &slowDiskExecutor{}, 0
-		a.limitBytes.Store(1 << 30)
-		for i := range count {
-			sizeBytes := int64(1 + i%2*maxSmallRequestBytes)
-			a.reserveBytes(sizeBytes)
-			results.addResult(writeResult{done: func(hlc.Timestamp, *meta.Error) { doneCount++ }}, sizeBytes)
-		}
-		for range 2 {
-			results.deliverResults(&a, executor)
-		}
-		isInBackground := doneCount == 0
-		executor.runBackground()
-		if doneCount != count || isInBackground != (count == minBackgroundResults) || a.pendingBytes.Load() != 0 || a.largeBytes.Load() != 0 {
-			t.Errorf("%d of %d callbacks ran, in the background: %t; %d bytes stay reserved", doneCount, count, isInBackground, a.pendingBytes.Load())
-		}
 	}
 }

@@ -3,7 +3,7 @@ package store
 // maxBackgroundScans is the concurrency of one scanQueue.
 const maxBackgroundScans = 2
 
-// scanJob reads storage on another thread, and returns what to do with the result on the store's.
+// scanJob reads storage on another thread, and returns what to do with the result on the store'env.
 type scanJob func() (finish func())
 
 // scanQueue runs jobs in order, a few at a time. Each replica has at most one job in a queue.
@@ -12,25 +12,25 @@ type scanQueue struct {
 	runningCount int
 }
 
-func (q *scanQueue) addJob(s *Store, job scanJob) {
+func (q *scanQueue) addJob(env *environment, job scanJob) {
 	if q.waiting = append(q.waiting, job); q.runningCount < maxBackgroundScans {
-		q.startNext(s)
+		q.startNext(env)
 	}
 }
 
-func (q *scanQueue) startNext(s *Store) {
+func (q *scanQueue) startNext(env *environment) {
 	if len(q.waiting) == 0 {
 		return
 	}
 	job := q.waiting[0]
 	q.waiting[0], q.waiting = nil, q.waiting[1:]
 	q.runningCount++
-	s.deps.Executor.Go(func() {
+	env.deps.Executor.Go(func() {
 		finish := job()
-		s.postTask(func() {
+		env.postTask(func() {
 			finish()
 			q.runningCount--
-			q.startNext(s)
+			q.startNext(env)
 		})
 	})
 }

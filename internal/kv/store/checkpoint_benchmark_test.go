@@ -17,10 +17,10 @@ func BenchmarkSaveDirtyReplicas(b *testing.B) {
 	const replicaCount, writeCount = 8000, 20
 	s := openEmptyStore(b)
 	for i := range replicaCount {
-		s.addReplica(1, &replica.Machine{State: replica.NewState(meta.RangeInfo{Descriptor: &meta.Descriptor{
+		s.views.publishView(s.lifecycle.addReplica(1, &replica.Machine{State: replica.NewState(meta.RangeInfo{Descriptor: &meta.Descriptor{
 			RangeID: meta.RangeID(i + 1), Span: meta.Span{Start: fmt.Appendf(nil, "%016d", i), End: fmt.Appendf(nil, "%016d", i+1)},
 			Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: 2, ID: 2}, {NodeID: 3, ID: 3}},
-		}})}).publishView()
+		}})}))
 	}
 	now := hlc.Timestamp(time.Hour)
 	for b.Loop() {
@@ -32,13 +32,13 @@ func BenchmarkSaveDirtyReplicas(b *testing.B) {
 				write := meta.Write{Key: r.state.Descriptor.Span.Start, Nonce: meta.Nonce(now), Expiration: now + replicaCount*writeCount/2}
 				command.Writes = append(command.Writes, replica.StampedWrite{Write: write, Timestamp: now})
 			}
-			testkit.RequireNoError(b, r.machine.Apply(replica.InitialTerm, &command, &s.pipeline.batch, &s.pipeline.effect))
-			r.setLoggedWatermark(closedts.SavedWatermark{})
+			testkit.RequireNoError(b, r.machine.Apply(replica.InitialTerm, &command, &s.storage.batch, &s.applier.effect))
+			s.watermarks.setLoggedWatermark(r, closedts.SavedWatermark{})
 		})
-		s.commitBatch()
-		testkit.RequireNoError(b, s.versions.FlushNow())
+		s.storage.commitBatch()
+		testkit.RequireNoError(b, s.storage.versions.FlushNow())
 		b.StartTimer()
-		s.saveDirtyReplicas()
-		s.commitBatch()
+		s.checkpoints.saveDirtyReplicas()
+		s.storage.commitBatch()
 	}
 }

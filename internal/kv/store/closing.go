@@ -8,62 +8,70 @@ import (
 
 // closer holds what a node needs to close one timestamp for all its ranges.
 type closer struct {
+	*environment
+	replicas     *replicaIndex
+	scheduler    *scheduler
+	health       *health
+	exclusions   *exclusions
+	peers        *peerSet
+	availability *availability
+	views        *viewPublisher
+
 	nextAt   hlc.Instant
 	sequence closedts.Sequence
 	// changed lists the replicas that have appended, or started or ceased to serve, since the last interval.
 	changed []*localReplica
-	saver   watermarkSaver
 }
 
 // markChanged puts the replica in the next update.
-func (r *localReplica) markChanged() {
+func (cl *closer) markChanged(r *localReplica) {
 	if !r.isChanged {
 		r.isChanged = true
-		r.store.closing.changed = append(r.store.closing.changed, r)
+		cl.changed = append(cl.changed, r)
 	}
 }
 
 // closeInterval closes the present for every range that this node serves. It waits for no write, disk
 // or peer, and costs O(changed ranges + peers). Writes get their timestamp and their index in one step
 // on this thread, so every write at or below the closed timestamp is at or below its range's last index.
-func (s *Store) closeInterval() {
-	closed := s.clock.Close(s.health.liveness.Expiration)
-	for r := range visitReplicasPrefetched(s.closing.changed, partDescriptor|partLeadership) {
+func (cl *closer) closeInterval() {
+	closed := cl.clock.Close(cl.health.liveness.Expiration)
+	for r := range visitReplicasPrefetched(cl.changed, partDescriptor|partLeadership) {
 		r.isChanged = false
-		r.announceLastIndex()
+		cl.announceLastIndex(r)
 	}
-	clear(s.closing.changed)
-	s.closing.changed = s.closing.changed[:0]
-	s.closing.sequence++
-	s.closing.nextAt = s.now.Add(s.config.CloseInterval)
+	clear(cl.changed)
+	cl.changed = cl.changed[:0]
+	cl.sequence++
+	cl.nextAt = cl.now.Add(cl.config.CloseInterval)
 
-	for _, p := range s.peers.all {
-		isRequested := p.status.sharesRanges && s.hasRecentBeacon(p)
-		if p != s.peers.self && len(p.replicas) == 0 && !p.sender.HasChanges() && !isRequested {
+	for _, p := range cl.peers.all {
+		isRequested := p.status.sharesRanges && cl.peers.hasRecentUpdate(p)
+		if p != cl.peers.self && len(p.replicas) == 0 && !p.sender.HasChanges() && !isRequested {
 			continue
 		}
-		update := p.sender.BuildUpdate(s.health.liveness.Epoch, s.closing.sequence, closed)
-		if p == s.peers.self {
-			s.receiveUpdate(p, &update)
+		update := p.sender.BuildUpdate(cl.health.liveness.Epoch, cl.sequence, closed)
+		if p == cl.peers.self {
+			cl.receiveUpdate(p, &update)
 		} else {
-			s.sendBeacon(p, update)
+			cl.sendPeerUpdate(p, update)
 		}
 	}
 }
 
 // announceLastIndex brings the range's entry up to date on the stream of each node that has, or had, a replica.
-func (r *localReplica) announceLastIndex() {
+func (cl *closer) announceLastIndex(r *localReplica) {
 	var current *meta.Descriptor
-	if r.isServing() {
+	if cl.availability.isServing(r) {
 		current = r.state.Descriptor
 		for _, member := range current.Replicas {
-			r.store.peers.getPeer(member.NodeID).sender.Announce(current.RangeID, r.group.GetLastIndex())
+			cl.peers.getPeer(member.NodeID).sender.Announce(current.RangeID, r.group.GetLastIndex())
 		}
 	}
 	if r.announced != nil && r.announced != current {
 		for _, member := range r.announced.Replicas {
 			if current == nil || !hasNode(current, member.NodeID) {
-				r.store.peers.getOrCreate(member.NodeID).sender.Withdraw(r.getRangeID())
+				cl.peers.getOrCreate(member.NodeID).sender.Withdraw(r.getRangeID())
 			}
 		}
 	}
@@ -76,52 +84,41 @@ func hasNode(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
 }
 
 // receiveUpdate costs O(entries of the update): unchanged ranges read the timestamp from the stream.
-func (s *Store) receiveUpdate(p *peer, update *closedts.Update) {
+func (cl *closer) receiveUpdate(p *peer, update *closedts.Update) {
 	// After a fatal error no view is published, so the streams that the views follow must not advance.
-	if s.err != nil || update.Epoch == 0 || p.stream != nil && update.Epoch < p.stream.GetEpoch() {
+	if cl.err != nil || update.Epoch == 0 || p.stream != nil && update.Epoch < p.stream.GetEpoch() {
 		return
 	}
 	if p.stream == nil || update.Epoch > p.stream.GetEpoch() {
 		ended := p.stream
 		p.stream = closedts.NewStream(closedts.StreamID{Sender: p.id, Epoch: update.Epoch})
 		if ended != nil {
-			s.handleAnnouncements(ended.ListRanges())
+			cl.handleAnnouncements(ended.ListRanges())
 		}
 	}
-	if update.IsFull() && p != s.peers.self {
-		s.counts.FullUpdateCount++
+	if update.IsFull() && p != cl.peers.self {
+		cl.counts.FullUpdateCount++
 	}
-	p.stream.Receive(update, s.handleAnnouncements)
+	p.stream.Receive(update, cl.handleAnnouncements)
 }
 
-func (s *Store) handleAnnouncements(rangeIDs []meta.RangeID) {
-	getReplica := func(rangeID *meta.RangeID) *localReplica { return s.replicas.getReplica(*rangeID) }
+func (cl *closer) handleAnnouncements(rangeIDs []meta.RangeID) {
+	getReplica := func(rangeID *meta.RangeID) *localReplica { return cl.replicas.getReplica(*rangeID) }
 	for rangeID := range visitPrefetched(rangeIDs, partDescriptor|partView, getReplica) {
 		if r := getReplica(rangeID); r != nil && r.isInstalled() {
-			r.handleAnnouncement()
+			cl.handleAnnouncement(r)
 		}
 	}
 }
 
-func (r *localReplica) handleAnnouncement() {
-	r.followLeaseholder()
-	r.publishView()
+func (cl *closer) handleAnnouncement(r *localReplica) {
+	cl.views.followLeaseholder(r)
+	cl.views.publishView(r)
 	if index, isAnnounced := r.history.GetAnnouncedIndex(); !isAnnounced {
-		r.requestReconcile()
+		cl.scheduler.requestReconcile(r)
 	} else if index > r.state.AppliedIndex {
-		r.wakeAfter(retransmitTimeout)
+		cl.scheduler.wakeAfter(r, retransmitTimeout)
 	}
-}
-
-// followLeaseholder takes the replica's promises from the stream of the node and epoch that its
-// applied lease names. Promises from any other sender wait on their stream until their lease applies.
-func (r *localReplica) followLeaseholder() {
-	holder := r.state.Lease.Holder
-	p := r.store.peers.getPeer(holder.NodeID)
-	if p == nil || p.stream == nil || p.stream.GetEpoch() != holder.Epoch {
-		p = nil
-	}
-	r.followPeer(p)
 }
 
 func (r *localReplica) followPeer(p *peer) {

@@ -6,6 +6,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
+// confirmer runs the confirmations of all leaders.
+type confirmer struct {
+	*environment
+	scheduler    *scheduler
+	peers        *peerSet
+	availability *availability
+	outboxes     *outboxSet
+}
+
 // confirmations holds the strong reads that wait for proof that their leader had not been replaced when they began.
 //
 // The leader asks its voters for their term, in a round that starts after the read has. If a quorum has seen no
@@ -26,50 +35,39 @@ type pendingConfirmation struct {
 }
 
 // confirmLeadership calls done with nil once a quorum has confirmed that this replica led the range at the time of the call.
-func (r *localReplica) confirmLeadership(done func(*meta.Error)) {
+func (cf *confirmer) confirmLeadership(r *localReplica, done func(*meta.Error)) {
 	c := &r.leader.confirmations
-	c.waiting = append(c.waiting, pendingConfirmation{round: c.sentRound + 1, addedAt: r.store.now, done: done})
-	r.store.pipeline.enqueueReplica(r)
+	c.waiting = append(c.waiting, pendingConfirmation{round: c.sentRound + 1, addedAt: cf.now, done: done})
+	cf.scheduler.enqueueReplica(r)
 }
 
 // serveConfirmations starts a round if a read needs one or the last is overdue, and fails the reads that have waited too long.
-func (r *localReplica) serveConfirmations() {
+func (cf *confirmer) serveConfirmations(r *localReplica) {
 	if r.leader == nil || len(r.leader.confirmations.waiting) == 0 {
 		return
 	}
-	c, now := &r.leader.confirmations, r.store.now
+	c, now := &r.leader.confirmations, cf.now
 	if c.waiting[len(c.waiting)-1].round > c.sentRound || now.Sub(c.sentAt) >= retransmitTimeout {
 		c.sentRound, c.sentAt = c.sentRound+1, now
 		for i := range r.leader.followers {
-			if follower := &r.leader.followers[i]; !follower.IsLearner && r.store.peers.isLive(follower.NodeID) {
-				r.sendToReplica(follower.Replica, &envelope{kind: envelopeTermRequest, term: r.leader.term, round: c.sentRound})
+			if follower := &r.leader.followers[i]; !follower.IsLearner && cf.peers.isLive(follower.NodeID) {
+				cf.outboxes.sendToReplica(r, follower.Replica, &envelope{kind: envelopeTermRequest, term: r.leader.term, round: c.sentRound})
 			}
 		}
 		r.finishConfirmedReads() // A sole voter is its own quorum.
 	}
-	for len(c.waiting) > 0 && (now.Sub(c.waiting[0].addedAt) >= waitTimeout || r.mayBeReplaced()) {
-		c.finishOldest(r.newUnavailableError())
+	for len(c.waiting) > 0 && (now.Sub(c.waiting[0].addedAt) >= waitTimeout || cf.availability.mayBeReplaced(r)) {
+		c.finishOldest(cf.availability.newUnavailableError(r))
 	}
 	if len(c.waiting) > 0 {
-		r.wakeAfter(retransmitTimeout)
+		cf.scheduler.wakeAfter(r, retransmitTimeout)
 	}
 }
 
 // reportTerm answers without a sync. Every vote that has left this node was synced first, and so is part of its term.
-func (r *localReplica) reportTerm(leader meta.Replica, request *envelope) {
+func (cf *confirmer) reportTerm(r *localReplica, leader meta.Replica, request *envelope) {
 	term, _ := r.group.GetRole()
-	r.sendToReplica(leader, &envelope{kind: envelopeTerm, term: request.term, round: request.round, hasHigherTerm: term > request.term})
-}
-
-func (r *localReplica) handleTermReport(sender meta.Replica, report *envelope) {
-	switch follower := r.findFollower(sender.ID); {
-	case follower == nil || report.term != r.leader.term:
-	case report.hasHigherTerm:
-		r.stepDown()
-	default:
-		follower.ConfirmedRound = max(follower.ConfirmedRound, report.round)
-		r.finishConfirmedReads()
-	}
+	cf.outboxes.sendToReplica(r, leader, &envelope{kind: envelopeTerm, term: request.term, round: request.round, hasHigherTerm: term > request.term})
 }
 
 func (r *localReplica) finishConfirmedReads() {
@@ -80,22 +78,16 @@ func (r *localReplica) finishConfirmedReads() {
 }
 
 // abandonConfirmations fails all waiting reads, at the end of the term.
-func (r *localReplica) abandonConfirmations() {
+func (cf *confirmer) abandonConfirmations(r *localReplica) {
 	for c := &r.leader.confirmations; len(c.waiting) > 0; {
-		c.finishOldest(r.newNotLeaseholderError())
+		c.finishOldest(cf.newNotLeaseholderError(r))
 	}
 }
 
-func (c *confirmations) finishOldest(refusal *meta.Error) {
+func (c *confirmations) finishOldest(requestErr *meta.Error) {
 	done := c.waiting[0].done
 	if c.waiting[0], c.waiting = (pendingConfirmation{}), c.waiting[1:]; len(c.waiting) == 0 {
 		c.waiting = nil
 	}
-	done(refusal)
-}
-
-// isLeaseValid is the cheaper substitute for a confirmation. It assumes that the monotonic clock has not stopped.
-// A caller checks it last: a node that was paused before this point may have been replaced, and have missed writes.
-func (s *Store) isLeaseValid() bool {
-	return s.deps.Time.ReadMonotonic() < s.health.liveness.ValidUntil
+	done(requestErr)
 }

@@ -17,29 +17,46 @@ const (
 	maxLaggingRanges = 10
 )
 
+// diagnostics describes the store and its replicas for operators.
+type diagnostics struct {
+	*environment
+	replicas     *replicaIndex
+	scheduler    *scheduler
+	admission    *admission
+	health       *health
+	peers        *peerSet
+	availability *availability
+	storage      *storage
+	checks       *witnessChecks
+}
+
 // GetStatus costs O(peers + replicas with unfinished work). An idle follower has the lag of the stream that it follows.
 func (s *Store) GetStatus() Status {
 	s.readClock()
-	status := s.counts
-	status.ReplicaCount, status.PendingBytes = s.replicas.getCount(), s.admission.pendingBytes.Load()
-	status.IsVerified = s.health.isVerified()
-	status.WallClockOffset, status.IsClockHealthy = s.deps.Time.MeasureWallOffset()
-	status.AwaitedNodes = s.listAwaitedNodes()
-	status.Cache, status.History = s.data.GetCacheStats(), s.versions.GetStats()
-	status.IsDiskLow, status.IsDiskStalled = s.health.isDiskLow, s.health.isDiskStalled
+	return s.diagnostics.describeStore()
+}
+
+func (dg *diagnostics) describeStore() Status {
+	status := dg.counts
+	status.ReplicaCount, status.PendingBytes = dg.replicas.getCount(), dg.admission.pendingBytes.Load()
+	status.IsVerified = dg.health.isVerified()
+	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()
+	status.AwaitedNodes = dg.checks.listAwaitedNodes()
+	status.Cache, status.History = dg.storage.data.GetCacheStats(), dg.storage.versions.GetStats()
+	status.IsDiskLow, status.IsDiskStalled = dg.health.isDiskLow, dg.health.isDiskStalled
 
 	activeCounts := map[*peer]int{}
 	var lagging []*localReplica
-	for r := range visitReplicasPrefetched(s.listActiveReplicas(), partDescriptor|partLeadership|partView) {
+	for r := range visitReplicasPrefetched(dg.listActiveReplicas(), partDescriptor|partLeadership|partView) {
 		status.ActiveCount++
-		if !r.isServing() && (r.followed == nil || !r.followed.isServing) {
+		if !dg.availability.isServing(r) && (r.followed == nil || !r.followed.isServing) {
 			status.UnservedCount++
 		}
-		lag := s.measureLag(r.getClosed())
+		lag := dg.health.measureLag(r.getClosed())
 		if lag > healthyLag {
 			lagging = append(lagging, r)
 		}
-		if r.followed != s.peers.self {
+		if r.followed != dg.peers.self {
 			activeCounts[r.followed]++
 			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: lag, ReplicaCount: 1})
 		}
@@ -47,8 +64,8 @@ func (s *Store) GetStatus() Status {
 	if !status.IsVerified {
 		status.UnservedCount = status.ReplicaCount
 	}
-	for _, p := range s.peers.all {
-		if p == s.peers.self {
+	for _, p := range dg.peers.all {
+		if p == dg.peers.self {
 			continue
 		}
 		if len(p.replicas) > 0 {
@@ -56,26 +73,18 @@ func (s *Store) GetStatus() Status {
 			status.LivePeerCount += getDelta(false, p.isLive)
 		}
 		if idleCount := p.followerCount - activeCounts[p]; idleCount > 0 {
-			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: s.measureLag(p.stream.GetClosed()), ReplicaCount: idleCount})
+			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: dg.health.measureLag(p.stream.GetClosed()), ReplicaCount: idleCount})
 		}
 	}
 	slices.SortFunc(lagging, func(a, b *localReplica) int { return cmp.Compare(a.getClosed(), b.getClosed()) })
 	for _, r := range lagging[:min(len(lagging), maxLaggingRanges)] {
-		status.LaggingRanges = append(status.LaggingRanges, r.getStatus())
+		status.LaggingRanges = append(status.LaggingRanges, dg.describeReplica(r))
 	}
 	return status
 }
 
-// measureLag counts from the store's start for a replica that has closed nothing yet.
-func (s *Store) measureLag(closed hlc.Timestamp) time.Duration {
-	if closed == 0 {
-		return s.now.Sub(s.health.openedAt)
-	}
-	return max(hlc.ReadTime(s.deps.Time).Sub(closed), 0)
-}
-
 // listActiveReplicas returns the readable replicas that have a timer or are in the pipeline's queue.
-func (s *Store) listActiveReplicas() []*localReplica {
+func (dg *diagnostics) listActiveReplicas() []*localReplica {
 	var active []*localReplica
 	seen := map[*localReplica]bool{}
 	add := func(r *localReplica) {
@@ -84,8 +93,8 @@ func (s *Store) listActiveReplicas() []*localReplica {
 			active = append(active, r)
 		}
 	}
-	s.timers.visitScheduled(add)
-	for _, r := range s.pipeline.queue {
+	dg.scheduler.visitScheduled(add)
+	for _, r := range dg.scheduler.queue {
 		add(r)
 	}
 	return active
@@ -94,8 +103,8 @@ func (s *Store) listActiveReplicas() []*localReplica {
 // GetReplicaStatus describes the local replica that holds key.
 func (s *Store) GetReplicaStatus(key []byte) (ReplicaStatus, bool) {
 	s.readClock()
-	if r := s.findReplica(0, key); r != nil {
-		return r.getStatus(), true
+	if r := s.replicas.findReplica(0, key); r != nil {
+		return s.diagnostics.describeReplica(r), true
 	}
 	return ReplicaStatus{}, false
 }
@@ -104,7 +113,7 @@ func (s *Store) GetReplicaStatus(key []byte) (ReplicaStatus, bool) {
 func (s *Store) VisitReplicas(visit func(ReplicaStatus)) {
 	s.replicas.visitAll(func(r *localReplica) {
 		if r.isInstalled() {
-			visit(r.getStatus())
+			visit(s.diagnostics.describeReplica(r))
 		}
 	})
 }
@@ -118,11 +127,11 @@ func (s *Store) VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc
 	})
 }
 
-func (r *localReplica) getStatus() ReplicaStatus {
+func (dg *diagnostics) describeReplica(r *localReplica) ReplicaStatus {
 	status := ReplicaStatus{
 		Range:               r.state.GetInfo(),
 		LeaseEpoch:          r.state.Lease.Holder.Epoch,
-		IsServing:           r.isServing(),
+		IsServing:           dg.availability.isServing(r),
 		AppliedIndex:        r.state.AppliedIndex,
 		ClosedTimestamp:     r.getClosed(),
 		CollectionThreshold: r.state.CollectionThreshold,
@@ -130,31 +139,31 @@ func (r *localReplica) getStatus() ReplicaStatus {
 	}
 	status.Term, status.IsLeader = r.group.GetRole()
 	status.AnnouncedIndex, _ = r.history.GetAnnouncedIndex()
-	status.Lag = r.store.measureLag(status.ClosedTimestamp)
-	status.Cause, status.Explanation = r.explainLag(status.Lag)
+	status.Lag = dg.health.measureLag(status.ClosedTimestamp)
+	status.Cause, status.Explanation = dg.explainLag(r, status.Lag)
 	return status
 }
 
 // explainLag names the cause of a lag. While a live peer announces an unapplied index,
 // the state of the applied lease's holder is no cause: that lease may have been replaced.
-func (r *localReplica) explainLag(lag time.Duration) (LagCause, string) {
-	s, holder := r.store, r.state.Lease.Holder
-	p := s.peers.getPeer(holder.NodeID)
-	announcer, announcedIndex := r.findAnnouncer()
+func (dg *diagnostics) explainLag(r *localReplica, lag time.Duration) (LagCause, string) {
+	holder := r.state.Lease.Holder
+	p := dg.peers.getPeer(holder.NodeID)
+	announcer, announcedIndex := dg.peers.findAnnouncer(r)
 	if index, _ := r.history.GetAnnouncedIndex(); index > announcedIndex {
 		announcedIndex = index
 	}
 	isCatchingUp := announcer != nil && announcedIndex > r.state.AppliedIndex
-	switch wallOffset, isClockHealthy := s.deps.Time.MeasureWallOffset(); {
+	switch wallOffset, isClockHealthy := dg.deps.Time.MeasureWallOffset(); {
 	case lag <= healthyLag && !isClockHealthy:
 		return LagClock, fmt.Sprintf("The replica is up to date, but the wall clock of node %d differs from the cluster time by %v.",
-			s.config.NodeID, wallOffset.Round(time.Millisecond))
+			dg.config.NodeID, wallOffset.Round(time.Millisecond))
 	case lag <= healthyLag:
 		return LagNone, "The replica is up to date."
-	case !isCatchingUp && s.hasEpochEnded(holder.NodeID, holder.Epoch):
+	case !isCatchingUp && dg.hasEpochEnded(holder.NodeID, holder.Epoch):
 		return LagNoLease, fmt.Sprintf("The lease of node %d ended with its epoch %d, and no live node has announced a later entry.", holder.NodeID, holder.Epoch)
-	case !isCatchingUp && p != s.peers.self && !s.hasRecentBeacon(p):
-		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.id, s.config.PeerTimeout)
+	case !isCatchingUp && p != dg.peers.self && !dg.peers.hasRecentUpdate(p):
+		return LagMissedUpdate, fmt.Sprintf("No update has arrived from the leaseholder, node %d, for over %v.", p.id, dg.config.PeerTimeout)
 	case p.stream != nil && p.stream.HasGap():
 		return LagMissedUpdate, fmt.Sprintf("An update from node %d was lost, and the full update has not arrived yet.", p.id)
 	case announcedIndex > r.state.AppliedIndex:

@@ -15,11 +15,11 @@ func TestRetransmissionsWaitOnlyForABurstOfCampaigns(t *testing.T) {
 		s := openFollowerStore(t)
 		node, candidacy := election.Node{Now: s.now, CanLead: true}, election.Range{IsCandidate: true, Holder: election.HolderSelf, HasWaitingRequests: true}
 		for range test.campaignCount {
-			new(election.Search).Decide(node, candidacy, &s.timers.pace)
+			new(election.Search).Decide(node, candidacy, &s.scheduler.pace)
 		}
 		r := s.replicas.getReplica(1)
 		r.waiting = test.waiting
-		if isWaiting := r.waitForCampaignBurst(); isWaiting != test.isExpectedWaiting {
+		if isWaiting := s.elector.waitForCampaignBurst(r); isWaiting != test.isExpectedWaiting {
 			t.Errorf("%+v: waitForCampaignBurst returns %t", test, isWaiting)
 		}
 	}

@@ -39,15 +39,15 @@ func FuzzEnvelope(f *testing.F) {
 	}, seeds...)
 }
 
-func FuzzBeacon(f *testing.F) {
-	seed := beacon{
-		status: beaconStatus{isAvailable: true, needsFullUpdate: true, sentAt: 77, clockLead: 5},
+func FuzzPeerUpdate(f *testing.F) {
+	seed := peerUpdate{
+		status: peerStatus{isAvailable: true, needsFullUpdate: true, sentAt: 77, clockLead: 5},
 		update: closedts.Update{Epoch: 1, Sequence: 2, Closed: 70, Indexes: []closedts.RangeIndex{{RangeID: 3, Index: 4}}},
 	}
 	testkit.FuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
-		b, err := decodeBeacon(encoded)
-		return b.encodeBeacon(), err
-	}, seed.encodeBeacon())
+		b, err := decodePeerUpdate(encoded)
+		return b.encodeUpdate(), err
+	}, seed.encodeUpdate())
 }
 
 func FuzzLogRecord(f *testing.F) {

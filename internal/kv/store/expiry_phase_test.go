@@ -13,15 +13,15 @@ func TestNodesExpireOncePerRetentionAtDifferentTimes(t *testing.T) {
 	seeds := rand.NewPCG(1, 1)
 	lastExpiries := map[hlc.Instant]bool{}
 	for range nodeCount {
-		s := &Store{config: Config{Retention: time.Minute, RandomSeed: seeds.Uint64()}, now: startedAt, merges: merger{lastExpiryAt: startedAt}}
+		mg := &merger{environment: &environment{config: Config{Retention: time.Minute, RandomSeed: seeds.Uint64()}, now: startedAt}, lastExpiryAt: startedAt}
 		expiryCount := 0
-		for range periodCount * s.config.Retention / time.Second {
-			if s.now = s.now.Add(time.Second); s.hasExpiryPeriodEnded() {
-				s.merges.lastExpiryAt = s.now
+		for range periodCount * mg.config.Retention / time.Second {
+			if mg.now = mg.now.Add(time.Second); mg.hasExpiryPeriodEnded() {
+				mg.lastExpiryAt = mg.now
 				expiryCount++
 			}
 		}
-		if lastExpiries[s.merges.lastExpiryAt] = true; expiryCount != periodCount {
+		if lastExpiries[mg.lastExpiryAt] = true; expiryCount != periodCount {
 			t.Errorf("a node expires %d times in %d retention periods", expiryCount, periodCount)
 		}
 	}

@@ -5,84 +5,146 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
 // peerRetention is how long a silent node that shares no range is remembered.
 const peerRetention = 10 * time.Second
 
+// failureDetector updates the health of this node and of its peers, and wakes the replicas that a change affects.
+type failureDetector struct {
+	*environment
+	replicas   *replicaIndex
+	scheduler  *scheduler
+	health     *health
+	exclusions *exclusions
+	peers      *peerSet
+	log        *logWriter
+	closing    *closer
+	incoming   *snapshot.Receiver
+	elector    *elector
+	checks     *witnessChecks
+}
+
 // detectFailures runs once per interval, in O(peers).
-func (s *Store) detectFailures() {
+func (fd *failureDetector) detectFailures() {
 	// Time in which this node itself did not run says nothing about its peers.
-	stoppedFor := max(s.now.Sub(s.closing.nextAt), 0)
-	s.peers.all = slices.DeleteFunc(s.peers.all, func(p *peer) bool {
-		if p == s.peers.self {
+	stoppedFor := max(fd.now.Sub(fd.closing.nextAt), 0)
+	fd.peers.all = slices.DeleteFunc(fd.peers.all, func(p *peer) bool {
+		if p == fd.peers.self {
 			return false
 		}
-		if p.receivedAt != 0 && stoppedFor > s.config.CloseInterval {
-			p.receivedAt = min(p.receivedAt.Add(stoppedFor), s.now)
+		if p.receivedAt != 0 && stoppedFor > fd.config.CloseInterval {
+			p.receivedAt = min(p.receivedAt.Add(stoppedFor), fd.now)
 		}
-		s.refreshPeer(p)
-		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && s.now.Sub(p.receivedAt) > peerRetention
+		fd.refreshPeer(p)
+		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && fd.now.Sub(p.receivedAt) > peerRetention
 		if isUnused {
-			s.peers.forgetPeer(p.id)
+			fd.peers.forgetPeer(p.id)
 		}
 		return isUnused
 	})
-	s.checkDiskStall()
-	s.checkCutOff()
-	s.updateWitnessChecks()
-	s.resumeElections()
-}
-
-func (s *Store) hasRecentBeacon(p *peer) bool {
-	return p.receivedAt != 0 && s.now.Sub(p.receivedAt) < s.config.PeerTimeout
-}
-
-// getSuspicionTime returns when a peer's silence becomes too long for it to be given a lease. That is well before
-// it counts as failed, because a wrong suspicion costs only a repeated transfer.
-func (s *Store) getSuspicionTime(nodeID meta.NodeID) hlc.Instant {
-	if p := s.peers.getPeer(nodeID); p != nil && p.isLive {
-		return p.receivedAt.Add(s.config.PeerTimeout / 2)
-	}
-	return 0
+	fd.checkDiskStall()
+	fd.checkCutOff()
+	fd.checks.updateWitnessChecks()
+	fd.elector.resumeElections()
 }
 
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
-func (s *Store) refreshPeer(p *peer) {
-	isLive := s.hasRecentBeacon(p) && p.status.isAvailable && !s.exclusions.isExcluded(p.id)
-	isServing := isLive && p.stream != nil && !s.hasEpochEnded(p.id, p.stream.GetEpoch())
+func (fd *failureDetector) refreshPeer(p *peer) {
+	isLive := fd.peers.hasRecentUpdate(p) && p.status.isAvailable && !fd.exclusions.isExcluded(p.id)
+	isServing := isLive && p.stream != nil && !fd.hasEpochEnded(p.id, p.stream.GetEpoch())
 	if isLive == p.isLive && isServing == p.isServing {
 		return
 	}
 	if isLive && !p.isLive {
-		p.liveSince = s.now
+		p.liveSince = fd.now
 	} else if !isLive && p.isLive {
-		p.failedAt = s.now
-		s.incoming.AbandonTransfers(p.id)
+		p.failedAt = fd.now
+		fd.incoming.AbandonTransfers(p.id)
 	}
 	p.isLive, p.isServing = isLive, isServing
 	for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {
-		p.replicas[rangeID].requestReconcile()
+		fd.scheduler.requestReconcile(p.replicas[rangeID])
 	}
 }
 
-func (s *Store) hasEpochEnded(nodeID meta.NodeID, epoch meta.Epoch) bool {
-	record, _ := s.deps.Cluster.GetNode(nodeID)
-	return record.Epoch > epoch
-}
-
-// isAcceptingLeases reports whether a node is live and will take leases.
-func (s *Store) isAcceptingLeases(nodeID meta.NodeID) bool {
-	if nodeID == s.config.NodeID {
-		return s.acceptsLeases()
+func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
+	b, err := decodePeerUpdate(payload)
+	if err != nil {
+		return err
 	}
-	p := s.peers.getPeer(nodeID)
-	return p != nil && p.isServing && p.status.acceptsLeases
+	fd.peers.checkUpdateDelay(p, b.status.sentAt)
+	p.receivedAt, p.status = fd.now, b.status
+	p.clockLead = b.status.sentAt.Sub(fd.now)
+	p.updateBaseRoundTrip()
+	if b.status.needsFullUpdate {
+		p.sender.RequestFull()
+	}
+	fd.closing.receiveUpdate(p, &b.update)
+	fd.refreshPeer(p)
+	return nil
 }
 
-// hasLiveQuorum reports whether a quorum of the descriptor's voters is live, this node included.
-func (s *Store) hasLiveQuorum(descriptor *meta.Descriptor) bool {
-	return descriptor.HasQuorum(func(member meta.Replica) bool { return s.peers.isLive(member.NodeID) })
+// refreshLiveness picks up the latest acknowledged heartbeat.
+func (fd *failureDetector) refreshLiveness() {
+	liveness := fd.deps.Cluster.GetLiveness()
+	if liveness.Epoch == 0 {
+		fd.health.liveness.ValidUntil = 0
+		return
+	}
+	isNewEpoch := liveness.Epoch != fd.health.liveness.Epoch
+	fd.health.liveness = liveness
+	if !isNewEpoch {
+		return
+	}
+	if !fd.health.isVerified() {
+		fd.health.verifiedAt = fd.now
+		fd.checks.startWitnessChecks()
+	}
+	// The old epoch's leases are void. Each is regained by a takeover, above that epoch's expiration.
+	fd.clock.Reset()
+	for _, p := range fd.peers.all {
+		p.sender = closedts.Sender{}
+	}
+	fd.replicas.visitAll(func(r *localReplica) {
+		r.announced = nil
+		fd.scheduler.requestReconcile(r)
+	})
+	fd.closing.nextAt = fd.now
+}
+
+// setHealthFlag sets a flag that decides whether leaders may go on leading.
+func (fd *failureDetector) setHealthFlag(flag *bool, value bool) {
+	if *flag == value {
+		return
+	}
+	*flag = value
+	fd.replicas.visitAll(func(r *localReplica) {
+		if r.leader != nil {
+			fd.scheduler.requestReconcile(r)
+		}
+	})
+}
+
+func (fd *failureDetector) checkDiskStall() {
+	startedAt := fd.log.syncStartedAt
+	isStalled := startedAt != 0 && fd.now.Sub(startedAt) > diskStallTimeout
+	if isStalled && !fd.health.isDiskStalled {
+		fd.deps.Logger.Warn("a sync of the Raft log is stalled; peers will take over", "duration", fd.now.Sub(startedAt))
+	}
+	fd.setHealthFlag(&fd.health.isDiskStalled, isStalled)
+}
+
+// checkCutOff notices that heartbeats go unanswered for this node only. If they still arrive,
+// its epoch never ends, so no peer would take over the leases that it cannot use.
+func (fd *failureDetector) checkCutOff() {
+	hasEligiblePeer := slices.ContainsFunc(fd.peers.all, func(p *peer) bool { return fd.peers.isAcceptingLeases(p.id) })
+	if fd.now < fd.health.liveness.ValidUntil || !hasEligiblePeer {
+		fd.health.cutOffSince = 0
+	} else if fd.health.cutOffSince == 0 {
+		fd.health.cutOffSince = fd.now
+	}
+	fd.setHealthFlag(&fd.health.isCutOff, fd.health.cutOffSince != 0 && fd.now.Sub(fd.health.cutOffSince) > cutOffTimeout)
 }

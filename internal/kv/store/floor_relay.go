@@ -11,47 +11,46 @@ const maxUnreachablePeers = 4
 
 // requestRelayedFloor asks an unreachable predecessor for its floor through the system group's members.
 // If it is alive, the lease then settles in two round trips, and that node keeps its epoch and its other leases.
-func (r *localReplica) requestRelayedFloor(predecessor lease.Holder) {
-	s := r.store
+func (ls *leaseManager) requestRelayedFloor(r *localReplica, predecessor lease.Holder) {
 	member, isMember := r.state.Descriptor.FindNode(predecessor.NodeID)
-	if !isMember || s.peers.countUnreachable() > maxUnreachablePeers {
+	if !isMember || ls.peers.countUnreachable() > maxUnreachablePeers {
 		return
 	}
 	request := envelope{
 		kind: envelopeRelayedFloorRequest, rangeID: r.getRangeID(), from: r.group.GetID(), to: member.ID,
-		origin: s.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
+		origin: ls.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
 	}
-	for _, relay := range s.deps.Cluster.ListSystemMembers() {
+	for _, relay := range ls.deps.Cluster.ListSystemMembers() {
 		if relay != request.origin && relay != request.destination {
-			s.sendEnvelope(relay, &request)
+			ls.outboxes.sendEnvelope(relay, &request)
 		}
 	}
 }
 
 // routeRelayedEnvelope forwards e by at most one hop, or delivers it to r, the local replica of its range or nil.
-func (s *Store) routeRelayedEnvelope(from meta.NodeID, r *localReplica, e *envelope) {
+func (ls *leaseManager) routeRelayedEnvelope(from meta.NodeID, r *localReplica, e *envelope) {
 	switch {
-	case e.destination != s.config.NodeID:
-		if record, _ := s.deps.Cluster.GetNode(e.destination); from == e.origin && record.IsLive {
-			s.sendEnvelope(e.destination, e)
+	case e.destination != ls.config.NodeID:
+		if record, _ := ls.deps.Cluster.GetNode(e.destination); from == e.origin && record.IsLive {
+			ls.outboxes.sendEnvelope(e.destination, e)
 		}
 	case e.kind == envelopeRelayedFloorRequest:
-		s.reportRelayedFloor(from, r, e)
+		ls.reportRelayedFloor(from, r, e)
 	case r != nil && r.group.GetID() == e.to:
-		r.handleFloor(meta.Replica{NodeID: e.origin, ID: e.from}, e)
+		ls.handleFloor(r, meta.Replica{NodeID: e.origin, ID: e.from}, e)
 	}
 }
 
 // reportRelayedFloor answers for a committed lease that r may be unable to apply. Once it has
 // stepped down, it serves again only after committing an entry of a new term, and so after applying that lease.
 // The same holds if r is nil because a split is unapplied: promises made after its append cover only the left half.
-func (s *Store) reportRelayedFloor(relay meta.NodeID, r *localReplica, request *envelope) {
+func (ls *leaseManager) reportRelayedFloor(relay meta.NodeID, r *localReplica, request *envelope) {
 	if r != nil && r.leader != nil && r.state.Lease.Sequence < request.leaseSequence {
-		r.stepDown()
+		ls.roles.stepDown(r)
 	}
-	s.sendEnvelope(relay, &envelope{
+	ls.outboxes.sendEnvelope(relay, &envelope{
 		kind: envelopeRelayedFloor, rangeID: request.rangeID, from: request.to, to: request.from,
-		origin: s.config.NodeID, destination: request.origin,
-		leaseSequence: request.leaseSequence, epoch: s.getHolder().Epoch, floor: s.clock.GetHighWater(),
+		origin: ls.config.NodeID, destination: request.origin,
+		leaseSequence: request.leaseSequence, epoch: ls.health.getHolder().Epoch, floor: ls.clock.GetHighWater(),
 	})
 }

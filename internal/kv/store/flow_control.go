@@ -25,6 +25,12 @@ const (
 // A write that has a timestamp holds back the closed timestamp of every replica that has yet to apply it, and takes
 // their memory. So a burst waits here, without timestamps, and enters the logs through a window (journal/overload.md).
 type flowControl struct {
+	*environment
+	admission    *admission
+	peers        *peerSet
+	availability *availability
+	storage      *storage
+
 	// inflight holds the window's entries, oldest first, and inflightBytes is their sum.
 	inflight      []inflightEntry
 	inflightBytes int64
@@ -46,77 +52,59 @@ type inflightEntry struct {
 }
 
 // recordInflightEntry puts the last entry of the replica's log in the window.
-func (r *localReplica) recordInflightEntry(sizeBytes int64) {
-	f := &r.store.flow
-	f.inflight = append(f.inflight, inflightEntry{replica: r, index: r.group.GetLastIndex(), sizeBytes: sizeBytes, proposedAt: r.store.now})
-	f.inflightBytes += sizeBytes
+func (fc *flowControl) recordInflightEntry(r *localReplica, sizeBytes int64) {
+	fc.inflight = append(fc.inflight, inflightEntry{replica: r, index: r.group.GetLastIndex(), sizeBytes: sizeBytes, proposedAt: fc.now})
+	fc.inflightBytes += sizeBytes
 }
 
 // throttleWrites reports whether the replica's waiting writes must go on waiting, and if so queues it for resumeWrites.
-func (r *localReplica) throttleWrites() bool {
-	s := r.store
-	isOverdue := s.now.Sub(r.waiting.writes[0].admittedAt) >= maxThrottleDelay
-	if mustWait := s.isEngineBusy() || s.isWindowFull() && !isOverdue; !mustWait || !r.isWritable() {
+func (fc *flowControl) throttleWrites(r *localReplica) bool {
+	isOverdue := fc.now.Sub(r.waiting.writes[0].admittedAt) >= maxThrottleDelay
+	if mustWait := fc.isEngineBusy() || fc.isWindowFull() && !isOverdue; !mustWait || !fc.availability.isWritable(r) {
 		return false
 	}
 	if !r.isThrottled {
 		r.isThrottled = true
-		s.flow.throttled = append(s.flow.throttled, r)
+		fc.throttled = append(fc.throttled, r)
 	}
 	return true
 }
 
 // getWindowBytes grows while entries take less than maxStandingLatency to replicate, and shrinks while they take longer.
-func (s *Store) getWindowBytes() int64 {
-	return max(s.flow.replicated.averageBytes, s.config.MinWindowBytes)
+func (fc *flowControl) getWindowBytes() int64 {
+	return max(fc.replicated.averageBytes, fc.config.MinWindowBytes)
 }
 
-func (s *Store) isWindowFull() bool { return s.flow.inflightBytes >= s.getWindowBytes() }
+func (fc *flowControl) isWindowFull() bool { return fc.inflightBytes >= fc.getWindowBytes() }
 
 // isEngineBusy reports whether the engine is overloaded, and isEngineBehind whether it has been for engineGracePeriod.
-func (s *Store) isEngineBusy() bool   { return s.versions.IsOverloaded() && !s.isEngineBehind() }
-func (s *Store) isEngineBehind() bool { return s.now.Sub(s.flow.engineReadyAt) >= engineGracePeriod }
-
-// resumeWrites makes room in the window, and gives it to the replicas that have waited longest.
-// Nothing else makes room, so no other replica can take it first.
-func (s *Store) resumeWrites() {
-	f := &s.flow
-	if !s.versions.IsOverloaded() {
-		f.engineReadyAt = s.now
-	}
-	s.releaseExpiredEntries()
-	s.releaseReplicatedEntries()
-	for len(f.throttled) > 0 && !s.isWindowFull() && !s.isEngineBusy() {
-		r := f.throttled[0]
-		f.throttled[0], f.throttled = nil, f.throttled[1:]
-		r.isThrottled = false
-		r.processQueued()
-		s.pipeline.enqueueReplica(r)
-	}
+func (fc *flowControl) isEngineBusy() bool {
+	return fc.storage.versions.IsOverloaded() && !fc.isEngineBehind()
+}
+func (fc *flowControl) isEngineBehind() bool {
+	return fc.now.Sub(fc.engineReadyAt) >= engineGracePeriod
 }
 
-func (s *Store) releaseExpiredEntries() {
-	f := &s.flow
-	for len(f.inflight) > 0 && s.now.Sub(f.inflight[0].proposedAt) >= maxInflightAge {
-		f.inflightBytes -= f.inflight[0].sizeBytes
-		f.inflight[0], f.inflight = inflightEntry{}, f.inflight[1:]
+func (fc *flowControl) releaseExpiredEntries() {
+	for len(fc.inflight) > 0 && fc.now.Sub(fc.inflight[0].proposedAt) >= maxInflightAge {
+		fc.inflightBytes -= fc.inflight[0].sizeBytes
+		fc.inflight[0], fc.inflight = inflightEntry{}, fc.inflight[1:]
 	}
 }
 
 // releaseReplicatedEntries costs a cache miss per entry. So it runs once per tick at most, and only
 // when the window is over half full, which an ordinary load does not reach.
-func (s *Store) releaseReplicatedEntries() {
-	f := &s.flow
-	if 2*f.inflightBytes <= s.getWindowBytes() || f.releasedTick == getTick(s.now) {
+func (fc *flowControl) releaseReplicatedEntries() {
+	if 2*fc.inflightBytes <= fc.getWindowBytes() || fc.releasedTick == getTick(fc.now) {
 		return
 	}
-	f.releasedTick = getTick(s.now)
-	f.inflight = slices.DeleteFunc(f.inflight, func(entry inflightEntry) bool {
-		if !entry.isReplicated() {
+	fc.releasedTick = getTick(fc.now)
+	fc.inflight = slices.DeleteFunc(fc.inflight, func(entry inflightEntry) bool {
+		if !fc.isReplicated(entry) {
 			return false
 		}
-		f.inflightBytes -= entry.sizeBytes
-		f.replicated.intervalBytes += entry.sizeBytes
+		fc.inflightBytes -= entry.sizeBytes
+		fc.replicated.intervalBytes += entry.sizeBytes
 		return true
 	})
 }
@@ -125,16 +113,16 @@ func (s *Store) releaseReplicatedEntries() {
 //
 // A slow follower thus costs no write at a load that the others can serve. Under overload it would never catch up, and
 // writes are being refused anyway. One that has just failed counts too, so that after a pause it needs no snapshots.
-func (e inflightEntry) isReplicated() bool {
-	leader, s := e.replica.leader, e.replica.store
+func (fc *flowControl) isReplicated(e inflightEntry) bool {
+	leader := e.replica.leader
 	if leader == nil {
 		return true
 	}
 	if len(leader.proposals) > 0 && leader.proposals[0].index <= e.index {
 		return false
 	}
-	return !s.admission.isLimiting(s.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {
-		p := s.peers.getPeer(follower.NodeID)
-		return follower.Applied < e.index && !follower.IsLearner && (p.isLive || p.hasFailedRecently(s.now))
+	return !fc.admission.isLimiting(fc.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {
+		p := fc.peers.getPeer(follower.NodeID)
+		return follower.Applied < e.index && !follower.IsLearner && (p.isLive || p.hasFailedRecently(fc.now))
 	})
 }

@@ -14,7 +14,7 @@ func fillWindow(s *Store, rangeID meta.RangeID) *leadership {
 	r := s.replicas.getReplica(rangeID)
 	r.leader = &leadership{followers: raftdriver.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
 	r.leader.followers[0].Applied = r.group.GetLastIndex()
-	r.recordInflightEntry(s.config.MinWindowBytes)
+	s.flow.recordInflightEntry(r, s.config.MinWindowBytes)
 	return r.leader
 }
 
@@ -41,8 +41,8 @@ func TestWindowWaitsForASlowFollowerOnlyUnderOverload(t *testing.T) {
 		if test.isOverloaded {
 			s.admission.limitedUntil = s.now.Add(limitHoldTime)
 		}
-		if s.resumeWrites(); s.isWindowFull() != test.isExpectedFull {
-			t.Errorf("%s: the window is full: %t, expected %t", test.name, s.isWindowFull(), test.isExpectedFull)
+		if s.pipeline.resumeWrites(); s.flow.isWindowFull() != test.isExpectedFull {
+			t.Errorf("%s: the window is full: %t, expected %t", test.name, s.flow.isWindowFull(), test.isExpectedFull)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func TestStuckEntryKeepsNoLaterEntryInTheWindow(t *testing.T) {
 	s.now = s.now.Add(time.Hour)
 	fillWindow(s, 1).proposals = []proposal{{index: replica.InitialIndex}}
 	fillWindow(s, 2)
-	if s.resumeWrites(); len(s.flow.inflight) != 1 || s.flow.inflight[0].replica.getRangeID() != 1 {
+	if s.pipeline.resumeWrites(); len(s.flow.inflight) != 1 || s.flow.inflight[0].replica.getRangeID() != 1 {
 		t.Errorf("the window holds %d entries, expected only that of range 1", len(s.flow.inflight))
 	}
 }

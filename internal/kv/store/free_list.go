@@ -1,6 +1,9 @@
 package store
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 const (
 	// maxFreeSlices covers the writes that one pass finishes. maxFreeCapacity keeps a burst from holding memory.
@@ -8,7 +11,7 @@ const (
 	maxFreeCapacity = 16
 )
 
-// freeList recycles the short slices that a write needs while it is in flight. An idle range thus holds none,
+// freeList recycles the short slices and the objects that a write needs while it is in flight. An idle range thus holds none,
 // and a busy one gets memory that is still in the processor's cache. The zero value is empty.
 type freeList[T any] struct{ free [][]T }
 
@@ -27,6 +30,17 @@ func (l *freeList[T]) releaseSlice(slice []T) {
 		l.free = append(l.free, slice[:0])
 	}
 }
+
+// takeObject returns a zero T, which is the array of a free slice if there is one.
+func (l *freeList[T]) takeObject() *T {
+	if slice := l.appendTo(nil); slice != nil {
+		return &slice[:1][0]
+	}
+	return new(T)
+}
+
+// releaseObject must follow the last use of a result of takeObject.
+func (l *freeList[T]) releaseObject(object *T) { l.releaseSlice(unsafe.Slice(object, 1)) }
 
 // removeFirst returns queue without its first count elements. If none remains, it releases queue and returns nil.
 func (l *freeList[T]) removeFirst(queue []T, count int) []T {

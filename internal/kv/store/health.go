@@ -1,12 +1,11 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/lease"
 )
 
 // diskStallTimeout is the age of a sync at which the node reports itself unavailable to its peers.
@@ -18,7 +17,13 @@ const cutOffTimeout = 2 * time.Second
 
 // health is what a node knows about its own ability to vote, to lead and to write.
 type health struct {
+	*environment
+
 	liveness meta.Liveness
+	// startEpoch is the first epoch of this process. It orders the processes of a node.
+	startEpoch meta.Epoch
+	// hasOverdueCheck means that a voter has been waiting for its witnesses for longer than PeerTimeout.
+	hasOverdueCheck bool
 	// openedAt is when the store opened, and verifiedAt when it got its first epoch.
 	openedAt, verifiedAt     hlc.Instant
 	bootCounter, diskCounter meta.DiskCounter
@@ -42,94 +47,28 @@ func (h *health) isVerified() bool { return h.verifiedAt != 0 }
 func (h *health) isDraining() bool { return h.isShuttingDown || h.isRetiring }
 
 // canLead reports whether the node could use a lease now.
-func (s *Store) canLead() bool {
-	return s.now < s.health.liveness.ValidUntil && !s.health.isDiskStalled
+func (h *health) canLead() bool {
+	return h.now < h.liveness.ValidUntil && !h.isDiskStalled
 }
 
 // acceptsLeases reports whether peers should give this node leases, or leave elections to it.
-func (s *Store) acceptsLeases() bool { return s.canLead() && !s.health.isDraining() }
+func (h *health) acceptsLeases() bool { return h.canLead() && !h.isDraining() }
 
-// refreshLiveness picks up the latest acknowledged heartbeat.
-func (s *Store) refreshLiveness() {
-	liveness := s.deps.Cluster.GetLiveness()
-	if liveness.Epoch == 0 {
-		s.health.liveness.ValidUntil = 0
-		return
-	}
-	isNewEpoch := liveness.Epoch != s.health.liveness.Epoch
-	s.health.liveness = liveness
-	if !isNewEpoch {
-		return
-	}
-	if !s.health.isVerified() {
-		s.health.verifiedAt = s.now
-		s.startWitnessChecks()
-	}
-	// The old epoch's leases are void. Each is regained by a takeover, above that epoch's expiration.
-	s.clock.Reset()
-	for _, p := range s.peers.all {
-		p.sender = closedts.Sender{}
-	}
-	s.replicas.visitAll(func(r *localReplica) {
-		r.announced = nil
-		r.requestReconcile()
-	})
-	s.closing.nextAt = s.now
+// isLeaseValid is the cheaper substitute for a confirmation. It assumes that the monotonic clock has not stopped.
+// A caller checks it last: a node that was paused before this point may have been replaced, and have missed writes.
+func (h *health) isLeaseValid() bool {
+	return h.deps.Time.ReadMonotonic() < h.liveness.ValidUntil
 }
 
-// HandleNodeChange reacts to a new record of a node, or to a new epoch of this one.
-func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
-	s.readClock()
-	s.readmitNode(nodeID)
-	if nodeID == s.config.NodeID {
-		s.refreshLiveness()
-		record, _ := s.deps.Cluster.GetNode(nodeID)
-		s.setHealthFlag(&s.health.isRetiring, record.Membership != meta.MembershipActive)
-	} else if p := s.peers.getPeer(nodeID); p != nil {
-		s.refreshPeer(p)
+// measureLag counts from the store's start for a replica that has closed nothing yet.
+func (h *health) measureLag(closed hlc.Timestamp) time.Duration {
+	if closed == 0 {
+		return h.now.Sub(h.openedAt)
 	}
+	return max(hlc.ReadTime(h.deps.Time).Sub(closed), 0)
 }
 
-// SetDraining makes the node hand over its leases and decline new ones.
-func (s *Store) SetDraining(isDraining bool) { s.setHealthFlag(&s.health.isShuttingDown, isDraining) }
-
-// SetDiskLow makes the node, and the leaseholders that replicate to it, refuse puts.
-func (s *Store) SetDiskLow(isLow bool) { s.health.isDiskLow = isLow }
-
-// setHealthFlag sets a flag that decides whether leaders may go on leading.
-func (s *Store) setHealthFlag(flag *bool, value bool) {
-	if *flag == value {
-		return
-	}
-	*flag = value
-	s.replicas.visitAll(func(r *localReplica) {
-		if r.leader != nil {
-			r.requestReconcile()
-		}
-	})
+// getHolder returns the identity under which this node holds leases now.
+func (h *health) getHolder() lease.Holder {
+	return lease.Holder{NodeID: h.config.NodeID, Epoch: h.liveness.Epoch}
 }
-
-func (s *Store) checkDiskStall() {
-	startedAt := s.pipeline.syncStartedAt
-	isStalled := startedAt != 0 && s.now.Sub(startedAt) > diskStallTimeout
-	if isStalled && !s.health.isDiskStalled {
-		s.deps.Logger.Warn("a sync of the Raft log is stalled; peers will take over", "duration", s.now.Sub(startedAt))
-	}
-	s.setHealthFlag(&s.health.isDiskStalled, isStalled)
-}
-
-// checkCutOff notices that heartbeats go unanswered for this node only. If they still arrive,
-// its epoch never ends, so no peer would take over the leases that it cannot use.
-func (s *Store) checkCutOff() {
-	h := &s.health
-	hasEligiblePeer := slices.ContainsFunc(s.peers.all, func(p *peer) bool { return s.isAcceptingLeases(p.id) })
-	if s.now < h.liveness.ValidUntil || !hasEligiblePeer {
-		h.cutOffSince = 0
-	} else if h.cutOffSince == 0 {
-		h.cutOffSince = s.now
-	}
-	s.setHealthFlag(&h.isCutOff, h.cutOffSince != 0 && s.now.Sub(h.cutOffSince) > cutOffTimeout)
-}
-
-// GetBootCounter returns the log's counter of synced writes as it was at Open.
-func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,15 +15,18 @@ import (
 // replicaIndex finds replicas by range ID and by key. Lookups are safe for concurrent use.
 // The spans of its replicas never overlap, and a replica's start key never changes.
 type replicaIndex struct {
+	*environment
+
 	// byID is a two-level array, since range IDs are dense. A lookup costs one cache miss, where a
 	// concurrent map costs five. The first level is replaced when it changes.
 	byID atomic.Pointer[[]*indexPage]
 
-	_ [128]byte // keeps what readers write out of the cache line of byID
+	_ cacheLinePadding // keeps what readers write out of the cache line of byID
 	// pointReadCount selects the reads of ReadPoints that are sampled. A counter per replica would cost each a cache miss.
 	pointReadCount atomic.Uint32
 	mutex          sync.RWMutex
 	byStart        *btree.BTreeG[indexEntry]
+	former         formerRanges
 }
 
 const indexPageSize = 512
@@ -40,70 +44,70 @@ type indexEntry struct {
 	replica *localReplica
 }
 
-func (x *replicaIndex) initializeIndex() {
-	x.byID.Store(new([]*indexPage))
-	x.byStart = btree.NewG(32, func(a, b indexEntry) bool { return bytes.Compare(a.start, b.start) < 0 })
+func (ix *replicaIndex) initializeIndex() {
+	ix.byID.Store(new([]*indexPage))
+	ix.byStart = btree.NewG(32, func(a, b indexEntry) bool { return bytes.Compare(a.start, b.start) < 0 })
 }
 
-func (x *replicaIndex) insertReplica(r *localReplica) {
-	x.getOrCreateSlot(r.getRangeID()).replica.Store(r)
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.byStart.ReplaceOrInsert(indexEntry{start: r.state.Descriptor.Span.Start, replica: r})
+func (ix *replicaIndex) insertReplica(r *localReplica) {
+	ix.getOrCreateSlot(r.getRangeID()).replica.Store(r)
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
+	ix.byStart.ReplaceOrInsert(indexEntry{start: r.state.Descriptor.Span.Start, replica: r})
 }
 
-func (x *replicaIndex) removeReplica(r *localReplica) {
-	x.setView(r, nil)
-	x.getOrCreateSlot(r.getRangeID()).replica.Store(nil)
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.byStart.Delete(indexEntry{start: r.state.Descriptor.Span.Start})
+func (ix *replicaIndex) removeReplica(r *localReplica) {
+	ix.setView(r, nil)
+	ix.getOrCreateSlot(r.getRangeID()).replica.Store(nil)
+	ix.mutex.Lock()
+	defer ix.mutex.Unlock()
+	ix.byStart.Delete(indexEntry{start: r.state.Descriptor.Span.Start})
 }
 
-func (x *replicaIndex) getReplica(rangeID meta.RangeID) *localReplica {
-	if slot := x.findSlot(rangeID); slot != nil {
+func (ix *replicaIndex) getReplica(rangeID meta.RangeID) *localReplica {
+	if slot := ix.findSlot(rangeID); slot != nil {
 		return slot.replica.Load()
 	}
 	return nil
 }
 
 // setView does nothing if r has been removed.
-func (x *replicaIndex) setView(r *localReplica, v *view) {
-	if slot := x.findSlot(r.getRangeID()); slot != nil && slot.replica.Load() == r {
+func (ix *replicaIndex) setView(r *localReplica, v *view) {
+	if slot := ix.findSlot(r.getRangeID()); slot != nil && slot.replica.Load() == r {
 		slot.view.Store(v)
 	}
 }
 
-func (x *replicaIndex) findSlot(rangeID meta.RangeID) *indexSlot {
-	if page := x.findPage(rangeID); page != nil {
+func (ix *replicaIndex) findSlot(rangeID meta.RangeID) *indexSlot {
+	if page := ix.findPage(rangeID); page != nil {
 		return &page[rangeID%indexPageSize]
 	}
 	return nil
 }
 
-func (x *replicaIndex) findPage(rangeID meta.RangeID) *indexPage {
-	if pages := *x.byID.Load(); rangeID/indexPageSize < meta.RangeID(len(pages)) {
+func (ix *replicaIndex) findPage(rangeID meta.RangeID) *indexPage {
+	if pages := *ix.byID.Load(); rangeID/indexPageSize < meta.RangeID(len(pages)) {
 		return pages[rangeID/indexPageSize]
 	}
 	return nil
 }
 
-func (x *replicaIndex) getOrCreateSlot(rangeID meta.RangeID) *indexSlot {
-	if x.findPage(rangeID) == nil {
-		old := *x.byID.Load()
+func (ix *replicaIndex) getOrCreateSlot(rangeID meta.RangeID) *indexSlot {
+	if ix.findPage(rangeID) == nil {
+		old := *ix.byID.Load()
 		pages := make([]*indexPage, max(len(old), int(rangeID/indexPageSize)+1))
 		copy(pages, old)
 		pages[rangeID/indexPageSize] = new(indexPage)
-		x.byID.Store(&pages)
+		ix.byID.Store(&pages)
 	}
-	return x.findSlot(rangeID)
+	return ix.findSlot(rangeID)
 }
 
 // findPreceding returns the replica with the highest start at or below key. It may end before key.
-func (x *replicaIndex) findPreceding(key []byte) (found *localReplica) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	x.byStart.DescendLessOrEqual(indexEntry{start: key}, func(entry indexEntry) bool {
+func (ix *replicaIndex) findPreceding(key []byte) (found *localReplica) {
+	ix.mutex.RLock()
+	defer ix.mutex.RUnlock()
+	ix.byStart.DescendLessOrEqual(indexEntry{start: key}, func(entry indexEntry) bool {
 		found = entry.replica
 		return false
 	})
@@ -111,21 +115,21 @@ func (x *replicaIndex) findPreceding(key []byte) (found *localReplica) {
 }
 
 // visitFrom visits the replicas in key order, from the one that findPreceding returns, until visit returns false.
-func (x *replicaIndex) visitFrom(key []byte, visit func(indexEntry) bool) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
+func (ix *replicaIndex) visitFrom(key []byte, visit func(indexEntry) bool) {
+	ix.mutex.RLock()
+	defer ix.mutex.RUnlock()
 	first := indexEntry{start: key}
-	x.byStart.DescendLessOrEqual(first, func(entry indexEntry) bool {
+	ix.byStart.DescendLessOrEqual(first, func(entry indexEntry) bool {
 		first = entry
 		return false
 	})
-	x.byStart.AscendGreaterOrEqual(first, visit)
+	ix.byStart.AscendGreaterOrEqual(first, visit)
 }
 
 // prefetchViews prefetches the replicas and views of up to prefetch.GroupSize ranges. It is safe for concurrent use.
-func (x *replicaIndex) prefetchViews(rangeIDs []meta.RangeID) {
+func (ix *replicaIndex) prefetchViews(rangeIDs []meta.RangeID) {
 	for _, rangeID := range rangeIDs {
-		if slot := x.findSlot(rangeID); slot != nil {
+		if slot := ix.findSlot(rangeID); slot != nil {
 			prefetch.LoadObject(slot.view.Load())
 			if r := slot.replica.Load(); r != nil {
 				prefetch.LoadObject(&r.view)
@@ -133,7 +137,7 @@ func (x *replicaIndex) prefetchViews(rangeIDs []meta.RangeID) {
 		}
 	}
 	for _, rangeID := range rangeIDs {
-		if slot := x.findSlot(rangeID); slot != nil {
+		if slot := ix.findSlot(rangeID); slot != nil {
 			if v := slot.view.Load(); v != nil {
 				prefetch.LoadObject(v.info.Descriptor)
 			}
@@ -144,11 +148,11 @@ func (x *replicaIndex) prefetchViews(rangeIDs []meta.RangeID) {
 // The remaining methods run on the store's thread, the only writer, and so need no lock.
 
 // overlapsOther reports whether the descriptor's span overlaps the replica of another range.
-func (x *replicaIndex) overlapsOther(descriptor *meta.Descriptor) (overlaps bool) {
-	if r := x.findPreceding(descriptor.Span.Start); r != nil && r.getRangeID() != descriptor.RangeID {
+func (ix *replicaIndex) overlapsOther(descriptor *meta.Descriptor) (overlaps bool) {
+	if r := ix.findPreceding(descriptor.Span.Start); r != nil && r.getRangeID() != descriptor.RangeID {
 		overlaps = r.state.Descriptor.Span.Overlaps(descriptor.Span)
 	}
-	x.byStart.AscendGreaterOrEqual(indexEntry{start: descriptor.Span.Start}, func(entry indexEntry) bool {
+	ix.byStart.AscendGreaterOrEqual(indexEntry{start: descriptor.Span.Start}, func(entry indexEntry) bool {
 		if entry.replica.getRangeID() == descriptor.RangeID {
 			return true
 		}
@@ -158,10 +162,10 @@ func (x *replicaIndex) overlapsOther(descriptor *meta.Descriptor) (overlaps bool
 	return overlaps
 }
 
-func (x *replicaIndex) getCount() int { return x.byStart.Len() }
+func (ix *replicaIndex) getCount() int { return ix.byStart.Len() }
 
 // visitAll is for events that concern every replica of the node, such as a new epoch.
-func (x *replicaIndex) visitAll(visit func(*localReplica)) {
+func (ix *replicaIndex) visitAll(visit func(*localReplica)) {
 	group := make([]*localReplica, 0, prefetch.GroupSize)
 	visitGroup := func() {
 		for _, r := range group {
@@ -169,7 +173,7 @@ func (x *replicaIndex) visitAll(visit func(*localReplica)) {
 		}
 		group = group[:0]
 	}
-	x.byStart.Ascend(func(entry indexEntry) bool {
+	ix.byStart.Ascend(func(entry indexEntry) bool {
 		prefetch.LoadObject(&entry.replica.machine.State)
 		if group = append(group, entry.replica); len(group) == cap(group) {
 			visitGroup()
@@ -177,4 +181,62 @@ func (x *replicaIndex) visitAll(visit func(*localReplica)) {
 		return true
 	})
 	visitGroup()
+}
+
+// findReplica returns the readable replica of rangeID or, if that is zero, of key. It is safe for concurrent use.
+func (ix *replicaIndex) findReplica(rangeID meta.RangeID, key []byte) *localReplica {
+	var r *localReplica
+	if rangeID != 0 {
+		r = ix.getReplica(rangeID)
+	} else {
+		r = ix.findPreceding(key)
+	}
+	if r == nil {
+		return nil
+	}
+	if v := r.view.Load(); v == nil || rangeID == 0 && !v.info.Descriptor.Span.EndsAfter(key) {
+		return nil
+	}
+	return r
+}
+
+func (ix *replicaIndex) findRange(key []byte) (meta.RangeInfo, bool) {
+	if r := ix.findReplica(0, key); r != nil {
+		if v := r.view.Load(); v != nil && v.info.Descriptor.Span.ContainsKey(key) {
+			return v.info, true
+		}
+	}
+	return meta.RangeInfo{}, false
+}
+
+// visitNamedReplicas visits the replica of each range, or nil, in order. It is safe for concurrent use.
+func (ix *replicaIndex) visitNamedReplicas(ranges []meta.RangeGeneration, visit func(index int, r *localReplica)) {
+	index := 0
+	for group := range slices.Chunk(ranges, prefetch.GroupSize) {
+		var rangeIDs [prefetch.GroupSize]meta.RangeID
+		for i, named := range group {
+			rangeIDs[i] = named.RangeID
+		}
+		ix.prefetchViews(rangeIDs[:len(group)])
+		for _, named := range group {
+			visit(index, ix.getReplica(named.RangeID))
+			index++
+		}
+	}
+}
+
+// postToReplica runs task on the store's thread with the replica of rangeID, or else of key.
+func (ix *replicaIndex) postToReplica(rangeID meta.RangeID, key []byte, fail func(*meta.Error), task func(*localReplica)) {
+	ix.postTask(ix.bindToReplica(rangeID, key, fail, task))
+}
+
+// bindToReplica returns the task that postToReplica posts.
+func (ix *replicaIndex) bindToReplica(rangeID meta.RangeID, key []byte, fail func(*meta.Error), task func(*localReplica)) func() {
+	return func() {
+		if r := ix.findReplica(rangeID, key); r != nil {
+			task(r)
+		} else {
+			fail(ix.newNoReplicaError(rangeID))
+		}
+	}
 }

@@ -81,7 +81,7 @@ func (l *inputLoader) takeLoad() (inputs *applyInputs) {
 }
 
 // releaseLoaded returns the Readies that can enter stage 3, from those that wait and those that have become durable.
-func (l *inputLoader) releaseLoaded(durable []pendingReady) []pendingReady {
+func (l *inputLoader) releaseLoaded(durable []pendingReady, recordFatalError func(error)) []pendingReady {
 	if l.pendingCount == 0 {
 		return durable
 	}
@@ -94,7 +94,7 @@ func (l *inputLoader) releaseLoaded(durable []pendingReady) []pendingReady {
 		case inputs.isLoaded.Load():
 			inputs.needsLoad = false
 			l.pendingCount--
-			ready.replica.store.recordFatalError(inputs.err)
+			recordFatalError(inputs.err)
 		default:
 			l.waiting = append(l.waiting, ready)
 			return true

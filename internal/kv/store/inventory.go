@@ -46,7 +46,7 @@ type RangeCopy struct {
 
 // TakeInventory describes the store. It changes nothing.
 func (s *Store) TakeInventory() (Inventory, error) {
-	inventory := Inventory{Destroyed: maps.Clone(s.tombstones), HighestTimestamp: s.health.liveness.Expiration}
+	inventory := Inventory{Destroyed: maps.Clone(s.storage.tombstones), HighestTimestamp: s.health.liveness.Expiration}
 	var err error
 	s.replicas.visitAll(func(r *localReplica) {
 		if err == nil && r.isInstalled() {

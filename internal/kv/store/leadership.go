@@ -1,13 +1,21 @@
 package store
 
 import (
-	"slices"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
+
+// roleTracker starts and ends a replica's leadership when its role in Raft changes.
+type roleTracker struct {
+	*environment
+	scheduler *scheduler
+	closing   *closer
+	proposer  *proposer
+	confirmer *confirmer
+}
 
 // leadership is the state of one term as Raft leader.
 type leadership struct {
@@ -37,21 +45,21 @@ type leadership struct {
 }
 
 // observeRole must follow every call into Raft that can change the role.
-func (r *localReplica) observeRole() {
+func (rt *roleTracker) observeRole(r *localReplica) {
 	term, isLeader := r.group.GetRole()
 	if r.leader != nil && (!isLeader || r.leader.term != term) {
-		r.endLeadership()
-		r.search.Postpone(r.store.now)
-		r.requestReconcile()
+		rt.endLeadership(r)
+		r.search.Postpone(rt.now)
+		rt.scheduler.requestReconcile(r)
 	}
 	if r.leader == nil && isLeader {
 		r.leader = &leadership{term: term}
 		r.updateFollowers()
 		for i := range r.leader.followers {
-			r.leader.followers[i].WaitingSince = r.store.now
+			r.leader.followers[i].WaitingSince = rt.now
 		}
 		r.search.Reset()
-		r.requestReconcile()
+		rt.scheduler.requestReconcile(r)
 	}
 }
 
@@ -60,38 +68,18 @@ func (r *localReplica) updateFollowers() {
 	leader.followers = append(leader.followerArray[:0], leader.followers.Update(r.state.Descriptor, r.group.GetID())...)
 }
 
-func (r *localReplica) endLeadership() {
+func (rt *roleTracker) endLeadership(r *localReplica) {
 	if r.leader != nil {
-		r.abandonProposals("leadership changed before a majority applied the request")
-		r.abandonConfirmations()
-		r.countLease(false, false)
+		rt.proposer.abandonProposals(r, "leadership changed before a majority applied the request")
+		rt.confirmer.abandonConfirmations(r)
+		rt.countLease(r, false, false)
 		r.leader = nil
-		r.markChanged()
+		rt.closing.markChanged(r)
 	}
 }
 
-// isServing reports whether this node may make promises for the range. A leader that has applied an
-// entry of its own term knows every entry that can ever commit before its next one.
-func (r *localReplica) isServing() bool {
-	leader := r.leader
-	return leader != nil && leader.handover == nil && r.state.AppliedTerm == leader.term &&
-		r.state.Lease.Holder == r.store.getHolder()
-}
-
-// isWritable reports whether this node may propose writes, splits, transfers and replica changes.
-// Without a live quorum or disk it refuses up front, which is clearer than an unknown outcome.
-func (r *localReplica) isWritable() bool {
-	s := r.store
-	return r.isServing() && r.state.Lease.IsSettled() && !s.health.isDiskStalled && s.hasLiveQuorum(r.state.Descriptor)
-}
-
-// canProposeControl reports whether a split, transfer or replica change may be proposed now.
-func (r *localReplica) canProposeControl() bool {
-	return r.isWritable() && r.leader.controlIndex <= r.state.AppliedIndex
-}
-
-func (r *localReplica) countLease(isHeld, isWritable bool) {
-	counts := &r.store.counts
+func (rt *roleTracker) countLease(r *localReplica, isHeld, isWritable bool) {
+	counts := &rt.counts
 	counts.LeaseCount += getDelta(r.leader.isCounted, isHeld)
 	counts.WritableLeaseCount += getDelta(r.leader.isCountedWritable, isWritable)
 	r.leader.isCounted, r.leader.isCountedWritable = isHeld, isWritable
@@ -107,66 +95,31 @@ func getDelta(before, after bool) int {
 	return -1
 }
 
-func (r *localReplica) reconcileLeader() {
-	s, leader := r.store, r.leader
-	if s.health.isCutOff || r.isBlockingElection() {
-		r.stepDown()
+func (rt *roleTracker) stepDown(r *localReplica) {
+	r.group.StepDown()
+	rt.observeRole(r)
+}
+
+func (rt *roleTracker) handleTermReport(r *localReplica, sender meta.Replica, report *envelope) {
+	switch follower := r.findFollower(sender.ID); {
+	case follower == nil || report.term != r.leader.term:
+	case report.hasHigherTerm:
+		rt.stepDown(r)
+	default:
+		follower.ConfirmedRound = max(follower.ConfirmedRound, report.round)
+		r.finishConfirmedReads()
+	}
+}
+
+// stepMessage delivers a Raft message, and notices at once if it ends or starts a leadership.
+func (rt *roleTracker) stepMessage(r *localReplica, message *raftpb.Message) {
+	if r.isAdopting() {
 		return
 	}
-	if s.health.isDiskStalled {
-		r.abandonProposals("the disk is stalled")
-	} else if !s.hasLiveQuorum(r.state.Descriptor) {
-		r.abandonProposals("a majority of the replicas became unreachable")
+	r.group.Step(message)
+	rt.observeRole(r)
+	// The far follower's acknowledgement causes no work, and finishReady looks for the work of a persisting replica.
+	if r.waiting != nil || !r.isPersisting() && r.group.HasReady() {
+		rt.scheduler.enqueueReplica(r)
 	}
-	r.superviseFollowers()
-	isServing := r.isServing()
-	if isServing && !leader.isCounted {
-		r.publishOnServing()
-	}
-	r.countLease(isServing || leader.handover != nil, isServing && r.state.Lease.IsSettled())
-	if isServing != (r.announced != nil) {
-		r.markChanged()
-	}
-	switch {
-	case leader.handover != nil:
-		r.continueHandover()
-	case r.state.AppliedTerm != leader.term || leader.controlIndex > r.state.AppliedIndex:
-		r.awaitCommit()
-	case !isServing:
-		r.acquireLease()
-	case !r.state.Lease.IsSettled():
-		r.settleLease()
-	default:
-		leader.settlement, leader.lookUpAt = nil, 0
-		r.executeOrder()
-		r.shedLease()
-		r.checkSize()
-	}
-}
-
-// isBlockingElection reports whether this leader has no quorum but reaches another voter, which takes more than
-// three voters. That voter ignores candidates while it hears the leader, and their quorum may need it.
-func (r *localReplica) isBlockingElection() bool {
-	s := r.store
-	return !s.hasLiveQuorum(r.state.Descriptor) && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return !follower.IsLearner && s.peers.isLive(follower.NodeID)
-	})
-}
-
-// awaitCommit consults the directory periodically: the range may have removed this replica,
-// and all the members that it knows.
-func (r *localReplica) awaitCommit() {
-	s, leader := r.store, r.leader
-	if s.now >= leader.lookUpAt {
-		if leader.lookUpAt != 0 {
-			s.deps.Cluster.LookUpRange(r.getRangeID())
-		}
-		leader.lookUpAt = s.now.Add(election.MaxBackoff)
-	}
-	r.wakeAfter(retransmitTimeout)
-}
-
-func (r *localReplica) stepDown() {
-	r.group.StepDown()
-	r.observeRole()
 }

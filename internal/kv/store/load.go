@@ -23,13 +23,15 @@ const (
 
 // loadMeter measures the load on the node's leases, in O(ranges that had requests).
 type loadMeter struct {
+	*environment
+	splitter *splitter
+
 	windowStart hlc.Instant
 	// busy lists the leaders that have had requests in this window.
 	busy []busyLease
 	// The results of the last window.
 	requestsPerSecond uint32
 	hotRanges         []meta.RangeLoad
-	measurements      scanQueue
 }
 
 type busyLease struct {
@@ -45,33 +47,32 @@ type loadSampler struct {
 }
 
 // countLeaseholderRequest counts a request that only the leaseholder can serve.
-func (r *localReplica) countLeaseholderRequest() {
+func (lm *loadMeter) countLeaseholderRequest(r *localReplica) {
 	if r.leader == nil {
 		return
 	}
 	if r.leader.requestCount++; r.leader.requestCount == 1 {
-		r.store.load.busy = append(r.store.load.busy, busyLease{rangeID: r.getRangeID(), leader: r.leader})
+		lm.busy = append(lm.busy, busyLease{rangeID: r.getRangeID(), leader: r.leader})
 	}
 }
 
-func (s *Store) rollLoadWindow() {
-	load := &s.load
-	elapsed := s.now.Sub(load.windowStart)
+func (lm *loadMeter) rollLoadWindow() {
+	elapsed := lm.now.Sub(lm.windowStart)
 	if elapsed < loadWindow {
 		return
 	}
 	getRate := func(count uint32) uint32 { return uint32(float64(count) / elapsed.Seconds()) }
-	slices.SortStableFunc(load.busy, func(a, b busyLease) int { return cmp.Compare(b.leader.requestCount, a.leader.requestCount) })
+	slices.SortStableFunc(lm.busy, func(a, b busyLease) int { return cmp.Compare(b.leader.requestCount, a.leader.requestCount) })
 	var totalCount uint32
-	load.hotRanges = nil
-	for i, busy := range load.busy {
+	lm.hotRanges = nil
+	for i, busy := range lm.busy {
 		if rate := getRate(busy.leader.requestCount); i < maxHotRanges && rate > 0 {
-			load.hotRanges = append(load.hotRanges, meta.RangeLoad{RangeID: busy.rangeID, RequestsPerSecond: rate})
+			lm.hotRanges = append(lm.hotRanges, meta.RangeLoad{RangeID: busy.rangeID, RequestsPerSecond: rate})
 		}
 		totalCount += busy.leader.requestCount
 		busy.leader.requestCount = 0
 	}
-	load.requestsPerSecond, load.busy, load.windowStart = getRate(totalCount), nil, s.now
+	lm.requestsPerSecond, lm.busy, lm.windowStart = getRate(totalCount), nil, lm.now
 }
 
 // GetLoad returns the node's input to placement decisions.
@@ -86,38 +87,37 @@ func (s *Store) GetLoad() meta.NodeLoad {
 }
 
 // sampleLoad counts a request, and passes on the key of every few thousandth. It is safe for concurrent use.
-func (r *localReplica) sampleLoad(key []byte, units uint32) {
+func (lm *loadMeter) sampleLoad(r *localReplica, key []byte, units uint32) {
 	if r.loadUnits.Add(units)%unitsPerSample < units {
-		r.postSample(key)
+		lm.postSample(r, key)
 	}
 }
 
 // postSample counts unitsPerSample of load at key. It is safe for concurrent use.
-func (r *localReplica) postSample(key []byte) {
+func (lm *loadMeter) postSample(r *localReplica, key []byte) {
 	sample := bytes.Clone(key)
-	r.store.postTask(func() { r.addSample(sample) })
+	lm.postTask(func() { lm.addSample(r, sample) })
 }
 
-func (r *localReplica) addSample(key []byte) {
-	s := r.store
+func (lm *loadMeter) addSample(r *localReplica, key []byte) {
 	if r.sampler == nil {
-		r.sampler = &loadSampler{windowStart: s.now}
+		r.sampler = &loadSampler{windowStart: lm.now}
 	}
 	sampler := r.sampler
 	sampler.sampleCount++
 	if len(sampler.keys) < maxSampledKeys {
 		sampler.keys = append(sampler.keys, key)
-	} else if i := s.random.IntN(sampler.sampleCount); i < maxSampledKeys {
+	} else if i := lm.random.IntN(sampler.sampleCount); i < maxSampledKeys {
 		sampler.keys[i] = key
 	}
-	elapsed := s.now.Sub(sampler.windowStart)
+	elapsed := lm.now.Sub(sampler.windowStart)
 	if elapsed < loadWindow {
 		return
 	}
 	r.sampler = nil
-	if float64(sampler.sampleCount*unitsPerSample)/elapsed.Seconds() > float64(s.config.SplitRequestsPerSecond) && !r.isRemoved {
+	if float64(sampler.sampleCount*unitsPerSample)/elapsed.Seconds() > float64(lm.config.SplitRequestsPerSecond) && !r.isRemoved() {
 		if splitKey := findBalancedKey(sampler.keys); splitKey != nil {
-			r.splitForLoad(splitKey)
+			lm.splitter.splitForLoad(r, splitKey)
 		}
 	}
 }

@@ -4,32 +4,44 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
+// logCompactor bounds the log entries that replicas keep in memory.
+type logCompactor struct {
+	*environment
+	peers    *peerSet
+	outgoing *snapshot.Sender
+
+	// logBytes is the size of all entries in memory.
+	logBytes int64
+	// retaining lists the replicas that keep applied entries, by the time at which they began to.
+	retaining []*localReplica
+}
+
 // compactLog drops the entries that every replica has applied.
-func (r *localReplica) compactLog() {
+func (lc *logCompactor) compactLog(r *localReplica) {
 	if r.leader != nil {
 		r.compactableIndex = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
 	}
 	r.group.Log.Compact(min(r.compactableIndex, r.state.AppliedIndex))
 	if !r.isRetaining && r.group.Log.GetCompactedIndex() < r.state.AppliedIndex {
 		r.isRetaining = true
-		r.store.retention.retaining = append(r.store.retention.retaining, r)
+		lc.retaining = append(lc.retaining, r)
 	}
 }
 
 // limitRetainedLog drops applied entries while they exceed their budget. A follower that lacks them gets a snapshot.
-func (s *Store) limitRetainedLog() {
-	retention := &s.retention
-	for count := len(retention.retaining); count > 0 && retention.logBytes > s.config.RetainedLogBytes; count-- {
-		r := retention.retaining[0]
-		retention.retaining[0], retention.retaining = nil, retention.retaining[1:]
+func (lc *logCompactor) limitRetainedLog() {
+	for count := len(lc.retaining); count > 0 && lc.logBytes > lc.config.RetainedLogBytes; count-- {
+		r := lc.retaining[0]
+		lc.retaining[0], lc.retaining = nil, lc.retaining[1:]
 		// Dropping the entries after a snapshot would only call for another, which costs the range's data and its
 		// retry records. In a small range that is written often, the records are most of it.
-		snapshotBytes := min(r.state.SizeBytes, s.config.SplitBytes) + int64(r.machine.Retries.GetSizeBytes())
-		maxLogBytes := 2*s.config.RetainedLogBytes + snapshotBytes
-		if retention.logBytes < maxLogBytes && r.hasFollowerRestoringSnapshot() {
-			retention.retaining = append(retention.retaining, r)
+		snapshotBytes := min(r.state.SizeBytes, lc.config.SplitBytes) + int64(r.machine.Retries.GetSizeBytes())
+		maxLogBytes := 2*lc.config.RetainedLogBytes + snapshotBytes
+		if lc.logBytes < maxLogBytes && lc.hasFollowerRestoringSnapshot(r) {
+			lc.retaining = append(lc.retaining, r)
 			continue
 		}
 		r.isRetaining = false
@@ -39,9 +51,8 @@ func (s *Store) limitRetainedLog() {
 
 // hasFollowerRestoringSnapshot reports whether a live follower is receiving a snapshot,
 // or has yet to apply the entries that committed during the transfer.
-func (r *localReplica) hasFollowerRestoringSnapshot() bool {
-	s := r.store
-	return s.outgoing.IsSending(r.getRangeID()) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
-		return follower.Applied < follower.CatchUpIndex && s.peers.isLive(follower.NodeID)
+func (lc *logCompactor) hasFollowerRestoringSnapshot(r *localReplica) bool {
+	return lc.outgoing.IsSending(r.getRangeID()) || r.leader != nil && slices.ContainsFunc(r.leader.followers, func(follower raftdriver.Follower) bool {
+		return follower.Applied < follower.CatchUpIndex && lc.peers.isLive(follower.NodeID)
 	})
 }

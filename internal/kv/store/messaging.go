@@ -7,54 +7,33 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
-// sendToReplica addresses e from this replica to another. The applied index must be visible in storage.
-func (r *localReplica) sendToReplica(to meta.Replica, e *envelope) {
-	if r.isAwaitingWitnesses() && (e.kind == envelopeRaft || e.kind == envelopeApplied) {
-		return
-	}
-	e.rangeID, e.from, e.to, e.applied = r.getRangeID(), r.group.GetID(), to.ID, r.state.AppliedIndex
-	r.store.queueEnvelope(to.NodeID, e, r.getUrgency(to.ID, e))
-}
+// dispatcher decodes the messages of peers, and passes each to the part that handles it.
+type dispatcher struct {
+	*environment
+	replicas   *replicaIndex
+	outboxes   *outboxSet
+	outgoing   *snapshot.Sender
+	incoming   *snapshot.Receiver
+	confirmer  *confirmer
+	roles      *roleTracker
+	splitter   *splitter
+	elector    *elector
+	leases     *leaseManager
+	mover      *replicaMover
+	sources    *snapshotSource
+	replicator *replicator
+	checks     *witnessChecks
+	lifecycle  *lifecycle
 
-// sendToNode sends e to the range's replica on another node, if there is one.
-func (r *localReplica) sendToNode(nodeID meta.NodeID, e *envelope) {
-	if member, isMember := r.state.Descriptor.FindNode(nodeID); isMember && member.ID != r.group.GetID() {
-		r.sendToReplica(member, e)
-	}
-}
-
-// sendRaftMessage sends a message of a finished Ready, and reports whether it did.
-func (r *localReplica) sendRaftMessage(message *raftpb.Message) bool {
-	to, isKnown := r.findRecipient(meta.ReplicaID(message.To))
-	if !isKnown {
-		return false
-	}
-	e := envelope{kind: envelopeRaft}
-	switch message.Type {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if !r.prepareLeaderMessage(message, to) {
-			return false
-		}
-		e.compactable = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
-	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		r.handleOwnVote(message)
-		fallthrough
-	case raftpb.MsgPreVote:
-		raftutil.AttachApplied(message, uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm))
-	default:
-	}
-	if observer := r.store.deps.RaftObserver; observer != nil {
-		observer.ObserveSend(r.getRangeID(), message)
-	}
-	e.message = *message
-	r.sendToReplica(to, &e)
-	return true
+	envelopes [prefetch.GroupSize]envelope
 }
 
 func (r *localReplica) findRecipient(id meta.ReplicaID) (meta.Replica, bool) {
@@ -75,17 +54,17 @@ func (r *localReplica) recordSender(sender meta.Replica) {
 }
 
 // handleEnvelopes takes ownership of payload.
-func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
+func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 	defer bufferpool.RecycleBuffer(payload)
 	decoder := wire.NewDecoder(payload)
-	p.outbox.readUrgency(decoder, s.now)
+	p.outbox.readUrgency(decoder, dp.now)
 	// A delayed message of an earlier process would be missing from the reports that the current one relies on.
 	if startEpoch := wire.ReadInt[meta.Epoch](decoder); startEpoch != 0 && startEpoch < p.startEpoch {
 		return nil
 	} else if startEpoch != 0 {
 		p.startEpoch = startEpoch
 	}
-	group := &s.pipeline.envelopes
+	group := &dp.envelopes
 	usedCount := 0
 	for decoder.HasMore() {
 		count := 0
@@ -94,8 +73,8 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 				count++
 			}
 		}
-		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return s.replicas.getReplica(e.rangeID) }) {
-			s.routeEnvelope(p.id, e)
+		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return dp.replicas.getReplica(e.rangeID) }) {
+			dp.routeEnvelope(p.id, e)
 		}
 		usedCount = max(usedCount, count)
 	}
@@ -105,69 +84,69 @@ func (s *Store) handleEnvelopes(p *peer, payload []byte) error {
 
 // routeEnvelope never creates a replica. Only a split or a snapshot does, so every replica has data,
 // and no split can meet Raft state that already exists.
-func (s *Store) routeEnvelope(from meta.NodeID, e *envelope) {
-	r := s.replicas.getReplica(e.rangeID)
+func (dp *dispatcher) routeEnvelope(from meta.NodeID, e *envelope) {
+	r := dp.replicas.getReplica(e.rangeID)
 	sender := meta.Replica{NodeID: from, ID: e.from}
 	isReply := e.kind == envelopeNotFound || e.kind == envelopeRemoved
 	switch {
-	case !s.canExchange(from, e.kind):
+	case !dp.outboxes.canExchange(from, e.kind):
 	case e.kind == envelopeWitnessRequest:
-		s.answerWitnessRequest(sender, r, e)
+		dp.checks.answerWitnessRequest(sender, r, e)
 	case e.kind == envelopeWitnessReport:
 		if r != nil {
-			r.handleWitnessReport(from, e)
+			dp.checks.handleWitnessReport(r, from, e)
 		}
 	case e.kind == envelopeRelayedFloorRequest || e.kind == envelopeRelayedFloor:
-		s.routeRelayedEnvelope(from, r, e)
+		dp.leases.routeRelayedEnvelope(from, r, e)
 	case r == nil:
 		if !isReply {
-			s.sendEnvelope(from, &envelope{kind: envelopeNotFound, rangeID: e.rangeID, from: e.to, to: e.from})
+			dp.outboxes.sendEnvelope(from, &envelope{kind: envelopeNotFound, rangeID: e.rangeID, from: e.to, to: e.from})
 		}
 	case e.to > r.group.GetID():
 		// The range has added this node again, so it must have removed the old replica first.
-		r.handleInferredRemoval(sender)
-	case e.to < r.group.GetID() || r.isRemoved || !r.isInstalled():
+		dp.lifecycle.handleInferredRemoval(r, sender)
+	case e.to < r.group.GetID() || r.isRemoved() || !r.isInstalled():
 	case r.state.Descriptor.HasRemoved(e.from) && !isReply:
-		r.sendRemovalNotice(sender)
+		dp.outboxes.sendRemovalNotice(r, sender)
 	default:
-		r.handleEnvelope(sender, e)
+		dp.handleEnvelope(r, sender, e)
 	}
 }
 
-func (r *localReplica) handleEnvelope(sender meta.Replica, e *envelope) {
-	if r.check != nil && !r.admitEnvelope(sender, e) {
+func (dp *dispatcher) handleEnvelope(r *localReplica, sender meta.Replica, e *envelope) {
+	if r.check != nil && !dp.checks.admitEnvelope(r, sender, e) {
 		return
 	}
 	switch e.kind {
 	case envelopeRaft:
-		r.handleRaftMessage(sender, e)
+		dp.handleRaftMessage(r, sender, e)
 	case envelopeApplied:
-		r.handleAppliedReport(sender, e.applied)
-		r.resumeReplication(sender, e.applied)
+		dp.replicator.handleAppliedReport(r, sender, e.applied)
+		dp.replicator.resumeReplication(r, sender, e.applied)
 	case envelopeProbe:
-		r.handleAppliedReport(sender, e.applied)
-		r.contactFollower(sender)
+		dp.replicator.handleAppliedReport(r, sender, e.applied)
+		dp.replicator.contactFollower(r, sender)
 	case envelopeNotFound:
-		r.handleMissingReplica(sender)
+		dp.sources.handleMissingReplica(r, sender)
 	case envelopeRemoved:
-		r.handleRemovalNotice(sender, e.splits)
+		dp.lifecycle.handleRemovalNotice(r, sender, e.splits)
 	case envelopeFloorRequest:
-		r.reportFloor()
+		dp.leases.reportFloor(r)
 	case envelopeFloor:
-		r.handleFloor(sender, e)
+		dp.leases.handleFloor(r, sender, e)
 	case envelopeTermRequest:
-		r.reportTerm(sender, e)
+		dp.confirmer.reportTerm(r, sender, e)
 	case envelopeTerm:
-		r.handleTermReport(sender, e)
+		dp.roles.handleTermReport(r, sender, e)
 	case envelopeOrder:
-		r.acceptOrder(e.order)
+		dp.mover.acceptOrder(r, e.order)
 	case envelopeSplitRequest:
-		r.splitForLoad(e.splitKey)
+		dp.splitter.splitForLoad(r, e.splitKey)
 	case envelopeRelayedFloorRequest, envelopeRelayedFloor, envelopeWitnessRequest, envelopeWitnessReport, envelopeKindCount:
 	}
 }
 
-func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
+func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e *envelope) {
 	switch e.message.Type {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.recordSender(sender)
@@ -176,12 +155,12 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 		}
 		r.compactableIndex = max(r.compactableIndex, e.compactable)
 		if term, _ := r.group.GetRole(); meta.Term(e.message.Term) >= term {
-			r.search.RecordLeader(sender, r.store.now)
+			r.search.RecordLeader(sender, dp.now)
 		}
 	case raftpb.MsgPreVote:
-		if !r.isTermSuperseded(&e.message) && r.hasLiveLeaderOtherThan(sender.NodeID) {
-			r.handleAppliedReport(sender, e.applied)
-			r.contactFollower(sender)
+		if !r.isTermSuperseded(&e.message) && dp.elector.hasLiveLeaderOtherThan(r, sender.NodeID) {
+			dp.replicator.handleAppliedReport(r, sender, e.applied)
+			dp.replicator.contactFollower(r, sender)
 			return
 		}
 		r.recordSender(sender)
@@ -193,14 +172,14 @@ func (r *localReplica) handleRaftMessage(sender meta.Replica, e *envelope) {
 			r.commitLoggedChange(sender, &e.message)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		r.handleAppliedReport(sender, e.applied)
+		dp.replicator.handleAppliedReport(r, sender, e.applied)
 		if follower := r.findFollower(sender.ID); follower != nil && (e.message.Reject || e.message.Type == raftpb.MsgHeartbeatResp) {
 			follower.ResendCommit()
 			r.group.AcknowledgeApplied(sender.ID, e.applied)
 		}
 	default:
 	}
-	r.stepMessage(&e.message)
+	dp.roles.stepMessage(r, &e.message)
 }
 
 // commitLoggedChange commits the log through the entry that the sender of a pre-vote or its reply has applied,
@@ -211,15 +190,15 @@ func (r *localReplica) commitLoggedChange(sender meta.Replica, message *raftpb.M
 	}
 }
 
-// stepMessage delivers a Raft message, and notices at once if it ends or starts a leadership.
-func (r *localReplica) stepMessage(message *raftpb.Message) {
-	if r.isAdopting {
-		return
+func (dp *dispatcher) handleSnapshotMessage(from meta.NodeID, payload []byte) error {
+	m, err := snapshot.DecodeMessage(payload)
+	if err != nil {
+		return err
 	}
-	r.group.Step(message)
-	r.observeRole()
-	// The far follower's acknowledgement causes no work, and finishReady looks for the work of a persisting replica.
-	if r.waiting != nil || !r.isPersisting && r.group.HasReady() {
-		r.store.pipeline.enqueueReplica(r)
+	if m.IsReply() {
+		dp.outgoing.HandleReply(from, m)
+	} else {
+		dp.incoming.HandleMessage(from, m)
 	}
+	return nil
 }

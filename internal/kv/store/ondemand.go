@@ -5,8 +5,20 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
+// promiser makes a leaseholder's promises on demand, for the reads that the periodic ones do not cover.
+type promiser struct {
+	*environment
+	replicas     *replicaIndex
+	health       *health
+	availability *availability
+	views        *viewPublisher
+	confirmer    *confirmer
+	waiting      *requestQueue
+}
+
 // closeRequest is a read that waits for the leaseholder to close a timestamp for it.
 type closeRequest struct {
+	owner   *promiser
 	replica *localReplica
 	read    *meta.Read
 	done    func(hlc.Timestamp, *meta.Error)
@@ -25,46 +37,46 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 		sizeBytes += int64(len(key))
 	}
 	if !s.admission.reserveBytes(sizeBytes) {
-		done(0, s.newOverloadedError())
+		done(0, s.admission.newOverloadedError())
 		return
 	}
-	request := &closeRequest{read: read, done: func(timestamp hlc.Timestamp, refusal *meta.Error) {
+	request := &closeRequest{owner: &s.promises, read: read, done: func(timestamp hlc.Timestamp, requestErr *meta.Error) {
 		s.admission.releaseBytes(sizeBytes)
-		done(timestamp, refusal)
+		done(timestamp, requestErr)
 	}}
-	task := s.bindToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
+	task := s.replicas.bindToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {
 		request.replica = r
-		r.countLeaseholderRequest()
+		s.load.countLeaseholderRequest(r)
 		request.continueRequest(nil)
 	})
 	// Reads that wait for a distant peer anyway share the confirmation round of their period.
-	if read.Mode == meta.ReadStrong && !read.TrustsLease && s.pipeline.pacer.isPeerDistant.Load() {
-		s.postPacedTask(task)
+	if read.Mode == meta.ReadStrong && !read.TrustsLease && s.pacer.isPeerDistant.Load() {
+		s.pacer.postPacedTask(task)
 	} else {
 		s.postTask(task)
 	}
 }
 
-func (c *closeRequest) continueRequest(refusal *meta.Error) {
-	if refusal != nil {
-		c.failRequest(refusal)
+func (c *closeRequest) continueRequest(requestErr *meta.Error) {
+	if requestErr != nil {
+		c.failRequest(requestErr)
 	} else if !c.tryClose() {
-		c.replica.addOperation(c.tryClose, c.failRequest)
+		c.owner.waiting.addOperation(c.replica, c.tryClose, c.failRequest)
 	}
 }
 
-func (c *closeRequest) failRequest(refusal *meta.Error) { c.done(0, refusal) }
+func (c *closeRequest) failRequest(requestErr *meta.Error) { c.done(0, requestErr) }
 
 func (c *closeRequest) tryClose() bool {
 	r := c.replica
 	if c.index == 0 {
-		if refusal := c.makePromise(); refusal != nil {
-			c.failRequest(refusal)
+		if requestErr := c.makePromise(); requestErr != nil {
+			c.failRequest(requestErr)
 			return true
 		}
 		// The promise's index usually applies during the same round trip.
 		if c.index != 0 && c.read.Mode == meta.ReadStrong && !c.read.TrustsLease {
-			r.confirmLeadership(c.continueRequest)
+			c.owner.confirmer.confirmLeadership(r, c.continueRequest)
 			return true
 		}
 	}
@@ -73,29 +85,29 @@ func (c *closeRequest) tryClose() bool {
 	}
 	// A promise made after a split was appended holds only for the left half.
 	if !coversRead(r.state.Descriptor.Span, c.read) {
-		c.failRequest(r.store.newMismatchError(r.state.GetInfo()))
+		c.failRequest(c.owner.replicas.newMismatchError(r.state.GetInfo()))
 		return true
 	}
 	r.history.Raise(c.timestamp)
-	r.publishView()
+	c.owner.views.publishView(r)
 	c.done(c.timestamp, nil)
 	return true
 }
 
 // makePromise sets timestamp and index, unless the request must wait or is refused.
 func (c *closeRequest) makePromise() *meta.Error {
-	r, s := c.replica, c.replica.store
-	expiration := s.health.liveness.Expiration
+	r := c.replica
+	expiration := c.owner.health.liveness.Expiration
 	timestamp := c.read.Timestamp
 	switch closed := r.getClosed(); {
-	case !r.isServing():
+	case !c.owner.availability.isServing(r):
 		return nil
 	case c.read.Mode == meta.ReadStrong:
 		var isStamped bool
-		if timestamp, isStamped = s.clock.Next(r.state.GetWriteFloor(), expiration); !isStamped {
+		if timestamp, isStamped = c.owner.clock.Next(r.state.GetWriteFloor(), expiration); !isStamped {
 			return nil
 		}
-		if !r.state.Lease.IsSettled() || c.read.TrustsLease && !s.isLeaseValid() {
+		if !r.state.Lease.IsSettled() || c.read.TrustsLease && !c.owner.health.isLeaseValid() {
 			return nil
 		}
 	case timestamp <= closed:
@@ -104,9 +116,9 @@ func (c *closeRequest) makePromise() *meta.Error {
 		}
 		c.timestamp, c.index = timestamp, r.state.AppliedIndex
 		return nil
-	case s.clock.IsBeyondBound(timestamp):
-		return s.newBeyondBoundError("the read timestamp", timestamp)
-	case !s.clock.Advance(timestamp, expiration):
+	case c.owner.clock.IsBeyondBound(timestamp):
+		return c.owner.newBeyondBoundError("the read timestamp", timestamp)
+	case !c.owner.clock.Advance(timestamp, expiration):
 		return nil
 	}
 	c.timestamp, c.index = timestamp, r.group.GetLastIndex()

@@ -11,6 +11,18 @@ import (
 // orderTimeout is how long an order stays in force without being repeated.
 const orderTimeout = 20 * time.Second
 
+// replicaMover changes the replicas of the ranges that this node leads.
+type replicaMover struct {
+	*environment
+	scheduler    *scheduler
+	peers        *peerSet
+	availability *availability
+	views        *viewPublisher
+	outboxes     *outboxSet
+	proposer     *proposer
+	leases       *leaseManager
+}
+
 type activeOrder struct {
 	meta.Order
 	expiresAt hlc.Instant
@@ -33,31 +45,31 @@ func (s *Store) HandleOrder(order meta.Order) {
 		s.deps.Cluster.PublishRange(r.state.GetInfo())
 		return
 	}
-	r.acceptOrder(order)
+	s.mover.acceptOrder(r, order)
 }
 
-func (r *localReplica) acceptOrder(order meta.Order) {
-	r.order = &activeOrder{Order: order, expiresAt: r.store.now.Add(orderTimeout)}
-	r.requestReconcile()
+func (mv *replicaMover) acceptOrder(r *localReplica, order meta.Order) {
+	r.order = &activeOrder{Order: order, expiresAt: mv.now.Add(orderTimeout)}
+	mv.scheduler.requestReconcile(r)
 }
 
 // executeOrder takes the next step of the order. Replicas change one at a time, and are added before
 // others are removed, so the range never has fewer copies than it started with.
-func (r *localReplica) executeOrder() {
+func (mv *replicaMover) executeOrder(r *localReplica) {
 	if r.state.Descriptor.IsJoint() {
-		r.leaveJointConfiguration()
+		mv.leaveJointConfiguration(r)
 		return
 	}
-	if r.order == nil || r.store.now >= r.order.expiresAt || r.order.reducesRedundancy(r.state.Descriptor) {
+	if r.order == nil || mv.now >= r.order.expiresAt || r.order.reducesRedundancy(r.state.Descriptor) {
 		r.order = nil
 		return
 	}
 	order := r.order.Order
-	r.wakeAfter(retransmitTimeout)
-	if !r.canProposeControl() {
+	mv.scheduler.wakeAfter(r, retransmitTimeout)
+	if !mv.availability.canProposeControl(r) {
 		return
 	}
-	self := r.store.config.NodeID
+	self := mv.config.NodeID
 	isSurplus := len(order.Replicas) > 0 && !slices.Contains(order.Replicas, self)
 	isTarget := func(nodeID meta.NodeID) bool { return slices.Contains(order.Replicas, nodeID) }
 	// A holder cannot swap itself out. Promoting its replacement would put two of four voters
@@ -66,13 +78,13 @@ func (r *localReplica) executeOrder() {
 		member, isMember := r.state.Descriptor.FindNode(nodeID)
 		return !isMember || member.IsLearner
 	})
-	if successor := r.chooseSuccessor(isTarget); isSwapPending && successor != nil {
-		r.passOrder(successor.Replica)
+	if successor := mv.peers.chooseSuccessor(r, isTarget); isSwapPending && successor != nil {
+		mv.passOrder(r, successor.Replica)
 		return
 	}
 	if len(order.Replicas) > 0 {
-		if next, isBlocked := r.planReplicaChange(order.Replicas); next != nil {
-			r.proposeDescriptor(next)
+		if next, isBlocked := mv.planReplicaChange(r, order.Replicas); next != nil {
+			mv.proposeDescriptor(r, next)
 			return
 		} else if isBlocked {
 			return
@@ -80,24 +92,24 @@ func (r *localReplica) executeOrder() {
 	}
 	if !isSurplus && (order.Leaseholder == 0 || order.Leaseholder == self) {
 		r.order = nil
-		r.publishToDirectory(r.state.GetInfo())
+		mv.views.publishToDirectory(r, r.state.GetInfo())
 		return
 	}
-	successor := r.findEligibleFollower(order.Leaseholder)
-	if successor != nil && !isSurplus && r.store.isWarmingUp(successor.NodeID) {
+	successor := mv.peers.findEligibleFollower(r, order.Leaseholder)
+	if successor != nil && !isSurplus && mv.peers.isWarmingUp(successor.NodeID) {
 		return
 	}
 	if successor == nil && isSurplus {
-		successor = r.chooseSuccessor(isTarget)
+		successor = mv.peers.chooseSuccessor(r, isTarget)
 	}
 	if successor != nil {
-		r.passOrder(successor.Replica)
+		mv.passOrder(r, successor.Replica)
 	}
 }
 
 // passOrder gives the lease, and the rest of the order, to successor.
-func (r *localReplica) passOrder(successor meta.Replica) {
-	r.sendToReplica(successor, &envelope{kind: envelopeOrder, order: r.order.Order})
+func (mv *replicaMover) passOrder(r *localReplica, successor meta.Replica) {
+	mv.outboxes.sendToReplica(r, successor, &envelope{kind: envelopeOrder, order: r.order.Order})
 	r.order = nil
-	r.startTransfer(successor, nil)
+	mv.leases.startTransfer(r, successor, nil)
 }

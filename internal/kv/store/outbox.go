@@ -10,11 +10,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
-	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // A request waits only for the nearer of two followers. So envelopes to the farther one, and its acknowledgements,
-// are deferred: they leave with the next urgent envelope to the same peer, with the next beacon, or after a delay.
+// are deferred: they leave with the next urgent envelope to the same peer, with the next update, or after a delay.
 const (
 	// periodsPerDeferral makes that delay 48 ms at the longest pacing period, and nothing on a quiet local network.
 	periodsPerDeferral = 12
@@ -44,7 +43,7 @@ const (
 )
 
 // outbox holds the next ChannelRaft message to one peer: the highest urgency of its envelopes in one byte,
-// the sender's witnessChecks.startEpoch, and the envelopes of any number of ranges, in order.
+// the sender's health.startEpoch, and the envelopes of any number of ranges, in order.
 type outbox struct {
 	message []byte
 	// averageBytes is a moving average of the size of the messages, which sizes the next.
@@ -58,6 +57,12 @@ type outbox struct {
 
 // outboxSet lists the peers whose outbox is not empty.
 type outboxSet struct {
+	*environment
+	admission  *admission
+	health     *health
+	exclusions *exclusions
+	peers      *peerSet
+
 	pending []*peer
 	// deferral is the longest that an envelope waits, or zero if none is deferred.
 	deferral time.Duration
@@ -66,26 +71,26 @@ type outboxSet struct {
 }
 
 // flushMessages sends the messages that are due, and returns when the next will be.
-func (o *outboxSet) flushMessages(deps *Dependencies, now hlc.Instant, includesDeferred bool) hlc.Instant {
-	if includesDeferred = includesDeferred || o.flushAt != 0 && now >= o.flushAt; includesDeferred {
-		o.flushAt = 0
+func (ob *outboxSet) flushMessages(deps *Dependencies, now hlc.Instant, includesDeferred bool) hlc.Instant {
+	if includesDeferred = includesDeferred || ob.flushAt != 0 && now >= ob.flushAt; includesDeferred {
+		ob.flushAt = 0
 	}
-	deferred := o.pending[:0]
-	for _, p := range o.pending {
+	deferred := ob.pending[:0]
+	for _, p := range ob.pending {
 		if message := p.outbox.message; includesDeferred || urgency(message[0]) != urgencyDeferred || len(message) >= maxDeferredBytes {
 			p.flushOutbox(deps)
 		} else {
 			deferred = append(deferred, p)
 		}
 	}
-	if o.pending = deferred; len(deferred) == 0 {
-		o.flushAt = 0
+	if ob.pending = deferred; len(deferred) == 0 {
+		ob.flushAt = 0
 		return hlc.Never
 	}
-	if o.flushAt == 0 {
-		o.flushAt = now.Add(o.deferral)
+	if ob.flushAt == 0 {
+		ob.flushAt = now.Add(ob.deferral)
 	}
-	return o.flushAt
+	return ob.flushAt
 }
 
 func (p *peer) flushOutbox(deps *Dependencies) {
@@ -99,23 +104,25 @@ func (p *peer) flushOutbox(deps *Dependencies) {
 }
 
 // sendEnvelope sends e at the end of this pass.
-func (s *Store) sendEnvelope(to meta.NodeID, e *envelope) { s.queueEnvelope(to, e, urgencyRequest) }
+func (ob *outboxSet) sendEnvelope(to meta.NodeID, e *envelope) {
+	ob.queueEnvelope(to, e, urgencyRequest)
+}
 
-func (s *Store) queueEnvelope(to meta.NodeID, e *envelope, level urgency) {
-	if s.err != nil || !s.canExchange(to, e.kind) {
+func (ob *outboxSet) queueEnvelope(to meta.NodeID, e *envelope, level urgency) {
+	if ob.err != nil || !ob.canExchange(to, e.kind) {
 		return
 	}
-	p := s.peers.getOrCreate(to)
+	p := ob.peers.getOrCreate(to)
 	o := &p.outbox
 	if len(o.message) == 0 {
-		s.outboxes.pending = append(s.outboxes.pending, p)
+		ob.pending = append(ob.pending, p)
 	} else if len(o.message) >= maxOutboxBytes {
-		p.flushOutbox(&s.deps)
+		p.flushOutbox(&ob.deps)
 	}
 	if len(o.message) == 0 {
-		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(o.averageBytes+o.averageBytes/4+minOutboxBytes), byte(urgencyDeferred)), s.checks.startEpoch)
+		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(o.averageBytes+o.averageBytes/4+minOutboxBytes), byte(urgencyDeferred)), ob.health.startEpoch)
 	}
-	if level == urgencyReply && s.outboxes.deferral > 0 && s.now >= o.promptUntil {
+	if level == urgencyReply && ob.deferral > 0 && ob.now >= o.promptUntil {
 		level = urgencyDeferred
 	}
 	o.message[0] = max(o.message[0], byte(level))
@@ -130,26 +137,25 @@ func (o *outbox) readUrgency(decoder *wire.Decoder, now hlc.Instant) {
 }
 
 // getUrgency classifies an envelope from this replica to another.
-func (r *localReplica) getUrgency(to meta.ReplicaID, e *envelope) urgency {
+func (ob *outboxSet) getUrgency(r *localReplica, to meta.ReplicaID, e *envelope) urgency {
 	isRaft := e.kind == envelopeRaft
 	switch {
 	case e.kind == envelopeTerm && !e.hasHigherTerm, isRaft && e.message.Type == raftpb.MsgAppResp && !e.message.Reject:
 		return urgencyReply
-	case (e.kind == envelopeTermRequest || isRaft && e.message.Type == raftpb.MsgApp) && r.canDeferFollower(to):
+	case (e.kind == envelopeTermRequest || isRaft && e.message.Type == raftpb.MsgApp) && ob.canDeferFollower(r, to):
 		return urgencyDeferred
 	}
 	return urgencyRequest
 }
 
 // canDeferFollower reports whether the range is in its steady state, and gets its majority sooner without the given follower.
-func (r *localReplica) canDeferFollower(id meta.ReplicaID) bool {
-	s := r.store
-	near, nearPeer := r.findNearFollower()
-	if near == nil || near.ID == id || s.outboxes.deferral == 0 || !nearPeer.isLive || s.now < nearPeer.outbox.lateUntil {
+func (ob *outboxSet) canDeferFollower(r *localReplica, id meta.ReplicaID) bool {
+	near, nearPeer := ob.peers.findNearFollower(r)
+	if near == nil || near.ID == id || ob.deferral == 0 || !nearPeer.isLive || ob.now < nearPeer.outbox.lateUntil {
 		return false
 	}
 	// Under overload, flow control waits for every voter.
-	if r.leader.handover != nil || r.state.Descriptor.IsJoint() || s.admission.isLimiting(s.now) {
+	if r.leader.handover != nil || r.state.Descriptor.IsJoint() || ob.admission.isLimiting(ob.now) {
 		return false
 	}
 	for i := range r.leader.followers {
@@ -161,24 +167,27 @@ func (r *localReplica) canDeferFollower(id meta.ReplicaID) bool {
 	return true
 }
 
-// findNearFollower returns the follower with the shorter round trip, or nil unless this replica leads two.
-func (r *localReplica) findNearFollower() (*raftdriver.Follower, *peer) {
-	if r.leader == nil || len(r.leader.followers) != 2 {
-		return nil, nil
+// sendToReplica addresses e from this replica to another. The applied index must be visible in storage.
+func (ob *outboxSet) sendToReplica(r *localReplica, to meta.Replica, e *envelope) {
+	if r.isAwaitingWitnesses() && (e.kind == envelopeRaft || e.kind == envelopeApplied) {
+		return
 	}
-	followers := r.leader.followers
-	first, second := r.store.peers.getPeer(followers[0].NodeID), r.store.peers.getPeer(followers[1].NodeID)
-	if first.baseRoundTrip <= second.baseRoundTrip {
-		return &followers[0], first
-	}
-	return &followers[1], second
+	e.rangeID, e.from, e.to, e.applied = r.getRangeID(), r.group.GetID(), to.ID, r.state.AppliedIndex
+	ob.queueEnvelope(to.NodeID, e, ob.getUrgency(r, to.ID, e))
 }
 
-// detectLateFollower runs before a report that some follower has applied an index is recorded.
-func (r *localReplica) detectLateFollower(applied meta.LogIndex) {
-	now := r.store.now
-	near, p := r.findNearFollower()
-	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.baseRoundTrip+lateMargin {
-		p.outbox.lateUntil = now.Add(lateDuration)
+// sendToNode sends e to the range's replica on another node, if there is one.
+func (ob *outboxSet) sendToNode(r *localReplica, nodeID meta.NodeID, e *envelope) {
+	if member, isMember := r.state.Descriptor.FindNode(nodeID); isMember && member.ID != r.group.GetID() {
+		ob.sendToReplica(r, member, e)
 	}
+}
+
+func (ob *outboxSet) sendRemovalNotice(r *localReplica, to meta.Replica) {
+	ob.sendToReplica(r, to, &envelope{kind: envelopeRemoved, splits: r.state.ListSplitEntries()})
+}
+
+// canExchange reports whether an envelope may pass between this node and another, in either direction.
+func (ob *outboxSet) canExchange(nodeID meta.NodeID, kind envelopeKind) bool {
+	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || ob.health.isVerified() && !ob.exclusions.isExcluded(nodeID)
 }

@@ -25,6 +25,8 @@ const (
 // pacer allows one sync per period, and holds the tasks that arrive during a period until its end.
 // A period starts with the first sync or task after the previous one has ended.
 type pacer struct {
+	*environment
+
 	period    time.Duration
 	endsAt    hlc.Instant
 	hasSynced bool
@@ -43,77 +45,71 @@ type pacer struct {
 }
 
 // updatePeriod runs once per closing interval. roundTrip is that of the nearest peer, or zero if it is unknown.
-func (p *pacer) updatePeriod(roundTrip, interval time.Duration) {
-	writeRate := float64(p.writeCount) / interval.Seconds()
+func (pc *pacer) updatePeriod(roundTrip, interval time.Duration) {
+	writeRate := float64(pc.writeCount) / interval.Seconds()
 	periodForRate := time.Duration(float64(maxPacingPeriod) * writeRate / writeRateAtMaxPeriod)
-	p.period, p.writeCount = min(max(roundTrip/roundTripsPerPeriod, periodForRate), maxPacingPeriod), 0
-	if p.period < minPacingPeriod {
-		p.period = 0
+	pc.period, pc.writeCount = min(max(roundTrip/roundTripsPerPeriod, periodForRate), maxPacingPeriod), 0
+	if pc.period < minPacingPeriod {
+		pc.period = 0
 	}
-	p.isPeerDistant.Store(p.period > 0 && 2*roundTrip/roundTripsPerPeriod >= p.period)
+	pc.isPeerDistant.Store(pc.period > 0 && 2*roundTrip/roundTripsPerPeriod >= pc.period)
 }
 
 // addTask returns what the caller must post to the store's thread, if anything. It is safe for concurrent use.
-func (p *pacer) addTask(task func()) func() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.tasks) == maxPacedTasks {
+func (pc *pacer) addTask(task func()) func() {
+	pc.mutex.Lock()
+	defer pc.mutex.Unlock()
+	if len(pc.tasks) == maxPacedTasks {
 		return task
 	}
-	p.tasks = append(p.tasks, task)
-	if p.isPassPending {
+	pc.tasks = append(pc.tasks, task)
+	if pc.isPassPending {
 		return nil
 	}
-	p.isPassPending = true
+	pc.isPassPending = true
 	return func() {}
 }
 
 // takeTasks returns the tasks that are due, which are valid until the next call.
-func (p *pacer) takeTasks(now hlc.Instant) []func() {
-	if now < p.endsAt {
+func (pc *pacer) takeTasks(now hlc.Instant) []func() {
+	if now < pc.endsAt {
 		return nil
 	}
-	clear(p.spareTasks)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.spareTasks, p.tasks = p.tasks, p.spareTasks[:0]
-	if p.isPassPending = len(p.spareTasks) > 0 && p.period > 0; p.isPassPending {
-		p.startPeriod(now)
+	clear(pc.spareTasks)
+	pc.mutex.Lock()
+	defer pc.mutex.Unlock()
+	pc.spareTasks, pc.tasks = pc.tasks, pc.spareTasks[:0]
+	if pc.isPassPending = len(pc.spareTasks) > 0 && pc.period > 0; pc.isPassPending {
+		pc.startPeriod(now)
 	}
-	return p.spareTasks
+	return pc.spareTasks
 }
 
-func (p *pacer) startPeriod(now hlc.Instant) { p.endsAt, p.hasSynced = now.Add(p.period), false }
+func (pc *pacer) startPeriod(now hlc.Instant) { pc.endsAt, pc.hasSynced = now.Add(pc.period), false }
 
 // admitSync reports whether a sync may start now. If not, it may at endsAt.
-func (p *pacer) admitSync(now hlc.Instant) bool {
-	if now >= p.endsAt {
-		p.startPeriod(now)
+func (pc *pacer) admitSync(now hlc.Instant) bool {
+	if now >= pc.endsAt {
+		pc.startPeriod(now)
 	}
-	wasSynced := p.hasSynced
-	p.hasSynced = true
+	wasSynced := pc.hasSynced
+	pc.hasSynced = true
 	return !wasSynced
 }
 
 // getDeadline returns when takeTasks must be called next.
-func (p *pacer) getDeadline(now hlc.Instant) hlc.Instant {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isPassPending {
+func (pc *pacer) getDeadline(now hlc.Instant) hlc.Instant {
+	pc.mutex.Lock()
+	defer pc.mutex.Unlock()
+	if !pc.isPassPending {
 		return hlc.Never
 	}
-	return max(p.endsAt, now)
+	return max(pc.endsAt, now)
 }
 
 // postPacedTask is postTask for a task that can wait for the end of the period. It is safe for concurrent use.
-func (s *Store) postPacedTask(task func()) {
-	if posted := s.pipeline.pacer.addTask(task); posted != nil {
-		s.postTask(posted)
+func (pc *pacer) postPacedTask(task func()) {
+	if posted := pc.addTask(task); posted != nil {
+		pc.postTask(posted)
 	}
-}
-
-// updatePacing runs once per closing interval.
-func (s *Store) updatePacing() {
-	s.pipeline.pacer.updatePeriod(s.peers.findShortestRoundTrip(), s.config.CloseInterval)
-	s.outboxes.deferral = s.pipeline.pacer.period * periodsPerDeferral
 }

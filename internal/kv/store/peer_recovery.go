@@ -14,9 +14,9 @@ const (
 	// catching up. After maxWarmUpDuration it is merely busy, which must not suspend lease preferences for good.
 	minWarmUpDuration = 8 * time.Second
 	maxWarmUpDuration = 2 * time.Minute
-	// A node has caught up after catchUpQuietPeriod without a snapshot, and without a beacon that is maxBeaconDelay late.
+	// A node has caught up after catchUpQuietPeriod without a snapshot, and without an update that is maxUpdateDelay late.
 	catchUpQuietPeriod = 3 * time.Second
-	maxBeaconDelay     = 100 * time.Millisecond
+	maxUpdateDelay     = 100 * time.Millisecond
 )
 
 // hasFailedRecently reports whether the peer was taken for failed within failureGracePeriod, even if it has returned since.
@@ -25,16 +25,16 @@ func (p *peer) hasFailedRecently(now hlc.Instant) bool {
 }
 
 // isWarmingUp reports whether a live peer should get only the leases that cannot stay where they are.
-func (s *Store) isWarmingUp(nodeID meta.NodeID) bool {
-	p := s.peers.getPeer(nodeID)
-	liveDuration := s.now.Sub(p.liveSince)
-	return liveDuration < minWarmUpDuration || s.now < p.caughtUpAt && liveDuration < maxWarmUpDuration
+func (ps *peerSet) isWarmingUp(nodeID meta.NodeID) bool {
+	p := ps.getPeer(nodeID)
+	liveDuration := ps.now.Sub(p.liveSince)
+	return liveDuration < minWarmUpDuration || ps.now < p.caughtUpAt && liveDuration < maxWarmUpDuration
 }
 
-// checkBeaconDelay notices a peer that is short of CPU or disk time. sentAt is on the peer's clock, so network delay has no effect.
-func (s *Store) checkBeaconDelay(p *peer, sentAt hlc.Instant) {
-	if sentAt.Sub(p.status.sentAt) > s.config.CloseInterval+maxBeaconDelay {
-		p.extendCatchUp(s.now)
+// checkUpdateDelay notices a peer that is short of CPU or disk time. sentAt is on the peer's clock, so network delay has no effect.
+func (ps *peerSet) checkUpdateDelay(p *peer, sentAt hlc.Instant) {
+	if sentAt.Sub(p.status.sentAt) > ps.config.CloseInterval+maxUpdateDelay {
+		p.extendCatchUp(ps.now)
 	}
 }
 

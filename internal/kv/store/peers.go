@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // peer is a node that shares a range with this one. Failure detection is per peer, never per range.
@@ -17,14 +18,14 @@ type peer struct {
 	// replicas are the local replicas of the shared ranges. It stays empty for this node.
 	replicas map[meta.RangeID]*localReplica
 
-	// receivedAt is when the last beacon arrived, and status what it said.
+	// receivedAt is when the last update arrived, and status what it said.
 	receivedAt hlc.Instant
-	status     beaconStatus
-	// isLive means that beacons flow both ways and the peer takes part in Raft.
+	status     peerStatus
+	// isLive means that updates flow both ways and the peer takes part in Raft.
 	isLive bool
 	// liveSince and failedAt are when isLive last became true and false.
 	liveSince, failedAt hlc.Instant
-	// caughtUpAt is catchUpQuietPeriod after the peer's last late beacon, or the last snapshot for one of its voters.
+	// caughtUpAt is catchUpQuietPeriod after the peer's last late update, or the last snapshot for one of its voters.
 	caughtUpAt hlc.Instant
 	// isServing means that the peer is live and that its stream's epoch is not known to have ended.
 	isServing bool
@@ -32,7 +33,7 @@ type peer struct {
 	clockLead time.Duration
 	// baseRoundTrip follows getRoundTrip down at once and up slowly, so that it excludes most queueing.
 	baseRoundTrip time.Duration
-	// startEpoch is the highest witnessChecks.startEpoch that the peer has reported.
+	// startEpoch is the highest health.startEpoch that the peer has reported.
 	startEpoch meta.Epoch
 
 	sender closedts.Sender
@@ -47,7 +48,7 @@ type peer struct {
 // getRoundTrip adds the two one-way measurements, whose clock offsets cancel.
 func (p *peer) getRoundTrip() time.Duration { return -(p.clockLead + p.status.clockLead) }
 
-// updateBaseRoundTrip follows each beacon.
+// updateBaseRoundTrip follows each update.
 func (p *peer) updateBaseRoundTrip() {
 	const riseDivisor = 4
 	if sample := p.getRoundTrip(); p.isLive && p.baseRoundTrip > 0 {
@@ -60,6 +61,9 @@ func (p *peer) updateBaseRoundTrip() {
 const recentPeerCount = 256
 
 type peerSet struct {
+	*environment
+	health *health
+
 	self *peer
 	byID map[meta.NodeID]*peer
 	// recent is a direct-mapped cache of byID, which a write consults some twenty times.
@@ -141,4 +145,99 @@ func (ps *peerSet) findShortestRoundTrip() (shortest time.Duration) {
 		}
 	}
 	return shortest
+}
+
+// findAnnouncer returns the live peer that announces the range, and the index that it announces.
+func (ps *peerSet) findAnnouncer(r *localReplica) (*peer, meta.LogIndex) {
+	var announcer *peer
+	var highest meta.LogIndex
+	for _, member := range r.state.Descriptor.Replicas {
+		if p := ps.getPeer(member.NodeID); p.isServing {
+			if index, _ := p.stream.GetIndex(r.getRangeID()); index > highest {
+				announcer, highest = p, index
+			}
+		}
+	}
+	return announcer, highest
+}
+
+func (ps *peerSet) hasRecentUpdate(p *peer) bool {
+	return p.receivedAt != 0 && ps.now.Sub(p.receivedAt) < ps.config.PeerTimeout
+}
+
+// getSuspicionTime returns when a peer's silence becomes too long for it to be given a lease. That is well before
+// it counts as failed, because a wrong suspicion costs only a repeated transfer.
+func (ps *peerSet) getSuspicionTime(nodeID meta.NodeID) hlc.Instant {
+	if p := ps.getPeer(nodeID); p != nil && p.isLive {
+		return p.receivedAt.Add(ps.config.PeerTimeout / 2)
+	}
+	return 0
+}
+
+// isAcceptingLeases reports whether a node is live and will take leases.
+func (ps *peerSet) isAcceptingLeases(nodeID meta.NodeID) bool {
+	if nodeID == ps.config.NodeID {
+		return ps.health.acceptsLeases()
+	}
+	p := ps.getPeer(nodeID)
+	return p != nil && p.isServing && p.status.acceptsLeases
+}
+
+// hasLiveQuorum reports whether a quorum of the descriptor's voters is live, this node included.
+func (ps *peerSet) hasLiveQuorum(descriptor *meta.Descriptor) bool {
+	return descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) })
+}
+
+// findNearFollower returns the follower with the shorter round trip, or nil unless this replica leads two.
+func (ps *peerSet) findNearFollower(r *localReplica) (*raftdriver.Follower, *peer) {
+	if r.leader == nil || len(r.leader.followers) != 2 {
+		return nil, nil
+	}
+	followers := r.leader.followers
+	first, second := ps.getPeer(followers[0].NodeID), ps.getPeer(followers[1].NodeID)
+	if first.baseRoundTrip <= second.baseRoundTrip {
+		return &followers[0], first
+	}
+	return &followers[1], second
+}
+
+// detectLateFollower runs before a report that some follower has applied an index is recorded.
+func (ps *peerSet) detectLateFollower(r *localReplica, applied meta.LogIndex) {
+	now := ps.now
+	near, p := ps.findNearFollower(r)
+	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.baseRoundTrip+lateMargin {
+		p.outbox.lateUntil = now.Add(lateDuration)
+	}
+}
+
+// isCaughtUp reports whether a follower is live and close enough to the log's end to vote or lead.
+func (ps *peerSet) isCaughtUp(r *localReplica, follower *raftdriver.Follower) bool {
+	isAdvancing := follower.Applied >= r.group.Log.GetCompactedIndex() && follower.Applied+maxCaughtUpEntries >= r.group.GetLastIndex()
+	return ps.isLive(follower.NodeID) && isAdvancing
+}
+
+// findEligibleFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
+func (ps *peerSet) findEligibleFollower(r *localReplica, nodeID meta.NodeID) *raftdriver.Follower {
+	member, _ := r.state.Descriptor.FindNode(nodeID)
+	follower := r.findFollower(member.ID)
+	if follower == nil || follower.IsLearner || !ps.isAcceptingLeases(nodeID) || ps.now >= ps.getSuspicionTime(nodeID) {
+		return nil
+	}
+	// A new leader has a report from only one follower yet, so it assumes that the holder is caught up.
+	if ps.isCaughtUp(r, follower) || follower.Applied == 0 && nodeID == r.state.Lease.Holder.NodeID {
+		return follower
+	}
+	return nil
+}
+
+// chooseSuccessor returns an eligible follower among those that accept allows, or nil. Ranges choose differently.
+func (ps *peerSet) chooseSuccessor(r *localReplica, accept func(meta.NodeID) bool) *raftdriver.Follower {
+	var best *raftdriver.Follower
+	for _, member := range r.state.Descriptor.Replicas {
+		follower := ps.findEligibleFollower(r, member.NodeID)
+		if follower != nil && accept(member.NodeID) && (best == nil || r.getPriority(follower.NodeID) > r.getPriority(best.NodeID)) {
+			best = follower
+		}
+	}
+	return best
 }

@@ -2,12 +2,28 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
+
+// proposer appends the commands of leaders, and answers each once a majority has applied it.
+type proposer struct {
+	*environment
+	replicas  *replicaIndex
+	scheduler *scheduler
+	admission *admission
+	closing   *closer
+	results   *writeResults
+	// checkSize follows each acknowledgement.
+	checkSize func(*localReplica)
+
+	freeWrites    freeList[pendingWrite]
+	freeProposals freeList[proposal]
+}
 
 // proposal is an entry that this leader has appended, until a majority has applied it.
 // It is never proposed again: a retry is a new proposal with a new timestamp.
@@ -20,30 +36,21 @@ type proposal struct {
 }
 
 // proposeCommand appends command under the applied lease. The caller is the leader, and has not begun a handover.
-func (r *localReplica) proposeCommand(command *replica.Command, sizeHint int, p proposal) {
+func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, sizeHint int, p proposal) {
 	leader := r.leader
-	r.startWaitingForFollowers()
+	pr.startWaitingForFollowers(r)
 	command.LeaseSequence = r.state.Lease.Sequence
 	var isAppended bool
 	if p.index, isAppended = r.group.Propose(command, sizeHint); !isAppended {
-		p.failProposal(r.store, r.newNotLeaseholderError())
+		pr.results.failProposal(&p, pr.newNotLeaseholderError(r))
 		return
 	}
 	if command.Kind != replica.CommandWrite {
 		leader.controlIndex = p.index
 	}
-	leader.proposals = r.store.pipeline.freeProposals.appendTo(leader.proposals, p)
-	r.markChanged()
-	r.store.pipeline.enqueueReplica(r)
-}
-
-func (p *proposal) failProposal(s *Store, refusal *meta.Error) {
-	for i := range p.writes {
-		p.writes[i].finishWrite(s, 0, refusal)
-	}
-	if p.done != nil {
-		p.done(refusal)
-	}
+	leader.proposals = pr.freeProposals.appendTo(leader.proposals, p)
+	pr.closing.markChanged(r)
+	pr.scheduler.enqueueReplica(r)
 }
 
 // recordOutcome stores the effect of an applied entry in its proposal, if this leader made it.
@@ -64,19 +71,19 @@ func (r *localReplica) recordOutcome(entry *raftpb.Entry, effect *replica.Effect
 }
 
 // acknowledgeProposals answers the proposals that a majority of the voters has applied.
-func (r *localReplica) acknowledgeProposals() {
+func (pr *proposer) acknowledgeProposals(r *localReplica) {
 	leader := r.leader
-	if leader == nil || leader.appliedCount == 0 || r.store.err != nil {
+	if leader == nil || leader.appliedCount == 0 || pr.err != nil {
 		return
 	}
 	majorityApplied := leader.followers.GetMajorityApplied(r.state.Descriptor, r.state.AppliedIndex)
 	for leader.appliedCount > 0 && leader.proposals[0].index <= majorityApplied {
 		p := leader.proposals[0]
-		leader.proposals, leader.appliedCount = r.store.pipeline.freeProposals.removeFirst(leader.proposals, 1), leader.appliedCount-1
+		leader.proposals, leader.appliedCount = pr.freeProposals.removeFirst(leader.proposals, 1), leader.appliedCount-1
 		for i := range p.writes {
-			r.answerWrite(&p.writes[i], r.store.now.Sub(p.writes[0].admittedAt))
+			pr.answerWrite(r, &p.writes[i], pr.now.Sub(p.writes[0].admittedAt))
 		}
-		r.store.pipeline.freeWrites.releaseSlice(p.writes)
+		pr.freeWrites.releaseSlice(p.writes)
 		if p.done != nil && p.isRejected {
 			p.done(meta.NewError(meta.CodeUnavailable, "range %d changed while the request was in progress", r.getRangeID()))
 		} else if p.done != nil {
@@ -84,30 +91,67 @@ func (r *localReplica) acknowledgeProposals() {
 		}
 	}
 	if leader.handover != nil {
-		r.requestReconcile()
+		pr.scheduler.requestReconcile(r)
 	}
-	r.checkSize()
+	pr.checkSize(r)
 }
 
 // abandonSplitOffWrites runs before a snapshot. A follower that skips a split by snapshot reports an index
 // beyond the writes to the right half, which it has not applied.
-func (r *localReplica) abandonSplitOffWrites() {
+func (pr *proposer) abandonSplitOffWrites(r *localReplica) {
 	isSplitOff := func(pending pendingWrite) bool { return !r.state.Descriptor.Span.ContainsKey(pending.write.Key) }
 	if slices.ContainsFunc(r.leader.proposals, func(p proposal) bool { return slices.ContainsFunc(p.writes, isSplitOff) }) {
-		r.abandonProposals("the range split before a majority applied the request")
+		pr.abandonProposals(r, "the range split before a majority applied the request")
 	}
 }
 
 // abandonProposals answers all proposals with outcome_unknown. Their entries may still commit.
-func (r *localReplica) abandonProposals(reason string) {
+func (pr *proposer) abandonProposals(r *localReplica, reason string) {
 	leader := r.leader
 	if len(leader.proposals) == 0 {
 		return
 	}
-	refusal := meta.NewError(meta.CodeOutcomeUnknown, "range %d on node %d: %s", r.getRangeID(), r.store.config.NodeID, reason)
+	requestErr := meta.NewError(meta.CodeOutcomeUnknown, "range %d on node %d: %s", r.getRangeID(), pr.config.NodeID, reason)
 	proposals := leader.proposals
 	leader.proposals, leader.appliedCount = nil, 0
 	for i := range proposals {
-		proposals[i].failProposal(r.store, refusal)
+		pr.results.failProposal(&proposals[i], requestErr)
 	}
+}
+
+// startWaitingForFollowers runs before an append, which puts every follower behind.
+func (pr *proposer) startWaitingForFollowers(r *localReplica) {
+	for i := range r.leader.followers {
+		if follower := &r.leader.followers[i]; follower.Applied >= r.group.GetLastIndex() {
+			follower.WaitingSince = pr.now
+		}
+	}
+	pr.scheduler.wakeAfter(r, retransmitTimeout)
+}
+
+// answerWrite translates the result of an applied write. latency is that of the oldest write of its entry,
+// because the newest may have arrived just before its range's turn, and would hide a queue.
+func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency time.Duration) {
+	result := pending.result
+	pr.admission.recordAcknowledgement(pending.sizeBytes, latency)
+	var requestErr *meta.Error
+	switch result.Outcome {
+	case replica.OutcomeCommitted:
+		pr.results.finishWrite(pending, result.Timestamp, nil)
+		return
+	case replica.OutcomeConditionFailed:
+		requestErr = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Timestamp, pending.write.IfTimestamp)
+		requestErr.Timestamp = result.Timestamp
+	case replica.OutcomeAboveMaxTimestamp:
+		requestErr = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
+		requestErr.Timestamp = result.Timestamp
+	case replica.OutcomeRequestIDExpired:
+		requestErr = meta.NewError(meta.CodeRequestIDExpired, "request_id is a UUIDv7 from %s, and the results of those up to %s have expired",
+			pending.write.RequestID.IssuedAt.Time().Format(time.RFC3339), result.Timestamp.Time().Format(time.RFC3339))
+	case replica.OutcomeOutsideRange:
+		requestErr = pr.replicas.newMismatchError(r.state.GetInfo())
+	case replica.OutcomeLeaseChanged:
+		requestErr = pr.newNotLeaseholderError(r)
+	}
+	pr.results.finishWrite(pending, 0, requestErr)
 }

@@ -6,24 +6,40 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/coverage"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
+
+// reader serves reads from the views. It is safe for concurrent use.
+type reader struct {
+	_ cacheLinePadding
+	*environment
+	replicas *replicaIndex
+	load     *loadMeter
+
+	data *mvcc.Store
+	_    cacheLinePadding
+}
 
 // Read serves a ReadExact or ReadBounded from what the replica already knows, as leaseholder or
 // follower alike. It is safe for concurrent use and waits only for the disk. After an error, the caller discards
 // any rows written. If read.RangeID is zero, the range is that of the first key.
 func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
-	r := s.findReplica(read.RangeID, getFirstKey(read))
+	return s.reader.readRows(read, rows)
+}
+
+func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	r := rd.replicas.findReplica(read.RangeID, getFirstKey(read))
 	if r == nil {
-		return meta.ReadResult{}, s.newNoReplicaError(read.RangeID)
+		return meta.ReadResult{}, rd.replicas.newNoReplicaError(read.RangeID)
 	}
 	before, closed := r.loadView()
 	result := meta.ReadResult{Timestamp: read.Timestamp}
 	if read.Mode == meta.ReadBounded {
 		result.Timestamp = max(closed, read.Timestamp)
 	}
-	if refusal := s.checkView(before, read, result.Timestamp); refusal != nil {
-		return meta.ReadResult{}, refusal
+	if requestErr := rd.checkView(before, read, result.Timestamp); requestErr != nil {
+		return meta.ReadResult{}, requestErr
 	}
 	if result.Timestamp > closed || read.Mode == meta.ReadStrong {
 		return meta.ReadResult{}, newNotClosedError(before.info, closed, result.Timestamp)
@@ -34,50 +50,50 @@ func (s *Store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *me
 	var err error
 	switch {
 	case !read.IsScan && read.IsCacheOnly:
-		err = s.data.GetCached(read.Keys, result.Timestamp, rows)
+		err = rd.data.GetCached(read.Keys, result.Timestamp, rows)
 	case !read.IsScan:
-		err = s.data.Get(read.Keys, result.Timestamp, rows)
+		err = rd.data.Get(read.Keys, result.Timestamp, rows)
 	case read.RowLimit > 0 && read.IsCacheOnly:
-		resumeKey, err = s.data.ScanCached(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
+		resumeKey, err = rd.data.ScanCached(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
 	case read.RowLimit > 0:
-		resumeKey, err = s.data.Scan(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
+		resumeKey, err = rd.data.Scan(read.Span, result.Timestamp, read.RowLimit, read.ByteLimit, rows)
 	}
 	if errors.Is(err, mvcc.ErrNotCached) {
 		return meta.ReadResult{}, meta.ErrNotCached
 	}
 	if err != nil {
-		s.postTask(func() { s.recordFatalError(fmt.Errorf("reading range %d: %w", before.info.Descriptor.RangeID, err)) })
-		return meta.ReadResult{}, meta.NewError(meta.CodeUnavailable, "node %d cannot read its storage", s.config.NodeID)
+		rd.postTask(func() { rd.recordFatalError(fmt.Errorf("reading range %d: %w", before.info.Descriptor.RangeID, err)) })
+		return meta.ReadResult{}, meta.NewError(meta.CodeUnavailable, "node %d cannot read its storage", rd.config.NodeID)
 	}
 
 	// Data is deleted only after the view says so. If it still covers the read, no row has vanished.
 	if after := r.view.Load(); after != before {
-		if refusal := s.checkView(after, read, result.Timestamp); refusal != nil {
-			return meta.ReadResult{}, refusal
+		if requestErr := rd.checkView(after, read, result.Timestamp); requestErr != nil {
+			return meta.ReadResult{}, requestErr
 		}
 	}
-	r.sampleLoad(getFirstKey(read), readLoadUnits)
-	result = s.newReadResult(before, result.Timestamp)
+	rd.load.sampleLoad(r, getFirstKey(read), readLoadUnits)
+	result = rd.newReadResult(before, result.Timestamp)
 	result.ResumeKey = resumeKey
 	return result, nil
 }
 
-func (s *Store) newReadResult(v *view, at hlc.Timestamp) meta.ReadResult {
-	return meta.ReadResult{Timestamp: at, Generation: s.config.Generation, IsLeaseholder: v.info.Leaseholder == s.config.NodeID}
+func (rd *reader) newReadResult(v *view, at hlc.Timestamp) meta.ReadResult {
+	return meta.ReadResult{Timestamp: at, Generation: rd.config.Generation, IsLeaseholder: v.info.Leaseholder == rd.config.NodeID}
 }
 
 // checkView refuses a read whose data the replica does not hold.
-func (s *Store) checkView(v *view, read *meta.Read, at hlc.Timestamp) *meta.Error {
+func (rd *reader) checkView(v *view, read *meta.Read, at hlc.Timestamp) *meta.Error {
 	if v == nil {
-		return s.newNoReplicaError(read.RangeID)
+		return rd.replicas.newNoReplicaError(read.RangeID)
 	}
 	if !coversRead(v.span, read) {
-		return s.newMismatchError(v.info)
+		return rd.replicas.newMismatchError(v.info)
 	}
 	if at < v.threshold {
-		refusal := meta.NewError(meta.CodeHistoryCollected, "timestamp %d is below the oldest retained timestamp, %d", at, v.threshold)
-		refusal.Timestamp = v.threshold
-		return refusal
+		requestErr := meta.NewError(meta.CodeHistoryCollected, "timestamp %d is below the oldest retained timestamp, %d", at, v.threshold)
+		requestErr.Timestamp = v.threshold
+		return requestErr
 	}
 	return nil
 }
@@ -101,29 +117,33 @@ func getFirstKey(read *meta.Read) []byte {
 	return read.Keys[0]
 }
 
-// findReplica returns the readable replica of rangeID or, if that is zero, of key. It is safe for concurrent use.
-func (s *Store) findReplica(rangeID meta.RangeID, key []byte) *localReplica {
-	var r *localReplica
-	if rangeID != 0 {
-		r = s.replicas.getReplica(rangeID)
-	} else {
-		r = s.replicas.findPreceding(key)
-	}
-	if r == nil {
-		return nil
-	}
-	if v := r.view.Load(); v == nil || rangeID == 0 && !v.info.Descriptor.Span.EndsAfter(key) {
-		return nil
-	}
-	return r
+// FindRange returns the range of key, if this node has a replica of it. It is safe for concurrent use.
+func (s *Store) FindRange(key []byte) (meta.RangeInfo, bool) { return s.replicas.findRange(key) }
+
+func (rd *reader) resolveBounded(request *meta.Resolve) meta.ResolveResult {
+	result := meta.ResolveResult{Timestamp: hlc.MaxTimestamp}
+	rd.replicas.visitNamedReplicas(request.Ranges, func(index int, r *localReplica) {
+		if r != nil {
+			v, closed := r.loadView()
+			if v != nil && v.info.Descriptor.Generation == request.Ranges[index].Generation && closed >= request.Timestamp {
+				result.Timestamp = min(result.Timestamp, closed)
+				return
+			}
+		}
+		result.SkippedIndexes = append(result.SkippedIndexes, index)
+	})
+	return result
 }
 
-// FindRange returns the range of key, if this node has a replica of it. It is safe for concurrent use.
-func (s *Store) FindRange(key []byte) (meta.RangeInfo, bool) {
-	if r := s.findReplica(0, key); r != nil {
-		if v := r.view.Load(); v != nil && v.info.Descriptor.Span.ContainsKey(key) {
-			return v.info, true
+// ListReplicas returns what the first maxCount readable replicas that overlap span can serve now, in key order.
+// It is safe for concurrent use.
+func (s *Store) ListReplicas(span meta.Span, maxCount int) []coverage.Replica {
+	var replicas []coverage.Replica
+	s.replicas.visitFrom(span.Start, func(entry indexEntry) bool {
+		if v, closed := entry.replica.loadView(); v != nil && v.info.Descriptor.Span.Overlaps(span) {
+			replicas = append(replicas, coverage.Replica{NodeID: s.config.NodeID, Span: v.info.Descriptor.Span, Closed: closed, Threshold: v.threshold})
 		}
-	}
-	return meta.RangeInfo{}, false
+		return len(replicas) < maxCount && span.EndsAfter(entry.start)
+	})
+	return replicas
 }

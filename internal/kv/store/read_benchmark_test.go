@@ -48,8 +48,8 @@ func BenchmarkReadManyReplicas(b *testing.B) {
 		index := rand.IntN(replicaCount)
 		keyBuffer = appendKey(keyBuffer, index)
 		reads[i] = meta.PointRead{RangeID: ranges[index].Descriptor.RangeID, Mode: meta.ReadBounded, Key: keyBuffer[len(keyBuffer)-keyBytes:]}
-		if _, refusal := s.Read(&meta.Read{RangeID: reads[i].RangeID, Mode: meta.ReadBounded, Keys: [][]byte{reads[i].Key}}, discardedRows{}); refusal != nil {
-			b.Fatal(refusal)
+		if _, requestErr := s.Read(&meta.Read{RangeID: reads[i].RangeID, Mode: meta.ReadBounded, Keys: [][]byte{reads[i].Key}}, discardedRows{}); requestErr != nil {
+			b.Fatal(requestErr)
 		}
 	}
 	for count := 0; b.Loop(); count++ {

@@ -8,22 +8,22 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
-// ReadPoints answers those of reads that Read would answer from the cache, and leaves the others, refusals included, to Read.
+// ReadPoints answers those of reads that Read would answer from the cache, and leaves the others, errors included, to Read.
 // It is safe for concurrent use and never waits.
 func (s *Store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	for group := range slices.Chunk(reads, rowcache.MaxLookupCount) {
-		s.readPointGroup(group, output)
+		s.reader.readPointGroup(group, output)
 	}
 }
 
 // readPointGroup takes each step for all reads, so that their cache misses overlap.
-func (s *Store) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
-	cache := s.data.GetCache()
+func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
+	cache := rd.data.GetCache()
 	var slots [rowcache.MaxLookupCount]*indexSlot
 	var views [rowcache.MaxLookupCount]*view
 	var lookups [rowcache.MaxLookupCount]rowcache.Lookup
 	for index := range reads {
-		slots[index] = s.replicas.findSlot(reads[index].RangeID)
+		slots[index] = rd.replicas.findSlot(reads[index].RangeID)
 		prefetch.LoadObject(slots[index])
 		lookups[index] = cache.PrepareLookup(reads[index].Key, reads[index].Timestamp)
 	}
@@ -55,7 +55,7 @@ func (s *Store) readPointGroup(reads []meta.PointRead, output meta.PointWriter) 
 	reader := cache.OpenReader()
 	defer reader.Close()
 	reader.FindVersions(lookups[:len(allowed)])
-	sampledIndex := unitsPerSample - 1 - int((s.replicas.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
+	sampledIndex := unitsPerSample - 1 - int((rd.replicas.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
 	for index, read := range allowed {
 		// Data is deleted only after the view is replaced.
 		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.isReplaced.Load() {
@@ -63,13 +63,13 @@ func (s *Store) readPointGroup(reads []meta.PointRead, output meta.PointWriter) 
 			if version.IsTombstone {
 				version.Timestamp = 0
 			}
-			read.IsAnswered = output.WritePoint(read, s.newReadResult(v, lookup.At), version.Value, version.Timestamp)
+			read.IsAnswered = output.WritePoint(read, rd.newReadResult(v, lookup.At), version.Value, version.Timestamp)
 			if index == sampledIndex && read.IsAnswered {
-				v.replica.postSample(read.Key)
+				rd.load.postSample(v.replica, read.Key)
 			}
 		}
 	}
 }
 
 // GetCache returns the read cache, whose limit the caller may change.
-func (s *Store) GetCache() *rowcache.Cache { return s.data.GetCache() }
+func (s *Store) GetCache() *rowcache.Cache { return s.storage.data.GetCache() }

@@ -11,13 +11,13 @@ func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
 	const threshold, closed hlc.Timestamp = 10, 20
 	s := openFollowerStore(t)
 	for _, key := range []string{"a", "z"} {
-		s.pipeline.batch.Put([]byte(key), nil, 1)
+		s.storage.batch.Put([]byte(key), nil, 1)
 	}
-	s.commitBatch()
+	s.storage.commitBatch()
 	r := s.replicas.getReplica(1)
 	r.state.CollectionThreshold = threshold
 	r.history.Raise(closed)
-	r.publishView()
+	s.views.publishView(r)
 	reads := []meta.PointRead{
 		{RangeID: 1, Key: []byte("z"), Timestamp: closed},
 		{RangeID: 1, Key: []byte("a"), Timestamp: closed + 1},
@@ -38,22 +38,25 @@ func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
 }
 
 // collectingWriter raises the replica's threshold when it gets an answer.
-type collectingWriter struct{ replica *localReplica }
+type collectingWriter struct {
+	views   *viewPublisher
+	replica *localReplica
+}
 
 func (w collectingWriter) WritePoint(*meta.PointRead, meta.ReadResult, []byte, hlc.Timestamp) bool {
-	w.replica.restrictView(w.replica.state.Descriptor, hlc.MaxTimestamp)
+	w.views.restrictView(w.replica, w.replica.state.Descriptor, hlc.MaxTimestamp)
 	return true
 }
 
 func TestBatchAnswersNothingOnceItsViewIsReplaced(t *testing.T) {
 	s := openFollowerStore(t)
-	s.pipeline.batch.Put([]byte("a"), nil, 1)
-	s.commitBatch()
+	s.storage.batch.Put([]byte("a"), nil, 1)
+	s.storage.commitBatch()
 	r := s.replicas.getReplica(1)
 	r.history.Raise(1)
-	r.publishView()
+	s.views.publishView(r)
 	reads := []meta.PointRead{{RangeID: 1, Key: []byte("a"), Timestamp: 1}, {RangeID: 1, Key: []byte("a"), Timestamp: 1}}
-	if s.ReadPoints(reads, collectingWriter{r}); !reads[0].IsAnswered || reads[1].IsAnswered {
+	if s.ReadPoints(reads, collectingWriter{&s.views, r}); !reads[0].IsAnswered || reads[1].IsAnswered {
 		t.Errorf("the reads are %+v, expected an answer to the first only", reads)
 	}
 }

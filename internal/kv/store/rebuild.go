@@ -35,31 +35,31 @@ type RebuiltRange struct {
 func (s *Store) Rebuild(rebuild *Rebuild) error {
 	for _, rangeID := range rebuild.CommittedRanges {
 		if r := s.replicas.getReplica(rangeID); r != nil {
-			r.applyThrough(r.group.Log.GetLastIndex())
+			s.applier.applyThrough(r, r.group.Log.GetLastIndex())
 		}
 	}
-	s.commitBatch()
+	s.storage.commitBatch()
 	segment := s.deps.Log.Rotate()
 	if s.recordFatalError(SyncLog(s.deps.Log)); s.err != nil {
 		return s.err
 	}
 
-	local := s.local
-	s.recordFatalError(s.local.scanKeys(nil, func(key, _ []byte) error {
+	local := s.storage.local
+	s.recordFatalError(s.storage.local.scanKeys(nil, func(key, _ []byte) error {
 		if key[0] != keyIdentity {
 			local.deleteKey(key)
 		}
 		return nil
 	}))
-	s.recordFatalError(s.clearOutside(rebuild.Ranges))
+	s.recordFatalError(s.recovery.clearOutside(rebuild.Ranges))
 	for _, rebuilt := range rebuild.Ranges {
-		s.recordFatalError(s.saveRebuiltRange(rebuilt, rebuild.WriteFloor))
+		s.recordFatalError(s.recovery.saveRebuiltRange(rebuilt, rebuild.WriteFloor))
 	}
 	local.setValue([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
-	if s.commitBatch(); s.err != nil {
+	if s.storage.commitBatch(); s.err != nil {
 		return s.err
 	}
-	if err := s.versions.FlushNow(); err != nil {
+	if err := s.storage.versions.FlushNow(); err != nil {
 		return err
 	}
 	return s.deps.Log.RemoveBefore(segment)
@@ -72,12 +72,12 @@ func SyncLog(log Log) error {
 }
 
 // clearOutside deletes the data of all keys that are not in one of ranges.
-func (s *Store) clearOutside(ranges []RebuiltRange) error {
+func (rv *recovery) clearOutside(ranges []RebuiltRange) error {
 	clearGap := func(gap meta.Span) error {
-		if !s.replicas.overlapsOther(&meta.Descriptor{Span: gap}) {
+		if !rv.replicas.overlapsOther(&meta.Descriptor{Span: gap}) {
 			return nil
 		}
-		return s.pipeline.batch.clearData(gap)
+		return rv.storage.batch.clearData(gap)
 	}
 	var start []byte
 	for _, rebuilt := range ranges {
@@ -94,28 +94,28 @@ func (s *Store) clearOutside(ranges []RebuiltRange) error {
 	return clearGap(meta.Span{Start: start})
 }
 
-func (s *Store) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp) error {
+func (rv *recovery) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timestamp) error {
 	descriptor := rebuilt.Info.Descriptor
-	member, isMember := descriptor.FindNode(s.config.NodeID)
+	member, isMember := descriptor.FindNode(rv.config.NodeID)
 	if !isMember {
-		return fmt.Errorf("range %d has no replica on node %d", descriptor.RangeID, s.config.NodeID)
+		return fmt.Errorf("range %d has no replica on node %d", descriptor.RangeID, rv.config.NodeID)
 	}
-	r := &localReplica{store: s, machine: replica.Machine{State: replica.NewState(rebuilt.Info)}}
+	r := &localReplica{machine: replica.Machine{State: replica.NewState(rebuilt.Info)}}
 	r.state = &r.machine.State
 	r.state.Lease.Start, r.state.LastWrite = writeFloor, rebuilt.Closed
 	r.group.Init(member.ID, r.state, new(int64))
 	if rebuilt.IsEmpty {
 		r.state.CollectionThreshold = writeFloor
 	} else {
-		source := s.replicas.findPreceding(descriptor.Span.Start)
+		source := rv.replicas.findPreceding(descriptor.Span.Start)
 		if source == nil || !source.state.Descriptor.Span.ContainsSpan(descriptor.Span) {
-			return fmt.Errorf("node %d has no replica that contains the span of range %d", s.config.NodeID, descriptor.RangeID)
+			return fmt.Errorf("node %d has no replica that contains the span of range %d", rv.config.NodeID, descriptor.RangeID)
 		}
 		r.state.CollectionThreshold, r.state.SizeBytes = source.state.CollectionThreshold, source.state.SizeBytes
 		if err := r.machine.LoadRecords(source.machine.AppendRecords(nil, 0)); err != nil {
 			return err
 		}
 	}
-	r.saveState()
+	rv.storage.saveState(r)
 	return nil
 }

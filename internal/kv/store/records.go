@@ -87,17 +87,3 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 	}
 	return l, decoder.Finish()
 }
-
-// appendRecord adds a record of r to the log. It becomes durable with the next sync.
-func (s *Store) appendRecord(r *localReplica, record *logRecord) {
-	record.rangeID, record.replicaID = r.getRangeID(), r.group.GetID()
-	s.appendNodeRecord(record)
-	r.markDirty()
-}
-
-func (s *Store) appendNodeRecord(record *logRecord) {
-	// The log takes an interface, so passing record itself would allocate it.
-	s.pipeline.record = *record
-	s.checkpoints.logBytes += int64(s.deps.Log.AppendEncoded(&s.pipeline.record))
-	s.pipeline.record = logRecord{}
-}

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
@@ -15,46 +17,60 @@ import (
 // replayBatchBytes is how much log is replayed into one batch.
 const replayBatchBytes = 256 << 10
 
+// recovery loads the replicas at the start, and replaces them in a Rebuild.
+type recovery struct {
+	*environment
+	replicas   *replicaIndex
+	exclusions *exclusions
+	storage    *storage
+	log        *logWriter
+	watermarks *watermarkSaver
+	views      *viewPublisher
+	retention  *retainer
+	lifecycle  *lifecycle
+	applier    *applier
+}
+
 // recoverReplicas loads the saved replicas, then replays the log over them.
-func (s *Store) recoverReplicas() error {
-	if exists, err := checkIdentity(s.local, s.config.NodeID); err != nil {
+func (rv *recovery) recoverReplicas() error {
+	if exists, err := checkIdentity(rv.storage.local, rv.config.NodeID); err != nil {
 		return err
 	} else if !exists {
 		return errors.New("the engine holds no store")
 	}
-	if err := s.local.scanKeys([]byte{keyReplica}, s.loadReplica); err != nil {
+	if err := rv.storage.local.scanKeys([]byte{keyReplica}, rv.loadReplica); err != nil {
 		return fmt.Errorf("loading a replica: %w", err)
 	}
-	if err := s.local.scanKeys([]byte{keyRequests}, s.loadRequests); err != nil {
+	if err := rv.storage.local.scanKeys([]byte{keyRequests}, rv.loadRequests); err != nil {
 		return fmt.Errorf("loading request records: %w", err)
 	}
-	if err := s.local.scanKeys([]byte{keyWatermark}, s.loadWatermark); err != nil {
+	if err := rv.storage.local.scanKeys([]byte{keyWatermark}, rv.watermarks.loadWatermark); err != nil {
 		return fmt.Errorf("loading a closed timestamp: %w", err)
 	}
-	if err := s.migrateVersions(); err != nil {
+	if err := rv.migrateVersions(); err != nil {
 		return fmt.Errorf("migrating the versions of format 1: %w", err)
 	}
 	var firstSegment uint64
-	if _, err := s.local.readValue([]byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
+	if _, err := rv.storage.local.readValue([]byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
 		return err
 	}
-	if err := s.deps.Log.Replay(firstSegment, s.replayRecord); err != nil {
+	if err := rv.deps.Log.Replay(firstSegment, rv.replayRecord); err != nil {
 		return fmt.Errorf("replaying the Raft log: %w", err)
 	}
-	s.commitBatch()
-	s.replicas.visitAll(func(r *localReplica) {
-		r.restoreWatermark()
-		r.publishView()
-		r.resumeMaintenance()
+	rv.storage.commitBatch()
+	rv.replicas.visitAll(func(r *localReplica) {
+		rv.watermarks.restoreWatermark(r)
+		rv.views.publishView(r)
+		rv.retention.resumeMaintenance(r)
 	})
-	return s.err
+	return rv.err
 }
 
 // migrateVersions must follow the loading of the saved states, and precede the replay.
-func (s *Store) migrateVersions() error {
-	saveIdentity(s.local, s.config.NodeID)
-	return s.versions.Migrate(func() (limits, savedStates []history.Limit) {
-		s.replicas.visitAll(func(r *localReplica) {
+func (rv *recovery) migrateVersions() error {
+	saveIdentity(rv.storage.local, rv.config.NodeID)
+	return rv.storage.versions.Migrate(func() (limits, savedStates []history.Limit) {
+		rv.replicas.visitAll(func(r *localReplica) {
 			limits = append(limits, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.CollectionThreshold})
 			savedStates = append(savedStates, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.LastWrite})
 		})
@@ -62,38 +78,38 @@ func (s *Store) migrateVersions() error {
 	})
 }
 
-func (s *Store) loadReplica(_, value []byte) error {
+func (rv *recovery) loadReplica(_, value []byte) error {
 	decoder := wire.NewDecoder(value)
 	id, hardState, state := wire.ReadInt[meta.ReplicaID](decoder), raftutil.DecodeHardState(decoder), replica.DecodeState(decoder)
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	r := s.addReplica(id, &replica.Machine{State: state})
+	r := rv.lifecycle.addReplica(id, &replica.Machine{State: state})
 	return r.group.Append(hardState, nil)
 }
 
 // replayRecord repeats one record. The checkpoint may include it already.
-func (s *Store) replayRecord(encoded []byte) error {
+func (rv *recovery) replayRecord(encoded []byte) error {
 	record, err := decodeLogRecord(encoded)
 	if err != nil {
 		return err
 	}
-	before := s.checkpoints.logBytes
-	if s.checkpoints.logBytes += int64(len(encoded)); before/replayBatchBytes != s.checkpoints.logBytes/replayBatchBytes {
-		s.commitBatch()
+	before := rv.log.sizeBytes
+	if rv.log.sizeBytes += int64(len(encoded)); before/replayBatchBytes != rv.log.sizeBytes/replayBatchBytes {
+		rv.storage.commitBatch()
 	}
 	if record.kind == recordExclusions {
-		s.exclusions.recovered, s.exclusions.logged = record.exclusions, record.exclusions
-		return s.err
+		rv.exclusions.recovered, rv.exclusions.logged = record.exclusions, record.exclusions
+		return rv.err
 	}
 	if record.kind == recordWatermarks {
-		s.replayWatermarks(&record.watermarks)
-		return s.err
+		rv.watermarks.replayWatermarks(&record.watermarks)
+		return rv.err
 	}
-	r := s.replicas.getReplica(record.rangeID)
+	r := rv.replicas.getReplica(record.rangeID)
 	if r == nil || r.group.GetID() != record.replicaID {
-		if s.wasDestroyed(record.rangeID, record.replicaID) {
-			return s.err
+		if rv.storage.wasDestroyed(record.rangeID, record.replicaID) {
+			return rv.err
 		}
 		if r != nil || record.kind != recordSnapshot {
 			return fmt.Errorf("the log names replica %d of range %d, which the engine lacks", record.replicaID, record.rangeID)
@@ -104,32 +120,50 @@ func (s *Store) replayRecord(encoded []byte) error {
 		if err := r.group.Append(record.hardState, record.entries); err != nil {
 			return fmt.Errorf("range %d: %w", record.rangeID, err)
 		}
-		r.markDirty()
-		r.applyThrough(meta.LogIndex(record.hardState.Commit))
+		rv.log.markDirty(r)
+		rv.applier.applyThrough(r, meta.LogIndex(record.hardState.Commit))
 		r.group.Log.Compact(r.state.AppliedIndex)
 	case recordSnapshot:
-		s.recordFatalError(s.replaySnapshot(r, &record))
+		rv.recordFatalError(rv.replaySnapshot(r, &record))
 	case recordDestroy:
-		r.destroyReplica()
+		rv.lifecycle.destroyReplica(r)
 	case recordWatermarks, recordExclusions:
 	}
-	return s.err
+	return rv.err
 }
 
-func (s *Store) replaySnapshot(r *localReplica, record *logRecord) error {
+func (rv *recovery) replaySnapshot(r *localReplica, record *logRecord) error {
 	decoded, err := snapshot.Decode(record.snapshot)
 	if err != nil {
 		return err
 	}
-	if decoded.After, decoded.IsStaged = record.snapshotAfter, record.isStaged; decoded.IsStaged && !s.wasAdopted(decoded) {
+	if decoded.After, decoded.IsStaged = record.snapshotAfter, record.isStaged; decoded.IsStaged && !rv.storage.wasAdopted(decoded) {
 		return nil
 	}
 	if r == nil {
-		r = s.addReplica(record.replicaID, &replica.Machine{State: decoded.State})
-		r.installSnapshot(decoded)
+		r = rv.lifecycle.addReplica(record.replicaID, &replica.Machine{State: decoded.State})
+		rv.lifecycle.installSnapshot(r, decoded)
 	} else if decoded.State.AppliedIndex > r.state.AppliedIndex {
-		r.installSnapshot(decoded)
+		rv.lifecycle.installSnapshot(r, decoded)
 	}
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
 	return nil
+}
+
+func (rv *recovery) loadRequests(key, value []byte) error {
+	if len(key) != len(makeRequestsKey(0, 0)) {
+		return wire.ErrMalformed
+	}
+	rangeID, lastWrite := meta.RangeID(binary.BigEndian.Uint64(key[1:])), hlc.Timestamp(binary.BigEndian.Uint64(key[9:]))
+	r := rv.replicas.getReplica(rangeID)
+	if r == nil {
+		return fmt.Errorf("range %d has no replica", rangeID)
+	}
+	err := r.machine.LoadRecords(value)
+	if saved := &r.savedRequests; lastWrite == requestStateTimestamp {
+		saved.state = r.machine.Requests
+	} else {
+		saved.chunks = append(saved.chunks, savedChunk{lastWrite: lastWrite, endOffset: r.machine.Retries.GetEndOffset()})
+	}
+	return err
 }

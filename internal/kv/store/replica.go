@@ -11,6 +11,27 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
+// readyPhase says where a replica's Ready is. A replica has at most one.
+type readyPhase uint8
+
+const (
+	phaseIdle readyPhase = iota
+	// phasePersisting lasts from taking a Ready until it is finished.
+	phasePersisting
+	// phaseAdopting precedes phasePersisting while a staged snapshot waits for its installation. The replica takes no input.
+	phaseAdopting
+)
+
+// membership says whether a replica is part of its range. It only increases.
+type membership uint8
+
+const (
+	membershipActive membership = iota
+	// membershipRemoved takes no more input, and becomes membershipDestroyed in phaseIdle.
+	membershipRemoved
+	membershipDestroyed
+)
+
 // localReplica is this node's replica of a range. Only view and loadUnits are shared with readers.
 // The fields are in the order of how often they are used, because prefetchForWork loads only a prefix.
 type localReplica struct {
@@ -24,15 +45,9 @@ type localReplica struct {
 	needsReconcile bool
 	// isSplitOff marks the right half of a split until a member first reports it missing.
 	isSplitOff bool
-	// isPersisting is true from taking a Ready until it is finished.
-	isPersisting bool
-	// isAdopting is true while a staged snapshot waits for its installation. The replica takes no input meanwhile.
-	isAdopting bool
-	// isRemoved replicas take no more input, and are destroyed once their Ready is finished.
-	isRemoved   bool
-	isDestroyed bool
+	phase      readyPhase
+	membership membership
 
-	store *Store
 	state *replica.State // &machine.State
 	// leader is not nil while the replica leads its group.
 	leader  *leadership
@@ -67,48 +82,11 @@ type localReplica struct {
 	sampler         *loadSampler
 }
 
-// addReplica registers a replica, which reserves its span. It is not readable until it publishes a view.
-func (s *Store) addReplica(id meta.ReplicaID, machine *replica.Machine) *localReplica {
-	r := &localReplica{store: s, machine: *machine}
-	r.state = &r.machine.State
-	r.group.Init(id, r.state, &s.retention.logBytes)
-	s.replicas.insertReplica(r)
-	s.peers.linkReplica(r, r.state.Descriptor)
-	return r
-}
-
 func (r *localReplica) getRangeID() meta.RangeID { return r.state.Descriptor.RangeID }
 
 func (r *localReplica) isInstalled() bool { return r.view.Load() != nil }
 
-// handleDescriptorChange updates what depends on the set of replicas.
-func (r *localReplica) handleDescriptorChange(previous *meta.Descriptor) {
-	r.store.peers.unlinkReplica(previous)
-	r.store.peers.linkReplica(r, r.state.Descriptor)
-	r.unlistedSenders = nil
-	if r.leader != nil {
-		r.updateFollowers()
-	}
-	r.markChanged()
-	r.requestReconcile()
-}
-
-// requestReconcile makes the pipeline call reconcile.
-func (r *localReplica) requestReconcile() {
-	r.needsReconcile = true
-	r.store.pipeline.enqueueReplica(r)
-}
-
-// reconcileState compares the replica with its surroundings, starts whatever is missing, and sets a timer
-// if work remains. It is idempotent, so any event that may matter can ask for it.
-func (r *localReplica) reconcileState() {
-	r.needsReconcile = false
-	if !r.store.health.isVerified() || r.check != nil && !r.advanceCheck() {
-		return
-	}
-	if r.leader != nil {
-		r.reconcileLeader()
-	} else {
-		r.reconcileFollower()
-	}
-}
+func (r *localReplica) isPersisting() bool { return r.phase >= phasePersisting }
+func (r *localReplica) isAdopting() bool   { return r.phase == phaseAdopting }
+func (r *localReplica) isRemoved() bool    { return r.membership != membershipActive }
+func (r *localReplica) isDestroyed() bool  { return r.membership == membershipDestroyed }

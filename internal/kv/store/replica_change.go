@@ -8,15 +8,15 @@ import (
 )
 
 // leaveJointConfiguration demotes the outgoing voter, if any. If that one has won an election meanwhile, it passes the lease on.
-func (r *localReplica) leaveJointConfiguration() {
-	r.wakeAfter(retransmitTimeout)
-	if !r.canProposeControl() {
+func (mv *replicaMover) leaveJointConfiguration(r *localReplica) {
+	mv.scheduler.wakeAfter(r, retransmitTimeout)
+	if !mv.availability.canProposeControl(r) {
 		return
 	}
 	next := r.state.Descriptor.CloneNextGeneration()
 	if self, _ := next.FindReplica(r.group.GetID()); !next.IsNewVoter(self) {
-		if successor := r.chooseSuccessor(func(meta.NodeID) bool { return true }); successor != nil {
-			r.startTransfer(successor.Replica, nil)
+		if successor := mv.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true }); successor != nil {
+			mv.leases.startTransfer(r, successor.Replica, nil)
 		}
 		return
 	}
@@ -24,7 +24,7 @@ func (r *localReplica) leaveJointConfiguration() {
 		next.Replicas[i].IsLearner = !next.IsNewVoter(member)
 	}
 	next.Incoming, next.Outgoing = 0, 0
-	r.proposeDescriptor(next)
+	mv.proposeDescriptor(r, next)
 }
 
 // planReplicaChange returns the next descriptor on the way to having voters on exactly the target
@@ -32,10 +32,10 @@ func (r *localReplica) leaveJointConfiguration() {
 //
 // A voter is demoted before it is removed. Raft changes its quorum only at apply, so others may still
 // need that vote; the entry that removes the learner tells a majority, durably, of the demotion.
-func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Descriptor, isBlocked bool) {
-	s, current := r.store, r.state.Descriptor
+func (mv *replicaMover) planReplicaChange(r *localReplica, targets []meta.NodeID) (next *meta.Descriptor, isBlocked bool) {
+	current := r.state.Descriptor
 	isSurplus := func(member meta.Replica) bool {
-		return !slices.Contains(targets, member.NodeID) && member.NodeID != s.config.NodeID
+		return !slices.Contains(targets, member.NodeID) && member.NodeID != mv.config.NodeID
 	}
 	next = current.CloneNextGeneration()
 	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isSurplus(member) }); i >= 0 {
@@ -48,19 +48,19 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 		return next, false
 	}
 	if !current.ToleratesVoterLoss() && len(current.Replicas) >= meta.MinRedundantVoterCount {
-		if r.planGrowth(next) {
+		if mv.planGrowth(r, next) {
 			return next, false
 		}
 		return nil, true
 	}
 	for i, member := range current.Replicas {
-		if !member.IsLearner || !r.isCaughtUp(r.findFollower(member.ID)) {
+		if !member.IsLearner || !mv.peers.isCaughtUp(r, r.findFollower(member.ID)) {
 			continue
 		}
 		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
 		// and removing first would make it need both others if the old one is not.
 		if slices.ContainsFunc(current.Replicas, isSurplus) {
-			if next.Outgoing = r.chooseOutgoing(member, isSurplus); next.Outgoing == 0 {
+			if next.Outgoing = mv.chooseOutgoing(r, member, isSurplus); next.Outgoing == 0 {
 				continue
 			}
 			next.Incoming = member.ID
@@ -73,7 +73,7 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 	}
 	for i, member := range current.Replicas {
 		if isSurplus(member) {
-			if next.Replicas[i].IsLearner = true; s.hasLiveQuorum(next) {
+			if next.Replicas[i].IsLearner = true; mv.peers.hasLiveQuorum(next) {
 				return next, false
 			}
 			next.Replicas[i].IsLearner, isBlocked = false, true
@@ -84,15 +84,15 @@ func (r *localReplica) planReplicaChange(targets []meta.NodeID) (next *meta.Desc
 
 // chooseOutgoing returns the surplus voter that incoming replaces: a failed one, else one of its region, else one that no learner
 // of its own region will replace, else zero. Any other swap would leave two of three voters in one region until the next.
-func (r *localReplica) chooseOutgoing(incoming meta.Replica, isSurplus func(meta.Replica) bool) (outgoing meta.ReplicaID) {
-	s, members := r.store, r.state.Descriptor.Replicas
+func (mv *replicaMover) chooseOutgoing(r *localReplica, incoming meta.Replica, isSurplus func(meta.Replica) bool) (outgoing meta.ReplicaID) {
+	members := r.state.Descriptor.Replicas
 	for _, voter := range members {
 		isReplacement := func(member meta.Replica) bool {
-			return member.IsLearner && s.getRegion(member.NodeID) == s.getRegion(voter.NodeID)
+			return member.IsLearner && mv.getRegion(member.NodeID) == mv.getRegion(voter.NodeID)
 		}
 		switch {
 		case !isSurplus(voter):
-		case !s.peers.isLive(voter.NodeID):
+		case !mv.peers.isLive(voter.NodeID):
 			return voter.ID
 		case isReplacement(incoming) || outgoing == 0 && !slices.ContainsFunc(members, isReplacement):
 			outgoing = voter.ID
@@ -101,18 +101,13 @@ func (r *localReplica) chooseOutgoing(incoming meta.Replica, isSurplus func(meta
 	return outgoing
 }
 
-func (s *Store) getRegion(nodeID meta.NodeID) meta.Region {
-	record, _ := s.deps.Cluster.GetNode(nodeID)
-	return record.Region
-}
-
 // proposeDescriptor tells a removed replica so, because Raft sends it nothing more.
-func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
+func (mv *replicaMover) proposeDescriptor(r *localReplica, next *meta.Descriptor) {
 	previous := r.state.Descriptor
-	r.proposeCommand(&replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(refusal *meta.Error) {
+	mv.proposer.proposeCommand(r, &replica.Command{Kind: replica.CommandChangeReplicas, Descriptor: next}, 0, proposal{done: func(requestErr *meta.Error) {
 		for _, member := range previous.Replicas {
-			if refusal == nil && next.HasRemoved(member.ID) && r.store.peers.isLive(member.NodeID) {
-				r.sendRemovalNotice(member)
+			if requestErr == nil && next.HasRemoved(member.ID) && mv.peers.isLive(member.NodeID) {
+				mv.outboxes.sendRemovalNotice(r, member)
 			}
 		}
 	}})
@@ -124,7 +119,7 @@ func (r *localReplica) proposeDescriptor(next *meta.Descriptor) {
 // Two copies of the data suffice, so the third voter is promoted before it has its snapshot: the other two were both
 // needed anyway, and the survivor of a loss sends the snapshot as a candidate. A sole voter is joined by two in
 // one joint configuration, because two voters would stop for good at the loss of the new one.
-func (r *localReplica) planGrowth(next *meta.Descriptor) bool {
+func (mv *replicaMover) planGrowth(r *localReplica, next *meta.Descriptor) bool {
 	promoteLearner := func(isEligible func(meta.Replica) bool) bool {
 		i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isEligible(member) })
 		if i >= 0 {
@@ -132,7 +127,7 @@ func (r *localReplica) planGrowth(next *meta.Descriptor) bool {
 		}
 		return i >= 0
 	}
-	isCaughtUp := func(member meta.Replica) bool { return r.isCaughtUp(r.findFollower(member.ID)) }
+	isCaughtUp := func(member meta.Replica) bool { return mv.peers.isCaughtUp(r, r.findFollower(member.ID)) }
 	if next.CountVoters() == 1 {
 		if !promoteLearner(isCaughtUp) {
 			return false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
+	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 )
 
 // retransmitTimeout is how long a live replica may be behind without progress before it is contacted again.
@@ -15,6 +16,18 @@ const retransmitTimeout = 400 * time.Millisecond
 // maxCaughtUpEntries covers what a busy range appends in one long round trip.
 const maxCaughtUpEntries = 1024
 
+// replicator sends a replica's Raft messages, and tracks the progress of a leader's followers.
+type replicator struct {
+	*environment
+	scheduler *scheduler
+	peers     *peerSet
+	outboxes  *outboxSet
+	compactor *logCompactor
+	proposer  *proposer
+	elector   *elector
+	sources   *snapshotSource
+}
+
 func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
 	if r.leader == nil {
 		return nil
@@ -22,23 +35,12 @@ func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
 	return r.leader.followers.Find(id)
 }
 
-// startWaitingForFollowers runs before an append, which puts every follower behind.
-func (r *localReplica) startWaitingForFollowers() {
-	for i := range r.leader.followers {
-		if follower := &r.leader.followers[i]; follower.Applied >= r.group.GetLastIndex() {
-			follower.WaitingSince = r.store.now
-		}
-	}
-	r.wakeAfter(retransmitTimeout)
-}
-
 // superviseFollowers keeps a timer while a live follower is behind, and none for a dead one.
-func (r *localReplica) superviseFollowers() {
-	s := r.store
+func (rp *replicator) superviseFollowers(r *localReplica) {
 	needsHeartbeat := false
 	for i := range r.leader.followers {
 		follower := &r.leader.followers[i]
-		if !s.peers.isLive(follower.NodeID) {
+		if !rp.peers.isLive(follower.NodeID) {
 			r.group.PauseReplication(follower.ID)
 			follower.WaitingSince = 0
 			continue
@@ -47,70 +49,91 @@ func (r *localReplica) superviseFollowers() {
 		if min(follower.Applied, r.state.AppliedIndex) >= r.group.GetLastIndex() && follower.WaitingSince != 0 {
 			continue
 		}
-		if follower.WaitingSince != 0 && !r.leader.isCounted && r.waitForCampaignBurst() {
+		if follower.WaitingSince != 0 && !r.leader.isCounted && rp.elector.waitForCampaignBurst(r) {
 			continue
 		}
-		if s.now.Sub(follower.WaitingSince) >= retransmitTimeout {
-			needsHeartbeat, follower.WaitingSince = true, s.now
+		if rp.now.Sub(follower.WaitingSince) >= retransmitTimeout {
+			needsHeartbeat, follower.WaitingSince = true, rp.now
 		}
-		s.timers.scheduleWake(r, follower.WaitingSince.Add(retransmitTimeout))
+		rp.scheduler.scheduleWake(r, follower.WaitingSince.Add(retransmitTimeout))
 	}
-	if needsHeartbeat && s.now >= r.heldUntil {
+	if needsHeartbeat && rp.now >= r.heldUntil {
 		r.group.SendHeartbeats()
 	}
 }
 
 // contactFollower makes the leader send a heartbeat to a replica that has no contact with it.
-func (r *localReplica) contactFollower(sender meta.Replica) {
+func (rp *replicator) contactFollower(r *localReplica, sender meta.Replica) {
 	if follower := r.findFollower(sender.ID); follower != nil {
 		follower.WaitingSince = 0
-		r.requestReconcile()
+		rp.scheduler.requestReconcile(r)
 	}
 }
 
-func (r *localReplica) handleAppliedReport(sender meta.Replica, applied meta.LogIndex) {
+func (rp *replicator) handleAppliedReport(r *localReplica, sender meta.Replica, applied meta.LogIndex) {
 	follower := r.findFollower(sender.ID)
 	if follower == nil || applied == follower.Applied {
 		return
 	}
-	r.detectLateFollower(applied)
+	rp.peers.detectLateFollower(r, applied)
 	// A restart can lower the index, so the latest report counts, not the highest.
 	if applied < follower.Applied {
-		r.wakeAfter(retransmitTimeout)
+		rp.scheduler.wakeAfter(r, retransmitTimeout)
 	}
-	follower.Applied, follower.WaitingSince = applied, r.store.now
+	follower.Applied, follower.WaitingSince = applied, rp.now
 	if follower.IsLearner {
-		r.requestReconcile()
+		rp.scheduler.requestReconcile(r)
 	}
-	r.acknowledgeProposals()
-	r.compactLog()
+	rp.proposer.acknowledgeProposals(r)
+	rp.compactor.compactLog(r)
 }
 
 // resumeReplication tells Raft of a snapshot that has created a replica, which Raft never saw. Otherwise the replica
 // would count as caught up and yet get no entry until a heartbeat, and might need another snapshot by then.
-func (r *localReplica) resumeReplication(sender meta.Replica, applied meta.LogIndex) {
+func (rp *replicator) resumeReplication(r *localReplica, sender meta.Replica, applied meta.LogIndex) {
 	if r.findFollower(sender.ID) != nil {
 		r.group.AcknowledgeApplied(sender.ID, applied)
-		r.store.pipeline.enqueueReplica(r)
+		rp.scheduler.enqueueReplica(r)
 	}
 }
 
 // prepareLeaderMessage reports whether an append, heartbeat or snapshot message should be sent as it is now.
-func (r *localReplica) prepareLeaderMessage(message *raftpb.Message, to meta.Replica) bool {
+func (rp *replicator) prepareLeaderMessage(r *localReplica, message *raftpb.Message, to meta.Replica) bool {
 	follower := r.findFollower(to.ID)
 	if follower == nil || r.leader.term != meta.Term(message.Term) {
 		return false
 	}
 	if message.Type == raftpb.MsgSnap {
-		r.store.requestSnapshot(r, to)
+		rp.sources.requestSnapshot(r, to)
 		return false
 	}
-	return r.store.peers.isLive(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))
+	return rp.peers.isLive(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))
 }
 
-// isCaughtUp reports whether a follower is live and close enough to the log's end to vote or lead.
-func (r *localReplica) isCaughtUp(follower *raftdriver.Follower) bool {
-	s := r.store
-	isAdvancing := follower.Applied >= r.group.Log.GetCompactedIndex() && follower.Applied+maxCaughtUpEntries >= r.group.GetLastIndex()
-	return s.peers.isLive(follower.NodeID) && isAdvancing
+// sendRaftMessage sends a message of a finished Ready, and reports whether it did.
+func (rp *replicator) sendRaftMessage(r *localReplica, message *raftpb.Message) bool {
+	to, isKnown := r.findRecipient(meta.ReplicaID(message.To))
+	if !isKnown {
+		return false
+	}
+	e := envelope{kind: envelopeRaft}
+	switch message.Type {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if !rp.prepareLeaderMessage(r, message, to) {
+			return false
+		}
+		e.compactable = r.leader.followers.GetAllApplied(r.state.AppliedIndex)
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		rp.elector.handleOwnVote(r, message)
+		fallthrough
+	case raftpb.MsgPreVote:
+		raftutil.AttachApplied(message, uint64(r.state.AppliedIndex), uint64(r.state.AppliedTerm))
+	default:
+	}
+	if observer := rp.deps.RaftObserver; observer != nil {
+		observer.ObserveSend(r.getRangeID(), message)
+	}
+	e.message = *message
+	rp.outboxes.sendToReplica(r, to, &e)
+	return true
 }

@@ -13,6 +13,7 @@ const expiryScansPerRetention = 8
 // expiryScan is a leaseholder's search for the request records that are older than the retention. It proposes each page,
 // and reads the next once that has applied. So no record is deleted twice, which could hit a new one under the same ID.
 type expiryScan struct {
+	owner      *retainer
 	replica    *localReplica
 	leader     *leadership
 	descriptor *meta.Descriptor
@@ -25,26 +26,25 @@ type expiryScan struct {
 }
 
 // expireRequests starts a scan if this node holds the lease, and enough may have expired.
-func (r *localReplica) expireRequests() {
-	s, oldest := r.store, r.machine.Requests.Oldest
-	if oldest == 0 || !r.canProposeControl() || r.leader.isExpiringRequests {
+func (re *retainer) expireRequests(r *localReplica) {
+	oldest := r.machine.Requests.Oldest
+	if oldest == 0 || !re.availability.canProposeControl(r) || r.leader.isExpiringRequests {
 		return
 	}
-	threshold := s.deps.Cluster.GetAgedTimestamp(s.config.RequestRetention)
-	if threshold.Sub(oldest) >= s.config.RequestRetention/expiryScansPerRetention {
+	threshold := re.deps.Cluster.GetAgedTimestamp(re.config.RequestRetention)
+	if threshold.Sub(oldest) >= re.config.RequestRetention/expiryScansPerRetention {
 		r.leader.isExpiringRequests = true
-		scan := &expiryScan{replica: r, leader: r.leader, descriptor: r.state.Descriptor, threshold: threshold, lastWrite: r.state.LastWrite}
+		scan := &expiryScan{owner: re, replica: r, leader: r.leader, descriptor: r.state.Descriptor, threshold: threshold, lastWrite: r.state.LastWrite}
 		scan.startPage()
 	}
 }
 
 func (e *expiryScan) startPage() {
-	s := e.replica.store
-	s.retention.expiryScans.addJob(s, func() func() {
-		expiry, err := e.readPage(s.requests, s.config.ExpiryPageBytes)
+	e.owner.expiryScans.addJob(e.owner.environment, func() func() {
+		expiry, err := e.readPage(e.owner.storage.requests, e.owner.config.ExpiryPageBytes)
 		return func() {
-			if s.recordFatalError(err); err == nil && e.replica.leader == e.leader {
-				e.replica.addOperation(func() bool { return e.tryPropose(expiry) }, e.finishScan)
+			if e.owner.recordFatalError(err); err == nil && e.replica.leader == e.leader {
+				e.owner.waiting.addOperation(e.replica, func() bool { return e.tryPropose(expiry) }, e.finishScan)
 			}
 		}
 	})
@@ -80,12 +80,12 @@ func (e *expiryScan) tryPropose(expiry *replica.RequestExpiry) bool {
 		e.finishScan(nil)
 		return true
 	}
-	if !r.canProposeControl() {
+	if !e.owner.availability.canProposeControl(r) {
 		return false
 	}
-	r.proposeCommand(&replica.Command{Kind: replica.CommandExpireRequests, Expiry: expiry}, 0, proposal{done: func(refusal *meta.Error) {
-		if refusal != nil || expiry.ScannedThrough != 0 {
-			e.finishScan(refusal)
+	e.owner.proposer.proposeCommand(r, &replica.Command{Kind: replica.CommandExpireRequests, Expiry: expiry}, 0, proposal{done: func(requestErr *meta.Error) {
+		if requestErr != nil || expiry.ScannedThrough != 0 {
+			e.finishScan(requestErr)
 		} else {
 			e.startPage()
 		}

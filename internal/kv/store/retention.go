@@ -15,13 +15,18 @@ const (
 	idleTimeout = time.Minute
 )
 
-// retainer releases what is no longer needed: log entries and request records.
+// retainer releases what is no longer needed: the logs of idle replicas, and request records.
 // It visits only replicas that have been written. Its decisions are local, so only an expiryScan wakes an idle range.
 type retainer struct {
-	// logBytes is the size of all entries in memory.
-	logBytes int64
-	// retaining lists the replicas that keep applied entries, by the time at which they began to.
-	retaining []*localReplica
+	*environment
+	scheduler    *scheduler
+	peers        *peerSet
+	availability *availability
+	storage      *storage
+	log          *logWriter
+	proposer     *proposer
+	waiting      *requestQueue
+
 	// visits is in order of dueAt.
 	visits      []maintenanceVisit
 	expiryScans scanQueue
@@ -35,65 +40,63 @@ type maintenanceVisit struct {
 }
 
 // resumeMaintenance is scheduleMaintenance for state that came from disk or from a snapshot.
-func (r *localReplica) resumeMaintenance() {
+func (re *retainer) resumeMaintenance(r *localReplica) {
 	if r.hasRecords() {
-		r.scheduleMaintenance()
+		re.scheduleMaintenance(r)
 	}
 }
 
 // scheduleMaintenance follows each write.
-func (r *localReplica) scheduleMaintenance() {
+func (re *retainer) scheduleMaintenance(r *localReplica) {
 	if r.isMaintained {
 		return
 	}
-	s := r.store
 	r.isMaintained = true
-	interval := min(s.config.RequestRetention/4, idleTimeout/2)
-	s.retention.visits = append(s.retention.visits, maintenanceVisit{replica: r, dueAt: s.now.Add(max(interval, time.Millisecond))})
+	interval := min(re.config.RequestRetention/4, idleTimeout/2)
+	re.visits = append(re.visits, maintenanceVisit{replica: r, dueAt: re.now.Add(max(interval, time.Millisecond))})
 }
 
 // watchSplitHalves releases the retry records of replicas as they expire. A split copies them all, and under
 // ascending keys the left half gets no further write, so a copy per split would wait for the next visit.
-func (s *Store) watchSplitHalves(halves ...*localReplica) {
+func (re *retainer) watchSplitHalves(halves ...*localReplica) {
 	for _, r := range halves {
-		s.retention.splitHalves = append(s.retention.splitHalves, maintenanceVisit{replica: r, dueAt: s.now.Add(meta.MaxNonceLifetime)})
+		re.splitHalves = append(re.splitHalves, maintenanceVisit{replica: r, dueAt: re.now.Add(meta.MaxNonceLifetime)})
 	}
 }
 
-func (s *Store) runMaintenance() {
-	retention := &s.retention
-	retention.splitHalves = slices.DeleteFunc(retention.splitHalves, func(visit maintenanceVisit) bool {
+func (re *retainer) runMaintenance() {
+	re.splitHalves = slices.DeleteFunc(re.splitHalves, func(visit maintenanceVisit) bool {
 		r := visit.replica
-		if r.isDestroyed || !r.isInstalled() {
+		if r.isDestroyed() || !r.isInstalled() {
 			return true
 		}
 		r.machine.Retries.ReleaseExpired(r.getClosed())
-		return r.machine.Retries.IsEmpty() || s.now > visit.dueAt
+		return r.machine.Retries.IsEmpty() || re.now > visit.dueAt
 	})
-	for count := 0; count < maxMaintenanceVisits && len(retention.visits) > 0 && retention.visits[0].dueAt <= s.now; count++ {
-		r := retention.visits[0].replica
-		retention.visits[0], retention.visits = maintenanceVisit{}, retention.visits[1:]
-		if !r.isDestroyed {
-			r.runMaintenanceVisit()
+	for count := 0; count < maxMaintenanceVisits && len(re.visits) > 0 && re.visits[0].dueAt <= re.now; count++ {
+		r := re.visits[0].replica
+		re.visits[0], re.visits = maintenanceVisit{}, re.visits[1:]
+		if !r.isDestroyed() {
+			re.runMaintenanceVisit(r)
 		}
 	}
 }
 
-func (r *localReplica) runMaintenanceVisit() {
+func (re *retainer) runMaintenanceVisit(r *localReplica) {
 	if r.isIdle() {
 		// A node that is down would need a snapshot of the whole range instead of the few entries of a takeover.
-		if r.store.peers.areAllLive(r.state.Descriptor) {
+		if re.peers.areAllLive(r.state.Descriptor) {
 			r.group.Log.Compact(r.state.AppliedIndex)
 		}
-		r.requestReconcile()
+		re.scheduler.requestReconcile(r)
 	}
 	r.machine.Retries.ReleaseExpired(r.getClosed())
 	if r.machine.Retries.IsEmpty() && len(r.savedRequests.chunks) > 0 {
-		r.markDirty()
+		re.log.markDirty(r)
 	}
-	r.expireRequests()
+	re.expireRequests(r)
 	if r.isMaintained = false; r.hasRecords() || !r.isIdle() {
-		r.scheduleMaintenance()
+		re.scheduleMaintenance(r)
 	}
 }
 

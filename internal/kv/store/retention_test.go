@@ -16,14 +16,14 @@ func TestSplitHalvesReleaseRetryRecordsAtTheirExpiration(t *testing.T) {
 	s.deps.Cluster = &lookupRecorder{}
 	left := s.replicas.getReplica(1)
 	write := replica.StampedWrite{Write: meta.Write{Key: []byte("a"), Nonce: 1, Expiration: expiration}, Timestamp: 1}
-	commitCommand(t, left, replica.Command{Kind: replica.CommandWrite, Writes: []replica.StampedWrite{write}})
-	commitCommand(t, left, replica.Command{Kind: replica.CommandSplit, Split: replica.Split{Key: []byte("g"), RightID: rightID, Timestamp: 2}})
+	commitCommand(t, s, left, replica.Command{Kind: replica.CommandWrite, Writes: []replica.StampedWrite{write}})
+	commitCommand(t, s, left, replica.Command{Kind: replica.CommandSplit, Split: replica.Split{Key: []byte("g"), RightID: rightID, Timestamp: 2}})
 	right := s.replicas.getReplica(rightID)
 	update := closedts.Update{Epoch: 1, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: left.state.AppliedIndex}, {RangeID: rightID, Index: right.state.AppliedIndex}}}
 	for _, closed := range []hlc.Timestamp{expiration - 1, expiration} {
 		update.Sequence, update.Closed = update.Sequence+1, closed
-		s.receiveUpdate(s.peers.getPeer(2), &update)
-		s.runMaintenance()
+		s.closing.receiveUpdate(s.peers.getPeer(2), &update)
+		s.retention.runMaintenance()
 		for _, r := range []*localReplica{left, right} {
 			if isReleased, isExpected := r.machine.Retries.IsEmpty(), closed == expiration; isReleased != isExpected || r.getClosed() != closed {
 				t.Errorf("range %d has closed %d and released its record: %t, expected %d and %t", r.getRangeID(), r.getClosed(), isReleased, closed, isExpected)

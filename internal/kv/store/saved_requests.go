@@ -2,12 +2,10 @@ package store
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -31,16 +29,16 @@ type savedChunk struct {
 	endOffset int
 }
 
-func (r *localReplica) saveRequests() {
-	local, saved, retries := r.store.local, &r.savedRequests, &r.machine.Retries
+func (st *storage) saveRequests(r *localReplica) {
+	local, saved, retries := st.local, &r.savedRequests, &r.machine.Retries
 	retries.ReleaseExpired(r.state.LastWrite)
-	r.deleteSavedChunks(retries.GetStartOffset())
+	st.deleteSavedChunks(r, retries.GetStartOffset())
 	offset, endOffset := retries.GetStartOffset(), retries.GetEndOffset()
 	if count := len(saved.chunks); count > 0 {
 		offset = saved.chunks[count-1].endOffset
 	}
 	if offset < endOffset {
-		r.store.saveEncoded(makeRequestsKey(r.getRangeID(), r.state.LastWrite), func(buffer []byte) []byte { return r.machine.AppendRecords(buffer, offset) })
+		st.saveEncoded(makeRequestsKey(r.getRangeID(), r.state.LastWrite), func(buffer []byte) []byte { return r.machine.AppendRecords(buffer, offset) })
 		saved.chunks = append(saved.chunks, savedChunk{lastWrite: r.state.LastWrite, endOffset: endOffset})
 	}
 	if saved.state != r.machine.Requests {
@@ -53,37 +51,19 @@ func (r *localReplica) saveRequests() {
 	}
 }
 
-func (r *localReplica) deleteSavedChunks(endOffset int) {
+func (st *storage) deleteSavedChunks(r *localReplica, endOffset int) {
 	saved := &r.savedRequests
 	for len(saved.chunks) > 0 && saved.chunks[0].endOffset <= endOffset {
-		r.store.local.deleteKey(makeRequestsKey(r.getRangeID(), saved.chunks[0].lastWrite))
+		st.local.deleteKey(makeRequestsKey(r.getRangeID(), saved.chunks[0].lastWrite))
 		saved.chunks = slices.Delete(saved.chunks, 0, 1)
 	}
 }
 
 // deleteSavedRequests precedes the replacement or the destruction of the machine.
-func (r *localReplica) deleteSavedRequests() {
-	r.deleteSavedChunks(r.machine.Retries.GetEndOffset())
+func (st *storage) deleteSavedRequests(r *localReplica) {
+	st.deleteSavedChunks(r, r.machine.Retries.GetEndOffset())
 	if r.savedRequests.state != (replica.RequestState{}) {
-		r.store.local.deleteKey(makeRequestsKey(r.getRangeID(), requestStateTimestamp))
+		st.local.deleteKey(makeRequestsKey(r.getRangeID(), requestStateTimestamp))
 	}
 	r.savedRequests = savedRequests{}
-}
-
-func (s *Store) loadRequests(key, value []byte) error {
-	if len(key) != len(makeRequestsKey(0, 0)) {
-		return wire.ErrMalformed
-	}
-	rangeID, lastWrite := meta.RangeID(binary.BigEndian.Uint64(key[1:])), hlc.Timestamp(binary.BigEndian.Uint64(key[9:]))
-	r := s.replicas.getReplica(rangeID)
-	if r == nil {
-		return fmt.Errorf("range %d has no replica", rangeID)
-	}
-	err := r.machine.LoadRecords(value)
-	if saved := &r.savedRequests; lastWrite == requestStateTimestamp {
-		saved.state = r.machine.Requests
-	} else {
-		saved.chunks = append(saved.chunks, savedChunk{lastWrite: lastWrite, endOffset: r.machine.Retries.GetEndOffset()})
-	}
-	return err
 }

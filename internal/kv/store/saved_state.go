@@ -63,17 +63,17 @@ func appendReplica(buffer []byte, id meta.ReplicaID, hardState raftpb.HardState,
 }
 
 // saveState adds the applied state to the checkpoint that is about to be sealed.
-func (r *localReplica) saveState() {
-	r.store.saveEncoded(makeRangeKey(keyReplica, r.getRangeID()), func(buffer []byte) []byte {
+func (st *storage) saveState(r *localReplica) {
+	st.saveEncoded(makeRangeKey(keyReplica, r.getRangeID()), func(buffer []byte) []byte {
 		return appendReplica(buffer, r.group.GetID(), r.group.GetHardState(), r.state)
 	})
-	r.saveRequests()
+	st.saveRequests(r)
 }
 
-func (r *localReplica) deleteSavedState() {
-	local := r.store.local
-	r.deleteSavedRequests()
+func (st *storage) deleteSavedState(r *localReplica) {
+	local := st.local
+	st.deleteSavedRequests(r)
 	local.deleteKey(makeRangeKey(keyReplica, r.getRangeID()))
 	local.deleteKey(makeRangeKey(keyWatermark, r.getRangeID()))
-	r.store.tombstones.saveTombstone(local, r.getRangeID(), r.group.GetID())
+	st.tombstones.saveTombstone(local, r.getRangeID(), r.group.GetID())
 }

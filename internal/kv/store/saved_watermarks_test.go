@@ -13,10 +13,10 @@ func TestSavedWatermarkBelongsToOneReplica(t *testing.T) {
 	history.Raise(100)
 	for replicaID, expected := range map[meta.ReplicaID]hlc.Timestamp{1: 100, 7: 0} {
 		s := openFollowerStore(t)
-		s.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: replicaID, Watermark: history.Advance(0).Save()}}})
+		s.watermarks.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: replicaID, Watermark: history.Advance(0).Save()}}})
 		r := s.replicas.getReplica(1)
-		r.restoreWatermark()
-		r.publishView()
+		s.watermarks.restoreWatermark(r)
+		s.views.publishView(r)
 		if closed := r.getClosed(); closed != expected {
 			t.Errorf("the watermark of replica %d closes %d in replica 1, expected %d", replicaID, closed, expected)
 		}
@@ -29,11 +29,11 @@ func TestRestartedReplicaLeavesItsSavedStream(t *testing.T) {
 	var history closedts.History
 	stream := closedts.NewStream(closedts.StreamID{Sender: 2, Epoch: 1})
 	history.Follow(stream, 0, 0)
-	s.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: 1, Watermark: history.Advance(0).Save()}}})
+	s.watermarks.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: 1, Watermark: history.Advance(0).Save()}}})
 	r := s.replicas.getReplica(1)
-	r.restoreWatermark()
-	r.publishView()
-	s.logWatermarks(false)
+	s.watermarks.restoreWatermark(r)
+	s.views.publishView(r)
+	s.watermarks.logWatermarks(false)
 	if closed := r.loggedWatermark.value.Restore([]closedts.StreamTimestamp{{ID: stream.GetID(), Closed: 100}}); closed != 0 {
 		t.Errorf("the next restart would close %d from a stream that the replica does not follow, expected 0", closed)
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
@@ -19,22 +18,21 @@ type adoption struct {
 	ready *raftdriver.Ready
 }
 
-func (c *checkpointer) addAdoption(a adoption) {
-	a.replica.isAdopting, c.adoptions = true, append(c.adoptions, a)
+func (cp *checkpointer) addAdoption(a adoption) {
+	a.replica.phase, cp.adoptions = phaseAdopting, append(cp.adoptions, a)
 }
 
 // logAdoptions is step 1.
-func (c *checkpointer) logAdoptions() {
-	c.loggedAdoptionCount = len(c.adoptions)
-	for _, a := range c.adoptions {
-		a.replica.logSnapshot(a.snapshot)
+func (cp *checkpointer) logAdoptions() {
+	cp.loggedAdoptionCount = len(cp.adoptions)
+	for _, a := range cp.adoptions {
+		cp.log.logSnapshot(a.replica, a.snapshot)
 	}
 }
 
 // finishAdoptions runs steps 2 and 3 after the flush, and then calls done.
-func (s *Store) finishAdoptions(done func()) {
-	c := &s.checkpoints
-	adoptions := c.adoptions[:c.loggedAdoptionCount]
+func (cp *checkpointer) finishAdoptions(done func()) {
+	adoptions := cp.adoptions[:cp.loggedAdoptionCount]
 	if len(adoptions) == 0 {
 		done()
 		return
@@ -42,7 +40,7 @@ func (s *Store) finishAdoptions(done func()) {
 	for _, a := range adoptions {
 		a.snapshot.Stage.Seal()
 	}
-	s.runInBackground("adopting a snapshot", func() error {
+	cp.runInBackground("adopting a snapshot", func() error {
 		for _, a := range adoptions {
 			stage, state := a.snapshot.Stage, &a.snapshot.State
 			stage.NewUnversionedWriter().Set(addLocalPrefix(makeRangeKey(keyAdoption, state.Descriptor.RangeID)), wire.AppendInt(nil, state.AppliedIndex))
@@ -53,32 +51,9 @@ func (s *Store) finishAdoptions(done func()) {
 		return nil
 	}, func() {
 		for _, a := range adoptions {
-			a.replica.startInstallation(a.snapshot, a.ready)
+			cp.pipeline.startInstallation(a.replica, a.snapshot, a.ready)
 		}
-		c.adoptions = append([]adoption(nil), c.adoptions[len(adoptions):]...)
-		s.afterInstallation(done)
+		cp.adoptions = append([]adoption(nil), cp.adoptions[len(adoptions):]...)
+		cp.watermarks.afterInstallation(done)
 	})
-}
-
-// wasAdopted reports whether step 2 was reached for a snapshot in the log.
-func (s *Store) wasAdopted(sn *snapshot.Snapshot) bool {
-	var adoptedIndex meta.LogIndex
-	_, err := s.local.readValue(makeRangeKey(keyAdoption, sn.State.Descriptor.RangeID), func(decoder *wire.Decoder) {
-		adoptedIndex = wire.ReadInt[meta.LogIndex](decoder)
-	})
-	s.recordFatalError(err)
-	return adoptedIndex == sn.State.AppliedIndex
-}
-
-// publishStage is the part of installSnapshot that replaces the data. The stage has not cleared what the replica's missed splits gave away.
-func (r *localReplica) publishStage(sn *snapshot.Snapshot) {
-	s, span, previous := r.store, sn.State.Descriptor.Span, r.state.Descriptor.Span
-	if s.recordFatalError(s.pipeline.batch.InvalidateSpan(span)); sn.Stage != nil {
-		sn.Stage.Publish()
-	}
-	if !span.ContainsSpan(previous) {
-		s.recordFatalError(s.pipeline.batch.clearData(meta.Span{Start: span.End, End: previous.End}))
-	}
-	s.local.deleteKey(makeRangeKey(keyAdoption, r.getRangeID()))
-	r.isAdopting = false
 }

@@ -11,15 +11,27 @@ import (
 )
 
 // snapshotDestination implements snapshot.Destination.
-type snapshotDestination struct{ store *Store }
+type snapshotDestination struct {
+	*environment
+	replicas    *replicaIndex
+	health      *health
+	storage     *storage
+	watermarks  *watermarkSaver
+	roles       *roleTracker
+	splitter    *splitter
+	checks      *witnessChecks
+	lifecycle   *lifecycle
+	applier     *applier
+	pipeline    *pipeline
+	checkpoints *checkpointer
+}
 
-func (d snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
-	s := d.store
-	if !s.needsSnapshot(header) {
-		s.applySplitOf(header.State.Descriptor, header.From)
+func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
+	if !sd.needsSnapshot(header) {
+		sd.splitter.applySplitOf(header.State.Descriptor, header.From)
 		return 0, false
 	}
-	return s.replicas.getReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true
+	return sd.replicas.getReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true
 }
 
 // getIncrementStart returns the last write of r, which may be nil, if the versions above it lead to state. Otherwise it returns zero.
@@ -33,61 +45,60 @@ func (r *localReplica) getIncrementStart(state *replica.State) hlc.Timestamp {
 
 // needsSnapshot refuses a snapshot that overlaps another local replica: that one has yet to apply
 // a split, which will create the range, or to learn of its removal.
-func (s *Store) needsSnapshot(header *snapshot.Offer) bool {
+func (sd *snapshotDestination) needsSnapshot(header *snapshot.Offer) bool {
 	descriptor := header.State.Descriptor
 	member, isMember := descriptor.FindReplica(header.To)
-	if !isMember || member.NodeID != s.config.NodeID {
+	if !isMember || member.NodeID != sd.config.NodeID {
 		return false
 	}
-	r := s.replicas.getReplica(descriptor.RangeID)
+	r := sd.replicas.getReplica(descriptor.RangeID)
 	if r == nil {
-		return !s.health.isDiskLow && !s.replicas.overlapsOther(descriptor) && !s.wasDestroyed(descriptor.RangeID, header.To)
+		return !sd.health.isDiskLow && !sd.replicas.overlapsOther(descriptor) && !sd.storage.wasDestroyed(descriptor.RangeID, header.To)
 	}
-	return r.group.GetID() == header.To && r.isInstalled() && !r.isRemoved && !r.isAdopting && !r.isAwaitingWitnesses() &&
+	return r.group.GetID() == header.To && r.isInstalled() && !r.isRemoved() && !r.isAdopting() && !r.isAwaitingWitnesses() &&
 		header.LeaderTerm != 0 && header.State.AppliedIndex > r.state.AppliedIndex
 }
 
 // AcceptSnapshot hands a complete snapshot to Raft, or creates the replica from it.
 // It waits until the replica has no other work, so that the next Ready is Raft's answer, and nothing applies before the snapshot.
-func (d snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot.Offer, sn *snapshot.Snapshot) snapshot.Verdict {
-	s := d.store
-	if !s.needsSnapshot(header) {
+func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot.Offer, sn *snapshot.Snapshot) snapshot.Verdict {
+	if !sd.needsSnapshot(header) {
 		return snapshot.VerdictRefused
 	}
-	r := s.replicas.getReplica(sn.State.Descriptor.RangeID)
-	if r != nil && (r.isPersisting || r.group.HasReady()) {
+	r := sd.replicas.getReplica(sn.State.Descriptor.RangeID)
+	if r != nil && (r.isPersisting() || r.group.HasReady()) {
 		return snapshot.VerdictPostponed
 	} else if r != nil {
-		r.applyAllCommitted()
+		sd.applier.applyAllCommitted(r)
 	}
-	if !s.needsSnapshot(header) || sn.After != 0 && sn.After != r.getIncrementStart(&sn.State) {
+	if !sd.needsSnapshot(header) || sn.After != 0 && sn.After != r.getIncrementStart(&sn.State) {
 		return snapshot.VerdictRefused
 	}
 	sender := meta.Replica{NodeID: from, ID: header.From}
 	var ready *raftdriver.Ready
 	if r == nil {
-		r = s.addReplica(header.To, &replica.Machine{State: sn.State})
+		r = sd.lifecycle.addReplica(header.To, &replica.Machine{State: sn.State})
 		r.history.Raise(header.Closed)
-		r.checkCreatedReplica()
-	} else if ready = r.offerToRaft(sender, header); ready == nil {
+		sd.checks.checkCreatedReplica(r)
+	} else if ready = sd.offerToRaft(r, sender, header); ready == nil {
 		return snapshot.VerdictRefused
 	}
-	r.search.RecordLeader(sender, s.now)
-	if r.isPersisting = true; sn.IsStaged {
-		s.checkpoints.addAdoption(adoption{replica: r, snapshot: sn, ready: ready})
+	r.search.RecordLeader(sender, sd.now)
+	if r.phase = phasePersisting; sn.IsStaged {
+		sd.checkpoints.addAdoption(adoption{replica: r, snapshot: sn, ready: ready})
 	} else {
-		r.startInstallation(sn, ready)
+		sd.pipeline.startInstallation(r, sn, ready)
 	}
 	return snapshot.VerdictAccepted
 }
 
 // offerToRaft returns the Ready in which Raft restores the snapshot, or nil if it does not.
-func (r *localReplica) offerToRaft(sender meta.Replica, header *snapshot.Offer) *raftdriver.Ready {
+func (sd *snapshotDestination) offerToRaft(r *localReplica, sender meta.Replica, header *snapshot.Offer) *raftdriver.Ready {
 	r.recordSender(sender)
-	if r.applyLoggedSplit(header.State.ListSplitEntries(), header.From) {
+	if sd.splitter.applyLoggedSplit(r, header.State.ListSplitEntries(), header.From) {
 		return nil
 	}
-	r.stepMessage(&raftpb.Message{
+	sd.roles.stepMessage(r, &raftpb.Message{
 		Type: raftpb.MsgSnap, From: uint64(header.From), To: uint64(header.To), Term: uint64(header.LeaderTerm),
 		Snapshot: &raftpb.Snapshot{Metadata: raftdriver.DescribeSnapshot(&header.State), Data: []byte{0}},
 	})
@@ -96,27 +107,10 @@ func (r *localReplica) offerToRaft(sender meta.Replica, header *snapshot.Offer) 
 	}
 	ready := &raftdriver.Ready{}
 	if r.group.TakeReady(ready); ready.Snapshot == nil {
-		r.persistReady(ready, nil)
+		sd.pipeline.persistReady(r, ready, nil)
 		return nil
 	}
 	return ready
 }
 
-// startInstallation enters the pipeline. ready is nil if the snapshot creates the replica.
-func (r *localReplica) startInstallation(sn *snapshot.Snapshot, ready *raftdriver.Ready) {
-	if r.persistSnapshot(sn); ready != nil {
-		r.persistReady(ready, sn)
-	} else {
-		r.store.pipeline.open.readies = append(r.store.pipeline.open.readies, pendingReady{replica: r, snapshot: sn})
-	}
-}
-
-func (d snapshotDestination) AfterInstallation(done func()) { d.store.afterInstallation(done) }
-
-func (s *Store) afterInstallation(done func()) {
-	s.afterSync(func() {
-		// A new replica may replace the old one before the next heartbeat. Any sync that promotes it includes this record.
-		s.logWatermarks(false)
-		done()
-	})
-}
+func (sd *snapshotDestination) AfterInstallation(done func()) { sd.watermarks.afterInstallation(done) }

@@ -31,7 +31,7 @@ func TestFailedSenderLosesItsTransfersAtOnce(t *testing.T) {
 	sendOffers()
 	failed := s.peers.getPeer(sender)
 	failed.isLive = true
-	s.refreshPeer(failed)
+	s.detector.refreshPeer(failed)
 	if sendOffers(); destination.offerCount != 3 {
 		t.Errorf("%d offers were new, expected the first two and the second of node %d", destination.offerCount, sender)
 	}

@@ -12,112 +12,86 @@ import (
 // remeasureInterval is the pause, per Config.SplitBytes of its size, before a range that could not split is read and measured again.
 const remeasureInterval = 10 * time.Second
 
+// splitter proposes splits, and keeps a logged split from being lost.
+type splitter struct {
+	*environment
+	replicas     *replicaIndex
+	scheduler    *scheduler
+	health       *health
+	availability *availability
+	storage      *storage
+	outboxes     *outboxSet
+	proposer     *proposer
+	waiting      *requestQueue
+
+	measurements scanQueue
+	// lookups maps the right halves that pruneSplitRecords has asked the directory about to their left halves.
+	lookups map[meta.RangeID]meta.RangeID
+}
+
 // Split makes key the start of a range, and calls done once a majority has applied that.
 // It is safe for concurrent use.
 func (s *Store) Split(key []byte, done func(*meta.Error)) {
-	s.postToReplica(0, key, done, func(r *localReplica) { r.requestSplit(key, done) })
+	s.replicas.postToReplica(0, key, done, func(r *localReplica) { s.splitter.requestSplit(r, key, done) })
 }
 
-func (r *localReplica) requestSplit(key []byte, done func(*meta.Error)) {
-	r.addOperation(func() bool { return r.trySplit(key, done) }, done)
+func (sp *splitter) requestSplit(r *localReplica, key []byte, done func(*meta.Error)) {
+	sp.waiting.addOperation(r, func() bool { return sp.trySplit(r, key, done) }, done)
 }
 
-func (r *localReplica) trySplit(key []byte, done func(*meta.Error)) bool {
-	s, span := r.store, r.state.Descriptor.Span
+func (sp *splitter) trySplit(r *localReplica, key []byte, done func(*meta.Error)) bool {
+	span := r.state.Descriptor.Span
 	switch {
 	case !span.ContainsKey(key):
-		done(s.newMismatchError(r.state.GetInfo()))
+		done(sp.replicas.newMismatchError(r.state.GetInfo()))
 		return true
 	case bytes.Equal(key, span.Start):
 		done(nil)
 		return true
-	case !r.canProposeControl():
+	case !sp.availability.canProposeControl(r):
 		return false
 	}
-	timestamp, isStamped := s.clock.Next(r.state.GetWriteFloor(), s.health.liveness.Expiration)
+	timestamp, isStamped := sp.clock.Next(r.state.GetWriteFloor(), sp.health.liveness.Expiration)
 	if !isStamped {
 		return false
 	}
-	rightID, isAllocated := s.deps.Cluster.AllocateRangeID()
+	rightID, isAllocated := sp.deps.Cluster.AllocateRangeID()
 	if !isAllocated {
 		return false
 	}
-	s.counts.SplitCount++
+	sp.counts.SplitCount++
 	split := replica.Split{Key: key, RightID: rightID, Timestamp: timestamp}
-	r.proposeCommand(&replica.Command{Kind: replica.CommandSplit, Split: split}, 0, proposal{done: done})
+	sp.proposer.proposeCommand(r, &replica.Command{Kind: replica.CommandSplit, Split: split}, 0, proposal{done: done})
 	return true
 }
 
-// handleSplit creates the right half.
-func (r *localReplica) handleSplit(previous *meta.Descriptor, rightMachine *replica.Machine) {
-	s := r.store
-	if s.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID()) {
-		r.discardRightHalf(previous, rightMachine.State.Descriptor.Span)
-		return
-	}
-	right := s.addReplica(r.group.GetID(), rightMachine)
-	r.pruneSplitRecords()
-	right.markDirty()
-	s.commitBatch()
-	right.publishView()
-	r.publishView()
-
-	r.handleDescriptorChange(previous)
-	r.sampler = nil
-	right.scheduleMaintenance()
-	s.watchSplitHalves(r, right)
-	right.unmeasuredBytes = r.unmeasuredBytes
-	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
-		right.search.RecordLeader(holder, s.now)
-	}
-	r.checkRightHalf(right)
-	right.isSplitOff = true
-	right.requestReconcile()
-	r.publishToDirectory(r.state.GetInfo(), right.state.GetInfo())
-}
-
-// discardRightHalf applies a split whose right replica this node has already created from a snapshot and destroyed,
-// before a delayed snapshot from before the split created r. Creating that replica again would reset its log and its vote.
-func (r *localReplica) discardRightHalf(previous *meta.Descriptor, rightSpan meta.Span) {
-	s := r.store
-	r.restrictView(r.state.Descriptor, r.state.CollectionThreshold)
-	s.commitBatch()
-	s.recordFatalError(s.pipeline.batch.clearData(rightSpan))
-	s.commitBatch()
-	r.publishView()
-
-	r.handleDescriptorChange(previous)
-	r.sampler = nil
-	r.publishToDirectory(r.state.GetInfo())
-}
-
 // checkSize splits a range that has grown past the limit. Its size is only an estimate, so it is measured first.
-func (r *localReplica) checkSize() {
-	s, leader := r.store, r.leader
-	if r.state.SizeBytes <= s.config.SplitBytes || s.now < leader.measureAt {
+func (sp *splitter) checkSize(r *localReplica) {
+	leader := r.leader
+	if r.state.SizeBytes <= sp.config.SplitBytes || sp.now < leader.measureAt {
 		return
 	}
 	leader.measureAt = hlc.Never
-	r.measureSize(func(middleKey []byte, isCurrent bool) {
+	sp.measureSize(r, func(middleKey []byte, isCurrent bool) {
 		switch leader.measureAt = 0; {
 		case r.leader != leader:
 		case !isCurrent:
-			r.requestReconcile()
-		case r.state.SizeBytes > s.config.SplitBytes:
-			r.splitForSize(middleKey)
+			sp.scheduler.requestReconcile(r)
+		case r.state.SizeBytes > sp.config.SplitBytes:
+			sp.splitForSize(r, middleKey)
 		}
 	})
 }
 
 // measureSize corrects the estimate of the size, unless the descriptor changes meanwhile, and then calls done.
-func (r *localReplica) measureSize(done func(middleKey []byte, isCurrent bool)) {
-	s, descriptor := r.store, r.state.Descriptor
+func (sp *splitter) measureSize(r *localReplica, done func(middleKey []byte, isCurrent bool)) {
+	descriptor := r.state.Descriptor
 	r.unmeasuredBytes = 0
 	estimatedBytes := r.state.SizeBytes
-	s.load.measurements.addJob(s, func() func() {
-		sizeBytes, middleKey, err := measureData(s.data, s.requests, descriptor.Span)
+	sp.measurements.addJob(sp.environment, func() func() {
+		sizeBytes, middleKey, err := measureData(sp.storage.data, sp.storage.requests, descriptor.Span)
 		return func() {
-			if s.recordFatalError(err); err != nil {
+			if sp.recordFatalError(err); err != nil {
 				return
 			}
 			isCurrent := r.state.Descriptor == descriptor
@@ -131,26 +105,25 @@ func (r *localReplica) measureSize(done func(middleKey []byte, isCurrent bool)) 
 }
 
 // splitForSize takes a nil key for a range that holds the versions of a single key.
-func (r *localReplica) splitForSize(key []byte) {
-	s, leader := r.store, r.leader
+func (sp *splitter) splitForSize(r *localReplica, key []byte) {
+	leader := r.leader
 	if key == nil {
-		leader.measureAt = s.now.Add(remeasureInterval * time.Duration(r.state.SizeBytes/s.config.SplitBytes))
+		leader.measureAt = sp.now.Add(remeasureInterval * time.Duration(r.state.SizeBytes/sp.config.SplitBytes))
 		return
 	}
-	leader.measureAt = s.now.Add(remeasureInterval)
-	r.requestSplit(key, func(*meta.Error) {
+	leader.measureAt = sp.now.Add(remeasureInterval)
+	sp.requestSplit(r, key, func(*meta.Error) {
 		leader.measureAt = 0
-		r.wakeAfter(0)
+		sp.scheduler.wakeAfter(r, 0)
 	})
 }
 
 // splitForLoad acts on the suggestion of any replica. If it fails, the load will suggest it again.
-func (r *localReplica) splitForLoad(key []byte) {
-	s := r.store
+func (sp *splitter) splitForLoad(r *localReplica, key []byte) {
 	if r.leader == nil {
-		r.sendToNode(r.state.Lease.Holder.NodeID, &envelope{kind: envelopeSplitRequest, splitKey: key})
-	} else if s.now >= r.leader.loadSplitAt {
-		r.leader.loadSplitAt = s.now.Add(loadWindow)
-		r.requestSplit(key, func(*meta.Error) {})
+		sp.outboxes.sendToNode(r, r.state.Lease.Holder.NodeID, &envelope{kind: envelopeSplitRequest, splitKey: key})
+	} else if sp.now >= r.leader.loadSplitAt {
+		r.leader.loadSplitAt = sp.now.Add(loadWindow)
+		sp.requestSplit(r, key, func(*meta.Error) {})
 	}
 }

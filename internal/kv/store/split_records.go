@@ -10,15 +10,15 @@ import (
 // applySplitOf commits the logged split that has created the range of right, if this node has yet to apply it.
 // A RangeID is proposed once, so the range's existence proves that the entry is committed. Without that, two nodes
 // that each hold one half could refuse each other's snapshots forever, because the unsplit half overlaps the other.
-func (s *Store) applySplitOf(right *meta.Descriptor, informer meta.ReplicaID) {
-	r := s.replicas.findPreceding(right.Span.Start)
-	if r == nil || r.getRangeID() == right.RangeID || !r.isInstalled() || r.isRemoved {
+func (sp *splitter) applySplitOf(right *meta.Descriptor, informer meta.ReplicaID) {
+	r := sp.replicas.findPreceding(right.Span.Start)
+	if r == nil || r.getRangeID() == right.RangeID || !r.isInstalled() || r.isRemoved() {
 		return
 	}
 	var command replica.Command
 	for _, entry := range r.group.Log.GetEntriesAfter(r.state.AppliedIndex) {
 		if replica.DecodeEntry(&entry, &command) == nil && command.Kind == replica.CommandSplit && command.Split.RightID == right.RangeID {
-			r.applyLoggedSplit([]replica.EntryID{{Index: meta.LogIndex(entry.Index), Term: meta.Term(entry.Term)}}, informer)
+			sp.applyLoggedSplit(r, []replica.EntryID{{Index: meta.LogIndex(entry.Index), Term: meta.Term(entry.Term)}}, informer)
 			return
 		}
 	}
@@ -26,10 +26,10 @@ func (s *Store) applySplitOf(right *meta.Descriptor, informer meta.ReplicaID) {
 
 // applyLoggedSplit reports whether the log holds one of the splits, which informer has applied, unapplied, and if so commits it.
 // A snapshot or a removal would erase the entry, and with it one of the majority's copies of the right half.
-func (r *localReplica) applyLoggedSplit(splits []replica.EntryID, informer meta.ReplicaID) bool {
+func (sp *splitter) applyLoggedSplit(r *localReplica, splits []replica.EntryID, informer meta.ReplicaID) bool {
 	for _, split := range slices.Backward(splits) {
-		if !r.isAdopting && r.group.CommitEntry(split, informer) {
-			r.store.pipeline.enqueueReplica(r)
+		if !r.isAdopting() && r.group.CommitEntry(split, informer) {
+			sp.scheduler.enqueueReplica(r)
 			return true
 		}
 	}
@@ -39,22 +39,21 @@ func (r *localReplica) applyLoggedSplit(splits []replica.EntryID, informer meta.
 // pruneSplitRecords drops the records whose right half has applied an entry of its own, which a majority of its
 // voters holds. It asks the directory about a right half that has no local replica. It runs whenever the
 // records grow or are sent, so they cover only the ranges that were unconfirmed at that time.
-func (r *localReplica) pruneSplitRecords() {
-	s := r.store
+func (sp *splitter) pruneSplitRecords(r *localReplica) {
 	r.state.DropSplitRecords(func(split replica.SplitRecord) bool {
-		right := s.replicas.getReplica(split.RightID)
+		right := sp.replicas.getReplica(split.RightID)
 		if right == nil && split.RightID != 0 {
-			s.splitLookups[split.RightID] = r.getRangeID()
-			s.deps.Cluster.LookUpRange(split.RightID)
+			sp.lookups[split.RightID] = r.getRangeID()
+			sp.deps.Cluster.LookUpRange(split.RightID)
 		}
 		return right != nil && right.state.AppliedIndex > replica.InitialIndex
 	})
 }
 
 // finishSplitLookup takes the directory's answer to pruneSplitRecords, and ignores the entries of other ranges.
-func (s *Store) finishSplitLookup(right meta.RangeInfo) {
-	if left := s.replicas.getReplica(s.splitLookups[right.Descriptor.RangeID]); left != nil {
+func (sp *splitter) finishSplitLookup(right meta.RangeInfo) {
+	if left := sp.replicas.getReplica(sp.lookups[right.Descriptor.RangeID]); left != nil {
 		left.state.DropSplitRecords(func(split replica.SplitRecord) bool { return split.IsConfirmedBy(right) })
 	}
-	delete(s.splitLookups, right.Descriptor.RangeID)
+	delete(sp.lookups, right.Descriptor.RangeID)
 }

@@ -20,12 +20,12 @@ type lookupRecorder struct {
 
 func (c *lookupRecorder) LookUpRange(rangeID meta.RangeID) { c.rangeIDs = append(c.rangeIDs, rangeID) }
 
-func commitCommand(t *testing.T, r *localReplica, command replica.Command) {
+func commitCommand(t *testing.T, s *Store, r *localReplica, command replica.Command) {
 	t.Helper()
 	index := r.state.AppliedIndex + 1
 	testkit.RequireNoError(t, r.group.Append(raftpb.HardState{Term: 2}, []raftpb.Entry{{Index: uint64(index), Term: 2, Data: command.AppendTo(nil)}}))
-	r.applyThrough(index)
-	testkit.RequireNoError(t, r.store.err)
+	s.applier.applyThrough(r, index)
+	testkit.RequireNoError(t, s.err)
 }
 
 func TestSplitRecordLastsUntilItsRightHalfCommits(t *testing.T) {
@@ -46,14 +46,14 @@ func TestSplitRecordLastsUntilItsRightHalfCommits(t *testing.T) {
 	var moved meta.RangeInfo
 	for i := range splitCount {
 		split := replica.Split{Key: []byte{'a', byte(splitCount - i)}, RightID: meta.RangeID(firstRightID + i), Timestamp: hlc.Timestamp(i + 1)}
-		commitCommand(t, left, replica.Command{Kind: replica.CommandSplit, Split: split})
+		commitCommand(t, s, left, replica.Command{Kind: replica.CommandSplit, Split: split})
 		switch right := s.replicas.getReplica(split.RightID); split.RightID {
 		case firstRightID:
 		case movedID:
 			moved = right.state.GetInfo()
-			right.destroyReplica()
+			s.lifecycle.destroyReplica(right)
 		default:
-			commitCommand(t, right, replica.Command{Kind: replica.CommandWrite})
+			commitCommand(t, s, right, replica.Command{Kind: replica.CommandWrite})
 		}
 	}
 	const lastRightID = firstRightID + splitCount - 1
@@ -62,7 +62,7 @@ func TestSplitRecordLastsUntilItsRightHalfCommits(t *testing.T) {
 		t.Fatalf("the directory is asked about the ranges %v, expected only %d", cluster.rangeIDs, movedID)
 	}
 	s.HandleDirectoryEntry(moved)
-	left.pruneSplitRecords()
+	s.splitter.pruneSplitRecords(left)
 	requireRecords(firstRightID, movedID)
 	moved.Descriptor = moved.Descriptor.CloneNextGeneration()
 	s.HandleDirectoryEntry(moved)

@@ -45,7 +45,7 @@ func openFollowerStore(t *testing.T) *Store {
 			Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: holder, ID: 2}, {NodeID: 3, ID: 3}},
 		}})
 		state.Lease.Holder = lease.Holder{NodeID: holder, Epoch: 1}
-		s.addReplica(1, &replica.Machine{State: state}).publishView()
+		s.views.publishView(s.lifecycle.addReplica(1, &replica.Machine{State: state}))
 	}
 	return s
 }
@@ -60,7 +60,7 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 		{lease.Holder{NodeID: 3, Epoch: 1}, 0},
 	} {
 		s := openFollowerStore(t)
-		s.receiveUpdate(s.peers.getPeer(test.sender.NodeID), &closedts.Update{
+		s.closing.receiveUpdate(s.peers.getPeer(test.sender.NodeID), &closedts.Update{
 			Epoch: test.sender.Epoch, Sequence: 1, Closed: 100, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: replica.InitialIndex}},
 		})
 		if closed := s.replicas.getReplica(1).getClosed(); closed != test.expected {
@@ -70,14 +70,15 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 }
 
 func TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds(t *testing.T) {
-	r := openFollowerStore(t).replicas.getReplica(1)
-	r.isPersisting = true
-	r.markRemoved()
-	var refusal *meta.Error
-	r.addOperation(func() bool { return false }, func(err *meta.Error) { refusal = err })
-	r.processQueued()
-	if refusal == nil || refusal.Code != meta.CodeNotLeaseholder || r.isDestroyed {
-		t.Errorf("refusal is %v and isDestroyed is %t, expected %v and false", refusal, r.isDestroyed, meta.CodeNotLeaseholder)
+	s := openFollowerStore(t)
+	r := s.replicas.getReplica(1)
+	r.phase = phasePersisting
+	s.scheduler.markRemoved(r)
+	var requestErr *meta.Error
+	s.waiting.addOperation(r, func() bool { return false }, func(err *meta.Error) { requestErr = err })
+	s.pipeline.processQueued(r)
+	if requestErr == nil || requestErr.Code != meta.CodeNotLeaseholder || r.isDestroyed() {
+		t.Errorf("the error is %v and isDestroyed is %t, expected %v and false", requestErr, r.isDestroyed(), meta.CodeNotLeaseholder)
 	}
 }
 
@@ -85,8 +86,8 @@ func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 	s := openFollowerStore(t)
 	failed := s.peers.getPeer(4)
 	failed.isLive = true
-	s.refreshPeer(failed)
-	if queue := s.pipeline.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {
+	s.detector.refreshPeer(failed)
+	if queue := s.scheduler.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {
 		t.Errorf("%d replicas are woken, expected only that of range 2", len(queue))
 	}
 }
@@ -103,7 +104,7 @@ func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
 		right := *left.state.Descriptor
 		right.RangeID, right.Span.Start = offeredID, split.Split.Key
 		offer := snapshot.Offer{From: 3, To: 1, State: replica.NewState(meta.RangeInfo{Descriptor: &right})}
-		if _, isNeeded := (snapshotDestination{s}).ReviewOffer(&offer); isNeeded {
+		if _, isNeeded := s.destination.ReviewOffer(&offer); isNeeded {
 			t.Fatal("the overlapping snapshot is accepted")
 		}
 		var actual meta.LogIndex
@@ -132,8 +133,8 @@ func TestPendingReadsAreBounded(t *testing.T) {
 	s.admission.updateLimit(s.now, admittedCount*requestOverheadBytes)
 	refusedCount := 0
 	for range readCount {
-		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, refusal *meta.Error) {
-			if refusal.Code == meta.CodeOverloaded {
+		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, requestErr *meta.Error) {
+			if requestErr.Code == meta.CodeOverloaded {
 				refusedCount++
 			}
 		})
@@ -147,16 +148,16 @@ func TestUnservedReplicasSleepUntilTheNodeCanLead(t *testing.T) {
 	s := openFollowerStore(t)
 	r := s.replicas.getReplica(1)
 	s.now = s.now.Add(time.Hour)
-	s.timers.startWheel(s.now)
-	r.seekLeader()
+	s.scheduler.startWheel(s.now)
+	s.elector.seekLeader(r)
 	s.now, s.health.couldLead, r.wakeTick = s.now.Add(time.Minute), true, 0
-	s.timers.startWheel(s.now)
-	r.seekLeader()
+	s.scheduler.startWheel(s.now)
+	s.elector.seekLeader(r)
 	if delay := r.wakeTick.getInstant().Sub(s.now); delay < election.MaxBackoff {
 		t.Errorf("the replica wakes after %v, expected at least %v", delay, election.MaxBackoff)
 	}
 	s.health.liveness.ValidUntil = s.now.Add(time.Second)
-	if s.resumeElections(); !r.needsReconcile {
+	if s.elector.resumeElections(); !r.needsReconcile {
 		t.Error("the replica is not woken when the node can lead again")
 	}
 }

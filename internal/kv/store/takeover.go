@@ -19,6 +19,19 @@ const predecessorTimeout = 2500 * time.Millisecond
 // Ending its epoch would add a takeover of all its other leases to the load.
 const livePredecessorTimeout = 10 * time.Second
 
+// leaseManager acquires, settles and transfers the leases of the ranges that this node leads.
+type leaseManager struct {
+	*environment
+	replicas     *replicaIndex
+	scheduler    *scheduler
+	health       *health
+	peers        *peerSet
+	availability *availability
+	outboxes     *outboxSet
+	proposer     *proposer
+	roles        *roleTracker
+}
+
 // settlement collects the floors of one lease's predecessors.
 type settlement struct {
 	leaseSequence        meta.LeaseSequence
@@ -34,37 +47,40 @@ type floorReport struct {
 // acquireLease runs on a leader that does not hold the lease. If the holder is eligible, it gets the
 // leadership. Otherwise the leader takes the lease at once, without waiting for the holder's epoch to
 // end: it may then close timestamps, which keeps follower reads going, and writes once it has settled.
-func (r *localReplica) acquireLease() {
-	s, current := r.store, r.state.Lease
-	if holder := r.findEligibleFollower(current.Holder.NodeID); holder != nil && r.canResumeLease(s.peers.getPeer(holder.NodeID)) {
-		r.leader.handover = &handover{target: holder.Replica, deadline: s.now.Add(handoverTimeout)}
-		r.continueHandover()
+func (ls *leaseManager) acquireLease(r *localReplica) {
+	current := r.state.Lease
+	if holder := ls.peers.findEligibleFollower(r, current.Holder.NodeID); holder != nil && ls.canResumeLease(r, ls.peers.getPeer(holder.NodeID)) {
+		r.leader.handover = &handover{target: holder.Replica, deadline: ls.now.Add(handoverTimeout)}
+		ls.continueHandover(r)
 		return
 	}
-	if !s.canLead() {
-		r.wakeAfter(retransmitTimeout)
+	if !ls.health.canLead() {
+		ls.scheduler.wakeAfter(r, retransmitTimeout)
 		return
 	}
-	s.counts.TakeoverCount++
-	r.proposeLease(current.TakeOver(s.getHolder(), r.getFloor), nil)
+	ls.counts.TakeoverCount++
+	ls.proposeLease(r, current.TakeOver(ls.health.getHolder(), ls.newFloorFunc(r)), nil)
 }
 
 // canResumeLease reports whether holder could soon serve under the applied lease. One that has just returned from a pause
 // first reads all the messages that it has missed, and nothing would be closed meanwhile.
-func (r *localReplica) canResumeLease(holder *peer) bool {
+func (ls *leaseManager) canResumeLease(r *localReplica, holder *peer) bool {
 	current := r.state.Lease
-	return holder.stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.hasFailedRecently(r.store.now)
+	return holder.stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.hasFailedRecently(ls.now)
 }
 
-func (r *localReplica) proposeLease(next lease.Lease, done func(*meta.Error)) {
-	r.proposeCommand(&replica.Command{Kind: replica.CommandLease, Lease: next}, 0, proposal{done: done})
+func (ls *leaseManager) proposeLease(r *localReplica, next lease.Lease, done func(*meta.Error)) {
+	ls.proposer.proposeCommand(r, &replica.Command{Kind: replica.CommandLease, Lease: next}, 0, proposal{done: done})
+}
+
+func (ls *leaseManager) newFloorFunc(r *localReplica) lease.FloorFunc {
+	return func(former lease.Holder) (hlc.Timestamp, bool) { return ls.getFloor(r, former) }
 }
 
 // getFloor is a lease.FloorFunc for the applied lease.
-func (r *localReplica) getFloor(former lease.Holder) (hlc.Timestamp, bool) {
-	s := r.store
-	if former == s.getHolder() {
-		return s.clock.GetHighWater(), true
+func (ls *leaseManager) getFloor(r *localReplica, former lease.Holder) (hlc.Timestamp, bool) {
+	if former == ls.health.getHolder() {
+		return ls.clock.GetHighWater(), true
 	}
 	if settlement := r.leader.settlement; settlement != nil && settlement.leaseSequence == r.state.Lease.Sequence {
 		for _, report := range settlement.reports {
@@ -73,57 +89,57 @@ func (r *localReplica) getFloor(former lease.Holder) (hlc.Timestamp, bool) {
 			}
 		}
 	}
-	record, _ := s.deps.Cluster.GetNode(former.NodeID)
+	record, _ := ls.deps.Cluster.GetNode(former.NodeID)
 	return lease.GetEndedFloor(record, former.Epoch)
 }
 
 // settleLease replaces the lease with one that has no predecessors, once all their floors are known.
-func (r *localReplica) settleLease() {
-	s, current := r.store, r.state.Lease
+func (ls *leaseManager) settleLease(r *localReplica) {
+	current := r.state.Lease
 	if r.leader.settlement == nil || r.leader.settlement.leaseSequence != current.Sequence {
-		r.leader.settlement = &settlement{leaseSequence: current.Sequence, startedAt: s.now}
+		r.leader.settlement = &settlement{leaseSequence: current.Sequence, startedAt: ls.now}
 	}
-	next, settlement := current.TakeOver(current.Holder, r.getFloor), r.leader.settlement
+	next, settlement := current.TakeOver(current.Holder, ls.newFloorFunc(r)), r.leader.settlement
 	if next.IsSettled() {
-		r.proposeLease(next, nil)
+		ls.proposeLease(r, next, nil)
 		return
 	}
-	if s.now >= settlement.requestAt {
-		settlement.requestAt = s.now.Add(retransmitTimeout)
+	if ls.now >= settlement.requestAt {
+		settlement.requestAt = ls.now.Add(retransmitTimeout)
 		for _, predecessor := range next.Predecessors {
 			timeout := predecessorTimeout
-			if s.peers.isLive(predecessor.NodeID) {
+			if ls.peers.isLive(predecessor.NodeID) {
 				timeout = livePredecessorTimeout
-				r.sendToNode(predecessor.NodeID, &envelope{kind: envelopeFloorRequest})
+				ls.outboxes.sendToNode(r, predecessor.NodeID, &envelope{kind: envelopeFloorRequest})
 			} else {
-				r.requestRelayedFloor(predecessor)
+				ls.requestRelayedFloor(r, predecessor)
 			}
-			if s.now.Sub(settlement.startedAt) > timeout && s.hasLiveQuorum(r.state.Descriptor) {
-				s.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)
+			if ls.now.Sub(settlement.startedAt) > timeout && ls.peers.hasLiveQuorum(r.state.Descriptor) {
+				ls.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)
 			}
 		}
 	}
-	s.timers.scheduleWake(r, settlement.requestAt)
+	ls.scheduler.scheduleWake(r, settlement.requestAt)
 }
 
 // reportFloor lets the holder settle without waiting for this node's epoch to end. Having applied a
 // lease that replaces its own, this node can make no further promise under the old one.
-func (r *localReplica) reportFloor() {
-	s, current := r.store, r.state.Lease
-	if slices.Contains(current.Predecessors, s.getHolder()) {
-		r.sendToNode(current.Holder.NodeID, &envelope{
-			kind: envelopeFloor, leaseSequence: current.Sequence, epoch: s.getHolder().Epoch, floor: s.clock.GetHighWater(),
+func (ls *leaseManager) reportFloor(r *localReplica) {
+	current := r.state.Lease
+	if slices.Contains(current.Predecessors, ls.health.getHolder()) {
+		ls.outboxes.sendToNode(r, current.Holder.NodeID, &envelope{
+			kind: envelopeFloor, leaseSequence: current.Sequence, epoch: ls.health.getHolder().Epoch, floor: ls.clock.GetHighWater(),
 		})
 	}
 }
 
-func (r *localReplica) handleFloor(sender meta.Replica, e *envelope) {
+func (ls *leaseManager) handleFloor(r *localReplica, sender meta.Replica, e *envelope) {
 	if r.leader == nil || r.leader.settlement == nil || r.leader.settlement.leaseSequence != e.leaseSequence {
 		return
 	}
 	settlement, holder := r.leader.settlement, lease.Holder{NodeID: sender.NodeID, Epoch: e.epoch}
 	if !slices.ContainsFunc(settlement.reports, func(report floorReport) bool { return report.holder == holder }) {
 		settlement.reports = append(settlement.reports, floorReport{holder: holder, floor: e.floor})
-		r.requestReconcile()
+		ls.scheduler.requestReconcile(r)
 	}
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/election"
 )
@@ -71,14 +69,9 @@ func (w *timerWheel) getNext(limit hlc.Instant) hlc.Instant {
 func (w *timerWheel) visitScheduled(visit func(*localReplica)) {
 	for t := w.current + 1; t < w.current+wheelSize; t++ {
 		for _, r := range w.slots[t%wheelSize] {
-			if r.wakeTick == t && !r.isDestroyed {
+			if r.wakeTick == t && !r.isDestroyed() {
 				visit(r)
 			}
 		}
 	}
-}
-
-// wakeAfter makes the replica reconcile within delay.
-func (r *localReplica) wakeAfter(delay time.Duration) {
-	r.store.timers.scheduleWake(r, r.store.now.Add(delay))
 }

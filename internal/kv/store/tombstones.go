@@ -26,6 +26,6 @@ func (t tombstones) saveTombstone(local localKeys, rangeID meta.RangeID, replica
 }
 
 // wasDestroyed reports whether this node has destroyed the given replica, or a later one of its range.
-func (s *Store) wasDestroyed(rangeID meta.RangeID, replicaID meta.ReplicaID) bool {
-	return replicaID <= s.tombstones[rangeID]
+func (st *storage) wasDestroyed(rangeID meta.RangeID, replicaID meta.ReplicaID) bool {
+	return replicaID <= st.tombstones[rangeID]
 }

@@ -8,6 +8,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 )
 
+// viewPublisher shows the applied state of replicas to readers and to the directory.
+type viewPublisher struct {
+	*environment
+	replicas   *replicaIndex
+	health     *health
+	peers      *peerSet
+	watermarks *watermarkSaver
+}
+
 // view is everything that a read needs to know about a replica, in three adjacent cache lines. Storage holds every
 // version in span from threshold up to the closed timestamp. Only that timestamp changes; all else needs a new view.
 type view struct {
@@ -33,39 +42,39 @@ func (r *localReplica) newView(info meta.RangeInfo, threshold hlc.Timestamp, clo
 }
 
 // replaceView makes next, which may be nil, the replica's view.
-func (r *localReplica) replaceView(next *view) {
+func (vp *viewPublisher) replaceView(r *localReplica, next *view) {
 	old := r.view.Swap(next)
-	r.store.replicas.setView(r, next)
+	vp.replicas.setView(r, next)
 	if old != nil {
 		old.isReplaced.Store(true)
 	}
 }
 
 // publishView lets readers use the applied state, all of which must be committed to storage.
-func (r *localReplica) publishView() {
-	if r.store.err != nil {
+func (vp *viewPublisher) publishView(r *localReplica) {
+	if vp.err != nil {
 		return
 	}
 	old := r.view.Load()
 	if old == nil || old.info.LeaseSequence != r.state.Lease.Sequence {
-		r.followLeaseholder()
+		vp.followLeaseholder(r)
 	}
 	r.history.Raise(r.state.LastWrite)
 	info, closed := r.state.GetInfo(), r.history.Advance(r.state.AppliedIndex)
 	if old = r.view.Load(); old == nil || old.info != info || old.threshold != r.state.CollectionThreshold {
-		r.replaceView(r.newView(info, r.state.CollectionThreshold, closed))
-		r.markWatermarkChanged()
+		vp.replaceView(r, r.newView(info, r.state.CollectionThreshold, closed))
+		vp.watermarks.markWatermarkChanged(r)
 	} else if old.closed.Store(closed) {
-		r.markWatermarkChanged()
+		vp.watermarks.markWatermarkChanged(r)
 	}
 }
 
 // restrictView announces that data is about to be deleted. It must precede the commit that deletes it.
-func (r *localReplica) restrictView(descriptor *meta.Descriptor, threshold hlc.Timestamp) {
+func (vp *viewPublisher) restrictView(r *localReplica, descriptor *meta.Descriptor, threshold hlc.Timestamp) {
 	if old := r.view.Load(); old != nil {
 		info := old.info
 		info.Descriptor = descriptor
-		r.replaceView(r.newView(info, threshold, old.closed.Load()))
+		vp.replaceView(r, r.newView(info, threshold, old.closed.Load()))
 	}
 }
 
@@ -91,4 +100,32 @@ func (r *localReplica) loadView() (*view, hlc.Timestamp) {
 func (r *localReplica) getClosed() hlc.Timestamp {
 	_, closed := r.loadView()
 	return closed
+}
+
+// publishOnServing reports the changes that an earlier leader may have failed to report, and that this
+// replica may know only from a snapshot. The directory already holds the first lease of a new cluster's range.
+func (vp *viewPublisher) publishOnServing(r *localReplica) {
+	if r.state.Lease.Sequence > 1 || r.state.Descriptor.Generation > 1 {
+		vp.publishToDirectory(r, r.state.GetInfo())
+	}
+}
+
+// publishToDirectory reports a change, on the leader and the holder. If both fail first, publishOnServing reports it.
+func (vp *viewPublisher) publishToDirectory(r *localReplica, ranges ...meta.RangeInfo) {
+	if vp.health.isVerified() && (r.leader != nil || r.state.Lease.Holder == vp.health.getHolder()) {
+		for _, info := range ranges {
+			vp.deps.Cluster.PublishRange(info)
+		}
+	}
+}
+
+// followLeaseholder takes the replica's promises from the stream of the node and epoch that its
+// applied lease names. Promises from any other sender wait on their stream until their lease applies.
+func (vp *viewPublisher) followLeaseholder(r *localReplica) {
+	holder := r.state.Lease.Holder
+	p := vp.peers.getPeer(holder.NodeID)
+	if p == nil || p.stream == nil || p.stream.GetEpoch() != holder.Epoch {
+		p = nil
+	}
+	r.followPeer(p)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -17,14 +18,23 @@ const maxNewSpanCount = 1024
 // witnessChecks tracks the replicas that may have forgotten a vote or an acknowledgement; see package witness.
 // After a restart those are all recovered replicas, and also the ones that the lost part of the log may have created.
 type witnessChecks struct {
-	// startEpoch is the first epoch of this process. It orders the processes of a node.
-	startEpoch meta.Epoch
-	// replicas are those with a check.
-	replicas map[meta.RangeID]*localReplica
+	*environment
+	replicas   *replicaIndex
+	scheduler  *scheduler
+	health     *health
+	exclusions *exclusions
+	peers      *peerSet
+	storage    *storage
+	log        *logWriter
+	outboxes   *outboxSet
+	roles      *roleTracker
+	// handleEnvelope takes the envelope that a check has deferred.
+	handleEnvelope func(r *localReplica, sender meta.Replica, e *envelope)
+
+	// checked holds the replicas that have a check.
+	checked map[meta.RangeID]*localReplica
 	// newSpans were split off in splits that this process has missed, so no earlier one had their replicas.
 	newSpans []newSpan
-	// isOverdue means that a voter has been waiting for longer than PeerTimeout.
-	isOverdue bool
 }
 
 type newSpan struct {
@@ -53,51 +63,50 @@ type witnessCheck struct {
 }
 
 // startWitnessChecks runs at the first epoch of the process.
-func (s *Store) startWitnessChecks() {
-	s.checks.startEpoch, s.checks.replicas = s.health.liveness.Epoch, map[meta.RangeID]*localReplica{}
-	s.excludeAbsentNodes()
-	s.replicas.visitAll(func(r *localReplica) { r.startCheck(true) })
+func (wc *witnessChecks) startWitnessChecks() {
+	wc.health.startEpoch, wc.checked = wc.health.liveness.Epoch, map[meta.RangeID]*localReplica{}
+	wc.exclusions.excludeAbsentNodes()
+	wc.replicas.visitAll(func(r *localReplica) { wc.startCheck(r, true) })
 }
 
-func (r *localReplica) startCheck(isRecovered bool) {
-	s := r.store
-	if s.checks.startEpoch <= 1 {
+func (wc *witnessChecks) startCheck(r *localReplica, isRecovered bool) {
+	if wc.health.startEpoch <= 1 {
 		return // No earlier process had an epoch, so none took part in Raft.
 	}
 	term, _ := r.group.GetRole()
-	r.check = &witnessCheck{floor: witness.NewFloor(term), applied: r.state.Descriptor, isRecovered: isRecovered, startedAt: s.now}
-	s.checks.replicas[r.getRangeID()] = r
-	r.addCheckedDescriptors(r.state.Descriptor, r.group.ListLoggedDescriptors())
-	r.requestReconcile()
+	r.check = &witnessCheck{floor: witness.NewFloor(term), applied: r.state.Descriptor, isRecovered: isRecovered, startedAt: wc.now}
+	wc.checked[r.getRangeID()] = r
+	wc.addCheckedDescriptors(r, r.state.Descriptor, r.group.ListLoggedDescriptors())
+	wc.scheduler.requestReconcile(r)
 }
 
-func (r *localReplica) endCheck() {
+func (wc *witnessChecks) endCheck(r *localReplica) {
 	r.check = nil
-	delete(r.store.checks.replicas, r.getRangeID())
+	delete(wc.checked, r.getRangeID())
 }
 
 // checkRightHalf takes the replica that a split of r has just created.
-func (r *localReplica) checkRightHalf(right *localReplica) {
+func (wc *witnessChecks) checkRightHalf(r *localReplica, right *localReplica) {
 	if r.check != nil {
-		right.startCheck(r.check.isRecovered)
+		wc.startCheck(right, r.check.isRecovered)
 	}
 }
 
 // recordMissedSplits takes the span of r before it installed a snapshot.
-func (r *localReplica) recordMissedSplits(previous meta.Span) {
-	c, end := &r.store.checks, r.state.Descriptor.Span.End
-	if c.startEpoch > 1 && r.check == nil && !slices.Equal(end, previous.End) {
-		c.newSpans = append(c.newSpans[max(len(c.newSpans)-maxNewSpanCount+1, 0):], newSpan{meta.Span{Start: end, End: previous.End}, r.group.GetID()})
+func (wc *witnessChecks) recordMissedSplits(r *localReplica, previous meta.Span) {
+	end := r.state.Descriptor.Span.End
+	if wc.health.startEpoch > 1 && r.check == nil && !slices.Equal(end, previous.End) {
+		wc.newSpans = append(wc.newSpans[max(len(wc.newSpans)-maxNewSpanCount+1, 0):], newSpan{meta.Span{Start: end, End: previous.End}, r.group.GetID()})
 	}
 }
 
 // checkCreatedReplica runs on a replica that a snapshot creates.
-func (r *localReplica) checkCreatedReplica() {
-	isNew := slices.ContainsFunc(r.store.checks.newSpans, func(split newSpan) bool {
+func (wc *witnessChecks) checkCreatedReplica(r *localReplica) {
+	isNew := slices.ContainsFunc(wc.newSpans, func(split newSpan) bool {
 		return split.replicaID == r.group.GetID() && split.span.ContainsKey(r.state.Descriptor.Span.Start)
 	})
 	if !isNew {
-		r.startCheck(false)
+		wc.startCheck(r, false)
 	}
 }
 
@@ -109,7 +118,7 @@ func (r *localReplica) isBehindWitness() bool {
 	return r.check != nil && len(r.check.floor.ListAhead(r.group.GetLastPosition())) > 0
 }
 
-func (r *localReplica) addCheckedDescriptors(applied *meta.Descriptor, logged []*meta.Descriptor) {
+func (wc *witnessChecks) addCheckedDescriptors(r *localReplica, applied *meta.Descriptor, logged []*meta.Descriptor) {
 	c := r.check
 	if applied != nil && applied.Generation > c.applied.Generation {
 		c.applied, c.requestedAt = applied, 0
@@ -124,7 +133,7 @@ func (r *localReplica) addCheckedDescriptors(applied *meta.Descriptor, logged []
 	}
 	c.logged = slices.DeleteFunc(c.logged, func(descriptor *meta.Descriptor) bool { return descriptor.Generation <= c.applied.Generation })
 	if !c.isRecovered && c.mayVote(r.group.GetID()) {
-		r.store.withdrawExclusions()
+		wc.withdrawExclusions()
 	}
 }
 
@@ -146,13 +155,13 @@ func (c *witnessCheck) mayVote(id meta.ReplicaID) bool {
 }
 
 // listWitnesses returns the other voters, apart from those that evidence or an operator has ruled out.
-func (r *localReplica) listWitnesses() (witnesses []meta.Replica) {
-	s, c := r.store, r.check
+func (wc *witnessChecks) listWitnesses(r *localReplica) (witnesses []meta.Replica) {
+	c := r.check
 	add := func(member meta.Replica) {
-		record, isKnown := s.deps.Cluster.GetNode(member.NodeID)
-		isRuledOut := isKnown && !record.CanBeWitness() || c.isRecovered && s.exclusions.wasExcluded(member.NodeID)
+		record, isKnown := wc.deps.Cluster.GetNode(member.NodeID)
+		isRuledOut := isKnown && !record.CanBeWitness() || c.isRecovered && wc.exclusions.wasExcluded(member.NodeID)
 		isListed := slices.ContainsFunc(witnesses, func(other meta.Replica) bool { return other.NodeID == member.NodeID })
-		if !member.IsLearner && member.NodeID != s.config.NodeID && !isRuledOut && !isListed {
+		if !member.IsLearner && member.NodeID != wc.config.NodeID && !isRuledOut && !isListed {
 			witnesses = append(witnesses, member)
 		}
 	}
@@ -163,7 +172,7 @@ func (r *localReplica) listWitnesses() (witnesses []meta.Replica) {
 	}
 	// A sole voter adds other voters alone, so any node may have become one.
 	if own, _ := c.applied.FindReplica(r.group.GetID()); c.applied.CountVoters() == 1 && !own.IsLearner {
-		for record, isKnown := s.deps.Cluster.GetNode(1); isKnown; record, isKnown = s.deps.Cluster.GetNode(record.ID + 1) {
+		for record, isKnown := wc.deps.Cluster.GetNode(1); isKnown; record, isKnown = wc.deps.Cluster.GetNode(record.ID + 1) {
 			add(meta.Replica{NodeID: record.ID, ID: math.MaxUint64})
 		}
 	}
@@ -190,93 +199,93 @@ func (r *localReplica) listAwaited(witnesses []meta.Replica) (awaited []meta.Nod
 }
 
 // advanceCheck reports whether the replica may take part in Raft.
-func (r *localReplica) advanceCheck() bool {
+func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 	c := r.check
-	r.addCheckedDescriptors(r.state.Descriptor, nil)
-	witnesses := r.listWitnesses()
+	wc.addCheckedDescriptors(r, r.state.Descriptor, nil)
+	witnesses := wc.listWitnesses(r)
 	c.floor.RemoveReports(func(nodeID meta.NodeID) bool {
 		return !slices.ContainsFunc(witnesses, func(member meta.Replica) bool { return member.NodeID == nodeID })
 	})
 	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool { return !c.isVoter(nodeID) && c.applied.CountVoters() > 1 })
 	if !c.hasPassed {
 		if len(r.listAwaited(witnesses)) > 0 {
-			r.requestReports(witnesses)
+			wc.requestReports(r, witnesses)
 			return false
 		}
-		r.passCheck()
+		wc.passCheck(r)
 	}
 	r.group.EnterTerm(c.floor.GetTerm())
-	r.observeRole()
+	wc.roles.observeRole(r)
 	if c.floor.IsReached(&r.group) {
-		r.endCheck()
-	} else if r.wakeAfter(retransmitTimeout); r.isBehindWitness() {
-		r.requestReports(witnesses) // A witness that has restarted may have lost the unsynced end of its log.
+		wc.endCheck(r)
+	} else if wc.scheduler.wakeAfter(r, retransmitTimeout); r.isBehindWitness() {
+		wc.requestReports(r, witnesses) // A witness that has restarted may have lost the unsynced end of its log.
 	}
 	return true
 }
 
-func (r *localReplica) passCheck() {
+func (wc *witnessChecks) passCheck(r *localReplica) {
 	c := r.check
 	c.hasPassed = true
 	r.group.EnterTerm(c.floor.GetTerm())
 	if !c.isRecovered && r.search.Leader.ID != 0 {
-		r.sendToReplica(r.search.Leader, &envelope{kind: envelopeApplied})
+		wc.outboxes.sendToReplica(r, r.search.Leader, &envelope{kind: envelopeApplied})
 	}
-	if sender := c.deferredSender.NodeID; c.deferred != nil && !r.store.exclusions.isExcluded(sender) && r.store.peers.getPeer(sender).startEpoch == c.deferredStartEpoch {
-		r.handleEnvelope(c.deferredSender, c.deferred)
+	if sender := c.deferredSender.NodeID; c.deferred != nil && !wc.exclusions.isExcluded(sender) && wc.peers.getPeer(sender).startEpoch == c.deferredStartEpoch {
+		wc.handleEnvelope(r, c.deferredSender, c.deferred)
 	}
 	c.deferred = nil
 }
 
 // requestReports asks with a growing interval, and at once when a witness has returned.
-func (r *localReplica) requestReports(witnesses []meta.Replica) {
-	s, c := r.store, r.check
+func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replica) {
+	c := r.check
 	hasReturned := slices.ContainsFunc(witnesses, func(member meta.Replica) bool {
-		return !c.floor.HasReport(member.NodeID) && s.peers.isLive(member.NodeID) && s.peers.getPeer(member.NodeID).liveSince > c.requestedAt
+		return !c.floor.HasReport(member.NodeID) && wc.peers.isLive(member.NodeID) && wc.peers.getPeer(member.NodeID).liveSince > c.requestedAt
 	})
 	if c.requestedAt == 0 || hasReturned {
 		c.retryInterval = 0
 	}
-	if s.now.Sub(c.requestedAt) >= c.retryInterval {
-		c.requestedAt, c.retryInterval = s.now, min(max(2*c.retryInterval, retransmitTimeout), election.MaxBackoff)
+	if wc.now.Sub(c.requestedAt) >= c.retryInterval {
+		c.requestedAt, c.retryInterval = wc.now, min(max(2*c.retryInterval, retransmitTimeout), election.MaxBackoff)
 		for _, member := range witnesses {
-			r.requestReport(member)
+			wc.requestReport(r, member)
 		}
-		if c.retryInterval == election.MaxBackoff && s.canLead() {
-			s.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
+		if c.retryInterval == election.MaxBackoff && wc.health.canLead() {
+			wc.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
 		}
 	}
-	s.timers.scheduleWake(r, c.requestedAt.Add(c.retryInterval))
+	wc.scheduler.scheduleWake(r, c.requestedAt.Add(c.retryInterval))
 }
 
 // handleCheckedDescriptor takes a descriptor that some replica has applied.
-func (r *localReplica) handleCheckedDescriptor(applied *meta.Descriptor) {
+func (wc *witnessChecks) handleCheckedDescriptor(r *localReplica, applied *meta.Descriptor) {
 	if r.check != nil {
-		r.addCheckedDescriptors(applied, nil)
-		r.requestReconcile()
+		wc.addCheckedDescriptors(r, applied, nil)
+		wc.scheduler.requestReconcile(r)
 	}
 }
 
 // admitEnvelope reports whether a replica with a check may handle e now.
-func (r *localReplica) admitEnvelope(sender meta.Replica, e *envelope) bool {
+func (wc *witnessChecks) admitEnvelope(r *localReplica, sender meta.Replica, e *envelope) bool {
 	c := r.check
 	if c.hasPassed {
 		return e.kind != envelopeRaft || !c.floor.IsForbiddenVote(&e.message, &r.group)
 	}
 	if !c.isVoter(sender.NodeID) {
-		r.requestReport(sender) // It may be the only one left that knows the newer voters.
+		wc.requestReport(r, sender) // It may be the only one left that knows the newer voters.
 	}
 	if e.kind == envelopeRaft {
 		deferred := *e
 		deferred.message.Entries = slices.Clone(e.message.Entries)
-		c.deferred, c.deferredSender, c.deferredStartEpoch = &deferred, sender, r.store.peers.getPeer(sender.NodeID).startEpoch
+		c.deferred, c.deferredSender, c.deferredStartEpoch = &deferred, sender, wc.peers.getPeer(sender.NodeID).startEpoch
 	}
 	return e.kind == envelopeRemoved
 }
 
 // hasVoterCheck reports whether a replica that may be a voter has a check for which isMatch holds.
-func (c *witnessChecks) hasVoterCheck(isMatch func(*witnessCheck) bool) bool {
-	for _, r := range c.replicas {
+func (wc *witnessChecks) hasVoterCheck(isMatch func(*witnessCheck) bool) bool {
+	for _, r := range wc.checked {
 		if isMatch(r.check) && r.check.mayVote(r.group.GetID()) {
 			return true
 		}
@@ -285,21 +294,46 @@ func (c *witnessChecks) hasVoterCheck(isMatch func(*witnessCheck) bool) bool {
 }
 
 // updateWitnessChecks runs once per interval.
-func (s *Store) updateWitnessChecks() {
-	s.checks.isOverdue = s.checks.hasVoterCheck(func(c *witnessCheck) bool { return !c.hasPassed && s.now.Sub(c.startedAt) > s.config.PeerTimeout })
-	s.updateExclusions()
+func (wc *witnessChecks) updateWitnessChecks() {
+	wc.health.hasOverdueCheck = wc.hasVoterCheck(func(c *witnessCheck) bool { return !c.hasPassed && wc.now.Sub(c.startedAt) > wc.config.PeerTimeout })
+	wc.updateExclusions()
 }
 
 // listAwaitedNodes returns the nodes without which some replica cannot vote or campaign, in ascending order.
 // It omits the round trip that the check of a new replica takes.
-func (s *Store) listAwaitedNodes() (nodeIDs []meta.NodeID) {
-	for _, r := range s.checks.replicas {
+func (wc *witnessChecks) listAwaitedNodes() (nodeIDs []meta.NodeID) {
+	for _, r := range wc.checked {
 		if c := r.check; c.hasPassed {
-			nodeIDs = append(nodeIDs, slices.DeleteFunc(c.floor.ListAhead(r.group.GetLastPosition()), s.peers.isLive)...)
-		} else if c.isRecovered || s.now.Sub(c.startedAt) > s.config.PeerTimeout {
-			nodeIDs = append(nodeIDs, r.listAwaited(r.listWitnesses())...)
+			nodeIDs = append(nodeIDs, slices.DeleteFunc(c.floor.ListAhead(r.group.GetLastPosition()), wc.peers.isLive)...)
+		} else if c.isRecovered || wc.now.Sub(c.startedAt) > wc.config.PeerTimeout {
+			nodeIDs = append(nodeIDs, r.listAwaited(wc.listWitnesses(r))...)
 		}
 	}
 	slices.Sort(nodeIDs)
 	return slices.Compact(nodeIDs)
+}
+
+// updateExclusions excludes the silent peers whose epoch has ended. The record must wait for the checks of all voters,
+// because it claims that the log holds whatever the excluded nodes have witnessed.
+func (wc *witnessChecks) updateExclusions() {
+	if !wc.health.isVerified() {
+		return
+	}
+	for _, p := range wc.peers.all {
+		if record, isKnown := wc.deps.Cluster.GetNode(p.id); isKnown && len(p.replicas) > 0 && !wc.peers.hasRecentUpdate(p) {
+			wc.exclusions.excludeIfAbsent(record)
+		}
+	}
+	if !maps.Equal(wc.exclusions.current, wc.exclusions.logged) && !wc.hasVoterCheck(func(*witnessCheck) bool { return true }) {
+		wc.exclusions.logged = maps.Clone(wc.exclusions.current)
+		wc.log.logExclusions()
+	}
+}
+
+// withdrawExclusions precedes the record of a voter that the logged exclusions say nothing about.
+func (wc *witnessChecks) withdrawExclusions() {
+	if len(wc.exclusions.logged) > 0 {
+		wc.exclusions.logged = nil
+		wc.log.logExclusions()
+	}
 }

@@ -43,32 +43,27 @@ func decodeWitnessMessage(decoder *wire.Decoder) *witnessMessage {
 	return m
 }
 
-// canExchange reports whether an envelope may pass between this node and another, in either direction.
-func (s *Store) canExchange(nodeID meta.NodeID, kind envelopeKind) bool {
-	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || s.health.isVerified() && !s.exclusions.isExcluded(nodeID)
-}
-
-func (r *localReplica) requestReport(to meta.Replica) {
-	r.sendToReplica(to, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{
-		startEpoch: r.store.checks.startEpoch, generation: r.check.applied.Generation, report: witness.Report{Applied: r.group.GetAppliedPosition()},
+func (wc *witnessChecks) requestReport(r *localReplica, to meta.Replica) {
+	wc.outboxes.sendToReplica(r, to, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{
+		startEpoch: wc.health.startEpoch, generation: r.check.applied.Generation, report: witness.Report{Applied: r.group.GetAppliedPosition()},
 	}})
 }
 
 // commitReportedChange does for a witness envelope what commitLoggedChange does for a pre-vote, which a replica that is behind
 // does not send. The replica with the longest log may not know yet that it votes.
-func (r *localReplica) commitReportedChange(e *envelope) {
-	if applied := e.witness.report.Applied; r.store.health.isVerified() && r.isInstalled() && !r.isRemoved && r.group.HasPendingConfigChange() {
+func (wc *witnessChecks) commitReportedChange(r *localReplica, e *envelope) {
+	if applied := e.witness.report.Applied; wc.health.isVerified() && r.isInstalled() && !r.isRemoved() && r.group.HasPendingConfigChange() {
 		r.group.CommitEntry(replica.EntryID{Index: applied.Index, Term: applied.Term}, e.from)
-		r.store.pipeline.enqueueReplica(r)
+		wc.scheduler.enqueueReplica(r)
 	}
 }
 
 // answerWitnessRequest reports on r, the local replica of the range or nil. It needs no epoch and no check of its own,
 // so nodes that restart together do not wait for each other.
-func (s *Store) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
+func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
 	answer := &witnessMessage{startEpoch: e.witness.startEpoch}
 	switch {
-	case r == nil && s.wasDestroyed(e.rangeID, e.to):
+	case r == nil && wc.storage.wasDestroyed(e.rangeID, e.to):
 		return // Its log is gone. The requester must learn which replicas have succeeded it.
 	case r == nil:
 	case !r.isInstalled() || r.search.Leader.NodeID == requester.NodeID && r.group.HasReady():
@@ -79,19 +74,19 @@ func (s *Store) answerWitnessRequest(requester meta.Replica, r *localReplica, e 
 			answer.applied = r.state.Descriptor
 		}
 		if r.state.Descriptor.HasRemoved(requester.ID) {
-			r.sendRemovalNotice(requester)
+			wc.outboxes.sendRemovalNotice(r, requester)
 		}
-		r.commitReportedChange(e)
+		wc.commitReportedChange(r, e)
 	}
-	s.sendEnvelope(requester.NodeID, &envelope{kind: envelopeWitnessReport, rangeID: e.rangeID, from: e.to, to: e.from, witness: answer})
+	wc.outboxes.sendEnvelope(requester.NodeID, &envelope{kind: envelopeWitnessReport, rangeID: e.rangeID, from: e.to, to: e.from, witness: answer})
 }
 
-func (r *localReplica) handleWitnessReport(sender meta.NodeID, e *envelope) {
-	if r.check == nil || e.to != r.group.GetID() || e.witness.startEpoch != r.store.checks.startEpoch {
+func (wc *witnessChecks) handleWitnessReport(r *localReplica, sender meta.NodeID, e *envelope) {
+	if r.check == nil || e.to != r.group.GetID() || e.witness.startEpoch != wc.health.startEpoch {
 		return
 	}
-	r.addCheckedDescriptors(e.witness.applied, e.witness.logged)
+	wc.addCheckedDescriptors(r, e.witness.applied, e.witness.logged)
 	r.check.floor.AddReport(sender, e.witness.report, &r.group)
-	r.commitReportedChange(e)
-	r.requestReconcile()
+	wc.commitReportedChange(r, e)
+	wc.scheduler.requestReconcile(r)
 }

@@ -2,7 +2,7 @@ package store
 
 import (
 	"bytes"
-	"time"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -17,6 +17,27 @@ const (
 	encodedWriteOverheadBytes = 58
 )
 
+// writer takes admitted writes to their replicas, stamps them and proposes them.
+type writer struct {
+	*environment
+	replicas     *replicaIndex
+	scheduler    *scheduler
+	health       *health
+	peers        *peerSet
+	availability *availability
+	results      *writeResults
+	proposer     *proposer
+	waiting      *requestQueue
+	load         *loadMeter
+	mover        *replicaMover
+	flow         *flowControl
+
+	command replica.Command
+	_       cacheLinePadding
+	inbox   writeInbox
+	_       cacheLinePadding
+}
+
 // pendingWrite is an admitted write that has not been answered.
 type pendingWrite struct {
 	write      *meta.Write
@@ -28,32 +49,27 @@ type pendingWrite struct {
 	result replica.Result
 }
 
-func (w *pendingWrite) finishWrite(s *Store, timestamp hlc.Timestamp, refusal *meta.Error) {
-	s.pipeline.results.addResult(writeResult{done: w.done, timestamp: timestamp, refusal: refusal}, w.sizeBytes)
-}
-
 // Write proposes a write, and calls done once a majority has synced and applied it, or it has failed.
 // It is safe for concurrent use. done must not block, and write must not change until done is called.
 // If rangeID is zero, the range is that of the key.
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	sizeBytes := int64(len(write.Key) + len(write.Value) + requestOverheadBytes)
 	if !s.admission.reserveBytes(sizeBytes) {
-		done(0, s.newOverloadedError())
+		done(0, s.admission.newOverloadedError())
 		return
 	}
 	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic(), sizeBytes: sizeBytes}
-	if s.inbox.addWrite(addressedWrite{rangeID: rangeID, pendingWrite: pending}) {
-		s.postPacedTask(s.distributeWrites)
+	if s.writer.inbox.addWrite(addressedWrite{rangeID: rangeID, pendingWrite: pending}) {
+		s.pacer.postPacedTask(s.writer.distributeWrites)
 	}
 }
 
 // proposeWrites stamps writes and appends them to the log in one step, and returns those that must wait.
-func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
-	s := r.store
-	if len(writes) == 0 || !r.isWritable() {
+func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendingWrite {
+	if len(writes) == 0 || !wt.availability.isWritable(r) {
 		return writes
 	}
-	command := &s.pipeline.command
+	command := &wt.command
 	*command = replica.Command{Kind: replica.CommandWrite, Writes: command.Writes[:0]}
 	stampedCount, consumedCount, entryBytes := 0, 0, 0
 	var admittedBytes int64
@@ -62,9 +78,9 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 			prefetchWrites(writes[consumedCount:min(consumedCount+prefetch.GroupSize, len(writes))])
 		}
 		pending := writes[consumedCount]
-		timestamp, refusal := r.stampWrite(pending.write)
-		if refusal != nil {
-			pending.finishWrite(s, 0, refusal)
+		timestamp, requestErr := wt.stampWrite(r, pending.write)
+		if requestErr != nil {
+			wt.results.finishWrite(&pending, 0, requestErr)
 			continue
 		}
 		if timestamp == 0 {
@@ -75,15 +91,15 @@ func (r *localReplica) proposeWrites(writes []pendingWrite) []pendingWrite {
 		admittedBytes += pending.sizeBytes
 		writes[stampedCount] = pending
 		stampedCount++
-		r.countLeaseholderRequest()
-		r.sampleLoad(pending.write.Key, writeLoadUnits)
-		if s.faults.HoldDuration > 0 && bytes.Equal(pending.write.Key, s.faults.HoldKey) {
-			r.heldUntil = s.now.Add(s.faults.HoldDuration)
+		wt.load.countLeaseholderRequest(r)
+		wt.load.sampleLoad(r, pending.write.Key, writeLoadUnits)
+		if wt.faults.HoldDuration > 0 && bytes.Equal(pending.write.Key, wt.faults.HoldKey) {
+			r.heldUntil = wt.now.Add(wt.faults.HoldDuration)
 		}
 	}
 	if stampedCount > 0 {
-		r.proposeCommand(command, entryBytes, proposal{writes: s.pipeline.freeWrites.appendTo(nil, writes[:stampedCount]...)})
-		r.recordInflightEntry(admittedBytes)
+		wt.proposer.proposeCommand(r, command, entryBytes, proposal{writes: wt.proposer.freeWrites.appendTo(nil, writes[:stampedCount]...)})
+		wt.flow.recordInflightEntry(r, admittedBytes)
 	}
 	return writes[consumedCount:]
 }
@@ -99,26 +115,25 @@ func prefetchWrites(writes []pendingWrite) {
 	}
 }
 
-// stampWrite returns the write's timestamp, a refusal, or neither if the write must wait for the clock.
-func (r *localReplica) stampWrite(write *meta.Write) (hlc.Timestamp, *meta.Error) {
-	s := r.store
+// stampWrite returns the write's timestamp, an error, or neither if the write must wait for the clock.
+func (wt *writer) stampWrite(r *localReplica, write *meta.Write) (hlc.Timestamp, *meta.Error) {
 	if !r.state.Descriptor.Span.ContainsKey(write.Key) {
-		return 0, s.newMismatchError(r.state.GetInfo())
+		return 0, wt.replicas.newMismatchError(r.state.GetInfo())
 	}
-	if refusal := r.checkCapacity(write); refusal != nil {
-		return 0, refusal
+	if requestErr := wt.checkCapacity(r, write); requestErr != nil {
+		return 0, requestErr
 	}
 	floor := r.state.GetWriteFloor()
 	if write.MinTimestamp > floor+1 {
-		if floor = write.MinTimestamp - 1; s.clock.IsBeyondBound(floor) {
-			return 0, s.newBeyondBoundError("min_timestamp", write.MinTimestamp)
+		if floor = write.MinTimestamp - 1; wt.clock.IsBeyondBound(floor) {
+			return 0, wt.newBeyondBoundError("min_timestamp", write.MinTimestamp)
 		}
 	}
 	// Another leaseholder has committed at that timestamp, so it need not be within this node's clock bound.
-	if previous := write.PreviousCommit; previous > floor && !s.clock.Advance(previous, s.health.liveness.Expiration) {
-		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", s.config.NodeID, previous)
+	if previous := write.PreviousCommit; previous > floor && !wt.clock.Advance(previous, wt.health.liveness.Expiration) {
+		return 0, meta.NewError(meta.CodeUnavailable, "the liveness of node %d ends before the sender's previous commit at %d", wt.config.NodeID, previous)
 	}
-	timestamp, isStamped := s.clock.Next(floor, s.health.liveness.Expiration)
+	timestamp, isStamped := wt.clock.Next(floor, wt.health.liveness.Expiration)
 	if !isStamped {
 		return 0, nil
 	}
@@ -126,46 +141,58 @@ func (r *localReplica) stampWrite(write *meta.Write) (hlc.Timestamp, *meta.Error
 }
 
 // checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
-func (r *localReplica) checkCapacity(write *meta.Write) *meta.Error {
-	s := r.store
-	if s.isEngineBehind() {
-		return meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", s.config.NodeID)
+func (wt *writer) checkCapacity(r *localReplica, write *meta.Write) *meta.Error {
+	if wt.flow.isEngineBehind() {
+		return meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", wt.config.NodeID)
 	}
 	if write.IsDelete {
 		return nil
 	}
 	for _, member := range r.state.Descriptor.Replicas {
-		p := s.peers.getPeer(member.NodeID)
-		if p.isLive && p.status.isDiskLow || p == s.peers.self && s.health.isDiskLow {
+		p := wt.peers.getPeer(member.NodeID)
+		if p.isLive && p.status.isDiskLow || p == wt.peers.self && wt.health.isDiskLow {
 			return meta.NewError(meta.CodeOverloaded, "node %d, a replica of range %d, is low on disk space", p.id, r.getRangeID())
 		}
 	}
 	return nil
 }
 
-// answerWrite translates the result of an applied write. latency is that of the oldest write of its entry,
-// because the newest may have arrived just before its range's turn, and would hide a queue.
-func (r *localReplica) answerWrite(pending *pendingWrite, latency time.Duration) {
-	s, result := r.store, pending.result
-	s.admission.recordAcknowledgement(pending.sizeBytes, latency)
-	var refusal *meta.Error
-	switch result.Outcome {
-	case replica.OutcomeCommitted:
-		pending.finishWrite(s, result.Timestamp, nil)
+// serveWaiting starts the requests that can start, and fails those that have waited too long.
+func (wt *writer) serveWaiting(r *localReplica) {
+	waiting := r.waiting
+	if waiting == nil {
 		return
-	case replica.OutcomeConditionFailed:
-		refusal = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Timestamp, pending.write.IfTimestamp)
-		refusal.Timestamp = result.Timestamp
-	case replica.OutcomeAboveMaxTimestamp:
-		refusal = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
-		refusal.Timestamp = result.Timestamp
-	case replica.OutcomeRequestIDExpired:
-		refusal = meta.NewError(meta.CodeRequestIDExpired, "request_id is a UUIDv7 from %s, and the results of those up to %s have expired",
-			pending.write.RequestID.IssuedAt.Time().Format(time.RFC3339), result.Timestamp.Time().Format(time.RFC3339))
-	case replica.OutcomeOutsideRange:
-		refusal = s.newMismatchError(r.state.GetInfo())
-	case replica.OutcomeLeaseChanged:
-		refusal = r.newNotLeaseholderError()
 	}
-	pending.finishWrite(s, 0, refusal)
+	if !wt.availability.expectsToServe(r) {
+		wt.waiting.failWaiting(r, wt.newNotLeaseholderError(r))
+		return
+	}
+	now := wt.now
+	isExpired := func(since hlc.Instant) bool { return now.Sub(since) >= waitTimeout || wt.availability.mayBeReplaced(r) }
+	waiting.operations = slices.DeleteFunc(waiting.operations, func(o operation) bool {
+		isDone := o.try()
+		if !isDone && isExpired(o.addedAt) {
+			o.fail(wt.availability.newUnavailableError(r))
+			return true
+		}
+		return isDone
+	})
+	switch {
+	case len(waiting.writes) == 0:
+	case wt.flow.throttleWrites(r):
+		waiting.throttledAt = now
+	case !wt.availability.isRedundantEnough(r):
+		wt.mover.requestGrowth(r)
+	case !r.isPersisting() && now >= r.heldUntil: // While a Ready is in the pipeline, writes collect into one entry.
+		waiting.writes = wt.proposeWrites(r, waiting.writes)
+	}
+	for len(waiting.writes) > 0 && isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt)) {
+		wt.results.finishWrite(&waiting.writes[0], 0, wt.availability.newUnavailableError(r))
+		waiting.writes = waiting.writes[1:]
+	}
+	if len(waiting.writes) == 0 && len(waiting.operations) == 0 {
+		wt.waiting.releaseWaiting(r)
+	} else {
+		wt.scheduler.wakeAfter(r, 2*tickInterval)
+	}
 }

@@ -46,23 +46,23 @@ func (b *writeInbox) takeWrites() (writes []addressedWrite, hasMore bool) {
 }
 
 // distributeWrites queues the inbox's writes at their replicas.
-func (s *Store) distributeWrites() {
-	writes, hasMore := s.inbox.takeWrites()
+func (wt *writer) distributeWrites() {
+	writes, hasMore := wt.inbox.takeWrites()
 	if hasMore {
-		s.postTask(s.distributeWrites)
+		wt.postTask(wt.distributeWrites)
 	}
 	getReplica := func(w *addressedWrite) *localReplica {
 		prefetch.LoadObject(w.write)
-		return s.replicas.getReplica(w.rangeID)
+		return wt.replicas.getReplica(w.rangeID)
 	}
 	for w := range visitPrefetched(writes, partDescriptor|partLeadership, getReplica) {
 		prefetch.LoadSlice(w.write.Key)
 		prefetch.LoadSlice(w.write.Value)
-		if r := s.findReplica(w.rangeID, w.write.Key); r != nil {
-			waiting := r.getWaiting()
+		if r := wt.replicas.findReplica(w.rangeID, w.write.Key); r != nil {
+			waiting := wt.waiting.getWaiting(r)
 			waiting.writes = append(waiting.writes, w.pendingWrite)
 		} else {
-			w.finishWrite(s, 0, s.newNoReplicaError(w.rangeID))
+			wt.results.finishWrite(&w.pendingWrite, 0, wt.replicas.newNoReplicaError(w.rangeID))
 		}
 	}
 	clear(writes)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
@@ -11,41 +10,57 @@ const minBackgroundResults = 128
 
 // writeResults collects the answers of one stage of a pass. Delivered together, they take one wake-up and one socket write per connection.
 type writeResults struct {
-	results  []writeResult
+	*environment
+	admission *admission
+
+	pending  []writeResult
 	admitted admittedBytes
 }
 
 type writeResult struct {
-	done      func(hlc.Timestamp, *meta.Error)
-	timestamp hlc.Timestamp
-	refusal   *meta.Error
+	done       func(hlc.Timestamp, *meta.Error)
+	timestamp  hlc.Timestamp
+	requestErr *meta.Error
 }
 
-func (w *writeResults) addResult(result writeResult, sizeBytes int64) {
-	w.results = append(w.results, result)
-	w.admitted.addRequest(sizeBytes)
+func (wr *writeResults) addResult(result writeResult, sizeBytes int64) {
+	wr.pending = append(wr.pending, result)
+	wr.admitted.addRequest(sizeBytes)
 }
 
-func (s *Store) deliverResults() { s.pipeline.results.deliverResults(&s.admission, s.deps.Executor) }
-
-func (w *writeResults) deliverResults(admission *admission, executor eventloop.Executor) {
-	results := w.results
+// deliverResults empties the list before it runs the callbacks, so that none runs again after another has panicked.
+func (wr *writeResults) deliverResults() {
+	results := wr.pending
 	if len(results) == 0 {
 		return
 	}
-	admission.releaseAll(w.admitted)
+	wr.admission.releaseAll(wr.admitted)
+	wr.pending, wr.admitted = nil, admittedBytes{}
 	if len(results) >= minBackgroundResults {
-		*w = writeResults{results: make([]writeResult, 0, len(results))}
-		executor.Go(func() { runCallbacks(results) })
+		wr.pending = make([]writeResult, 0, len(results))
+		wr.deps.Executor.Go(func() { runCallbacks(results) })
 		return
 	}
 	runCallbacks(results)
 	clear(results)
-	*w = writeResults{results: results[:0]}
+	wr.pending = results[:0]
 }
 
 func runCallbacks(results []writeResult) {
 	for _, result := range results {
-		result.done(result.timestamp, result.refusal)
+		result.done(result.timestamp, result.requestErr)
 	}
+}
+
+func (wr *writeResults) failProposal(p *proposal, requestErr *meta.Error) {
+	for i := range p.writes {
+		wr.finishWrite(&p.writes[i], 0, requestErr)
+	}
+	if p.done != nil {
+		p.done(requestErr)
+	}
+}
+
+func (wr *writeResults) finishWrite(w *pendingWrite, timestamp hlc.Timestamp, requestErr *meta.Error) {
+	wr.addResult(writeResult{done: w.done, timestamp: timestamp, requestErr: requestErr}, w.sizeBytes)
 }

@@ -13,7 +13,7 @@ var clientMutations = []Mutation{
 	newMutation("Waiting writes starve the follower reads of their connection", inPackage("server/dataservice", "TestWaitingWritesLeaveMemoryForFollowerReads"),
 		newEdit("base/budget/reservation.go", "Reservation{share: s, class: classWaiting}", "Reservation{share: s}")),
 	newMutation("Large writes starve small ones in the store", inPackage("kv/store", "TestLargeRequestsLeaveAPartOfTheLimitToSmallOnes"),
-		newEdit("kv/store/admission.go", "pendingBytes-a.largeBytes.Load()", "pendingBytes")),
+		newEdit("kv/store/admission.go", "pendingBytes-ad.largeBytes.Load()", "pendingBytes")),
 	newMutation("A gRPC message is buffered before it is admitted", inPackage("net/inlinegrpc", "TestMessageIsRefusedByItsLengthAndTheConnectionContinues"),
 		newEdit("net/inlinegrpc/conn.go", "c.inspectFrame(header, payload)", "")),
 	newMutation("A gRPC reply waits for its client without a charge", clientLimits,

@@ -16,7 +16,7 @@ var durabilityMutations = []Mutation{
 	newMutation("A quiet log keeps the large files of a busy one", inPackage("storage/raftlog", "TestBusyLogWritesNoZerosAndQuietLogReturnsItsSpace"),
 		newEdit("storage/raftlog/spare.go", " || info.Size() > maxSpareRatio*s.sealedBytes.Load()", "")),
 	newMutation("A conditional write reads the disk on the store's thread", inPackage("kv/store", "TestDiskReadOfAWriteDelaysOnlyItsRange"),
-		newEdit("kv/store/pipeline.go", "pending.inputs = r.startLoadingInputs(ready.CommitIndex)", "")),
+		newEdit("kv/store/pipeline.go", "pending.inputs = pl.applier.startLoadingInputs(r, ready.CommitIndex)", "")),
 	newMutation("A condition ignores the writes since its version was loaded", randomSeeds,
 		newEdit("kv/store/apply_inputs.go", "; isInput {", "; isInput && false {")),
 	newMutation("A request ID ignores the records since its own was loaded", inPackage("kv/store", "TestDiskReadOfAWriteDelaysOnlyItsRange"),

@@ -23,7 +23,7 @@ var recoveryMutations = []Mutation{
 	newMutation("A range without a survivor answers past reads with no rows", disasters,
 		newEdit("kv/store/rebuild.go", "r.state.CollectionThreshold = writeFloor", "r.state.CollectionThreshold = 0")),
 	newMutation("A node removes its plan before its rebuilt ranges are durable", disasters,
-		newEdit("kv/store/rebuild.go", "if err := s.versions.FlushNow(); err != nil {", "if err := error(nil); err != nil {")),
+		newEdit("kv/store/rebuild.go", "if err := s.storage.versions.FlushNow(); err != nil {", "if err := error(nil); err != nil {")),
 	newMutation("A superseded recover command commits its plan", inPackage("cluster/recovery", "TestLaterAttemptFencesAnEarlierOne"),
 		newEdit("cluster/recovery/node.go", "attempt == 0 || attempt != n.attempt", "attempt == 0")),
 	newMutation("Slow wall clocks outvote a survivor's running cluster time", inPackage("cluster/recovery", "TestWriteFloorIsAboveEveryKnownExpiration"),

@@ -8,13 +8,13 @@ var ruleMutations = []Mutation{
 	newMutation("A write is stamped below the start of its lease", randomSeeds,
 		newEdit("kv/replica/state.go", "return max(s.Lease.Start, s.LastWrite)", "return s.LastWrite")),
 	newMutation("A write is stamped beyond the liveness expiration", inPackage("testing/sim", "TestHolderWithAFastClockWritesBelowItsExpiration"),
-		newEdit("kv/store/write.go", "s.clock.Next(floor, s.health.liveness.Expiration)", "s.clock.Next(floor, hlc.MaxTimestamp)")),
+		newEdit("kv/store/write.go", "wt.clock.Next(floor, wt.health.liveness.Expiration)", "wt.clock.Next(floor, hlc.MaxTimestamp)")),
 	newMutation("A condition is not evaluated at apply", randomSeeds,
 		newEdit("kv/replica/machine.go", "if write.HasCondition {", "if false {")),
 
 	// The leaseholder is the Raft leader.
 	newMutation("A node serves under a lease of its earlier epoch", randomSeeds,
-		newEdit("kv/store/leadership.go", "r.state.Lease.Holder == r.store.getHolder()", "r.state.Lease.Holder.NodeID == r.store.config.NodeID")),
+		newEdit("kv/store/availability.go", "r.state.Lease.Holder == av.health.getHolder()", "r.state.Lease.Holder.NodeID == av.config.NodeID")),
 	newMutation("A command applies under another lease", inPackage("kv/replica", "TestCommandOfAnotherLeaseHasNoEffect"),
 		newEdit("kv/replica/machine.go", "command.LeaseSequence != m.State.Lease.Sequence", "false")),
 	newMutation("A write applies to a key that a split has taken away", randomSeeds,
@@ -26,7 +26,7 @@ var ruleMutations = []Mutation{
 	newMutation("An update names the applied index, not the appended one", randomSeeds,
 		newEdit("kv/store/closing.go", "current.RangeID, r.group.GetLastIndex())", "current.RangeID, r.state.AppliedIndex)")),
 	newMutation("An append is not announced", randomSeeds,
-		newEdit("kv/store/proposal.go", "\tr.markChanged()\n", "")),
+		newEdit("kv/store/proposal.go", "\tpr.closing.markChanged(r)\n", "")),
 
 	// Epoch leases.
 	newMutation("A takeover starts below the ended epoch's expiration", inPackage("testing/sim", "TestSuccessorWritesAboveTheEndedEpoch"),
@@ -44,7 +44,7 @@ var ruleMutations = []Mutation{
 	newMutation("A full update does not replace the receiver's state", inPackage("kv/closedts", "TestFullUpdateRemovesWhatItOmits"),
 		newEdit("kv/closedts/stream.go", "removed = s.listOmitted(update.Indexes)", "")),
 	newMutation("A promise counts although the applied lease names another epoch", inPackage("kv/store", "TestPromiseCountsOnlyFromTheAppliedLeaseholder"),
-		newEdit("kv/store/closing.go", "p.stream == nil || p.stream.GetEpoch() != holder.Epoch", "p.stream == nil")),
+		newEdit("kv/store/view.go", "p.stream == nil || p.stream.GetEpoch() != holder.Epoch", "p.stream == nil")),
 
 	// Reading, and closing on demand.
 	newMutation("A replica serves a timestamp that it has not closed", randomSeeds,
@@ -52,15 +52,15 @@ var ruleMutations = []Mutation{
 	newMutation("A timestamp closed on demand does not wait for the appended writes", randomSeeds,
 		newEdit("kv/store/ondemand.go", "timestamp, r.group.GetLastIndex()", "timestamp, r.state.AppliedIndex")),
 	newMutation("A timestamp closed on demand does not move the clock", randomSeeds,
-		newEdit("kv/store/ondemand.go", "!s.clock.Advance(timestamp, expiration)", "timestamp >= expiration")),
+		newEdit("kv/store/ondemand.go", "!c.owner.clock.Advance(timestamp, expiration)", "timestamp >= expiration")),
 	newMutation("A strong read is stamped below the previous holder's writes", randomSeeds,
-		newEdit("kv/store/ondemand.go", "s.clock.Next(r.state.GetWriteFloor(), expiration)", "s.clock.Next(0, expiration)")),
+		newEdit("kv/store/ondemand.go", "c.owner.clock.Next(r.state.GetWriteFloor(), expiration)", "c.owner.clock.Next(0, expiration)")),
 
 	// Retries.
 	newMutation("A split drops the right half's request records", randomSeeds,
 		newEdit("kv/replica/machine.go", "Retries: m.Retries.cloneRecords(), ", "")),
 	newMutation("A snapshot drops the request records", randomSeeds,
-		newEdit("kv/store/snapshot.go", "r.machine.LoadRecords(sn.Records)", "r.machine.LoadRecords(nil)")),
+		newEdit("kv/store/lifecycle.go", "r.machine.LoadRecords(sn.Records)", "r.machine.LoadRecords(nil)")),
 	newMutation("A retry is accepted after its record has expired", randomSeeds,
 		newEdit("kv/store/write.go", "write.CheckExpiration(timestamp)", "nil")),
 
@@ -68,9 +68,9 @@ var ruleMutations = []Mutation{
 	newMutation("A replica ID is used twice", randomSeeds,
 		newEdit("kv/store/replica_change.go", "\t\tnext.NextReplicaID++\n", "")),
 	newMutation("A destroyed replica is created again", inPackage("testing/sim", "TestSnapshotDoesNotRecreateADestroyedReplica"),
-		newEdit("kv/store/snapshot_receive.go", " && !s.wasDestroyed(descriptor.RangeID, header.To)", "")),
+		newEdit("kv/store/snapshot_receive.go", " && !sd.storage.wasDestroyed(descriptor.RangeID, header.To)", "")),
 	newMutation("A snapshot overlaps a replica that has yet to split, and the split resets its Raft state", randomSeeds,
-		newEdit("kv/store/snapshot_receive.go", " && !s.replicas.overlapsOther(descriptor)", "")),
+		newEdit("kv/store/snapshot_receive.go", " && !sd.replicas.overlapsOther(descriptor)", "")),
 
 	// Applied on a majority, and early commit.
 	newMutation("A write is acknowledged before a majority has applied it", randomSeeds,
@@ -94,17 +94,17 @@ var ruleMutations = []Mutation{
 
 	// Early takeover.
 	newMutation("An unsettled lease writes", randomSeeds,
-		newEdit("kv/store/leadership.go", "return r.isServing() && r.state.Lease.IsSettled() &&", "return r.isServing() &&")),
+		newEdit("kv/store/availability.go", "return av.isServing(r) && r.state.Lease.IsSettled() &&", "return av.isServing(r) &&")),
 	newMutation("An unsettled lease serves a strong read", inPackage("testing/sim", "TestUnsettledLeaseServesNoStrongRead"),
 		newEdit("kv/store/ondemand.go", "!r.state.Lease.IsSettled() || ", "")),
 	newMutation("A takeover forgets the unsettled predecessors of the previous lease", inPackage("kv/lease", "TestTakeOver"),
 		newEdit("kv/lease/lease.go", "formerHolders := l.Predecessors", "var formerHolders []Holder")),
 	newMutation("A predecessor reports less than it has closed", inPackage("testing/sim", "TestSuccessorWritesAboveTheReportedFloor"),
-		newEdit("kv/store/takeover.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
+		newEdit("kv/store/takeover.go", "floor: ls.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
 	newMutation("A predecessor goes on serving after its report through a relay", inPackage("testing/sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
-		newEdit("kv/store/floor_relay.go", "r.stepDown()", "")),
+		newEdit("kv/store/floor_relay.go", "ls.roles.stepDown(r)", "")),
 	newMutation("A predecessor reports less than it has closed through a relay", inPackage("testing/sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
-		newEdit("kv/store/floor_relay.go", "floor: s.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
+		newEdit("kv/store/floor_relay.go", "floor: ls.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
 }
 
 var earlyCommitConditions = inPackage("kv/raftdriver", "TestEarlyCommitConditions")

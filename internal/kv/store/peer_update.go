@@ -9,20 +9,20 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 )
 
-// beacon is the one message that a node sends each peer per interval: its closed timestamp update,
+// peerUpdate is the one message that a node sends each peer per interval: its closed timestamp update,
 // and everything that failure detection needs.
-type beacon struct {
-	status beaconStatus
+type peerUpdate struct {
+	status peerStatus
 	// update has epoch zero until the sender has an epoch.
 	update closedts.Update
 }
 
-type beaconStatus struct {
-	// isAvailable means that the sender receives the receiver's beacons, and can vote and acknowledge.
+type peerStatus struct {
+	// isAvailable means that the sender receives the receiver's updates, and can vote and acknowledge.
 	isAvailable   bool
 	acceptsLeases bool
 	isDiskLow     bool
-	// sharesRanges asks for beacons in return, even if the receiver has no replica yet.
+	// sharesRanges asks for updates in return, even if the receiver has no replica yet.
 	sharesRanges bool
 	// needsFullUpdate reports a gap in the receiver's updates.
 	needsFullUpdate bool
@@ -32,7 +32,7 @@ type beaconStatus struct {
 	clockLead time.Duration
 }
 
-func (b *beacon) encodeBeacon() []byte {
+func (b *peerUpdate) encodeUpdate() []byte {
 	status := &b.status
 	buffer := make([]byte, 0, 64+8*len(b.update.Indexes))
 	for _, flag := range []bool{status.isAvailable, status.acceptsLeases, status.isDiskLow, status.sharesRanges, status.needsFullUpdate} {
@@ -42,10 +42,10 @@ func (b *beacon) encodeBeacon() []byte {
 	return b.update.AppendTo(buffer)
 }
 
-func decodeBeacon(payload []byte) (beacon, error) {
+func decodePeerUpdate(payload []byte) (peerUpdate, error) {
 	decoder := wire.NewDecoder(payload)
-	b := beacon{
-		status: beaconStatus{
+	b := peerUpdate{
+		status: peerStatus{
 			isAvailable:     decoder.ReadBool(),
 			acceptsLeases:   decoder.ReadBool(),
 			isDiskLow:       decoder.ReadBool(),
@@ -59,32 +59,15 @@ func decodeBeacon(payload []byte) (beacon, error) {
 	return b, decoder.Finish()
 }
 
-func (s *Store) sendBeacon(p *peer, update closedts.Update) {
-	b := beacon{update: update, status: beaconStatus{
-		isAvailable:     s.hasRecentBeacon(p) && !s.exclusions.isExcluded(p.id) && s.health.isVerified() && !s.health.isDiskStalled,
-		acceptsLeases:   s.acceptsLeases() && !s.checks.isOverdue,
-		isDiskLow:       s.health.isDiskLow,
+func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
+	b := peerUpdate{update: update, status: peerStatus{
+		isAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.isExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
+		acceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
+		isDiskLow:       cl.health.isDiskLow,
 		sharesRanges:    len(p.replicas) > 0,
 		needsFullUpdate: p.stream != nil && p.stream.HasGap(),
-		sentAt:          s.deps.Time.ReadMonotonic(),
+		sentAt:          cl.deps.Time.ReadMonotonic(),
 		clockLead:       p.clockLead,
 	}}
-	s.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encodeBeacon())
-}
-
-func (s *Store) handleBeacon(p *peer, payload []byte) error {
-	b, err := decodeBeacon(payload)
-	if err != nil {
-		return err
-	}
-	s.checkBeaconDelay(p, b.status.sentAt)
-	p.receivedAt, p.status = s.now, b.status
-	p.clockLead = b.status.sentAt.Sub(s.now)
-	p.updateBaseRoundTrip()
-	if b.status.needsFullUpdate {
-		p.sender.RequestFull()
-	}
-	s.receiveUpdate(p, &b.update)
-	s.refreshPeer(p)
-	return nil
+	cl.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encodeUpdate())
 }

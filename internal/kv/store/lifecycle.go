@@ -1,0 +1,120 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+)
+
+// lifecycle creates, replaces and destroys replicas.
+type lifecycle struct {
+	*environment
+	replicas  *replicaIndex
+	scheduler *scheduler
+	peers     *peerSet
+	storage   *storage
+	log       *logWriter
+	views     *viewPublisher
+	outboxes  *outboxSet
+	closing   *closer
+	compactor *logCompactor
+	roles     *roleTracker
+	waiting   *requestQueue
+	splitter  *splitter
+	checks    *witnessChecks
+	retention *retainer
+}
+
+// addReplica registers a replica, which reserves its span. It is not readable until it publishes a view.
+func (lf *lifecycle) addReplica(id meta.ReplicaID, machine *replica.Machine) *localReplica {
+	r := &localReplica{machine: *machine}
+	r.state = &r.machine.State
+	r.group.Init(id, r.state, &lf.compactor.logBytes)
+	lf.replicas.insertReplica(r)
+	lf.peers.linkReplica(r, r.state.Descriptor)
+	return r
+}
+
+// handleDescriptorChange updates what depends on the set of replicas.
+func (lf *lifecycle) handleDescriptorChange(r *localReplica, previous *meta.Descriptor) {
+	lf.peers.unlinkReplica(previous)
+	lf.peers.linkReplica(r, r.state.Descriptor)
+	r.unlistedSenders = nil
+	if r.leader != nil {
+		r.updateFollowers()
+	}
+	lf.closing.markChanged(r)
+	lf.scheduler.requestReconcile(r)
+}
+
+// installSnapshot replaces the replica's data and state. Readers continue meanwhile:
+// what they may read under the restricted view is the same before and after.
+func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
+	previous := r.state.Descriptor
+	if sn.After != 0 && sn.After != r.state.LastWrite {
+		lf.recordFatalError(fmt.Errorf("a snapshot of range %d continues timestamp %d, but the last write is at %d", r.getRangeID(), sn.After, r.state.LastWrite))
+		return
+	}
+	sn.State.CollectionThreshold = max(sn.State.CollectionThreshold, r.state.CollectionThreshold)
+	lf.views.restrictView(r, sn.State.Descriptor, sn.State.CollectionThreshold)
+
+	lf.storage.commitBatch()
+	if sn.IsStaged {
+		lf.storage.publishStage(r, sn)
+	} else {
+		lf.storage.importChunks(r, sn)
+	}
+	lf.storage.deleteSavedRequests(r)
+	r.machine = replica.Machine{State: sn.State}
+	lf.recordFatalError(r.machine.LoadRecords(sn.Records))
+	lf.log.markDirty(r)
+	lf.storage.commitBatch()
+
+	lf.checks.recordMissedSplits(r, previous.Span)
+	lf.handleDescriptorChange(r, previous)
+	lf.retention.resumeMaintenance(r)
+	lf.counts.SnapshotCount++
+}
+
+// handleSplit creates the right half.
+func (lf *lifecycle) handleSplit(r *localReplica, previous *meta.Descriptor, rightMachine *replica.Machine) {
+	if lf.storage.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID()) {
+		lf.discardRightHalf(r, previous, rightMachine.State.Descriptor.Span)
+		return
+	}
+	right := lf.addReplica(r.group.GetID(), rightMachine)
+	lf.splitter.pruneSplitRecords(r)
+	lf.log.markDirty(right)
+	lf.storage.commitBatch()
+	lf.views.publishView(right)
+	lf.views.publishView(r)
+
+	lf.handleDescriptorChange(r, previous)
+	r.sampler = nil
+	lf.retention.scheduleMaintenance(right)
+	lf.retention.watchSplitHalves(r, right)
+	right.unmeasuredBytes = r.unmeasuredBytes
+	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
+		right.search.RecordLeader(holder, lf.now)
+	}
+	lf.checks.checkRightHalf(r, right)
+	right.isSplitOff = true
+	lf.scheduler.requestReconcile(right)
+	lf.views.publishToDirectory(r, r.state.GetInfo(), right.state.GetInfo())
+}
+
+// discardRightHalf applies a split whose right replica this node has already created from a snapshot and destroyed,
+// before a delayed snapshot from before the split created r. Creating that replica again would reset its log and its vote.
+func (lf *lifecycle) discardRightHalf(r *localReplica, previous *meta.Descriptor, rightSpan meta.Span) {
+	lf.views.restrictView(r, r.state.Descriptor, r.state.CollectionThreshold)
+	lf.storage.commitBatch()
+	lf.recordFatalError(lf.storage.batch.clearData(rightSpan))
+	lf.storage.commitBatch()
+	lf.views.publishView(r)
+
+	lf.handleDescriptorChange(r, previous)
+	r.sampler = nil
+	lf.views.publishToDirectory(r, r.state.GetInfo())
+}
