@@ -15,7 +15,7 @@ const (
 	maxReadP99Milliseconds = 5
 	// searchHeadroom puts the top of the search above the closed-loop rate, which an open loop can exceed.
 	searchHeadroom = 1.25
-	// A run that misses the latency bound is repeated at backOffFactor times the rate, maxAttemptCount times in all.
+	// An invalid trial is repeated at backOffFactor times the rate, maxAttemptCount times in all.
 	backOffFactor   = 0.7
 	maxAttemptCount = 3
 	// A measured run with writes includes their deferred work: whole retention periods, in which as many versions expire as arrive.
@@ -213,31 +213,26 @@ func (c *comparison) measureRow(ctx context.Context, r row) error {
 	if err != nil {
 		return err
 	}
-	etcdTrials, trials := make([]trial, c.repeatCount), make([]trial, c.repeatCount)
-	isFast := true
-	for i := range c.repeatCount {
-		if etcdTrials[i], err = c.runTrial(ctx, c.etcd, r.workload, etcdRate, c.duration); err != nil {
-			return err
-		}
-		for attempt := 1; ; attempt++ {
-			if trials[i], err = c.runTrial(ctx, subject, r.workload, rate, c.duration); err != nil {
+	etcdRuns := &series{store: c.etcd, rate: etcdRate, isValid: func(t trial) bool { return t.isHeld }}
+	runs := &series{store: subject, rate: rate, isValid: func(t trial) bool { return t.isFast }}
+	for range c.repeatCount {
+		for _, s := range []*series{etcdRuns, runs} {
+			if err := c.extendSeries(ctx, s, r.workload); err != nil {
 				return err
 			}
-			if trials[i].isFast || !isFast || rate == workload.MaxRate || attempt == maxAttemptCount {
-				break
-			}
-			rate *= backOffFactor
 		}
-		isFast = isFast && trials[i].isFast
 	}
 
-	median, description := summarizeTrials(trials, r.workload)
-	etcdMedian, etcdDescription := summarizeTrials(etcdTrials, r.workload)
+	median, description := summarizeTrials(runs.trials, r.workload)
+	etcdMedian, etcdDescription := summarizeTrials(etcdRuns.trials, r.workload)
 	result := fmt.Sprintf("%.1fx etcd", median/etcdMedian)
-	if !isFast {
+	if runs.hasInvalidTrial {
 		result += ", but with failures or a read p99 above 5 ms"
 	}
-	c.Table.AddRow(r.measure, result, fmt.Sprintf(">= %gx", r.minRatio), isFast && median >= r.minRatio*etcdMedian)
+	if etcdRuns.hasInvalidTrial {
+		result += ", but etcd did not hold its rate"
+	}
+	c.Table.AddRow(r.measure, result, fmt.Sprintf(">= %gx", r.minRatio), !runs.hasInvalidTrial && !etcdRuns.hasInvalidTrial && median >= r.minRatio*etcdMedian)
 	c.Table.AddFigure("  tidemark", description)
 	if saturated, isKnown := subject.saturated[r.workload]; isKnown && r.workload != workloadWrites {
 		_, description := summarizeTrials([]trial{saturated}, r.workload)
@@ -245,6 +240,31 @@ func (c *comparison) measureRow(ctx context.Context, r row) error {
 	}
 	c.Table.AddFigure("  etcd", etcdDescription)
 	return nil
+}
+
+// series is the measured runs of one store in one row.
+type series struct {
+	store           *store
+	rate            workload.Rate
+	isValid         func(trial) bool
+	trials          []trial
+	hasInvalidTrial bool
+}
+
+// extendSeries adds one trial. The search's short trials can choose a rate that a store does not sustain, so an invalid
+// trial is repeated at a lower rate, which the later trials keep. That applies to etcd too: its failures would raise the ratio.
+func (c *comparison) extendSeries(ctx context.Context, s *series, name workloadName) error {
+	for attempt := 1; ; attempt++ {
+		result, err := c.runTrial(ctx, s.store, name, s.rate, c.duration)
+		if err != nil {
+			return err
+		}
+		if isValid := s.isValid(result); isValid || s.hasInvalidTrial || s.rate == workload.MaxRate || attempt == maxAttemptCount {
+			s.trials, s.hasInvalidTrial = append(s.trials, result), s.hasInvalidTrial || !isValid
+			return nil
+		}
+		s.rate *= backOffFactor
+	}
 }
 
 // summarizeTrials returns the median of the requests per CPU-second, and a description.
