@@ -141,6 +141,7 @@ func (f *frontend) setRunning(running *runningNode) {
 	f.running.Store(running)
 	f.discovery.SetRunning(&discovery.RunningNode{
 		GetView: running.node.GetView, GetRedundancy: running.node.GetRedundancy, Admit: running.node.Member.Join, Forwarder: running.forwarder,
+		ReportDivergence: running.node.Member.ReportDivergence,
 	})
 }
 

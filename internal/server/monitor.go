@@ -125,7 +125,7 @@ func (m *monitor) checkReady() *meta.Error {
 	case m.isStopping.Load():
 		reason = "is stopping"
 	case len(awaited) > 0:
-		reason = fmt.Sprintf("is waiting for nodes %v to confirm that its disk is current", awaited)
+		reason = fmt.Sprintf("is waiting for nodes %v to confirm that its disk is current; start them, or run 'tidemark decommission ID' for one whose disk is lost", awaited)
 	case !m.running.node.IsLive():
 		reason = "has no acknowledged heartbeat"
 	case !m.hasStarted.Load() && m.isAwaitingRedundancy():

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -100,27 +102,55 @@ func TestCopyOfASoleNodeWaitsForItsJoinAddresses(t *testing.T) {
 	}
 }
 
-func TestCopyOfASoleNodeIsSetAsideWhenAnotherNodeReachesIt(t *testing.T) {
-	nodes := growFromACopy(t)
-	restored := nodes[0]
-	// Each start raises its terms, until they are above those of the other nodes.
+// runCopyAlone leaves the node running, after writes that no other node has. Each start raises its terms, until they are the highest.
+func runCopyAlone(restored *testNode) {
 	for range 6 {
 		waitUntilReady(restored.startNode())
 		restored.putValue("a", "diverged")
 		stopNodes(restored)
 	}
 	waitUntilReady(restored.startNode())
-	nodes[1].startNode()
-	nodes[2].startNode()
-	testkit.WaitUntil(t, testTimeout, "the copy is set aside", func() bool {
-		kept, _ := filepath.Glob(restored.config.DataDirectory + "/set-aside-node-1-*")
-		return len(kept) == 1
-	})
-	stopNodes(restored)
-	restored.config.JoinAddresses = []string{nodes[1].config.ListenAddress}
-	restored.startNode()
-	nodes[1].waitForHTTP("/v1/admin/decommission", `{"node_id": 1}`, `"is_complete":true`)
-	for _, n := range nodes {
-		n.waitForLocalValue("a", "delivered")
+}
+
+func (n *testNode) requireDivergence() {
+	n.t.Helper()
+	defer time.AfterFunc(testTimeout, n.cancel).Stop()
+	if err := n.waitForExit(); !errors.Is(err, system.ErrDiverged) {
+		n.t.Fatalf("Run returned %v, expected %v", err, system.ErrDiverged)
 	}
+}
+
+// requireBothHistories checks that the other nodes resume with their writes, and that the copy still has its own.
+func requireBothHistories(restored *testNode, others ...*testNode) {
+	restored.t.Helper()
+	waitUntilReady(others...)
+	others[0].putValue("b", "resumed")
+	for _, n := range others {
+		n.waitForLocalValue("a", "delivered")
+		n.waitForLocalValue("b", "resumed")
+	}
+	restored.config.JoinAddresses = nil
+	restored.startNode().requireDivergence()
+	restored.config.ListenAddress, restored.config.HTTPAddress = allocateAddress(), allocateAddress()
+	restored.startNode().waitForLocalValue("a", "diverged")
+}
+
+func TestCopyOfASoleNodeStopsWhenAnotherNodeReachesIt(t *testing.T) {
+	nodes := growFromACopy(t)
+	runCopyAlone(nodes[0])
+	nodes[1].startNode()
+	nodes[0].requireDivergence()
+	requireBothHistories(nodes[0], nodes[1], nodes[2].startNode())
+}
+
+func TestCopyThatHasRunAloneStopsWhenItsJoinAddressesAnswer(t *testing.T) {
+	nodes := growFromACopy(t)
+	restored := nodes[0]
+	runCopyAlone(restored)
+	stopNodes(restored)
+	nodes[1].startNode()
+	nodes[2].startNode().waitForWitness(1)
+	restored.config.JoinAddresses = []string{nodes[1].config.ListenAddress}
+	restored.startNode().requireDivergence()
+	requireBothHistories(restored, nodes[1:]...)
 }

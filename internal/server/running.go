@@ -57,6 +57,9 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		return err
 	}
 	p.createServices(r, front)
+	if p.unknownNodeID != 0 {
+		r.systemLoop.Post(func() { r.node.Member.AdmitSender(p.unknownNodeID) })
+	}
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stopNode(r.storeLoop.Run(nodeCtx, r.node.ProcessStore)) })
@@ -96,6 +99,9 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	p.time.SetOffset(p.config.ClockOffset)
 	tasks.Wait()
 	p.saveAgeLog(r.node.EncodeAgeLog())
+	if errors.Is(err, system.ErrDiverged) {
+		err = p.reportDivergence(ctx, front.discovery, r, err)
+	}
 	return errors.Join(err, r.node.Store.Close())
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/faults"
@@ -35,6 +35,8 @@ type process struct {
 	descriptors descriptorPlan
 	limiter     *heapLimiter
 	scaler      *processorScaler
+	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
+	unknownNodeID meta.NodeID
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
 	isSuspended bool
 	// earlierCommitsEnd is as in router.GatewayConfig. A commit can be ahead of the cluster time by the clock bound.
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		if p.isSuspended = errors.Is(err, errSuspended); p.isSuspended || errors.Is(err, errRecovered) {
 			continue
 		}
-		if !node.NeedsNewIdentity(err) {
+		if !node.NeedsNewIdentity(err) || errors.Is(err, system.ErrDiverged) {
 			return err
 		}
 		config.Logger.Warn("setting the data aside and joining under a new node ID", "former_node", p.directory.GetIdentity().NodeID, "reason", err)
@@ -113,6 +115,9 @@ func (p *process) runIdentity(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := p.checkDivergence(); err != nil {
+		return err
+	}
 	front, err := p.startFrontend(p.listSeeds(view))
 	if err != nil {
 		return err
@@ -127,9 +132,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {
 		p.earlierCommitsEnd = p.time.ReadMonotonic().Add(p.config.MaxClockOffset)
-		var announced discovery.AnnounceResult
-		announced, err = front.discovery.AnnounceSelf(ctx, p.directory.GetIdentity().NodeID, view)
-		view = announced.View
+		view, err = p.announceRestart(ctx, front.discovery, view)
 	}
 	if err != nil {
 		return err

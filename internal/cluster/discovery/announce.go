@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ const (
 	announceTimeout    = time.Second
 	announceInterval   = 200 * time.Millisecond
 	attemptsPerWarning = 50
+	// divergenceTimeout bounds how long an unreachable node delays the exit of a diverged one.
+	divergenceTimeout = 3 * time.Second
 )
 
 // AnnounceResult holds the node records that the seeds have beyond a node's own.
@@ -58,6 +61,9 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *system.View) (_ AnnounceResult, failures []error, _ error) {
 	clusterID, _ := s.getState()
 	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version)}
+	if view.IsSoleNode(nodeID) {
+		request.ViewVersion = 0 // A copy that has run alone has versions of its own.
+	}
 	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
 		request.MovedNode = apiconvert.EncodeNode(meta.NodeRecord{ID: nodeID, Region: record.Region, Address: s.config.Self.Address})
 	}
@@ -89,13 +95,27 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 }
 
 func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
-	if view, err := system.DecodeView(response.GetView()); err == nil && view.Version > r.View.Version {
+	// Records are never deleted, so their number also orders a view of the cluster after that of a copy which has run alone.
+	view, err := system.DecodeView(response.GetView())
+	if err == nil && cmp.Or(cmp.Compare(len(view.Nodes), len(r.View.Nodes)), cmp.Compare(view.Version, r.View.Version)) > 0 {
 		r.View = view
 	}
 	for _, moved := range response.GetMovedNodes() {
 		r.MovedNodes = append(r.MovedNodes, meta.NodeRecord{
 			ID: meta.NodeID(moved.GetId()), Region: meta.Region(moved.GetRegion()), Address: moved.GetAddress(),
 		})
+	}
+}
+
+// AnnounceDivergence tells the seeds and the nodes at peerAddresses that nodeID has stopped with system.ErrDiverged.
+func (s *Service) AnnounceDivergence(ctx context.Context, nodeID meta.NodeID, peerAddresses []string) {
+	clusterID, _ := s.getState()
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), DivergedNodeId: uint32(nodeID)}
+	addresses := slices.DeleteFunc(slices.Concat(s.listSeeds(), peerAddresses), func(address string) bool { return address == s.config.Self.Address })
+	ctx, cancel := context.WithTimeout(ctx, divergenceTimeout)
+	defer cancel()
+	if responses, failures := callAddresses(ctx, s, addresses, tidemarkv1.ClusterClient.Announce, request); len(responses) == 0 {
+		s.config.Logger.Warn("cannot tell the cluster that this node has stopped; decommission it", "node", nodeID, "error", errors.Join(failures...))
 	}
 }
 
@@ -114,6 +134,9 @@ func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceReques
 	view := s.config.StoredView
 	if s.running != nil {
 		view = s.running.GetView()
+		if nodeID := meta.NodeID(request.GetDivergedNodeId()); nodeID != 0 {
+			s.running.ReportDivergence(nodeID)
+		}
 	}
 	if view != nil && view.Version > system.ViewVersion(request.GetViewVersion()) {
 		response.View = view.Encode()

@@ -36,10 +36,11 @@ type Config struct {
 
 // RunningNode is the local node, once it has started.
 type RunningNode struct {
-	GetView       func() *system.View
-	GetRedundancy func() meta.Redundancy
-	Admit         func(request system.JoinRequest, done func(system.JoinResult, error))
-	Forwarder     *forward.Forwarder
+	GetView          func() *system.View
+	GetRedundancy    func() meta.Redundancy
+	Admit            func(request system.JoinRequest, done func(system.JoinResult, error))
+	ReportDivergence func(meta.NodeID)
+	Forwarder        *forward.Forwarder
 }
 
 // Service implements the Cluster service and its callers. It is safe for concurrent use.

@@ -12,6 +12,9 @@ import (
 var (
 	// ErrStaleDisk means that the data directory is an old copy. The node sets it aside and joins under a new ID.
 	ErrStaleDisk = store.ErrStaleDisk
+	// ErrDiverged means that the data directory is a copy from before the cluster grew, which has since run as a cluster of its own.
+	// It may hold writes that no other node has, so the node stops instead of setting it aside.
+	ErrDiverged = fmt.Errorf("%w, and has run as a separate cluster", ErrStaleDisk)
 	// ErrNodeReplaced means that another node has joined at this node's address and the ID has been
 	// removed. The node sets its data aside and joins under a new ID.
 	ErrNodeReplaced = errors.New("this node has been replaced and removed from the cluster")

@@ -69,6 +69,9 @@ type Member struct {
 	lastMemberID memberID
 	// unknownSender is the last node that AdmitSender has refused, or zero.
 	unknownSender meta.NodeID
+	// divergedNode has stopped with ErrDiverged and is not written off yet, or is zero. The members are next told at nextDivergenceNotice.
+	divergedNode         meta.NodeID
+	nextDivergenceNotice hlc.Instant
 }
 
 // OpenMember recovers a member from its log.
@@ -115,6 +118,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 		m.Logger.Info("left the system group")
 		m.replaceReplica(m.replica.id, false)
 	}
+	next = min(next, m.writeOffDivergedNode(now))
 	if r := m.replica; r != nil {
 		if next = min(next, r.updateExclusion(now), r.advanceCheck(now)); !r.isAwaitingWitnesses() {
 			next = min(next, r.processEvents(now))
@@ -182,6 +186,8 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		m.handleProbeReply(from, message)
 	case messageOverride:
 		m.handleOverride(meta.NodeID(message.nonce))
+	case messageDiverged:
+		m.divergedNode = meta.NodeID(message.nonce)
 	case messageRaft, messageChunk, messageChunkAck:
 		m.routeToReplica(from, message)
 	}

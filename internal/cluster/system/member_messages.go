@@ -22,6 +22,8 @@ const (
 	messageProbeReply
 	// messageOverride has a node that nothing should wait for as nonce.
 	messageOverride
+	// messageDiverged has a node that has stopped with ErrDiverged as nonce.
+	messageDiverged
 )
 
 // memberMessage goes from one member to another.
@@ -56,7 +58,7 @@ func (m *memberMessage) encodeMessage() []byte {
 func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 	decoder := wire.NewDecoder(payload)
 	m := &memberMessage{
-		kind:        decodeEnum(decoder, messageOverride),
+		kind:        decodeEnum(decoder, messageDiverged),
 		incarnation: wire.ReadInt[liveness.Incarnation](decoder),
 	}
 	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)

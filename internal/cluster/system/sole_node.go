@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -11,9 +12,14 @@ import (
 // so a message from a node that it does not know proves that the disk is old. No such message may be answered:
 // the sender would take this node's diverged logs for those of its witness.
 
-// IsUnknownToSoleNode reports whether sender has no record, and no node but ownID is a witness.
+// IsUnknownToSoleNode reports whether sender has no record, and IsSoleNode(ownID).
 func (v *View) IsUnknownToSoleNode(ownID, sender meta.NodeID) bool {
-	return int(sender) > len(v.Nodes) && !slices.ContainsFunc(v.Nodes, func(record meta.NodeRecord) bool { return record.ID != ownID && record.CanBeWitness() })
+	return int(sender) > len(v.Nodes) && v.IsSoleNode(ownID)
+}
+
+// IsSoleNode reports whether no node but ownID is a witness.
+func (v *View) IsSoleNode(ownID meta.NodeID) bool {
+	return !slices.ContainsFunc(v.Nodes, func(record meta.NodeRecord) bool { return record.ID != ownID && record.CanBeWitness() })
 }
 
 // AdmitSender reports whether a message may be handled although the agent's view, which lags, lacks its sender.
@@ -36,7 +42,7 @@ func (m *Member) checkUnknownSender() {
 		return
 	}
 	if m.isUnknownToSoleVoter(m.unknownSender) {
-		m.recordFatalError(fmt.Errorf("%w: it was copied before node %d joined", ErrStaleDisk, m.unknownSender))
+		m.recordFatalError(fmt.Errorf("%w: it was copied before node %d joined", ErrDiverged, m.unknownSender))
 	}
 	m.unknownSender = 0
 }
@@ -57,4 +63,38 @@ func (m *Member) recordJoiningNode(request JoinRequest) {
 			c.overridden = append(c.overridden, record.ID)
 		}
 	}
+}
+
+// ReportDivergence has the ID of a node that has stopped with ErrDiverged written off. That is no override: the node's current
+// disk is gone, and the copy has witnessed nothing that an answer could report. It is safe for concurrent use.
+func (m *Member) ReportDivergence(nodeID meta.NodeID) {
+	m.Executor.Post(func() { m.divergedNode = nodeID })
+}
+
+// writeOffDivergedNode returns its next deadline. It repeats the notice until the write-off has committed, for members that start later.
+func (m *Member) writeOffDivergedNode(now hlc.Instant) hlc.Instant {
+	if m.divergedNode == 0 {
+		return hlc.Never
+	}
+	if now < m.nextDivergenceNotice {
+		return m.nextDivergenceNotice
+	}
+	view := m.GetView()
+	if record, _ := view.GetNode(m.divergedNode); record.IsWrittenOff() {
+		m.divergedNode = 0
+		return hlc.Never
+	}
+	for _, nodeID := range view.ListMembers() {
+		if nodeID != m.config.NodeID && nodeID != m.divergedNode {
+			m.sendToMember(nodeID, &memberMessage{kind: messageDiverged, nonce: uint64(m.divergedNode)})
+		}
+	}
+	m.handleOverride(m.divergedNode)
+	if r := m.replica; r != nil && r.leader != nil {
+		if node := r.state.getNode(m.divergedNode); node != nil && !node.liveness.IsLive {
+			r.leader.changeNode(node, writeOffCommand{nodeID: node.id, lastCounter: node.liveness.Counter})
+		}
+	}
+	m.nextDivergenceNotice = now.Add(m.config.HeartbeatInterval)
+	return m.nextDivergenceNotice
 }

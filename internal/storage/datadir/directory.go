@@ -140,6 +140,20 @@ func (d *Directory) CommitJoin(clusterID string, nodeID meta.NodeID, region meta
 	return d.setIdentity(Identity{ClusterID: clusterID, Generation: d.identity.Generation, NodeID: nodeID, StoreID: d.identity.StoreID, Region: region})
 }
 
+// MarkRestartedAlone durably sets Identity.HasRestartedAlone.
+func (d *Directory) MarkRestartedAlone() error {
+	next := d.identity
+	next.HasRestartedAlone = true
+	return d.setIdentity(next)
+}
+
+// MarkDiverged durably sets Identity.DivergedAddress.
+func (d *Directory) MarkDiverged(address string) error {
+	next := d.identity
+	next.DivergedAddress = address
+	return d.setIdentity(next)
+}
+
 // ResetIdentity gives up the node ID, draws a new store ID and sets the data aside. The directory
 // still belongs to its cluster. The engine and the logs must be closed.
 func (d *Directory) ResetIdentity() error {

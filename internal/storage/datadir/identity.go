@@ -21,6 +21,10 @@ type Identity struct {
 	// StoreID is random. It makes joining idempotent.
 	StoreID [16]byte    `json:"store_id"`
 	Region  meta.Region `json:"region"`
+	// HasRestartedAlone is true once the node has restarted without knowing of a witness, so that nothing proved its data current.
+	HasRestartedAlone bool `json:"has_restarted_alone,omitempty"`
+	// DivergedAddress is empty, or the address at which the node has found that its data has diverged from the cluster.
+	DivergedAddress string `json:"diverged_address,omitempty"`
 }
 
 type identityFile struct {

@@ -63,7 +63,7 @@ func reportError(command *cobra.Command, err error) int {
 	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal && exitCodes[refusal.Code] != 0 {
 		return exitCodes[refusal.Code]
 	}
-	if errors.Is(err, system.ErrDecommissioned) {
+	if errors.Is(err, system.ErrDecommissioned) || errors.Is(err, system.ErrDiverged) {
 		return exitDecommissioned
 	}
 	if errors.Is(err, context.Canceled) {

@@ -418,9 +418,11 @@ type AnnounceRequest struct {
 	// The version of the caller's node records.
 	ViewVersion uint64 `protobuf:"varint,3,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
 	// The caller's cluster generation.
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The caller, if it has stopped for good because its data directory has diverged from the cluster.
+	DivergedNodeId uint32 `protobuf:"varint,5,opt,name=diverged_node_id,json=divergedNodeId,proto3" json:"diverged_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
@@ -477,6 +479,13 @@ func (x *AnnounceRequest) GetViewVersion() uint64 {
 func (x *AnnounceRequest) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AnnounceRequest) GetDivergedNodeId() uint32 {
+	if x != nil {
+		return x.DivergedNodeId
 	}
 	return 0
 }
@@ -585,7 +594,7 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\x0eis_store_stale\x18\x05 \x01(\bR\fisStoreStale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\rR\n" +
-	"generation\"\xa5\x01\n" +
+	"generation\"\xcf\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
@@ -594,7 +603,8 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\fview_version\x18\x03 \x01(\x04R\vviewVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\x99\x01\n" +
+	"generation\x12(\n" +
+	"\x10diverged_node_id\x18\x05 \x01(\rR\x0edivergedNodeId\"\x99\x01\n" +
 	"\x10AnnounceResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +

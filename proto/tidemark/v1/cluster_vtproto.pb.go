@@ -398,6 +398,11 @@ func (m *AnnounceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DivergedNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DivergedNodeId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -644,6 +649,9 @@ func (m *AnnounceRequest) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.DivergedNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DivergedNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1652,6 +1660,25 @@ func (m *AnnounceRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DivergedNodeId", wireType)
+			}
+			m.DivergedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DivergedNodeId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/discovery"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+)
+
+// A copy from when a node was alone cannot tell its restore from a restart, so it may run beside the cluster that has grown
+// from it. Neither history then contains the other. The cluster keeps its own, and the copy stops for good (journal/old-disks.md).
+
+const divergenceAdvice = "its data is intact: to export it, start it without --join on another --listen address; " +
+	"to add this machine to the cluster again, start it with --join on an empty data directory"
+
+// announceRestart returns the view with which a node that has an ID starts.
+func (p *process) announceRestart(ctx context.Context, service *discovery.Service, stored *system.View) (*system.View, error) {
+	identity := p.directory.GetIdentity()
+	announced, err := service.AnnounceSelf(ctx, identity.NodeID, stored)
+	switch lastNodeID := meta.NodeID(len(announced.View.Nodes)); {
+	case err != nil:
+		return nil, err
+	case identity.HasRestartedAlone && stored.IsUnknownToSoleNode(identity.NodeID, lastNodeID):
+		// With the newer view, the node would answer as a witness from diverged logs. The stored view may only be outdated,
+		// so the system log decides, as it does for a message from that node.
+		p.unknownNodeID = lastNodeID
+		return stored, nil
+	case !identity.HasRestartedAlone && announced.View.IsSoleNode(identity.NodeID):
+		err = p.directory.MarkRestartedAlone()
+	}
+	return announced.View, err
+}
+
+// reportDivergence follows the stop of a node with cause, which is a system.ErrDiverged. It returns the error of the process.
+func (p *process) reportDivergence(ctx context.Context, service *discovery.Service, r *runningNode, cause error) error {
+	err := p.directory.MarkDiverged(p.config.AdvertiseAddress)
+	service.AnnounceDivergence(ctx, r.id, slices.Collect(maps.Values(r.transport.ListAddresses())))
+	return errors.Join(fmt.Errorf("%w; %s", cause, divergenceAdvice), err)
+}
+
+// checkDivergence refuses to serve a diverged directory where the cluster or its clients would find it.
+func (p *process) checkDivergence() error {
+	switch address := p.directory.GetIdentity().DivergedAddress; {
+	case address == "":
+	case address == cmp.Or(p.config.AdvertiseAddress, p.config.ListenAddress) || len(p.config.JoinAddresses) > 0:
+		return fmt.Errorf("%w at %s; %s", system.ErrDiverged, address, divergenceAdvice)
+	default:
+		p.config.Logger.Warn("serving a data directory that has diverged from its cluster", "former_address", address)
+	}
+	return nil
+}
