@@ -145,7 +145,7 @@ func (c *Cache) relocateRecordLocked(address arena.Address, hash keyHash) {
 	if original.getKind() == kindRun {
 		if c.removeRunLocked(address); r != nil {
 			// The hints start empty, because readers may be changing those of the original.
-			clear(r.getValue()[copy(r.getValue(), run{record: original}.getList()):])
+			clear(r.getValue()[copy(r.getValue(), getRun(c.memory, address).getList()):])
 			c.segments.activateRecord(added)
 			c.runs.addRun(added)
 		}

@@ -25,7 +25,6 @@ type Rows struct {
 	versionEnds []int // the versions of keys[i] end at versions[versionEnds[i]]
 	versions    []history.Version
 	buffer      []byte // backs keys and values
-	runValue    []byte
 }
 
 var rowsPool = sync.Pool{New: func() any { return new(Rows) }}
@@ -179,19 +178,20 @@ func (c *Cache) FinishRunFill(fill *RunFill, rows *Rows, nextKey []byte, validFr
 	if c.excludeRunsLocked(fill); fill.isDiscarded {
 		return
 	}
-	keyCount, firstWrite := 0, hlc.MaxTimestamp
+	keyCount, rowBytes, firstWrite := 0, 0, hlc.MaxTimestamp
 	for ; keyCount < len(rows.keys) && fill.span.EndsAfter(rows.keys[keyCount]); keyCount++ {
-		if versions := rows.getVersions(keyCount); len(versions) > 1 && versions[len(versions)-1].Timestamp == 0 {
+		versions := rows.getVersions(keyCount)
+		rowBytes += getRecordBytes(len(rows.keys[keyCount]), len(versions[0].Value))
+		if len(versions) > 1 && versions[len(versions)-1].Timestamp == 0 {
 			firstWrite = min(firstWrite, versions[len(versions)-2].Timestamp)
 		} else {
 			firstWrite = 0
 		}
 	}
-	rows.runValue = encodeRun(rows.runValue[:0], firstWrite, rows.keys[:keyCount], fill.span.End)
-	if address, r := c.allocateRecordLocked(headFills, kindRun, fill.span.Start, len(rows.runValue), validFrom, link(fill.validUntil)); r != nil {
-		copy(r.getValue(), rows.runValue)
-		c.segments.activateRecord(address)
-		c.runs.addRun(address)
+	if added := c.appendRunLocked(fill.span, rows.keys[:keyCount], validFrom, fill.validUntil); added.runHeader != nil {
+		added.firstWrite, added.meanRowBytes = firstWrite, uint32(rowBytes/max(keyCount, 1))
+		c.segments.activateRecord(added.address)
+		c.runs.addRun(added.address)
 	}
 	c.maintainSegmentsLocked()
 }

@@ -86,7 +86,7 @@ func (r Reader) FindVersions(lookups []Lookup) {
 	for index := range lookups {
 		if l := &lookups[index]; !l.IsCached && !isFenced[index] {
 			found, isCovered := r.findRun(l.Key)
-			l.current, l.IsCached = nil, isCovered && found.isValidAt(l.At) && (l.At < found.getFirstWrite() || !found.hasKey(l.Key))
+			l.current, l.IsCached = nil, isCovered && found.isValidAt(l.At) && (l.At < found.firstWrite || !found.hasKey(l.Key))
 		}
 	}
 }

@@ -2,84 +2,126 @@ package rowcache
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sort"
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/google/btree"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
 )
 
 const (
-	runOffsetBytes  = 4
-	runHintBytes    = 8
-	runIndexDegree  = 16
-	firstWriteBytes = 8
+	runHeaderBytes = int(unsafe.Sizeof(runHeader{}))
+	runOffsetBytes = 4
+	runHintBytes   = 8
 	// ListedKeyBytes is what a key takes in a run besides its bytes.
 	ListedKeyBytes = runOffsetBytes + runHintBytes
+	// prefetchedListBytes holds the list of a full run of dense keys.
+	prefetchedListBytes = 2 << 10
 )
 
 // run is a record that lists, in order, all keys of a span that may exist from the record's timestamp until getValidUntil.
 // It omits keys that were deleted before or created after, so scans skip deleted spans, and reads of the past skip new keys.
-//
-// The record's key is the span's start. Its value holds getFirstWrite, and then the keys and the span's end: first the
-// offset of each and of their end, then their bytes. An aligned hint for each key follows.
 type run struct {
 	address arena.Address
-	*record
+	*runHeader
 }
 
-func encodeRun(buffer []byte, firstWrite hlc.Timestamp, keys [][]byte, end []byte) []byte {
-	buffer = binary.NativeEndian.AppendUint64(buffer, uint64(firstWrite))
-	offset := firstWriteBytes + (len(keys)+2)*runOffsetBytes
-	for _, key := range keys {
-		buffer = binary.NativeEndian.AppendUint32(buffer, uint32(offset))
-		offset += len(key)
+// runHeader is followed by the list: the offsets of its strings and of their end, and then their bytes. The strings are
+// the span's start and end, and each key without the prefix. The record ends with a hint for each key.
+type runHeader struct {
+	record
+	// firstWrite is a timestamp below which no listed key has a version.
+	firstWrite hlc.Timestamp
+	keyCount   uint16
+	// All listed keys begin with prefixLength bytes of the span's start.
+	prefixLength uint16
+	// meanRowBytes is the mean size of the rows when they were loaded. A scan prefetches by it.
+	meanRowBytes uint32
+}
+
+// The indexes of a run's strings.
+const (
+	startStringIndex = iota
+	endStringIndex
+	firstKeyStringIndex
+)
+
+func getRun(memory *arena.Arena, address arena.Address) run {
+	return run{address, (*runHeader)(memory.GetPointer(address))}
+}
+
+// appendRunLocked adds a run of keys, which are within span. It is not live. The result has a nil header if there is no room.
+func (c *Cache) appendRunLocked(span meta.Span, keys [][]byte, validFrom, validUntil hlc.Timestamp) run {
+	prefixLength := 0
+	if len(keys) > 0 {
+		for last := keys[len(keys)-1]; prefixLength < min(len(span.Start), len(last)) && span.Start[prefixLength] == last[prefixLength]; {
+			prefixLength++
+		}
 	}
-	buffer = binary.NativeEndian.AppendUint32(buffer, uint32(offset))
-	buffer = binary.NativeEndian.AppendUint32(buffer, uint32(offset+len(end)))
+	offset := runHeaderBytes + (firstKeyStringIndex+len(keys)+1)*runOffsetBytes
+	listEnd := offset + len(span.Start) + len(span.End)
 	for _, key := range keys {
-		buffer = append(buffer, key...)
+		listEnd += len(key) - prefixLength
 	}
-	return append(append(buffer, end...), make([]byte, (len(keys)+1)*runHintBytes)...)
+	valueLength := getRecordBytes(0, listEnd-recordHeaderBytes+len(keys)*runHintBytes) - recordHeaderBytes
+	address, r := c.allocateRecordLocked(headFills, kindRun, nil, valueLength, validFrom, link(validUntil))
+	if r == nil {
+		return run{}
+	}
+	added := getRun(c.memory, address)
+	added.keyCount, added.prefixLength = uint16(len(keys)), uint16(prefixLength)
+	data, offsets := r.getBytes(), added.getOffsets()[:0]
+	appendString := func(text []byte) {
+		offsets = append(offsets, uint32(offset))
+		offset += copy(data[offset:], text)
+	}
+	appendString(span.Start)
+	appendString(span.End)
+	for _, key := range keys {
+		appendString(key[prefixLength:])
+	}
+	appendString(nil)
+	clear(data[offset:])
+	return added
+}
+
+func (r run) getOffsets() []uint32 {
+	return unsafe.Slice((*uint32)(unsafe.Add(unsafe.Pointer(r.runHeader), runHeaderBytes)), firstKeyStringIndex+r.getKeyCount()+1)
+}
+
+func (r run) getString(index int) []byte {
+	offsets := r.getOffsets()
+	return unsafe.Slice((*byte)(unsafe.Pointer(r.runHeader)), offsets[index+1])[offsets[index]:]
 }
 
 // getList returns the immutable part of the value, which precedes the hints.
 func (r run) getList() []byte {
-	value := r.getValue()
-	return value[:len(value)-(r.getKeyCount()+1)*runHintBytes]
+	return r.getValue()[:int(r.valueLength)-r.getKeyCount()*runHintBytes]
 }
+
+// prefetchList prefetches what a search reads, without reading the record.
+func (r run) prefetchList() { prefetch.LoadBytes(unsafe.Pointer(r.runHeader), prefetchedListBytes) }
 
 // getHints returns, for each key, the address at which a scan last found its row, or zero. Addresses never repeat,
-// so a hinted record that is still live is the key's newest version.
+// so a hinted record that is still live is the key's newest version. The run must have a key.
 func (r run) getHints() []atomic.Uint64 {
-	padded := unsafe.Pointer(&r.getValue()[len(r.getList())])
-	return unsafe.Slice((*atomic.Uint64)(unsafe.Add(padded, -uintptr(padded)%runHintBytes)), r.getKeyCount())
+	return unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&r.getValue()[len(r.getList())])), r.getKeyCount())
 }
 
-func (r run) getKeyCount() int {
-	return (int(binary.NativeEndian.Uint32(r.getValue()[firstWriteBytes:]))-firstWriteBytes)/runOffsetBytes - 2
-}
-
-func (r run) getListedKey(index int) []byte {
-	value := r.getValue()
-	offsets := value[firstWriteBytes+index*runOffsetBytes:]
-	return value[binary.NativeEndian.Uint32(offsets):binary.NativeEndian.Uint32(offsets[runOffsetBytes:])]
-}
-
-func (r run) getStart() []byte { return r.getKey() }
+func (r run) getKeyCount() int  { return int(r.keyCount) }
+func (r run) getStart() []byte  { return r.getString(startStringIndex) }
+func (r run) getPrefix() []byte { return r.getStart()[:r.prefixLength] }
 
 func (r run) getSpan() meta.Span {
-	return meta.Span{Start: r.getStart(), End: r.getListedKey(r.getKeyCount())}
+	return meta.Span{Start: r.getStart(), End: r.getString(endStringIndex)}
 }
 
-// getFirstWrite returns a timestamp below which no listed key has a version.
-func (r run) getFirstWrite() hlc.Timestamp {
-	return hlc.Timestamp(binary.NativeEndian.Uint64(r.getValue()))
+// appendKey appends the listed key at index.
+func (r run) appendKey(buffer []byte, index int) []byte {
+	return append(append(buffer, r.getPrefix()...), r.getString(firstKeyStringIndex+index)...)
 }
 
 // getValidUntil returns the timestamp of the first write to a key that is not listed, or hlc.MaxTimestamp.
@@ -89,101 +131,16 @@ func (r run) setValidUntil(timestamp hlc.Timestamp) { r.older.Store(uint64(times
 
 func (r run) isValidAt(at hlc.Timestamp) bool { return at >= r.timestamp && at < r.getValidUntil() }
 
-// findKey returns the index of the first listed key at or after key, and whether they are equal.
+// findKey returns the index of the first listed key at or after key, which is not below the span, and whether they are equal.
 func (r run) findKey(key []byte) (int, bool) {
-	return sort.Find(r.getKeyCount(), func(index int) int { return bytes.Compare(key, r.getListedKey(index)) })
+	suffix, hasPrefix := bytes.CutPrefix(key, r.getPrefix())
+	if !hasPrefix {
+		return r.getKeyCount(), false
+	}
+	return sort.Find(r.getKeyCount(), func(index int) int { return bytes.Compare(suffix, r.getString(firstKeyStringIndex+index)) })
 }
 
 func (r run) hasKey(key []byte) bool {
 	_, isListed := r.findKey(key)
 	return isListed
-}
-
-// runItem is the address of a run, or with a zero address the key of a search.
-// The items of a tree thus point to nothing that the Go collector has to mark.
-type runItem struct {
-	// keyWords is the start of the key, padded with zeros. It decides most comparisons without a cache miss.
-	keyWords  [3]uint64
-	address   arena.Address
-	searchKey []byte
-}
-
-func newSearchItem(key []byte) runItem {
-	item := runItem{searchKey: key}
-	var padded [8 * len(item.keyWords)]byte
-	copy(padded[:], key)
-	for index := range item.keyWords {
-		item.keyWords[index] = binary.BigEndian.Uint64(padded[8*index:])
-	}
-	return item
-}
-
-func (x *runIndex) newStoredItem(address arena.Address) runItem {
-	return runItem{keyWords: newSearchItem(getRecord(x.memory, address).getKey()).keyWords, address: address}
-}
-
-type runTree = btree.BTreeG[runItem]
-
-// runIndex orders the live runs, which do not overlap, by their start.
-type runIndex struct {
-	memory *arena.Arena
-	// published is a copy-on-write clone of current, for readers. The rest belongs to the cache's writer.
-	published  atomic.Pointer[runTree]
-	current    *runTree
-	hasChanged bool
-}
-
-func (x *runIndex) initializeIndex(memory *arena.Arena) {
-	getItemKey := func(item runItem) []byte {
-		if item.address == 0 {
-			return item.searchKey
-		}
-		return getRecord(memory, item.address).getKey()
-	}
-	x.memory = memory
-	x.current = btree.NewG(runIndexDegree, func(a, b runItem) bool {
-		for index := range a.keyWords {
-			if a.keyWords[index] != b.keyWords[index] {
-				return a.keyWords[index] < b.keyWords[index]
-			}
-		}
-		return bytes.Compare(getItemKey(a), getItemKey(b)) < 0
-	})
-	x.published.Store(x.current.Clone())
-}
-
-func (x *runIndex) publishChanges() {
-	if x.hasChanged {
-		x.published.Store(x.current.Clone())
-		x.hasChanged = false
-	}
-}
-
-// addRun replaces the run with the same start, if there is one.
-func (x *runIndex) addRun(address arena.Address) {
-	x.current.ReplaceOrInsert(x.newStoredItem(address))
-	x.hasChanged = true
-}
-
-func (x *runIndex) removeRun(address arena.Address) {
-	x.current.Delete(x.newStoredItem(address))
-	x.hasChanged = true
-}
-
-// findRun returns the run in tree whose span contains key.
-func (x *runIndex) findRun(tree *runTree, key []byte) (found run, isFound bool) {
-	tree.DescendLessOrEqual(newSearchItem(key), func(item runItem) bool {
-		found = run{item.address, getRecord(x.memory, item.address)}
-		return false
-	})
-	return found, found.record != nil && found.getSpan().EndsAfter(key)
-}
-
-// findNextRun returns the first current run that starts at or after key.
-func (x *runIndex) findNextRun(key []byte) (found run, isFound bool) {
-	x.current.AscendGreaterOrEqual(newSearchItem(key), func(item runItem) bool {
-		found = run{item.address, getRecord(x.memory, item.address)}
-		return false
-	})
-	return found, found.record != nil
 }

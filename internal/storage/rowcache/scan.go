@@ -1,6 +1,9 @@
 package rowcache
 
 import (
+	"math/bits"
+	"sync/atomic"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
@@ -9,8 +12,8 @@ import (
 )
 
 const (
-	// A scan finds scanGroupSize rows together, and prefetches each value scanLookaheadCount rows before it copies it.
-	scanGroupSize, scanLookaheadCount = 128, 8
+	// A scan finds scanGroupSize rows together. While it copies them, it prefetches up to maxPrefetchedRowBytes of each of the next.
+	scanGroupSize, maxPrefetchedRowBytes = MaxLookupCount, 384
 	// One call of Scan skips at most maxSkipCount keys that have no visible value, in about 50 µs, and one more per row
 	// that it writes. A run counts as runSkipCount.
 	maxSkipCount, runSkipCount = 1024, 16
@@ -29,16 +32,17 @@ type ScanOutput struct {
 
 // AddVersion takes the visible version of the next key, and reports whether the scan continues.
 func (o *ScanOutput) AddVersion(key []byte, v history.Version) bool {
-	switch {
-	case v.IsTombstone:
-	case o.RowLimit <= 0 || o.ByteLimit > 0 && o.writtenBytes >= o.ByteLimit:
+	return v.IsTombstone || o.addRow(key, v.Value, v.Timestamp)
+}
+
+func (o *ScanOutput) addRow(key, value []byte, timestamp hlc.Timestamp) bool {
+	if o.RowLimit <= 0 || o.ByteLimit > 0 && o.writtenBytes >= o.ByteLimit {
 		o.ResumeKey = append([]byte{}, key...)
 		return false
-	default:
-		o.Rows.WriteRow(key, v.Value, v.Timestamp)
-		o.RowLimit--
-		o.writtenBytes += len(key) + len(v.Value)
 	}
+	o.RowLimit--
+	o.writtenBytes += len(key) + len(value)
+	o.Rows.WriteRow(key, value, timestamp)
 	return true
 }
 
@@ -92,7 +96,7 @@ func (s *scan) scanRuns() StopReason {
 		if !found.isValidAt(s.at) {
 			return StopUncacheable
 		}
-		if s.at >= found.getFirstWrite() {
+		if s.at >= found.firstWrite {
 			if reason, isStopped := s.scanRun(found); isStopped {
 				return reason
 			}
@@ -106,110 +110,139 @@ func (s *scan) scanRuns() StopReason {
 
 // scanRun scans the part of the span that found covers.
 func (s *scan) scanRun(found run) (reason StopReason, isStopped bool) {
-	prefetch.LoadWholeSlice(found.getValue())
 	index, _ := found.findKey(s.span.Start)
 	endIndex := found.getKeyCount()
 	if len(s.span.End) > 0 && found.getSpan().EndsAfter(s.span.End) {
 		endIndex, _ = found.findKey(s.span.End)
 	}
-	var group [scanGroupSize]*record
-	var isMissing [scanGroupSize]bool
-	deletedCount := 0
+	if index >= endIndex {
+		return StopComplete, false
+	}
+	hints, rowBytes := found.getHints(), min(int(found.meanRowBytes), maxPrefetchedRowBytes)
+	// listNeeded returns the hints from index on that the scan needs if all their keys exist, its ResumeKey included.
+	listNeeded := func() []atomic.Uint64 { return hints[index:][:min(endIndex-index-1, max(s.output.RowLimit, 0))+1] }
+	prefetch.LoadWholeSlice(listNeeded())
+	for offset := range min(len(listNeeded()), scanGroupSize) {
+		s.prefetchHinted(&hints[index+offset], rowBytes)
+	}
+	var group scanGroup
 	for index < endIndex {
-		rows := group[:min(endIndex-index, min(max(s.output.RowLimit, 0), scanGroupSize-1)+1)]
-		s.findListedRows(found, index, rows)
-		deletedCount += s.findVisibleRows(rows, &isMissing)
-		for _, visible := range rows[:min(len(rows), scanLookaheadCount)] {
-			visible.prefetchBytes()
-		}
+		needed := listNeeded()
+		rows := s.findVisibleRows(&group, found, index, min(len(needed), scanGroupSize))
 		for offset, visible := range rows {
-			if offset+scanLookaheadCount < len(rows) {
-				rows[offset+scanLookaheadCount].prefetchBytes()
+			if offset+scanGroupSize < len(needed) {
+				s.prefetchHinted(&needed[offset+scanGroupSize], rowBytes)
 			}
 			switch {
-			case isMissing[offset]:
-				s.span.Start = found.getListedKey(index + offset)
+			case group.missing&(1<<offset) != 0:
+				s.span.Start = found.appendKey(nil, index+offset)
 				return StopMissingRow, true
 			case visible == nil || visible.getKind() == kindTombstone:
 				s.skipCount++
-			case !s.output.AddVersion(visible.getKey(), visible.getVersion()):
+			case !s.output.addRow(visible.getKey(), visible.getValue(), visible.timestamp):
 				return StopComplete, true
 			}
 		}
 		index += len(rows)
 	}
-	if deletedCount > found.getKeyCount()/2 {
+	if group.deletedCount > found.getKeyCount()/2 {
 		s.cache.discardRun(found)
 	}
 	return StopComplete, false
 }
 
-// findListedRows sets rows[i] to the newest version of the key at firstIndex + i of found, or to nil.
-// It takes the run's hints where they are current, and otherwise searches the hash table and updates them.
-func (s *scan) findListedRows(found run, firstIndex int, rows []*record) {
-	c, hints := s.cache, found.getHints()[firstIndex:]
-	for offset := range rows {
-		rows[offset] = nil
-		if address := arena.Address(hints[offset].Load()); c.memory.IsValid(address) {
-			rows[offset] = getRecord(c.memory, address)
-			prefetch.LoadObject(rows[offset])
-		}
-	}
-	var offsetBuffer [scanGroupSize]uint8
-	staleOffsets := offsetBuffer[:0]
-	for offset, hinted := range rows {
-		if hinted != nil && hinted.isLive() {
-			hinted.markReferenced()
-		} else {
-			staleOffsets = append(staleOffsets, uint8(offset))
-		}
-	}
-	for start := 0; start < len(staleOffsets); start += prefetch.GroupSize { // slices.Chunk would move offsetBuffer to the heap
-		offsets := staleOffsets[start:min(start+prefetch.GroupSize, len(staleOffsets))]
-		var keys [prefetch.GroupSize][]byte
-		var hashes [prefetch.GroupSize]keyHash
-		for i, offset := range offsets {
-			keys[i] = found.getListedKey(firstIndex + int(offset))
-		}
-		c.table.prefetchRows(keys[:len(offsets)], &hashes)
-		for i, offset := range offsets {
-			slot, address := c.table.findRow(hashes[i], keys[i])
-			if rows[offset] = nil; slot != nil {
-				rows[offset] = getRecord(c.memory, address)
-				rows[offset].markReferenced()
-			}
-			hints[offset].Store(uint64(address))
-		}
+func (s *scan) prefetchHinted(hint *atomic.Uint64, sizeBytes int) {
+	if address := arena.Address(hint.Load()); address != 0 {
+		prefetch.LoadBytes(s.cache.memory.GetPointer(address), sizeBytes)
 	}
 }
 
-// findVisibleRows replaces each newest version by the visible one, or by nil if there is none or if it sets isMissing.
-// It returns the number of keys whose newest version is a visible tombstone.
-func (s *scan) findVisibleRows(rows []*record, isMissing *[scanGroupSize]bool) (deletedCount int) {
-	var offsetBuffer [scanGroupSize]uint8
-	newerOffsets := offsetBuffer[:0]
+// offsetSet has a bit for each row of a group.
+type offsetSet uint32
+
+// appendOffsets appends the members in ascending order.
+func (s offsetSet) appendOffsets(offsets []uint8) []uint8 {
+	for ; s != 0; s &= s - 1 {
+		offsets = append(offsets, uint8(bits.TrailingZeros32(uint32(s))))
+	}
+	return offsets
+}
+
+// scanGroup holds the rows of consecutive keys of a run.
+type scanGroup struct {
+	rows [scanGroupSize]*record
+	// missing holds the keys whose visible version is not cached.
+	missing offsetSet
+	// deletedCount counts, over all groups, the keys whose newest version is a visible tombstone.
+	deletedCount int
+}
+
+// findVisibleRows returns the visible versions of keyCount keys of found, from firstIndex on. One is nil if there is none, or if it is missing.
+func (s *scan) findVisibleRows(group *scanGroup, found run, firstIndex, keyCount int) []*record {
+	memory, hints, rows := s.cache.memory, found.getHints()[firstIndex:][:keyCount], group.rows[:keyCount]
+	var stale, newer offsetSet
+	for offset := range hints {
+		if address := arena.Address(hints[offset].Load()); memory.IsValid(address) && getRecord(memory, address).isLive() {
+			rows[offset] = getRecord(memory, address)
+		} else {
+			stale |= 1 << offset
+		}
+	}
+	if group.missing = 0; stale != 0 {
+		s.renewHints(rows, found, firstIndex, stale)
+	}
 	for offset, newest := range rows {
-		switch isMissing[offset] = newest == nil; {
-		case newest == nil:
-		case newest.timestamp > s.at:
-			newerOffsets = append(newerOffsets, uint8(offset))
-		case newest.getKind() == kindTombstone:
-			deletedCount++
+		if newest == nil {
+			group.missing |= 1 << offset
+		} else if newest.markReferenced(); newest.timestamp > s.at {
+			newer |= 1 << offset
+		} else if newest.getKind() == kindTombstone {
+			group.deletedCount++
 		}
 	}
-	for start := 0; start < len(newerOffsets); start += MaxLookupCount {
-		offsets := newerOffsets[start:min(start+MaxLookupCount, len(newerOffsets))]
-		var lookups [MaxLookupCount]Lookup
-		var pending [MaxLookupCount]uint8
-		for i, offset := range offsets {
-			lookups[i], pending[i] = Lookup{At: s.at, current: rows[offset]}, uint8(i)
+	if newer != 0 {
+		s.findOlderVersions(group, newer)
+	}
+	return rows
+}
+
+// renewHints searches the hash table for the stale rows, and sets each to the newest version of its key or to nil.
+func (s *scan) renewHints(rows []*record, found run, firstIndex int, stale offsetSet) {
+	const typicalKeyBytes = 64
+	c, hints := s.cache, found.getHints()[firstIndex:]
+	offsets := stale.appendOffsets(make([]uint8, 0, scanGroupSize))
+	var keys [scanGroupSize][]byte
+	var hashes [scanGroupSize]keyHash
+	keyBuffer := make([]byte, 0, typicalKeyBytes*scanGroupSize)
+	for i, offset := range offsets {
+		start := len(keyBuffer)
+		keyBuffer = found.appendKey(keyBuffer, firstIndex+int(offset))
+		keys[i] = keyBuffer[start:]
+	}
+	c.table.prefetchRows(keys[:len(offsets)], &hashes)
+	for i, offset := range offsets {
+		slot, address := c.table.findRow(hashes[i], keys[i])
+		if rows[offset] = nil; slot != nil {
+			rows[offset] = getRecord(c.memory, address)
+			rows[offset].prefetchBytes()
 		}
-		s.cache.finishLookups(lookups[:], pending[:len(offsets)])
-		for i, offset := range offsets {
-			rows[offset], isMissing[offset] = lookups[i].current, !lookups[i].IsCached
+		hints[offset].Store(uint64(address))
+	}
+}
+
+// findOlderVersions replaces the rows that are newer than the scan by their visible versions.
+func (s *scan) findOlderVersions(group *scanGroup, newer offsetSet) {
+	var lookups [scanGroupSize]Lookup
+	offsets := newer.appendOffsets(make([]uint8, 0, scanGroupSize))
+	for _, offset := range offsets {
+		lookups[offset] = Lookup{At: s.at, current: group.rows[offset]}
+	}
+	s.cache.finishLookups(lookups[:], newer.appendOffsets(make([]uint8, 0, scanGroupSize)))
+	for _, offset := range offsets {
+		if group.rows[offset] = lookups[offset].current; !lookups[offset].IsCached {
+			group.missing |= 1 << offset
 		}
 	}
-	return deletedCount
 }
 
 // discardRun removes a run that lists mostly deleted keys, so that the next scan loads one without them.
