@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
+// outputBufferBytes is the capacity of a pipe.
+const outputBufferBytes = 64 << 10
+
 // addJSONFlag adds --json to a command that prints data.
 func addJSONFlag(command *cobra.Command, isJSON *bool) {
 	command.Flags().BoolVar(isJSON, "json", false, "print JSON")
@@ -28,40 +32,57 @@ func addJSONFlag(command *cobra.Command, isJSON *bool) {
 // printJSON writes value as indented JSON. It escapes the unprintable characters that
 // encoding/json passes through, such as C1 controls, because a terminal would interpret them.
 func printJSON[T any](output io.Writer, value T) error {
-	var encoded, escaped strings.Builder
+	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
 	if err := encoder.Encode(value); err != nil {
 		return err
 	}
-	for _, character := range encoded.String() {
-		if character == '\n' || strconv.IsGraphic(character) {
-			escaped.WriteRune(character)
+	escaped := bufio.NewWriterSize(output, outputBufferBytes)
+	for text := encoded.String(); text != ""; {
+		printable, character, rest := cutUnprintable(text)
+		_, _ = escaped.WriteString(printable) // Flush returns the first error.
+		if text = rest; character == "\n" {
+			_, _ = escaped.WriteString(character)
 			continue
 		}
-		for _, unit := range utf16.AppendRune(nil, character) {
-			fmt.Fprintf(&escaped, `\u%04x`, unit)
+		for _, unit := range utf16.Encode([]rune(character)) {
+			fmt.Fprintf(escaped, `\u%04x`, unit)
 		}
 	}
-	_, err := io.WriteString(output, escaped.String())
-	return err
+	return escaped.Flush()
+}
+
+// cutUnprintable splits text around its first control character or byte of invalid UTF-8. character is empty if there is none.
+func cutUnprintable(text string) (printable, character, rest string) {
+	for index := 0; index < len(text); {
+		if ' ' <= text[index] && text[index] <= '~' {
+			index++
+			continue
+		}
+		decoded, size := utf8.DecodeRuneInString(text[index:])
+		if !strconv.IsGraphic(decoded) || decoded == utf8.RuneError && size == 1 {
+			return text[:index], text[index : index+size], text[index+size:]
+		}
+		index += size
+	}
+	return text, "", ""
 }
 
 // escapeText replaces control characters and invalid UTF-8 with Go escape sequences,
 // so that keys, values and messages from a cluster cannot control the terminal.
 func escapeText(text string) string {
 	var escaped strings.Builder
-	for text != "" {
-		character, size := utf8.DecodeRuneInString(text)
-		if strconv.IsGraphic(character) && (character != utf8.RuneError || size > 1) {
-			escaped.WriteString(text[:size])
-		} else {
-			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+	for {
+		printable, character, rest := cutUnprintable(text)
+		if character == "" {
+			return escaped.String() + printable
 		}
-		text = text[size:]
+		escaped.WriteString(printable)
+		escaped.WriteString(strings.Trim(strconv.Quote(character), `"`))
+		text = rest
 	}
-	return escaped.String()
 }
 
 // table aligns columns. Nothing is written before flushRows.

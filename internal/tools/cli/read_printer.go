@@ -40,7 +40,7 @@ func (p *readPrinter) addPage(page readPage) error {
 			p.view.ServedBy = append(p.view.ServedBy, view)
 		}
 	}
-	rows := bufio.NewWriter(p.command.OutOrStdout())
+	rows := bufio.NewWriterSize(p.command.OutOrStdout(), outputBufferBytes)
 	for _, item := range page.GetItems() {
 		if !p.isJSON {
 			fmt.Fprintf(rows, "%s\t%s\n", p.encoding.formatText(item.GetKey()), p.encoding.formatText(item.GetValue()))
