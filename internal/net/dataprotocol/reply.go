@@ -74,34 +74,12 @@ func BeginRows(buffer []byte, callID CallID) []byte {
 	return append(beginFrame(buffer, KindRows, callID), 0, 0, 0, 0)
 }
 
-// AppendRow appends a row to the frame that BeginRows started.
-func AppendRow(buffer, key, value []byte, timestamp hlc.Timestamp) []byte {
-	return appendTimestamp(wire.AppendBytes(wire.AppendBytes(buffer, key), value), timestamp)
-}
-
 // EndRows completes the frame that BeginRows started at buffer[start].
 func EndRows(buffer []byte, start int, result meta.ReadResult, ranges []meta.RangeInfo) []byte {
 	body := buffer[start+HeaderBytes:]
 	binary.LittleEndian.PutUint32(body, uint32(len(body)-rowsLengthBytes))
 	buffer = wire.AppendInt(wire.AppendBool(appendTimestamp(buffer, result.Timestamp), result.IsLeaseholder), result.Generation)
 	return endFrame(appendRanges(wire.AppendBytes(buffer, result.ResumeKey), ranges), start)
-}
-
-// Rows is a sequence of encoded rows.
-type Rows []byte
-
-// Row is one version of a key.
-type Row struct {
-	Key, Value []byte
-	Timestamp  hlc.Timestamp
-}
-
-// TakeRow consumes the first row, which aliases the encoding.
-func (r *Rows) TakeRow() (Row, error) {
-	decoder := wire.NewDecoder(*r)
-	row := Row{Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), Timestamp: readTimestamp(decoder)}
-	*r = decoder.ReadRest()
-	return row, decoder.Err()
 }
 
 // RowsReply is a successful read.
