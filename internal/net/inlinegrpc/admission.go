@@ -48,6 +48,8 @@ type Call struct {
 	prefix       [messagePrefixBytes]byte
 	prefixLength int
 	missingBytes int
+	// hasMessage is true once a message is admitted. The handler may then have begun its response.
+	hasMessage bool
 
 	// The table's mutex guards these fields.
 	isReceiving, isSending, isEnded bool
@@ -134,7 +136,7 @@ func (t *callTable) addCall(streamID uint32, fields []hpack.HeaderField, streamM
 		}
 	}
 	if call.method == streamMethod {
-		call.stream = &Stream{call: call}
+		call.stream = &Stream{call: call, refused: make(chan struct{})}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -194,6 +196,7 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 		if !c.reserveMessage(messagePrefixBytes+c.missingBytes, isWaiting) {
 			return budget.ErrExhausted
 		}
+		c.hasMessage = true
 	}
 	if isIncomplete := c.missingBytes > 0; isIncomplete != wasIncomplete {
 		c.setPending(&c.isReceiving, &c.table.client.Receiving, isIncomplete)
@@ -218,33 +221,45 @@ func (c *conn) forwardCall(streamID uint32, fields []hpack.HeaderField, endsStre
 }
 
 // inspectFrame precedes the forwarding of a stream's frame, other than HEADERS.
-func (c *conn) inspectFrame(header http2.FrameHeader, payload []byte) {
+func (c *conn) inspectFrame(header http2.FrameHeader, payload []byte) (isDropped bool) {
 	switch header.Type {
 	case http2.FrameData:
 		if header.Flags.Has(http2.FlagDataPadded) && len(payload) > 0 {
 			payload = payload[1:max(len(payload)-int(payload[0]), 1)]
 		}
-		c.inspectData(header.StreamID, payload)
+		if isDropped = c.inspectData(header.StreamID, payload); isDropped {
+			c.consumedBytes += int(header.Length)
+		}
 	case http2.FrameRSTStream:
 		// grpc-go drops a queued reply only between two writes.
 		c.output.waitForWrite()
 		c.calls.endCall(header.StreamID)
 	}
+	return isDropped
 }
 
-// inspectData cancels the call in grpc-go if data starts a message that is refused. A unary handler has not run by then.
-func (c *conn) inspectData(streamID uint32, data []byte) {
+// inspectData ends the call if data starts a message that is refused. Only grpc-go can add trailers to a response that
+// it may have begun, so a Stream leaves that to its handler, and drops all further input.
+func (c *conn) inspectData(streamID uint32, data []byte) (isDropped bool) {
 	call := c.calls.findCall(streamID)
 	if call == nil {
-		return
+		return false
+	}
+	if call.stream != nil {
+		return !call.stream.admitData(data, c.config.CheckMessage)
 	}
 	if refusal := call.admitData(data, c.config.CheckMessage); refusal != nil && c.calls.endCall(streamID) {
-		c.writeRefusal(streamID, refusal)
+		if call.hasMessage {
+			_ = c.replyFrames.WriteRSTStream(streamID, http2.ErrCodeEnhanceYourCalm) // gRPC reports RESOURCE_EXHAUSTED.
+		} else {
+			c.writeRefusal(streamID, refusal)
+		}
 		_ = c.forwarded.frames.WriteRSTStream(streamID, http2.ErrCodeCancel)
 	}
+	return false
 }
 
-// writeRefusal ends a call with a trailers-only response, and asks the client to stop sending its request.
+// writeRefusal ends a call whose handler has not run with a trailers-only response, and asks the client to stop sending its request.
 func (c *conn) writeRefusal(streamID uint32, refusal *meta.Error) {
 	failure := status.Convert(apiconvert.ToStatus(refusal))
 	details, _ := proto.Marshal(failure.Proto()) // ToStatus has made the text valid UTF-8.

@@ -81,7 +81,7 @@ type conn struct {
 	replies     bytes.Buffer
 	replyFrames *http2.Framer
 	message     []byte
-	// consumedBytes is the size of the answered requests whose flow control credit the client has yet to get back.
+	// consumedBytes is the size of the answered or dropped requests whose flow control credit the client has yet to get back.
 	consumedBytes  int
 	remainingPings int
 }
@@ -172,8 +172,7 @@ func (c *conn) handleFrame() error {
 	} else {
 		isConsumed = c.handleStreamFrame(header, payload)
 	}
-	if !isConsumed {
-		c.inspectFrame(header, payload)
+	if !isConsumed && !c.inspectFrame(header, payload) {
 		_ = c.forwarded.frames.WriteRawFrame(header.Type, header.Flags, header.StreamID, payload)
 	}
 	_, err = c.input.Discard(len(payload))

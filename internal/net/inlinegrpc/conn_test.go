@@ -17,11 +17,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -48,6 +50,7 @@ func startTestServer(t testing.TB) *testServer {
 	testkit.RequireNoError(t, err)
 	s := &testServer{Listener: listener, server: grpc.NewServer(grpc.ReadBufferSize(0), grpc.InTapHandle(AttachCall)), memory: budget.NewPool(testPoolBytes)}
 	v1.RegisterKVServer(s.server, s)
+	reflection.Register(s.server)
 	go s.server.Serve(s) //nolint:errcheck // It ends with the test.
 	t.Cleanup(s.server.Stop)
 	return s
@@ -62,7 +65,9 @@ func (s *testServer) Accept() (net.Conn, error) {
 }
 
 func (s *testServer) newConn(client net.Conn) net.Conn {
-	return NewConn(client, Config{Method: v1.KV_Get_FullMethodName, Handle: s.answerInline, CheckMessage: checkMessageSize, Memory: s.memory})
+	return NewConn(client, Config{
+		Method: v1.KV_Get_FullMethodName, Handle: s.answerInline, StreamMethod: v1.KV_Pipeline_FullMethodName, CheckMessage: checkMessageSize, Memory: s.memory,
+	})
 }
 
 func checkMessageSize(_, _ string, messageBytes int) (bool, *meta.Error) {
@@ -104,6 +109,18 @@ func (s *testServer) Get(ctx context.Context, request *v1.GetRequest) (*v1.GetRe
 // Put fails with its key as the message, which travels in a header block.
 func (s *testServer) Put(_ context.Context, request *v1.PutRequest) (*v1.PutResponse, error) {
 	return nil, status.Error(codes.Aborted, string(request.GetKey()))
+}
+
+// Pipeline sends one response, and waits for a refused message.
+func (s *testServer) Pipeline(stream v1.KV_PipelineServer) error {
+	admission := GetStream(stream.Context())
+	_ = stream.Send(&v1.PipelineResponse{})
+	select {
+	case <-admission.GetRefusedSignal():
+		return apiconvert.ToStatus(admission.GetRefusal())
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	}
 }
 
 func (s *testServer) dialClient(t *testing.T, options ...grpc.DialOption) v1.KVClient {

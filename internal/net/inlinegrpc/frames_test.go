@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -33,10 +36,14 @@ func newFrameWriter(writer io.Writer) *frameWriter {
 }
 
 func (w *frameWriter) writeCallHeaders(streamID uint32, extraFields ...hpack.HeaderField) {
+	w.writeMethodHeaders(streamID, v1.KV_Get_FullMethodName, extraFields...)
+}
+
+func (w *frameWriter) writeMethodHeaders(streamID uint32, method string, extraFields ...hpack.HeaderField) {
 	w.block.Reset()
 	for _, field := range append([]hpack.HeaderField{
 		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":authority", Value: "test"},
-		{Name: ":path", Value: v1.KV_Get_FullMethodName}, {Name: "content-type", Value: "application/grpc"},
+		{Name: ":path", Value: method}, {Name: "content-type", Value: "application/grpc"},
 	}, extraFields...) {
 		_ = w.encoder.WriteField(field)
 	}
@@ -89,6 +96,9 @@ func (c *frameClient) readFrame() {
 			c.t.Fatalf("the server exceeded the connection's window by %d bytes", -c.windowBytes)
 		}
 	case *http2.MetaHeadersFrame:
+		if len(c.bodies[frame.StreamID]) > 0 && len(frame.PseudoFields()) > 0 {
+			c.t.Fatalf("the trailers of stream %d have the pseudo-headers %v", frame.StreamID, frame.PseudoFields())
+		}
 		for _, field := range frame.Fields {
 			if field.Name == "grpc-status" && frame.StreamEnded() {
 				c.outcomes[frame.StreamID] = field.Value
@@ -216,4 +226,21 @@ func TestBothSendersShareTheConnectionWindow(t *testing.T) {
 	c.windowBytes += windowBytes
 	_ = c.WriteWindowUpdate(0, windowBytes)
 	c.expectResponse(streamID, small)
+}
+
+func TestRefusalAfterAResponseHasValidTrailers(t *testing.T) {
+	for method, expected := range map[string]string{
+		v1.KV_Pipeline_FullMethodName:                                     strconv.Itoa(int(codes.InvalidArgument)),
+		reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName: http2.ErrCodeEnhanceYourCalm.String(),
+	} {
+		c := newFrameClient(t)
+		c.writeMethodHeaders(1, method)
+		_ = c.WriteData(1, false, encodeMessage(&reflectionv1.ServerReflectionRequest{MessageRequest: &reflectionv1.ServerReflectionRequest_ListServices{}}))
+		for len(c.bodies[1]) == 0 {
+			c.readFrame()
+		}
+		_ = c.WriteData(1, false, binary.BigEndian.AppendUint32([]byte{0}, maxTestMessageBytes+1))
+		c.expectOutcome(1, expected)
+		c.server.waitForRelease(t)
+	}
 }

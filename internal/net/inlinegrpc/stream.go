@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 )
 
@@ -15,6 +16,9 @@ type Stream struct {
 	call *Call
 	// messages are those that have begun to arrive and are not released, oldest first. The table's mutex guards it.
 	messages []*message
+	// refused is closed after the reading goroutine has set refusal.
+	refused chan struct{}
+	refusal *meta.Error
 }
 
 type message struct {
@@ -30,6 +34,24 @@ func (s *Stream) GetShare() *budget.Share { return s.call.table.share }
 
 // GetClient returns the stream's connection.
 func (s *Stream) GetClient() *admission.Conn { return s.call.table.client }
+
+// GetRefusedSignal returns a channel that is closed when a message is refused. The handler must then end with GetRefusal.
+func (s *Stream) GetRefusedSignal() <-chan struct{} { return s.refused }
+
+// GetRefusal may be called once the channel of GetRefusedSignal is closed.
+func (s *Stream) GetRefusal() *meta.Error { return s.refusal }
+
+// admitData returns false from the first refused message on.
+func (s *Stream) admitData(data []byte, check CheckFunc) bool {
+	if s.refusal != nil {
+		return false
+	}
+	if s.refusal = s.call.admitData(data, check); s.refusal != nil {
+		s.call.setPending(&s.call.isReceiving, &s.call.table.client.Receiving, false)
+		close(s.refused)
+	}
+	return s.refusal == nil
+}
 
 // reserveMessage falls back to the connection's unreserved buffer, because a refused message ends the stream.
 // So a full share fails the requests of a small message one by one.

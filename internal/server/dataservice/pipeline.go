@@ -135,7 +135,7 @@ func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
 
 // sendReplies returns the stream's status once the client has been sent every reply, or has gone.
 func (p *pipeline) sendReplies(ctx context.Context) error {
-	for draining, noticeEnded := p.draining, p.noticeEnded; ; {
+	for draining, noticeEnded, refused := p.draining, p.noticeEnded, p.admission.GetRefusedSignal(); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -145,6 +145,9 @@ func (p *pipeline) sendReplies(ctx context.Context) error {
 		case <-noticeEnded:
 			noticeEnded = nil
 			p.replies.closeInput(apiconvert.ToStatus(errPipelineDrained))
+		case <-refused:
+			refused = nil
+			p.replies.closeInput(apiconvert.ToStatus(p.admission.GetRefusal()))
 		case <-p.replies.changed:
 		case <-p.replies.flushTimer.C:
 		}

@@ -15,7 +15,7 @@ var clientMutations = []Mutation{
 	newMutation("Large writes starve small ones in the store", inPackage("kv/store", "TestLargeRequestsLeaveAPartOfTheLimitToSmallOnes"),
 		newEdit("kv/store/admission.go", "pendingBytes-ad.largeBytes.Load()", "pendingBytes")),
 	newMutation("A gRPC message is buffered before it is admitted", inPackage("net/inlinegrpc", "TestMessageIsRefusedByItsLengthAndTheConnectionContinues"),
-		newEdit("net/inlinegrpc/conn.go", "c.inspectFrame(header, payload)", "")),
+		newEdit("net/inlinegrpc/conn.go", "!c.inspectFrame(header, payload)", "true")),
 	newMutation("A gRPC reply waits for its client without a charge", clientLimits,
 		newEdit("net/inlinegrpc/admission.go", "replyBytes <= callOverheadBytes/2", "true")),
 	newMutation("A closed gRPC connection keeps the memory of its calls", clientLimits,

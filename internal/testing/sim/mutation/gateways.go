@@ -4,4 +4,6 @@ package mutation
 var gatewayMutations = []Mutation{
 	newMutation("A blocking call waits for the requests that its connection gathers", inPackage("kv/router", "TestBlockingCallEndsGathering"),
 		newEdit("kv/router/errors.go", "c.gatherer.flushRequests()", "")),
+	newMutation("The trailers of a refused gRPC message repeat :status", inPackage("net/inlinegrpc", "TestRefusalAfterAResponseHasValidTrailers"),
+		newEdit("net/inlinegrpc/admission.go", "c.hasMessage = true", "")),
 }
