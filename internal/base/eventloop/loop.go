@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -13,8 +14,8 @@ const maxTaskDuration = 10 * time.Millisecond
 
 // Loop runs posted tasks in order, one at a time. Producers bound what they post.
 //
-// Its thread is whichever goroutine holds passMutex: usually the one in Run, but a caller of Dispatch
-// if the loop is idle. Waking a goroutine costs more than handling a message (journal/wake-ups.md).
+// Its thread is whichever goroutine holds passMutex: usually the one in Run, but a caller of Dispatch if the loop is idle
+// and the process has one processor. Waking a goroutine costs more than handling a message (journal/wake-ups.md).
 type Loop struct {
 	source     hlc.Source
 	wake       chan struct{}
@@ -75,8 +76,10 @@ func (l *Loop) enqueueTask(queue *[]func(), task func()) bool {
 	return !wasPassPending
 }
 
+// runPassIfIdle borrows no goroutine while another processor could serve clients. The caller's thread has usually just left
+// the runtime's network poller, and no other enters it until a goroutine is woken (journal/write-path.md).
 func (l *Loop) runPassIfIdle() {
-	if !l.passMutex.TryLock() {
+	if runtime.GOMAXPROCS(0) > 1 || !l.passMutex.TryLock() {
 		l.wakeRunner()
 		return
 	}

@@ -3,8 +3,12 @@ package eventloop
 import (
 	"context"
 	"errors"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -71,5 +75,21 @@ func TestBacklogDelaysNeitherUrgentTasksNorProcess(t *testing.T) {
 	})
 	if expected := []string{"first", "process", "urgent", "second", "process"}; !errors.Is(err, errDone) || !slices.Equal(order, expected) {
 		t.Fatalf("Run returned %v after %v, expected %v", err, order, expected)
+	}
+}
+
+func TestLoopBorrowsTheCallerOnlyWithOneProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for processorCount, isExpectedBorrowed := range map[int]bool{1: true, 2: false} {
+		runtime.GOMAXPROCS(processorCount)
+		synctest.Test(t, func(t *testing.T) {
+			loop, stacks := New(hlc.NewSystemSource()), make(chan string, 1)
+			go func() { _ = loop.Run(t.Context(), func() (hlc.Instant, error) { return hlc.Never, nil }) }()
+			synctest.Wait()
+			loop.Dispatch(func() { stacks <- string(debug.Stack()) })
+			if isBorrowed := strings.Contains(<-stacks, "(*Loop).Dispatch"); isBorrowed != isExpectedBorrowed {
+				t.Errorf("with %d processors isBorrowed is %t", processorCount, isBorrowed)
+			}
+		})
 	}
 }
