@@ -15,10 +15,11 @@ const (
 	idleScaleInterval = 250 * time.Millisecond
 	idleCores         = 0.1
 	// One interval above expandCores, or a timer that is maxTimerDelay late, means that one processor is not enough.
-	expandCores   = 0.7
+	expandCores   = 0.8
 	maxTimerDelay = 30 * time.Millisecond
 	// shrinkCores is the mean load of a whole shrinkPeriod below which one processor is enough again.
-	shrinkCores  = 0.5
+	// The same work then takes a fifth less.
+	shrinkCores  = 0.65
 	shrinkPeriod = time.Second
 )
 
@@ -42,32 +43,49 @@ func newProcessorScaler() *processorScaler {
 // followLoad scales until ctx ends, and leaves the processors expanded.
 func (s *processorScaler) followLoad(ctx context.Context) {
 	defer s.expandProcessors()
-	interval, startTime, startCPUTime := busyScaleInterval, time.Now(), cputime.ReadTotal()
+	interval, start := busyScaleInterval, readLoadSample()
 	for timer := time.NewTimer(interval); ; timer.Reset(interval) {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		now, cpuTime := time.Now(), cputime.ReadTotal()
-		elapsed, usedTime := now.Sub(startTime), cpuTime-startCPUTime
-		s.recordInterval(elapsed, usedTime, elapsed-interval)
-		if interval = busyScaleInterval; usedTime.Seconds() < idleCores*elapsed.Seconds() {
+		end := readLoadSample()
+		load := intervalLoad{elapsed: end.time.Sub(start.time), cpuTime: end.cpuTime - start.cpuTime, longTaskTime: end.longTaskTime - start.longTaskTime}
+		s.recordInterval(load, load.elapsed-interval)
+		if interval, start = busyScaleInterval, end; load.cpuTime.Seconds() < idleCores*load.elapsed.Seconds() {
 			interval = idleScaleInterval
 		}
-		startTime, startCPUTime = now, cpuTime
 	}
 }
 
-func (s *processorScaler) recordInterval(elapsed, cpuTime, timerDelay time.Duration) {
+// loadSample holds the process's totals at one time.
+type loadSample struct {
+	time                  time.Time
+	cpuTime, longTaskTime time.Duration
+}
+
+func readLoadSample() loadSample {
+	return loadSample{time: time.Now(), cpuTime: cputime.ReadTotal(), longTaskTime: processors.GetLongTaskTime()}
+}
+
+// intervalLoad is the difference of two samples.
+type intervalLoad struct{ elapsed, cpuTime, longTaskTime time.Duration }
+
+// recordInterval leaves out the long tasks, which have processors of their own. It does not know how much
+// of their time they have waited for the disk, so an interval with one never counts towards shrinking.
+func (s *processorScaler) recordInterval(load intervalLoad, timerDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if timerDelay > maxTimerDelay || s.isShrunk && cpuTime.Seconds() > expandCores*elapsed.Seconds() {
+	if timerDelay > maxTimerDelay || s.isShrunk && (load.cpuTime-load.longTaskTime).Seconds() > expandCores*load.elapsed.Seconds() {
 		s.startPeriodLocked(false)
 		return
 	}
-	s.periodDuration += elapsed
-	s.periodCPUTime += cpuTime
+	if load.longTaskTime > 0 {
+		return
+	}
+	s.periodDuration += load.elapsed
+	s.periodCPUTime += load.cpuTime
 	if s.periodDuration >= shrinkPeriod {
 		s.startPeriodLocked(s.isShrunk || s.periodCPUTime.Seconds() < shrinkCores*s.periodDuration.Seconds())
 	}

@@ -13,19 +13,24 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		description          string
 		duration, timerDelay time.Duration
-		cores                float64
+		cores, longTaskCount float64
 		isExpectedExpanded   bool
 	}{
-		{"a load above shrinkCores", 3 * shrinkPeriod, 0, 0.6, true},
-		{"a short pause", shrinkPeriod / 2, 0, 0.3, true},
-		{"a light load", shrinkPeriod / 2, 0, 0.3, false},
-		{"a load below expandCores", 3 * shrinkPeriod, 0, 0.6, false},
-		{"a burst", busyScaleInterval, 0, 0.9, true},
-		{"no load", shrinkPeriod, 0, 0, false},
-		{"a starved thread", 3 * shrinkPeriod, 2 * maxTimerDelay, 0.1, true},
+		{"a load above shrinkCores", 3 * shrinkPeriod, 0, 0.7, 0, true},
+		{"that load beside a long task that waits for the disk", 3 * shrinkPeriod, 0, 0.7, 1, true},
+		{"a short pause", shrinkPeriod / 2, 0, 0.3, 0, true},
+		{"a light load", shrinkPeriod / 2, 0, 0.3, 0, false},
+		{"a load below expandCores", 3 * shrinkPeriod, 0, 0.7, 0, false},
+		{"that load beside two long tasks", 3 * shrinkPeriod, 0, 2.7, 2, false},
+		{"a burst beside a long task", busyScaleInterval, 0, 1.9, 1, true},
+		{"no load", shrinkPeriod, 0, 0, 0, false},
+		{"a burst", busyScaleInterval, 0, 0.9, 0, true},
+		{"no load", shrinkPeriod, 0, 0, 0, false},
+		{"a starved thread", 3 * shrinkPeriod, 2 * maxTimerDelay, 0.1, 0, true},
 	} {
+		getTime := func(count float64) time.Duration { return time.Duration(count * float64(busyScaleInterval)) }
 		for range step.duration / busyScaleInterval {
-			scaler.recordInterval(busyScaleInterval, time.Duration(step.cores*float64(busyScaleInterval)), step.timerDelay)
+			scaler.recordInterval(intervalLoad{elapsed: busyScaleInterval, cpuTime: getTime(step.cores), longTaskTime: getTime(step.longTaskCount)}, step.timerDelay)
 		}
 		if isExpanded != step.isExpectedExpanded {
 			t.Fatalf("isExpanded is %t after %s", isExpanded, step.description)
@@ -36,7 +41,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 func TestScalerRestoresGOMAXPROCS(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	scaler := newProcessorScaler()
-	scaler.recordInterval(shrinkPeriod, 0, 0)
+	scaler.recordInterval(intervalLoad{elapsed: shrinkPeriod}, 0)
 	shrunkCount := runtime.GOMAXPROCS(0)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

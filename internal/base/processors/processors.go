@@ -5,6 +5,7 @@ package processors
 import (
 	"runtime"
 	"sync"
+	"time"
 )
 
 var state struct {
@@ -12,6 +13,9 @@ var state struct {
 	// fullCount is the GOMAXPROCS to return to, or zero unless the process is shrunk.
 	fullCount     int
 	longTaskCount int
+	// longTaskTime is the sum of the long tasks' durations until countedAt.
+	longTaskTime time.Duration
+	countedAt    time.Time
 }
 
 // SetShrunk switches between all processors, and one plus one for each long task.
@@ -27,12 +31,26 @@ func SetShrunk(isShrunk bool) {
 	}
 }
 
-// RunLongTask runs a task that may compute for many milliseconds. On a shared processor, each request would wait
-// for the end of the task's time slice of 10 to 20 ms. A change of the count stops the world, so short tasks must not use this.
+// RunLongTask runs a task that may compute or stay in a system call for many milliseconds. On a shared processor, each request would
+// wait 10 to 20 ms for the runtime to take it back. A change of the count stops the world, so short tasks must not use this.
 func RunLongTask(task func() error) error {
 	addLongTasks(1)
 	defer addLongTasks(-1)
 	return task()
+}
+
+// GetLongTaskTime returns the sum of the durations of all long tasks, those in progress included.
+func GetLongTaskTime() time.Duration {
+	state.Lock()
+	defer state.Unlock()
+	countLongTaskTimeLocked()
+	return state.longTaskTime
+}
+
+func countLongTaskTimeLocked() {
+	now := time.Now()
+	state.longTaskTime += time.Duration(state.longTaskCount) * now.Sub(state.countedAt)
+	state.countedAt = now
 }
 
 func addLongTasks(count int) {
@@ -42,6 +60,7 @@ func addLongTasks(count int) {
 }
 
 func addLongTasksLocked(count int) {
+	countLongTaskTimeLocked()
 	if state.longTaskCount += count; state.fullCount != 0 {
 		runtime.GOMAXPROCS(min(1+state.longTaskCount, state.fullCount))
 	}

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestLongTaskGetsAProcessorOfItsOwn(t *testing.T) {
@@ -25,5 +26,22 @@ func TestLongTaskGetsAProcessorOfItsOwn(t *testing.T) {
 		if err := nestTasks(len(step.expected) - 1); err != nil || !slices.Equal(counts, step.expected) {
 			t.Errorf("with isShrunk %t, GOMAXPROCS by the number of long tasks is %v, expected %v; error %v", step.isShrunk, counts, step.expected, err)
 		}
+	}
+}
+
+func TestLongTaskTimeIncludesTheTasksInProgress(t *testing.T) {
+	const duration = 5 * time.Millisecond
+	before := GetLongTaskTime()
+	var during time.Duration
+	_ = RunLongTask(func() error {
+		return RunLongTask(func() error {
+			time.Sleep(duration)
+			during = GetLongTaskTime() - before
+			return nil
+		})
+	})
+	after := GetLongTaskTime()
+	if time.Sleep(duration); during < 2*duration || GetLongTaskTime() != after {
+		t.Errorf("two tasks of %s add %s, and no task adds %s", duration, during, GetLongTaskTime()-after)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 )
 
 // aioQueue is a writeQueue on Linux AIO, which containers allow.
@@ -70,5 +72,10 @@ func (q *aioQueue) takeResult() (result int64, isComplete bool) {
 
 // closeQueue does not wait, because the call takes tens of milliseconds and the next segment's writes are due.
 func (q *aioQueue) closeQueue() {
-	go func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) }() // It fails only for an invalid context.
+	go func() {
+		_ = processors.RunLongTask(func() error {
+			_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // It fails only for an invalid context.
+			return nil
+		})
+	}()
 }

@@ -16,6 +16,10 @@ var pacingMutations = []Mutation{
 		newEdit("kv/store/merges.go", "mg.config.RandomSeed % period", "uint64(0)")),
 	newMutation("A flush or merge shares the only processor with requests", inPackage("base/processors", "TestLongTaskGetsAProcessorOfItsOwn"),
 		newEdit("base/processors/processors.go", "min(1+state.longTaskCount, state.fullCount)", "1")),
+	newMutation("A flush or merge ends the use of one processor", inPackage("server", "TestProcessorsFollowTheLoad"),
+		newEdit("server/processor_scaler.go", "(load.cpuTime-load.longTaskTime).Seconds()", "load.cpuTime.Seconds()")),
+	newMutation("A busy node's store runs on the goroutine that polled the network", inPackage("base/eventloop", "TestLoopBorrowsTheCallerOnlyWithOneProcessor"),
+		newEdit("base/eventloop/loop.go", "runtime.GOMAXPROCS(0) > 1", "runtime.GOMAXPROCS(0) < 0")),
 	newMutation("A client gathers requests although its callers wait for replies", inPackage("kv/router", "TestGatheringDoesNotSlowCallersThatWaitForReplies"),
 		newEdit("kv/router/gathering.go", "case g.meter.rate < minRateFraction*g.baseRate:", "case false:")),
 }
