@@ -23,6 +23,8 @@ func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
 	t.Parallel()
 	const duration, maxMessageCount = 200 * time.Millisecond, 2*54 + 20
 	runScenario(t, newParameters(3), func(s *scenario) {
+		// Equally distant followers can change roles, which wakes both for a while.
+		s.slowDownNetwork(s.otherFollower, slowNetwork{delay: 15 * time.Millisecond}, lastingFaultDuration)
 		s.requirePut(s.holder)
 		s.runFor(time.Second)
 		servedCount := 0
