@@ -131,7 +131,10 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 			return
 		}
 		c.suspectUntil = 0
-		next = previous.correctTo(min(max(previous.origin.Add(now.Sub(0)), earliest), latest), now)
+		// A clock that is this far behind without a step has stood still, so it starts over like a new one.
+		if own := previous.origin.Add(now.Sub(0)); sample.Era != previous.era || earliest.Sub(own) <= MaxSampleError {
+			next = previous.correctTo(min(max(own, earliest), latest), now)
+		}
 	} else if previous != nil && sample.Quality < previous.quality {
 		return
 	}

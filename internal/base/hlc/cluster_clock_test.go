@@ -60,6 +60,23 @@ func TestSlowSampleConfirmsOnlyTheSameEra(t *testing.T) {
 	}
 }
 
+func TestSlowSampleDoesNotConfirmAClockThatHasStoodStill(t *testing.T) {
+	const pause, delay = 4 * time.Second, 2 * time.Second
+	source := &manualSource{now: 1}
+	clock := NewClusterClock(source, testBound, 0)
+	exchangeSample(clock, 0, 0, 0)
+	for _, inbound := range []time.Duration{delay, delay, 0} {
+		source.now = source.now.Add(time.Second)
+		reading := Reading{Time: testStartTime.Add(source.now.Sub(0) + pause), Quality: QualitySynchronized, Era: Era(testStartTime), Notice: 3 * time.Second}
+		sample := Sample{Reading: reading, SentAt: source.now}
+		source.now = source.now.Add(inbound)
+		clock.Synchronize(sample, source.now)
+		if canMeasure := clock.GetReading(source.now).CanMeasure(0); canMeasure != (inbound == 0) {
+			t.Errorf("after a sample that was delayed by %v, CanMeasure is %t", inbound, canMeasure)
+		}
+	}
+}
+
 func TestSlowFirstSampleConfirmsNoClockThatIsFarBehind(t *testing.T) {
 	for inbound := time.Duration(0); inbound < 2*time.Second; inbound += 50 * time.Millisecond {
 		clock := NewClusterClock(&manualSource{now: 1}, testBound, 0)

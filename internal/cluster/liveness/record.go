@@ -66,6 +66,14 @@ func (r *Record) ApplyHeartbeat(heartbeat Heartbeat) bool {
 	return true
 }
 
+// GetNextEpoch returns the epoch that the first heartbeat of a new process would start.
+func (r *Record) GetNextEpoch() meta.Epoch {
+	if r.IsLive {
+		return r.Epoch + 1
+	}
+	return r.Epoch
+}
+
 // EndEpoch ends epoch, unless it has ended already or a heartbeat later than lastCounter has applied.
 // The caller has waited a full TTL since it received heartbeat lastCounter, or the record is not live.
 func (r *Record) EndEpoch(epoch meta.Epoch, lastCounter meta.DiskCounter) {

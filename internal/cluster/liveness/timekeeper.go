@@ -18,17 +18,23 @@ type ClockReport struct {
 	Wall hlc.Timestamp
 	// ClusterTime is zero unless the process has been synchronized. It can have missed a step only after SteadyUntil.
 	ClusterTime, SteadyUntil hlc.Timestamp
+	// Tenure is a lower bound of how long the leadership of Term had lasted when the report was made, or zero if the node knows none.
+	// It bounds the report's delay.
+	Term   meta.Term
+	Tenure time.Duration
 }
 
 // AppendTo appends the report's encoding to buffer.
 func (r ClockReport) AppendTo(buffer []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
+	return wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Tenure)
 }
 
 // DecodeClockReport consumes a report.
 func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 	return ClockReport{
 		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
+		Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
 	}
 }
 
@@ -40,6 +46,9 @@ func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 type Timekeeper struct {
 	clock          *hlc.ClusterClock
 	maxOffset, ttl time.Duration
+	term           meta.Term
+	// expirations has each node's highest expiration from earlier leaders. The node's notice ends no later.
+	expirations map[meta.NodeID]hlc.Timestamp
 	// floor is the cluster time of the last heartbeat that an earlier leader has committed, or zero.
 	floor                hlc.Timestamp
 	startedAt, updatedAt hlc.Instant
@@ -56,14 +65,19 @@ type Timekeeper struct {
 type receivedReport struct {
 	ClockReport
 	receivedAt hlc.Instant
+	// isLate marks a report whose clocks were moved forward for its possible delay. They may be ahead.
+	isLate bool
 }
 
-// NewTimekeeper returns the timekeeper of a leader whose state has no expiration above highestExpiration.
-func NewTimekeeper(clock *hlc.ClusterClock, maxOffset, ttl time.Duration, highestExpiration hlc.Timestamp) *Timekeeper {
+// NewTimekeeper returns the timekeeper of the leader of term. expirations has the highest one of each node, also of removed nodes.
+func NewTimekeeper(clock *hlc.ClusterClock, maxOffset, ttl time.Duration, term meta.Term, expirations map[meta.NodeID]hlc.Timestamp) *Timekeeper {
 	now := clock.ReadMonotonic()
 	k := &Timekeeper{
-		clock: clock, maxOffset: maxOffset, ttl: ttl, floor: max(highestExpiration.Add(-ttl), 0),
+		clock: clock, maxOffset: maxOffset, ttl: ttl, term: term, expirations: expirations,
 		startedAt: now, updatedAt: now, reports: make(map[meta.NodeID]receivedReport),
+	}
+	for _, expiration := range expirations {
+		k.floor = max(k.floor, expiration.Add(-ttl))
 	}
 	if own := clock.GetReading(now); own.Era != 0 && k.isPlausible(own.Time) && k.hasMissedNoStep(own.Time.Add(own.Notice)) {
 		k.isRunning = true
@@ -80,6 +94,14 @@ func (k *Timekeeper) hasMissedNoStep(steadyUntil hlc.Timestamp) bool { return st
 
 // IsRunning reports whether the cluster time is known. Until then the leader extends no epoch.
 func (k *Timekeeper) IsRunning() bool { return k.isRunning }
+
+// GetTenure returns what a node needs for ClockReport.Tenure, or zero once the delay of reports no longer matters.
+func (k *Timekeeper) GetTenure(now hlc.Instant) time.Duration {
+	if k.isRunning {
+		return 0
+	}
+	return max(now.Sub(k.startedAt), 1)
+}
 
 // GetReading returns the cluster time for the answer to a committed heartbeat.
 func (k *Timekeeper) GetReading(now hlc.Instant) hlc.Reading {
@@ -107,8 +129,21 @@ func (k *Timekeeper) HandleCommit(expiration hlc.Timestamp, receivedAt, now hlc.
 }
 
 // RecordReport takes a report that has arrived at now. Its delay makes the clocks look slow, which no step follows.
+// A start would follow it, so until then a report counts only if it is known to be at most hlc.MaxSampleError behind.
 func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hlc.Instant) {
-	k.reports[nodeID] = receivedReport{ClockReport: report, receivedAt: now}
+	received := receivedReport{ClockReport: report, receivedAt: now}
+	if !k.isRunning && (report.Term != k.term || report.Tenure == 0) {
+		return
+	}
+	if excessDelay := k.GetTenure(now) - report.Tenure - hlc.MaxSampleError; excessDelay > 0 {
+		if previous, isKnown := k.reports[nodeID]; isKnown && !previous.isLate {
+			return
+		}
+		if received.Wall, received.isLate = report.Wall.Add(excessDelay), true; report.ClusterTime != 0 {
+			received.ClusterTime = report.ClusterTime.Add(excessDelay)
+		}
+	}
+	k.reports[nodeID] = received
 }
 
 // Update starts or corrects the cluster time, and returns the size of a step, or zero. nodeCount includes the nodes
@@ -145,6 +180,7 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 type reportedTimes struct {
 	// running covers all, steady those that have missed no step, and recent those of them that were synchronized within two TTLs.
 	running, steady, recent hlc.Timestamp
+	hasLateReport           bool
 }
 
 // collectReports carries the reports of the last TTL forward to now, and sorts the wall clocks into k.walls.
@@ -156,7 +192,7 @@ func (k *Timekeeper) collectReports(now hlc.Instant) (times reportedTimes) {
 			delete(k.reports, nodeID)
 			continue
 		}
-		k.walls = append(k.walls, report.Wall.Add(age))
+		k.walls, times.hasLateReport = append(k.walls, report.Wall.Add(age)), times.hasLateReport || report.isLate
 		if report.ClusterTime == 0 {
 			continue
 		}
@@ -181,10 +217,11 @@ func (k *Timekeeper) getMajorityWall(present hlc.Timestamp, nodeCount int) hlc.T
 	return min(max(present, k.walls[len(k.walls)-quorum]), k.walls[quorum-1])
 }
 
-// tryStart waits up to a TTL for a cluster time that is still running, or for all nodes and a majority of wall clocks that agree.
-// A silent node may still rely on the notice of an earlier leader, and the wall clocks may be a step ahead of its time.
+// tryStart waits up to a TTL for a cluster time that is still running, or for a majority of wall clocks that agree.
+// Those may be a step ahead of the time of a node that relies on an earlier leader's notice, so every such node must have reported.
 func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTimes) {
-	if len(k.walls) == 0 {
+	mayHoldNotice := now.Sub(k.startedAt) < k.ttl
+	if len(k.walls) == 0 || times.hasLateReport && mayHoldNotice {
 		return
 	}
 	median, agreeingCount := k.walls[(len(k.walls)-1)/2], 0
@@ -196,13 +233,9 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	var start hlc.Timestamp
 	switch {
 	case k.isPlausible(times.recent):
-		// A report that is behind a wall clock may have been delayed, and then the next one is prompt.
-		if k.walls[len(k.walls)-1].Sub(times.recent) > k.maxOffset && now.Sub(k.startedAt) < k.ttl/3 {
-			return
-		}
 		// A node that was suspended takes its time for recent, although the others' has run on.
 		start = times.steady
-	case (len(k.walls) < nodeCount || 2*agreeingCount <= nodeCount) && now.Sub(k.startedAt) < k.ttl:
+	case (k.isNoticeHolderSilent() || 2*agreeingCount <= nodeCount) && mayHoldNotice:
 		return
 	case k.isPlausible(times.steady):
 		start = times.steady
@@ -218,4 +251,14 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	}
 	k.clock.SetTime(max(start, k.floor), now)
 	k.isRunning = true
+}
+
+// isNoticeHolderSilent reports whether a node whose notice outlasts the last committed heartbeat has not reported.
+func (k *Timekeeper) isNoticeHolderSilent() bool {
+	for nodeID, expiration := range k.expirations {
+		if _, hasReported := k.reports[nodeID]; !hasReported && expiration > k.floor {
+			return true
+		}
+	}
+	return false
 }

@@ -9,18 +9,62 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
+const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
+
 type stoppedSource struct{}
 
 func (stoppedSource) ReadWall() hlc.Timestamp    { return 1 }
 func (stoppedSource) ReadMonotonic() hlc.Instant { return 1 }
 
+// newTestTimekeeper returns that of term 1, in a cluster whose nodes 1 to 9 have the given expiration.
+func newTestTimekeeper(clock *hlc.ClusterClock, expiration hlc.Timestamp) *Timekeeper {
+	expirations := map[meta.NodeID]hlc.Timestamp{}
+	for nodeID := meta.NodeID(1); nodeID <= 9; nodeID++ {
+		expirations[nodeID] = expiration
+	}
+	return NewTimekeeper(clock, time.Second, ttl, 1, expirations)
+}
+
+// recordDelayedReport records a report that arrives at now, delay after the tenure that it carries.
+func recordDelayedReport(keeper *Timekeeper, nodeID meta.NodeID, report ClockReport, now hlc.Instant, delay time.Duration) {
+	report.Term, report.Tenure = 1, keeper.GetTenure(now)-delay
+	keeper.RecordReport(nodeID, report, now)
+}
+
+func TestStartIsNotSetBackByDelayedReports(t *testing.T) {
+	const delay = 2 * time.Second
+	keeper := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl))
+	for now := hlc.Instant(1); !keeper.IsRunning(); now = now.Add(ttl / 6) {
+		present := floor.Add(delay + now.Sub(1))
+		report := ClockReport{Wall: present.Add(-delay), ClusterTime: present.Add(-delay), SteadyUntil: floor.Add(ttl)}
+		if keeper.RecordReport(1, report, now); now.Sub(1) > delay {
+			recordDelayedReport(keeper, 1, report, now, delay)
+		}
+		keeper.Update(now, 9)
+		if lag := present.Sub(keeper.GetReading(now).Time); keeper.IsRunning() && (lag > hlc.MaxSampleError || now.Sub(1) < ttl) {
+			t.Errorf("the time starts after %v and is %v behind, expected a wait of %v and at most %v", now.Sub(1), lag, ttl, hlc.MaxSampleError)
+		}
+	}
+}
+
+func TestStartWaitsOnlyForTheNodesThatMayHoldANotice(t *testing.T) {
+	for expiration, expected := range map[hlc.Timestamp]bool{floor + 1: false, floor: true} {
+		// Node 2 is removed, so the cluster has one node.
+		keeper := NewTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), time.Second, ttl, 1, map[meta.NodeID]hlc.Timestamp{1: floor.Add(ttl), 2: expiration})
+		recordDelayedReport(keeper, 1, ClockReport{Wall: floor.Add(time.Hour)}, 1, 0)
+		if keeper.Update(1, 1); keeper.IsRunning() != expected {
+			t.Errorf("with a silent node's expiration at floor%+d, IsRunning is %t, expected %t", expiration-floor, keeper.IsRunning(), expected)
+		}
+	}
+}
+
 func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
-	const start, ttl, step = hlc.Timestamp(1000 * time.Hour), 3 * time.Second, 2 * time.Second
+	const start, step = floor, 2 * time.Second
 	clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
 	clock.SetTime(start, 1)
 	clock.Confirm(hlc.Sample{SentAt: 1})
-	keeper, now := NewTimekeeper(clock, time.Second, ttl, start), hlc.Instant(1)
-	keeper.RecordReport(1, ClockReport{Wall: start.Add(step)}, now)
+	keeper, now := newTestTimekeeper(clock, start), hlc.Instant(1)
+	recordDelayedReport(keeper, 1, ClockReport{Wall: start.Add(step)}, now, 0)
 	keeper.Update(now, 1)
 	now = now.Add(ttl)
 	keeper.Update(now, 1)
@@ -32,33 +76,30 @@ func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
 }
 
 func TestLeaderDoesNotContinueATimeThatMayHaveMissedAStep(t *testing.T) {
-	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
 	for notice, expected := range map[time.Duration]bool{-time.Second: true, -2 * time.Second: false} {
 		clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
 		clock.SetTime(floor.Add(time.Second), 1)
 		clock.Confirm(hlc.Sample{Reading: hlc.Reading{Notice: notice}, SentAt: 1})
-		if isRunning := NewTimekeeper(clock, time.Second, ttl, floor.Add(ttl)).IsRunning(); isRunning != expected {
+		if isRunning := newTestTimekeeper(clock, floor.Add(ttl)).IsRunning(); isRunning != expected {
 			t.Errorf("with a notice of %v, IsRunning is %t, expected %t", notice, isRunning, expected)
 		}
 	}
 }
 
 func TestDelayedReportDoesNotSetTheLeaderBack(t *testing.T) {
-	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
 	clock, own := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(2*time.Second)
 	clock.SetTime(own, 1)
-	keeper := NewTimekeeper(clock, time.Second, ttl, floor.Add(ttl))
-	keeper.RecordReport(2, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1)
+	keeper := newTestTimekeeper(clock, floor.Add(ttl))
+	recordDelayedReport(keeper, 2, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1, 0)
 	if keeper.Update(1, 3); !keeper.IsRunning() || keeper.GetReading(1).Time != own {
 		t.Errorf("IsRunning is %t and the time %d, expected true and %d", keeper.IsRunning(), keeper.GetReading(1).Time, own)
 	}
 }
 
 func TestResumedNodeDoesNotSetTheTimeBack(t *testing.T) {
-	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
-	keeper, running := NewTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), time.Second, ttl, floor.Add(ttl)), floor.Add(2*ttl)
-	keeper.RecordReport(1, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1)
-	keeper.RecordReport(2, ClockReport{Wall: floor, ClusterTime: running, SteadyUntil: floor}, 1)
+	keeper, running := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl)), floor.Add(2*ttl)
+	recordDelayedReport(keeper, 1, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1, 0)
+	recordDelayedReport(keeper, 2, ClockReport{Wall: floor, ClusterTime: running, SteadyUntil: floor}, 1, 0)
 	if keeper.Update(1, 3); !keeper.IsRunning() || keeper.GetReading(1).Time != running {
 		t.Errorf("IsRunning is %t and the time %d, expected true and %d", keeper.IsRunning(), keeper.GetReading(1).Time, running)
 	}
@@ -66,7 +107,6 @@ func TestResumedNodeDoesNotSetTheTimeBack(t *testing.T) {
 
 // The cluster has nine nodes, and its last heartbeat was at floor.
 func TestTimekeeperStart(t *testing.T) {
-	const floor, ttl = hlc.Timestamp(1000 * time.Hour), 3 * time.Second
 	correct, fast, slow := ClockReport{Wall: floor.Add(time.Minute)}, ClockReport{Wall: floor.Add(time.Hour)}, ClockReport{Wall: floor.Add(-time.Hour)}
 	running := floor.Add(time.Second)
 	for _, test := range []struct {
@@ -82,17 +122,16 @@ func TestTimekeeperStart(t *testing.T) {
 		{"no majority reports in time", []ClockReport{fast, correct, correct}, ttl, correct.Wall},
 		{"all are set back", slices.Repeat([]ClockReport{slow}, 9), 0, floor.Add(2 * ttl)},
 		{"one node is running", []ClockReport{{Wall: running, ClusterTime: running, SteadyUntil: running}}, 0, running},
-		{"its report may be delayed", []ClockReport{correct, {Wall: running, ClusterTime: running, SteadyUntil: running}}, 0, 0},
-		{"its wall clock is fast", []ClockReport{{Wall: fast.Wall, ClusterTime: running, SteadyUntil: running}}, ttl / 3, running},
+		{"its wall clock is fast", []ClockReport{{Wall: fast.Wall, ClusterTime: running, SteadyUntil: running}}, 0, running},
 		{"one node has run through an outage", []ClockReport{fast, {Wall: fast.Wall, ClusterTime: correct.Wall, SteadyUntil: running}}, ttl, correct.Wall},
 		{"a running node may have missed a small step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: running, SteadyUntil: floor - 1}}, ttl, correct.Wall},
 		{"such a node is ahead of the wall clocks", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: fast.Wall}}, ttl, fast.Wall},
 		{"a running node has missed a step", []ClockReport{correct, {Wall: correct.Wall, ClusterTime: slow.Wall}}, ttl, correct.Wall},
 	} {
 		clock, now := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), hlc.Instant(1+test.waited)
-		keeper := NewTimekeeper(clock, time.Second, ttl, floor.Add(ttl))
+		keeper := newTestTimekeeper(clock, floor.Add(ttl))
 		for i, report := range test.reports {
-			keeper.RecordReport(meta.NodeID(i+1), report, now)
+			recordDelayedReport(keeper, meta.NodeID(i+1), report, now, 0)
 		}
 		var actual hlc.Timestamp
 		if keeper.Update(now, 9); keeper.IsRunning() {

@@ -58,7 +58,9 @@ type Agent struct {
 	isSyncing     bool
 	isDraining    bool
 	disk          diskVerdict
-	lastOutcome   heartbeatOutcome
+	// firstEpoch is the one that the process may start, according to the last acceptance of its disk.
+	firstEpoch  meta.Epoch
+	lastOutcome heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest
 
@@ -167,7 +169,7 @@ func (a *Agent) createHeartbeat(counter meta.DiskCounter) {
 	}
 	a.hotRanges = slices.Clone(a.heartbeat.report.load.HotRanges)
 	if a.heartbeat.heldEpoch == 0 {
-		a.heartbeat.address, a.heartbeat.httpAddress = a.config.Address, a.config.HTTPAddress
+		a.heartbeat.address, a.heartbeat.httpAddress, a.heartbeat.firstEpoch = a.config.Address, a.config.HTTPAddress, a.firstEpoch
 	}
 	a.sendHeartbeat(now)
 }
@@ -211,7 +213,7 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 	}
 	// The liveness comes first: a store that sees its own epoch end then already has the next one.
 	previousEpoch := a.GetLiveness().Epoch
-	isNewLeader := a.route.updateLeader(r.leader, r.term)
+	isNewLeader, needsReport := a.route.updateLeader(r.leader, r.term), a.time.recordTenure(r)
 	if r.outcome != outcomeNone && r.incarnation == a.incarnation {
 		a.route.recordAnswer(from)
 		a.handleOutcome(r)
@@ -221,7 +223,7 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 	if a.GetLiveness().Epoch != previousEpoch {
 		a.store.HandleNodeChange(a.config.NodeID)
 	}
-	if isNewLeader && a.route.deadline != 0 {
+	if (isNewLeader || needsReport) && a.route.deadline != 0 {
 		a.route.deadline = 0
 		a.sendHeartbeat(a.dependencies.Time.ReadMonotonic())
 	}

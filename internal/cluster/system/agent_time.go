@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 )
 
@@ -18,6 +19,9 @@ type timeFollower struct {
 	ages   hlc.AgeLog
 	// isWallWrong is what the log said last.
 	isWallWrong bool
+	// leaderSince is no earlier than the start of the leadership of term. term is zero unless that leader has yet to start the time.
+	term        meta.Term
+	leaderSince hlc.Instant
 }
 
 func newTimeFollower(config Config, dependencies AgentDependencies) timeFollower {
@@ -32,12 +36,28 @@ func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
 	}
+	if f.term != 0 {
+		report.Term, report.Tenure = f.term, now.Sub(f.leaderSince)
+	}
 	return report
+}
+
+// recordTenure takes any reply, and reports whether it is the first from a leader that waits for reports to start the time.
+func (f *timeFollower) recordTenure(r *reply) (isFirst bool) {
+	if r.tenure == 0 || r.term < f.term {
+		return false
+	}
+	isFirst = r.term > f.term
+	f.term, f.leaderSince = r.term, f.source.ReadMonotonic().Add(-r.tenure)
+	return isFirst
 }
 
 // handleAnswer takes the answer to a heartbeat that has applied.
 func (f *timeFollower) handleAnswer(r *reply) {
 	now := f.source.ReadMonotonic()
+	if r.term >= f.term {
+		f.term = 0
+	}
 	if r.leader == f.config.NodeID {
 		f.clock.Confirm(r.time)
 	} else {

@@ -39,12 +39,15 @@ const (
 	kindSetPreference
 	kindSetHold
 	kindWriteOff
+	kindFirstHeartbeat
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindWriteOff) {
+	switch decodeEnum(decoder, kindFirstHeartbeat) {
 	case kindHeartbeat:
 		return decodeHeartbeatFields(decoder)
+	case kindFirstHeartbeat:
+		return decodeFirstHeartbeat(decoder)
 	case kindEndEpoch:
 		return endEpochCommand{decodeNodeID(decoder), wire.ReadInt[meta.Epoch](decoder), wire.ReadInt[meta.DiskCounter](decoder)}
 	case kindMarkDead:
@@ -89,11 +92,13 @@ type nodeReport struct {
 type heartbeatCommand struct {
 	nodeID    meta.NodeID
 	heartbeat liveness.Heartbeat
-	// heldEpoch is the last epoch acknowledged to the process. address and httpAddress are empty unless it is zero.
+	// heldEpoch is the last epoch acknowledged to the process. address, httpAddress and firstEpoch are set only while it is zero.
 	heldEpoch            meta.Epoch
 	address, httpAddress string
-	isDraining           bool
-	report               nodeReport
+	// firstEpoch, unless zero, is the only epoch that the heartbeat may start for a new process.
+	firstEpoch meta.Epoch
+	isDraining bool
+	report     nodeReport
 }
 
 func (c heartbeatCommand) applyTo(s *state) error {
@@ -112,6 +117,10 @@ func (c heartbeatCommand) applyTo(s *state) error {
 			return nil
 		}
 		if node.liveness.Incarnation != previous.Incarnation {
+			if c.firstEpoch != 0 && c.firstEpoch != node.liveness.Epoch {
+				node.liveness = previous
+				return errEpochTaken
+			}
 			if c.address != "" {
 				node.identity.Address, node.identity.HTTPAddress = c.address, c.httpAddress
 			}
@@ -131,6 +140,9 @@ func (c heartbeatCommand) applyTo(s *state) error {
 }
 
 func (c heartbeatCommand) appendTo(buffer []byte) []byte {
+	if c.firstEpoch != 0 {
+		return wire.AppendInt(c.appendFields(wire.AppendInt(buffer, kindFirstHeartbeat)), c.firstEpoch)
+	}
 	return c.appendFields(wire.AppendInt(buffer, kindHeartbeat))
 }
 
@@ -166,6 +178,12 @@ func decodeHeartbeatFields(decoder *wire.Decoder) heartbeatCommand {
 		},
 	}
 	decoder.ReadBool() // Reserved: stored logs have a flag here.
+	return c
+}
+
+func decodeFirstHeartbeat(decoder *wire.Decoder) heartbeatCommand {
+	c := decodeHeartbeatFields(decoder)
+	c.firstEpoch = wire.ReadInt[meta.Epoch](decoder)
 	return c
 }
 

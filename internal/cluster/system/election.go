@@ -126,8 +126,9 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	e.resetFailures()
 	r.scheduleElection(now, r.config.ElectionTimeout)
 	r.raft.Tick()
-	switch {
-	case now.Sub(e.unpausedSince) > r.config.StallTimeout && !r.hasQuorum(r.voters, now):
+	// Followers that still hear this leader start their own timeout only after it has stepped down, and both must fit in a TTL.
+	switch since := now.Add(-r.config.ElectionTimeout); {
+	case e.unpausedSince < since && !r.voters.hasQuorum(func(id memberID) bool { return r.hasHeardSince(id, since) }):
 		r.stepDown("no majority of voters answers")
 	case r.leader != nil:
 		r.leader.handleTick(now)
@@ -137,8 +138,12 @@ func (r *replica) tickLeader(now hlc.Instant) {
 }
 
 func (r *replica) isResponsive(id memberID, now hlc.Instant) bool {
+	return r.hasHeardSince(id, now.Add(-r.config.StallTimeout))
+}
+
+func (r *replica) hasHeardSince(id memberID, since hlc.Instant) bool {
 	receivedAt, isKnown := r.election.receivedAt[id]
-	return id == r.id || isKnown && now.Sub(receivedAt) <= r.config.StallTimeout
+	return id == r.id || isKnown && receivedAt >= since
 }
 
 func (r *replica) hasQuorum(voters voterConfig, now hlc.Instant) bool {

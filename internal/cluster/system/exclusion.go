@@ -1,6 +1,8 @@
 package system
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -157,22 +159,23 @@ func (r *replica) judgeExclusion(from meta.NodeID, probe *memberMessage) standin
 
 // hasUnappliedReturn reports whether an unapplied entry, which may be committed, could end the node's absence.
 func (r *replica) hasUnappliedReturn(nodeID meta.NodeID) bool {
+	commands, hasMemberChange := r.listUnappliedCommands()
+	return hasMemberChange || slices.ContainsFunc(commands, func(c command) bool {
+		heartbeat, isHeartbeat := c.(heartbeatCommand)
+		end, isEnd := c.(endEpochCommand)
+		return isHeartbeat && heartbeat.nodeID == nodeID || isEnd && end.nodeID == nodeID
+	})
+}
+
+func (r *replica) listUnappliedCommands() (commands []command, hasMemberChange bool) {
 	for _, entry := range r.listUnappliedEntries() {
 		if entry.Type != raftpb.EntryNormal {
-			return true
+			hasMemberChange = true
+			continue
 		}
 		for decoder := wire.NewDecoder(entry.Data); decoder.HasMore(); {
-			switch command := decodeCommand(decoder).(type) {
-			case heartbeatCommand:
-				if command.nodeID == nodeID {
-					return true
-				}
-			case endEpochCommand:
-				if command.nodeID == nodeID {
-					return true
-				}
-			}
+			commands = append(commands, decodeCommand(decoder))
 		}
 	}
-	return false
+	return commands, hasMemberChange
 }

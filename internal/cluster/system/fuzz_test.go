@@ -66,7 +66,7 @@ func fuzzCodec[T any](f *testing.F, encode func(T) []byte, decode func([]byte) (
 }
 
 var fuzzHeartbeat = heartbeatCommand{
-	nodeID: 2, heartbeat: liveness.Heartbeat{Incarnation: 3, BootCounter: 4, Counter: 5, Expiration: 6}, address: "a", httpAddress: "b",
+	nodeID: 2, heartbeat: liveness.Heartbeat{Incarnation: 3, BootCounter: 4, Counter: 5, Expiration: 6}, address: "a", httpAddress: "b", firstEpoch: 1,
 	report: nodeReport{load: meta.NodeLoad{ReplicaCount: 7, LeaseCount: 8, RequestsPerSecond: 9, IsDiskLow: true}},
 }
 

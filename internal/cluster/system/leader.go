@@ -55,7 +55,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 	now := r.Time.ReadMonotonic()
 	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
-	l.timekeeper = newTimekeeper(r)
+	l.timekeeper = newTimekeeper(r, term)
 	l.startGrowth(now)
 	l.Logger.Info("leading the system group", "term", term)
 	for _, node := range r.state.nodes {
@@ -141,10 +141,10 @@ func (l *leader) handleDirectoryBatch(from meta.NodeID, r *request) {
 	})
 }
 
-// sendReply completes answer with the leader's identity, the cluster's redundancy and the records that changed after baseVersion.
+// sendReply completes answer with the leader's identity and tenure, the cluster's redundancy and the records that changed after baseVersion.
 func (l *leader) sendReply(route meta.NodeID, answer *reply, baseVersion ViewVersion) {
 	answer.leader, answer.term, answer.view = l.config.NodeID, l.term, l.state.getViewUpdate(baseVersion)
-	answer.redundancy = l.getReportFor(answer.destination)
+	answer.redundancy, answer.tenure = l.getReportFor(answer.destination), l.timekeeper.GetTenure(l.Time.ReadMonotonic())
 	l.Network.Send(route, meta.ChannelSystemReply, answer.encodeReply())
 }
 

@@ -22,7 +22,9 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	session, heartbeat := l.getSession(node.id), r.heartbeat.heartbeat
 	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, sentAt: r.sentAt, receivedAt: now}
 	session.route, session.hotRanges, session.isStoreEmpty = from, r.hotRanges, r.heartbeat.report.load.ReplicaCount == 0
-	l.timekeeper.RecordReport(node.id, r.clocks, now)
+	if l.timekeeper.RecordReport(node.id, r.clocks, now); !l.timekeeper.IsRunning() {
+		l.sendReply(from, &reply{destination: node.id}, l.state.viewVersion) // The node's next report needs the tenure.
+	}
 	// A process that has not passed the disk check says nothing about other nodes.
 	isRegistered := heartbeat.Incarnation == node.liveness.Incarnation
 	if isRegistered {
@@ -72,6 +74,8 @@ func (l *leader) finishHeartbeat(received *receivedHeartbeat, err error) {
 			session.renewedAt = max(session.renewedAt, received.receivedAt)
 		}
 		l.answerHeartbeat(received, outcomeApplied)
+	case errors.Is(err, errEpochTaken):
+		l.answerHeartbeat(received, outcomeDiskAccepted)
 	case errors.Is(err, ErrStaleDisk):
 		l.answerHeartbeat(received, outcomeStaleDisk)
 	case errors.Is(err, ErrNodeReplaced):

@@ -8,12 +8,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 )
 
-func newTimekeeper(r *replica) *liveness.Timekeeper {
-	var highestExpiration hlc.Timestamp
+func newTimekeeper(r *replica, term meta.Term) *liveness.Timekeeper {
+	expirations := make(map[meta.NodeID]hlc.Timestamp, len(r.state.nodes))
 	for _, node := range r.state.nodes {
-		highestExpiration = max(highestExpiration, node.liveness.Expiration, node.liveness.EndedExpiration)
+		expirations[node.id] = max(node.liveness.Expiration, node.liveness.EndedExpiration)
 	}
-	return liveness.NewTimekeeper(r.Clock, r.config.MaxClockOffset, r.config.LivenessTTL, highestExpiration)
+	return liveness.NewTimekeeper(r.Clock, r.config.MaxClockOffset, r.config.LivenessTTL, term, expirations)
 }
 
 func (l *leader) updateClusterTime(now hlc.Instant) {

@@ -82,6 +82,39 @@ func TestRestartWithAnEarlierClockEndsTheEpochAndKeepsItsExpiration(t *testing.T
 	requireEqual(t, "the held epoch", node.process.agent.GetLiveness().Epoch, 2)
 }
 
+// The checker fails if the later process relies on an epoch that has ended.
+func TestDelayedFirstHeartbeatDoesNotEndTheEpochOfALaterProcess(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	node := c.listNonMembers()[0]
+	backup := node.copyDisk()
+	node.disk.storeCounter += 100
+	node.restartProcess()
+	earlier := node.process.agent
+	c.waitUntil("the disk is accepted", time.Second, func() bool {
+		if earlier.route.leader != 0 || earlier.route.relay != 0 {
+			c.isBlocked = func(from, _ meta.NodeID) bool { return from == node.id }
+		}
+		return earlier.heartbeat.heartbeat.Counter != 0
+	})
+	node.restartOn(backup)
+	c.isBlocked = nil
+	c.waitUntil("the later process is live", 2*time.Second, node.process.agent.IsLive)
+	earlier.sendRequest(c.getLeaderNode().id, &request{isHeartbeat: true, heartbeat: earlier.heartbeat})
+	c.runFor(5 * time.Second)
+	requireEqual(t, "the epoch", node.getEpoch(), 2)
+}
+
+func TestProcessStartsTheNextEpochIfItsFirstIsTaken(t *testing.T) {
+	c := startTestCluster(t, 9, 10, nil)
+	node := c.listNonMembers()[0]
+	node.restartProcess()
+	node.stalledUntil = c.now.Add(8 * time.Second)
+	c.runFor(5 * time.Second)
+	c.getNode(1).runOnStore(func(a *Agent) { a.RequestEpochEnd(node.id, 2) })
+	c.waitUntil("the node is live", 5*time.Second, node.process.agent.IsLive)
+	requireEqual(t, "the held epoch", node.process.agent.GetLiveness().Epoch, 3)
+}
+
 func TestNodeLosesItsEpochAndStartsAnother(t *testing.T) {
 	faults := map[string]func(*testCluster, *testNode){
 		"paused":       func(c *testCluster, node *testNode) { node.pausedUntil = c.now.Add(5 * time.Second) },

@@ -77,6 +77,8 @@ type reply struct {
 	record      liveness.Record
 	// time is zero unless the heartbeat has applied.
 	time hlc.Sample
+	// tenure is that of liveness.Timekeeper.
+	tenure time.Duration
 
 	batchID      batchID
 	firstRangeID meta.RangeID // of a new block, or zero
@@ -90,7 +92,7 @@ func (r *request) encodeRequest() []byte {
 	buffer = wire.AppendInt(buffer, r.viewVersion)
 	buffer = wire.AppendBool(buffer, r.isHeartbeat)
 	if r.isHeartbeat {
-		buffer = wire.AppendBool(r.heartbeat.appendFields(buffer), r.isDiskOld)
+		buffer = wire.AppendBool(wire.AppendInt(r.heartbeat.appendFields(buffer), r.heartbeat.firstEpoch), r.isDiskOld)
 		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
 		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
 		buffer = r.redundancy.appendTo(buffer)
@@ -115,7 +117,7 @@ func decodeRequest(payload []byte) (*request, error) {
 	decoder := wire.NewDecoder(payload)
 	r := decodeRequestHeader(decoder)
 	if r.isHeartbeat {
-		r.heartbeat, r.isDiskOld = decodeHeartbeatFields(decoder), decoder.ReadBool()
+		r.heartbeat, r.isDiskOld = decodeFirstHeartbeat(decoder), decoder.ReadBool()
 		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
 		r.hotRanges = decodeList(decoder, decodeRangeLoad)
 		r.redundancy = decodeRedundancyReport(decoder)
@@ -143,6 +145,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(buffer, r.incarnation)
 	buffer = r.record.AppendTo(buffer)
 	buffer = wire.AppendInt(wire.AppendInt(meta.AppendReading(buffer, r.time.Reading), r.time.SentAt), r.time.Held)
+	buffer = wire.AppendInt(buffer, r.tenure)
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
@@ -161,6 +164,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		incarnation:  wire.ReadInt[liveness.Incarnation](decoder),
 		record:       liveness.DecodeRecord(decoder),
 		time:         hlc.Sample{Reading: meta.DecodeReading(decoder), SentAt: wire.ReadInt[hlc.Instant](decoder), Held: wire.ReadInt[time.Duration](decoder)},
+		tenure:       wire.ReadInt[time.Duration](decoder),
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),

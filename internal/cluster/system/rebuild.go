@@ -22,7 +22,7 @@ func NewLostNodeError(generation meta.ClusterGeneration) error {
 type Inventory struct {
 	AppliedIndex meta.LogIndex
 	View         *View
-	// HighestExpiration is at or above every expiration that the replica has applied.
+	// HighestExpiration is at or above every expiration that the replica has applied or logged.
 	HighestExpiration hlc.Timestamp
 	NextRangeID       meta.RangeID
 	// EncodedCore is the state without its ranges.
@@ -38,6 +38,13 @@ func (m *Member) TakeInventory() Inventory {
 	inventory := Inventory{AppliedIndex: meta.LogIndex(s.appliedIndex), View: s.getView(), NextRangeID: s.nextRangeID, EncodedCore: s.encodeCore()}
 	for _, node := range s.nodes {
 		inventory.HighestExpiration = max(inventory.HighestExpiration, node.liveness.Expiration, node.liveness.EndedExpiration)
+	}
+	// A lost leader may have committed these, and answered them.
+	logged, _ := m.replica.listUnappliedCommands()
+	for _, c := range logged {
+		if heartbeat, isHeartbeat := c.(heartbeatCommand); isHeartbeat {
+			inventory.HighestExpiration = max(inventory.HighestExpiration, heartbeat.heartbeat.Expiration)
+		}
 	}
 	return inventory
 }

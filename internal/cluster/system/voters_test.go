@@ -91,6 +91,7 @@ func TestSwapOfAVoterSurvivesALostLeaderAfterEachStep(t *testing.T) {
 
 func TestPromotedMemberWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 	c := startTestCluster(t, 4, 10, nil)
+	c.maxJitter = 0 // A member would reject a promotion that has overtaken the previous entry.
 	leader, promoted := c.startSwap(), c.nodes[3]
 	c.waitUntil("the swap is proposed", time.Minute, leader.getReplica().hasProposedJointChange)
 	// All members get the promotion. Only the new one gets the next entry, and only the others get the commit index.

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -10,8 +11,14 @@ import (
 // A starting agent first sends disk queries: heartbeats with a zero Counter, which follow no sync. So restarts do not
 // raise the counter of a disk that is behind the node's record.
 //
+// The answer names the epoch that the process may start. So the delayed first heartbeat of an earlier process cannot end
+// the epoch of a later one, whose counter is lower if it runs on a recent copy of the disk.
+//
 // A node on such a disk gives up its ID, and will never again answer as a witness. It therefore first has the ID
 // written off, which ends every wait for it, and stays in the system group while the group needs its vote.
+
+// errEpochTaken refuses a first heartbeat whose epoch has begun or ended since the disk query.
+var errEpochTaken = errors.New("the epoch of the disk query is no longer the next")
 
 // handleDiskQuery answers from the applied state. isDiskOld means that the process has received outcomeStaleDisk,
 // and so is not an earlier process whose query was delayed.
@@ -78,8 +85,8 @@ func (a *Agent) handleDiskOutcome(r *reply) {
 	switch {
 	case r.outcome == outcomeWrittenOff:
 		a.err = fmt.Errorf("%w: it had disk counter %d at start, and the system group has seen %d", ErrStaleDisk, a.store.GetBootCounter(), r.record.Counter)
-	case r.outcome == outcomeDiskAccepted && a.disk == diskUnchecked:
-		a.disk, a.nextHeartbeat = diskAccepted, 0
+	case r.outcome == outcomeDiskAccepted && a.disk != diskOld && r.record.GetNextEpoch() > a.firstEpoch:
+		a.disk, a.firstEpoch, a.nextHeartbeat = diskAccepted, r.record.GetNextEpoch(), 0
 	case r.outcome == outcomeStaleDisk && a.disk != diskOld:
 		a.dependencies.Logger.Warn("the data directory is an old copy; it is set aside once the system group can do without this node",
 			"disk_counter", a.store.GetBootCounter(), "recorded_disk_counter", r.record.Counter)

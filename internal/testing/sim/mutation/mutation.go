@@ -45,6 +45,7 @@ func ListGroups() []Group {
 		{"Bugs that the simulation found", regressionMutations},
 		{"Request IDs and write order", requestMutations},
 		{"Clocks", clockMutations},
+		{"Liveness", livenessMutations},
 		{"Survivors of a lost majority", survivorMutations},
 		{"gRPC pipelines", pipelineMutations},
 		{"Imports", importMutations},
