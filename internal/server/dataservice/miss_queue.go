@@ -44,7 +44,7 @@ func (c *connection) queueMisses(reads ...*deferredRead) bool {
 	isBehind := len(queue.queued) >= maxMissGroupLength || now.Sub(queue.movedAt) > maxMissDelay
 	if queue.workerCount == 0 || isBehind && queue.workerCount < maxMissWorkerCount {
 		queue.workerCount, queue.movedAt = queue.workerCount+1, now
-		go c.serveMisses()
+		c.service.missWorkers.startTask(c.serveMisses)
 	}
 	return true
 }

@@ -59,6 +59,7 @@ type Service struct {
 	// largeReadGate leaves processor time for point reads while large reads queue. Those that need the disk have their own gate.
 	largeReadGate, uncachedReadGate *budget.Gate
 	diskReadTokens                  chan struct{}
+	missWorkers                     workerPool
 	responders                      sync.Pool
 	// inlineMemory holds the replies of ReadInline for callers without a reservation.
 	inlineMemory budget.Reservation
@@ -83,6 +84,7 @@ func New(config Config) *Service {
 		connections:      map[*connection]struct{}{},
 		drained:          make(chan struct{}),
 	}
+	s.missWorkers = workerPool{tasks: make(chan func()), stopped: s.drained}
 	s.inlineMemory = s.memory.NewShare().NewReservation()
 	s.backgroundReader.store = config.Store
 	s.responders.New = func() any { return &responder{service: s, store: &s.backgroundReader} }
