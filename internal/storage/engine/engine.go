@@ -62,6 +62,9 @@ type Engine interface {
 
 // Ingestion collects tables, which take effect together. One goroutine uses it and its writers at a time.
 type Ingestion interface {
+	// SetDeferrable makes the writers pause, so that more urgent work gets the disk and the processors,
+	// except while isUrgent returns true. It precedes their first change.
+	SetDeferrable(isUrgent func() bool)
 	// NewTableWriter returns a writer whose keys must all be below, or all above, those of each other writer.
 	NewTableWriter() TableWriter
 	// Err returns the first error of any writer so far.
@@ -86,8 +89,9 @@ type TableWriter interface {
 type Iterator interface {
 	SeekGE(key []byte) bool
 	// SeekPrefixGE is SeekGE restricted, until the next seek, to the keys that have key's prefix.
-	// It skips the files that do not hold the prefix.
 	SeekPrefixGE(key []byte) bool
+	// SetExpectsAbsence affects only the cost of the next seeks. Reading a table's filter first pays if the key is probably absent.
+	SetExpectsAbsence(expectsAbsence bool)
 	Next() bool
 	Key() []byte
 	Value() []byte

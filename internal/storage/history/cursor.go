@@ -29,8 +29,6 @@ type view struct {
 	// lookup has an iterator over the whole engine, and clones holds the copies of it that sources use.
 	lookup tableSource
 	clones []engine.Iterator
-	// filteredLookup is nil, or a clone for generations without a filter in memory. It uses those in their tables.
-	filteredLookup *tableSource
 	// buffers holds the write buffers to release.
 	buffers []*bufferPair
 	err     error
@@ -57,7 +55,7 @@ func (v *view) closeClones() {
 	for _, clone := range v.clones {
 		v.err = cmp.Or(v.err, clone.Close())
 	}
-	v.clones, v.filteredLookup = nil, nil
+	v.clones = nil
 }
 
 // Cursor reads the versions in a span as of its creation: keys ascending, each key's newest version first.

@@ -74,16 +74,7 @@ func (g *generation) findVersion(v *view, key []byte, at hlc.Timestamp) Version 
 	if interval := g.findInterval(key); interval == nil || bytes.Compare(interval.first, key) > 0 {
 		return Version{}
 	}
-	if len(g.filter) > 0 {
-		return g.tableLayer.findVersion(v, key, at)
-	}
-	if v.filteredLookup == nil {
-		v.filteredLookup = v.cloneSource([]byte{engine.PrefixHistory}, []byte{engine.PrefixHistory + 1})
-	}
-	if v.err != nil {
-		return Version{}
-	}
-	return v.filteredLookup.findVersion(g.format, key, at)
+	return v.lookup.findVersion(g.format, key, at, len(g.filter) == 0)
 }
 
 func (g *generation) openSource(v *view, span meta.Span) source {

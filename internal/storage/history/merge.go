@@ -129,6 +129,11 @@ func (s *Store) NewJoin() *Merge {
 	return s.newMerge(best)
 }
 
+// isMergeUrgent reports whether merges have fallen a quarter of the way to an overload. It is safe for concurrent use.
+func (s *Store) isMergeUrgent() bool {
+	return len(s.layers.Load().generations) > s.config.MaxGenerationCount*5/4
+}
+
 func sumSizes(generations []*generation) (sizeBytes int64) {
 	for _, g := range generations {
 		sizeBytes += g.sizeBytes
@@ -185,6 +190,7 @@ func (m *Merge) startMerge(inputs []layer) (err error) {
 		outputFences, baseFences = baseFences, outputFences
 	}
 	m.ingestion = m.store.storage.NewOptionalIngestion()
+	m.ingestion.SetDeferrable(m.store.isMergeUrgent)
 	m.base = newTableWriter(m.ingestion, baseFormat{}, baseFences)
 	m.output = m.store.newGenerationWriter(m.ingestion, m.outputID, m.inputs[0].lastFlushID, outputFences)
 	return nil

@@ -35,6 +35,7 @@ func (s *Store) Migrate(listLimits func() (limits, savedStates []Limit)) error {
 	if err := merge.startMerge([]layer{firstFormatLayer{input.tableLayer, savedStates}}); err != nil {
 		return err
 	}
+	merge.ingestion.SetDeferrable(func() bool { return true })
 	merge.ingestion.NewTableWriter().DeleteRange(lower, upper)
 	if _, err := merge.WriteNext(math.MaxInt64); err != nil {
 		return cmp.Or(err, merge.Discard())

@@ -15,12 +15,13 @@ type tableLayer struct{ format tableFormat }
 func (tableLayer) getFences() fenceSet { return fenceSet{} }
 
 func (l tableLayer) findVersion(v *view, key []byte, at hlc.Timestamp) Version {
-	return v.lookup.findVersion(l.format, key, at)
+	return v.lookup.findVersion(l.format, key, at, false)
 }
 
 // findVersion lets one source serve the lookups in all layers.
-func (s *tableSource) findVersion(format tableFormat, key []byte, at hlc.Timestamp) Version {
+func (s *tableSource) findVersion(format tableFormat, key []byte, at hlc.Timestamp, expectsAbsence bool) Version {
 	s.format = format
+	s.iterator.SetExpectsAbsence(expectsAbsence)
 	s.seekBuffer = format.appendKey(s.seekBuffer[:0], key, at)
 	if found := s.finishMove(s.iterator.SeekPrefixGE(s.seekBuffer)); found != nil && found.Timestamp <= at {
 		return found.Version
@@ -29,23 +30,13 @@ func (s *tableSource) findVersion(format tableFormat, key []byte, at hlc.Timesta
 }
 
 func (l tableLayer) openSource(v *view, span meta.Span) source {
-	s := v.cloneSource(l.format.encodeSpan(span))
-	if s == nil {
-		return nil
-	}
-	s.format = l.format
-	return s
-}
-
-// cloneSource returns a source without a format, or nil after an error.
-func (v *view) cloneSource(lower, upper []byte) *tableSource {
-	iterator, err := v.lookup.iterator.Clone(lower, upper)
+	iterator, err := v.lookup.iterator.Clone(l.format.encodeSpan(span))
 	if err != nil {
 		v.err = cmp.Or(v.err, err)
 		return nil
 	}
 	v.clones = append(v.clones, iterator)
-	return &tableSource{view: v, iterator: iterator}
+	return &tableSource{view: v, format: l.format, iterator: iterator}
 }
 
 // tableSource reads a tableLayer.

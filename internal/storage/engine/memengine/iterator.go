@@ -18,6 +18,8 @@ func (i *iterator) SeekGE(key []byte) bool { return i.seekKey(key, 0) }
 
 func (i *iterator) SeekPrefixGE(key []byte) bool { return i.seekKey(key, engine.GetPrefixLength(key)) }
 
+func (*iterator) SetExpectsAbsence(bool) {}
+
 func (i *iterator) seekKey(key []byte, prefixLength int) bool {
 	i.prefix = append(i.prefix[:0], key[:prefixLength]...)
 	if bytes.Compare(key, i.lower) < 0 {

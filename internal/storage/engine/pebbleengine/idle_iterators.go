@@ -66,7 +66,7 @@ func (p *idleIterators) closeAll() {
 
 func (p *idleIterators) closeAllLocked() {
 	for _, i := range p.idle {
-		_ = i.engine.checkError(i.inner.Close()) // The engine keeps the error.
+		_ = i.closeInner() // The engine keeps the error.
 	}
 	p.idle, p.generation = nil, p.generation+1
 }

@@ -30,6 +30,8 @@ const (
 type ingestion struct {
 	engine   *Engine
 	category vfs.DiskWriteCategory
+	// isUrgent is nil if the caller paces the writes.
+	isUrgent func() bool
 	writers  []*tableWriter
 	paths    []string
 	err      error
@@ -37,13 +39,15 @@ type ingestion struct {
 
 // NewIngestion implements engine.Engine.
 func (e *Engine) NewIngestion() engine.Ingestion {
-	return &ingestion{engine: e, category: vfs.WriteCategoryUnspecified}
+	return &ingestion{engine: e, category: vfs.WriteCategoryUnspecified, isUrgent: func() bool { return true }}
 }
 
 // NewOptionalIngestion implements engine.Engine.
 func (e *Engine) NewOptionalIngestion() engine.Ingestion {
 	return &ingestion{engine: e, category: diskspace.CategoryOptional}
 }
+
+func (i *ingestion) SetDeferrable(isUrgent func() bool) { i.isUrgent = isUrgent }
 
 func (i *ingestion) NewTableWriter() engine.TableWriter {
 	i.writers = append(i.writers, &tableWriter{ingestion: i})
@@ -158,6 +162,9 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	}
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
 	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)
+	if i.isUrgent != nil {
+		file = e.pacer.paceTable(file, i.isUrgent)
+	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 }

@@ -2,6 +2,7 @@ package pebbleengine
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,44 +14,47 @@ func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 	if err := e.getFailure(); err != nil {
 		return nil, err
 	}
-	if lower != nil {
-		return e.wrapIterator(e.db.NewIter(newIteratorOptions(lower, upper)))
+	i := &iterator{engine: e, isReusable: lower == nil}
+	if i.isReusable {
+		idle, generation := e.idleIterators.takeIterator(upper)
+		if idle != nil {
+			return idle, nil
+		}
+		i.generation, upper = generation, bytes.Clone(upper)
 	}
-	idle, generation := e.idleIterators.takeIterator(upper)
-	if idle != nil {
-		return idle, nil
-	}
-	inner, err := e.db.NewIter(newIteratorOptions(nil, upper))
-	if err != nil {
-		return nil, e.checkError(err)
-	}
-	return &iterator{engine: e, inner: inner, isReusable: true, upper: bytes.Clone(upper), generation: generation}, nil
+	return i.openInner(lower, upper, e.db.NewIter)
 }
 
-// newIteratorOptions uses the filters of the last level only for versions. In the base, a key that is looked up usually exists.
-func newIteratorOptions(lower, upper []byte) *pebble.IterOptions {
-	if bytes.Compare(lower, upper) > 0 {
-		upper = lower
+func (i *iterator) openInner(lower, upper []byte, open func(*pebble.IterOptions) (*pebble.Iterator, error)) (_ engine.Iterator, err error) {
+	if i.lower, i.upper = lower, upper; bytes.Compare(lower, upper) > 0 {
+		i.upper = lower
 	}
-	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: len(lower) > 0 && engine.HasVersions(lower[0])}
+	if i.inner, err = open(i.getOptions()); err != nil {
+		return nil, i.engine.checkError(err)
+	}
+	return i, nil
 }
 
-func (e *Engine) wrapIterator(inner *pebble.Iterator, err error) (engine.Iterator, error) {
-	if err != nil {
-		return nil, e.checkError(err)
-	}
-	return &iterator{engine: e, inner: inner}, nil
+// getOptions uses the filters of the last level only for a key that is probably absent. Pebble uses all others anyway.
+func (i *iterator) getOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: i.lower, UpperBound: i.upper, UseL6Filters: i.expectsAbsence}
+}
+
+func (i *iterator) cloneInner(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	return i.inner.Clone(pebble.CloneOptions{IterOptions: options})
 }
 
 // iterator keeps its first error, which a Pebble iterator forgets at the next seek.
 type iterator struct {
 	engine *Engine
-	inner  *pebble.Iterator
-	value  []byte
-	err    error
-	// upper and generation are set if isReusable is.
+	// spare is nil, or the clone of inner for the other value of expectsAbsence.
+	inner, spare   *pebble.Iterator
+	expectsAbsence bool
+	lower, upper   []byte
+	value          []byte
+	err            error
+	// generation is set if isReusable is.
 	isReusable bool
-	upper      []byte
 	generation uint64
 }
 
@@ -60,10 +64,24 @@ func (i *iterator) SeekPrefixGE(key []byte) bool {
 	return i.err == nil && i.finishMove(i.inner.SeekPrefixGE(key))
 }
 
+func (i *iterator) SetExpectsAbsence(expectsAbsence bool) {
+	if expectsAbsence == i.expectsAbsence || i.err != nil {
+		return
+	}
+	if i.expectsAbsence = expectsAbsence; i.spare == nil {
+		var err error
+		if i.spare, err = i.cloneInner(i.getOptions()); err != nil {
+			i.err = i.engine.checkError(err)
+			return
+		}
+	}
+	i.inner, i.spare = i.spare, i.inner
+}
+
 func (i *iterator) Next() bool { return i.err == nil && i.finishMove(i.inner.Next()) }
 
 func (i *iterator) Clone(lower, upper []byte) (engine.Iterator, error) {
-	return i.engine.wrapIterator(i.inner.Clone(pebble.CloneOptions{IterOptions: newIteratorOptions(lower, upper)}))
+	return (&iterator{engine: i.engine}).openInner(lower, upper, i.cloneInner)
 }
 
 // finishMove loads the value at once, so that an unreadable value ends the iteration before it is used.
@@ -86,8 +104,13 @@ func (i *iterator) Close() error {
 	if i.isReusable && i.err == nil && i.engine.idleIterators.tryKeep(i) {
 		return nil
 	}
-	if err := i.inner.Close(); i.err == nil {
-		i.err = i.engine.checkError(err)
+	return i.closeInner()
+}
+
+func (i *iterator) closeInner() error {
+	err := i.inner.Close()
+	if i.spare != nil {
+		err = cmp.Or(err, i.spare.Close())
 	}
-	return i.err
+	return cmp.Or(i.err, i.engine.checkError(err))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -49,7 +50,7 @@ type Config struct {
 func (e *Engine) newOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                         bufferingFS{pacingFS{e.config.FS, e}},
-		BytesPerSync:               2 << 20,
+		BytesPerSync:               chunkBytes,
 		Comparer:                   comparer,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		ErrorIfNotExists:           e.config.MustExist,
@@ -89,11 +90,20 @@ func (e *Engine) newOptions() *pebble.Options {
 		options.TargetFileSizes[level] = maxTableBytes
 	}
 	options.TargetFileSizes[0] /= 2
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
+	options.Levels[0].Compression = newCompressionProfile
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit both
 	// A compaction cannot fit its blocks to its keys. These hold several of the longest, until a rewrite replaces them.
 	options.Levels[1].BlockSize, options.Levels[1].IndexBlockSize = 2*meta.MaxKeyBytes, 8*meta.MaxKeyBytes
 	options.EnsureDefaults()
 	return options
+}
+
+// newCompressionProfile uses Snappy only where a sample of the blocks shows that it saves enough to be kept.
+// The attempt is a quarter of the cost of a flush.
+func newCompressionProfile() *sstable.CompressionProfile {
+	profile := *sstable.SnappyCompression
+	profile.OtherBlocks, profile.AdaptiveReductionCutoffPercent = sstable.NoCompression.OtherBlocks, profile.MinReductionPercent
+	return &profile
 }
 
 // logger adapts Pebble's log calls.

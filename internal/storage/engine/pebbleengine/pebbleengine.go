@@ -35,6 +35,7 @@ type Engine struct {
 	rewriteCount atomic.Uint64
 
 	isOverloaded, isCompactionUrgent atomic.Bool
+	pacer                            pacer
 
 	checkRequests chan struct{}
 	closing       chan struct{}
@@ -53,6 +54,7 @@ func Open(config Config) (*Engine, error) {
 		tableChanges:  make(chan struct{}, 1),
 		closing:       make(chan struct{}),
 	}
+	e.pacer.closing = e.closing
 	e.options = e.newOptions()
 	// Pebble needs space to open, which these files may hold.
 	staging := config.FS.PathJoin(config.Directory, stagingName)

@@ -48,7 +48,7 @@ func (t tableSpan) getDeletedBytes() uint64 {
 
 // runRewrites sleeps while no table changes and no deletion is left.
 func (e *Engine) runRewrites() {
-	for delay := rewriteDelay; e.sleepFor(delay); {
+	for delay := rewriteDelay; e.pacer.sleepFor(delay); {
 		nextDelay, err := e.rewriteNextSpan()
 		if errors.Is(err, engine.ErrNoSpace) {
 			nextDelay = rewriteDelay
@@ -67,16 +67,6 @@ func (e *Engine) runRewrites() {
 		case <-nextCheck:
 			delay = 0
 		}
-	}
-}
-
-// sleepFor returns false if the engine closes first.
-func (e *Engine) sleepFor(duration time.Duration) bool {
-	select {
-	case <-e.closing:
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 
@@ -171,7 +161,8 @@ func (e *Engine) findOversizedIndex(tables []tableSpan) (pebble.KeyRange, error)
 	return pebble.KeyRange{}, nil
 }
 
-// rewriteSpan cuts span where tables start, so that each slice frees the files before it. It takes at most half of a core.
+// rewriteSpan cuts span where tables start, so that each slice frees the files before it.
+// It pauses only between slices, because a checkpoint waits for the one in progress.
 func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 	var ends [][]byte
 	var sliceBytes uint64
@@ -187,7 +178,7 @@ func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 	start := span.Start
 	for _, end := range slices.CompactFunc(append(ends, span.End), bytes.Equal) {
 		startTime := time.Now()
-		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil || !e.sleepFor(time.Since(startTime)) {
+		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil || !e.pacer.sleepFor(e.pacer.chargeWork(startTime)) {
 			return err
 		}
 		start = end

@@ -1,0 +1,103 @@
+package pebbleengine
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
+)
+
+const (
+	// chunkBytes is how much of a table is handed to the disk at a time. A sync of the log waits for at most one chunk per writer.
+	chunkBytes = 1 << 20
+	// busyShareDivisor is the reciprocal of the share of the time that all writers of tables may take together.
+	busyShareDivisor = 2
+	// maxPause bounds the time for which past work delays a writer.
+	maxPause = time.Second
+	// urgentSublevelCount ends the pauses of compactions, well before the backlog is an overload.
+	urgentSublevelCount = 20
+)
+
+// pacer keeps the writers of tables from filling the disk's queue, or taking the processors, whatever their speed.
+//
+// Each writer is charged the elapsed time of its chunks, which includes its reads, its computation and its wait for the disk.
+// A checkpoint never pauses, so merges and compactions get what it leaves. It is safe for concurrent use.
+// journal/background-pacing.md has the measurements.
+type pacer struct {
+	// closing ends all pauses.
+	closing <-chan struct{}
+
+	mutex sync.Mutex
+	// paidAt is when the work so far will be within its share of the time.
+	paidAt time.Time
+}
+
+// chargeWork records work that has lasted from startedAt until now, and returns the pause that should follow it.
+func (p *pacer) chargeWork(startedAt time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	pause := min(max(p.paidAt.Sub(now), startedAt.Sub(now))+busyShareDivisor*now.Sub(startedAt), maxPause)
+	p.paidAt = now.Add(pause)
+	return pause
+}
+
+// sleepFor returns false if the engine closes first.
+func (p *pacer) sleepFor(duration time.Duration) bool {
+	select {
+	case <-p.closing:
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// paceTable returns a file whose writer pauses between chunks, except while isUrgent returns true.
+func (p *pacer) paceTable(file vfs.File, isUrgent func() bool) vfs.File {
+	return &pacedTable{File: file, pacer: p, isUrgent: isUrgent, resumedAt: time.Now()}
+}
+
+type pacedTable struct {
+	vfs.File
+	pacer     *pacer
+	isUrgent  func() bool
+	resumedAt time.Time
+}
+
+// SyncTo starts the write of a chunk, after it has waited for that of the previous one.
+func (t *pacedTable) SyncTo(length int64) (isFullSync bool, err error) {
+	isUrgent := t.isUrgent()
+	if isFullSync, err = t.File.SyncTo(length); !isUrgent && !isFullSync && err == nil {
+		// The pause would hide the disk's time.
+		isFullSync, err = t.File.SyncTo(length)
+	}
+	if pause := t.pacer.chargeWork(t.resumedAt); !isUrgent {
+		t.pacer.sleepFor(pause)
+	}
+	t.resumedAt = time.Now()
+	return isFullSync, err
+}
+
+// Close charges the last chunk, and the sync of the file.
+func (t *pacedTable) Close() error {
+	defer t.pacer.chargeWork(t.resumedAt)
+	return t.File.Close()
+}
+
+// pacingFS paces the tables that Pebble's compactions write.
+type pacingFS struct {
+	vfs.FS
+	engine *Engine
+}
+
+func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != diskspace.CategoryCompaction {
+		return file, err
+	}
+	return fs.engine.pacer.paceTable(file, fs.engine.isCompactionUrgent.Load), nil
+}
+
+func (fs pacingFS) Unwrap() vfs.FS { return fs.FS }
