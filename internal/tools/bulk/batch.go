@@ -1,8 +1,8 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,16 +12,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 )
 
-const (
-	// attemptTimeout bounds one attempt to write a batch, both on the client and in commit timestamps.
-	attemptTimeout = 10 * time.Second
-	// clockMargin is how far the clock of a leaseholder may be behind that of the client.
-	clockMargin = time.Second
-)
+// attemptTimeout bounds one attempt to write a batch, both on the client and in commit timestamps.
+const attemptTimeout = 10 * time.Second
 
 // batch is consecutive rows of the input, with distinct keys.
 type batch struct {
-	rows      []pendingRow
+	rows      []Row
 	byteCount int
 
 	// done is closed after result and err are final.
@@ -30,14 +26,8 @@ type batch struct {
 	err    error
 }
 
-type pendingRow struct {
-	Row
-	// ambiguousFrom is just before the first attempt whose outcome is unknown, or zero.
-	ambiguousFrom client.Timestamp
-}
-
 func newBatch() *batch {
-	return &batch{rows: make([]pendingRow, 0, maxBatchRows), done: make(chan struct{})}
+	return &batch{rows: make([]Row, 0, maxBatchRows), done: make(chan struct{})}
 }
 
 func (b *batch) isFull() bool { return len(b.rows) == maxBatchRows || b.byteCount >= maxBatchBytes }
@@ -45,21 +35,21 @@ func (b *batch) isFull() bool { return len(b.rows) == maxBatchRows || b.byteCoun
 // addRow copies a row.
 func (b *batch) addRow(row Row) {
 	storage := slices.Concat(row.Key, row.Value)
-	b.rows = append(b.rows, pendingRow{Row: Row{Key: storage[:len(row.Key)], Value: storage[len(row.Key):], Line: row.Line}})
+	b.rows = append(b.rows, Row{Key: storage[:len(row.Key)], Value: storage[len(row.Key):], Line: row.Line})
 	b.byteCount += len(storage)
 	b.result.LastLine = row.Line
 }
 
 // writeRows writes the rows, and closes done.
 //
-// The writes carry no request IDs, which the replicas would keep in memory. Instead, each attempt has
-// a MaxTimestamp, and after an attempt with an unknown outcome the next one commits above it.
-// So a delayed attempt can never overwrite a write that follows the import.
+// Each attempt has a MaxTimestamp, and after an attempt with an unknown outcome the next one commits above it.
+// So a delayed attempt can never overwrite a write that follows the import, and an unconditional write needs no request ID.
+// A conditional one does: only its recorded result tells an earlier attempt's version from that of another writer.
 func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions) {
 	defer close(b.done)
 	writeOptions := client.WriteOptions{SkipRequestID: true}
 	if options.SkipExisting {
-		writeOptions.IfTimestamp = new(client.Timestamp)
+		writeOptions = client.WriteOptions{IfTimestamp: new(client.Timestamp), RequestID: rand.Text()}
 	}
 	b.err = retry.RepeatAttempt(ctx, isTransient, func() error {
 		if writeOptions.MinTimestamp != 0 {
@@ -88,18 +78,16 @@ func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options c
 	if err != nil {
 		return false, err
 	}
-	var failedRows []pendingRow
+	var failedRows []Row
 	for i, result := range results {
 		row := b.rows[i]
 		switch {
-		case result.Err == nil || row.isOwnVersion(result.Err):
+		case result.Err == nil:
 			b.result.WrittenCount++
 		case errors.Is(result.Err, client.ErrConditionFailed):
 			b.result.SkippedCount++
 		default:
-			if errors.Is(result.Err, client.ErrOutcomeUnknown) {
-				isAmbiguous, row.ambiguousFrom = true, cmp.Or(row.ambiguousFrom, options.MaxTimestamp.Add(-attemptTimeout-clockMargin))
-			}
+			isAmbiguous = isAmbiguous || errors.Is(result.Err, client.ErrOutcomeUnknown)
 			failedRows = append(failedRows, row)
 			if err == nil || isTransient(err) && !isTransient(result.Err) {
 				err = newLineError(row.Line, fmt.Errorf("writing key %.64q: %w", row.Key, result.Err))
@@ -108,11 +96,4 @@ func (b *batch) attemptWrites(ctx context.Context, writer BatchWriter, options c
 	}
 	b.rows = failedRows
 	return isAmbiguous, err
-}
-
-// isOwnVersion reports whether the key exists because of an earlier attempt. It cannot tell that from
-// another writer who has created the key during that attempt.
-func (r *pendingRow) isOwnVersion(err error) bool {
-	refusal, isRefusal := errors.AsType[*client.Error](err)
-	return isRefusal && errors.Is(err, client.ErrConditionFailed) && r.ambiguousFrom != 0 && refusal.Timestamp >= r.ambiguousFrom
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -23,14 +23,15 @@ type fakeWriter struct {
 	// chooseError returns the result of an attempt. One whose outcome is unknown arrives much later.
 	chooseError func(client.Write) error
 
-	mutex         sync.Mutex
-	values        map[string]string
-	versions      map[string]client.Timestamp
+	mutex  sync.Mutex
+	values map[string]string
+	// results is indexed by key and request ID.
+	results       map[[2]string]error
 	delayedWrites sync.WaitGroup
 }
 
 func newFakeWriter(chooseError func(client.Write) error) *fakeWriter {
-	return &fakeWriter{chooseError: chooseError, values: map[string]string{}, versions: map[string]client.Timestamp{}}
+	return &fakeWriter{chooseError: chooseError, values: map[string]string{}, results: map[[2]string]error{}}
 }
 
 func (*fakeWriter) ReadClock() client.Timestamp { return hlc.FromTime(time.Now()) }
@@ -58,11 +59,16 @@ func (w *fakeWriter) applyWrite(write client.Write) error {
 	if write.MaxTimestamp != 0 && w.ReadClock() > write.MaxTimestamp {
 		return client.ErrTimestampRefused
 	}
-	if _, exists := w.values[string(write.Key)]; exists && write.IfTimestamp != nil {
-		return &client.Error{Code: meta.CodeConditionFailed, Timestamp: w.versions[string(write.Key)]}
+	request := [2]string{string(write.Key), write.RequestID}
+	if result, isRepeat := w.results[request]; isRepeat && write.RequestID != "" {
+		return result
 	}
-	w.values[string(write.Key)], w.versions[string(write.Key)] = string(write.Value), w.ReadClock()
-	return nil
+	if _, exists := w.values[string(write.Key)]; exists && write.IfTimestamp != nil {
+		w.results[request] = client.ErrConditionFailed
+	} else {
+		w.values[string(write.Key)], w.results[request] = string(write.Value), nil
+	}
+	return w.results[request]
 }
 
 func openText(t *testing.T, input string) *Reader {
@@ -130,6 +136,21 @@ func TestLastRowWinsAndCountsAreTrueDespiteFailures(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKeyThatAnotherWriterCreatesDuringARetryCountsAsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const input = "key,value\na,imported\n"
+		writer := newFakeWriter(nil)
+		writer.chooseError = func(write client.Write) error {
+			writer.chooseError = func(client.Write) error { return nil }
+			return cmp.Or(writer.applyWrite(client.Write{Key: write.Key, Value: write.Value}), error(client.ErrOutcomeUnknown))
+		}
+		_, result, err := importText(t, writer, input, input, ImportOptions{SkipExisting: true})
+		if expected := (ImportResult{SkippedCount: 1, LastLine: 2}); err != nil || result != expected {
+			t.Errorf("result %+v with error %v, expected %+v", result, err, expected)
+		}
+	})
 }
 
 func TestDelayedAttemptDoesNotOverwriteAWriteAfterTheImport(t *testing.T) {

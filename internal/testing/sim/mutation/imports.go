@@ -13,7 +13,7 @@ var importMutations = []Mutation{
 	newMutation("An import keeps the first row of a key", lastRowWins,
 		newEdit("tools/bulk/plan.go", "addEntry(nil, previous.line)", "addEntry(nil, entry.line)")),
 	newMutation("An import counts its own write as an existing key", lastRowWins,
-		newEdit("tools/bulk/batch.go", " || row.isOwnVersion(result.Err)", "")),
+		newEdit("tools/bulk/batch.go", "RequestID: rand.Text()", "RequestID: rand.Text()[:0]")),
 	newMutation("An import's delayed attempt overwrites a later write", inPackage("tools/bulk", "TestDelayedAttemptDoesNotOverwriteAWriteAfterTheImport"),
 		newEdit("tools/bulk/batch.go", "writeOptions.MinTimestamp = writeOptions.MaxTimestamp + 1", "")),
 	newMutation("An import writes rows that were added after its check", inPackage("tools/bulk", "TestImportReportsWhereItStopped"),
