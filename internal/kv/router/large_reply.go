@@ -2,9 +2,9 @@ package router
 
 import "github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 
-// All callers of a gateway share its connections, on which replies arrive in order. So a replica only reports the size of a
-// large reply. The gateway reserves that much of the caller's memory, and repeats the read on a separate connection.
-// A caller that does not take its replies therefore causes no further transfer, and no small reply waits behind a large one.
+// All callers of a gateway share its connections, on which replies arrive in order. So beyond a short burst, a replica only
+// reports the size of a large reply. The gateway reserves that much of the caller's memory, and repeats the read on a separate
+// connection. A caller that does not take its replies therefore causes no further transfer, and small replies wait for none.
 
 // fetchLargeReply handles a KindReplySize frame as handleSuccess does.
 func (r *readCall) fetchLargeReply(frame dataprotocol.Frame) error {

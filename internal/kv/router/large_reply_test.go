@@ -12,7 +12,7 @@ import (
 
 func TestGatewayFetchesALargeReplyOnlyWithinItsCallersMemory(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	value, keys := strings.Repeat("v", 1<<20), convertToBytes("a", "b")
+	value, keys := strings.Repeat("v", 1<<20), convertToBytes("a", "b", "c", "d", "e")
 	for _, key := range keys {
 		putKey(t, cluster.GetNode(1).GetGateway(), string(key), value)
 	}
@@ -23,23 +23,23 @@ func TestGatewayFetchesALargeReplyOnlyWithinItsCallersMemory(t *testing.T) {
 		return count
 	}
 	for nodeID := range router.NodeID(3) {
-		for keyCount := 1; keyCount <= len(keys); keyCount++ {
-			getKeys := func(poolBytes int) (router.ReadResult, error) {
-				share := budget.NewPool(poolBytes).NewShare()
-				reservation := share.NewReservation()
-				result, err := cluster.GetNode(nodeID+1).GetGateway().GetMany(budget.WithReservation(newContext(t), &reservation), keys[:keyCount], strong)
-				expectEqual(t, "bytes that remain reserved", share.GetUsedBytes(), 0)
-				return result, err
-			}
-			servedCount := countServedReads()
-			_, err := getKeys(1 << 20)
-			expectError(t, err, router.ErrOverloaded)
-			expectEqual(t, "replies that a replica has sent", countServedReads(), servedCount)
-
-			result, err := getKeys(64 << 20)
-			expectEqual(t, "error", err, nil)
-			expectEqual(t, "whether the last value is whole", string(result.Items[keyCount-1].Value) == value, true)
-			testkit.WaitUntil(t, testTimeout, "the replica counts one reply", func() bool { return countServedReads() == servedCount+1 })
+		getKeys := func(keys [][]byte, poolBytes int) (router.ReadResult, error) {
+			share := budget.NewPool(poolBytes).NewShare()
+			reservation := share.NewReservation()
+			result, err := cluster.GetNode(nodeID+1).GetGateway().GetMany(budget.WithReservation(newContext(t), &reservation), keys, strong)
+			expectEqual(t, "bytes that remain reserved", share.GetUsedBytes(), 0)
+			return result, err
 		}
+		_, err := getKeys(keys, 1<<20)
+		expectError(t, err, router.ErrOverloaded)
+		// These replies exceed a burst, so some of them are deferred too.
+		for keyCount := range len(keys) {
+			result, err := getKeys(keys[:keyCount+1], 64<<20)
+			expectEqual(t, "error", err, nil)
+			expectEqual(t, "whether the last value is whole", string(result.Items[keyCount].Value) == value, true)
+		}
+		expectedCount := int(nodeID+1) * len(keys)
+		testkit.WaitUntil(t, testTimeout, "the replicas count their replies", func() bool { return countServedReads() >= expectedCount })
+		expectEqual(t, "replies that the replicas have sent", countServedReads(), expectedCount)
 	}
 }

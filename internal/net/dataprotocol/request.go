@@ -49,7 +49,7 @@ type ReadRequest struct {
 	CanClose bool
 	// NeedsLeaseholder makes a follower refuse the read.
 	NeedsLeaseholder bool
-	// DefersLargeReply asks for KindReplySize instead of more than GetMaxUndeferredBytes of rows.
+	// DefersLargeReply lets the node answer with KindReplySize, rather than delay the connection's other replies.
 	DefersLargeReply bool
 	// ChecksRange asks for the range's descriptor and lease if either is newer than the two fields below.
 	ChecksRange   bool
@@ -66,13 +66,6 @@ const (
 	flagTrustsLease
 	flagDefersLargeReply
 )
-
-// GetMaxUndeferredBytes returns the most bytes of rows that answer the request despite DefersLargeReply.
-// It grows with the number of rows, so that an ordinary page of a scan takes one round trip.
-func (r *ReadRequest) GetMaxUndeferredBytes() int {
-	const minBytes, bytesPerRow, maxBytes = 128 << 10, 1 << 10, 1 << 20
-	return min(max(max(len(r.Keys), r.RowLimit)*bytesPerRow, minBytes), maxBytes)
-}
 
 // GetFirstKey returns the key by which the read's range is looked up.
 func (r *ReadRequest) GetFirstKey() []byte {

@@ -30,6 +30,7 @@ type connection struct {
 	// Reads that take long leave the goroutine. Those that the cache can answer never queue behind the others.
 	largeReads, uncachedReads largeReadQueue
 	misses                    missQueue
+	burst                     replyBurst
 
 	// Used only by the connection's goroutine.
 	reader       *dataprotocol.FrameReader
@@ -54,7 +55,7 @@ func newConnection(service *Service, stream net.Conn, authorize AuthorizeFunc) *
 	c.largeReads.bufferTokens, c.uncachedReads.bufferTokens = make(chan struct{}, maxLargeBuffers), make(chan struct{}, maxLargeBuffers)
 	c.points.replies = &c.inline
 	inlineMemory, completionMemory := c.memory.NewReservation(), c.memory.NewReservation()
-	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory}
+	c.inline = responder{service: service, store: service.config.Store, memory: &inlineMemory, burst: &c.burst}
 	c.completions.responder = responder{service: service, store: &service.backgroundReader, memory: &completionMemory}
 	return c
 }
@@ -191,6 +192,7 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 		c.startWrite(frame)
 	case dataprotocol.KindPing:
 		c.inline.buffer = c.appendPong(c.inline.buffer)
+		c.burst.sentBytes.Store(0)
 	default:
 		return false
 	}

@@ -98,6 +98,7 @@ func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Er
 }
 
 func (r *deferredRead) tryAnswer(replies *responder) readOutcome {
+	replies.burst = &r.conn.burst
 	if r.isClosed {
 		return replies.finishRead(r.callID, &r.request, r.timestamp, r.refusal)
 	}

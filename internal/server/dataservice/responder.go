@@ -37,6 +37,8 @@ type responder struct {
 	service *Service
 	store   reader
 	memory  *budget.Reservation
+	// burst is that of the current request's connection. Only a request with DefersLargeReply needs it.
+	burst *replyBurst
 	// mayReadDisk is false on every goroutine that cached reads depend on.
 	mayReadDisk bool
 	buffer      []byte
@@ -172,7 +174,7 @@ func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotoco
 func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, isClosedOnDemand bool) *meta.Error {
 	r.replyStart, r.rowError, request.IsCacheOnly = len(r.buffer), nil, !r.mayReadDisk
 	if r.rowBytes, r.maxRowBytes = 0, meta.MaxResponseBytes; request.DefersLargeReply {
-		r.maxRowBytes = request.GetMaxUndeferredBytes()
+		r.maxRowBytes = r.burst.getMaxRowBytes(request)
 	}
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
 	result, refusal := r.store.Read(&request.Read, r)
@@ -189,6 +191,7 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 		r.buffer = dataprotocol.AppendReplySize(r.buffer[:r.replyStart], callID, r.rowBytes)
 		return nil
 	default:
+		r.burst.countReply(request, r.rowBytes)
 		r.buffer = dataprotocol.EndRows(r.buffer, r.replyStart, result, r.findNewerRange(request))
 		if len(request.Keys) > 0 || request.RowLimit > 0 { // Others only resolve a timestamp.
 			r.countSuccess(result.IsLeaseholder)
