@@ -19,6 +19,8 @@ type LocalNode interface {
 	// ReadInline appends the reply frame of a read that needs no wait, and returns false for any other read.
 	// A large reply is charged to memory while it is built, unless that is nil.
 	ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool)
+	// ReadPoints answers those of reads that need no wait and meet no refusal.
+	ReadPoints(reads []meta.PointRead, output meta.PointWriter)
 	// Connect returns an in-process connection that speaks the data protocol.
 	Connect() net.Conn
 	// FindRange returns the node's replica that holds key.
@@ -65,16 +67,16 @@ func (c *Client) getEarlierCommitBound() Timestamp {
 	return 0
 }
 
-// PlanLocalRead returns the read with which a gateway's own replica can answer GetMany, or false if the first key's
-// range has no voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
+// PlanLocalRead returns the read with which a gateway's own replica can answer GetMany, or false unless all keys are in one
+// range with a voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
 func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Read, isLocal bool) {
 	plan, err := c.planRead(&options, c.time.ReadMonotonic(), 0)
-	if err != nil || plan.needsLeaseholder() || plan.measurement.needsSample || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
+	if err != nil || !c.canReadLocally(&plan) || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
 		return read, false
 	}
 	entry := c.findRange(keys[0], plan.route)
 	read = meta.Read{RangeID: entry.RangeID, Mode: plan.mode, Timestamp: plan.timestamp, Keys: keys}
-	return read, slices.Contains(entry.GetVoters(), c.homeNodeID)
+	return read, c.hasOwnReplica(entry) && !slices.ContainsFunc(keys[1:], func(key []byte) bool { return !entry.Span.ContainsKey(key) })
 }
 
 // inProcessDirectory presents a gateway's own Directory service as a gRPC client.

@@ -65,6 +65,8 @@ type getBatch struct {
 	router     *getCall
 	unsignaled []*connection
 	unsent     []*batchedGet
+	// localReads are those of a gateway's own replicas.
+	localReads []meta.PointRead
 	// referenceCount counts sendReads and the reads that still need the batch.
 	referenceCount atomic.Int32
 }
@@ -81,12 +83,17 @@ func (b *getBatch) sendReads(keys [][]byte) {
 	}
 	b.entries, b.reads = slices.Grow(b.entries[:0], len(keys))[:len(keys)], slices.Grow(b.reads[:0], len(keys))[:len(keys)]
 	b.router.initializeCall(b.client, &b.plan, b.startedAt, nil)
+	canReadLocally := b.client.canReadLocally(&b.plan)
+	canSend := b.client.gateway == nil || b.plan.route != RouteLocal && b.client.gateway.IsLive()
 	for index := range b.reads {
 		if index%lookupKeyCount == 0 {
 			b.client.ranges.FindMany(b.entries[index:], b.keys[index:min(index+lookupKeyCount, len(keys))])
 		}
 		read := &b.reads[index]
-		if *read = (batchedGet{batch: b, index: index}); !read.trySend() {
+		*read = batchedGet{batch: b, index: index}
+		if entry, key := b.entries[index], b.keys[index]; canReadLocally && b.client.hasOwnReplica(entry) && meta.ValidateKey(key) == nil {
+			b.localReads = append(b.localReads, b.plan.newPointRead(entry.RangeID, key, index))
+		} else if !canSend || !read.trySend() {
 			b.unsent = append(b.unsent, read)
 		}
 	}
@@ -94,6 +101,9 @@ func (b *getBatch) sendReads(keys [][]byte) {
 		conn.signalWriter()
 	}
 	// A gateway reads its own replicas while the other nodes work.
+	if len(b.localReads) > 0 {
+		b.readLocalPoints()
+	}
 	for _, read := range b.unsent {
 		read.convertToCall().dispatchIfValid(b.startedAt)
 	}
@@ -120,12 +130,6 @@ type batchedGet struct {
 // trySend queues the read if its range is cached and its first target is another process with an established connection that has capacity.
 func (r *batchedGet) trySend() bool {
 	batch, router := r.batch, r.batch.router
-	if gateway := batch.client.gateway; gateway != nil {
-		if batch.plan.route == RouteLocal || !gateway.IsLive() {
-			return false
-		}
-		batch.entries[r.index] = batch.client.correctEntry(batch.entries[r.index], batch.keys[r.index], batch.plan.route)
-	}
 	router.keys[0], router.entry = batch.keys[r.index], batch.entries[r.index]
 	if batch.plan.measurement.needsSample || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
 		return false
@@ -133,6 +137,10 @@ func (r *batchedGet) trySend() bool {
 	router.round, router.lastError = round{}, nil
 	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.target.isInProcess ||
 		router.isMisrouted(router.target) || router.prepareAttempt() != nil {
+		return false
+	}
+	// No refusal would tell a gateway that its node has gained the region's first replica.
+	if isRemote(router.target) && batch.client.correctEntry(router.entry, router.keys[0], batch.plan.route) != router.entry {
 		return false
 	}
 	r.target, r.rangeID = router.target, router.entry.RangeID

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 )
 
 // GetMany implements client.Client.GetMany.
@@ -54,7 +55,11 @@ type keyRead struct {
 }
 
 // keyGroup is the interval [start, end) of sortedKeys.
-type keyGroup struct{ start, end int }
+type keyGroup struct {
+	start, end int
+	// entry is set by splitGroups.
+	entry *rangecache.Entry
+}
 
 func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptions) (ReadResult, *Error) {
 	if len(keys) == 0 {
@@ -67,9 +72,10 @@ func (c *Client) readKeys(ctx context.Context, keys [][]byte, options *ReadOptio
 	if err != nil {
 		return ReadResult{}, err
 	}
-	read := keyRead{multiRead: multi, result: ReadResult{Items: make([]Item, len(keys))}}
+	read := &keyRead{multiRead: multi, result: ReadResult{Items: make([]Item, len(keys))}}
+	defer func() { read.memory.Release(read.heldBytes) }()
 	read.sortKeys(keys)
-	for groups := []keyGroup{{0, len(keys)}}; len(groups) > 0; read.isRetried = true {
+	for groups := []keyGroup{{end: len(keys)}}; len(groups) > 0; read.isRetried = true {
 		if groups, err = read.readGroups(groups); err != nil {
 			return ReadResult{}, err
 		}
@@ -112,6 +118,10 @@ func (r *keyRead) readGroups(groups []keyGroup) ([]keyGroup, *Error) {
 			return nil, err
 		}
 	}
+	r.result.ServedBy = slices.Grow(r.result.ServedBy, len(groups))
+	if groups = r.readLocalGroups(groups); len(groups) == 0 {
+		return nil, nil
+	}
 	parts := make([]readPart, len(groups))
 	for i, group := range groups {
 		parts[i].request.Keys = r.sortedKeys[group.start:group.end]
@@ -120,7 +130,6 @@ func (r *keyRead) readGroups(groups []keyGroup) ([]keyGroup, *Error) {
 		return nil, err
 	}
 	var missed []keyGroup
-	r.result.ServedBy = slices.Grow(r.result.ServedBy, len(parts))
 	for i, group := range groups {
 		if parts[i].isSplit {
 			missed = append(missed, group)
@@ -144,7 +153,7 @@ func (r *keyRead) splitGroups(groups []keyGroup) ([]keyGroup, *Error) {
 			for end < group.end && entry.Span.EndsAfter(r.sortedKeys[end]) {
 				end++
 			}
-			split, start = append(split, keyGroup{start, end}), end
+			split, start = append(split, keyGroup{start, end, entry}), end
 		}
 	}
 	return split, nil

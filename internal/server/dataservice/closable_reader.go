@@ -30,6 +30,15 @@ func (r *closableReader) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadRe
 	return r.store.Read(read, rows)
 }
 
+// runIfOpen calls read, which uses the store, unless closeReader has been called.
+func (r *closableReader) runIfOpen(read func()) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.store != nil {
+		read()
+	}
+}
+
 // closeReader waits for the reads in progress. Later ones are refused.
 func (r *closableReader) closeReader() {
 	r.mutex.Lock()

@@ -45,13 +45,12 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []
 	if refusal != nil {
 		return nil, false
 	}
-	role, readCount := router.RoleFollower, g.service.metrics.followerReads
+	readCount := g.service.metrics.followerReads
 	if result.IsLeaseholder {
-		role, readCount = router.RoleLeaseholder, g.service.metrics.leaseholderReads
+		readCount = g.service.metrics.leaseholderReads
 	}
-	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp), ServedBy: encodeServedBy([]router.ServedBy{{
-		RangeID: read.RangeID, NodeID: g.service.config.NodeID, Region: g.gateway.GetRegion(), Role: role, IsFirstAttempt: true,
-	}})})
+	servedBy := []router.ServedBy{g.gateway.NewLocalServedBy(read.RangeID, result)}
+	g.appendFields(&tidemarkv1.GetResponse{ReadTimestamp: int64(result.Timestamp), ServedBy: encodeServedBy(servedBy)})
 	if g.isTooLarge {
 		return nil, false
 	}

@@ -50,8 +50,20 @@ func (c *Cluster) findVersionLocked(key string, at hlc.Timestamp) version {
 // store is one node's dataservice.Store.
 type store struct{ *Node }
 
-// ReadPoints leaves every read to Read.
-func (s store) ReadPoints([]meta.PointRead, meta.PointWriter) {}
+func (s store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
+	for i := range reads {
+		point, row := &reads[i], versionWriter{}
+		result, refusal := s.Read(&meta.Read{RangeID: point.RangeID, Mode: point.Mode, Timestamp: point.Timestamp, Keys: [][]byte{point.Key}}, &row)
+		point.IsAnswered = refusal == nil && output.WritePoint(point, result, row.value, row.timestamp)
+	}
+}
+
+// versionWriter keeps the last row.
+type versionWriter version
+
+func (w *versionWriter) WriteRow(_, value []byte, timestamp hlc.Timestamp) {
+	w.value, w.timestamp = value, timestamp
+}
 
 func (s store) FindRange(key []byte) (meta.RangeInfo, bool) {
 	s.cluster.mutex.Lock()

@@ -6,4 +6,6 @@ var gatewayMutations = []Mutation{
 		newEdit("kv/router/errors.go", "c.gatherer.flushRequests()", "")),
 	newMutation("The trailers of a refused gRPC message repeat :status", inPackage("net/inlinegrpc", "TestRefusalAfterAResponseHasValidTrailers"),
 		newEdit("net/inlinegrpc/admission.go", "c.hasMessage = true", "")),
+	newMutation("A gateway takes a key that its replica has declined for absent", inPackage("kv/router", "TestGatewayCallsForTheKeysThatItsReplicasDecline"),
+		newEdit("kv/router/local_points.go", "!reads[i].IsAnswered", "false")),
 }

@@ -1,0 +1,38 @@
+package router_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+)
+
+func TestGatewayCallsForTheKeysThatItsReplicasDecline(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"b", "c", "d"}})
+	keys, values := []string{"d", "c", "b", "a"}, []string{"small", strings.Repeat("large", 10_000), "", "first"}
+	for index, key := range keys {
+		if values[index] != "" {
+			cluster.Load(key, values[index])
+		}
+	}
+	gateway := cluster.GetNode(3).GetGateway()
+	getKey(t, gateway, "a", stale)
+	for _, lag := range []time.Duration{0, time.Hour} {
+		cluster.GetNode(3).SetLag(lag)
+		result, err := gateway.GetMany(newContext(t), convertToBytes(keys...), stale)
+		expectEqual(t, "error", err, nil)
+		expectEqual(t, "entries of ServedBy", len(result.ServedBy), len(keys))
+		for index, outcome := range runBatch(t, gateway, stale, keys...) {
+			single := getKey(t, gateway, keys[index], stale)
+			expectEqual(t, "outcome of "+keys[index], outcome, batchOutcome{values[index], single.IsFound, single.ServedBy, nil})
+			if !slices.Contains(result.ServedBy, single.ServedBy) || single.IsFound != slices.ContainsFunc(result.Items, func(item router.Item) bool {
+				return string(item.Key) == keys[index] && string(item.Value) == values[index] && item.Timestamp == single.Timestamp
+			}) {
+				t.Errorf("with a lag of %s, GetMany returned %.200v, and Get(%q) %.200v", lag, result, keys[index], single)
+			}
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package dataservice
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// ReadPoints implements router.LocalNode.
+func (s *Service) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
+	replies := s.acquireResponder(nil)
+	defer s.releaseResponder(replies)
+	counter := &countingWriter{output, replies}
+	for chunk := range slices.Chunk(reads, maxSmallReadRows) {
+		s.backgroundReader.runIfOpen(func() { s.config.Store.ReadPoints(chunk, counter) })
+	}
+}
+
+// countingWriter counts the answers that its PointWriter takes.
+type countingWriter struct {
+	meta.PointWriter
+	replies *responder
+}
+
+func (w *countingWriter) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp hlc.Timestamp) bool {
+	isTaken := w.PointWriter.WritePoint(read, result, value, timestamp)
+	if isTaken {
+		w.replies.countSuccess(result.IsLeaseholder)
+	}
+	return isTaken
+}
