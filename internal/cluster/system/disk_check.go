@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
@@ -47,7 +45,7 @@ func (r *replica) isAwaitingWitnesses() bool { return r.diskCheck != nil && !r.d
 
 // isBehindWitness reports whether the replica must not campaign.
 func (r *replica) isBehindWitness() bool {
-	return r.diskCheck != nil && len(r.diskCheck.floor.ListAhead(r.GetLastPosition())) > 0
+	return r.diskCheck != nil && len(r.diskCheck.floor.ListAhead(r.group.GetLastPosition())) > 0
 }
 
 func (c *diskCheck) addReport(from meta.NodeID, report *memberReport) {
@@ -125,12 +123,12 @@ func (c *diskCheck) updateFloor(witnesses map[meta.NodeID]memberID) {
 	r := c.replica
 	for _, nodeID := range slices.Sorted(maps.Keys(witnesses)) {
 		if report := c.reports[nodeID]; report != nil {
-			c.floor.AddReport(nodeID, report.Report, r)
+			c.floor.AddReport(nodeID, report.Report, &r.group)
 		}
 	}
 	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool {
 		id, isWitness := witnesses[nodeID]
-		hasLostApplied := len(c.newest.voters.listAll()) == 1 && c.reports[nodeID].Applied.Index > r.GetLastPosition().Index
+		hasLostApplied := len(c.newest.voters.listAll()) == 1 && c.reports[nodeID].Applied.Index > r.group.GetLastPosition().Index
 		return !isWitness || c.newest.voters.getRole(id) == roleNonVoter && !hasLostApplied || r.exclusion.isExcluded(nodeID)
 	})
 }
@@ -150,11 +148,11 @@ func (r *replica) advanceCheck(now hlc.Instant) hlc.Instant {
 		r.scheduleElection(now, 0)
 	}
 	if c.hasPassed {
-		r.enterTerm(c.floor.GetTerm())
-		awaited = c.floor.ListAhead(r.GetLastPosition())
+		r.group.EnterTerm(c.floor.GetTerm())
+		awaited = c.floor.ListAhead(r.group.GetLastPosition())
 	}
 	c.awaited = awaited
-	if c.hasPassed && c.floor.IsReached(r) {
+	if c.hasPassed && c.floor.IsReached(&r.group) {
 		r.diskCheck = nil
 		return hlc.Never
 	}
@@ -186,19 +184,11 @@ func (r *replica) admitMessage(from meta.NodeID, message *memberMessage) bool {
 	case c == nil:
 		return true
 	case c.hasPassed:
-		return !c.floor.IsForbiddenVote(&message.raft, r)
+		return !c.floor.IsForbiddenVote(&message.raft, &r.group)
 	case c.reports[from] == nil:
 		r.requestReport(from, memberID(message.raft.From))
 	}
 	return false
-}
-
-// enterTerm makes the replica a follower in term, unless it has reached that term.
-// RawNode has no such call, but any message of a higher term has that effect.
-func (r *replica) enterTerm(term meta.Term) {
-	if r.raft.BasicStatus().Term < uint64(term) {
-		r.stepMessage(raftpb.Message{Type: raftpb.MsgForgetLeader, Term: uint64(term)})
-	}
 }
 
 // OverrideWait ends every member's present wait for a node, at the risk of losing what only that node holds.

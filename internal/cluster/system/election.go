@@ -1,8 +1,6 @@
 package system
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -11,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	kvreplica "github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // maxElectionBackoff bounds the multiple of ElectionTimeout that a candidate waits for votes.
@@ -66,7 +65,7 @@ func (e *election) resetFailures() { e.failureCount, e.wasCandidate = 0, false }
 
 func (r *replica) recordContact(message *raftpb.Message, now hlc.Instant) {
 	r.election.receivedAt[memberID(message.From)] = now
-	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.hardState.Term {
+	if (message.Type == raftpb.MsgApp || message.Type == raftpb.MsgHeartbeat) && message.Term >= r.group.GetHardState().Term {
 		r.election.lastLeader = memberID(message.From)
 		if node := r.findLastLeader(); node != nil {
 			r.election.observeHeartbeat(node, now)
@@ -93,7 +92,7 @@ func (r *replica) scheduleElection(now hlc.Instant, timeout time.Duration) {
 // processElection campaigns or ticks, and returns the next deadline.
 func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 	e := &r.election
-	role := r.raft.BasicStatus().RaftState
+	role := r.group.GetStatus().RaftState
 	if role == raft.StateLeader {
 		if now >= e.nextTick {
 			r.tickLeader(now)
@@ -111,7 +110,7 @@ func (r *replica) processElection(now hlc.Instant) hlc.Instant {
 			e.failureCount++ // The vote was split, or the voters' disks are slower than the timeout.
 			e.wasCandidate = false
 		}
-		r.recordFatalError(r.raft.Campaign())
+		r.group.Campaign()
 	}
 	r.scheduleElection(now, r.config.ElectionTimeout*time.Duration(min(1+e.failureCount, maxElectionBackoff)))
 	return e.deadline
@@ -125,7 +124,7 @@ func (r *replica) tickLeader(now hlc.Instant) {
 	e.nextTick = now.Add(r.config.TickInterval)
 	e.resetFailures()
 	r.scheduleElection(now, r.config.ElectionTimeout)
-	r.raft.Tick()
+	r.group.SendHeartbeats()
 	// Followers that still hear this leader start their own timeout only after it has stepped down, and both must fit in a TTL.
 	switch since := now.Add(-r.config.ElectionTimeout); {
 	case e.unpausedSince < since && !r.voters.hasQuorum(func(id memberID) bool { return r.hasHeardSince(id, since) }):
@@ -151,25 +150,18 @@ func (r *replica) hasQuorum(voters voterConfig, now hlc.Instant) bool {
 }
 
 // commitLoggedChange commits the log through the entry that the sender of a pre-vote or its reply has applied,
-// if that includes a membership change. raftutil.AttachApplied says why.
+// if a membership change is pending. raftutil.AttachApplied says why.
 func (r *replica) commitLoggedChange(message *raftpb.Message) {
 	r.handleReady()
 	index, term := raftutil.GetApplied(message)
-	logTerm, err := r.storage.Term(index)
-	if err != nil || logTerm != term || index <= r.hardState.Commit || r.raft.BasicStatus().RaftState == raft.StateLeader {
-		return
-	}
-	entries, err := r.storage.Entries(r.hardState.Commit+1, index+1, math.MaxUint64)
-	if r.recordFatalError(err); slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type != raftpb.EntryNormal }) {
-		// Raft takes a commit index only from a leader.
-		r.stepMessage(raftpb.Message{Type: raftpb.MsgHeartbeat, From: message.From, Term: r.hardState.Term, Commit: index})
-		r.stepMessage(raftpb.Message{Type: raftpb.MsgForgetLeader})
+	id := kvreplica.EntryID{Index: meta.LogIndex(index), Term: meta.Term(term)}
+	if index > r.group.GetHardState().Commit && r.group.HasPendingConfigChange() && r.group.CommitEntry(id, meta.ReplicaID(message.From)) {
+		r.group.ForgetLeader() // Raft has taken the sender for one.
 	}
 }
 
-// stepDown ends this leader's term. RawNode has no such call, but any message of a higher term has that effect.
 func (r *replica) stepDown(reason string) {
 	r.Logger.Warn("gave up leadership of the system group", "reason", reason)
-	r.stepMessage(raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(r.id), To: uint64(r.id), Term: r.hardState.Term + 1})
+	r.group.StepDown()
 	r.stopLeading()
 }

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // Two voters of the same rank go on splitting the vote unless their timeouts differ by more than a round trip.
@@ -17,7 +19,7 @@ func TestRejectedCandidateWidensItsJitter(t *testing.T) {
 	c.isolateNodes(candidate)
 	r := candidate.getReplica()
 	waitForRole := func(role raft.StateType) {
-		c.waitUntil("the candidate is in "+role.String(), time.Minute, func() bool { return r.raft.BasicStatus().RaftState == role })
+		c.waitUntil("the candidate is in "+role.String(), time.Minute, func() bool { return r.group.GetStatus().RaftState == role })
 	}
 	answerFromAllVoters := func(answer raftpb.Message) {
 		for _, id := range r.voters.listAll() {
@@ -32,7 +34,7 @@ func TestRejectedCandidateWidensItsJitter(t *testing.T) {
 		if round >= maxElectionBackoff { // From here on, timeouts differ only by their jitter.
 			timeouts = append(timeouts, r.election.deadline.Sub(c.now))
 		}
-		term := r.raft.BasicStatus().Term + 1
+		term := r.group.GetStatus().Term + 1
 		answerFromAllVoters(raftpb.Message{Type: raftpb.MsgPreVoteResp, Term: term})
 		waitForRole(raft.StateCandidate)
 		c.runFor(50 * time.Millisecond)
@@ -48,7 +50,7 @@ func TestRejectedCandidateWidensItsJitter(t *testing.T) {
 func TestReplicaLeadsOnlyADurableTerm(t *testing.T) {
 	c := startTestCluster(t, 3, 10, nil)
 	former, candidate := c.getLeaderNode(), c.listFollowers()[0]
-	getStatus := func() raft.BasicStatus { return candidate.getReplica().raft.BasicStatus() }
+	getStatus := func() raft.BasicStatus { return candidate.getReplica().group.GetStatus() }
 	runUntilRole := func(role raft.StateType, timeout time.Duration) bool {
 		for start := c.now; getStatus().RaftState != role && c.now.Sub(start) < timeout; {
 			c.runFor(time.Millisecond)
@@ -60,7 +62,7 @@ func TestReplicaLeadsOnlyADurableTerm(t *testing.T) {
 			candidate.process.runAfterSync(func() { candidate.disk.systemLog.CompleteSync() })
 		}
 	}
-	former.process.systemLoop.runTask(func() { former.getReplica().raft.TransferLeader(uint64(candidate.getReplica().id)) })
+	former.process.systemLoop.runTask(func() { former.getReplica().group.TransferLeadership(meta.ReplicaID(candidate.getReplica().id)) })
 	requireEqual(t, "whether the transfer has started an election", runUntilRole(raft.StateCandidate, time.Second), true)
 	electionTerm := getStatus().Term
 	hasLed := runUntilRole(raft.StateLeader, 300*time.Millisecond)

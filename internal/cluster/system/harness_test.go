@@ -278,7 +278,7 @@ func (c *testCluster) describeNodes() string {
 			fmt.Fprintf(&text, ", live %t, view %d, route %+v", agent.IsLive(), agent.GetView().Version, agent.route)
 		}
 		if r := node.getReplica(); r != nil {
-			fmt.Fprintf(&text, ", raft %+v, voters %x, checking disk %t", r.raft.BasicStatus(), r.voters, r.diskCheck != nil)
+			fmt.Fprintf(&text, ", raft %+v, voters %x, checking disk %t", r.group.GetStatus(), r.voters, r.diskCheck != nil)
 		}
 		text.WriteByte('\n')
 	}

@@ -91,7 +91,7 @@ func (l *leader) handleTick(now hlc.Instant) {
 	for _, session := range l.sessions {
 		l.enqueueHeartbeats(session)
 	}
-	l.proposals.proposeQueued(l.raft)
+	l.proposals.proposeQueued(&l.group)
 	l.repairMembership(now)
 	l.updateRedundancy(now)
 	l.isForming.Store(l.settledVersion != l.state.viewVersion || l.state.initialRanges.countRanges() > 0)
@@ -105,7 +105,7 @@ func (l *leader) processEvents(now hlc.Instant) hlc.Instant {
 		l.checkNodes(now)
 	}
 	if l.proposals.isUrgent {
-		l.proposals.proposeQueued(l.raft)
+		l.proposals.proposeQueued(&l.group)
 	}
 	return l.nextExpiry
 }

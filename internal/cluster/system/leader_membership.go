@@ -3,7 +3,6 @@ package system
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -100,16 +99,11 @@ func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount in
 }
 
 // proposeMemberChange ignores a refusal during a leadership transfer: the next tick tries again.
-func (l *leader) proposeMemberChange(change raftpb.ConfChangeI) { _ = l.raft.ProposeConfChange(change) }
+func (l *leader) proposeMemberChange(change raftpb.ConfChangeI) { l.group.ProposeConfigChange(change) }
 
 // getProgress returns zeros unless the replica is the Raft leader.
-func (r *replica) getProgress(id memberID) (found tracker.Progress) {
-	r.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if memberID(raftID) == id {
-			found = progress
-		}
-	})
-	return found
+func (r *replica) getProgress(id memberID) tracker.Progress {
+	return r.group.GetProgress(meta.ReplicaID(id))
 }
 
 func (l *leader) isCaughtUp(id memberID, now hlc.Instant) bool {
@@ -136,7 +130,7 @@ func (l *leader) considerTransfer(now hlc.Instant) {
 	l.Logger.Info("handing over leadership of the system group", "successor", successor.getNodeID(), "reason", reason)
 	// Proposals flow for at least as long as a failed transfer blocks them.
 	l.nextTransfer = now.Add(2 * transferTimeoutTicks * l.config.TickInterval)
-	l.raft.TransferLeader(uint64(successor))
+	l.group.TransferLeadership(meta.ReplicaID(successor))
 }
 
 // findSuccessor returns the eligible voter with the longest log, or zero. If the leader's disk is stalled,

@@ -156,7 +156,7 @@ func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
 	// The agent may be unable to reach the leader itself, so its request is passed on.
 	redirect := reply{destination: from, leader: m.GetLeader()}
 	if redirect.leader != 0 {
-		redirect.term = meta.Term(m.replica.hardState.Term)
+		redirect.term = meta.Term(m.replica.group.GetHardState().Term)
 		m.Network.Send(redirect.leader, meta.ChannelSystemRequest, payload)
 	}
 	if m.hasState() {

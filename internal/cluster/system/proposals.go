@@ -1,9 +1,8 @@
 package system
 
 import (
-	"go.etcd.io/raft/v3"
-
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 const (
@@ -55,9 +54,12 @@ func (p *proposals) enqueueUrgently(c command, done func(error)) {
 }
 
 // proposeQueued proposes the queued entries. During a leadership transfer Raft refuses them, and they stay queued.
-func (p *proposals) proposeQueued(node *raft.RawNode) {
+func (p *proposals) proposeQueued(group *raftdriver.Group) {
 	p.isUrgent = false
-	for len(p.entries) > 0 && node.Propose(p.entries[0]) == nil {
+	for len(p.entries) > 0 {
+		if _, isAppended := group.ProposeData(p.entries[0]); !isAppended {
+			return
+		}
 		p.entries = p.entries[1:]
 	}
 }

@@ -2,7 +2,6 @@ package system
 
 import (
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
@@ -23,15 +23,13 @@ const (
 	maxInflightChunks  = 4
 )
 
-// replica drives one Raft node with asynchronous storage writes, so that a sync never blocks the thread.
+// replica connects an asynchronous Raft group, whose syncs never block the thread, to the member's log, network and state.
 type replica struct {
 	*host
-	id        memberID
-	raft      *raft.RawNode
-	storage   *raft.MemoryStorage
-	hardState raftpb.HardState
-	state     *state      // nil until the first snapshot
-	voters    voterConfig // of state
+	id     memberID
+	group  raftdriver.Group
+	state  *state      // nil until the first snapshot
+	voters voterConfig // of state
 	// lastIndexAtChange is where the log ended when voters last changed. A replica that holds a later entry knows of that change.
 	lastIndexAtChange uint64
 	election          election
@@ -45,46 +43,41 @@ type replica struct {
 	logChangedAt hlc.Instant
 }
 
-// raftStorage describes a snapshot of the applied state. Its contents are sent separately, in chunks.
-type raftStorage struct {
-	*raft.MemoryStorage
-	replica *replica
-}
-
-func (s raftStorage) Snapshot() (raftpb.Snapshot, error) {
-	return raftpb.Snapshot{Metadata: s.replica.state.getSnapshotMetadata()}, nil
-}
-
 func newReplica(h *host, recovered *recovery) *replica {
-	r := &replica{host: h, id: recovered.memberID, storage: raft.NewMemoryStorage(), hardState: recovered.hardState}
+	r := &replica{host: h, id: recovered.memberID}
 	r.logChangedAt = h.Time.ReadMonotonic()
 	r.election.receivedAt, r.appendSentAt = make(map[memberID]hlc.Instant), make(map[memberID]hlc.Instant)
 	r.snapshots = snapshots{logBytes: recovered.logBytes, snapshotBytes: recovered.snapshotBytes}
 	if recovered.state != nil {
 		r.installState(recovered.state)
 	}
-	r.recordFatalError(r.storage.SetHardState(r.hardState))
-	r.recordFatalError(r.storage.Append(recovered.entries))
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.id),
-		ElectionTick:              transferTimeoutTicks,
-		HeartbeatTick:             1,
-		Storage:                   raftStorage{MemoryStorage: r.storage, replica: r},
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             uint64(h.config.ChunkBytes),
-		MaxCommittedSizePerReady:  math.MaxUint64,
-		MaxInflightMsgs:           maxInflightAppends,
-		MaxInflightBytes:          maxInflightChunks * uint64(h.config.ChunkBytes),
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftutil.Logger,
-	})
-	r.recordFatalError(err)
+	chunkBytes := uint64(h.config.ChunkBytes)
+	limits := raftdriver.Limits{
+		MessageBytes: chunkBytes, InflightMessageCount: maxInflightAppends, InflightBytes: maxInflightChunks * chunkBytes,
+		TransferHeartbeatCount: transferTimeoutTicks,
+	}
+	if r.recordFatalError(r.group.InitAsynchronous(meta.ReplicaID(r.id), r, limits, recovered.hardState, recovered.entries)); r.err != nil {
+		return r
+	}
 	r.handleReady()
 	r.diskCheck = newDiskCheck(r)
 	return r
+}
+
+// GetAppliedPosition implements raftdriver.StateMachine.
+func (r *replica) GetAppliedPosition() witness.Position {
+	if r.state == nil {
+		return witness.Position{}
+	}
+	return witness.Position{Term: meta.Term(r.state.appliedTerm), Index: meta.LogIndex(r.state.appliedIndex)}
+}
+
+// DescribeSnapshot implements raftdriver.StateMachine. The contents of a snapshot are sent separately, in chunks.
+func (r *replica) DescribeSnapshot() raftpb.SnapshotMetadata {
+	if r.state == nil {
+		return raftpb.SnapshotMetadata{}
+	}
+	return r.state.getSnapshotMetadata()
 }
 
 // processEvents runs the replica's timers and output, and returns its next deadline.
@@ -129,8 +122,8 @@ func (r *replica) handleMessage(message *memberMessage) {
 func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 	switch message.Type {
 	case raftpb.MsgHeartbeat:
-		if witness.RevealsLostEntries(&message, r) {
-			r.enterTerm(meta.Term(message.Term) + 1)
+		if witness.RevealsLostEntries(&message, &r.group) {
+			r.group.EnterTerm(meta.Term(message.Term) + 1)
 		}
 	case raftpb.MsgApp:
 		if r.writer.isFull() {
@@ -146,49 +139,28 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 		r.commitLoggedChange(&message)
 	}
 	r.recordContact(&message, now)
-	r.stepMessage(message)
+	r.group.Step(&message)
 }
 
-// stepMessage ignores Raft's errors, which concern only responses from removed members.
-func (r *replica) stepMessage(message raftpb.Message) { _ = r.raft.Step(message) }
-
-func (r *replica) getLastIndex() uint64 {
-	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails.
-	return lastIndex
-}
+func (r *replica) getLastIndex() uint64 { return uint64(r.group.Log.GetLastIndex()) }
 
 func (r *replica) handleReady() {
-	for r.err == nil && r.raft.HasReady() {
-		ready := r.raft.Ready()
-		status := r.raft.BasicStatus()
+	for r.err == nil && r.group.HasReady() {
+		ready := r.group.TakeAsynchronousReady()
+		status := r.group.GetStatus()
 		if status.RaftState != raft.StateLeader {
 			r.stopLeading()
 		}
 		// All that a new leader appends before it accepts requests is an empty entry.
 		isNewLeader := status.RaftState == raft.StateLeader && r.leader == nil
-		if len(ready.Entries) > 0 && !isNewLeader || !raft.IsEmptySnap(ready.Snapshot) {
+		if len(ready.Entries) > 0 && !isNewLeader || ready.HasSnapshot {
 			r.logChangedAt = r.Time.ReadMonotonic()
 		}
-		var afterSync []raftpb.Message
-		for i := range ready.Messages {
-			switch message := &ready.Messages[i]; message.Type {
-			case raftpb.MsgStorageAppend:
-				r.saveReady(&ready)
-				afterSync = append(afterSync, message.Responses...)
-			case raftpb.MsgStorageApply:
-				r.applyEntries(message.Entries, &status)
-				r.deliverMessages(message.Responses)
-			case raftpb.MsgSnap:
-				r.startTransfer(message)
-			default:
-				if !canPrecedeSync(message.Type) {
-					afterSync = append(afterSync, *message)
-				} else if !r.skipEmptyAppend(message) {
-					r.deliverMessages(ready.Messages[i : i+1])
-				}
-			}
-		}
-		if len(afterSync) > 0 {
+		r.deliverMessages(ready.BeforeSync)
+		r.saveReady(&ready)
+		r.applyEntries(ready.Committed, &status)
+		r.deliverMessages(ready.AfterApply)
+		if afterSync := ready.AfterSync; len(afterSync) > 0 {
 			r.writer.runWhenDurable(func() { r.deliverMessages(afterSync) })
 		}
 		// A leader is announced only once it accepts requests.
@@ -200,32 +172,11 @@ func (r *replica) handleReady() {
 	}
 }
 
-// canPrecedeSync reports whether a message stays true if its sender loses all unsynced records.
-//
-// etcd/raft would also send MsgVote at once, and elect a candidate on the votes of the others alone.
-// That candidate could lose its term in a crash, win the term again, and append other entries in it.
-func canPrecedeSync(messageType raftpb.MessageType) bool {
-	switch messageType {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow:
-		return true // A leader's term is durable, and its own entries count toward a commit only once they are.
-	case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:
-		return true // Neither counts toward an election or a commit.
-	default:
-		return false
-	}
-}
-
 // skipEmptyAppend drops most of the appends without entries that Raft sends to a follower that keeps up. The next tick's
 // heartbeat carries their commit index, and the next entry reveals a lost one. They were two thirds of an entry's messages.
 func (r *replica) skipEmptyAppend(message *raftpb.Message) bool {
-	if message.Type != raftpb.MsgApp {
-		return false
-	}
 	now, to := r.Time.ReadMonotonic(), memberID(message.To)
-	isReplicating := false
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isReplicating = isReplicating || id == message.To && progress.State == tracker.StateReplicate
-	})
+	isReplicating := r.getProgress(to).State == tracker.StateReplicate
 	if len(message.Entries) == 0 && isReplicating && now.Sub(r.appendSentAt[to]) < r.config.HeartbeatInterval {
 		return true
 	}
@@ -233,53 +184,53 @@ func (r *replica) skipEmptyAppend(message *raftpb.Message) bool {
 	return false
 }
 
-func (r *replica) saveReady(ready *raft.Ready) {
-	use, isVoteChanged := snapshotUnused, false
-	if !raft.IsEmptySnap(ready.Snapshot) {
+func (r *replica) saveReady(ready *raftdriver.AsynchronousReady) {
+	use := snapshotUnused
+	if ready.HasSnapshot {
 		use = snapshotInstall
 		r.installState(r.snapshots.incoming.decoder.state)
+		r.group.ResetLog(meta.LogIndex(r.state.appliedIndex), meta.Term(r.state.appliedTerm))
+	} else if len(ready.Entries) == 0 && raft.IsEmptyHardState(ready.HardState) {
+		return
 	}
-	if !raft.IsEmptyHardState(ready.HardState) {
-		isVoteChanged = raft.MustSync(ready.HardState, r.hardState, 0)
-		r.hardState = ready.HardState
-	}
-	r.recordFatalError(r.storage.Append(ready.Entries))
+	r.recordFatalError(r.group.Append(ready.HardState, ready.Entries))
 	record := encodeRaftRecord(use, ready.HardState, ready.Entries)
 	r.snapshots.logBytes += len(record)
-	if use != snapshotUnused || isVoteChanged || len(ready.Entries) > 0 {
+	if ready.HasSnapshot || ready.MustSync {
 		r.writer.appendDurably(record)
-	} else if !raft.IsEmptyHardState(ready.HardState) {
+	} else {
 		r.Log.Append(record) // A commit index can be learned again.
 	}
-	if use == snapshotInstall {
+	if ready.HasSnapshot {
 		r.finishSnapshot()
 	}
 }
 
 func (r *replica) deliverMessages(messages []raftpb.Message) {
-	for i := range messages {
-		message := &messages[i]
-		if memberID(message.To) == r.id {
-			r.stepMessage(*message)
-			continue
-		}
-		if message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp {
-			raftutil.AttachApplied(message, r.state.appliedIndex, r.state.appliedTerm)
-		}
-		if message.Type == raftpb.MsgVoteResp && !message.Reject {
-			r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
-		}
-		if r.RaftObserver != nil {
-			r.RaftObserver.ObserveSend(raftutil.SystemGroupID, message)
-		}
-		r.sendToMember(memberID(message.To).getNodeID(), &memberMessage{kind: messageRaft, raft: *message})
+	r.group.DeliverMessages(messages, r.sendRaftMessage)
+}
+
+func (r *replica) sendRaftMessage(message *raftpb.Message) {
+	switch {
+	case message.Type == raftpb.MsgSnap:
+		r.startTransfer(message)
+		return
+	case message.Type == raftpb.MsgApp && r.skipEmptyAppend(message):
+		return
+	case message.Type == raftpb.MsgPreVote || message.Type == raftpb.MsgPreVoteResp:
+		raftutil.AttachApplied(message, r.state.appliedIndex, r.state.appliedTerm)
+	case message.Type == raftpb.MsgVoteResp && !message.Reject:
+		r.scheduleElection(r.Time.ReadMonotonic(), r.config.ElectionTimeout)
 	}
+	if r.RaftObserver != nil {
+		r.RaftObserver.ObserveSend(raftutil.SystemGroupID, message)
+	}
+	r.sendToMember(memberID(message.To).getNodeID(), &memberMessage{kind: messageRaft, raft: *message})
 }
 
 func (r *replica) installState(s *state) {
 	r.state = s
 	metadata := s.getSnapshotMetadata()
-	r.recordFatalError(r.storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
 	r.voters = newVoterConfig(&metadata.ConfState)
 	r.publishDirectory()
 }
@@ -290,6 +241,9 @@ func (r *replica) publishDirectory() {
 }
 
 func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus) {
+	if len(entries) == 0 {
+		return
+	}
 	for i := range entries {
 		entry := &entries[i]
 		if r.RaftObserver != nil {
@@ -304,9 +258,7 @@ func (r *replica) applyEntries(entries []raftpb.Entry, status *raft.BasicStatus)
 			r.leader = newLeader(r, meta.Term(entry.Term))
 		}
 	}
-	if len(entries) > 0 {
-		r.lastAppliedAt.Store(int64(r.Time.ReadMonotonic()))
-	}
+	r.lastAppliedAt.Store(int64(r.Time.ReadMonotonic()))
 	if len(r.state.directoryChanges) > 0 {
 		if r.leader != nil {
 			r.leader.controller.recordChanges(r.state.directoryChanges)
@@ -343,7 +295,7 @@ func (r *replica) applyMemberChange(entry *raftpb.Entry) error {
 	if err := change.Unmarshal(entry.Data); err != nil {
 		return err
 	}
-	config := r.raft.ApplyConfChange(change)
+	config := r.group.ApplyConfigChange(change)
 	r.state.setMembers(config)
 	r.voters, r.lastIndexAtChange = newVoterConfig(config), r.getLastIndex()
 	return nil

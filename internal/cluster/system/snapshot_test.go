@@ -36,7 +36,7 @@ func TestLogStaysBounded(t *testing.T) {
 		if sizeBytes := len(bytes.Join(node.listRecords(), nil)); sizeBytes > 32<<10 {
 			t.Errorf("the log of node %d has %d bytes, expected at most 32 KiB", node.id, sizeBytes)
 		}
-		firstIndex, _ := node.getReplica().storage.FirstIndex()
+		firstIndex := uint64(node.getReplica().group.Log.GetCompactedIndex()) + 1
 		if entryCount := node.getReplica().getLastIndex() - firstIndex; entryCount > 200 {
 			t.Errorf("node %d keeps %d entries in memory, expected at most 200", node.id, entryCount)
 		}
@@ -49,13 +49,13 @@ func TestEntriesStayInMemoryOnlyWhileAFollowerLacksThem(t *testing.T) {
 	lastIndex := follower.getReplica().getLastIndex()
 	follower.pausedUntil = c.now.Add(time.Minute)
 	c.runFor(time.Minute)
-	if firstIndex, _ := c.getLeaderNode().getReplica().storage.FirstIndex(); firstIndex > lastIndex+1 {
+	if firstIndex := uint64(c.getLeaderNode().getReplica().group.Log.GetCompactedIndex()) + 1; firstIndex > lastIndex+1 {
 		t.Errorf("the leader's log starts at index %d, and a follower's ends at %d", firstIndex, lastIndex)
 	}
 	c.runFor(5 * time.Second)
 	for _, node := range c.nodes {
 		r := node.getReplica()
-		if firstIndex, _ := r.storage.FirstIndex(); r.state.appliedIndex-firstIndex > uint64(r.config.RetainedEntryCount) {
+		if firstIndex := uint64(r.group.Log.GetCompactedIndex()) + 1; r.state.appliedIndex-firstIndex > uint64(r.config.RetainedEntryCount) {
 			t.Errorf("node %d keeps the entries from index %d, and has applied %d", node.id, firstIndex, r.state.appliedIndex)
 		}
 	}

@@ -4,11 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // maxChunkAttempts is how often a chunk is sent before its transfer fails.
@@ -55,7 +54,7 @@ func (r *replica) processSnapshots(now hlc.Instant) {
 			r.sendChunk(transfer, now)
 			return false
 		}
-		r.raft.ReportSnapshot(transfer.message.raft.To, raft.SnapshotFailure)
+		r.group.FinishSnapshot(meta.ReplicaID(transfer.message.raft.To))
 		return true
 	})
 	if s.incoming != nil && now.Sub(s.incoming.receivedAt) > 2*maxChunkAttempts*r.config.StallTimeout {
@@ -70,7 +69,7 @@ func (r *replica) processSnapshots(now hlc.Instant) {
 		r.writeCheckpointChunk()
 	}
 	if r.state != nil {
-		r.compactReplicatedEntries()
+		r.compactLog(uint64(r.group.GetAllAcknowledged())) // A checkpoint drops the entries that a follower lacks.
 	}
 }
 
@@ -79,13 +78,7 @@ func (r *replica) beginSnapshot() {
 	s := &r.snapshots
 	s.checkpoint, s.incoming, s.chunkCount, s.snapshotBytes = nil, nil, 0, 0
 	s.segment = r.startSegment(r.id, true)
-	var unapplied []raftpb.Entry
-	if r.state != nil && r.state.appliedIndex < r.getLastIndex() {
-		var err error
-		unapplied, err = r.storage.Entries(r.state.appliedIndex+1, r.getLastIndex()+1, math.MaxUint64)
-		r.recordFatalError(err)
-	}
-	r.writer.appendDurably(encodeRaftRecord(snapshotUnused, r.hardState, unapplied))
+	r.writer.appendDurably(encodeRaftRecord(snapshotUnused, r.group.GetHardState(), r.listUnappliedEntries()))
 }
 
 func (r *replica) appendChunk(chunk []byte) {
@@ -114,24 +107,13 @@ func (r *replica) writeCheckpointChunk() {
 	r.compactLog(math.MaxUint64)
 }
 
-// compactReplicatedEntries drops from memory the entries that no follower lacks. A checkpoint drops the others.
-func (r *replica) compactReplicatedEntries() {
-	limit := uint64(math.MaxUint64)
-	if r.raft.BasicStatus().RaftState == raft.StateLeader {
-		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { limit = min(limit, progress.Match) })
-	}
-	r.compactLog(limit)
-}
-
 // compactLog drops the entries up to limit from memory, except the retained ones and those that follow a snapshot in transfer.
 func (r *replica) compactLog(limit uint64) {
 	compactIndex := min(limit, r.state.appliedIndex-min(r.state.appliedIndex, uint64(r.config.RetainedEntryCount)))
 	for _, transfer := range r.snapshots.transfers {
 		compactIndex = min(compactIndex, transfer.encoder.index)
 	}
-	if firstIndex, _ := r.storage.FirstIndex(); compactIndex >= firstIndex {
-		r.recordFatalError(r.storage.Compact(compactIndex))
-	}
+	r.group.Log.Compact(meta.LogIndex(compactIndex))
 }
 
 // startTransfer answers a MsgSnap with the current state, which is at least as new as the one that Raft named.
@@ -171,7 +153,7 @@ func (r *replica) handleChunkAck(ack *memberMessage, now hlc.Instant) {
 		return
 	}
 	if transfer := r.snapshots.transfers[index]; transfer.isLast {
-		r.raft.ReportSnapshot(transfer.message.raft.To, raft.SnapshotFinish)
+		r.group.ConfirmSnapshot(meta.ReplicaID(transfer.message.raft.To))
 		r.snapshots.transfers = slices.Delete(r.snapshots.transfers, index, index+1)
 	} else {
 		transfer.message.chunkIndex++
@@ -182,7 +164,7 @@ func (r *replica) handleChunkAck(ack *memberMessage, now hlc.Instant) {
 func (r *replica) handleChunk(message *memberMessage, now hlc.Instant) {
 	s := &r.snapshots
 	r.handleReady()
-	if message.raft.Term < r.hardState.Term || r.writer.isFull() {
+	if message.raft.Term < r.group.GetHardState().Term || r.writer.isFull() {
 		return
 	}
 	if s.incoming == nil || s.incoming.nonce != message.nonce {
@@ -206,7 +188,7 @@ func (r *replica) handleChunk(message *memberMessage, now hlc.Instant) {
 		// Raft ignores the snapshot if the log has caught up meanwhile. Otherwise saveReady installs it.
 		message.raft.Snapshot = &raftpb.Snapshot{Metadata: incoming.decoder.state.getSnapshotMetadata()}
 		message.raft.Type = raftpb.MsgSnap
-		r.stepMessage(message.raft)
+		r.group.Step(&message.raft)
 		r.handleReady()
 		s.incoming = nil
 	}

@@ -2,7 +2,6 @@ package system
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -116,7 +115,7 @@ func TestPromotedMemberWithTheLongestLogLearnsThatItVotes(t *testing.T) {
 }
 
 func (r *replica) hasProposedJointChange() bool {
-	entries, _ := r.storage.Entries(r.state.appliedIndex+1, r.getLastIndex()+1, math.MaxUint64)
+	entries := r.listUnappliedEntries()
 	return slices.ContainsFunc(entries, func(entry raftpb.Entry) bool { return entry.Type == raftpb.EntryConfChangeV2 })
 }
 

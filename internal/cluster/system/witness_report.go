@@ -1,8 +1,6 @@
 package system
 
 import (
-	"math"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -134,11 +132,10 @@ func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
 
 func (r *replica) buildReport(requester memberID) *memberReport {
 	report := &memberReport{
-		Report:   witness.Report{Term: meta.Term(r.hardState.Term), Last: r.GetLastPosition(), Applied: r.GetAppliedPosition()},
+		Report:   r.group.BuildReport(meta.ReplicaID(requester)),
 		voters:   r.voters,
 		isLeader: r.leader != nil, hasPassedCheck: !r.isAwaitingWitnesses(),
 	}
-	report.Acknowledged = r.GetPosition(meta.LogIndex(r.getProgress(requester).Match))
 	for _, entry := range r.listUnappliedEntries() {
 		var change raftpb.ConfChangeV2
 		if entry.Type != raftpb.EntryConfChangeV2 || change.Unmarshal(entry.Data) != nil {
@@ -154,30 +151,5 @@ func (r *replica) buildReport(requester memberID) *memberReport {
 }
 
 func (r *replica) listUnappliedEntries() []raftpb.Entry {
-	first, end := uint64(r.GetAppliedPosition().Index)+1, r.getLastIndex()+1
-	if first >= end {
-		return nil
-	}
-	entries, err := r.storage.Entries(first, end, math.MaxUint64)
-	r.recordFatalError(err)
-	return entries
-}
-
-// GetLastPosition implements witness.Log.
-func (r *replica) GetLastPosition() witness.Position {
-	return r.GetPosition(meta.LogIndex(r.getLastIndex()))
-}
-
-// GetPosition implements witness.Log.
-func (r *replica) GetPosition(index meta.LogIndex) witness.Position {
-	term, _ := r.storage.Term(uint64(index)) // The term is zero with an error.
-	return witness.Position{Term: meta.Term(term), Index: index}
-}
-
-// GetAppliedPosition implements witness.Log.
-func (r *replica) GetAppliedPosition() witness.Position {
-	if r.state == nil {
-		return witness.Position{}
-	}
-	return witness.Position{Term: meta.Term(r.state.appliedTerm), Index: meta.LogIndex(r.state.appliedIndex)}
+	return r.group.Log.GetEntriesAfter(r.GetAppliedPosition().Index)
 }

@@ -9,7 +9,7 @@ import (
 
 // HasPendingConfigChange reports whether the log may hold a configuration change that is not applied.
 func (g *Group) HasPendingConfigChange() bool {
-	return min(g.configIndex, g.lastIndex) > g.state.AppliedIndex
+	return min(g.configIndex, g.lastIndex) > g.GetAppliedPosition().Index
 }
 
 // isGrowing reports whether a range that would not survive the loss of a voter has a pending replica change.
@@ -20,7 +20,7 @@ func (g *Group) isGrowing() bool {
 // ApplyDescriptor tells Raft that the applied descriptor has replaced previous, by a replica change.
 func (g *Group) ApplyDescriptor(previous *meta.Descriptor) {
 	if g.node != nil {
-		g.node.ApplyConfChange(describeChange(previous, g.state.Descriptor))
+		g.ApplyConfigChange(describeChange(previous, g.state.Descriptor))
 	}
 }
 

@@ -1,7 +1,7 @@
-// Package raftdriver runs one replica's side of a range's Raft group. It does no I/O.
+// Package raftdriver runs one replica's side of a Raft group: that of a range, or the system group. It does no I/O.
 //
 // etcd/raft runs elections, conflict resolution, probing, snapshots, transfers and configuration changes. In a stable term
-// the group has no Raft node, whose dozen objects would all be cache misses, and handles appends, acknowledgements
+// a range has no Raft node, whose dozen objects would all be cache misses, and handles appends, acknowledgements
 // and heartbeats directly (journal/direct-replication.md).
 package raftdriver
 
@@ -17,12 +17,26 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// Flow control of one follower.
+// The limits of one follower of a range.
 const (
 	maxMessageBytes     = 1 << 20
 	maxInflightMessages = 4096
 	maxInflightBytes    = 16 << 20
 )
+
+// Limits bounds what a leader sends to one follower, and how long it waits for its successor.
+type Limits struct {
+	MessageBytes uint64
+	// InflightMessageCount and InflightBytes bound the appends that the follower has not acknowledged.
+	InflightMessageCount int
+	InflightBytes        uint64
+	// TransferHeartbeatCount is the number of calls of SendHeartbeats after which a leadership transfer is abandoned.
+	TransferHeartbeatCount int
+}
+
+var rangeLimits = Limits{
+	MessageBytes: maxMessageBytes, InflightMessageCount: maxInflightMessages, InflightBytes: maxInflightBytes, TransferHeartbeatCount: math.MaxInt32,
+}
 
 // mode says which state machine handles a group's input.
 type mode uint8
@@ -35,21 +49,23 @@ const (
 	// modeLibrary passes everything to a Raft node. It begins with any input that a direct mode does not handle,
 	// and ends once the node has no work and a direct mode's conditions hold.
 	modeLibrary
+	// modeAsynchronous has a Raft node that continues during a sync; see asynchronous.go. It never ends.
+	modeAsynchronous
 )
 
-// Group is one replica's side of a range's Raft group.
+// Group is one replica's side of a Raft group.
 //
 // It has no election timer and is never ticked on a schedule: its owner calls Campaign and
 // SendHeartbeats when node-level failure detection says so.
 type Group struct {
-	// state is the replica's applied state.
+	// state is a range's applied state. In modeAsynchronous it is nil, and machine takes its role.
 	state     *replica.State
 	hardState raftpb.HardState
 	// lastIndex includes the proposals and direct appends that have not yet been in a Ready.
 	lastIndex meta.LogIndex
 	// configIndex is at or above the index of every configuration change in the log.
 	configIndex meta.LogIndex
-	// node is not nil exactly in modeLibrary.
+	// node is not nil exactly in modeLibrary and modeAsynchronous.
 	node *raft.RawNode
 	// directCommit is the highest commit index that a direct mode has reached, and pending the messages of its next Ready.
 	directCommit meta.LogIndex
@@ -63,11 +79,12 @@ type Group struct {
 	isReadyInProgress bool
 
 	Log Log
-	// leader is last, so that PrefetchState can omit it.
-	leader directLeader
+	// PrefetchState omits the remaining fields.
+	leader  directLeader
+	machine StateMachine
 }
 
-// Init starts the group with an empty log after state. logBytes accounts for the entries in memory.
+// Init starts the group of a range with an empty log after state. logBytes accounts for the entries in memory.
 func (g *Group) Init(id meta.ReplicaID, state *replica.State, logBytes *int64) {
 	*g = Group{id: id, state: state, Log: Log{totalBytes: logBytes}}
 	g.ResetLog(state.AppliedIndex, state.AppliedTerm)
@@ -84,7 +101,7 @@ func (g *Group) ResetLog(index meta.LogIndex, term meta.Term) {
 func (g *Group) Append(hardState raftpb.HardState, entries []raftpb.Entry) error {
 	g.mergeHardState(hardState)
 	for i := range entries {
-		if entries[i].Type == raftpb.EntryConfChangeV2 {
+		if entries[i].Type != raftpb.EntryNormal {
 			g.configIndex = meta.LogIndex(entries[i].Index)
 		}
 	}
@@ -114,7 +131,7 @@ func (g *Group) GetLastIndex() meta.LogIndex { return g.lastIndex }
 // It returns false if the log does not hold that entry, or has applied it.
 func (g *Group) CommitEntry(id replica.EntryID, informer meta.ReplicaID) bool {
 	term, isLeader := g.GetRole()
-	if logTerm, err := g.Log.getTerm(id.Index); err != nil || logTerm != id.Term || id.Index <= g.state.AppliedIndex || isLeader {
+	if logTerm, err := g.Log.getTerm(id.Index); err != nil || logTerm != id.Term || id.Index <= g.GetAppliedPosition().Index || isLeader {
 		return false
 	}
 	// Unlike a heartbeat, an empty append makes Raft check the entry's term again, among entries that no Ready has shown yet.
@@ -134,30 +151,32 @@ func (g *Group) GetRole() (term meta.Term, isLeader bool) {
 	return meta.Term(status.Term), status.RaftState == raft.StateLeader
 }
 
-// getNode enters modeLibrary.
+// getNode leaves a direct mode.
 func (g *Group) getNode() *raft.RawNode {
 	switch g.mode {
 	case modeDirectFollower:
-		g.node = g.newNode((*groupStorage)(g), max(g.state.AppliedIndex, g.directCommit))
+		g.node = g.newNode((*groupStorage)(g), max(g.state.AppliedIndex, g.directCommit), rangeLimits)
 	case modeDirectLeader:
 		g.node = g.restoreLeaderNode()
-	case modeLibrary:
+	case modeLibrary, modeAsynchronous:
+		return g.node
 	}
 	g.mode = modeLibrary
 	return g.node
 }
 
-func (g *Group) newNode(storage raft.Storage, applied meta.LogIndex) *raft.RawNode {
+func (g *Group) newNode(storage raft.Storage, applied meta.LogIndex, limits Limits) *raft.RawNode {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(g.id),
-		ElectionTick:              math.MaxInt32,
+		ElectionTick:              limits.TransferHeartbeatCount,
 		HeartbeatTick:             1,
 		Storage:                   storage,
 		Applied:                   uint64(applied),
-		MaxSizePerMsg:             maxMessageBytes,
+		AsyncStorageWrites:        g.mode == modeAsynchronous,
+		MaxSizePerMsg:             limits.MessageBytes,
 		MaxCommittedSizePerReady:  math.MaxUint64,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightMsgs:           limits.InflightMessageCount,
+		MaxInflightBytes:          limits.InflightBytes,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
@@ -171,7 +190,7 @@ func (g *Group) newNode(storage raft.Storage, applied meta.LogIndex) *raft.RawNo
 
 // releaseNode leaves modeLibrary, if a direct mode can continue.
 func (g *Group) releaseNode() {
-	if g.isReadyInProgress || g.HasReady() {
+	if g.mode == modeAsynchronous || g.isReadyInProgress || g.HasReady() {
 		return
 	}
 	switch status := g.node.BasicStatus(); {
@@ -203,13 +222,23 @@ func (g *Group) Step(message *raftpb.Message) {
 func (g *Group) Propose(command *replica.Command, sizeHint int) (meta.LogIndex, bool) {
 	data := command.AppendTo(make([]byte, 0, sizeHint))
 	if command.Kind != replica.CommandChangeReplicas {
-		if g.mode == modeDirectLeader && g.isWithinWindow(1) {
-			return g.proposeDirectly(data), true
-		}
-		return g.finishProposal(g.getNode().Propose(data))
+		return g.ProposeData(data)
 	}
 	change := describeChange(g.state.Descriptor, command.Descriptor)
 	change.Context = data
+	return g.ProposeConfigChange(change)
+}
+
+// ProposeData is Propose for an encoded entry, which the log retains.
+func (g *Group) ProposeData(data []byte) (meta.LogIndex, bool) {
+	if g.mode == modeDirectLeader && g.isWithinWindow(1) {
+		return g.proposeDirectly(data), true
+	}
+	return g.finishProposal(g.getNode().Propose(data))
+}
+
+// ProposeConfigChange is Propose for a change of the members. Raft appends an empty entry instead while another is pending.
+func (g *Group) ProposeConfigChange(change raftpb.ConfChangeI) (meta.LogIndex, bool) {
 	index, isAppended := g.finishProposal(g.getNode().ProposeConfChange(change))
 	g.configIndex = g.lastIndex
 	return index, isAppended
@@ -229,11 +258,18 @@ func (g *Group) Campaign() { _ = g.getNode().Campaign() }
 // ForceCampaign starts an election without a pre-vote.
 func (g *Group) ForceCampaign() { g.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow}) }
 
-// StepDown makes the leader a follower in a new term. etcd/raft has no call for that, so the leader
-// is shown a reply from the next term.
+// StepDown makes the leader a follower in a new term.
 func (g *Group) StepDown() {
 	term, _ := g.GetRole()
-	g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(g.id), Term: uint64(term) + 1})
+	g.EnterTerm(term + 1)
+}
+
+// EnterTerm makes the replica a follower in term, unless it has reached that term.
+// etcd/raft has no call for that, but any message of a higher term has that effect.
+func (g *Group) EnterTerm(term meta.Term) {
+	if current, _ := g.GetRole(); current < term {
+		g.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader, From: uint64(g.id), Term: uint64(term)})
+	}
 }
 
 // TransferLeadership makes target campaign once it has the whole log. Meanwhile the leader can propose nothing.
@@ -271,7 +307,7 @@ func (g *Group) AcknowledgeApplied(follower meta.ReplicaID, applied meta.LogInde
 
 // FinishSnapshot lets the leader probe a follower again, after a snapshot has succeeded or failed.
 func (g *Group) FinishSnapshot(follower meta.ReplicaID) {
-	if g.mode == modeLibrary {
+	if g.node != nil {
 		g.node.ReportSnapshot(uint64(follower), raft.SnapshotFailure)
 	}
 }

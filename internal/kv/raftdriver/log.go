@@ -18,7 +18,7 @@ const (
 	maxReusedEntries = 16
 )
 
-// Log is the part of a range's Raft log that is still needed, all in memory: the entries that are not
+// Log is the part of a group's Raft log that is still needed, all in memory: the entries that are not
 // yet applied, and the applied ones that a follower may lack. The copy on disk is read only at start.
 type Log struct {
 	// compactedIndex and compactedTerm identify the entry before entries[0].

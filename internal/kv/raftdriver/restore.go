@@ -32,7 +32,7 @@ func (g *Group) restoreLeaderNode() *raft.RawNode {
 		placeholders.SetHardState(raftpb.HardState{Term: term - 1, Commit: start.Index}),
 	)
 	storage := &replaceableStorage{placeholders}
-	node := g.newNode(storage, electedAfter)
+	node := g.newNode(storage, electedAfter, rangeLimits)
 
 	err = errors.Join(err, node.Step(raftpb.Message{Type: raftpb.MsgTimeoutNow}))
 	for _, voter := range start.ConfState.Voters {

@@ -12,7 +12,7 @@ type groupStorage Group
 func (s *groupStorage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	hardState := s.hardState
 	hardState.Commit = max(hardState.Commit, uint64(s.directCommit))
-	return hardState, DescribeSnapshot(s.state).ConfState, nil
+	return hardState, s.describeState().ConfState, nil
 }
 
 func (s *groupStorage) Entries(low, high, maxBytes uint64) ([]raftpb.Entry, error) {
@@ -28,7 +28,14 @@ func (s *groupStorage) LastIndex() (uint64, error) { return uint64(s.Log.getLast
 
 func (s *groupStorage) FirstIndex() (uint64, error) { return uint64(s.Log.compactedIndex) + 1, nil }
 
-// Snapshot returns no data. The store answers the resulting message by streaming the current state.
+// Snapshot returns no data. The owner answers the resulting message by streaming the current state.
 func (s *groupStorage) Snapshot() (raftpb.Snapshot, error) {
-	return raftpb.Snapshot{Metadata: DescribeSnapshot(s.state)}, nil
+	return raftpb.Snapshot{Metadata: s.describeState()}, nil
+}
+
+func (s *groupStorage) describeState() raftpb.SnapshotMetadata {
+	if s.state == nil {
+		return s.machine.DescribeSnapshot()
+	}
+	return DescribeSnapshot(s.state)
 }

@@ -1,9 +1,7 @@
 package raftdriver
 
 import (
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -21,6 +19,9 @@ func (g *Group) GetPosition(index meta.LogIndex) witness.Position {
 
 // GetAppliedPosition implements witness.Log.
 func (g *Group) GetAppliedPosition() witness.Position {
+	if g.state == nil {
+		return g.machine.GetAppliedPosition()
+	}
 	return witness.Position{Term: g.state.AppliedTerm, Index: g.state.AppliedIndex}
 }
 
@@ -30,12 +31,8 @@ func (g *Group) BuildReport(requester meta.ReplicaID) witness.Report {
 	report := witness.Report{Term: term, Last: g.GetLastPosition(), Applied: g.GetAppliedPosition()}
 	if follower, _ := g.leader.findFollower(requester); g.mode == modeDirectLeader && follower != nil {
 		report.Acknowledged = g.GetPosition(follower.match)
-	} else if g.mode == modeLibrary && isLeader {
-		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if meta.ReplicaID(id) == requester {
-				report.Acknowledged = g.GetPosition(meta.LogIndex(progress.Match))
-			}
-		})
+	} else if g.node != nil && isLeader {
+		report.Acknowledged = g.GetPosition(meta.LogIndex(g.GetProgress(requester).Match))
 	}
 	return report
 }
@@ -49,12 +46,4 @@ func (g *Group) ListLoggedDescriptors() (descriptors []*meta.Descriptor) {
 		}
 	}
 	return descriptors
-}
-
-// EnterTerm makes the replica a follower in term, unless it has reached that term.
-// etcd/raft has no call for that, so the replica is shown a reply from that term.
-func (g *Group) EnterTerm(term meta.Term) {
-	if current, _ := g.GetRole(); current < term {
-		g.Step(&raftpb.Message{Type: raftpb.MsgAppResp, From: uint64(g.id), Term: uint64(term)})
-	}
 }

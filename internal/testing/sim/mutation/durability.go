@@ -1,12 +1,12 @@
 package mutation
 
-var earlyVoteRequest = newEdit("cluster/system/replica.go", "case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:", "case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:")
+var earlyVoteRequest = newEdit("kv/raftdriver/asynchronous.go", "case raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:", "case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgHeartbeatResp:")
 
 // durabilityMutations removes the syncs, and the checks of storage, that acknowledgements rest on.
 var durabilityMutations = []Mutation{
 	newMutation("A member of the system group leads a term that is not on its disk", inPackage("cluster/system", "TestReplicaLeadsOnlyADurableTerm"), earlyVoteRequest),
 	newMutation("A member of the system group is elected twice in one term", randomSeeds, earlyVoteRequest,
-		newEdit("cluster/system/disk_check.go", "r.enterTerm(c.floor.GetTerm())", "")),
+		newEdit("cluster/system/disk_check.go", "r.group.EnterTerm(c.floor.GetTerm())", "")),
 	newMutation("An asynchronous write of the log is not synced", inPackage("storage/raftlog", "TestAsyncWriterMakesSyncedWrites"),
 		newEdit("storage/raftlog/async_writer_linux.go", "|unix.O_DSYNC", "")),
 	newMutation("The log relies on a sync flag on any file system", inPackage("storage/raftlog", "TestOtherFileSystemGetsAnExplicitSyncPerWrite"),

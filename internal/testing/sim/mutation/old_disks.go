@@ -56,7 +56,7 @@ var oldDiskMutations = []Mutation{
 	newMutation("A system voter on an old disk campaigns with a shorter log than its witness's", memberWitnessLog,
 		newEdit("cluster/system/election.go", " && !r.isBehindWitness()", "")),
 	newMutation("A system voter on an old disk votes for a shorter log than its witness's", memberWitnessLog,
-		newEdit("cluster/system/disk_check.go", "return !c.floor.IsForbiddenVote(&message.raft, r)", "return true")),
+		newEdit("cluster/system/disk_check.go", "return !c.floor.IsForbiddenVote(&message.raft, &r.group)", "return true")),
 	newMutation("Two system voters on old disks confirm each other's exclusion", memberExclusion,
 		newEdit("cluster/system/disk_check.go", "report != nil && report.hasPassedCheck", "report != nil")),
 	newMutation("A system voter on an old disk relies on an exclusion that has ended", memberExclusion,
@@ -65,5 +65,5 @@ var oldDiskMutations = []Mutation{
 		newEdit("cluster/system/exclusion.go", "r.IsPortClosed(found.nodeID)", "true")),
 	newMutation("A leader keeps counting what a system voter's old disk has lost", inPackage("cluster/system", "TestLeaderThatCountsALostAcknowledgementIsDeposed"),
 		newEdit("kv/witness/floor.go", "report.isAcknowledgementLost(log)", "false"),
-		newEdit("cluster/system/replica.go", "witness.RevealsLostEntries(&message, r)", "witness.RevealsLostEntries(&message, r) && false")),
+		newEdit("cluster/system/replica.go", "witness.RevealsLostEntries(&message, &r.group)", "witness.RevealsLostEntries(&message, &r.group) && false")),
 }
