@@ -49,6 +49,16 @@ func TakeBuffer(capacity int) []byte {
 	return make([]byte, 0, getCapacity(class))
 }
 
+// GrowBuffer returns buffer if it has capacity for addedBytes more. Otherwise it recycles buffer, and returns a copy that has.
+func GrowBuffer(buffer []byte, addedBytes int) []byte {
+	if cap(buffer)-len(buffer) >= addedBytes {
+		return buffer
+	}
+	grown := append(TakeBuffer(RoundSize(len(buffer)+addedBytes)), buffer...)
+	RecycleBuffer(buffer)
+	return grown
+}
+
 // RecycleBuffer must follow the last use of buffer. It ignores one whose capacity is not that of a class.
 func RecycleBuffer(buffer []byte) {
 	if class := getClass(cap(buffer)); class <= maxClass && cap(buffer) == getCapacity(class) {

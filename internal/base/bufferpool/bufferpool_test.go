@@ -1,6 +1,7 @@
 package bufferpool
 
 import (
+	"bytes"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -18,5 +19,18 @@ func TestBufferHasTheRequestedCapacity(t *testing.T) {
 			t.Fatalf("the buffer for RoundSize(%d) = %d has capacity %d", size, RoundSize(size), cap(rounded))
 		}
 		RecycleBuffer(buffer[:size])
+	})
+}
+
+func TestGrownBufferKeepsItsContent(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var buffer, expected []byte
+		for index, addedBytes := range rapid.SliceOf(rapid.IntRange(0, 5000)).Draw(t, "sizes") {
+			if buffer = GrowBuffer(buffer, addedBytes); cap(buffer)-len(buffer) < addedBytes || !bytes.Equal(buffer, expected) {
+				t.Fatalf("after growing by %d, the buffer has capacity %d and %d of %d bytes", addedBytes, cap(buffer), len(buffer), len(expected))
+			}
+			added := bytes.Repeat([]byte{byte(index)}, addedBytes)
+			buffer, expected = append(buffer, added...), append(expected, added...)
+		}
 	})
 }
