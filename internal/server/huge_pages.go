@@ -1,6 +1,12 @@
 package server
 
-import "unsafe"
+import (
+	"time"
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/base/cputime"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
+)
 
 const (
 	hugePageBytes = 2 << 20
@@ -8,8 +14,10 @@ const (
 	heapArenaBytes = 64 << 20
 	// minHugeHeapBytes is the size below which the heap's page tables stay in the processor's caches.
 	minHugeHeapBytes = 128 << 20
-	// hugePagesPerSample bounds the work of one sample. Joining a page copies it, in about half a millisecond.
-	hugePagesPerSample = 128
+	// Joining a page copies it, in about half a millisecond. One turn of joinTurnDuration follows each joinCPUInterval
+	// of the node's CPU time, so that joining costs no more than the least that it gains.
+	joinTurnDuration = 20 * time.Millisecond
+	joinCPUInterval  = 50 * joinTurnDuration
 )
 
 // heapAnchor is allocated at the start of the process, and so in the heap's first arena.
@@ -19,21 +27,34 @@ var heapAnchor = make([]byte, 1<<16)
 // A write touches a dozen scattered objects, and on a virtual machine each TLB miss costs several cache misses.
 // journal/huge-pages.md has the measurements.
 type pageJoiner struct {
-	// offset is where in the heap the next sample starts.
+	// offset is where in the heap the next turn starts.
 	offset uintptr
+	// lastTurnCPUTime is the process's total at the last turn.
+	lastTurnCPUTime time.Duration
 }
 
 // joinNextPages is called about once a second while the node is busy.
 func (j *pageJoiner) joinNextPages() {
 	heapBytes := uintptr(readMetrics("/memory/classes/total:bytes"))
-	if heapBytes < minHugeHeapBytes {
+	if heapBytes < minHugeHeapBytes || !j.takeTurn(cputime.ReadTotal()) {
 		return
 	}
-	start := uintptr(unsafe.Pointer(&heapAnchor[0])) &^ (heapArenaBytes - 1)
-	for range hugePagesPerSample {
-		joinDensePage(start + j.offset)
-		if j.offset += hugePageBytes; j.offset > heapBytes+heapArenaBytes {
-			j.offset = 0
+	start, endOffset := uintptr(unsafe.Pointer(&heapAnchor[0]))&^(heapArenaBytes-1), heapBytes+heapArenaBytes
+	_ = processors.RunLongTask(func() error {
+		for startTime := time.Now(); j.offset <= endOffset && time.Since(startTime) < joinTurnDuration; j.offset += hugePageBytes {
+			joinDensePage(start + j.offset)
 		}
+		return nil
+	})
+	if j.offset > endOffset {
+		j.offset = 0
 	}
+}
+
+func (j *pageJoiner) takeTurn(cpuTime time.Duration) bool {
+	isDue := cpuTime-j.lastTurnCPUTime >= joinCPUInterval
+	if isDue {
+		j.lastTurnCPUTime = cpuTime
+	}
+	return isDue
 }

@@ -8,4 +8,6 @@ var gatewayMutations = []Mutation{
 		newEdit("net/inlinegrpc/admission.go", "c.hasMessage = true", "")),
 	newMutation("A gateway takes a key that its replica has declined for absent", inPackage("kv/router", "TestGatewayCallsForTheKeysThatItsReplicasDecline"),
 		newEdit("kv/router/local_points.go", "!reads[i].IsAnswered", "false")),
+	newMutation("A lightly loaded node joins huge pages every second", inPackage("server", "TestJoiningTakesASmallShareOfALightLoad"),
+		newEdit("server/huge_pages.go", "j.lastTurnCPUTime = cpuTime", "")),
 }
