@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -29,7 +31,13 @@ type RequestRecord struct {
 
 // GetRetentionStart returns the timestamp from which the record's age counts. An ID from a fast clock is kept longer,
 // since deleting its record raises the floor to its IssuedAt, which must not reject other callers' new IDs.
-func (r *RequestRecord) GetRetentionStart() hlc.Timestamp { return max(r.RecordedAt, r.IssuedAt) }
+// IssuedAt is a wall clock reading, so wallLag, by which wall clocks are behind the cluster time, converts it.
+func (r *RequestRecord) GetRetentionStart(wallLag time.Duration) hlc.Timestamp {
+	if r.IssuedAt == 0 {
+		return r.RecordedAt
+	}
+	return max(r.RecordedAt, min(r.IssuedAt, hlc.MaxTimestamp.Add(-wallLag)).Add(wallLag))
+}
 
 // RequestRecords is the storage of RequestRecords under a Machine. Like the rest of Data, it may be ahead of the machine,
 // but not by a CommandExpireRequests: the caller must save the machine atomically with that command's deletions.
@@ -43,7 +51,7 @@ type RequestRecords interface {
 type RequestState struct {
 	// Floor is the highest IssuedAt of any deleted record. An ID that was issued at or below it, and has no record, is rejected.
 	Floor hlc.Timestamp
-	// Oldest is at or below the retention start of every record. It is zero only if there is none.
+	// Oldest is at or below the retention start of every record, as the last scan computed it. It is zero only if there is none.
 	Oldest hlc.Timestamp
 }
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -19,6 +21,8 @@ type expiryScan struct {
 	descriptor *meta.Descriptor
 	// threshold is the highest retention start to delete, and lastWrite the range's when the scan began.
 	threshold, lastWrite hlc.Timestamp
+	// wallLag is how far the wall clock is behind the cluster time, or zero.
+	wallLag time.Duration
 	// lastKey ended the previous page, or is nil.
 	lastKey *replica.RequestKey
 	// oldest is the lowest retention start of the records that the scan has kept, or zero.
@@ -35,6 +39,8 @@ func (re *retainer) expireRequests(r *localReplica) {
 	if threshold.Sub(oldest) >= re.config.RequestRetention/expiryScansPerRetention {
 		r.leader.isExpiringRequests = true
 		scan := &expiryScan{owner: re, replica: r, leader: r.leader, descriptor: r.state.Descriptor, threshold: threshold, lastWrite: r.state.LastWrite}
+		wallOffset, _ := re.deps.Time.MeasureWallOffset()
+		scan.wallLag = max(-wallOffset, 0)
 		scan.startPage()
 	}
 }
@@ -60,7 +66,7 @@ func (e *expiryScan) readPage(requests requeststore.Store, maxBytes int64) (*rep
 	}
 	expiry, sizeBytes := &replica.RequestExpiry{}, int64(0)
 	for cursor.MoveToNext() {
-		if start := cursor.Record.GetRetentionStart(); start > e.threshold {
+		if start := cursor.Record.GetRetentionStart(e.wallLag); start > e.threshold {
 			e.oldest = replica.GetEarlier(e.oldest, start)
 			continue
 		}

@@ -73,6 +73,20 @@ func TestRequestRetentionCountsElapsedTime(t *testing.T) {
 	})
 }
 
+func TestUUIDFromClocksThatWereAheadRejectsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newRequestParameters(), func(s *scenario) {
+		start := s.readClusterTime()
+		s.stepAllClocks(48 * time.Hour)
+		s.restartAllMachines(time.Second)
+		oracle.Require(s.readClusterTime().Sub(start) > 48*time.Hour, "the cluster time has not followed the clocks")
+		s.requireAcknowledgement(s.newNamedWriter(0, s.readClusterTime()))
+		s.stepAllClocks(-48 * time.Hour)
+		s.runFor(2 * testRequestRetention)
+		s.requireAcknowledgement(s.newNamedWriter(0, s.holder.clock.ReadWall()))
+	})
+}
+
 func TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted(t *testing.T) {
 	t.Parallel()
 	// With frequent checkpoints the floor is restored from the engine, and otherwise from the log.
