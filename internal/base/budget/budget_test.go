@@ -120,3 +120,18 @@ func TestClosedReservationsLeaveNothing(t *testing.T) {
 		t.Errorf("%d bytes are left, and hasOversized is %t", usedBytes, pool.hasOversized.Load())
 	}
 }
+
+func TestLargeRequestsOfOtherConnectionsDisplaceNoSmallOne(t *testing.T) {
+	pool := NewPool(48 << 20)
+	for range 100 {
+		stalled := pool.NewShare().NewWaitingReservation()
+		stalled.Reserve(2 << 20)
+	}
+	pool.SetSoftLimit(4 << 20)
+	share := pool.NewShare()
+	for index := range 200 {
+		if small := share.NewWaitingReservation(); !small.Reserve(8 << 10) {
+			t.Fatalf("small request %d is refused beside %d bytes of other connections", index, pool.GetUsedBytes()-share.GetUsedBytes())
+		}
+	}
+}

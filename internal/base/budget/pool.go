@@ -6,6 +6,9 @@ import "sync/atomic"
 // or the connection is. A request is small while it holds no more than that.
 const GuaranteedBytes = 32 << 10
 
+// smallPoolDivisor gives the part of a pool's limit that small requests divide among themselves, whatever the large ones hold.
+const smallPoolDivisor = 8
+
 // class separates the requests that wait for a leaseholder from the others. Each class has the pool's whole limit,
 // so that an unreachable leaseholder cannot stop follower reads.
 type class uint8
@@ -35,6 +38,8 @@ type Pool struct {
 	limitBytes     int64
 	softLimitBytes atomic.Int64
 	usedBytes      [classCount]atomic.Int64
+	// largeBytes is the part of usedBytes that is not in small requests.
+	largeBytes     [classCount]atomic.Int64
 	oversizedBytes atomic.Int64
 	hasOversized   atomic.Bool
 	isContended    atomic.Bool
@@ -63,11 +68,10 @@ func (p *Pool) TakeContention() bool { return p.isContended.Swap(false) }
 
 // Share is one connection's part of a Pool. It is safe for concurrent use.
 type Share struct {
-	pool      *Pool
-	usedBytes [classCount]atomic.Int64
-	// largeBytes is the part of usedBytes that is not in small requests.
-	largeBytes     [classCount]atomic.Int64
-	oversizedBytes atomic.Int64
+	pool *Pool
+	// usedBytes and largeBytes are parts of the pool's.
+	usedBytes, largeBytes [classCount]atomic.Int64
+	oversizedBytes        atomic.Int64
 }
 
 // NewShare returns an empty share.
@@ -86,7 +90,7 @@ func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 	for total := &s.pool.usedBytes[c]; ; {
 		totalBytes, shareBytes := total.Load(), s.usedBytes[c].Load()+byteCount
 		freeBytes := s.pool.softLimitBytes.Load() - totalBytes - byteCount
-		if shareBytes > min(c.getMaxBytes(freeBytes), s.pool.limitBytes/3) && (!isSmall || shareBytes-s.largeBytes[c].Load() > GuaranteedBytes) {
+		if shareBytes > min(c.getMaxBytes(freeBytes), s.pool.limitBytes/3) && (!isSmall || !s.admitsSmallBytes(c, shareBytes, totalBytes+byteCount)) {
 			return false
 		}
 		if total.CompareAndSwap(totalBytes, totalBytes+byteCount) {
@@ -94,4 +98,11 @@ func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 			return true
 		}
 	}
+}
+
+// admitsSmallBytes ignores other connections' large requests, whose clients may have stalled.
+func (s *Share) admitsSmallBytes(c class, shareBytes, totalBytes int64) bool {
+	limitBytes := min(s.pool.limitBytes/smallPoolDivisor, s.pool.softLimitBytes.Load())
+	freeBytes := limitBytes - (totalBytes - s.pool.largeBytes[c].Load())
+	return shareBytes-s.largeBytes[c].Load() <= GuaranteedBytes || shareBytes <= c.getMaxBytes(freeBytes)
 }

@@ -75,6 +75,7 @@ func (r *Reservation) setHeldLocked(heldBytes int64) {
 	}
 	if change := getLargeBytes(heldBytes) - getLargeBytes(r.heldBytes); change != 0 {
 		r.share.largeBytes[r.class].Add(change)
+		r.share.pool.largeBytes[r.class].Add(change)
 	}
 	r.heldBytes = heldBytes
 }
