@@ -20,12 +20,15 @@ type confirmer struct {
 // The leader asks its voters for their term, in a round that starts after the read has. If a quorum has seen no
 // higher term, no other leader existed when the read began. No clock takes part, and nothing is written.
 // The reads of one pass share a round, and the rounds of all ranges share one message per peer.
+// A round asks only the nearer of two followers, unless that one is late.
 type confirmations struct {
 	// waiting is in ascending order of round.
 	waiting []pendingConfirmation
 	// sentRound is the last round that has started, at sentAt.
 	sentRound raftdriver.ConfirmationRound
 	sentAt    hlc.Instant
+	// soleRecipient is the only node that sentRound has asked, or zero if it has asked all voters.
+	soleRecipient meta.NodeID
 }
 
 type pendingConfirmation struct {
@@ -47,10 +50,14 @@ func (cf *confirmer) serveConfirmations(r *localReplica) {
 		return
 	}
 	c, now := &r.leader.confirmations, cf.now
-	if c.waiting[len(c.waiting)-1].round > c.sentRound || now.Sub(c.sentAt) >= retransmitTimeout {
-		c.sentRound, c.sentAt = c.sentRound+1, now
+	isLate := cf.detectLateRecipient(c)
+	if c.waiting[len(c.waiting)-1].round > c.sentRound || now.Sub(c.sentAt) >= retransmitTimeout || isLate {
+		if c.sentRound, c.sentAt, c.soleRecipient = c.sentRound+1, now, 0; !isLate {
+			c.soleRecipient = cf.chooseSoleRecipient(r)
+		}
 		for i := range r.leader.followers {
-			if follower := &r.leader.followers[i]; !follower.IsLearner && cf.peers.isLive(follower.NodeID) {
+			follower := &r.leader.followers[i]
+			if follower.NodeID == c.soleRecipient || c.soleRecipient == 0 && !follower.IsLearner && cf.peers.isLive(follower.NodeID) {
 				cf.outboxes.sendToReplica(r, follower.Replica, &envelope{kind: envelopeTermRequest, term: r.leader.term, round: c.sentRound})
 			}
 		}
@@ -60,8 +67,34 @@ func (cf *confirmer) serveConfirmations(r *localReplica) {
 		c.finishOldest(cf.availability.newUnavailableError(r))
 	}
 	if len(c.waiting) > 0 {
-		cf.scheduler.wakeAfter(r, retransmitTimeout)
+		cf.scheduler.scheduleWake(r, min(now.Add(retransmitTimeout), cf.getAnswerDeadline(c)))
 	}
+}
+
+// chooseSoleRecipient returns the node of the nearer follower if its answer alone makes a quorum and can be expected, or zero.
+func (cf *confirmer) chooseSoleRecipient(r *localReplica) meta.NodeID {
+	near, p := cf.peers.findNearFollower(r)
+	if near == nil || near.IsLearner || r.state.Descriptor.IsJoint() || !p.isLive || cf.now < p.outbox.lateUntil {
+		return 0
+	}
+	return near.NodeID
+}
+
+// getAnswerDeadline returns when the sole recipient becomes late for the oldest waiting read.
+func (cf *confirmer) getAnswerDeadline(c *confirmations) hlc.Instant {
+	if p := cf.peers.getPeer(c.soleRecipient); p != nil {
+		return c.waiting[0].addedAt.Add(p.baseRoundTrip + lateMargin)
+	}
+	return hlc.Never
+}
+
+// detectLateRecipient marks the sole recipient as late if its deadline has passed, and reports that.
+func (cf *confirmer) detectLateRecipient(c *confirmations) bool {
+	isLate := cf.now >= cf.getAnswerDeadline(c)
+	if isLate {
+		cf.peers.getPeer(c.soleRecipient).outbox.lateUntil = cf.now.Add(lateDuration)
+	}
+	return isLate
 }
 
 // reportTerm answers without a sync. Every vote that has left this node was synced first, and so is part of its term.

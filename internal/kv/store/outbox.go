@@ -142,7 +142,7 @@ func (ob *outboxSet) getUrgency(r *localReplica, to meta.ReplicaID, e *envelope)
 	switch {
 	case e.kind == envelopeTerm && !e.hasHigherTerm, isRaft && e.message.Type == raftpb.MsgAppResp && !e.message.Reject:
 		return urgencyReply
-	case (e.kind == envelopeTermRequest || isRaft && e.message.Type == raftpb.MsgApp) && ob.canDeferFollower(r, to):
+	case isRaft && e.message.Type == raftpb.MsgApp && ob.canDeferFollower(r, to):
 		return urgencyDeferred
 	}
 	return urgencyRequest

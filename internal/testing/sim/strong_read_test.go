@@ -73,3 +73,34 @@ func TestStrongReadSurvivesALostRound(t *testing.T) {
 		s.measureStrongRead(false)
 	})
 }
+
+func TestStrongReadAsksOneFollower(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.requirePut(s.holder)
+		s.runFor(time.Second)
+		messageCount := s.countMessages(time.Second, time.Second, func() { s.measureStrongRead(false) })
+		oracle.Require(messageCount == 2, "a strong read takes %d messages, expected 2", messageCount)
+	})
+}
+
+// One of the followers is the nearer. Its updates still arrive, so it stays live.
+func TestStrongReadAsksTheOtherFollowerIfOneIsLate(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			s.requirePut(s.holder)
+			s.runFor(time.Second)
+			s.holdOneWay([]*machine{s.follower, s.otherFollower}[index], s.holder, raftChannel, lastingFaultDuration)
+			const readCount = 5
+			slowCount, roundTrip := 0, 2*s.parameters.regionLatency
+			for range readCount {
+				latency := s.measureStrongRead(false)
+				if oracle.Require(latency < 4*roundTrip, "a strong read takes %v at a round trip of %v", latency, roundTrip); latency > roundTrip*3/2 {
+					slowCount++
+				}
+			}
+			oracle.Require(slowCount <= 1, "%d of %d strong reads waited for the late follower, expected at most 1", slowCount, readCount)
+		})
+	}
+}
