@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
 // peerRetention is how long a silent node that shares no range is remembered.
@@ -18,7 +19,7 @@ type failureDetector struct {
 	replicas   *replicaIndex
 	scheduler  *scheduler
 	health     *health
-	exclusions *exclusions
+	exclusions *witness.Exclusions
 	peers      *peerSet
 	log        *logWriter
 	closing    *closer
@@ -53,7 +54,7 @@ func (fd *failureDetector) detectFailures() {
 
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
 func (fd *failureDetector) refreshPeer(p *peer) {
-	isLive := fd.peers.hasRecentUpdate(p) && p.status.isAvailable && !fd.exclusions.isExcluded(p.id)
+	isLive := fd.peers.hasRecentUpdate(p) && p.status.isAvailable && !fd.exclusions.IsExcluded(p.id)
 	isServing := isLive && p.stream != nil && !fd.hasEpochEnded(p.id, p.stream.GetEpoch())
 	if isLive == p.isLive && isServing == p.isServing {
 		return

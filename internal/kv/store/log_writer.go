@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
 // logWriter appends the records of all replicas to the node's log, and syncs them in groups.
@@ -13,7 +14,7 @@ type logWriter struct {
 	*environment
 	pacer      *pacer
 	health     *health
-	exclusions *exclusions
+	exclusions *witness.Exclusions
 
 	// open waits for the next sync, syncing for the one in progress, and durable for stage 3 of the pipeline.
 	open, syncing, durable syncGroup
@@ -34,7 +35,7 @@ func (lw *logWriter) markDirty(r *localReplica) {
 }
 
 func (lw *logWriter) logExclusions() {
-	lw.appendNodeRecord(&logRecord{kind: recordExclusions, exclusions: lw.exclusions.logged})
+	lw.appendNodeRecord(&logRecord{kind: recordExclusions, exclusions: lw.exclusions.GetLogged()})
 }
 
 // afterSync calls done once everything appended so far is durable, and applied unless it waits for its applyInputs.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
 // A request waits only for the nearer of two followers. So envelopes to the farther one, and its acknowledgements,
@@ -60,7 +61,7 @@ type outboxSet struct {
 	*environment
 	admission  *admission
 	health     *health
-	exclusions *exclusions
+	exclusions *witness.Exclusions
 	peers      *peerSet
 
 	pending []*peer
@@ -189,5 +190,5 @@ func (ob *outboxSet) sendRemovalNotice(r *localReplica, to meta.Replica) {
 
 // canExchange reports whether an envelope may pass between this node and another, in either direction.
 func (ob *outboxSet) canExchange(nodeID meta.NodeID, kind envelopeKind) bool {
-	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || ob.health.isVerified() && !ob.exclusions.isExcluded(nodeID)
+	return kind == envelopeWitnessRequest || kind == envelopeWitnessReport || ob.health.isVerified() && !ob.exclusions.IsExcluded(nodeID)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
 // parts holds the parts of a store, from the lowest layer to the highest. Each owns its state, and points to the parts
@@ -18,7 +19,7 @@ type parts struct {
 	pacer        pacer
 	admission    admission
 	health       health
-	exclusions   exclusions
+	exclusions   witness.Exclusions
 	peers        peerSet
 	availability availability
 	storage      storage
@@ -77,7 +78,6 @@ func (p *parts) connectServices(env *environment) {
 	p.pacer = pacer{environment: env}
 	p.admission = admission{environment: env}
 	p.health = health{environment: env}
-	p.exclusions = exclusions{environment: env}
 	p.peers = peerSet{environment: env, health: &p.health}
 	p.availability = availability{environment: env, health: &p.health, peers: &p.peers}
 	p.storage = storage{environment: env}

@@ -61,7 +61,7 @@ func decodePeerUpdate(payload []byte) (peerUpdate, error) {
 
 func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 	b := peerUpdate{update: update, status: peerStatus{
-		isAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.isExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
+		isAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.IsExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
 		acceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
 		isDiskLow:       cl.health.isDiskLow,
 		sharesRanges:    len(p.replicas) > 0,

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
 type recordKind uint8
@@ -37,7 +38,7 @@ type logRecord struct {
 	entries    []raftpb.Entry   // recordAppend
 	snapshot   []byte           // recordSnapshot
 	watermarks closedts.Record  // recordWatermarks
-	exclusions absences         // recordExclusions
+	exclusions witness.Absences // recordExclusions
 	// These are the fields of snapshot.Snapshot. A recordSnapshot of format 1 ends before them.
 	snapshotAfter hlc.Timestamp
 	isStaged      bool
@@ -56,7 +57,7 @@ func (l *logRecord) AppendTo(buffer []byte) []byte {
 	case recordWatermarks:
 		buffer = l.watermarks.AppendTo(buffer)
 	case recordExclusions:
-		buffer = l.exclusions.appendTo(buffer)
+		buffer = l.exclusions.AppendTo(buffer)
 	case recordDestroy:
 	}
 	return buffer
@@ -80,7 +81,7 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 	case recordWatermarks:
 		l.watermarks = closedts.DecodeRecord(decoder)
 	case recordExclusions:
-		l.exclusions = decodeAbsences(decoder)
+		l.exclusions = witness.DecodeAbsences(decoder)
 	case recordDestroy:
 	default:
 		decoder.Fail()

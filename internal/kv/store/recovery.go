@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
@@ -21,7 +22,7 @@ const replayBatchBytes = 256 << 10
 type recovery struct {
 	*environment
 	replicas   *replicaIndex
-	exclusions *exclusions
+	exclusions *witness.Exclusions
 	storage    *storage
 	log        *logWriter
 	watermarks *watermarkSaver
@@ -99,7 +100,7 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		rv.storage.commitBatch()
 	}
 	if record.kind == recordExclusions {
-		rv.exclusions.recovered, rv.exclusions.logged = record.exclusions, record.exclusions
+		rv.exclusions.Recover(record.exclusions)
 		return rv.err
 	}
 	if record.kind == recordWatermarks {

@@ -119,7 +119,7 @@ func (s *Store) HandleMessage(from meta.NodeID, channel meta.Channel, payload []
 		// The disk is too slow for what the peers commit. They send it again.
 	case channel == meta.ChannelRaft:
 		err = s.dispatcher.handleEnvelopes(s.peers.getOrCreate(from), payload)
-	case channel == meta.ChannelSnapshot && s.health.isVerified() && !s.exclusions.isExcluded(from):
+	case channel == meta.ChannelSnapshot && s.health.isVerified() && !s.exclusions.IsExcluded(from):
 		err = s.dispatcher.handleSnapshotMessage(from, payload)
 	}
 	if err != nil {
@@ -148,10 +148,10 @@ func (s *Store) runPipeline() {
 // HandleNodeChange reacts to a new record of a node, or to a new epoch of this one.
 func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
 	s.readClock()
-	s.exclusions.readmitNode(nodeID)
+	record, _ := s.deps.Cluster.GetNode(nodeID)
+	s.exclusions.Readmit(nodeID, record)
 	if nodeID == s.config.NodeID {
 		s.detector.refreshLiveness()
-		record, _ := s.deps.Cluster.GetNode(nodeID)
 		s.detector.setHealthFlag(&s.health.isRetiring, record.Membership != meta.MembershipActive)
 	} else if p := s.peers.getPeer(nodeID); p != nil {
 		s.detector.refreshPeer(p)

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"maps"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -22,7 +19,7 @@ type witnessChecks struct {
 	replicas   *replicaIndex
 	scheduler  *scheduler
 	health     *health
-	exclusions *exclusions
+	exclusions *witness.Exclusions
 	peers      *peerSet
 	storage    *storage
 	log        *logWriter
@@ -44,17 +41,12 @@ type newSpan struct {
 
 // witnessCheck lasts until the replica has applied everything that its witnesses have reported.
 type witnessCheck struct {
-	floor witness.Floor
-	// applied is the newest descriptor that any replica is known to have applied, and logged holds the later ones in their logs.
-	applied *meta.Descriptor
-	logged  []*meta.Descriptor
+	witness.Check
 	// isRecovered means that the replica, or the one that it was split from, was on the disk at the start.
 	isRecovered bool
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed bool
-
-	startedAt, requestedAt hlc.Instant
-	retryInterval          time.Duration
+	startedAt hlc.Instant
 	// deferred is the last Raft message that arrived while the replica waited. Its sender would repeat it only after a timeout.
 	deferred       *envelope
 	deferredSender meta.Replica
@@ -65,7 +57,7 @@ type witnessCheck struct {
 // startWitnessChecks runs at the first epoch of the process.
 func (wc *witnessChecks) startWitnessChecks() {
 	wc.health.startEpoch, wc.checked = wc.health.liveness.Epoch, map[meta.RangeID]*localReplica{}
-	wc.exclusions.excludeAbsentNodes()
+	wc.exclusions.ExcludeAllAbsent(wc.config.NodeID, wc.deps.Cluster.GetNode)
 	wc.replicas.visitAll(func(r *localReplica) { wc.startCheck(r, true) })
 }
 
@@ -74,7 +66,8 @@ func (wc *witnessChecks) startCheck(r *localReplica, isRecovered bool) {
 		return // No earlier process had an epoch, so none took part in Raft.
 	}
 	term, _ := r.group.GetRole()
-	r.check = &witnessCheck{floor: witness.NewFloor(term), applied: r.state.Descriptor, isRecovered: isRecovered, startedAt: wc.now}
+	self := meta.Replica{NodeID: wc.config.NodeID, ID: r.group.GetID()}
+	r.check = &witnessCheck{Check: witness.NewCheck(self, term, r.state.Descriptor), isRecovered: isRecovered, startedAt: wc.now}
 	wc.checked[r.getRangeID()] = r
 	wc.addCheckedDescriptors(r, r.state.Descriptor, r.group.ListLoggedDescriptors())
 	wc.scheduler.requestReconcile(r)
@@ -115,87 +108,23 @@ func (r *localReplica) isAwaitingWitnesses() bool { return r.check != nil && !r.
 
 // isBehindWitness reports whether the replica must not campaign.
 func (r *localReplica) isBehindWitness() bool {
-	return r.check != nil && len(r.check.floor.ListAhead(r.group.GetLastPosition())) > 0
+	return r.check != nil && len(r.check.ListAhead(r.group.GetLastPosition())) > 0
 }
 
 func (wc *witnessChecks) addCheckedDescriptors(r *localReplica, applied *meta.Descriptor, logged []*meta.Descriptor) {
-	c := r.check
-	if applied != nil && applied.Generation > c.applied.Generation {
-		c.applied, c.requestedAt = applied, 0
-	}
-	for _, descriptor := range logged {
-		isKnown := descriptor.Generation <= c.applied.Generation || slices.ContainsFunc(c.logged, func(other *meta.Descriptor) bool {
-			return other.Generation == descriptor.Generation && slices.Equal(other.Replicas, descriptor.Replicas)
-		})
-		if !isKnown {
-			c.logged, c.requestedAt = append(c.logged, descriptor), 0
-		}
-	}
-	c.logged = slices.DeleteFunc(c.logged, func(descriptor *meta.Descriptor) bool { return descriptor.Generation <= c.applied.Generation })
-	if !c.isRecovered && c.mayVote(r.group.GetID()) {
+	if r.check.AddDescriptors(applied, logged); !r.check.isRecovered && r.check.MayVote() {
 		wc.withdrawExclusions()
 	}
 }
 
-func (c *witnessCheck) listDescriptors() []*meta.Descriptor {
-	return append([]*meta.Descriptor{c.applied}, c.logged...)
-}
-
-func (c *witnessCheck) isVoter(nodeID meta.NodeID) bool {
-	member, isMember := c.applied.FindNode(nodeID)
-	return isMember && !member.IsLearner
-}
-
-// mayVote reports whether id is a voter in any descriptor that may be in force.
-func (c *witnessCheck) mayVote(id meta.ReplicaID) bool {
-	return slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool {
-		member, isMember := descriptor.FindReplica(id)
-		return isMember && !member.IsLearner
+func (wc *witnessChecks) listWitnesses(r *localReplica) []meta.Replica {
+	return r.check.ListWitnesses(wc.deps.Cluster.GetNode, func(nodeID meta.NodeID) bool {
+		return r.check.isRecovered && wc.exclusions.WasExcluded(nodeID)
 	})
 }
 
-// listWitnesses returns the other voters, apart from those that evidence or an operator has ruled out.
-func (wc *witnessChecks) listWitnesses(r *localReplica) (witnesses []meta.Replica) {
-	c := r.check
-	add := func(member meta.Replica) {
-		record, isKnown := wc.deps.Cluster.GetNode(member.NodeID)
-		isRuledOut := isKnown && !record.CanBeWitness() || c.isRecovered && wc.exclusions.wasExcluded(member.NodeID)
-		isListed := slices.ContainsFunc(witnesses, func(other meta.Replica) bool { return other.NodeID == member.NodeID })
-		if !member.IsLearner && member.NodeID != wc.config.NodeID && !isRuledOut && !isListed {
-			witnesses = append(witnesses, member)
-		}
-	}
-	for _, descriptor := range c.listDescriptors() {
-		for _, member := range descriptor.Replicas {
-			add(member)
-		}
-	}
-	// A sole voter adds other voters alone, so any node may have become one.
-	if own, _ := c.applied.FindReplica(r.group.GetID()); c.applied.CountVoters() == 1 && !own.IsLearner {
-		for record, isKnown := wc.deps.Cluster.GetNode(1); isKnown; record, isKnown = wc.deps.Cluster.GetNode(record.ID + 1) {
-			add(meta.Replica{NodeID: record.ID, ID: math.MaxUint64})
-		}
-	}
-	return witnesses
-}
-
-// listAwaited returns the witnesses that have not answered, or none if the others suffice.
-func (r *localReplica) listAwaited(witnesses []meta.Replica) (awaited []meta.NodeID) {
-	c := r.check
-	for _, member := range witnesses {
-		if !c.floor.HasReport(member.NodeID) {
-			awaited = append(awaited, member.NodeID)
-		}
-	}
-	// A learner has never counted, unless the silent voters can have promoted it among themselves. But a leader that
-	// counts on its forgotten acknowledgement could make it commit unapplied entries of another term.
-	mayHaveBeenPromoted := slices.ContainsFunc(c.listDescriptors(), func(descriptor *meta.Descriptor) bool {
-		return descriptor.HasQuorum(func(member meta.Replica) bool { return slices.Contains(awaited, member.NodeID) })
-	})
-	if c.mayVote(r.group.GetID()) || mayHaveBeenPromoted || r.group.GetLastIndex() > r.state.AppliedIndex {
-		return awaited
-	}
-	return nil
+func (r *localReplica) listAwaited(witnesses []meta.Replica) []meta.NodeID {
+	return r.check.ListAwaited(witnesses, r.group.GetLastIndex() > r.state.AppliedIndex)
 }
 
 // advanceCheck reports whether the replica may take part in Raft.
@@ -203,10 +132,7 @@ func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 	c := r.check
 	wc.addCheckedDescriptors(r, r.state.Descriptor, nil)
 	witnesses := wc.listWitnesses(r)
-	c.floor.RemoveReports(func(nodeID meta.NodeID) bool {
-		return !slices.ContainsFunc(witnesses, func(member meta.Replica) bool { return member.NodeID == nodeID })
-	})
-	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool { return !c.isVoter(nodeID) && c.applied.CountVoters() > 1 })
+	c.RestrictReports(witnesses)
 	if !c.hasPassed {
 		if len(r.listAwaited(witnesses)) > 0 {
 			wc.requestReports(r, witnesses)
@@ -214,9 +140,9 @@ func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 		}
 		wc.passCheck(r)
 	}
-	r.group.EnterTerm(c.floor.GetTerm())
+	r.group.EnterTerm(c.GetTerm())
 	wc.roles.observeRole(r)
-	if c.floor.IsReached(&r.group) {
+	if c.IsReached(&r.group) {
 		wc.endCheck(r)
 	} else if wc.scheduler.wakeAfter(r, retransmitTimeout); r.isBehindWitness() {
 		wc.requestReports(r, witnesses) // A witness that has restarted may have lost the unsynced end of its log.
@@ -227,11 +153,11 @@ func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 func (wc *witnessChecks) passCheck(r *localReplica) {
 	c := r.check
 	c.hasPassed = true
-	r.group.EnterTerm(c.floor.GetTerm())
+	r.group.EnterTerm(c.GetTerm())
 	if !c.isRecovered && r.search.Leader.ID != 0 {
 		wc.outboxes.sendToReplica(r, r.search.Leader, &envelope{kind: envelopeApplied})
 	}
-	if sender := c.deferredSender.NodeID; c.deferred != nil && !wc.exclusions.isExcluded(sender) && wc.peers.getPeer(sender).startEpoch == c.deferredStartEpoch {
+	if sender := c.deferredSender.NodeID; c.deferred != nil && !wc.exclusions.IsExcluded(sender) && wc.peers.getPeer(sender).startEpoch == c.deferredStartEpoch {
 		wc.handleEnvelope(r, c.deferredSender, c.deferred)
 	}
 	c.deferred = nil
@@ -239,23 +165,22 @@ func (wc *witnessChecks) passCheck(r *localReplica) {
 
 // requestReports asks with a growing interval, and at once when a witness has returned.
 func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replica) {
-	c := r.check
-	hasReturned := slices.ContainsFunc(witnesses, func(member meta.Replica) bool {
-		return !c.floor.HasReport(member.NodeID) && wc.peers.isLive(member.NodeID) && wc.peers.getPeer(member.NodeID).liveSince > c.requestedAt
-	})
-	if c.requestedAt == 0 || hasReturned {
-		c.retryInterval = 0
+	var returnedAt hlc.Instant
+	for _, member := range witnesses {
+		if !r.check.HasReport(member.NodeID) && wc.peers.isLive(member.NodeID) {
+			returnedAt = max(returnedAt, wc.peers.getPeer(member.NodeID).liveSince)
+		}
 	}
-	if wc.now.Sub(c.requestedAt) >= c.retryInterval {
-		c.requestedAt, c.retryInterval = wc.now, min(max(2*c.retryInterval, retransmitTimeout), election.MaxBackoff)
+	isDue, nextAt := r.check.StartRequest(wc.now, returnedAt, retransmitTimeout, election.MaxBackoff)
+	if isDue {
 		for _, member := range witnesses {
 			wc.requestReport(r, member)
 		}
-		if c.retryInterval == election.MaxBackoff && wc.health.canLead() {
+		if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
 			wc.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
 		}
 	}
-	wc.scheduler.scheduleWake(r, c.requestedAt.Add(c.retryInterval))
+	wc.scheduler.scheduleWake(r, nextAt)
 }
 
 // handleCheckedDescriptor takes a descriptor that some replica has applied.
@@ -270,9 +195,9 @@ func (wc *witnessChecks) handleCheckedDescriptor(r *localReplica, applied *meta.
 func (wc *witnessChecks) admitEnvelope(r *localReplica, sender meta.Replica, e *envelope) bool {
 	c := r.check
 	if c.hasPassed {
-		return e.kind != envelopeRaft || !c.floor.IsForbiddenVote(&e.message, &r.group)
+		return e.kind != envelopeRaft || !c.IsForbiddenVote(&e.message, &r.group)
 	}
-	if !c.isVoter(sender.NodeID) {
+	if !c.IsVoter(sender.NodeID) {
 		wc.requestReport(r, sender) // It may be the only one left that knows the newer voters.
 	}
 	if e.kind == envelopeRaft {
@@ -286,7 +211,7 @@ func (wc *witnessChecks) admitEnvelope(r *localReplica, sender meta.Replica, e *
 // hasVoterCheck reports whether a replica that may be a voter has a check for which isMatch holds.
 func (wc *witnessChecks) hasVoterCheck(isMatch func(*witnessCheck) bool) bool {
 	for _, r := range wc.checked {
-		if isMatch(r.check) && r.check.mayVote(r.group.GetID()) {
+		if isMatch(r.check) && r.check.MayVote() {
 			return true
 		}
 	}
@@ -304,7 +229,7 @@ func (wc *witnessChecks) updateWitnessChecks() {
 func (wc *witnessChecks) listAwaitedNodes() (nodeIDs []meta.NodeID) {
 	for _, r := range wc.checked {
 		if c := r.check; c.hasPassed {
-			nodeIDs = append(nodeIDs, slices.DeleteFunc(c.floor.ListAhead(r.group.GetLastPosition()), wc.peers.isLive)...)
+			nodeIDs = append(nodeIDs, slices.DeleteFunc(c.ListAhead(r.group.GetLastPosition()), wc.peers.isLive)...)
 		} else if c.isRecovered || wc.now.Sub(c.startedAt) > wc.config.PeerTimeout {
 			nodeIDs = append(nodeIDs, r.listAwaited(wc.listWitnesses(r))...)
 		}
@@ -313,7 +238,7 @@ func (wc *witnessChecks) listAwaitedNodes() (nodeIDs []meta.NodeID) {
 	return slices.Compact(nodeIDs)
 }
 
-// updateExclusions excludes the silent peers whose epoch has ended. The record must wait for the checks of all voters,
+// updateExclusions excludes the unreachable peers whose epoch has ended. The record must wait for the checks of all voters,
 // because it claims that the log holds whatever the excluded nodes have witnessed.
 func (wc *witnessChecks) updateExclusions() {
 	if !wc.health.isVerified() {
@@ -321,19 +246,19 @@ func (wc *witnessChecks) updateExclusions() {
 	}
 	for _, p := range wc.peers.all {
 		if record, isKnown := wc.deps.Cluster.GetNode(p.id); isKnown && len(p.replicas) > 0 && !wc.peers.hasRecentUpdate(p) {
-			wc.exclusions.excludeIfAbsent(record)
+			wc.exclusions.ExcludeIfAbsent(record)
 		}
 	}
-	if !maps.Equal(wc.exclusions.current, wc.exclusions.logged) && !wc.hasVoterCheck(func(*witnessCheck) bool { return true }) {
-		wc.exclusions.logged = maps.Clone(wc.exclusions.current)
+	if !wc.exclusions.IsLogged() && !wc.hasVoterCheck(func(*witnessCheck) bool { return true }) {
+		wc.exclusions.LogCurrent()
 		wc.log.logExclusions()
 	}
 }
 
 // withdrawExclusions precedes the record of a voter that the logged exclusions say nothing about.
 func (wc *witnessChecks) withdrawExclusions() {
-	if len(wc.exclusions.logged) > 0 {
-		wc.exclusions.logged = nil
+	if len(wc.exclusions.GetLogged()) > 0 {
+		wc.exclusions.ClearLogged()
 		wc.log.logExclusions()
 	}
 }

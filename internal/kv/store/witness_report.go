@@ -45,7 +45,7 @@ func decodeWitnessMessage(decoder *wire.Decoder) *witnessMessage {
 
 func (wc *witnessChecks) requestReport(r *localReplica, to meta.Replica) {
 	wc.outboxes.sendToReplica(r, to, &envelope{kind: envelopeWitnessRequest, witness: &witnessMessage{
-		startEpoch: wc.health.startEpoch, generation: r.check.applied.Generation, report: witness.Report{Applied: r.group.GetAppliedPosition()},
+		startEpoch: wc.health.startEpoch, generation: r.check.GetGeneration(), report: witness.Report{Applied: r.group.GetAppliedPosition()},
 	}})
 }
 
@@ -86,7 +86,7 @@ func (wc *witnessChecks) handleWitnessReport(r *localReplica, sender meta.NodeID
 		return
 	}
 	wc.addCheckedDescriptors(r, e.witness.applied, e.witness.logged)
-	r.check.floor.AddReport(sender, e.witness.report, &r.group)
+	r.check.AddReport(sender, e.witness.report, &r.group)
 	wc.commitReportedChange(r, e)
 	wc.scheduler.requestReconcile(r)
 }

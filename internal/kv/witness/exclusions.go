@@ -1,0 +1,88 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// Exclusions spares a restarted replica the wait for a node that has been down since before the restart.
+//
+// The store exchanges no Raft message with an excluded node until the system group shows it live again. So if the disk
+// records an exclusion, and the system group shows that the node has not been live since, then that node has witnessed
+// nothing that the disk lacks, however old the disk is.
+type Exclusions struct {
+	// current is in force, recovered was in the log at the start, and logged is in the log now.
+	current, recovered, logged Absences
+}
+
+// Absences maps nodes to the epoch that they had not started.
+type Absences map[meta.NodeID]meta.Epoch
+
+// AppendTo appends the encoding to buffer.
+func (a Absences) AppendTo(buffer []byte) []byte {
+	buffer = wire.AppendInt(buffer, len(a))
+	for _, nodeID := range slices.Sorted(maps.Keys(a)) {
+		buffer = wire.AppendInt(wire.AppendInt(buffer, nodeID), a[nodeID])
+	}
+	return buffer
+}
+
+// DecodeAbsences consumes an encoding.
+func DecodeAbsences(decoder *wire.Decoder) Absences {
+	a := Absences{}
+	for range decoder.ReadCount() {
+		nodeID := wire.ReadInt[meta.NodeID](decoder)
+		a[nodeID] = wire.ReadInt[meta.Epoch](decoder)
+	}
+	return a
+}
+
+// Recover takes a record of the log.
+func (e *Exclusions) Recover(logged Absences) { e.recovered, e.logged = logged, logged }
+
+// IsExcluded reports whether the store must exchange no Raft message with the node.
+func (e *Exclusions) IsExcluded(nodeID meta.NodeID) bool { return e.current[nodeID] != 0 }
+
+// WasExcluded reports whether the node has been excluded since before the disk was last written.
+func (e *Exclusions) WasExcluded(nodeID meta.NodeID) bool {
+	return e.IsExcluded(nodeID) && e.recovered[nodeID] == e.current[nodeID]
+}
+
+// ExcludeAllAbsent runs at the first epoch of self. It keeps to every exclusion that another copy of the disk may record.
+func (e *Exclusions) ExcludeAllAbsent(self meta.NodeID, getNode GetNodeFunc) {
+	e.current = Absences{}
+	getNode.visitAll(func(record meta.NodeRecord) {
+		if record.ID != self {
+			e.ExcludeIfAbsent(record)
+		}
+	})
+}
+
+// ExcludeIfAbsent excludes another node if its epoch has ended.
+func (e *Exclusions) ExcludeIfAbsent(record meta.NodeRecord) {
+	if !record.IsLive && record.CanBeWitness() {
+		e.current[record.ID] = record.Epoch
+	}
+}
+
+// Readmit ends the node's exclusion if its record has moved on.
+func (e *Exclusions) Readmit(nodeID meta.NodeID, record meta.NodeRecord) {
+	if record.IsLive || record.Epoch != e.current[nodeID] || !record.CanBeWitness() {
+		delete(e.current, nodeID)
+	}
+}
+
+// GetLogged returns what the log must record.
+func (e *Exclusions) GetLogged() Absences { return e.logged }
+
+// IsLogged reports whether GetLogged returns the exclusions that are in force.
+func (e *Exclusions) IsLogged() bool { return maps.Equal(e.current, e.logged) }
+
+// LogCurrent makes GetLogged return the exclusions that are in force.
+func (e *Exclusions) LogCurrent() { e.logged = maps.Clone(e.current) }
+
+// ClearLogged makes GetLogged return none.
+func (e *Exclusions) ClearLogged() { e.logged = nil }
