@@ -160,14 +160,20 @@ func (l *heapLimiter) startSecond() {
 	const bytesPerWriteRate = placement.ReplicationFactor * requestRecordBytes * int64(meta.MaxNonceLifetime/time.Second)
 	l.writeAllowance.Store(l.getRecordReserveBytes() / bytesPerWriteRate)
 	l.mutex.Lock()
-	// The cache grows without any collection.
-	if l.loan.decayPeak(); l.loan.maxBytes > 0 && !l.isStopped {
-		l.applyLimitsLocked()
-	}
+	l.loan.decayPeak()
 	isStale := l.isShort.Load() && time.Since(l.adjustedAt) > staleSampleAge
 	l.mutex.Unlock()
-	if isStale {
+	if l.extendCacheLoan(); isStale {
 		runtime.GC()
+	}
+}
+
+// extendCacheLoan follows the cache, which grows without any collection.
+func (l *heapLimiter) extendCacheLoan() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.loan.maxBytes > 0 && !l.isStopped {
+		l.applyLimitsLocked()
 	}
 }
 

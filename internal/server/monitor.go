@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"sync/atomic"
@@ -25,8 +24,6 @@ const (
 	// waits startupPausePerReplica for each of them, and at least minStartupSampleInterval.
 	minStartupSampleInterval = 100 * time.Millisecond
 	startupPausePerReplica   = 500 * time.Microsecond
-	// startupTimeout is how long a live node waits for its last replicas to be served before it is ready regardless.
-	startupTimeout = 20 * time.Second
 )
 
 // monitor samples the store and the disk, and derives the node's readiness. It is safe for concurrent use.
@@ -45,17 +42,20 @@ type monitor struct {
 	traffic    *trafficMeter
 
 	hasFaultInjection bool
+	maxLag            time.Duration
 
 	// lastStatus is never nil.
 	lastStatus atomic.Pointer[store.Status]
-	// hasStarted is set once the node's replicas have all been served.
+	// liveSince is when the node last became live, with a verified disk.
+	liveSince atomic.Pointer[time.Time]
+	// hasStarted is set once the node has no startup work left.
 	hasStarted atomic.Bool
 	isStopping atomic.Bool
 }
 
 func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServing func(bool)) *monitor {
 	m := &monitor{running: running, logger: logger, version: p.config.Version, startTime: time.Now(), setServing: setServing}
-	m.traffic, m.hasFaultInjection = newTrafficMeter(p.time), p.config.HasFaultInjection
+	m.traffic, m.hasFaultInjection, m.maxLag = newTrafficMeter(p.time), p.config.HasFaultInjection, p.config.getMaxLag()
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
@@ -65,12 +65,12 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 		debug.FreeOSMemory()
 	}}
 	m.lastStatus.Store(&store.Status{})
+	m.liveSince.Store(&m.startTime)
 	return m
 }
 
 func (m *monitor) runChecks(ctx context.Context) {
 	go m.disk.checkOnSignal(ctx, m.files.GetReleases())
-	lastNotLiveTime := time.Now()
 	for interval := time.Duration(0); retry.SleepFor(ctx, interval) == nil; {
 		m.disk.checkSpace()
 		if err := m.files.RestoreBallast(); err != nil {
@@ -89,9 +89,8 @@ func (m *monitor) runChecks(ctx context.Context) {
 			}
 			interval = sampleInterval
 		case !m.running.node.IsLive() || !status.IsVerified:
-			lastNotLiveTime = time.Now()
-		case m.isAwaitingRedundancy():
-		case status.UnservedCount == 0 && m.hasClusterFormed() || time.Since(lastNotLiveTime) > startupTimeout:
+			m.liveSince.Store(new(time.Now()))
+		case m.getCondition().findStartupWork() == "":
 			m.hasStarted.Store(true)
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
 		}
@@ -99,15 +98,18 @@ func (m *monitor) runChecks(ctx context.Context) {
 	}
 }
 
-func (m *monitor) hasClusterFormed() bool {
-	return m.running.node.GetRedundancy().IsSettled() && !m.running.node.Member.IsGroupForming()
-}
-
-// isAwaitingRedundancy reports whether startupTimeout must not make the node ready, because one disk's loss would stop
-// the cluster or a range. A restarted node has data to serve, so it waits indefinitely only for the system group.
-func (m *monitor) isAwaitingRedundancy() bool {
-	redundancy, isNew := m.running.node.GetRedundancy(), m.running.node.Store.GetBootCounter() == 0
-	return redundancy == meta.RedundancyPending || isNew && !redundancy.IsSettled()
+func (m *monitor) getCondition() *nodeCondition {
+	node, status := m.running.node, m.lastStatus.Load()
+	redundancy, isNew := node.GetRedundancy(), node.Store.GetBootCounter() == 0
+	return &nodeCondition{
+		status: status, awaitedNodes: node.ListAwaitedNodes(status), isStopping: m.isStopping.Load(), isLive: node.IsLive(),
+		// A restarted node has data to serve, so it waits indefinitely only for the system group.
+		needsRedundancy:  redundancy == meta.RedundancyPending || isNew && !redundancy.IsSettled(),
+		hasClusterFormed: redundancy.IsSettled() && !node.Member.IsGroupForming(),
+		isCacheLoaded:    m.running.cache.isLoaded.Load(),
+		liveDuration:     time.Since(*m.liveSince.Load()),
+		maxLag:           m.maxLag,
+	}
 }
 
 // sampleStatus returns the previous status if ctx ends before the store answers.
@@ -120,22 +122,10 @@ func (m *monitor) sampleStatus(ctx context.Context) *store.Status {
 
 // checkReady returns why a load balancer should avoid the node, or nil.
 func (m *monitor) checkReady() *meta.Error {
-	var reason string
-	switch awaited := m.running.node.ListAwaitedNodes(m.lastStatus.Load()); {
-	case m.isStopping.Load():
-		reason = "is stopping"
-	case len(awaited) > 0:
-		reason = fmt.Sprintf("is waiting for nodes %v to confirm that its disk is current; start them, or run 'tidemark decommission ID' for one whose disk is lost", awaited)
-	case !m.running.node.IsLive():
-		reason = "has no acknowledged heartbeat"
-	case !m.hasStarted.Load() && m.isAwaitingRedundancy():
-		reason = "is waiting for the system group and all ranges to have three voters, and for its copies"
-	case !m.hasStarted.Load():
-		reason = "is starting"
-	default:
-		return nil
+	if reason := m.getCondition().explainUnreadiness(m.hasStarted.Load()); reason != "" {
+		return meta.NewError(meta.CodeUnavailable, "node %d %s", m.running.id, reason)
 	}
-	return meta.NewError(meta.CodeUnavailable, "node %d %s", m.running.id, reason)
+	return nil
 }
 
 func (m *monitor) describeProcess(status *tidemarkv1.NodeStatus) {

@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/kv/store"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
 func TestThirdNodeIsNotReadyWhileOneDiskCanEndTheCluster(t *testing.T) {
@@ -20,4 +23,32 @@ func TestThirdNodeIsNotReadyWhileOneDiskCanEndTheCluster(t *testing.T) {
 	waitUntilReady(absent.startNode(), third)
 	stopNodes(first)
 	third.putValue("a", "survives")
+}
+
+func TestUnreadinessIsExplained(t *testing.T) {
+	lagging := []store.LagSample{{Lag: time.Second, ReplicaCount: 9}, {Lag: 2 * time.Second, ReplicaCount: 1}}
+	for _, test := range []struct {
+		name         string
+		status       store.Status
+		isCacheCold  bool
+		liveDuration time.Duration
+		expected     string
+	}{
+		{name: "caught up", status: store.Status{FollowerLags: lagging[:1]}},
+		{name: "lagging", status: store.Status{FollowerLags: lagging}, expected: "is starting: its replicas are catching up"},
+		{name: "lagging for long", status: store.Status{FollowerLags: lagging}, liveDuration: startupTimeout + 1},
+		{name: "cold", isCacheCold: true, liveDuration: startupTimeout + 1, expected: "is starting: it is loading its read cache"},
+		{name: "cold snapshot", status: store.Status{Cache: mvcc.CacheStats{HasColdSpans: true}}, expected: "is starting: it is loading its read cache"},
+		{name: "cold for long", isCacheCold: true, liveDuration: cacheLoadTimeout + 1},
+		{name: "half of the peers cut off", status: store.Status{CutOffPeerCount: 3, LivePeerCount: 3}},
+		{name: "most peers cut off", status: store.Status{CutOffPeerCount: 4, LivePeerCount: 2}, expected: "cannot reach 4 of its 6 live peers"},
+	} {
+		test.status.IsVerified = true
+		condition := nodeCondition{
+			status: &test.status, isLive: true, hasClusterFormed: true, isCacheLoaded: !test.isCacheCold, liveDuration: test.liveDuration, maxLag: time.Second,
+		}
+		if actual := condition.explainUnreadiness(condition.findStartupWork() == ""); actual != test.expected {
+			t.Errorf("%s: the reason is %q, expected %q", test.name, actual, test.expected)
+		}
+	}
 }

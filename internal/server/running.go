@@ -33,6 +33,7 @@ type runningNode struct {
 	transport             *transport.Transport
 	addresses             *addressBook
 	monitor               *monitor
+	cache                 *cacheKeeper
 	startReport           func() *recovery.Report
 
 	forwarder *forward.Forwarder
@@ -73,6 +74,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		})
 	})
 	tasks.Go(func() { r.monitor.runChecks(nodeCtx) })
+	tasks.Go(func() { r.cache.loadAndSave(nodeCtx, r) })
 	tasks.Go(func() { p.saveAgeLogPeriodically(nodeCtx, r) })
 	if p.config.ScalesProcessors {
 		tasks.Go(func() { p.scaler.followLoad(nodeCtx) })
@@ -149,6 +151,7 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View, s
 		r.transport.SetReceiver(channel, transport.Receiver{Deliver: r.node.Deliver, Executor: r.node.GetExecutor(channel)})
 	}
 	r.startReport = p.newReporter(r.node)
+	r.cache = p.newCacheKeeper(r, logger)
 	r.monitor = newMonitor(p, r, logger, front.setServing)
 	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, engine: disks.engine})
 	return r, nil

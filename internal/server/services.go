@@ -30,7 +30,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		FindAddress:     r.transport.FindAddress,
 		DescribeProcess: r.monitor.describeProcess,
 	})
-	p.limiter.setCacheLoan(p.memory.newCacheLoan(r.node.Store.GetCache()))
+	p.limiter.setCacheLoan(p.memory.newCacheLoan(r.node.Store.GetData().GetCache()))
 	r.data = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: r.node.Clock,
 		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.memory.clientBytes,

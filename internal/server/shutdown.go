@@ -34,6 +34,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	var group sync.WaitGroup
+	group.Go(func() { r.cache.saveWorkingSet(ctx, 0) })
 	group.Go(func() {
 		front.finishRequests(ctx)
 		front.waitForInlineGets(ctx)

@@ -71,6 +71,8 @@ func (dg *diagnostics) describeStore() Status {
 		if len(p.replicas) > 0 {
 			status.PeerCount++
 			status.LivePeerCount += getDelta(false, p.isLive)
+			record, _ := dg.deps.Cluster.GetNode(p.id)
+			status.CutOffPeerCount += getDelta(false, !p.isLive && !p.hasFailedRecently(dg.now) && record.IsLive)
 		}
 		if idleCount := p.followerCount - activeCounts[p]; idleCount > 0 {
 			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: dg.health.measureLag(p.stream.GetClosed()), ReplicaCount: idleCount})

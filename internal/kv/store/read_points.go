@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
 
@@ -71,5 +72,5 @@ func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter
 	}
 }
 
-// GetCache returns the read cache, whose limit the caller may change.
-func (s *Store) GetCache() *rowcache.Cache { return s.storage.data.GetCache() }
+// GetData returns the stored versions and their cache, whose limit and content the caller may manage. It is safe for concurrent use.
+func (s *Store) GetData() *mvcc.Store { return s.storage.data }

@@ -22,8 +22,10 @@ type Status struct {
 	UnservedCount int
 	PeerCount     int
 	LivePeerCount int
-	PendingBytes  int64
-	IsVerified    bool
+	// CutOffPeerCount is the number of peers that have long been unreachable although the system group hears from them.
+	CutOffPeerCount int
+	PendingBytes    int64
+	IsVerified      bool
 	// WallClockOffset is the wall clock minus the cluster time, and IsClockHealthy is true if that is within the clock bound.
 	WallClockOffset time.Duration
 	IsClockHealthy  bool

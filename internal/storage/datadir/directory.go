@@ -123,6 +123,9 @@ func (d *Directory) GetIdentity() Identity { return d.identity }
 // GetEnginePath returns the storage engine's directory.
 func (d *Directory) GetEnginePath() string { return filepath.Join(d.path, storeName, "engine") }
 
+// GetWorkingSetPath returns the file of the read cache's keys.
+func (d *Directory) GetWorkingSetPath() string { return filepath.Join(d.path, storeName, "working-set") }
+
 // GetBallastPath returns the file of package diskspace.
 func (d *Directory) GetBallastPath() string { return filepath.Join(d.path, "ballast") }
 

@@ -20,10 +20,12 @@ type replacedSpan struct {
 }
 
 // invalidationQueue holds the spans that have a fence in the cache, oldest first. A background task reads their keys,
-// removes those rows and lifts the fence, so that the writer reads nothing.
+// removes those rows and lifts the fence, so that the writer reads nothing. Then it loads their new rows.
 type invalidationQueue struct {
 	mutex sync.Mutex
 	spans []replacedSpan
+	// coldSpans are the parts of former elements of spans that have not been loaded.
+	coldSpans []meta.Span
 	// hasTask stays true after an error, since the later fences can no longer be lifted.
 	hasTask bool
 	err     error
@@ -40,38 +42,81 @@ func (s *Store) queueInvalidations(spans []replacedSpan) {
 	queue.hasTask = true
 	queue.mutex.Unlock()
 	if needsTask {
-		s.startTask(s.invalidateOldestSpan)
+		s.startTask(s.runInvalidationStep)
 	}
 }
 
-func (s *Store) invalidateOldestSpan() {
+// runInvalidationStep lifts the oldest fence or, if there is none, loads a part of a cold span.
+func (s *Store) runInvalidationStep() {
 	queue := &s.invalidations
-	queue.mutex.Lock()
-	oldest := queue.spans[0]
-	queue.spans[0], queue.spans = replacedSpan{}, queue.spans[1:]
-	queue.mutex.Unlock()
-
-	err := cmp.Or(oldest.err, s.removeRows(oldest.former), s.removeRows(oldest.current))
-	if err == nil {
-		s.cache.LiftOldestFence()
+	var err error
+	if oldest, isFound := popFirst(&queue.mutex, &queue.spans); isFound {
+		err = s.invalidateSpan(oldest)
+	} else if cold, isFound := popFirst(&queue.mutex, &queue.coldSpans); isFound {
+		s.loadColdSpan(cold)
 	}
 
 	queue.mutex.Lock()
-	hasMore := err == nil && len(queue.spans) > 0
+	hasMore := err == nil && len(queue.spans)+len(queue.coldSpans) > 0
 	queue.hasTask, queue.err = hasMore || err != nil, err
 	queue.mutex.Unlock()
 	if hasMore {
-		s.startTask(s.invalidateOldestSpan)
+		s.startTask(s.runInvalidationStep)
 	}
 }
 
+func popFirst[T any](mutex *sync.Mutex, queue *[]T) (first T, isFound bool) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	if isFound = len(*queue) > 0; isFound {
+		first, (*queue)[0], *queue = (*queue)[0], first, (*queue)[1:]
+	}
+	return first, isFound
+}
+
+func (s *Store) invalidateSpan(replaced replacedSpan) error {
+	_, formerErr := s.removeRows(replaced.former)
+	hasKeys, currentErr := s.removeRows(replaced.current)
+	if err := cmp.Or(replaced.err, formerErr, currentErr); err != nil {
+		return err
+	}
+	if s.cache.LiftOldestFence(); hasKeys {
+		s.addColdSpan(replaced.span)
+	}
+	return nil
+}
+
+func (s *Store) addColdSpan(span meta.Span) {
+	queue := &s.invalidations
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.coldSpans = append(queue.coldSpans, span)
+}
+
+// loadColdSpan loads one run, if that evicts nothing. After a failed load, a read that needs the data meets the error itself.
+func (s *Store) loadColdSpan(span meta.Span) {
+	if s.cache.HasRoom() {
+		if rest, hasRest, _ := s.LoadRun(span); hasRest {
+			s.addColdSpan(rest)
+		}
+	}
+}
+
+// hasColdSpans reports whether reads of a replaced span would still miss the cache.
+func (s *Store) hasColdSpans() bool {
+	queue := &s.invalidations
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.hasTask
+}
+
 // removeRows removes the rows of the keys of c, which may be nil, and closes it.
-func (s *Store) removeRows(c *history.Cursor) error {
+func (s *Store) removeRows(c *history.Cursor) (hasKeys bool, err error) {
 	if c == nil {
-		return nil
+		return false, nil
 	}
 	var keys [prefetch.GroupSize][]byte
-	for c.SeekKey(nil); c.IsValid; {
+	for c.SeekKey(nil); c.IsValid; hasKeys = true {
 		count := 0
 		for ; count < len(keys) && c.IsValid; c.MoveToNextKey() {
 			keys[count] = append(keys[count][:0], c.Key...)
@@ -79,7 +124,7 @@ func (s *Store) removeRows(c *history.Cursor) error {
 		}
 		s.cache.RemoveRows(keys[:count])
 	}
-	return c.Close()
+	return hasKeys, c.Close()
 }
 
 // Close releases the store's views of the engine, and returns the error of a background read. No task may run from then on.

@@ -48,8 +48,8 @@ type loadedRun struct {
 	isStarted, hasVisibleKey bool
 	// isUseless is true if the first sample of stopsAtCachedRows ended the fill.
 	isUseless bool
-	// nextKey is the first key that a limit excluded, or nil.
-	nextKey []byte
+	// nextKey is the first key that a limit excluded, or nil. spanEnd is that of the span, or the start of the next run.
+	nextKey, spanEnd []byte
 	// validFrom is the newest tombstone of the keys that were omitted.
 	validFrom hlc.Timestamp
 }
@@ -74,7 +74,7 @@ func (s *Store) fillRun(span meta.Span, at hlc.Timestamp, limits runLimits) (loa
 
 // loadRun loads the rows of span, except those of keys whose newest version is a tombstone at or below at.
 func (s *Store) loadRun(rows *rowcache.Rows, span meta.Span, at hlc.Timestamp, limits runLimits) (loadedRun, error) {
-	loaded := loadedRun{isStarted: true}
+	loaded := loadedRun{isStarted: true, spanEnd: span.End}
 	c, err := s.versions.OpenCursor(span)
 	if err != nil {
 		return loaded, err

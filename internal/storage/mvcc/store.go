@@ -50,6 +50,8 @@ type CacheStats struct {
 	rowcache.Stats
 	// EngineReadCount is the number of key lookups and span reads that went to the engine.
 	EngineReadCount uint64
+	// HasColdSpans is true until the rows that snapshots have brought are loaded, as far as there is room.
+	HasColdSpans bool
 }
 
 // GetCacheStats returns zeros for a store without a cache.
@@ -57,7 +59,7 @@ func (s *Store) GetCacheStats() CacheStats {
 	if s.cache == nil {
 		return CacheStats{}
 	}
-	return CacheStats{Stats: s.cache.GetStats(), EngineReadCount: s.engineReadCount.Load()}
+	return CacheStats{Stats: s.cache.GetStats(), EngineReadCount: s.engineReadCount.Load(), HasColdSpans: s.hasColdSpans()}
 }
 
 // cloneKey returns a copy that is not nil even for the empty key.

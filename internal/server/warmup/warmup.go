@@ -1,0 +1,150 @@
+// Package warmup refills the read cache after a restart. A cache that has never been full gets all rows.
+// Any other saves the keys of the entries that are being read, and gets those.
+// journal/warm-return.md has the measurements.
+package warmup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/processors"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+)
+
+const (
+	// workerCount loads overlap their disk reads. It is below the cache's limit on concurrent run fills.
+	workerCount = 3
+	// Saved keys are sorted in batches of batchBytes, so that neighbours share their disk reads.
+	batchBytes, keyOverheadBytes = 4 << 20, 32
+	// Save writes in chunks of writeChunkBytes.
+	writeChunkBytes = 64 << 10
+)
+
+// Warmer loads and saves the working set of one store, which must have a cache.
+type Warmer struct {
+	Data *mvcc.Store
+	// Path is that of the file of saved keys.
+	Path string
+	// HasRoom reports whether the cache can take more rows without evicting any. It is called concurrently.
+	HasRoom func() bool
+
+	// hasAllRows is true if Load has found no file, and room for every row.
+	hasAllRows bool
+}
+
+// Load stops early if the cache is full. rangeStarts are the first keys of the node's replicas, in ascending order.
+func (w *Warmer) Load(ctx context.Context, rangeStarts [][]byte) error {
+	file, err := os.Open(w.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = w.loadAllRows(ctx, rangeStarts)
+		w.hasAllRows = err == nil && w.HasRoom()
+		return err
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	return w.loadSavedEntries(ctx, file)
+}
+
+func (w *Warmer) loadAllRows(ctx context.Context, rangeStarts [][]byte) error {
+	var workers errgroup.Group
+	for first, step := 0, (len(rangeStarts)+workerCount-1)/workerCount; first < len(rangeStarts); first += step {
+		span := meta.Span{Start: rangeStarts[first]}
+		if first+step < len(rangeStarts) {
+			span.End = rangeStarts[first+step]
+		}
+		startWorker(&workers, func() error { return w.loadSpan(ctx, span) })
+	}
+	return workers.Wait()
+}
+
+func startWorker(workers *errgroup.Group, task func() error) {
+	workers.Go(func() error { return processors.RunLongTask(task) })
+}
+
+func (w *Warmer) loadSpan(ctx context.Context, span meta.Span) (err error) {
+	for hasRest := true; hasRest && ctx.Err() == nil && w.HasRoom(); {
+		span, hasRest, err = w.Data.LoadRun(span)
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (w *Warmer) loadSavedEntries(ctx context.Context, file io.Reader) error {
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	next := &batch{}
+	for entry := range readEntries(file) {
+		if entry.IsRun {
+			next.runStarts = append(next.runStarts, entry.Key)
+		} else {
+			next.keys = append(next.keys, entry.Key)
+		}
+		if next.sizeBytes += len(entry.Key) + keyOverheadBytes; next.sizeBytes >= batchBytes {
+			w.startBatch(ctx, &workers, next)
+			next = &batch{}
+		}
+	}
+	w.startBatch(ctx, &workers, next)
+	return workers.Wait()
+}
+
+// batch is a part of the saved entries.
+type batch struct {
+	keys, runStarts [][]byte
+	sizeBytes       int
+}
+
+func (w *Warmer) startBatch(ctx context.Context, workers *errgroup.Group, b *batch) {
+	startWorker(workers, func() (err error) {
+		canContinue := func() bool { return err == nil && ctx.Err() == nil && w.HasRoom() }
+		slices.SortFunc(b.keys, bytes.Compare)
+		for keys := range slices.Chunk(b.keys, mvcc.MaxRestoredKeyCount) {
+			if canContinue() {
+				err = w.Data.RestoreRows(keys)
+			}
+		}
+		for _, start := range b.runStarts {
+			if canContinue() {
+				err = w.Data.RestoreRun(start)
+			}
+		}
+		return errors.Join(err, ctx.Err())
+	})
+}
+
+// Save replaces the saved keys with those of the entries that are being read. It must follow Load.
+// It waits for pause after each chunk that it writes, and keeps the file incomplete if ctx ends.
+func (w *Warmer) Save(ctx context.Context, pause time.Duration) error {
+	if w.hasAllRows = w.hasAllRows && w.HasRoom(); w.hasAllRows {
+		return nil
+	}
+	file, err := os.OpenFile(w.Path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	var chunk []byte
+	for entries := range w.Data.GetCache().ListWorkingSet() {
+		for _, entry := range entries {
+			chunk = appendEntry(chunk, entry)
+		}
+		if len(chunk) < writeChunkBytes {
+			continue
+		}
+		if _, err := file.Write(chunk); err != nil || ctx.Err() != nil {
+			return errors.Join(err, file.Close())
+		}
+		chunk = chunk[:0]
+		time.Sleep(pause)
+	}
+	_, err = file.Write(chunk)
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,130 @@
+package warmup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/storage/history"
+	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+const (
+	keyCount                 = 20_000
+	smallCache, largeCache   = 1 << 20, 64 << 20
+	writeTimestamp, readTime = hlc.Timestamp(1), hlc.Timestamp(2)
+)
+
+var rangeStarts = [][]byte{{}, formatKey(100), formatKey(5000), formatKey(5001), formatKey(12_000)}
+
+func formatKey(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", index) }
+
+type rowCounter int
+
+func (c *rowCounter) WriteRow(_, _ []byte, _ hlc.Timestamp) { *c++ }
+
+func storeRows(t *testing.T) *history.Store {
+	versions, err := history.Open(memengine.New(), history.Config{BufferBytes: 1 << 20})
+	testkit.RequireNoError(t, err)
+	batch := mvcc.NewStore(versions).NewBatch()
+	for index := range keyCount {
+		batch.Put(formatKey(index), make([]byte, 256), writeTimestamp)
+	}
+	batch.Commit()
+	return versions
+}
+
+// startWarmer returns the warmer of a new cache, which it has loaded.
+func startWarmer(t *testing.T, versions *history.Store, cacheBytes int64, path string) *Warmer {
+	data, err := mvcc.NewCachedStore(versions, cacheBytes, func(task func()) { task() })
+	testkit.RequireNoError(t, err)
+	warmer := &Warmer{Data: data, Path: path, HasRoom: data.GetCache().HasRoom}
+	testkit.RequireNoError(t, warmer.Load(t.Context(), rangeStarts))
+	return warmer
+}
+
+func countCachedRows(w *Warmer, keys [][]byte) (count rowCounter) {
+	for _, key := range keys {
+		_ = w.Data.GetCached([][]byte{key}, readTime, &count) // A miss writes no row.
+	}
+	return count
+}
+
+// listScatteredKeys returns keys that a load in key order would not reach before a small cache is full.
+func listScatteredKeys() (keys [][]byte) {
+	for index := 16_000; index < keyCount; index += 20 {
+		keys = append(keys, formatKey(index))
+	}
+	return keys
+}
+
+func TestDataThatFitsIsLoadedWholeAndNeedsNoFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "working-set")
+	warmer := startWarmer(t, storeRows(t), largeCache, path)
+	var count rowCounter
+	if _, err := warmer.Data.ScanCached(meta.Span{}, readTime, 2*keyCount, 0, &count); err != nil || count != keyCount {
+		t.Errorf("a cached scan returned %d rows and %v, expected %d rows", count, err, keyCount)
+	}
+	testkit.RequireNoError(t, warmer.Save(t.Context(), 0))
+	if _, err := os.Stat(path); !os.IsNotExist(err) {
+		t.Errorf("the file has the status %v, expected it not to exist", err)
+	}
+}
+
+func TestFullCacheGetsTheRowsAndRunsThatWereRead(t *testing.T) {
+	versions, path, keys := storeRows(t), filepath.Join(t.TempDir(), "working-set"), listScatteredKeys()
+	scanned := meta.Span{Start: formatKey(9000), End: formatKey(9030)}
+	first := startWarmer(t, versions, smallCache, path)
+	if count := countCachedRows(first, keys); count != 0 {
+		t.Fatalf("the first load has cached %d of the scattered keys, expected none", count)
+	}
+	for range 10 { // Only some scans fill a full cache.
+		testkit.RequireNoError(t, first.Data.Get(keys, readTime, new(rowCounter)))
+		_, err := first.Data.Scan(scanned, readTime, 100, 0, new(rowCounter))
+		testkit.RequireNoError(t, err)
+	}
+	testkit.RequireNoError(t, first.Save(t.Context(), 0))
+
+	// A restart without any read keeps the working set too.
+	testkit.RequireNoError(t, startWarmer(t, versions, smallCache, path).Save(t.Context(), 0))
+	second := startWarmer(t, versions, smallCache, path)
+	if count := countCachedRows(second, keys); int(count) != len(keys) {
+		t.Errorf("%d of the %d keys that were read are cached", count, len(keys))
+	}
+	if _, err := second.Data.ScanCached(scanned, readTime, 100, 0, new(rowCounter)); err != nil {
+		t.Errorf("the span that was scanned is not cached: %v", err)
+	}
+}
+
+func TestDamagedFileIsLoadedUpToTheDamage(t *testing.T) {
+	versions, path, keys := storeRows(t), filepath.Join(t.TempDir(), "working-set"), listScatteredKeys()
+	var content []byte
+	for _, key := range keys {
+		content = appendEntry(content, rowcache.Entry{Key: key})
+	}
+	for name, damage := range map[string]string{"short key": "\x20abc", "long key": "\xff\xff\xff\x7f", "short header": "\xff"} {
+		testkit.RequireNoError(t, os.WriteFile(path, append(content, damage...), 0o600))
+		if count := countCachedRows(startWarmer(t, versions, smallCache, path), keys); int(count) != len(keys) {
+			t.Errorf("%s: %d of the %d keys before it are cached", name, count, len(keys))
+		}
+	}
+}
+
+func TestLoadEndsWithItsContext(t *testing.T) {
+	data, err := mvcc.NewCachedStore(storeRows(t), largeCache, func(task func()) { task() })
+	testkit.RequireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	warmer := &Warmer{Data: data, Path: filepath.Join(t.TempDir(), "absent"), HasRoom: data.GetCache().HasRoom}
+	if err := warmer.Load(ctx, rangeStarts); !errors.Is(err, context.Canceled) || data.GetCacheStats().RowCount > 0 {
+		t.Errorf("Load returned %v with %d rows, expected a cancellation and none", err, data.GetCacheStats().RowCount)
+	}
+}

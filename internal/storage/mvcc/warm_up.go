@@ -1,0 +1,47 @@
+package mvcc
+
+import (
+	"cmp"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
+)
+
+// warmUpTimestamp makes a load take only each key's newest version. Later writes extend the row.
+const warmUpTimestamp = hlc.MaxTimestamp - 1
+
+// LoadRun caches the rows and the list of the first few hundred keys of span, unless that list is cached.
+// It returns the part of span that is left, if there is one. It reads the disk, and the store must have a cache.
+func (s *Store) LoadRun(span meta.Span) (rest meta.Span, hasRest bool, err error) {
+	next, isCached := s.cache.FindRunEnd(span.Start, warmUpTimestamp)
+	if !isCached {
+		loaded, err := s.fillRun(span, warmUpTimestamp, runLimits{keyCount: maxRunKeyCount})
+		if err != nil || !loaded.isStarted {
+			return span, err == nil, err
+		}
+		if next = loaded.nextKey; next == nil {
+			next = loaded.spanEnd
+		}
+	}
+	return meta.Span{Start: next, End: span.End}, len(next) > 0 && span.EndsAfter(next), nil
+}
+
+// MaxRestoredKeyCount bounds the keys of RestoreRows. They are read from one view of storage, and a row
+// is discarded if a key with a similar hash has been written since that view.
+const MaxRestoredKeyCount = 64
+
+// RestoreRows caches the rows of keys, which it loads fastest in ascending order. It then reads them, so that
+// they stay in the working set. The store must have a cache.
+func (s *Store) RestoreRows(keys [][]byte) error {
+	readRows := func() error { return s.getKeys(keys, warmUpTimestamp, &timestampWriter{}, 0) }
+	return cmp.Or(readRows(), readRows())
+}
+
+// RestoreRun is RestoreRows for the run that starts at start.
+func (s *Store) RestoreRun(start []byte) error {
+	span := meta.Span{Start: start}
+	_, _, err := s.LoadRun(span)
+	s.cache.Scan(span, warmUpTimestamp, &rowcache.ScanOutput{Rows: &timestampWriter{}, RowLimit: 1})
+	return err
+}
