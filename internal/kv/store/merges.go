@@ -13,6 +13,9 @@ import (
 // earlyExpiryDivisor shortens the pause between expiries while waiting gains nothing, or space is short.
 const earlyExpiryDivisor = 4
 
+// urgentMergeDivisor ends the pauses of a merge early enough in the retention period that it is done before the next.
+const urgentMergeDivisor = 2
+
 // noSpacePause is the time after which a merge that has found no space is tried again.
 const noSpacePause = time.Second
 
@@ -28,9 +31,9 @@ type merger struct {
 	views    *viewPublisher
 	splitter *splitter
 
-	// running is nil between merges.
-	running      *history.Merge
-	lastExpiryAt hlc.Instant
+	// running is nil between merges. During an interposed join, it is that join.
+	running                 *history.Merge
+	startedAt, lastExpiryAt hlc.Instant
 	// isExpiryPartial asks for the next expiry without a pause.
 	isExpiryPartial bool
 	// resumeAt follows a merge that has found no space.
@@ -116,22 +119,42 @@ func (mg *merger) startMerge(plan *expiryPlan) {
 	if mg.running != nil || mg.now < mg.resumeAt {
 		return
 	}
-	if plan != nil {
-		mg.running = mg.storage.versions.NewExpiry(plan.threshold, plan.limits)
+	if mg.startedAt = mg.now; plan != nil {
+		if expiry := mg.storage.versions.NewExpiry(plan.threshold, plan.limits); expiry != nil {
+			// If the expiry finds no space, the next one follows without the usual pause.
+			mg.isExpiryPartial = true
+			mg.runMerge(expiry, func() {
+				mg.updateSizes(plan)
+				mg.running, mg.isExpiryPartial = nil, expiry.IsPartial()
+				mg.counts.ExpiryCount++
+			})
+			return
+		}
 	}
-	if mg.running == nil && !mg.isExpiryDue() {
-		mg.running, plan = mg.storage.versions.NewJoin(), nil
-	}
-	if mg.running != nil {
-		mg.continueMerge(plan)
+	if !mg.isExpiryDue() {
+		mg.runJoin(mg.storage.versions.NewJoin(), func() { mg.running = nil })
 	}
 }
 
-// continueMerge returns to the store's thread after each step, so that a shutdown waits for no more than one.
-func (mg *merger) continueMerge(plan *expiryPlan) {
-	merge, isDone, lacksSpace := mg.running, false, false
+// runJoin is runMerge for a join, which may be nil.
+func (mg *merger) runJoin(join *history.Merge, done func()) {
+	if join == nil {
+		done()
+		return
+	}
+	mg.counts.JoinCount++
+	mg.runMerge(join, done)
+}
+
+// runMerge calls done after the last slice. A lack of space instead abandons merge, and those that it has interrupted.
+// It returns to the store's thread after each step, so that a shutdown waits for no more than one.
+func (mg *merger) runMerge(merge *history.Merge, done func()) {
+	if mg.running = merge; mg.now.Sub(mg.startedAt) > mg.config.Retention/urgentMergeDivisor {
+		merge.MakeUrgent()
+	}
+	var isSliceDone, lacksSpace bool
 	mg.runInBackground("merging history", func() (err error) {
-		isDone, err = merge.WriteNext(mg.config.MergeStepBytes)
+		isSliceDone, err = merge.WriteNext(mg.config.MergeStepBytes)
 		if lacksSpace = errors.Is(err, engine.ErrNoSpace); lacksSpace {
 			return merge.Discard()
 		}
@@ -139,26 +162,25 @@ func (mg *merger) continueMerge(plan *expiryPlan) {
 	}, func() {
 		switch {
 		case lacksSpace:
-			mg.running, mg.resumeAt, mg.isExpiryPartial = nil, mg.now.Add(noSpacePause), mg.isExpiryPartial || plan != nil
+			mg.running, mg.resumeAt = nil, mg.now.Add(noSpacePause)
 			mg.counts.NoSpaceCount++
-		case isDone:
-			mg.finishMerge(plan)
+		case isSliceDone:
+			mg.finishSlice(merge, done)
 		default:
-			mg.continueMerge(plan)
+			mg.runMerge(merge, done)
 		}
 	})
 }
 
-func (mg *merger) finishMerge(plan *expiryPlan) {
-	mg.running.Publish()
-	if plan != nil {
-		mg.updateSizes(plan)
-		mg.isExpiryPartial = mg.running.IsPartial()
-		mg.counts.ExpiryCount++
-	} else {
-		mg.counts.JoinCount++
-	}
-	mg.runInBackground("removing merged history", mg.running.RemoveInputs, func() { mg.running = nil })
+func (mg *merger) finishSlice(merge *history.Merge, done func()) {
+	merge.Publish()
+	mg.runInBackground("removing merged history", merge.RemoveInputs, func() {
+		if merge.IsComplete() {
+			done()
+		} else {
+			mg.runJoin(merge.NewInterposedJoin(), func() { mg.runMerge(merge, done) })
+		}
+	})
 }
 
 // updateSizes measures a replica once the versions that may have replaced others in the base add up to a whole range.

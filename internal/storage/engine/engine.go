@@ -8,6 +8,9 @@ import "errors"
 // ErrNoSpace ends an optional ingestion. It has changed nothing, and the engine stays usable.
 var ErrNoSpace = errors.New("the disk has too little free space")
 
+// MaxTableBytes is about the size of the largest table. Excise frees the space of a table only with its last key.
+const MaxTableBytes = 16 << 20
+
 // Key prefixes. The first byte of every engine key is one of these.
 const (
 	// PrefixLocal keys hold the store's own state.

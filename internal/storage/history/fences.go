@@ -41,6 +41,28 @@ func (s fenceSet) withFence(added fence) fenceSet {
 	return next
 }
 
+// withFences is withFence for each of added.
+func (s fenceSet) withFences(added fenceSet) fenceSet {
+	for f := range added.listAll() {
+		s = s.withFence(f)
+	}
+	return s
+}
+
+// clipTo returns the parts of the fences that lie in span.
+func (s fenceSet) clipTo(span meta.Span) (clipped fenceSet) {
+	for f := range s.listOverlapping(span) {
+		if f.ContainsKey(span.Start) {
+			f.Start = span.Start
+		}
+		if len(span.End) > 0 && f.EndsAfter(span.End) {
+			f.End = span.End
+		}
+		clipped = clipped.withFence(f)
+	}
+	return clipped
+}
+
 // findFence returns the fence that contains key.
 func (s fenceSet) findFence(key []byte) (found fence, isFound bool) {
 	if s.tree != nil {

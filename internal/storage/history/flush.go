@@ -62,11 +62,13 @@ func (f *Flush) Write() (err error) {
 	tables.finishTables()
 	// The fences would hide these rows until their merge, which clears them again. Their space is needed sooner.
 	newTableWriter(ingestion, baseFormat{}, fences).finishTables()
-	output := f.store.newGenerationWriter(ingestion, f.id, f.id, fences)
+	output := f.store.newGenerationWriter(f.id)
+	output.fences = fences
+	output.startTables(ingestion)
 	for c := versions.openSorted(); c.IsValid; c.MoveToNextVersion() {
 		output.addVersion(c.Key, c.Version)
 	}
-	if f.written, err = output.finishGeneration(ingestion.NewTableWriter()); err != nil || older.err != nil {
+	if f.written, err = output.finishGeneration(ingestion.NewTableWriter(), f.id.makeRank()); err != nil || older.err != nil {
 		return err
 	}
 	return ingestion.Commit()

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -19,10 +20,6 @@ import (
 const (
 	filterBitsPerKey = 10
 	filterPolicy     = bloom.FilterPolicy(filterBitsPerKey)
-	// summaryShareDivisor bounds a generation's filter, and separately its intervals, to a share of a write buffer.
-	summaryShareDivisor = 64
-	// intervalOverheadBytes is the memory of a keyInterval.
-	intervalOverheadBytes = 48
 )
 
 // generationID names the tables of a generation.
@@ -37,13 +34,28 @@ func (id generationID) getSummaryKey() []byte {
 	return binary.BigEndian.AppendUint64([]byte{engine.PrefixSummary}, uint64(id))
 }
 
+// rank orders the generations: a newer one has a higher rank. It starts with the big-endian ID of its newest flush.
+type rank string
+
+func (id generationID) makeRank() rank { return rank(binary.BigEndian.AppendUint64(nil, uint64(id))) }
+
+func (r rank) getFlushID() generationID { return generationID(binary.BigEndian.Uint64([]byte(r))) }
+
+// makeNextRank returns a rank between r and all higher ones, for the output of a merge that still has inputs.
+// id must exceed those of the earlier calls.
+func (r rank) makeNextRank(id generationID) rank { return r + (^id).makeRank() }
+
+// sortByRank sorts from the newest to the oldest.
+func sortByRank(generations []*generation) {
+	slices.SortFunc(generations, func(a, b *generation) int { return cmp.Compare(b.rank, a.rank) })
+}
+
 // generation is the immutable summary of the versions of one or more consecutive flushes.
 // A generation exists if, and only if, the engine has its summary.
 type generation struct {
 	tableLayer
-	id generationID
-	// lastFlushID is the ID of the newest flush that the generation includes. It orders the generations.
-	lastFlushID generationID
+	id   generationID
+	rank rank
 	// oldest and newest bound the timestamps.
 	oldest, newest hlc.Timestamp
 	sizeBytes      int64
@@ -81,31 +93,34 @@ func (g *generation) openSource(v *view, span meta.Span) source {
 	if interval := g.findInterval(span.Start); interval == nil || !span.EndsAfter(interval.first) {
 		return nil
 	}
-	// A partial expiry removes the versions before the first interval only after it is published.
+	// A merge removes the versions before the first interval only after it has published the cut.
 	if first := g.intervals[0].first; bytes.Compare(span.Start, first) < 0 {
 		span.Start = first
 	}
 	return g.tableLayer.openSource(v, span)
 }
 
-// cutBefore returns the part of g from key on, which g holds. The part before has removedBytes.
-func (g *generation) cutBefore(key []byte, removedBytes int64) *generation {
+func (g *generation) isEmpty() bool { return len(g.intervals) == 0 && g.fences.tree == nil }
+
+// cutBefore returns the part of g from key on, which has remainingShare of its size. It returns nil if that is empty, or key is nil.
+func (g *generation) cutBefore(key []byte, remainingShare float64) *generation {
+	if key == nil {
+		return nil
+	}
 	rest := *g
-	rest.sizeBytes, rest.fences = max(g.sizeBytes-removedBytes, 0), fenceSet{}
+	rest.sizeBytes, rest.fences = int64(remainingShare*float64(g.sizeBytes)), g.fences.clipTo(meta.Span{Start: key})
 	rest.intervals = slices.DeleteFunc(slices.Clone(g.intervals), func(interval keyInterval) bool { return bytes.Compare(interval.last, key) < 0 })
-	key = bytes.Clone(key)
-	rest.intervals[0].first = key
-	for f := range g.fences.listOverlapping(meta.Span{Start: key}) {
-		if f.ContainsKey(key) {
-			f.Start = key
-		}
-		rest.fences = rest.fences.withFence(f)
+	if len(rest.intervals) > 0 && bytes.Compare(rest.intervals[0].first, key) < 0 {
+		rest.intervals[0].first = key
+	}
+	if rest.isEmpty() {
+		return nil
 	}
 	return &rest
 }
 
 func (g *generation) encodeSummary() []byte {
-	buffer := wire.AppendInt(wire.AppendInt(wire.AppendInt(nil, g.lastFlushID), g.oldest), g.newest)
+	buffer := wire.AppendInt(wire.AppendInt(wire.AppendBytes(nil, []byte(g.rank)), g.oldest), g.newest)
 	buffer = wire.AppendInt(wire.AppendBytes(wire.AppendInt(buffer, g.sizeBytes), g.filter), len(g.intervals))
 	for _, interval := range g.intervals {
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, interval.first), interval.last)
@@ -120,7 +135,7 @@ func (g *generation) encodeSummary() []byte {
 func decodeSummary(id generationID, encoded []byte) (*generation, error) {
 	decoder := wire.NewDecoder(encoded)
 	g := &generation{
-		tableLayer: tableLayer{id.getFormat()}, id: id, lastFlushID: wire.ReadInt[generationID](decoder),
+		tableLayer: tableLayer{id.getFormat()}, id: id, rank: rank(decoder.ReadBytes()),
 		oldest: wire.ReadInt[hlc.Timestamp](decoder), newest: wire.ReadInt[hlc.Timestamp](decoder),
 		sizeBytes: wire.ReadInt[int64](decoder), filter: decoder.ReadBytes(),
 	}
@@ -134,76 +149,8 @@ func decodeSummary(id generationID, encoded []byte) (*generation, error) {
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: the summary of generation %d: %w", ErrCorrupt, id, err)
 	}
+	if len(g.rank) < len(id.makeRank()) {
+		return nil, fmt.Errorf("%w: generation %d has the rank %q", ErrCorrupt, id, g.rank)
+	}
 	return g, nil
-}
-
-// generationWriter builds a generation from versions in order.
-type generationWriter struct {
-	generation
-	config *Config
-	tables *tableWriter
-	// keys is nil once there are too many for a filter.
-	keys     sstable.FilterWriter
-	keyCount int
-	// rangeEnd is the end of the range of the last interval, and intervalBytes the memory of all intervals.
-	rangeEnd      []byte
-	intervalBytes int64
-}
-
-func (s *Store) newGenerationWriter(ingestion engine.Ingestion, id, lastFlushID generationID, fences fenceSet) *generationWriter {
-	return &generationWriter{
-		generation: generation{id: id, lastFlushID: lastFlushID, oldest: hlc.MaxTimestamp, fences: fences},
-		config:     &s.config,
-		tables:     newTableWriter(ingestion, id.getFormat(), fenceSet{}),
-		keys:       filterPolicy.NewWriter(sstable.TableFilter),
-	}
-}
-
-func (w *generationWriter) addVersion(key []byte, v Version) {
-	w.tables.addVersion(key, v)
-	w.oldest, w.newest = min(w.oldest, v.Timestamp), max(w.newest, v.Timestamp)
-	w.sizeBytes += GetVersionSize(key, v.Value)
-	if len(w.intervals) == 0 || !bytes.Equal(key, w.intervals[len(w.intervals)-1].last) {
-		w.addKey(key)
-	}
-}
-
-func (w *generationWriter) addKey(key []byte) {
-	maxSummaryBytes := w.config.BufferBytes / summaryShareDivisor
-	if w.keyCount++; int64(w.keyCount*filterBitsPerKey/8) > maxSummaryBytes {
-		w.keys = nil
-	} else {
-		w.keys.AddKey(key)
-	}
-	if len(w.intervals) == 0 || !(meta.Span{End: w.rangeEnd}).EndsAfter(key) {
-		if w.intervalBytes > maxSummaryBytes {
-			w.joinIntervals()
-		}
-		w.intervals, w.rangeEnd = append(w.intervals, keyInterval{first: bytes.Clone(key)}), w.config.FindRangeEnd(key)
-		w.intervalBytes += int64(intervalOverheadBytes + 2*len(key))
-	}
-	last := &w.intervals[len(w.intervals)-1]
-	last.last = append(last.last[:0], key...)
-}
-
-// joinIntervals halves their number.
-func (w *generationWriter) joinIntervals() {
-	count := len(w.intervals)
-	for index := 0; index < count; index += 2 {
-		w.intervals[index/2] = keyInterval{first: w.intervals[index].first, last: w.intervals[min(index+1, count-1)].last}
-	}
-	w.intervals, w.intervalBytes = w.intervals[:(count+1)/2], w.intervalBytes/2
-}
-
-// finishGeneration adds the summary to summaries, and returns nil instead if the generation holds nothing.
-func (w *generationWriter) finishGeneration(summaries engine.TableWriter) (*generation, error) {
-	if len(w.intervals) == 0 && w.fences.tree == nil {
-		return nil, nil
-	}
-	if w.keys != nil {
-		w.filter = w.keys.Finish(nil)
-	}
-	encoded := w.encodeSummary()
-	summaries.Set(w.id.getSummaryKey(), encoded)
-	return decodeSummary(w.id, encoded)
 }

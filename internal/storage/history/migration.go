@@ -13,7 +13,7 @@ import (
 const firstFormat = versionFormat(rune(engine.PrefixFirstFormat))
 
 // Migrate moves the versions of format 1, if the engine has any, into the layers. It blocks, and must precede all writes.
-// It is one merge, so after a crash either everything has moved or nothing has.
+// It is one slice of a merge, so after a crash either everything has moved or nothing has.
 //
 // An engine of that format can be ahead of the replica states that it holds. For each span, savedStates has the
 // timestamp of that state's last write as its Threshold. Newer versions are dropped, and the log adds them again.
@@ -28,14 +28,13 @@ func (s *Store) Migrate(listLimits func() (limits, savedStates []Limit)) error {
 		return err
 	}
 	limits, savedStates := listLimits()
-	input := &generation{tableLayer: tableLayer{firstFormat}}
+	input := &generation{tableLayer: tableLayer{firstFormat}, rank: generationID(0).makeRank()}
 	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, generations: []*generation{input}})
-	merge := s.newMerge([]*generation{input})
-	merge.isExpiry, merge.limits = true, limits
-	if err := merge.startMerge([]layer{firstFormatLayer{input.tableLayer, savedStates}}); err != nil {
+	merge := s.newMerge([]*generation{input}, unlimitedScratchSpace)
+	merge.isExpiry, merge.isUrgent, merge.limits = true, true, limits
+	if err := merge.startSlice([]layer{firstFormatLayer{input.tableLayer, savedStates}}); err != nil {
 		return err
 	}
-	merge.ingestion.SetDeferrable(func() bool { return true })
 	merge.ingestion.NewTableWriter().DeleteRange(lower, upper)
 	if _, err := merge.WriteNext(math.MaxInt64); err != nil {
 		return cmp.Or(err, merge.Discard())

@@ -43,7 +43,8 @@ type storeMachine struct {
 	thresholds [2]hlc.Timestamp
 
 	flush *Flush
-	merge *Merge
+	// merges holds a merge, and then the joins that have interrupted it.
+	merges []*Merge
 	// flushStep and mergeStep are the next steps, or nil.
 	flushStep, mergeStep func(t *rapid.T)
 	// openCursor was opened at an earlier state, cursorModel.
@@ -171,23 +172,46 @@ func (m *storeMachine) ContinueMerge(t *rapid.T) {
 		m.mergeStep(t)
 		return
 	}
-	if m.merge = m.store.NewJoin(); m.merge == nil {
+	merge := m.store.NewJoin()
+	if merge == nil {
 		for i := range m.thresholds {
 			m.thresholds[i] += hlc.Timestamp(rapid.Int64Range(0, int64(m.now-m.thresholds[i])).Draw(t, "advance"))
 		}
-		m.merge = m.store.NewExpiry(max(m.thresholds[0], m.thresholds[1]), []Limit{
+		merge = m.store.NewExpiry(max(m.thresholds[0], m.thresholds[1]), []Limit{
 			{Span: meta.Span{End: []byte(middleKey)}, Threshold: m.thresholds[0]}, {Span: meta.Span{Start: []byte(middleKey)}, Threshold: m.thresholds[1]},
 		})
 	}
-	if m.merge == nil {
+	m.startSlice(merge)
+}
+
+// startSlice continues with the innermost merge that is not complete, which is added if it is not nil.
+func (m *storeMachine) startSlice(added *Merge) {
+	if m.mergeStep = nil; added != nil {
+		m.merges = append(m.merges, added)
+	}
+	if m.merges = slices.DeleteFunc(m.merges, (*Merge).IsComplete); len(m.merges) == 0 {
 		return
 	}
-	removeInputs := func(t *rapid.T) { testkit.RequireNoError(t, m.merge.RemoveInputs()); m.mergeStep = nil }
-	m.mergeStep = func(t *rapid.T) {
-		isDone, err := m.merge.WriteNext(rapid.SampledFrom([]int64{500, math.MaxInt64}).Draw(t, "maxBytes"))
-		if testkit.RequireNoError(t, err); isDone {
-			m.mergeStep = func(*rapid.T) { m.merge.Publish(); m.mergeStep = removeInputs }
+	merge := m.merges[len(m.merges)-1]
+	removeInputs := func(t *rapid.T) {
+		if testkit.RequireNoError(t, merge.RemoveInputs()); merge.IsComplete() {
+			m.startSlice(nil)
+		} else {
+			m.startSlice(merge.NewInterposedJoin())
 		}
+	}
+	m.mergeStep = func(t *rapid.T) {
+		isDone, err := merge.WriteNext(rapid.SampledFrom([]int64{500, math.MaxInt64}).Draw(t, "maxBytes"))
+		if testkit.RequireNoError(t, err); isDone {
+			m.mergeStep = func(*rapid.T) { merge.Publish(); m.mergeStep = removeInputs }
+		}
+	}
+}
+
+// CompleteSlice makes the later slices of a merge likely to be reached before a crash.
+func (m *storeMachine) CompleteSlice(t *rapid.T) {
+	for range 4 {
+		m.ContinueMerge(t)
 	}
 }
 
@@ -209,13 +233,13 @@ func (m *storeMachine) Crash(t *rapid.T) {
 }
 
 func (m *storeMachine) closeViews(t *rapid.T) {
-	if m.merge != nil {
-		testkit.RequireNoError(t, m.merge.Discard())
+	for _, merge := range m.merges {
+		testkit.RequireNoError(t, merge.Discard())
 	}
 	if m.openCursor != nil {
 		testkit.RequireNoError(t, m.openCursor.Close())
 	}
-	m.merge, m.openCursor = nil, nil
+	m.merges, m.openCursor = nil, nil
 }
 
 func (m *storeMachine) getThreshold(key string) hlc.Timestamp {

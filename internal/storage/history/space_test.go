@@ -18,30 +18,87 @@ type fullEngine struct{ engine.Engine }
 
 func (fullEngine) GetFreeBytes() int64 { return 0 }
 
-func TestExpiryOnAFullDiskNeedsLittleScratchSpace(t *testing.T) {
-	const keyCount, keysPerBuffer, valueBytes = 400, 20, 1000
-	for _, keysPerGeneration := range []int{keysPerBuffer / 2, keyCount} {
-		storage := fullEngine{memengine.New()}
-		s, err := Open(storage, Config{BufferBytes: keysPerBuffer * valueBytes, MaxGenerationCount: 2})
-		testkit.RequireNoError(t, err)
-		for index := 1; index <= keyCount; index++ {
-			s.AddVersion(fmt.Appendf(nil, "%04d", index), Version{Timestamp: hlc.Timestamp(index), Value: make([]byte, valueBytes)})
-			if index%keysPerGeneration == 0 {
-				testkit.RequireNoError(t, s.FlushNow())
-			}
+const rowValueBytes = 1000
+
+// addGenerations writes rowCount keys once each, which every generation spans. It returns the last timestamp.
+func addGenerations(t *testing.T, s *Store, rowCount, generationCount int) (last hlc.Timestamp) {
+	t.Helper()
+	_, last = s.GetTimestampBounds()
+	for first := range generationCount {
+		for index := first; index < rowCount; index += generationCount {
+			last++
+			s.AddVersion(fmt.Appendf(nil, "%04d", index), Version{Timestamp: last, Value: make([]byte, rowValueBytes)})
 		}
-		requireEqual(t, s.NewJoin(), nil)
-		for isPartial := true; isPartial; {
-			countBefore, merge := countEntries(t, storage, engine.PrefixBase), s.NewExpiry(keyCount, nil)
-			runMerge(t, merge)
+		testkit.RequireNoError(t, s.FlushNow())
+	}
+	return last
+}
+
+func TestExpiryNeedsLittleScratchSpace(t *testing.T) {
+	const keyCount, keysPerBuffer = 400, 20
+	for _, test := range []struct {
+		storage                      engine.Engine
+		generationCount, maxRowCount int
+	}{
+		{fullEngine{memengine.New()}, 2 * keyCount / keysPerBuffer, keysPerBuffer},
+		{fullEngine{memengine.New()}, 1, keysPerBuffer},
+		{memengine.New(), keyCount / keysPerBuffer, buffersPerSlice * keysPerBuffer},
+	} {
+		storage := test.storage
+		s, err := Open(storage, Config{BufferBytes: keysPerBuffer * rowValueBytes, MaxGenerationCount: 2})
+		testkit.RequireNoError(t, err)
+		last := addGenerations(t, s, keyCount, test.generationCount)
+		requireEqual(t, s.NewJoin() == nil, storage.GetFreeBytes() == 0)
+		for merge := s.NewExpiry(last, nil); merge != nil; {
+			countBefore := countEntries(t, storage, engine.PrefixBase)
+			runSlice(t, merge)
 			baseCount := countEntries(t, storage, engine.PrefixBase)
-			if baseCount == countBefore || baseCount > countBefore+keysPerBuffer {
-				t.Fatalf("a merge wrote %d rows, expected 1 to %d", baseCount-countBefore, keysPerBuffer)
+			if baseCount == countBefore || baseCount > countBefore+test.maxRowCount {
+				t.Fatalf("a slice wrote %d rows, expected 1 to %d", baseCount-countBefore, test.maxRowCount)
 			}
-			requireEqual(t, baseCount+countEntries(t, storage, engine.PrefixHistory), keyCount)
-			isPartial = merge.IsPartial()
+			if requireEqual(t, baseCount+countEntries(t, storage, engine.PrefixHistory), keyCount); merge.IsComplete() {
+				requireEqual(t, merge.IsPartial(), baseCount < keyCount)
+				merge = s.NewExpiry(last, nil)
+			}
 		}
 		requireEqual(t, countEntries(t, storage, engine.PrefixBase), keyCount)
+	}
+}
+
+func TestFlushesDuringALongMergeCauseNoOverload(t *testing.T) {
+	const maxGenerationCount = 16
+	s, err := Open(memengine.New(), Config{BufferBytes: rowValueBytes, MaxGenerationCount: maxGenerationCount})
+	testkit.RequireNoError(t, err)
+	merge := s.NewExpiry(addGenerations(t, s, 1000, maxGenerationCount), nil)
+	for runSlice(t, merge); !merge.IsComplete(); runSlice(t, merge) {
+		addGenerations(t, s, 2, 2)
+		requireEqual(t, s.IsOverloaded(), false)
+		if join := merge.NewInterposedJoin(); join != nil {
+			runMerge(t, join)
+		}
+	}
+}
+
+// An abandoned join leaves its output beside the rest of its newest input.
+func TestGenerationsKeepTheirOrderAfterAbandonedJoins(t *testing.T) {
+	storage, config := memengine.New(), Config{BufferBytes: rowValueBytes, MaxGenerationCount: 4}
+	s, err := Open(storage, config)
+	testkit.RequireNoError(t, err)
+	for range 5 {
+		addGenerations(t, s, 100, 1)
+	}
+	listIDs := func() (ids []generationID) {
+		for _, g := range s.layers.Load().generations {
+			ids = append(ids, g.id)
+		}
+		return ids
+	}
+	for _, start := range []int{0, 1, 1, 0, 3, 2} {
+		runSlice(t, s.newMerge(s.layers.Load().generations[start:][:3], s.measureScratchSpace()))
+		expected := fmt.Sprint(listIDs())
+		s, err = Open(storage, config)
+		testkit.RequireNoError(t, err)
+		requireEqual(t, fmt.Sprint(listIDs()), expected)
 	}
 }
 
@@ -91,12 +148,12 @@ func TestDeletedVersionsExpireWithoutAnyScratchSpace(t *testing.T) {
 }
 
 // A fence before the cut would hide the rows that the expiry has just moved to the base.
-func TestPartialExpiryKeepsTheRestOfItsFences(t *testing.T) {
+func TestCutGenerationKeepsTheRestOfItsFences(t *testing.T) {
 	g := &generation{intervals: []keyInterval{{[]byte("a"), []byte("z")}}}
 	for _, span := range []meta.Span{{Start: []byte("a"), End: []byte("c")}, {Start: []byte("k"), End: []byte("p")}, {Start: []byte("x")}} {
 		g.fences = g.fences.withFence(fence{Span: span})
 	}
-	rest := g.cutBefore([]byte("m"), 0)
+	rest := g.cutBefore([]byte("m"), 1)
 	for key, expected := range map[string]bool{"b": false, "l": false, "m": true, "o": true, "q": false, "y": true} {
 		if _, isHidden := rest.fences.findFence([]byte(key)); isHidden != expected {
 			t.Errorf("key %q is hidden: %t, expected %t", key, isHidden, expected)

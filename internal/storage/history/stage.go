@@ -16,14 +16,16 @@ type Stage struct {
 	store     *Store
 	ingestion engine.Ingestion
 	output    *generationWriter
+	rank      rank
 	written   *generation
 }
 
 // NewStage returns an empty stage.
 func (s *Store) NewStage() *Stage {
 	s.lastID++
-	ingestion := s.storage.NewOptionalIngestion()
-	return &Stage{store: s, ingestion: ingestion, output: s.newGenerationWriter(ingestion, s.lastID, 0, fenceSet{})}
+	stage := &Stage{store: s, ingestion: s.storage.NewOptionalIngestion(), output: s.newGenerationWriter(s.lastID)}
+	stage.output.startTables(stage.ingestion)
+	return stage
 }
 
 // ClearSpan removes the store's versions in span. Elsewhere, the stage must add only versions that are newer than the store's.
@@ -51,12 +53,12 @@ func (s *Stage) Finish() error { return s.ingestion.MakeRequired() }
 // Seal orders the generation after all flushes so far, and before all later ones.
 func (s *Stage) Seal() {
 	s.store.lastID++
-	s.output.lastFlushID = s.store.lastID
+	s.rank = s.store.lastID.makeRank()
 }
 
 // Commit stores everything, atomically and durably. Readers see the unversioned keys at once, and the versions after Publish.
 func (s *Stage) Commit() (err error) {
-	if s.written, err = s.output.finishGeneration(s.ingestion.NewTableWriter()); err != nil {
+	if s.written, err = s.output.finishGeneration(s.ingestion.NewTableWriter(), s.rank); err != nil {
 		return err
 	}
 	return s.ingestion.Commit()

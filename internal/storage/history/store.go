@@ -130,13 +130,13 @@ func (s *Store) loadGenerations() (generations []*generation, err error) {
 		}
 		var loaded *generation
 		if loaded, err = decodeSummary(generationID(binary.BigEndian.Uint64(iterator.Key()[1:])), bytes.Clone(iterator.Value())); err == nil {
-			generations, s.lastID = append(generations, loaded), max(s.lastID, loaded.id, loaded.lastFlushID)
+			generations, s.lastID = append(generations, loaded), max(s.lastID, loaded.id, loaded.rank.getFlushID())
 		}
 	}
 	if err = cmp.Or(iterator.Close(), err); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(generations, func(a, b *generation) int { return cmp.Compare(b.lastFlushID, a.lastFlushID) })
+	sortByRank(generations)
 	return generations, nil
 }
 
@@ -148,7 +148,7 @@ func (s *Store) removeOrphans(generations []*generation) error {
 	}
 	for err == nil && iterator.SeekGE(lower) {
 		format := versionFormat(iterator.Key()[:min(len(iterator.Key()), len(s.lastID.getFormat()))])
-		// A partial expiry has merged the versions before a generation's first interval.
+		// A merge has taken the versions before a generation's first interval.
 		var orphaned meta.Span
 		index := slices.IndexFunc(generations, func(g *generation) bool { return g.format == format && len(g.intervals) > 0 })
 		if index >= 0 {

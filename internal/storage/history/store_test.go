@@ -88,6 +88,13 @@ func openCountedStore(t *testing.T) (*Store, *countingEngine) {
 
 func runMerge(t testing.TB, merge *Merge) {
 	t.Helper()
+	for !merge.IsComplete() {
+		runSlice(t, merge)
+	}
+}
+
+func runSlice(t testing.TB, merge *Merge) {
+	t.Helper()
 	_, err := merge.WriteNext(math.MaxInt64)
 	testkit.RequireNoError(t, err)
 	merge.Publish()

@@ -17,8 +17,6 @@ import (
 const (
 	// stagingName is the subdirectory that holds tables until they are ingested. Open empties it.
 	stagingName = "staging"
-	// maxTableBytes bounds the scratch space of a rewrite or a merge, which frees a table only once it has copied all of it.
-	maxTableBytes = 16 << 20
 	// versionBlockBytes is four times Pebble's default, because most versions are written and never read.
 	versionBlockBytes = 16 << 10
 	// Keys that differ only at their end take their whole length in the index. So a table with a key above
@@ -157,7 +155,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	options := e.options.MakeWriterOptions(0, e.db.TableFormat())
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
-	if w.freeBytes = maxTableBytes; hasVersions {
+	if w.freeBytes = engine.MaxTableBytes; hasVersions {
 		options.BlockSize = versionBlockBytes
 	}
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)

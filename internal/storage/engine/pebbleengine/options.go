@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // MinMemoryBytes is the lowest Config.MemoryBytes.
@@ -87,7 +88,7 @@ func (e *Engine) newOptions() *pebble.Options {
 	// The writer of columnar tables wakes another goroutine for each block, which adds half to the cost of a flush.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = maxTableBytes
+		options.TargetFileSizes[level] = engine.MaxTableBytes
 	}
 	options.TargetFileSizes[0] /= 2
 	options.Levels[0].Compression = newCompressionProfile

@@ -122,7 +122,7 @@ func TestCrashAtAnyOperationKeepsAllOrNoneOfAnIngestion(t *testing.T) {
 }
 
 func TestDeletedRangeMayOutlastAFullTable(t *testing.T) {
-	const keyCount = 5 * maxTableBytes / 2 / 1000
+	const keyCount = 5 * engine.MaxTableBytes / 2 / 1000
 	e, _ := openEngine(t, vfs.NewMem())
 	defer e.Close()
 	testkit.RequireNoError(t, writeKeys(e, keyCount-10, keyCount+10))

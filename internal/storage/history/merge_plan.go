@@ -1,0 +1,128 @@
+package history
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+)
+
+// buffersPerSlice bounds the input of one slice of a merge, and so its scratch space.
+// Each slice rewrites the summaries of all inputs, which are at most a 32nd of a write buffer each.
+const buffersPerSlice = 8
+
+// GetTimestampBounds covers the versions above the base. Without any, oldest is hlc.MaxTimestamp.
+func (s *Store) GetTimestampBounds() (oldest, newest hlc.Timestamp) {
+	oldest, layers := hlc.MaxTimestamp, s.layers.Load()
+	for _, pair := range layers.buffers {
+		oldest, newest = min(oldest, pair.versions.oldest), max(newest, pair.versions.newest)
+	}
+	for _, g := range layers.generations {
+		oldest, newest = min(oldest, g.oldest), max(newest, g.newest)
+	}
+	return oldest, newest
+}
+
+// scratchSpace is what a merge may take of the disk.
+type scratchSpace struct{ totalBytes, sliceBytes int64 }
+
+var unlimitedScratchSpace = scratchSpace{math.MaxInt64, math.MaxInt64}
+
+// measureScratchSpace relies on the ballast of a full disk for its minimum.
+func (s *Store) measureScratchSpace() scratchSpace {
+	totalBytes := max(s.storage.GetFreeBytes()/2, s.config.BufferBytes)
+	return scratchSpace{totalBytes: totalBytes, sliceBytes: min(buffersPerSlice*s.config.BufferBytes, totalBytes/2)}
+}
+
+// canMerge counts one slice, and of each input the table that a slice has ended in.
+func (s scratchSpace) canMerge(inputs []*generation) bool {
+	var tableBytes int64
+	for _, g := range inputs {
+		tableBytes += min(g.sizeBytes, engine.MaxTableBytes)
+	}
+	return sumSizes(inputs) <= s.totalBytes || tableBytes <= s.totalBytes-s.sliceBytes
+}
+
+func sumSizes(generations []*generation) (sizeBytes int64) {
+	for _, g := range generations {
+		sizeBytes += g.sizeBytes
+	}
+	return sizeBytes
+}
+
+// NewExpiry returns the merge of the generations that have expired at threshold, or nil.
+// limits is in key order. A key outside them is read only at or above its newest version.
+func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
+	generations := s.layers.Load().generations
+	start := len(generations)
+	for start > 0 && generations[start-1].newest <= threshold {
+		start--
+	}
+	// Under light load a generation spans a whole retention period, and would otherwise stay for another.
+	if start > 0 && generations[start-1].oldest <= threshold {
+		start--
+	}
+	if start == len(generations) {
+		return nil
+	}
+	inputs, space := generations[start:], s.measureScratchSpace()
+	if s.hasLackedSpace.Swap(false) {
+		// Together with the deletions in newer generations, the oldest may need no space at all.
+		space = unlimitedScratchSpace
+	}
+	for len(inputs) > 1 && !space.canMerge(inputs) {
+		inputs = inputs[1:]
+	}
+	merge := s.newMerge(inputs, space)
+	merge.isExpiry, merge.limits, merge.hasOmittedInputs = true, limits, len(inputs) < len(generations)-start
+	return merge
+}
+
+// NewJoin returns a merge that reduces the number of generations, or nil if that is within its limit.
+// Only a long retention, a history hold or a bulk load leaves so many.
+func (s *Store) NewJoin() *Merge {
+	generations := s.layers.Load().generations
+	if len(generations) <= s.config.MaxGenerationCount {
+		return nil
+	}
+	return s.newJoinOf(generations)
+}
+
+// NewInterposedJoin returns a join of newer generations, to run between two slices of m, or nil.
+// Otherwise the flushes during a long merge would add up to an overload.
+func (m *Merge) NewInterposedJoin() *Merge {
+	s := m.store
+	generations := s.layers.Load().generations
+	newer := generations[:slices.Index(generations, m.published[0])]
+	if !s.hasMergeBacklog() || len(newer) < s.config.MaxGenerationCount/4 {
+		return nil
+	}
+	return s.newJoinOf(newer)
+}
+
+// newJoinOf joins the neighbours whose largest is the smallest share of their sum. A version's generation then
+// grows by the highest factor each time, so the version is rewritten a logarithmic number of times.
+func (s *Store) newJoinOf(generations []*generation) *Merge {
+	var best []*generation
+	lowestShare, space := 1.0, s.measureScratchSpace()
+	for start := range generations {
+		var largestBytes, totalBytes int64
+		for index, g := range generations[start:min(start+max(s.config.MaxGenerationCount/2, 2), len(generations))] {
+			largestBytes, totalBytes = max(largestBytes, g.sizeBytes+1), totalBytes+g.sizeBytes+1
+			inputs := generations[start : start+index+1]
+			if share := float64(largestBytes) / float64(totalBytes); share < lowestShare && space.canMerge(inputs) {
+				best, lowestShare = inputs, share
+			}
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return s.newMerge(best, space)
+}
+
+// hasMergeBacklog reports whether merges have fallen a quarter of the way to an overload. It is safe for concurrent use.
+func (s *Store) hasMergeBacklog() bool {
+	return len(s.layers.Load().generations) > s.config.MaxGenerationCount*5/4
+}
