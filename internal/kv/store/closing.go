@@ -47,7 +47,7 @@ func (cl *closer) closeInterval() {
 	cl.nextAt = cl.now.Add(cl.config.CloseInterval)
 
 	for _, p := range cl.peers.all {
-		isRequested := p.status.sharesRanges && cl.peers.hasRecentUpdate(p)
+		isRequested := p.Status.SharesRanges && cl.peers.hasRecentUpdate(p)
 		if p != cl.peers.self && len(p.replicas) == 0 && !p.sender.HasChanges() && !isRequested {
 			continue
 		}

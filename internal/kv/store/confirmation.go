@@ -74,7 +74,7 @@ func (cf *confirmer) serveConfirmations(r *localReplica) {
 // chooseSoleRecipient returns the node of the nearer follower if its answer alone makes a quorum and can be expected, or zero.
 func (cf *confirmer) chooseSoleRecipient(r *localReplica) meta.NodeID {
 	near, p := cf.peers.findNearFollower(r)
-	if near == nil || near.IsLearner || r.state.Descriptor.IsJoint() || !p.isLive || cf.now < p.outbox.lateUntil {
+	if near == nil || near.IsLearner || r.state.Descriptor.IsJoint() || !p.IsLive() || cf.now < p.outbox.lateUntil {
 		return 0
 	}
 	return near.NodeID
@@ -83,7 +83,7 @@ func (cf *confirmer) chooseSoleRecipient(r *localReplica) meta.NodeID {
 // getAnswerDeadline returns when the sole recipient becomes late for the oldest waiting read.
 func (cf *confirmer) getAnswerDeadline(c *confirmations) hlc.Instant {
 	if p := cf.peers.getPeer(c.soleRecipient); p != nil {
-		return c.waiting[0].addedAt.Add(p.baseRoundTrip + lateMargin)
+		return c.waiting[0].addedAt.Add(p.GetRoundTrip() + lateMargin)
 	}
 	return hlc.Never
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 const (
@@ -22,7 +23,7 @@ type diagnostics struct {
 	*environment
 	replicas     *replicaIndex
 	scheduler    *scheduler
-	admission    *admission
+	admission    *flowcontrol.Admission
 	health       *health
 	peers        *peerSet
 	availability *availability
@@ -38,7 +39,7 @@ func (s *Store) GetStatus() Status {
 
 func (dg *diagnostics) describeStore() Status {
 	status := dg.counts
-	status.ReplicaCount, status.PendingBytes = dg.replicas.getCount(), dg.admission.pendingBytes.Load()
+	status.ReplicaCount, status.PendingBytes = dg.replicas.getCount(), dg.admission.GetPendingBytes()
 	status.IsVerified = dg.health.isVerified()
 	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()
 	status.AwaitedNodes = dg.checks.listAwaitedNodes()
@@ -49,7 +50,7 @@ func (dg *diagnostics) describeStore() Status {
 	var lagging []*localReplica
 	for r := range visitReplicasPrefetched(dg.listActiveReplicas(), partDescriptor|partLeadership|partView) {
 		status.ActiveCount++
-		if !dg.availability.isServing(r) && (r.followed == nil || !r.followed.isServing) {
+		if !dg.availability.isServing(r) && (r.followed == nil || !r.followed.IsServing()) {
 			status.UnservedCount++
 		}
 		lag := dg.health.measureLag(r.getClosed())
@@ -70,9 +71,9 @@ func (dg *diagnostics) describeStore() Status {
 		}
 		if len(p.replicas) > 0 {
 			status.PeerCount++
-			status.LivePeerCount += getDelta(false, p.isLive)
+			status.LivePeerCount += getDelta(false, p.IsLive())
 			record, _ := dg.deps.Cluster.GetNode(p.id)
-			status.CutOffPeerCount += getDelta(false, !p.isLive && !p.hasFailedRecently(dg.now) && record.IsLive)
+			status.CutOffPeerCount += getDelta(false, !p.IsLive() && !p.HasFailedRecently(dg.now) && record.IsLive)
 		}
 		if idleCount := p.followerCount - activeCounts[p]; idleCount > 0 {
 			status.FollowerLags = append(status.FollowerLags, LagSample{Lag: dg.health.measureLag(p.stream.GetClosed()), ReplicaCount: idleCount})

@@ -115,8 +115,8 @@ func (el *elector) describeCandidacy(r *localReplica) election.Range {
 	switch p := el.peers.getPeer(holder.NodeID); {
 	case p == el.peers.self:
 		described.Holder = election.HolderSelf
-	case p != nil && p.liveSince != 0 && !p.isLive:
-		described.Holder, described.HolderFailedAt = election.HolderFailed, p.failedAt
+	case p != nil && p.LiveSince != 0 && !p.IsLive():
+		described.Holder, described.HolderFailedAt = election.HolderFailed, p.FailedAt
 	case el.peers.isAcceptingLeases(holder.NodeID) && p.stream.GetEpoch() != holder.Epoch:
 		described.Holder = election.HolderRestarted
 	}
@@ -135,7 +135,7 @@ func (el *elector) hasLiveLeaderOtherThan(r *localReplica, candidate meta.NodeID
 	}
 	// Below PeerTimeout, so that two followers that lost the same leader agree that it is gone.
 	recently := el.now.Add(-el.config.PeerTimeout * 2 / 3)
-	if announcer, _ := el.peers.findAnnouncer(r); announcer != nil && announcer.id != candidate && announcer == r.followed && announcer.receivedAt > recently {
+	if announcer, _ := el.peers.findAnnouncer(r); announcer != nil && announcer.id != candidate && announcer == r.followed && announcer.ReceivedAt > recently {
 		return true
 	}
 	return r.search.Leader.NodeID != candidate && r.search.LeaderContactAt > recently && el.peers.isLive(r.search.Leader.NodeID)

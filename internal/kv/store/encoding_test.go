@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -41,7 +42,7 @@ func FuzzEnvelope(f *testing.F) {
 
 func FuzzPeerUpdate(f *testing.F) {
 	seed := peerUpdate{
-		status: peerStatus{isAvailable: true, needsFullUpdate: true, sentAt: 77, clockLead: 5},
+		status: peerhealth.Status{IsAvailable: true, NeedsFullUpdate: true, SentAt: 77, ClockLead: 5},
 		update: closedts.Update{Epoch: 1, Sequence: 2, Closed: 70, Indexes: []closedts.RangeIndex{{RangeID: 3, Index: 4}}},
 	}
 	testkit.FuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
-// peerRetention is how long a silent node that shares no range is remembered.
+// peerRetention is how long a node that shares no range is remembered after its last update.
 const peerRetention = 10 * time.Second
 
 // failureDetector updates the health of this node and of its peers, and wakes the replicas that a change affects.
@@ -30,17 +31,16 @@ type failureDetector struct {
 
 // detectFailures runs once per interval, in O(peers).
 func (fd *failureDetector) detectFailures() {
-	// Time in which this node itself did not run says nothing about its peers.
 	stoppedFor := max(fd.now.Sub(fd.closing.nextAt), 0)
 	fd.peers.all = slices.DeleteFunc(fd.peers.all, func(p *peer) bool {
 		if p == fd.peers.self {
 			return false
 		}
-		if p.receivedAt != 0 && stoppedFor > fd.config.CloseInterval {
-			p.receivedAt = min(p.receivedAt.Add(stoppedFor), fd.now)
+		if stoppedFor > fd.config.CloseInterval {
+			p.ExcludePause(stoppedFor, fd.now)
 		}
 		fd.refreshPeer(p)
-		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && fd.now.Sub(p.receivedAt) > peerRetention
+		isUnused := len(p.replicas) == 0 && p.followerCount == 0 && !p.sender.HasChanges() && fd.now.Sub(p.ReceivedAt) > peerRetention
 		if isUnused {
 			fd.peers.forgetPeer(p.id)
 		}
@@ -52,20 +52,25 @@ func (fd *failureDetector) detectFailures() {
 	fd.elector.resumeElections()
 }
 
+func (fd *failureDetector) judgePeer(p *peer) peerhealth.State {
+	switch {
+	case !fd.peers.hasRecentUpdate(p) || !p.Status.IsAvailable || fd.exclusions.IsExcluded(p.id):
+		return peerhealth.StateFailed
+	case p.stream == nil || fd.hasEpochEnded(p.id, p.stream.GetEpoch()):
+		return peerhealth.StateLive
+	}
+	return peerhealth.StateServing
+}
+
 // refreshPeer wakes the shared ranges once when a peer fails or returns. A peer that stays dead costs nothing per range.
 func (fd *failureDetector) refreshPeer(p *peer) {
-	isLive := fd.peers.hasRecentUpdate(p) && p.status.isAvailable && !fd.exclusions.IsExcluded(p.id)
-	isServing := isLive && p.stream != nil && !fd.hasEpochEnded(p.id, p.stream.GetEpoch())
-	if isLive == p.isLive && isServing == p.isServing {
+	state := fd.judgePeer(p)
+	if p.SetState(state, fd.now) == state {
 		return
 	}
-	if isLive && !p.isLive {
-		p.liveSince = fd.now
-	} else if !isLive && p.isLive {
-		p.failedAt = fd.now
+	if state == peerhealth.StateFailed {
 		fd.incoming.AbandonTransfers(p.id)
 	}
-	p.isLive, p.isServing = isLive, isServing
 	for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {
 		fd.scheduler.requestReconcile(p.replicas[rangeID])
 	}
@@ -76,11 +81,8 @@ func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	fd.peers.checkUpdateDelay(p, b.status.sentAt)
-	p.receivedAt, p.status = fd.now, b.status
-	p.clockLead = b.status.sentAt.Sub(fd.now)
-	p.updateBaseRoundTrip()
-	if b.status.needsFullUpdate {
+	p.RecordStatus(b.status, fd.now, fd.config.CloseInterval)
+	if b.status.NeedsFullUpdate {
 		p.sender.RequestFull()
 	}
 	fd.closing.receiveUpdate(p, &b.update)

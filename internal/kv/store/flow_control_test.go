@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
@@ -29,30 +30,36 @@ func TestWindowWaitsForASlowFollowerOnlyUnderOverload(t *testing.T) {
 		{name: "overload", isOverloaded: true, isExpectedFull: true},
 		{name: "learner", isOverloaded: true, isLearner: true},
 		{name: "recent failure", isOverloaded: true, failedFor: time.Second, isExpectedFull: true},
-		{name: "lasting failure", isOverloaded: true, failedFor: failureGracePeriod},
+		{name: "lasting failure", isOverloaded: true, failedFor: peerhealth.FailureGracePeriod},
 	} {
 		s := openFollowerStore(t)
 		s.now = s.now.Add(time.Hour)
 		fillWindow(s, 1).followers[1].IsLearner = test.isLearner
 		slow := s.peers.getPeer(3)
-		if slow.isLive = test.failedFor == 0; !slow.isLive {
-			slow.failedAt = s.now.Add(-test.failedFor)
+		if slow.SetState(peerhealth.StateLive, s.now); test.failedFor > 0 {
+			slow.SetState(peerhealth.StateFailed, s.now.Add(-test.failedFor))
 		}
 		if test.isOverloaded {
-			s.admission.limitedUntil = s.now.Add(limitHoldTime)
+			for range 2 {
+				s.admission.RecordAcknowledgement(1, time.Second)
+				s.admission.UpdateLimit(s.now, s.config.PendingBytes)
+			}
 		}
-		if s.pipeline.resumeWrites(); s.flow.isWindowFull() != test.isExpectedFull {
-			t.Errorf("%s: the window is full: %t, expected %t", test.name, s.flow.isWindowFull(), test.isExpectedFull)
+		if s.pipeline.resumeWrites(); s.flow.window.IsFull() != test.isExpectedFull {
+			t.Errorf("%s: the window is full: %t, expected %t", test.name, s.flow.window.IsFull(), test.isExpectedFull)
 		}
 	}
 }
 
-func TestStuckEntryKeepsNoLaterEntryInTheWindow(t *testing.T) {
+func TestEntryStaysInTheWindowUntilAMajorityHasAppliedIt(t *testing.T) {
 	s := openFollowerStore(t)
 	s.now = s.now.Add(time.Hour)
-	fillWindow(s, 1).proposals = []proposal{{index: replica.InitialIndex}}
+	leader := fillWindow(s, 1)
 	fillWindow(s, 2)
-	if s.pipeline.resumeWrites(); len(s.flow.inflight) != 1 || s.flow.inflight[0].replica.getRangeID() != 1 {
-		t.Errorf("the window holds %d entries, expected only that of range 1", len(s.flow.inflight))
+	for _, proposals := range [][]proposal{{{index: replica.InitialIndex}}, nil} {
+		leader.proposals, s.now = proposals, s.now.Add(tickInterval)
+		if s.pipeline.resumeWrites(); s.flow.window.IsFull() != (proposals != nil) {
+			t.Errorf("with %d unanswered proposals, IsFull is %t", len(proposals), s.flow.window.IsFull())
+		}
 	}
 }

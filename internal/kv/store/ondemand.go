@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 // promiser makes a leaseholder's promises on demand, for the reads that the periodic ones do not cover.
@@ -32,16 +33,16 @@ type closeRequest struct {
 // write acknowledged so far. For ReadBounded it is the replica's closed timestamp, at least read.Timestamp.
 // It is safe for concurrent use. done must not block, and read must not change until done is called.
 func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
-	sizeBytes := int64(requestOverheadBytes)
+	sizeBytes := int64(flowcontrol.RequestOverheadBytes)
 	for _, key := range read.Keys {
 		sizeBytes += int64(len(key))
 	}
-	if !s.admission.reserveBytes(sizeBytes) {
-		done(0, s.admission.newOverloadedError())
+	if !s.admission.ReserveBytes(sizeBytes) {
+		done(0, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}
 	request := &closeRequest{owner: &s.promises, read: read, done: func(timestamp hlc.Timestamp, requestErr *meta.Error) {
-		s.admission.releaseBytes(sizeBytes)
+		s.admission.ReleaseBytes(sizeBytes)
 		done(timestamp, requestErr)
 	}}
 	task := s.replicas.bindToReplica(read.RangeID, getFirstKey(read), request.failRequest, func(r *localReplica) {

@@ -96,7 +96,7 @@ func (mv *replicaMover) executeOrder(r *localReplica) {
 		return
 	}
 	successor := mv.peers.findEligibleFollower(r, order.Leaseholder)
-	if successor != nil && !isSurplus && mv.peers.isWarmingUp(successor.NodeID) {
+	if successor != nil && !isSurplus && mv.peers.getPeer(successor.NodeID).IsWarmingUp(mv.now) {
 		return
 	}
 	if successor == nil && isSurplus {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
@@ -59,7 +60,7 @@ type outbox struct {
 // outboxSet lists the peers whose outbox is not empty.
 type outboxSet struct {
 	*environment
-	admission  *admission
+	admission  *flowcontrol.Admission
 	health     *health
 	exclusions *witness.Exclusions
 	peers      *peerSet
@@ -152,11 +153,11 @@ func (ob *outboxSet) getUrgency(r *localReplica, to meta.ReplicaID, e *envelope)
 // canDeferFollower reports whether the range is in its steady state, and gets its majority sooner without the given follower.
 func (ob *outboxSet) canDeferFollower(r *localReplica, id meta.ReplicaID) bool {
 	near, nearPeer := ob.peers.findNearFollower(r)
-	if near == nil || near.ID == id || ob.deferral == 0 || !nearPeer.isLive || ob.now < nearPeer.outbox.lateUntil {
+	if near == nil || near.ID == id || ob.deferral == 0 || !nearPeer.IsLive() || ob.now < nearPeer.outbox.lateUntil {
 		return false
 	}
 	// Under overload, flow control waits for every voter.
-	if r.leader.handover != nil || r.state.Descriptor.IsJoint() || ob.admission.isLimiting(ob.now) {
+	if r.leader.handover != nil || r.state.Descriptor.IsJoint() || ob.admission.IsLimiting(ob.now) {
 		return false
 	}
 	for i := range r.leader.followers {

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
@@ -17,7 +18,7 @@ type parts struct {
 	replicas     replicaIndex
 	scheduler    scheduler
 	pacer        pacer
-	admission    admission
+	admission    flowcontrol.Admission
 	health       health
 	exclusions   witness.Exclusions
 	peers        peerSet
@@ -76,7 +77,7 @@ func (p *parts) connectServices(env *environment) {
 	p.replicas = replicaIndex{environment: env}
 	p.scheduler = scheduler{environment: env}
 	p.pacer = pacer{environment: env}
-	p.admission = admission{environment: env}
+	p.admission.SetLimit(env.config.PendingBytes)
 	p.health = health{environment: env}
 	p.peers = peerSet{environment: env, health: &p.health}
 	p.availability = availability{environment: env, health: &p.health, peers: &p.peers}
@@ -139,6 +140,7 @@ func (p *parts) connectProtocol(env *environment) {
 	p.flow = flowControl{
 		environment: env, admission: &p.admission, peers: &p.peers, availability: &p.availability, storage: &p.storage,
 	}
+	p.flow.window.MinBytes = env.config.MinWindowBytes
 	p.writer = writer{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, peers: &p.peers,
 		availability: &p.availability, results: &p.results, proposer: &p.proposer, waiting: &p.waiting, load: &p.load,

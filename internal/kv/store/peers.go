@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
@@ -18,21 +19,7 @@ type peer struct {
 	// replicas are the local replicas of the shared ranges. It stays empty for this node.
 	replicas map[meta.RangeID]*localReplica
 
-	// receivedAt is when the last update arrived, and status what it said.
-	receivedAt hlc.Instant
-	status     peerStatus
-	// isLive means that updates flow both ways and the peer takes part in Raft.
-	isLive bool
-	// liveSince and failedAt are when isLive last became true and false.
-	liveSince, failedAt hlc.Instant
-	// caughtUpAt is catchUpQuietPeriod after the peer's last late update, or the last snapshot for one of its voters.
-	caughtUpAt hlc.Instant
-	// isServing means that the peer is live and that its stream's epoch is not known to have ended.
-	isServing bool
-	// clockLead is the peer's monotonic clock at sending minus this node's at receipt.
-	clockLead time.Duration
-	// baseRoundTrip follows getRoundTrip down at once and up slowly, so that it excludes most queueing.
-	baseRoundTrip time.Duration
+	peerhealth.Peer
 	// startEpoch is the highest health.startEpoch that the peer has reported.
 	startEpoch meta.Epoch
 
@@ -43,19 +30,6 @@ type peer struct {
 	followerCount int
 
 	outbox outbox
-}
-
-// getRoundTrip adds the two one-way measurements, whose clock offsets cancel.
-func (p *peer) getRoundTrip() time.Duration { return -(p.clockLead + p.status.clockLead) }
-
-// updateBaseRoundTrip follows each update.
-func (p *peer) updateBaseRoundTrip() {
-	const riseDivisor = 4
-	if sample := p.getRoundTrip(); p.isLive && p.baseRoundTrip > 0 {
-		p.baseRoundTrip = min(sample, p.baseRoundTrip+(sample-p.baseRoundTrip)/riseDivisor)
-	} else {
-		p.baseRoundTrip = sample
-	}
 }
 
 const recentPeerCount = 256
@@ -75,7 +49,7 @@ type peerSet struct {
 func (ps *peerSet) initializeSet(self meta.NodeID) {
 	ps.byID = map[meta.NodeID]*peer{}
 	ps.self = ps.getOrCreate(self)
-	ps.self.isLive = true
+	ps.self.SetState(peerhealth.StateLive, 0)
 }
 
 func (ps *peerSet) getPeer(id meta.NodeID) *peer {
@@ -105,7 +79,7 @@ func (ps *peerSet) getOrCreate(id meta.NodeID) *peer {
 
 func (ps *peerSet) isLive(id meta.NodeID) bool {
 	p := ps.getPeer(id)
-	return p != nil && p.isLive
+	return p != nil && p.IsLive()
 }
 
 func (ps *peerSet) areAllLive(descriptor *meta.Descriptor) bool {
@@ -115,7 +89,7 @@ func (ps *peerSet) areAllLive(descriptor *meta.Descriptor) bool {
 // countUnreachable returns the number of peers that share a range and are not live.
 func (ps *peerSet) countUnreachable() (count int) {
 	for _, p := range ps.all {
-		if !p.isLive && len(p.replicas) > 0 {
+		if !p.IsLive() && len(p.replicas) > 0 {
 			count++
 		}
 	}
@@ -140,8 +114,8 @@ func (ps *peerSet) unlinkReplica(descriptor *meta.Descriptor) {
 // findShortestRoundTrip returns that of the nearest live peer, or zero if there is none.
 func (ps *peerSet) findShortestRoundTrip() (shortest time.Duration) {
 	for _, p := range ps.all {
-		if p.isLive && p.baseRoundTrip > 0 && (shortest == 0 || p.baseRoundTrip < shortest) {
-			shortest = p.baseRoundTrip
+		if p.IsLive() && p.GetRoundTrip() > 0 && (shortest == 0 || p.GetRoundTrip() < shortest) {
+			shortest = p.GetRoundTrip()
 		}
 	}
 	return shortest
@@ -152,7 +126,7 @@ func (ps *peerSet) findAnnouncer(r *localReplica) (*peer, meta.LogIndex) {
 	var announcer *peer
 	var highest meta.LogIndex
 	for _, member := range r.state.Descriptor.Replicas {
-		if p := ps.getPeer(member.NodeID); p.isServing {
+		if p := ps.getPeer(member.NodeID); p.IsServing() {
 			if index, _ := p.stream.GetIndex(r.getRangeID()); index > highest {
 				announcer, highest = p, index
 			}
@@ -162,14 +136,13 @@ func (ps *peerSet) findAnnouncer(r *localReplica) (*peer, meta.LogIndex) {
 }
 
 func (ps *peerSet) hasRecentUpdate(p *peer) bool {
-	return p.receivedAt != 0 && ps.now.Sub(p.receivedAt) < ps.config.PeerTimeout
+	return !p.HasTimedOut(ps.now, ps.config.PeerTimeout)
 }
 
-// getSuspicionTime returns when a peer's silence becomes too long for it to be given a lease. That is well before
-// it counts as failed, because a wrong suspicion costs only a repeated transfer.
+// getSuspicionTime is peerhealth.Peer.GetSuspicionTime for any node.
 func (ps *peerSet) getSuspicionTime(nodeID meta.NodeID) hlc.Instant {
-	if p := ps.getPeer(nodeID); p != nil && p.isLive {
-		return p.receivedAt.Add(ps.config.PeerTimeout / 2)
+	if p := ps.getPeer(nodeID); p != nil {
+		return p.GetSuspicionTime(ps.config.PeerTimeout)
 	}
 	return 0
 }
@@ -180,7 +153,7 @@ func (ps *peerSet) isAcceptingLeases(nodeID meta.NodeID) bool {
 		return ps.health.acceptsLeases()
 	}
 	p := ps.getPeer(nodeID)
-	return p != nil && p.isServing && p.status.acceptsLeases
+	return p != nil && p.IsAcceptingLeases()
 }
 
 // hasLiveQuorum reports whether a quorum of the descriptor's voters is live, this node included.
@@ -195,7 +168,7 @@ func (ps *peerSet) findNearFollower(r *localReplica) (*raftdriver.Follower, *pee
 	}
 	followers := r.leader.followers
 	first, second := ps.getPeer(followers[0].NodeID), ps.getPeer(followers[1].NodeID)
-	if first.baseRoundTrip <= second.baseRoundTrip {
+	if first.GetRoundTrip() <= second.GetRoundTrip() {
 		return &followers[0], first
 	}
 	return &followers[1], second
@@ -205,7 +178,7 @@ func (ps *peerSet) findNearFollower(r *localReplica) (*raftdriver.Follower, *pee
 func (ps *peerSet) detectLateFollower(r *localReplica, applied meta.LogIndex) {
 	now := ps.now
 	near, p := ps.findNearFollower(r)
-	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.baseRoundTrip+lateMargin {
+	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.GetRoundTrip()+lateMargin {
 		p.outbox.lateUntil = now.Add(lateDuration)
 	}
 }

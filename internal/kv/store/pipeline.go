@@ -243,18 +243,11 @@ func (pl *pipeline) releaseDelayedApplies() {
 	}
 }
 
-// resumeWrites makes room in the window, and gives it to the replicas that have waited longest.
-// Nothing else makes room, so no other replica can take it first.
+// resumeWrites frees capacity in the window, and gives it to the replicas that have waited longest.
+// Nothing else frees capacity, so no other replica can take it first.
 func (pl *pipeline) resumeWrites() {
-	if !pl.storage.versions.IsOverloaded() {
-		pl.flow.engineReadyAt = pl.now
-	}
-	pl.flow.releaseExpiredEntries()
-	pl.flow.releaseReplicatedEntries()
-	for len(pl.flow.throttled) > 0 && !pl.flow.isWindowFull() && !pl.flow.isEngineBusy() {
-		r := pl.flow.throttled[0]
-		pl.flow.throttled[0], pl.flow.throttled = nil, pl.flow.throttled[1:]
-		r.isThrottled = false
+	pl.flow.releaseCapacity()
+	for r := pl.flow.takeThrottled(); r != nil; r = pl.flow.takeThrottled() {
 		pl.processQueued(r)
 		pl.scheduler.enqueueReplica(r)
 	}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -15,7 +16,7 @@ type proposer struct {
 	*environment
 	replicas  *replicaIndex
 	scheduler *scheduler
-	admission *admission
+	admission *flowcontrol.Admission
 	closing   *closer
 	results   *writeResults
 	// checkSize follows each acknowledgement.
@@ -133,7 +134,7 @@ func (pr *proposer) startWaitingForFollowers(r *localReplica) {
 // because the newest may have arrived just before its range's turn, and would hide a queue.
 func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency time.Duration) {
 	result := pending.result
-	pr.admission.recordAcknowledgement(pending.sizeBytes, latency)
+	pr.admission.RecordAcknowledgement(pending.sizeBytes, latency)
 	var requestErr *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:

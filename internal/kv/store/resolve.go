@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 // resolveRangeBytes is what a queued resolve is charged for each range.
@@ -18,14 +19,14 @@ func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRe
 		done(s.reader.resolveBounded(request), nil)
 		return
 	}
-	sizeBytes := int64(requestOverheadBytes + resolveRangeBytes*len(request.Ranges))
-	if !s.admission.reserveBytes(sizeBytes) {
-		done(meta.ResolveResult{}, s.admission.newOverloadedError())
+	sizeBytes := int64(flowcontrol.RequestOverheadBytes + resolveRangeBytes*len(request.Ranges))
+	if !s.admission.ReserveBytes(sizeBytes) {
+		done(meta.ResolveResult{}, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}
 	s.postTask(func() {
 		s.promises.resolveStrong(request, func(result meta.ResolveResult) {
-			s.admission.releaseBytes(sizeBytes)
+			s.admission.ReleaseBytes(sizeBytes)
 			done(result, nil)
 		})
 	})

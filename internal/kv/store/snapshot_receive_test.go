@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
@@ -30,7 +31,7 @@ func TestFailedSenderLosesItsTransfersAtOnce(t *testing.T) {
 	}
 	sendOffers()
 	failed := s.peers.getPeer(sender)
-	failed.isLive = true
+	failed.SetState(peerhealth.StateLive, s.now)
 	s.detector.refreshPeer(failed)
 	if sendOffers(); destination.offerCount != 3 {
 		t.Errorf("%d offers were new, expected the first two and the second of node %d", destination.offerCount, sender)

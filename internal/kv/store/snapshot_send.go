@@ -69,7 +69,7 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 
 func (ss *snapshotSource) RecordProgress(request snapshot.Request) {
 	if p := ss.peers.getPeer(request.Target.NodeID); p != nil && !request.Target.IsLearner {
-		p.extendCatchUp(ss.now)
+		p.ExtendCatchUp(ss.now)
 	}
 }
 

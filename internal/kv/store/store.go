@@ -32,7 +32,6 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	s.environment = newEnvironment(config, deps)
 	s.connectParts()
 	s.readClock()
-	s.admission.limitBytes.Store(config.PendingBytes)
 	s.replicas.initializeIndex()
 	s.peers.initializeSet(config.NodeID)
 	if err := s.storage.openStorage(s.replicas.findRange); err != nil {
@@ -75,8 +74,8 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if isCloseDue {
 		s.detector.detectFailures()
 		s.updatePacing()
-		s.admission.updateLimit(s.now, s.config.PendingBytes)
-		s.flow.replicated.finishInterval(s.now)
+		s.admission.UpdateLimit(s.now, s.config.PendingBytes)
+		s.flow.window.UpdateCapacity(s.now)
 		s.retention.runMaintenance()
 		s.checkpoints.scheduleMerges()
 		s.load.rollLoadWindow()

@@ -11,7 +11,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/election"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
@@ -85,7 +87,7 @@ func TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds(t *testing.T) {
 func TestPeerFailureWakesOnlyItsRanges(t *testing.T) {
 	s := openFollowerStore(t)
 	failed := s.peers.getPeer(4)
-	failed.isLive = true
+	failed.SetState(peerhealth.StateLive, s.now)
 	s.detector.refreshPeer(failed)
 	if queue := s.scheduler.queue; len(queue) != 1 || queue[0].getRangeID() != 2 {
 		t.Errorf("%d replicas are woken, expected only that of range 2", len(queue))
@@ -130,7 +132,7 @@ func TestPendingReadsAreBounded(t *testing.T) {
 	const admittedCount, readCount = 10, 25
 	s := openFollowerStore(t)
 	s.deps.Executor = stoppedExecutor{}
-	s.admission.updateLimit(s.now, admittedCount*requestOverheadBytes)
+	s.admission.UpdateLimit(s.now, admittedCount*flowcontrol.RequestOverheadBytes)
 	refusedCount := 0
 	for range readCount {
 		s.CloseTimestamp(&meta.Read{RangeID: 1}, func(_ hlc.Timestamp, requestErr *meta.Error) {

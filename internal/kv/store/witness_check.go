@@ -168,7 +168,7 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 	var returnedAt hlc.Instant
 	for _, member := range witnesses {
 		if !r.check.HasReport(member.NodeID) && wc.peers.isLive(member.NodeID) {
-			returnedAt = max(returnedAt, wc.peers.getPeer(member.NodeID).liveSince)
+			returnedAt = max(returnedAt, wc.peers.getPeer(member.NodeID).LiveSince)
 		}
 	}
 	isDue, nextAt := r.check.StartRequest(wc.now, returnedAt, retransmitTimeout, election.MaxBackoff)

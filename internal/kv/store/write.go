@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -53,9 +54,9 @@ type pendingWrite struct {
 // It is safe for concurrent use. done must not block, and write must not change until done is called.
 // If rangeID is zero, the range is that of the key.
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
-	sizeBytes := int64(len(write.Key) + len(write.Value) + requestOverheadBytes)
-	if !s.admission.reserveBytes(sizeBytes) {
-		done(0, s.admission.newOverloadedError())
+	sizeBytes := int64(len(write.Key) + len(write.Value) + flowcontrol.RequestOverheadBytes)
+	if !s.admission.ReserveBytes(sizeBytes) {
+		done(0, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}
 	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic(), sizeBytes: sizeBytes}
@@ -150,7 +151,7 @@ func (wt *writer) checkCapacity(r *localReplica, write *meta.Write) *meta.Error 
 	}
 	for _, member := range r.state.Descriptor.Replicas {
 		p := wt.peers.getPeer(member.NodeID)
-		if p.isLive && p.status.isDiskLow || p == wt.peers.self && wt.health.isDiskLow {
+		if p.IsLive() && p.Status.IsDiskLow || p == wt.peers.self && wt.health.isDiskLow {
 			return meta.NewError(meta.CodeOverloaded, "node %d, a replica of range %d, is low on disk space", p.id, r.getRangeID())
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 // minBackgroundResults is the number of answers from which another thread calls their callbacks, each of which touches cold memory.
@@ -11,10 +12,10 @@ const minBackgroundResults = 128
 // writeResults collects the answers of one stage of a pass. Delivered together, they take one wake-up and one socket write per connection.
 type writeResults struct {
 	*environment
-	admission *admission
+	admission *flowcontrol.Admission
 
 	pending  []writeResult
-	admitted admittedBytes
+	admitted flowcontrol.Reservations
 }
 
 type writeResult struct {
@@ -25,7 +26,7 @@ type writeResult struct {
 
 func (wr *writeResults) addResult(result writeResult, sizeBytes int64) {
 	wr.pending = append(wr.pending, result)
-	wr.admitted.addRequest(sizeBytes)
+	wr.admitted.AddRequest(sizeBytes)
 }
 
 // deliverResults empties the list before it runs the callbacks, so that none runs again after another has panicked.
@@ -34,8 +35,8 @@ func (wr *writeResults) deliverResults() {
 	if len(results) == 0 {
 		return
 	}
-	wr.admission.releaseAll(wr.admitted)
-	wr.pending, wr.admitted = nil, admittedBytes{}
+	wr.admission.ReleaseAll(wr.admitted)
+	wr.pending, wr.admitted = nil, flowcontrol.Reservations{}
 	if len(results) >= minBackgroundResults {
 		wr.pending = make([]writeResult, 0, len(results))
 		wr.deps.Executor.Go(func() { runCallbacks(results) })

@@ -5,17 +5,18 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/flowcontrol"
 )
 
 func TestAnswersAreDeliveredTogether(t *testing.T) {
 	for _, count := range []int{2, minBackgroundResults} {
-		var a admission
+		var a flowcontrol.Admission
 		executor, doneCount := &slowDiskExecutor{}, 0
 		results := writeResults{environment: &environment{deps: Dependencies{Executor: executor}}, admission: &a}
-		a.limitBytes.Store(1 << 30)
+		a.SetLimit(1 << 30)
 		for i := range count {
-			sizeBytes := int64(1 + i%2*maxSmallRequestBytes)
-			a.reserveBytes(sizeBytes)
+			sizeBytes := int64(1 + i%2*(1<<20))
+			a.ReserveBytes(sizeBytes)
 			results.addResult(writeResult{done: func(hlc.Timestamp, *meta.Error) { doneCount++ }}, sizeBytes)
 		}
 		for range 2 {
@@ -23,8 +24,8 @@ func TestAnswersAreDeliveredTogether(t *testing.T) {
 		}
 		isInBackground := doneCount == 0
 		executor.runBackground()
-		if doneCount != count || isInBackground != (count == minBackgroundResults) || a.pendingBytes.Load() != 0 || a.largeBytes.Load() != 0 {
-			t.Errorf("%d of %d callbacks ran, in the background: %t; %d bytes stay reserved", doneCount, count, isInBackground, a.pendingBytes.Load())
+		if doneCount != count || isInBackground != (count == minBackgroundResults) || a.GetPendingBytes() != 0 {
+			t.Errorf("%d of %d callbacks ran, in the background: %t; %d bytes stay reserved", doneCount, count, isInBackground, a.GetPendingBytes())
 		}
 	}
 }

@@ -1,0 +1,124 @@
+// Package flowcontrol limits the work that a node accepts. Admission bounds the requests in progress, and Window
+// the writes that are proposed and not yet replicated (journal/overload.md). It does no I/O.
+package flowcontrol
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+const (
+	// RequestOverheadBytes is the memory of a pending request apart from its keys and values.
+	RequestOverheadBytes = 512
+	// limitHoldTime bridges the intervals in which an overloaded node reads no requests, and so rejects none.
+	limitHoldTime = 2 * time.Second
+	// minPendingLimitBytes keeps enough requests in progress for throughput to recover.
+	minPendingLimitBytes = 2 << 20
+	// Requests of up to maxSmallRequestBytes always get 1/smallRequestDivisor of the limit, however many larger ones are in progress.
+	maxSmallRequestBytes = 16 << 10
+	smallRequestDivisor  = 16
+)
+
+// Admission bounds the requests in progress by memory and, under overload, by the time that they would wait.
+// A limit on memory alone lets the queue grow until every write in it times out with an unknown outcome.
+type Admission struct {
+	pendingBytes, limitBytes atomic.Int64
+	// largeBytes is the part of pendingBytes that is not in small requests.
+	largeBytes  atomic.Int64
+	hasRejected atomic.Bool
+
+	// The writes acknowledged in this interval. Only the store's thread uses these.
+	acknowledged  throughputMeter
+	lowestLatency time.Duration
+	// standingLatency is the lowestLatency of the last interval that had writes, if that exceeded maxStandingLatency, and otherwise zero.
+	standingLatency time.Duration
+	limitedUntil    hlc.Instant
+}
+
+// SetLimit sets the limit until the next UpdateLimit. The zero Admission admits nothing.
+func (a *Admission) SetLimit(limitBytes int64) { a.limitBytes.Store(limitBytes) }
+
+// GetPendingBytes returns the size of the requests in progress. It is safe for concurrent use.
+func (a *Admission) GetPendingBytes() int64 { return a.pendingBytes.Load() }
+
+// ReserveBytes reserves memory for a request until ReleaseBytes. It is safe for concurrent use.
+func (a *Admission) ReserveBytes(sizeBytes int64) bool {
+	isLarge := sizeBytes > maxSmallRequestBytes
+	if isLarge {
+		a.largeBytes.Add(sizeBytes)
+	}
+	pendingBytes, limitBytes := a.pendingBytes.Add(sizeBytes), a.limitBytes.Load()
+	if pendingBytes <= limitBytes || !isLarge && pendingBytes-a.largeBytes.Load() <= limitBytes/smallRequestDivisor {
+		return true
+	}
+	a.ReleaseBytes(sizeBytes)
+	a.hasRejected.Store(true)
+	return false
+}
+
+// Reservations sums the sizes of requests.
+type Reservations struct{ totalBytes, largeBytes int64 }
+
+// AddRequest adds the size of one request.
+func (b *Reservations) AddRequest(sizeBytes int64) {
+	if b.totalBytes += sizeBytes; sizeBytes > maxSmallRequestBytes {
+		b.largeBytes += sizeBytes
+	}
+}
+
+// ReleaseBytes ends one reservation. It is safe for concurrent use.
+func (a *Admission) ReleaseBytes(sizeBytes int64) {
+	var released Reservations
+	released.AddRequest(sizeBytes)
+	a.ReleaseAll(released)
+}
+
+// ReleaseAll ends many reservations at the cost of one. It is safe for concurrent use.
+func (a *Admission) ReleaseAll(released Reservations) {
+	a.pendingBytes.Add(-released.totalBytes)
+	if released.largeBytes > 0 {
+		a.largeBytes.Add(-released.largeBytes)
+	}
+}
+
+// RecordAcknowledgement counts a write that is answered after latency.
+func (a *Admission) RecordAcknowledgement(sizeBytes int64, latency time.Duration) {
+	if a.acknowledged.intervalBytes == 0 || latency < a.lowestLatency {
+		a.lowestLatency = latency
+	}
+	a.acknowledged.intervalBytes += sizeBytes
+}
+
+// IsLimiting reports whether the node is overloaded, and so admits less than its memory would hold.
+func (a *Admission) IsLimiting(now hlc.Instant) bool { return now < a.limitedUntil }
+
+// UpdateLimit runs once per interval. From the time that a queue grows until
+// limitHoldTime after the last rejection, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
+// A queue that shrinks is what a pause has left, and needs no rejection.
+func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
+	hasAcknowledged := a.acknowledged.intervalBytes > 0
+	a.acknowledged.finishInterval(now)
+	isRejecting := a.hasRejected.Swap(false) && a.IsLimiting(now)
+	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
+	if hasAcknowledged {
+		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
+			a.standingLatency = a.lowestLatency
+		}
+	}
+	if isRejecting || isGrowing {
+		a.limitedUntil = now.Add(limitHoldTime)
+	}
+	limitBytes := maxBytes
+	if a.IsLimiting(now) {
+		limitBytes = min(max(a.acknowledged.averageBytes, minPendingLimitBytes), maxBytes)
+	}
+	a.SetLimit(limitBytes)
+}
+
+// NewOverloadedError returns the answer to a request that ReserveBytes has rejected. It is safe for concurrent use.
+func (a *Admission) NewOverloadedError(nodeID meta.NodeID) *meta.Error {
+	return meta.NewError(meta.CodeOverloaded, "node %d has reached its limit of %d bytes of requests in progress", nodeID, a.limitBytes.Load())
+}

@@ -1,0 +1,44 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+const (
+	testWindowBytes = 1 << 20
+	testStart       = hlc.Instant(time.Hour)
+)
+
+func TestUnreplicatedEntryLeavesOnlyAtItsMaximumAge(t *testing.T) {
+	const stuckEntry = 1
+	w := Window[int]{MinBytes: testWindowBytes}
+	w.AddEntry(stuckEntry, testWindowBytes/2, testStart)
+	w.AddEntry(stuckEntry+1, testWindowBytes, testStart)
+	for _, step := range []struct {
+		age           time.Duration
+		expectedBytes int64
+	}{{0, testWindowBytes / 2}, {maxInflightAge - 1, testWindowBytes / 2}, {maxInflightAge, 0}} {
+		w.ReleaseEntries(testStart.Add(step.age), func(entry int) bool { return entry != stuckEntry })
+		if w.inflightBytes != step.expectedBytes {
+			t.Errorf("at age %v the window holds %d bytes, expected %d", step.age, w.inflightBytes, step.expectedBytes)
+		}
+	}
+}
+
+func TestCapacityFollowsTheReplicatedBytes(t *testing.T) {
+	const interval = maxStandingLatency / 2
+	w, now := Window[int]{MinBytes: testWindowBytes}, testStart
+	for _, phase := range []struct{ intervalBytes, expectedBytes int64 }{{8 * testWindowBytes, 16 * testWindowBytes}, {0, testWindowBytes}} {
+		for range 32 {
+			now = now.Add(interval)
+			w.replicated.intervalBytes = phase.intervalBytes
+			w.UpdateCapacity(now)
+		}
+		if actual := w.getCapacityBytes(); actual < phase.expectedBytes-1 || actual > phase.expectedBytes {
+			t.Errorf("at %d bytes per %v the capacity is %d, expected %d", phase.intervalBytes, interval, actual, phase.expectedBytes)
+		}
+	}
+}
