@@ -1,9 +1,5 @@
 package store
 
-import (
-	"github.com/tidemark-db/tidemark/internal/base/wire"
-)
-
 // checkpointer bounds the log on disk and the write buffer in memory. A checkpoint stores the data and the states
 // of all replicas as of one instant, so a restart replays exactly what followed it.
 // It costs O(replicas that have changed since the last one), and sends no message.
@@ -50,7 +46,7 @@ func (cp *checkpointer) sealCheckpoint(segment uint64) {
 		plan = cp.merges.planExpiry()
 	}
 	cp.saveDirtyReplicas()
-	cp.storage.local.setValue([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
+	cp.storage.local.SaveFirstSegment(segment)
 	if cp.storage.commitBatch(); cp.err != nil {
 		return
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -46,7 +45,7 @@ type RangeCopy struct {
 
 // TakeInventory describes the store. It changes nothing.
 func (s *Store) TakeInventory() (Inventory, error) {
-	inventory := Inventory{Destroyed: maps.Clone(s.storage.tombstones), HighestTimestamp: s.health.liveness.Expiration}
+	inventory := Inventory{Destroyed: s.storage.local.CopyTombstones(), HighestTimestamp: s.health.liveness.Expiration}
 	var err error
 	s.replicas.visitAll(func(r *localReplica) {
 		if err == nil && r.isInstalled() {

@@ -66,7 +66,7 @@ func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
 	} else {
 		lf.storage.importChunks(r, sn)
 	}
-	lf.storage.deleteSavedRequests(r)
+	lf.storage.local.DeleteRequests(&r.machine, &r.savedRequests)
 	r.machine = replica.Machine{State: sn.State}
 	lf.recordFatalError(r.machine.LoadRecords(sn.Records))
 	lf.log.markDirty(r)
@@ -80,7 +80,7 @@ func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
 
 // handleSplit creates the right half.
 func (lf *lifecycle) handleSplit(r *localReplica, previous *meta.Descriptor, rightMachine *replica.Machine) {
-	if lf.storage.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID()) {
+	if lf.storage.local.WasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID()) {
 		lf.discardRightHalf(r, previous, rightMachine.State.Descriptor.Span)
 		return
 	}

@@ -90,7 +90,7 @@ func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 			r.group.PrefetchLastEntries()
 		}
 		if parts&partRecords != 0 {
-			prefetch.LoadSlice(r.savedRequests.chunks)
+			r.savedRequests.PrefetchChunks()
 			r.machine.Retries.PrefetchRecords()
 		}
 	}

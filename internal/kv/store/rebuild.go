@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
@@ -44,18 +43,12 @@ func (s *Store) Rebuild(rebuild *Rebuild) error {
 		return s.err
 	}
 
-	local := s.storage.local
-	s.recordFatalError(s.storage.local.scanKeys(nil, func(key, _ []byte) error {
-		if key[0] != keyIdentity {
-			local.deleteKey(key)
-		}
-		return nil
-	}))
+	s.recordFatalError(s.storage.local.DeleteAllButIdentity())
 	s.recordFatalError(s.recovery.clearOutside(rebuild.Ranges))
 	for _, rebuilt := range rebuild.Ranges {
 		s.recordFatalError(s.recovery.saveRebuiltRange(rebuilt, rebuild.WriteFloor))
 	}
-	local.setValue([]byte{keyFirstSegment}, wire.AppendInt(nil, segment))
+	s.storage.local.SaveFirstSegment(segment)
 	if s.storage.commitBatch(); s.err != nil {
 		return s.err
 	}

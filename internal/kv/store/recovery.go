@@ -1,16 +1,15 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
-	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/store/localstate"
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
@@ -34,25 +33,19 @@ type recovery struct {
 
 // recoverReplicas loads the saved replicas, then replays the log over them.
 func (rv *recovery) recoverReplicas() error {
-	if exists, err := checkIdentity(rv.storage.local, rv.config.NodeID); err != nil {
+	if exists, err := rv.storage.local.CheckIdentity(rv.config.NodeID); err != nil {
 		return err
 	} else if !exists {
 		return errors.New("the engine holds no store")
 	}
-	if err := rv.storage.local.scanKeys([]byte{keyReplica}, rv.loadReplica); err != nil {
-		return fmt.Errorf("loading a replica: %w", err)
-	}
-	if err := rv.storage.local.scanKeys([]byte{keyRequests}, rv.loadRequests); err != nil {
-		return fmt.Errorf("loading request records: %w", err)
-	}
-	if err := rv.storage.local.scanKeys([]byte{keyWatermark}, rv.watermarks.loadWatermark); err != nil {
-		return fmt.Errorf("loading a closed timestamp: %w", err)
+	if err := rv.storage.local.LoadReplicas(rv.addSavedReplica); err != nil {
+		return err
 	}
 	if err := rv.migrateVersions(); err != nil {
 		return fmt.Errorf("migrating the versions of format 1: %w", err)
 	}
-	var firstSegment uint64
-	if _, err := rv.storage.local.readValue([]byte{keyFirstSegment}, func(decoder *wire.Decoder) { firstSegment = wire.ReadInt[uint64](decoder) }); err != nil {
+	firstSegment, err := rv.storage.local.ReadFirstSegment()
+	if err != nil {
 		return err
 	}
 	if err := rv.deps.Log.Replay(firstSegment, rv.replayRecord); err != nil {
@@ -69,7 +62,7 @@ func (rv *recovery) recoverReplicas() error {
 
 // migrateVersions must follow the loading of the saved states, and precede the replay.
 func (rv *recovery) migrateVersions() error {
-	saveIdentity(rv.storage.local, rv.config.NodeID)
+	rv.storage.local.SaveIdentity(rv.config.NodeID)
 	return rv.storage.versions.Migrate(func() (limits, savedStates []history.Limit) {
 		rv.replicas.visitAll(func(r *localReplica) {
 			limits = append(limits, history.Limit{Span: r.state.Descriptor.Span, Threshold: r.state.CollectionThreshold})
@@ -79,14 +72,9 @@ func (rv *recovery) migrateVersions() error {
 	})
 }
 
-func (rv *recovery) loadReplica(_, value []byte) error {
-	decoder := wire.NewDecoder(value)
-	id, hardState, state := wire.ReadInt[meta.ReplicaID](decoder), raftutil.DecodeHardState(decoder), replica.DecodeState(decoder)
-	if err := decoder.Finish(); err != nil {
-		return err
-	}
+func (rv *recovery) addSavedReplica(id meta.ReplicaID, hardState raftpb.HardState, state replica.State) (localstate.Destination, error) {
 	r := rv.lifecycle.addReplica(id, &replica.Machine{State: state})
-	return r.group.Append(hardState, nil)
+	return localstate.Destination{Machine: &r.machine, Requests: &r.savedRequests, Watermark: &r.loggedWatermark.value}, r.group.Append(hardState, nil)
 }
 
 // replayRecord repeats one record. The checkpoint may include it already.
@@ -109,7 +97,7 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 	}
 	r := rv.replicas.getReplica(record.rangeID)
 	if r == nil || r.group.GetID() != record.replicaID {
-		if rv.storage.wasDestroyed(record.rangeID, record.replicaID) {
+		if rv.storage.local.WasDestroyed(record.rangeID, record.replicaID) {
 			return rv.err
 		}
 		if r != nil || record.kind != recordSnapshot {
@@ -149,22 +137,4 @@ func (rv *recovery) replaySnapshot(r *localReplica, record *logRecord) error {
 	}
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
 	return nil
-}
-
-func (rv *recovery) loadRequests(key, value []byte) error {
-	if len(key) != len(makeRequestsKey(0, 0)) {
-		return wire.ErrMalformed
-	}
-	rangeID, lastWrite := meta.RangeID(binary.BigEndian.Uint64(key[1:])), hlc.Timestamp(binary.BigEndian.Uint64(key[9:]))
-	r := rv.replicas.getReplica(rangeID)
-	if r == nil {
-		return fmt.Errorf("range %d has no replica", rangeID)
-	}
-	err := r.machine.LoadRecords(value)
-	if saved := &r.savedRequests; lastWrite == requestStateTimestamp {
-		saved.state = r.machine.Requests
-	} else {
-		saved.chunks = append(saved.chunks, savedChunk{lastWrite: lastWrite, endOffset: r.machine.Retries.GetEndOffset()})
-	}
-	return err
 }

@@ -58,6 +58,6 @@ func (lf *lifecycle) destroyReplica(r *localReplica) {
 	lf.views.replaceView(r, nil)
 	lf.storage.commitBatch()
 	lf.recordFatalError(lf.storage.batch.clearData(descriptor.Span))
-	lf.storage.deleteSavedState(r)
+	lf.storage.local.DeleteReplica(r.group.GetID(), &r.machine, &r.savedRequests)
 	lf.storage.commitBatch()
 }

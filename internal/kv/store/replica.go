@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/election"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
+	"github.com/tidemark-db/tidemark/internal/kv/store/localstate"
 )
 
 // readyPhase says where a replica's Ready is. A replica has at most one.
@@ -78,7 +79,7 @@ type localReplica struct {
 	unlistedSenders []meta.Replica
 	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
 	unmeasuredBytes int64
-	savedRequests   savedRequests
+	savedRequests   localstate.SavedRequests
 	sampler         *loadSampler
 }
 

@@ -91,7 +91,7 @@ func (re *retainer) runMaintenanceVisit(r *localReplica) {
 		re.scheduler.requestReconcile(r)
 	}
 	r.machine.Retries.ReleaseExpired(r.getClosed())
-	if r.machine.Retries.IsEmpty() && len(r.savedRequests.chunks) > 0 {
+	if r.machine.Retries.IsEmpty() && r.savedRequests.HasChunks() {
 		re.log.markDirty(r)
 	}
 	re.expireRequests(r)

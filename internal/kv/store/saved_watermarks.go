@@ -1,12 +1,8 @@
 package store
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
 
-	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 )
 
@@ -81,20 +77,6 @@ func (ws *watermarkSaver) setLoggedStreams(streams []closedts.StreamTimestamp) {
 func (ws *watermarkSaver) setLoggedWatermark(r *localReplica, value closedts.SavedWatermark) {
 	r.loggedWatermark.value, r.loggedWatermark.isDirty = value, true
 	ws.log.markDirty(r)
-}
-
-func (ws *watermarkSaver) loadWatermark(key, value []byte) error {
-	if len(key) != len(makeRangeKey(keyWatermark, 0)) {
-		return wire.ErrMalformed
-	}
-	rangeID := meta.RangeID(binary.BigEndian.Uint64(key[1:]))
-	r := ws.replicas.getReplica(rangeID)
-	if r == nil {
-		return fmt.Errorf("range %d has no replica", rangeID)
-	}
-	decoder := wire.NewDecoder(value)
-	r.loggedWatermark.value = closedts.DecodeSavedWatermark(decoder)
-	return decoder.Finish()
 }
 
 func (ws *watermarkSaver) replayWatermarks(record *closedts.Record) {

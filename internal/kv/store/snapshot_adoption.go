@@ -1,15 +1,15 @@
 package store
 
 import (
-	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/store/localstate"
 )
 
 // adoption installs a staged snapshot, as part of a checkpoint. Until then its replica takes no input.
 //
 //  1. The checkpoint logs the snapshot without its chunks, and flushes whatever the write buffer holds of the range.
-//  2. One ingestion stores the staged tables and the range's keyAdoption. From then on, a replay installs the logged snapshot.
+//  2. One ingestion stores the staged tables and the snapshot's index. From then on, a replay installs the logged snapshot.
 //  3. The replica's Ready continues, and installs it. Only then does the checkpoint end, so none saves the former state again.
 type adoption struct {
 	replica  *localReplica
@@ -42,9 +42,8 @@ func (cp *checkpointer) finishAdoptions(done func()) {
 	}
 	cp.runInBackground("adopting a snapshot", func() error {
 		for _, a := range adoptions {
-			stage, state := a.snapshot.Stage, &a.snapshot.State
-			stage.NewUnversionedWriter().Set(addLocalPrefix(makeRangeKey(keyAdoption, state.Descriptor.RangeID)), wire.AppendInt(nil, state.AppliedIndex))
-			if err := stage.Commit(); err != nil {
+			localstate.StageAdoption(a.snapshot.Stage, &a.snapshot.State)
+			if err := a.snapshot.Stage.Commit(); err != nil {
 				return err
 			}
 		}

@@ -1,10 +1,16 @@
 package store
 
 import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/kv/store/localstate"
 	"github.com/tidemark-db/tidemark/internal/kv/store/requeststore"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
@@ -18,72 +24,34 @@ type storage struct {
 	data     *mvcc.Store
 	requests requeststore.Store
 
-	local      localKeys
-	tombstones tombstones
-	batch      applyBatch
-	// buffer is where each saved value is encoded.
-	buffer []byte
+	local *localstate.Store
+	batch applyBatch
 }
 
-func (st *storage) commitBatch() {
-	if st.err == nil {
-		st.batch.Commit()
+// Bootstrap prepares an empty engine for Open, with the node's replicas of a new cluster's ranges, if any.
+// It does nothing if the engine is already prepared.
+func Bootstrap(storage engine.Engine, nodeID meta.NodeID, ranges []meta.RangeInfo) error {
+	versions, err := history.Open(storage, history.Config{})
+	if err != nil {
+		return err
 	}
-}
-
-// saveEncoded sets key to the value that appendValue appends to an empty buffer.
-func (st *storage) saveEncoded(key []byte, appendValue func([]byte) []byte) {
-	value := appendValue(st.buffer[:0])
-	if st.local.setValue(key, value); wire.IsWorthReusing(value) {
-		st.buffer = value
+	local, err := localstate.Open(versions.GetUnversioned())
+	if err != nil {
+		return err
 	}
-}
-
-// saveWatermark adds the logged watermark to the checkpoint, which must have the replica's state too.
-// The engine may then be ahead of the log. That is safe, because a stream's earlier timestamps are lower.
-func (st *storage) saveWatermark(r *localReplica) {
-	if logged := &r.loggedWatermark; logged.isDirty {
-		logged.isDirty = false
-		st.saveEncoded(makeRangeKey(keyWatermark, r.getRangeID()), logged.value.AppendTo)
+	if exists, err := local.CheckIdentity(nodeID); exists || err != nil {
+		return err
 	}
-}
-
-func (st *storage) importChunks(r *localReplica, sn *snapshot.Snapshot) {
-	span := sn.State.Descriptor.Span
-	if sn.After == 0 {
-		st.recordFatalError(st.batch.clearData(r.state.Descriptor.Span))
-	} else {
-		st.requests.ClearSpan(span)
+	for _, info := range ranges {
+		member, isMember := info.Descriptor.FindNode(nodeID)
+		if !isMember {
+			return fmt.Errorf("range %d has no replica on node %d", info.Descriptor.RangeID, nodeID)
+		}
+		state := replica.NewState(info)
+		local.SaveState(member.ID, raftpb.HardState{}, &state)
 	}
-	for _, chunk := range sn.VersionChunks {
-		st.recordFatalError(st.batch.Import(span, chunk))
-	}
-	for _, chunk := range sn.RequestChunks {
-		st.recordFatalError(requeststore.VisitChunk(span, chunk, st.batch.WriteRequest))
-	}
-}
-
-// wasAdopted reports whether step 2 was reached for a snapshot in the log.
-func (st *storage) wasAdopted(sn *snapshot.Snapshot) bool {
-	var adoptedIndex meta.LogIndex
-	_, err := st.local.readValue(makeRangeKey(keyAdoption, sn.State.Descriptor.RangeID), func(decoder *wire.Decoder) {
-		adoptedIndex = wire.ReadInt[meta.LogIndex](decoder)
-	})
-	st.recordFatalError(err)
-	return adoptedIndex == sn.State.AppliedIndex
-}
-
-// publishStage is the part of installSnapshot that replaces the data. The stage has not cleared what the replica's missed splits gave away.
-func (st *storage) publishStage(r *localReplica, sn *snapshot.Snapshot) {
-	span, previous := sn.State.Descriptor.Span, r.state.Descriptor.Span
-	if st.recordFatalError(st.batch.InvalidateSpan(span)); sn.Stage != nil {
-		sn.Stage.Publish()
-	}
-	if !span.ContainsSpan(previous) {
-		st.recordFatalError(st.batch.clearData(meta.Span{Start: span.End, End: previous.End}))
-	}
-	st.local.deleteKey(makeRangeKey(keyAdoption, r.getRangeID()))
-	r.phase = min(r.phase, phasePersisting)
+	local.SaveIdentity(nodeID)
+	return versions.FlushNow()
 }
 
 func (st *storage) openStorage(findRange func(key []byte) (meta.RangeInfo, bool)) (err error) {
@@ -104,9 +72,65 @@ func (st *storage) openStorage(findRange func(key []byte) (meta.RangeInfo, bool)
 	if st.data, err = mvcc.NewCachedStore(st.versions, st.config.CacheBytes, startTask); err != nil {
 		return err
 	}
-	st.local, st.requests = localKeys{st.versions.GetUnversioned()}, requeststore.New(st.versions.GetUnversioned())
+	st.requests = requeststore.New(st.versions.GetUnversioned())
 	st.batch = applyBatch{Batch: st.data.NewBatch(), data: st.data, requests: st.requests}
 	st.batch.StartWorker = func(task func()) { st.deps.Executor.Go(task) }
-	st.tombstones, err = loadTombstones(st.local)
+	st.local, err = localstate.Open(st.versions.GetUnversioned())
 	return err
+}
+
+func (st *storage) commitBatch() {
+	if st.err == nil {
+		st.batch.Commit()
+	}
+}
+
+// saveState adds the applied state to the checkpoint that is about to be sealed.
+func (st *storage) saveState(r *localReplica) {
+	st.local.SaveState(r.group.GetID(), r.group.GetHardState(), r.state)
+	st.local.SaveRequests(&r.machine, &r.savedRequests)
+}
+
+// saveWatermark adds the logged watermark to the checkpoint, which must have the replica's state too.
+// The engine may then be ahead of the log. That is safe, because a stream's earlier timestamps are lower.
+func (st *storage) saveWatermark(r *localReplica) {
+	if logged := &r.loggedWatermark; logged.isDirty {
+		logged.isDirty = false
+		st.local.SaveWatermark(r.getRangeID(), &logged.value)
+	}
+}
+
+func (st *storage) importChunks(r *localReplica, sn *snapshot.Snapshot) {
+	span := sn.State.Descriptor.Span
+	if sn.After == 0 {
+		st.recordFatalError(st.batch.clearData(r.state.Descriptor.Span))
+	} else {
+		st.requests.ClearSpan(span)
+	}
+	for _, chunk := range sn.VersionChunks {
+		st.recordFatalError(st.batch.Import(span, chunk))
+	}
+	for _, chunk := range sn.RequestChunks {
+		st.recordFatalError(requeststore.VisitChunk(span, chunk, st.batch.WriteRequest))
+	}
+}
+
+// wasAdopted reports whether step 2 of its adoption was reached for a snapshot in the log.
+func (st *storage) wasAdopted(sn *snapshot.Snapshot) bool {
+	wasAdopted, err := st.local.WasAdopted(&sn.State)
+	st.recordFatalError(err)
+	return wasAdopted
+}
+
+// publishStage is the part of installSnapshot that replaces the data. The stage has not cleared what the replica's missed splits gave away.
+func (st *storage) publishStage(r *localReplica, sn *snapshot.Snapshot) {
+	span, previous := sn.State.Descriptor.Span, r.state.Descriptor.Span
+	if st.recordFatalError(st.batch.InvalidateSpan(span)); sn.Stage != nil {
+		sn.Stage.Publish()
+	}
+	if !span.ContainsSpan(previous) {
+		st.recordFatalError(st.batch.clearData(meta.Span{Start: span.End, End: previous.End}))
+	}
+	st.local.DeleteAdoption(r.getRangeID())
+	r.phase = min(r.phase, phasePersisting)
 }

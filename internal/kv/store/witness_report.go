@@ -63,7 +63,7 @@ func (wc *witnessChecks) commitReportedChange(r *localReplica, e *envelope) {
 func (wc *witnessChecks) answerWitnessRequest(requester meta.Replica, r *localReplica, e *envelope) {
 	answer := &witnessMessage{startEpoch: e.witness.startEpoch}
 	switch {
-	case r == nil && wc.storage.wasDestroyed(e.rangeID, e.to):
+	case r == nil && wc.storage.local.WasDestroyed(e.rangeID, e.to):
 		return // Its log is gone. The requester must learn which replicas have succeeded it.
 	case r == nil:
 	case !r.isInstalled() || r.search.Leader.NodeID == requester.NodeID && r.group.HasReady():

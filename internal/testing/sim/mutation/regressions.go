@@ -19,7 +19,7 @@ var regressionMutations = []Mutation{
 	newMutation("A removal of the left half erases a split from the log", inPackage("testing/sim", "TestRemovalDoesNotEraseALoggedSplit"),
 		newEdit("kv/store/removal.go", "!lf.splitter.applyLoggedSplit(r, splits, sender.ID)", "true")),
 	newMutation("A split creates a destroyed replica again", inPackage("testing/sim", "TestSplitDoesNotRecreateADestroyedReplica"),
-		newEdit("kv/store/lifecycle.go", "lf.storage.wasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID())", "false")),
+		newEdit("kv/store/lifecycle.go", "lf.storage.local.WasDestroyed(rightMachine.State.Descriptor.RangeID, r.group.GetID())", "false")),
 	newMutation("A snapshot of the left half acknowledges a write to the right half", inPackage("testing/sim", "TestSnapshotDoesNotAcknowledgeAWriteToTheRightHalf"),
 		newEdit("kv/store/snapshot_send.go", "ss.proposer.abandonSplitOffWrites(r)", "")),
 	newMutation("An old disk that runs cut off counts past its recorded counter", inPackage("cluster/system", "TestOldDiskOfANonMemberIsRefused"),

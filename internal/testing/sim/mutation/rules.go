@@ -68,7 +68,7 @@ var ruleMutations = []Mutation{
 	newMutation("A replica ID is used twice", randomSeeds,
 		newEdit("kv/store/replica_change.go", "\t\tnext.NextReplicaID++\n", "")),
 	newMutation("A destroyed replica is created again", inPackage("testing/sim", "TestSnapshotDoesNotRecreateADestroyedReplica"),
-		newEdit("kv/store/snapshot_receive.go", " && !sd.storage.wasDestroyed(descriptor.RangeID, header.To)", "")),
+		newEdit("kv/store/snapshot_receive.go", " && !sd.storage.local.WasDestroyed(descriptor.RangeID, header.To)", "")),
 	newMutation("A snapshot overlaps a replica that has yet to split, and the split resets its Raft state", randomSeeds,
 		newEdit("kv/store/snapshot_receive.go", " && !sd.replicas.overlapsOther(descriptor)", "")),
 
