@@ -26,9 +26,10 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 		})
 		authorized = mux
 	}
+	noSniffing, noFraming := []string{"nosniff"}, []string{"DENY"}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		writer.Header().Set("X-Frame-Options", "DENY")
+		header := writer.Header()
+		header["X-Content-Type-Options"], header["X-Frame-Options"] = noSniffing, noFraming
 		if refusal := g.checkOrigin(request); refusal != nil {
 			writeRefusal(writer, refusal)
 			return

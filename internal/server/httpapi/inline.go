@@ -1,18 +1,15 @@
 package httpapi
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/net/http/httpguts"
 
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
@@ -26,9 +23,7 @@ const (
 	maxJoinedBodyBytes = 16 << 10
 )
 
-var getPrefix = []byte("GET /v1/get?")
-
-// inlineServer serves the gets of a connection within net/http's wait for the next request, through the server's own
+// inlineServer serves the gets and scans of a connection within net/http's wait for the next request, through the server's own
 // handler. That saves each get a goroutine that watches the socket, a context, and four changes of a deadline.
 // docs/dependencies.md has what it assumes of net/http, and journal/http-get.md the measurements.
 type inlineServer struct {
@@ -39,6 +34,7 @@ type inlineServer struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	remoteAddress string
+	parser        requestParser
 
 	mutex sync.Mutex
 	// watchTimer is pending while isWatching is true.
@@ -56,15 +52,14 @@ func (s *inlineServer) readOtherRequest(buffer []byte) (int, error) {
 	for {
 		size, err := s.conn.Conn.Read(buffer)
 		input := buffer[:size]
-		if err != nil || !bytes.HasPrefix(input, getPrefix) || !bytes.HasSuffix(input, endOfHeader) {
+		if err != nil {
 			return size, err
 		}
-		exchange := exchanges.Get().(*inlineExchange)
-		request := exchange.parseRequest(input)
+		request := s.parser.parseRequest(input, s.prepareRequest)
 		if request == nil || !s.conn.memory.Reserve(estimateHeaderBytes(input)) {
-			exchanges.Put(exchange)
 			return size, nil
 		}
+		exchange := exchanges.Get().(*inlineExchange)
 		err = s.serveGet(exchange, request)
 		exchanges.Put(exchange)
 		if err != nil {
@@ -73,12 +68,17 @@ func (s *inlineServer) readOtherRequest(buffer []byte) (int, error) {
 	}
 }
 
+func (s *inlineServer) prepareRequest(request *http.Request) *http.Request {
+	request.RemoteAddr, request.TLS = s.remoteAddress, s.tlsState
+	return request.WithContext(s.ctx)
+}
+
 func (s *inlineServer) serveGet(exchange *inlineExchange, request *http.Request) error {
 	if !s.setServing(true) {
 		return net.ErrClosed
 	}
-	request.RemoteAddr, request.TLS, exchange.conn = s.remoteAddress, s.tlsState, s.conn
-	s.server.Handler.ServeHTTP(exchange, request.WithContext(s.ctx))
+	exchange.conn = s.conn
+	s.server.Handler.ServeHTTP(exchange, request)
 	err := exchange.finishResponse()
 	s.conn.finishRequest()
 	if !s.setServing(false) {
@@ -132,37 +132,20 @@ func (s *inlineServer) deferClose() bool {
 
 // inlineExchange holds the buffers of one get, and is its http.ResponseWriter.
 type inlineExchange struct {
-	input  bytes.Reader
-	reader *bufio.Reader
-
 	conn   *clientConn
 	header http.Header
 	status int
-	output bytes.Buffer
+	output []byte
 	// body collects a response without a Content-Length.
 	body          []byte
 	hasSentHeader bool
 	err           error
+	// date is dateSecond as the value of a field.
+	date       []byte
+	dateSecond int64
 }
 
-var exchanges = sync.Pool{New: func() any { return &inlineExchange{reader: bufio.NewReader(nil), header: http.Header{}} }}
-
-// parseRequest returns nil unless input is exactly one valid request without a body, after which the connection continues.
-func (e *inlineExchange) parseRequest(input []byte) *http.Request {
-	e.input.Reset(input)
-	e.reader.Reset(&e.input)
-	request, err := http.ReadRequest(e.reader)
-	if err != nil || e.reader.Buffered() > 0 || request.Proto != "HTTP/1.1" || request.Close || request.Body != http.NoBody ||
-		request.Host == "" || !httpguts.ValidHostHeader(request.Host) {
-		return nil
-	}
-	for name := range request.Header {
-		if !httpguts.ValidHeaderFieldName(name) || name == "Expect" {
-			return nil
-		}
-	}
-	return request
-}
+var exchanges = sync.Pool{New: func() any { return &inlineExchange{header: http.Header{}} }}
 
 func (e *inlineExchange) Header() http.Header { return e.header }
 
@@ -181,20 +164,30 @@ func (e *inlineExchange) sendBody(data []byte) {
 	if !e.hasSentHeader {
 		e.hasSentHeader = true
 		e.WriteHeader(http.StatusOK)
-		start := strconv.AppendInt(append(e.output.AvailableBuffer(), "HTTP/1.1 "...), int64(e.status), 10)
-		start = append(append(append(start, ' '), http.StatusText(e.status)...), "\r\nDate: "...)
-		e.output.Write(append(time.Now().UTC().AppendFormat(start, http.TimeFormat), "\r\n"...))
-		_ = e.header.Write(&e.output)
-		e.output.WriteString("\r\n")
+		e.output = e.appendHeader(e.output)
 		if len(data) <= maxJoinedBodyBytes {
-			e.output.Write(data)
-			data = nil
+			e.output, data = append(e.output, data...), nil
 		}
-		_, e.err = e.conn.Write(e.output.Bytes())
+		_, e.err = e.conn.Write(e.output)
 	}
 	if e.err == nil && len(data) > 0 {
 		_, e.err = e.conn.Write(data)
 	}
+}
+
+// appendHeader takes the fields as they are, because no handler of an inline request copies its input to one.
+func (e *inlineExchange) appendHeader(buffer []byte) []byte {
+	if now := time.Now(); now.Unix() != e.dateSecond {
+		e.date, e.dateSecond = now.UTC().AppendFormat(e.date[:0], http.TimeFormat), now.Unix()
+	}
+	buffer = strconv.AppendInt(append(buffer, "HTTP/1.1 "...), int64(e.status), 10)
+	buffer = append(append(append(append(buffer, ' '), http.StatusText(e.status)...), "\r\nDate: "...), e.date...)
+	for name, values := range e.header {
+		for _, value := range values {
+			buffer = append(append(append(append(buffer, "\r\n"...), name...), ": "...), value...)
+		}
+	}
+	return append(buffer, endOfHeader...)
 }
 
 // finishResponse returns an error if the connection must end, and makes e ready for another request.
@@ -204,11 +197,10 @@ func (e *inlineExchange) finishResponse() error {
 		e.sendBody(e.body)
 	}
 	err := e.err
-	if e.header.Get("Connection") == "close" {
+	if slices.Contains(e.header["Connection"], "close") {
 		err = net.ErrClosed
 	}
 	clear(e.header)
-	e.output.Reset()
-	e.conn, e.status, e.body, e.hasSentHeader, e.err = nil, 0, nil, false, nil
+	e.conn, e.status, e.output, e.body, e.hasSentHeader, e.err = nil, 0, e.output[:0], nil, false, nil
 	return err
 }

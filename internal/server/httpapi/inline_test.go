@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -98,6 +99,8 @@ func (c inlineClient) expectResponses(input string, expectedPrefixes ...string) 
 func TestOnlyWholeSimpleGetsAreServedInline(t *testing.T) {
 	client := dialInline(t, nil)
 	client.expectResponses(simpleGet, "200 inline key=a")
+	client.expectResponses(strings.Replace(simpleGet, "key=a", "key=b", 1), "200 inline key=b")
+	client.expectResponses("GET /v1/scan?prefix=a HTTP/1.1\r\nHost: node\r\n\r\n", "200 inline prefix=a")
 	client.expectResponses(simpleGet+simpleGet, "200 server key=a", "200 server key=a")
 	client.waitUntilIdle()
 	client.expectResponses(simpleGet, "200 inline key=a")
@@ -117,6 +120,26 @@ func TestOnlyWholeSimpleGetsAreServedInline(t *testing.T) {
 	} {
 		dialInline(t, nil).expectResponses("GET /v1/get?key=a HTTP/1.1\r\n"+fields+"\r\n", expected)
 	}
+}
+
+// FuzzRepeatedHeaderIsParsedAsByItself compares a parser that has seen another request with net/http.
+func FuzzRepeatedHeaderIsParsedAsByItself(f *testing.F) {
+	for _, replacement := range [][2]string{
+		{"key=a", "key=b&timeout=1s"}, {"key=a", ""}, {"key=a", "?"}, {"key=a", "key=a#b"}, {"key=a", "key=\x7f"}, {"key=a", "key=a b"},
+		{"get", "scan"}, {"node", "other"}, {"node", "node\r\nAuthorization: Bearer other"}, {"1.1", "1.0"},
+	} {
+		f.Add(strings.Replace(simpleGet, replacement[0], replacement[1], 1))
+	}
+	f.Fuzz(func(t *testing.T, input string) {
+		var parser requestParser
+		keepRequest := func(request *http.Request) *http.Request { return request }
+		for _, text := range []string{simpleGet, input, simpleGet} {
+			actual := parser.parseRequest([]byte(text), keepRequest)
+			if expected := readSimpleRequest([]byte(text)); actual != nil && !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("%q is parsed as %+v, expected %+v", text, actual, expected)
+			}
+		}
+	})
 }
 
 func TestInlineGetIsCanceledWhenItsClientHasGone(t *testing.T) {

@@ -31,15 +31,32 @@ const maxTimeout = 10 * time.Minute
 
 // query is a request's parameters. After the first failure, err is set and accessors return zero values.
 type query struct {
-	values   url.Values
-	encoding Encoding
-	timeout  time.Duration
-	err      error
+	// parameters has all but "key", and is short enough for a linear search.
+	parameters []parameter
+	keyTexts   []string
+	encoding   Encoding
+	timeout    time.Duration
+	err        error
+}
+
+type parameter struct{ name, value string }
+
+func (q *query) findParameter(name string) int {
+	return slices.IndexFunc(q.parameters, func(p parameter) bool { return p.name == name })
+}
+
+func (q *query) hasParameter(name string) bool { return q.findParameter(name) >= 0 }
+
+func (q *query) getText(name string) string {
+	if index := q.findParameter(name); index >= 0 {
+		return q.parameters[index].value
+	}
+	return ""
 }
 
 // parseQuery refuses parameters that are not known, and repeated ones other than "key".
 func parseQuery(r *http.Request, known []string) *query {
-	q := &query{values: url.Values{}}
+	q := &query{parameters: make([]parameter, 0, 4)}
 	// url.ParseQuery refuses more than 10,000 parameters, which the largest request has.
 	for pair := range strings.SplitSeq(r.URL.RawQuery, "&") {
 		escapedName, escapedValue, _ := strings.Cut(pair, "=")
@@ -51,12 +68,14 @@ func parseQuery(r *http.Request, known []string) *query {
 			q.recordError(newArgumentError("parameter %.64q has a malformed percent escape", pair))
 		case !slices.Contains(known, name):
 			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
-		case name != "key" && q.values.Has(name):
+		case q.hasParameter(name):
 			q.recordError(newArgumentError("parameter %s is repeated", name))
-		case len(q.values[name]) == meta.MaxRequestKeys:
+		case name != "key":
+			q.parameters = append(q.parameters, parameter{name, value})
+		case len(q.keyTexts) == meta.MaxRequestKeys:
 			q.recordError(newArgumentError("request has %d keys or more, expected at most %d", meta.MaxRequestKeys+1, meta.MaxRequestKeys))
 		default:
-			q.values.Add(name, value)
+			q.keyTexts = append(q.keyTexts, value)
 		}
 		if q.err != nil {
 			return q
@@ -68,9 +87,9 @@ func parseQuery(r *http.Request, known []string) *query {
 
 func (q *query) parseCommonParameters() {
 	var err error
-	q.encoding, err = ParseEncoding(q.values.Get("encoding"))
+	q.encoding, err = ParseEncoding(q.getText("encoding"))
 	q.recordError(err)
-	if q.timeout = q.getDuration("timeout"); q.values.Has("timeout") && (q.timeout <= 0 || q.timeout > maxTimeout) {
+	if q.timeout = q.getDuration("timeout"); q.hasParameter("timeout") && (q.timeout <= 0 || q.timeout > maxTimeout) {
 		q.recordError(newArgumentError("timeout is %s, expected above 0 and at most %s", q.timeout, maxTimeout))
 	}
 }
@@ -96,20 +115,20 @@ func (q *query) decodeData(name, text string) []byte {
 }
 
 func (q *query) getDuration(name string) time.Duration {
-	if !q.values.Has(name) {
+	if !q.hasParameter(name) {
 		return 0
 	}
-	duration, err := time.ParseDuration(q.values.Get(name))
+	duration, err := time.ParseDuration(q.getText(name))
 	if err != nil || duration < 0 {
-		q.recordError(newArgumentError("%s is %.64q, expected a duration such as 3s or 500ms", name, q.values.Get(name)))
+		q.recordError(newArgumentError("%s is %.64q, expected a duration such as 3s or 500ms", name, q.getText(name)))
 	}
 	return duration
 }
 
 func (q *query) getBool(name string) bool {
-	value, err := strconv.ParseBool(cmp.Or(q.values.Get(name), "false"))
+	value, err := strconv.ParseBool(cmp.Or(q.getText(name), "false"))
 	if err != nil {
-		q.recordError(newArgumentError("%s is %.64q, expected true or false", name, q.values.Get(name)))
+		q.recordError(newArgumentError("%s is %.64q, expected true or false", name, q.getText(name)))
 	}
 	return value
 }
@@ -125,10 +144,10 @@ func (q *query) parseTimestamp(name, text string) router.Timestamp {
 
 // getReadOptions raises a zero to one nanosecond where the Go client would take it for absent.
 func (q *query) getReadOptions() router.ReadOptions {
-	options := router.ReadOptions{Route: router.Route(q.values.Get("route")), TrustLease: q.getBool("trust_lease")}
+	options := router.ReadOptions{Route: router.Route(q.getText("route")), TrustLease: q.getBool("trust_lease")}
 	selected := ""
 	for _, name := range timeParameters {
-		if !q.values.Has(name) {
+		if !q.hasParameter(name) {
 			continue
 		}
 		if selected != "" {
@@ -142,9 +161,9 @@ func (q *query) getReadOptions() router.ReadOptions {
 	case "max_staleness":
 		options.MaxStaleness = cmp.Or(q.getDuration(selected), 1)
 	case "min_timestamp":
-		options.MinTimestamp = cmp.Or(q.parseTimestamp(selected, q.values.Get(selected)), 1)
+		options.MinTimestamp = cmp.Or(q.parseTimestamp(selected, q.getText(selected)), 1)
 	case "timestamp":
-		if options.Timestamp = q.parseTimestamp(selected, q.values.Get(selected)); options.Timestamp == 0 {
+		if options.Timestamp = q.parseTimestamp(selected, q.getText(selected)); options.Timestamp == 0 {
 			q.recordError(newArgumentError("timestamp is 0, expected a positive value"))
 		}
 	}
@@ -152,31 +171,30 @@ func (q *query) getReadOptions() router.ReadOptions {
 }
 
 func (q *query) getKeys() [][]byte {
-	texts := q.values["key"]
-	if len(texts) == 0 {
+	if len(q.keyTexts) == 0 {
 		q.recordError(newArgumentError("parameter key is missing"))
 	}
-	keys := make([][]byte, len(texts))
-	for i, text := range texts {
+	keys := make([][]byte, len(q.keyTexts))
+	for i, text := range q.keyTexts {
 		keys[i] = q.decodeData("key", text)
 	}
 	return keys
 }
 
 func (q *query) getScanRequest() router.ScanRequest {
-	if q.values.Has("prefix") && (q.values.Has("start") || q.values.Has("end")) {
+	if q.hasParameter("prefix") && (q.hasParameter("start") || q.hasParameter("end")) {
 		q.recordError(newArgumentError("parameter prefix excludes start and end"))
 	}
 	request := router.ScanRequest{
-		Prefix: q.decodeData("prefix", q.values.Get("prefix")),
-		Start:  q.decodeData("start", q.values.Get("start")),
-		End:    q.decodeData("end", q.values.Get("end")),
-		Cursor: q.values.Get("cursor"),
+		Prefix: q.decodeData("prefix", q.getText("prefix")),
+		Start:  q.decodeData("start", q.getText("start")),
+		End:    q.decodeData("end", q.getText("end")),
+		Cursor: q.getText("cursor"),
 	}
-	if q.values.Has("limit") {
+	if q.hasParameter("limit") {
 		var err error
-		if request.Limit, err = strconv.Atoi(q.values.Get("limit")); err != nil || request.Limit <= 0 {
-			q.recordError(newArgumentError("limit is %.64q, expected 1 to %d", q.values.Get("limit"), router.MaxScanLimit))
+		if request.Limit, err = strconv.Atoi(q.getText("limit")); err != nil || request.Limit <= 0 {
+			q.recordError(newArgumentError("limit is %.64q, expected 1 to %d", q.getText("limit"), router.MaxScanLimit))
 		}
 	}
 	return request

@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
+// jsonContentTypes is shared by all responses to reads, which saves each the work of Header.Set.
+var jsonContentTypes = []string{jsonContentType}
+
 func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 	q := parseQuery(r, getParameters)
 	keys, options := q.getKeys(), q.getReadOptions()
@@ -65,8 +68,8 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	if !reserveResponse(w, cap(body)) {
 		return budget.ErrExhausted
 	}
-	w.Header().Set("Content-Type", jsonContentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	header := w.Header()
+	header["Content-Type"], header["Content-Length"] = jsonContentTypes, []string{strconv.Itoa(len(body))}
 	// This fails only if the client has gone.
 	_, _ = w.Write(body)
 	return nil

@@ -94,8 +94,9 @@ func (q *query) mergeField(name, value string) {
 	if value == "" {
 		return
 	}
-	if q.values.Has(name) && q.values.Get(name) != value {
-		q.recordError(newArgumentError("%s is %.64q in the query and %.64q in the body", name, q.values.Get(name), value))
+	if !q.hasParameter(name) {
+		q.parameters = append(q.parameters, parameter{name, value})
+	} else if q.getText(name) != value {
+		q.recordError(newArgumentError("%s is %.64q in the query and %.64q in the body", name, q.getText(name), value))
 	}
-	q.values.Set(name, value)
 }

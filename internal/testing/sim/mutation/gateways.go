@@ -10,4 +10,6 @@ var gatewayMutations = []Mutation{
 		newEdit("kv/router/local_points.go", "!reads[i].IsAnswered", "false")),
 	newMutation("A lightly loaded node joins huge pages every second", inPackage("server", "TestJoiningTakesASmallShareOfALightLoad"),
 		newEdit("server/huge_pages.go", "j.lastTurnCPUTime = cpuTime", "")),
+	newMutation("An HTTP get runs with the header of the previous one", inPackage("server/httpapi", "FuzzRepeatedHeaderIsParsedAsByItself"),
+		newEdit("server/httpapi/inline_request.go", " && bytes.Equal(text.suffix, p.suffix)", "")),
 }
