@@ -87,6 +87,12 @@ func (r *ReadRequest) Clone() ReadRequest {
 	return clone
 }
 
+// MaxSmallReadRows is the most rows of a read that a node runs between point reads.
+const MaxSmallReadRows = 128
+
+// IsLarge reports whether the read may take long by itself.
+func (r *ReadRequest) IsLarge() bool { return max(len(r.Keys), r.RowLimit) > MaxSmallReadRows }
+
 // AppendTo appends the request's frame.
 func (r *ReadRequest) AppendTo(buffer []byte, callID CallID) []byte {
 	start := len(buffer)

@@ -204,7 +204,7 @@ func (c *connection) handleRead(frame dataprotocol.Frame) {
 		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
 	} else if refusal := c.request.Validate(); refusal != nil {
 		c.sendRefusal(frame.CallID, refusal)
-	} else if isLargeRead(&c.request) && c.request.Mode != meta.ReadStrong {
+	} else if c.request.IsLarge() && c.request.Mode != meta.ReadStrong {
 		c.deferRead(frame, outcomeLarge)
 	} else if outcome := c.inline.tryRead(frame.CallID, &c.request); outcome != outcomeAnswered {
 		c.deferRead(frame, outcome)

@@ -40,7 +40,7 @@ type deferredRead struct {
 
 // needsGoroutine reports whether the next step of a read may take long by itself.
 func needsGoroutine(request *dataprotocol.ReadRequest, outcome readOutcome) bool {
-	return isLargeRead(request) || request.IsScan && outcome == outcomeNotCached
+	return request.IsLarge() || request.IsScan && outcome == outcomeNotCached
 }
 
 // deferRead takes over c.request.
@@ -90,7 +90,7 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 
 func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
 	r.timestamp, r.refusal, r.isClosed = timestamp, refusal, true
-	if isLargeRead(&r.request) {
+	if r.request.IsLarge() {
 		r.continueRead(outcomeLarge)
 	} else {
 		r.conn.queueCompletion(r)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -28,7 +29,7 @@ func (s *Service) NewInlineGetter(gateway *router.Client) *InlineGetter {
 // AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every refusal to the KV server.
 func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []byte, isAnswered bool) {
 	var request tidemarkv1.GetRequest
-	if request.UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > maxSmallReadRows {
+	if request.UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > dataprotocol.MaxSmallReadRows {
 		return nil, false
 	}
 	options, err := decodeReadOptions(request.GetOptions())

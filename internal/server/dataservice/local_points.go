@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 // ReadPoints implements router.LocalNode.
@@ -12,7 +13,7 @@ func (s *Service) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	replies := s.acquireResponder(nil)
 	defer s.releaseResponder(replies)
 	counter := &countingWriter{output, replies}
-	for chunk := range slices.Chunk(reads, maxSmallReadRows) {
+	for chunk := range slices.Chunk(reads, dataprotocol.MaxSmallReadRows) {
 		s.backgroundReader.runIfOpen(func() { s.config.Store.ReadPoints(chunk, counter) })
 	}
 }

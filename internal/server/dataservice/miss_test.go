@@ -34,7 +34,7 @@ func (s *coldStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult,
 
 func TestCachedReadsNeverWaitForMisses(t *testing.T) {
 	const cachedCallID, missCallID, missCount = 1, 2, 50
-	keys := slices.Repeat([][]byte{[]byte("k")}, maxSmallReadRows+1)
+	keys := slices.Repeat([][]byte{[]byte("k")}, dataprotocol.MaxSmallReadRows+1)
 	reads := []meta.Read{
 		{Mode: meta.ReadExact, Keys: keys[:1]}, {Mode: meta.ReadStrong, Keys: keys[:1]}, {Mode: meta.ReadExact, IsScan: true, RowLimit: 1},
 		{Mode: meta.ReadExact, Keys: keys}, {Mode: meta.ReadStrong, Keys: keys},

@@ -11,13 +11,7 @@ import (
 const (
 	// flushRequestCount replies are written although more requests wait, which bounds the wait of the first.
 	flushRequestCount = 256
-	// maxSmallReadRows is the most rows of a read that runs between point reads.
-	maxSmallReadRows = 128
 )
-
-func isLargeRead(request *dataprotocol.ReadRequest) bool {
-	return max(len(request.Keys), request.RowLimit) > maxSmallReadRows
-}
 
 // readOutcome is the next step of a read.
 type readOutcome uint8

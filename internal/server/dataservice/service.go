@@ -165,7 +165,7 @@ func (s *Service) Connect() net.Conn {
 // ReadInline implements client.LocalNode. It runs large reads too, because the caller has a goroutine to itself.
 // It leaves those that need the disk to a connection.
 func (s *Service) ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool) {
-	if isLargeRead(request) {
+	if request.IsLarge() {
 		s.largeReadGate.Enter()
 		defer s.largeReadGate.Leave()
 	}

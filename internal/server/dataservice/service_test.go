@@ -247,7 +247,7 @@ func (s *closingStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResu
 }
 
 func TestNoReadUsesTheStoreAfterClose(t *testing.T) {
-	for _, keyCount := range []int{1, maxSmallReadRows + 1} {
+	for _, keyCount := range []int{1, dataprotocol.MaxSmallReadRows + 1} {
 		store := &closingStore{pending: make(chan func(hlc.Timestamp, *meta.Error), 2), gate: make(chan struct{})}
 		service := newTestService(store, 0)
 		c := connectClient(t, service.Connect())
