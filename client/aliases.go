@@ -145,7 +145,7 @@ type Route = router.Route
 
 // The routes.
 const (
-	// RouteNearest asks the nearest replica, and falls back to the leaseholder.
+	// RouteNearest asks the nearest replica, and others if that is late or cannot serve the timestamp.
 	RouteNearest Route = router.RouteNearest // "nearest"
 	// RouteNearestOnly asks only replicas in the client's region.
 	RouteNearestOnly Route = router.RouteNearestOnly // "nearest_only"
@@ -180,6 +180,8 @@ type ScanRequest = router.ScanRequest
 //		Role    Role
 //		// IsFirstAttempt is true if no other replica was asked first, and the request was not repeated.
 //		IsFirstAttempt bool
+//		// IsHedged is true if an attempt was late, so that the read was also sent to another replica. Either may have answered.
+//		IsHedged bool
 //	}
 type ServedBy = router.ServedBy
 

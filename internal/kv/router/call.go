@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
@@ -9,13 +8,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
 const (
-	// The pause between rounds is a quarter of the call's age, within these bounds.
-	minBackoff = 2 * time.Millisecond
-	maxBackoff = 200 * time.Millisecond
 	// cutOffTimeout bounds the calls of a gateway whose node has lost its liveness. Such a node is usually cut off,
 	// and finding each replica to be unreachable would take seconds. It covers opening a connection to another region.
 	cutOffTimeout = 750 * time.Millisecond
@@ -40,15 +37,20 @@ type operation interface {
 }
 
 // call routes one request to one range, and retries it. Attempts are grouped in rounds: each round asks
-// the most promising replicas once, without a pause. At any time one goroutine, slot or timer owns the call.
+// the most promising replicas once, without a pause. At any time one goroutine, slot, queue or hedge owns the call.
 type call struct {
 	client    *Client
 	operation operation
-	key       []byte
-	route     Route
+	// read is the operation if that is a readCall, and hedge if it is a hedge. Each is nil otherwise.
+	read  *readCall
+	hedge *hedge
+	key   []byte
+	route Route
 	// prefersLeaseholder is true if a follower is not expected to answer, other than with a redirect.
 	prefersLeaseholder bool
-	isWrite            bool
+	// isLikelyClosed is true for a read at a timestamp that every healthy follower has closed.
+	isLikelyClosed bool
+	isWrite        bool
 	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
 	isRepeatable        bool
 	startedAt, deadline hlc.Instant
@@ -73,6 +75,7 @@ type call struct {
 	isChargedToCaller bool
 	// largeReplyBytes is reserved for a reply whose size a replica has reported, or zero.
 	largeReplyBytes int
+	isHedged        bool
 	// isAmbiguous is true once an attempt of a write may have taken effect.
 	isAmbiguous bool
 }
@@ -85,7 +88,7 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 	}
 	previous := c.entry
 	if c.entry = c.client.findRange(c.key, c.route); c.entry.RangeID == 0 {
-		c.resolveGap(now)
+		c.resolveGap()
 		return
 	}
 	if previous != nil && c.entry.Generation > previous.Generation {
@@ -97,7 +100,7 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		c.reloadRange(now)
 		return
 	}
-	if c.target = target; target == nil || c.isRetry() && !c.client.congestion.tryRetry() {
+	if c.target = target; target == nil {
 		c.endRound(now)
 		return
 	}
@@ -116,14 +119,23 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 	if c.measurement.needsSample {
 		conn.requestPing()
 	}
-	if err := conn.sendRequest(c, !c.isWrite, c.getAttemptExpiry(now)); err != nil {
+	if err := conn.sendRequest(c.newSlot(c, now)); err != nil {
 		c.handleFailure(err, false)
 	}
 }
 
-// isRetry reports whether the next attempt repeats an earlier one, rather than following a replica's redirect.
-func (c *call) isRetry() bool {
-	return c.attemptCount > 0 && (c.round.triedCount == 0 || c.lastError.Code == meta.CodeUnavailable || c.round.isShedding)
+// newSlot returns the slot of an attempt that is sent now.
+func (c *call) newSlot(pending attempt, now hlc.Instant) slot {
+	kind := kindShortRead
+	switch {
+	case c.isWrite:
+		kind = kindWrite
+	case c.read == nil || c.prefersLeaseholder || c.route == RouteLocal || c.largeReplyBytes > 0:
+		kind = kindPinnedRead
+	case !c.isLikelyClosed || c.read.request.IsLarge():
+		kind = kindLongRead
+	}
+	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind}
 }
 
 func (c *call) countAttempt() {
@@ -139,21 +151,26 @@ func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return c.operation.appendRequest(buffer, callID)
 }
 
+// isAbandoned reports whether nobody waits for the call's outcome any more.
+func (c *call) isAbandoned() bool {
+	select {
+	case <-c.canceled:
+		return true
+	default:
+		return c.hedge.hasLost()
+	}
+}
+
 // retryAttempt dispatches again if the caller still waits.
 func (c *call) retryAttempt() {
-	now := c.client.time.ReadMonotonic()
-	select {
-	case <-c.client.lifetime.Done():
+	switch now := c.client.time.ReadMonotonic(); {
+	case c.client.lifetime.Err() != nil:
 		c.operation.failCall(errClientClosed)
-		return
-	case <-c.canceled:
+	case now < c.deadline && !c.isAbandoned():
+		c.dispatchAttempt(now)
 	default:
-		if now < c.deadline {
-			c.dispatchAttempt(now)
-			return
-		}
+		c.failWithLastError(now)
 	}
-	c.failWithLastError(now)
 }
 
 // failWithLastError ends the call with its last error, under a code that users see.
@@ -186,6 +203,9 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 	}
 	var err error
 	if frame.Kind != dataprotocol.KindError {
+		if c.roundCount > 0 {
+			c.client.budget.RecordRecovery()
+		}
 		if err = c.operation.handleSuccess(frame); err == nil {
 			return
 		}
@@ -212,10 +232,8 @@ func (c *call) handleRefusal(refusal *Error) {
 	case meta.CodeWriteExpired:
 		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
-		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet,
-		// and a read that any replica can serve asks each of the others once, unless its caller has no memory for the reply.
-		c.round.isShedding = !c.prefersLeaseholder && c.route != RouteLocal && (!c.isChargedToCaller || !c.target.isInProcess)
-		if !c.round.isShedding && !c.isAmbiguous {
+		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.
+		if c.round.isShedding = c.tryShed(refusal); !c.round.isShedding && !c.isAmbiguous {
 			c.operation.failCall(refusal)
 			return
 		}
@@ -238,9 +256,19 @@ func (c *call) handleRefusal(refusal *Error) {
 	c.retryAttempt()
 }
 
+// tryShed reports whether a read that was refused as overloaded may ask a further replica.
+func (c *call) tryShed(refusal *Error) bool {
+	// If the caller has no memory for the reply, no other replica would help.
+	if c.prefersLeaseholder || c.route == RouteLocal || c.isChargedToCaller && c.target.isInProcess {
+		return false
+	}
+	c.target.policy.RecordOverload()
+	return refusal == errQueueFull || c.client.budget.TryHedge(c.client.time.ReadMonotonic())
+}
+
 // recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.
 func (c *call) recordError(cause *Error) {
-	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && c.target.getDistance() <= regionDistance {
+	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && !isRemote(c.target) {
 		c.lastError = cause
 	}
 }
@@ -256,53 +284,53 @@ func (c *call) endRound(now hlc.Instant) {
 		c.failWithLastError(now)
 		return
 	}
+	c.pauseCall(now)
+}
+
+// pauseCall starts a new round after an eighth to a quarter of the call's age.
+func (c *call) pauseCall(now hlc.Instant) {
 	c.roundCount++
-	c.round = round{}
-	if err := c.client.reserveMemory(callOverheadBytes); err != nil {
-		c.operation.failCall(err)
-		return
+	if backoff := min(now.Sub(c.startedAt)/4, maxBackoff); c.beginWait() {
+		c.client.waiting.pauseCall(c, min(backoff/2+rand.N(backoff/2+1), c.deadline.Sub(now)))
 	}
-	backoff := min(max(now.Sub(c.startedAt)/4, minBackoff), maxBackoff)
-	time.AfterFunc(min(backoff/2+rand.N(backoff/2), c.deadline.Sub(now)), func() {
-		c.client.memory.Release(callOverheadBytes)
-		c.retryAttempt()
-	})
 }
 
 // resolveGap fetches the descriptor of a key that the cache does not know.
-func (c *call) resolveGap(now hlc.Instant) {
-	c.retryAfterFetch(c.deadline.Sub(now), func(ctx context.Context) *Error {
-		_, err := c.client.loadRange(ctx, c.key, c.route)
-		return err
-	})
-}
-
-// reloadRange fetches the descriptor again from the nearest system member, and starts a new round.
-func (c *call) reloadRange(now hlc.Instant) {
-	c.hasReloadedRange, c.round = true, round{}
-	c.retryAfterFetch(min(probeTimeout, c.deadline.Sub(now)), func(ctx context.Context) *Error {
-		// On failure the call continues with the cached entry.
-		_ = c.client.directory.replaceEntry(ctx, c.key, c.entry)
-		return nil
-	})
-}
-
-// retryAfterFetch runs fetch on another goroutine. Its error ends the call.
-func (c *call) retryAfterFetch(timeout time.Duration, fetch func(context.Context) *Error) {
-	const goroutineBytes = 8 << 10
-	if err := c.client.reserveMemory(goroutineBytes); err != nil {
+func (c *call) resolveGap() {
+	if err := c.client.checkLoadable(c.key, c.route); err != nil {
 		c.operation.failCall(err)
-		return
+	} else if c.beginWait() {
+		c.client.waiting.fetchRange(c, c.deadline)
 	}
-	go func() {
-		ctx, cancel := context.WithTimeout(c.client.lifetime, timeout)
-		err := fetch(ctx)
-		cancel()
-		c.client.memory.Release(goroutineBytes)
-		if err != nil {
-			c.operation.failCall(err)
-			return
-		}
+}
+
+// reloadRange fetches the descriptor again from the nearest system member. On failure the call continues with the cached entry.
+func (c *call) reloadRange(now hlc.Instant) {
+	if c.hasReloadedRange = true; c.beginWait() {
+		c.client.waiting.fetchRange(c, min(now.Add(probeTimeout), c.deadline))
+	}
+}
+
+// beginWait ends the round. It returns false, and ends the call, if the client has no memory for a further waiting call.
+func (c *call) beginWait() bool {
+	c.round = round{}
+	err := c.client.reserveMemory(callOverheadBytes)
+	if err != nil {
+		c.operation.failCall(err)
+	}
+	return err == nil
+}
+
+// resumeAfterWait follows beginWait. fetchError is that of a request to the directory, or nil.
+func (c *call) resumeAfterWait(fetchError *Error) {
+	c.client.memory.Release(callOverheadBytes)
+	switch {
+	case fetchError == nil || c.entry.RangeID != 0:
 		c.retryAttempt()
-	}()
+	case fetchError.Code != meta.CodeUnavailable:
+		c.operation.failCall(fetchError)
+	default:
+		c.lastError = meta.NewError(meta.CodeUnavailable, "its location is not known: %s", fetchError.Message)
+		c.pauseCall(c.client.time.ReadMonotonic())
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 )
 
 // Defaults of Config.
@@ -52,7 +53,9 @@ type Client struct {
 	nodes      nodeTable
 	directory  directory
 	monitor    monitor
-	congestion congestion
+	waiting    waitingCalls
+	congestion routepolicy.Congestion
+	budget     routepolicy.Budget
 	gatherer   gatherer
 	scans      scanLimiter
 	memory     *budget.Budget
@@ -106,7 +109,7 @@ func newClient(config Config, source hlc.Source) *Client {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.nodes.initializeTable(c)
 	c.directory.initializeDirectory(c)
-	c.monitor.client, c.congestion.client = c, c
+	c.monitor.client, c.waiting.client = c, c
 	c.readCalls.New = newGetCall
 	c.getBatches.New = newGetBatch
 	c.writeCalls.New = newWriteCall

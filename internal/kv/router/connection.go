@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
 
@@ -38,14 +39,32 @@ type attempt interface {
 	handleFailure(cause *Error, wasSent bool)
 }
 
+// requestKind says what the latency of a request means.
+type requestKind uint8
+
+const (
+	// kindNone marks a free slot.
+	kindNone requestKind = iota
+	kindWrite
+	// kindPinnedRead can be answered by its target only.
+	kindPinnedRead
+	// kindLongRead can be answered by any replica, and may take long on a healthy one: it is large, or may wait for its timestamp.
+	kindLongRead
+	// kindShortRead is answered at once by any healthy replica.
+	kindShortRead
+)
+
+func (k requestKind) isRead() bool         { return k >= kindPinnedRead }
+func (k requestKind) isFollowerRead() bool { return k >= kindLongRead }
+
 // slot is a request that has no reply yet. Its index is its CallID.
 type slot struct {
 	// call is nil if the slot is free, or if the call has stopped waiting. In the second case the slot
 	// stays in use until the reply arrives, so that the reply cannot be taken for that of a later request.
 	call      attempt
 	expiresAt hlc.Instant
-	isInUse   bool
-	isRead    bool
+	timing    routepolicy.Attempt
+	kind      requestKind
 }
 
 // connection multiplexes calls on one byte stream. Callers append requests to a queue. One goroutine writes
@@ -57,14 +76,14 @@ type connection struct {
 	endLifetime context.CancelFunc
 	// wakeWriter has a token, or is about to get one, whenever queue is not empty and the writer has not seen that.
 	wakeWriter chan struct{}
-	// readCount is the number of slots that hold reads. It changes only under mutex.
-	readCount atomic.Int32
-
-	mutex sync.Mutex
+	// These count slots by their kind. Like isEstablished, they change only under mutex.
+	followerReadCount, pinnedReadCount atomic.Int32
 	// isEstablished is false until the node accepts the hello. Until then requests are only in slots,
 	// so a write that fails in that time is known to have no effect.
-	isEstablished bool
-	isDraining    bool
+	isEstablished atomic.Bool
+
+	mutex      sync.Mutex
+	isDraining bool
 	// failure is why the connection was closed, or nil.
 	failure *Error
 	queue   []byte
@@ -80,18 +99,19 @@ type connection struct {
 func newConnection(target *node) *connection {
 	conn := &connection{node: target, wakeWriter: make(chan struct{}, 1), nextExpiry: math.MaxInt64}
 	conn.lifetime, conn.endLifetime = context.WithCancel(target.client.lifetime)
+	conn.restartMeterLocked(target.client.time.ReadMonotonic())
 	return conn
 }
 
-// sendRequest queues pending. Unless it returns an error, pending is handled later, possibly before sendRequest returns.
-func (c *connection) sendRequest(pending attempt, isRead bool, expiresAt hlc.Instant) *Error {
+// sendRequest queues request. Unless it returns an error, request.call is handled later, possibly before sendRequest returns.
+func (c *connection) sendRequest(request slot) *Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.admitLocked(isRead); err != nil {
+	if err := c.admitLocked(request.kind.isRead()); err != nil {
 		return err
 	}
 	wasEmpty := len(c.queue) == 0
-	if c.addRequestLocked(pending, isRead, expiresAt); wasEmpty && c.isEstablished {
+	if c.addRequestLocked(&request); wasEmpty && c.isEstablished.Load() {
 		c.signalWriter()
 	}
 	return nil
@@ -99,44 +119,53 @@ func (c *connection) sendRequest(pending attempt, isRead bool, expiresAt hlc.Ins
 
 // tryQueueRead is sendRequest for an established connection only. If needsSignal is true, the caller must
 // call signalWriter, which it delays in order to queue more reads for the same write.
-func (c *connection) tryQueueRead(pending attempt, expiresAt hlc.Instant) (isQueued, needsSignal bool) {
+func (c *connection) tryQueueRead(request slot) (isQueued, needsSignal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isEstablished || c.admitLocked(true) != nil {
+	if !c.isEstablished.Load() || c.admitLocked(true) != nil {
 		return false, false
 	}
 	wasEmpty := len(c.queue) == 0
-	c.addRequestLocked(pending, true, expiresAt)
+	c.addRequestLocked(&request)
 	return true, wasEmpty
 }
 
-func (c *connection) addRequestLocked(pending attempt, isRead bool, expiresAt hlc.Instant) {
+func (c *connection) addRequestLocked(request *slot) {
 	callID := dataprotocol.CallID(len(c.slots))
 	if last := len(c.freeSlots) - 1; last >= 0 {
 		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
 	} else {
 		c.slots = append(c.slots, slot{})
 	}
-	c.slots[callID] = slot{call: pending, expiresAt: expiresAt, isInUse: true, isRead: isRead}
-	c.nextExpiry = min(c.nextExpiry, expiresAt)
-	c.health.requestCount++
-	if isRead {
-		c.readCount.Add(1)
-	}
-	if c.isEstablished {
+	c.slots[callID] = *request
+	c.nextExpiry = min(c.nextExpiry, request.expiresAt)
+	c.countRequestLocked(request.kind, 1)
+	if c.isEstablished.Load() {
 		c.queueRequestLocked(callID)
 	}
 	c.startMonitoringLocked()
 }
 
+func (c *connection) countRequestLocked(kind requestKind, change int32) {
+	if kind.isFollowerRead() {
+		c.followerReadCount.Add(change)
+	} else if kind.isRead() {
+		c.pinnedReadCount.Add(change)
+	}
+}
+
+func (c *connection) countReads() int32 { return c.followerReadCount.Load() + c.pinnedReadCount.Load() }
+
+func (c *connection) isBusy() bool { return c.countReads() >= spillReadCount }
+
 func (c *connection) admitLocked(isRead bool) *Error {
-	hasTooManyReads := isRead && (c.health.isOverloaded || c.readCount.Load() >= maxReadsInFlight)
+	hasTooManyReads := isRead && (c.health.isOverloaded || c.countReads() >= maxReadsInFlight)
 	switch {
 	case c.failure != nil:
 		return c.failure
 	case !hasTooManyReads && c.countInFlightLocked() < maxRequestsInFlight && len(c.queue) <= maxQueuedBytes:
 		return nil
-	case c.health.silence >= pingSilence:
+	case c.health.silence >= pingInterval:
 		// The queue is full because the node has stopped, so another replica may well have capacity.
 		return errNodeStalled
 	}
@@ -164,9 +193,7 @@ func (c *connection) freeSlotLocked(callID dataprotocol.CallID) attempt {
 	freed := c.slots[callID]
 	c.slots[callID] = slot{}
 	c.freeSlots = append(c.freeSlots, callID)
-	if freed.isRead {
-		c.readCount.Add(-1)
-	}
+	c.countRequestLocked(freed.kind, -1)
 	return freed.call
 }
 
@@ -180,7 +207,7 @@ func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []attempt {
 		case waiting.call == nil:
 		case !isSelected(waiting):
 			c.nextExpiry = min(c.nextExpiry, waiting.expiresAt)
-		case c.isEstablished:
+		case c.isEstablished.Load():
 			abandoned = append(abandoned, waiting.call)
 			waiting.call = nil
 		default:
@@ -207,7 +234,7 @@ func (c *connection) closeWithCause(cause *Error) {
 		c.node.markUp(now)
 	}
 	c.node.detachConnection(c)
-	abandoned, wasSent := c.abandonCallsLocked(func(*slot) bool { return true }), c.isEstablished
+	abandoned, wasSent := c.abandonCallsLocked(func(*slot) bool { return true }), c.isEstablished.Load()
 	c.queue = nil
 	c.mutex.Unlock()
 	c.endLifetime()

@@ -36,7 +36,7 @@ func (c *connection) runConnection() {
 }
 
 func (c *connection) serveStream() error {
-	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.getTimeoutExtension()
+	timeout := dialTimeout + 2*c.node.getRoundTrip() + c.node.client.congestion.GetTimeoutExtension()
 	dialTimer := time.AfterFunc(timeout, func() {
 		cause := meta.NewError(meta.CodeUnavailable, "node %d did not accept a connection within %s", c.node.id, timeout)
 		c.node.markDown(cause, c.node.client.time.ReadMonotonic().Add(-timeout))
@@ -99,14 +99,16 @@ func (c *connection) markEstablished() {
 	if c.failure != nil {
 		return
 	}
-	c.isEstablished = true
+	c.isEstablished.Store(true)
 	// The answer to the hello is activity for the monitor to see.
 	c.health.hasReceived.Store(true)
 	c.startMonitoringLocked()
-	c.health.pingedAt = c.node.client.time.ReadMonotonic()
-	c.node.markUp(c.health.pingedAt)
+	now := c.node.client.time.ReadMonotonic()
+	c.health.ping.SentAt = now
+	c.node.markUp(now)
+	c.restartMeterLocked(now)
 	for i := range c.slots {
-		if c.slots[i].isInUse {
+		if c.slots[i].kind != kindNone {
 			c.queueRequestLocked(dataprotocol.CallID(i))
 		}
 	}
@@ -157,7 +159,7 @@ func (c *connection) writeRequests(stream net.Conn) {
 }
 
 func (c *connection) getWriteInterval() time.Duration {
-	return max(min(c.node.getRoundTrip()/writesPerRoundTrip, maxDistantWriteInterval), c.node.client.congestion.getWriteInterval())
+	return max(min(c.node.getRoundTrip()/writesPerRoundTrip, maxDistantWriteInterval), c.node.client.congestion.GetWriteInterval())
 }
 
 // takeQueue replaces the queue with spare, and returns it for writing.
@@ -201,6 +203,7 @@ func (c *connection) readReplies(reader *dataprotocol.FrameReader) error {
 func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []reply) ([]reply, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	now := c.node.client.time.ReadMonotonic()
 	for {
 		frame, isComplete := reader.TakeFrame()
 		if !isComplete {
@@ -208,16 +211,17 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 		}
 		switch {
 		case frame.Kind == dataprotocol.KindPong:
-			if err := c.handlePongLocked(frame); err != nil {
+			if err := c.handlePongLocked(frame, now); err != nil {
 				return replies, err
 			}
 		case frame.Kind == dataprotocol.KindGoAway:
 			c.isDraining = true
-			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), c.node.client.time.ReadMonotonic())
+			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), now)
 			c.node.detachConnection(c)
-		case int(frame.CallID) >= len(c.slots) || !c.slots[frame.CallID].isInUse:
+		case int(frame.CallID) >= len(c.slots) || c.slots[frame.CallID].kind == kindNone:
 			return replies, fmt.Errorf("reply to call %d, which is not in flight", frame.CallID)
 		default:
+			c.health.recordReply(&c.slots[frame.CallID], frame.Kind, now)
 			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
 				pending.prefetchState()
 				replies = append(replies, reply{frame, pending})

@@ -62,9 +62,8 @@ type directoryTarget struct {
 }
 
 func (d *directory) initializeDirectory(client *Client) {
-	const maxConcurrentLoads = 4
 	d.client = client
-	d.loadTokens = make(chan struct{}, maxConcurrentLoads)
+	d.loadTokens = make(chan struct{}, maxFetchCount)
 	d.endpoints = map[string]*endpoint{}
 }
 
@@ -175,11 +174,12 @@ func (d *directory) callTarget(ctx context.Context, target directoryTarget, requ
 // listTargets returns the system members, nearest first, and then the configured addresses. Those in the client's region
 // precede the members in others, because they forward to its current member. Targets that failed recently come last.
 func (d *directory) listTargets() []directoryTarget {
-	const regionSeedRank, seedRank, penaltyRank = regionDistance + 1, time.Minute, time.Hour
+	const regionSeedRank, seedRank, penaltyRank = regionDistance + 1, time.Minute, 24 * time.Hour
+	now := d.client.time.ReadMonotonic()
 	var targets []directoryTarget
 	for _, member := range d.client.nodes.getAll() {
 		if target := member.location.Load(); target.isSystemMember {
-			rank := member.getDistance()
+			rank := member.getCost(now)
 			if member.outage.Load() != nil {
 				rank += penaltyRank
 			}
@@ -196,7 +196,6 @@ func (d *directory) listTargets() []directoryTarget {
 		}
 		targets = append(targets, directoryTarget{0, &location{address: address}, rank})
 	}
-	now := d.client.time.ReadMonotonic()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for i, target := range targets {

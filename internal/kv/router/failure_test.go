@@ -39,18 +39,15 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 	}
 }
 
-func TestReadStaysLocalWhileEveryNodeIsSilent(t *testing.T) {
+func TestFirstAttemptOutlastsASilenceOfEveryNode(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db := dialNode(t, cluster, 3)
+	db := enableHedging(dialNode(t, cluster, 3))
 	getKey(t, db, "a", stale)
-	setPaused := func(isPaused bool) {
-		for _, nodeID := range []router.NodeID{3, 2, 1} {
-			cluster.GetNode(nodeID).SetPaused(isPaused)
-		}
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetPaused(true)
 	}
-	setPaused(true)
-	// One node alone would be considered down after 500 ms.
-	time.AfterFunc(1200*time.Millisecond, func() { setPaused(false) })
+	// One node alone would be considered down after 500 ms, and its attempt dropped.
+	time.AfterFunc(1200*time.Millisecond, func() { cluster.GetNode(3).SetPaused(false) })
 	servedBy := getKey(t, db, "a", stale).ServedBy
 	expectEqual(t, "node", servedBy.NodeID, 3)
 	expectEqual(t, "IsFirstAttempt", servedBy.IsFirstAttempt, true)
@@ -342,7 +339,9 @@ func TestRestartedNodeGetsOnlyTheReadsThatItKeepsUpWith(t *testing.T) {
 	for range cap(nodeIDs) {
 		counts[<-nodeIDs]++
 	}
-	expectEqual(t, "reads that went to node 3 first", counts[3], 128)
+	if counts[3] > 128 {
+		t.Errorf("%d reads went to node 3 first, expected at most 128", counts[3])
+	}
 }
 
 func TestCloseEndsCallsInFlight(t *testing.T) {

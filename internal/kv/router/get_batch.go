@@ -145,7 +145,7 @@ func (r *batchedGet) trySend() bool {
 	}
 	r.target, r.rangeID = router.target, router.entry.RangeID
 	conn := r.target.getConnection()
-	isQueued, needsSignal := conn.tryQueueRead(r, batch.plan.deadline)
+	isQueued, needsSignal := conn.tryQueueRead(router.newSlot(r, batch.startedAt))
 	if needsSignal {
 		batch.unsignaled = append(batch.unsignaled, conn)
 	}
@@ -155,6 +155,8 @@ func (r *batchedGet) trySend() bool {
 func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
 
 func (r *batchedGet) canRepeat() bool { return true }
+
+func (r *batchedGet) resumeRead() *readCall { return &r.resumeAsCall().readCall }
 
 // appendRequest is called only within trySend, because the connection is established.
 func (r *batchedGet) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {

@@ -44,6 +44,16 @@ func dialNode(t *testing.T, cluster *fakecluster.Cluster, nodeID router.NodeID) 
 		t.Fatal(err)
 	}
 	t.Cleanup(db.Close)
+	return disableHedging(db)
+}
+
+func disableHedging(db *router.Client) *router.Client {
+	db.SetMinHedgeDelay(testTimeout)
+	return db
+}
+
+func enableHedging(db *router.Client) *router.Client {
+	db.SetMinHedgeDelay(0)
 	return db
 }
 
@@ -66,7 +76,7 @@ func runWithBothConnectors(t *testing.T, config fakecluster.Config, test func(*t
 	})
 	t.Run("gateway", func(t *testing.T) {
 		cluster := startCluster(t, config)
-		test(t, cluster, cluster.GetNode(3).GetGateway)
+		test(t, cluster, func() *router.Client { return disableHedging(cluster.GetNode(3).GetGateway()) })
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -18,16 +19,8 @@ const (
 	// So a further connection is used only while the others have spillReadCount reads in flight.
 	maxConnectionsPerNode = 4
 	spillReadCount        = 512
-	// probeInterval is the least time between connection attempts to a node that is down.
-	probeInterval = 100 * time.Millisecond
-	// A node that is back may have cold caches, which a ping does not reveal. For warmUpDuration it gets only as
-	// many reads as it answers with warmUpReadCount in flight, unless no other replica can take them.
-	warmUpDuration  = 5 * time.Second
-	warmUpReadCount = 128
-	// regionDistance ranks the nodes of the client's region, before any round trip.
-	regionDistance = time.Nanosecond
-	// assumedRoundTrip ranks a node of another region that has not been measured.
-	assumedRoundTrip = 50 * time.Millisecond
+	// regionDistance ranks the nodes of the client's region, after a gateway's own and before any round trip.
+	regionDistance = 2 * time.Nanosecond
 )
 
 // location is the part of a node's record that routing needs.
@@ -62,12 +55,11 @@ type node struct {
 	location    atomic.Pointer[location]
 	// outage is nil while the node is believed to be up. Calls avoid a node that is down, and probe it instead.
 	outage atomic.Pointer[outage]
-	// clock is nil before the first pong, and delays before the first that follows the hello.
-	clock  atomic.Pointer[clockSample]
-	delays atomic.Pointer[delayHistory]
+	// clock is nil before the first pong.
+	clock atomic.Pointer[clockSample]
 	// roundTrip is the shortest that was measured, in nanoseconds, or zero.
 	roundTrip atomic.Int64
-	warmUpEnd atomic.Int64
+	policy    routepolicy.Node
 	probedAt  atomic.Int64
 	// The last connection is for large replies.
 	connections [maxConnectionsPerNode + 1]atomic.Pointer[connection]
@@ -75,19 +67,34 @@ type node struct {
 	mutex sync.Mutex
 }
 
+// getRoundTrip returns an assumption until the first pong.
 func (n *node) getRoundTrip() time.Duration {
-	return cmp.Or(time.Duration(n.roundTrip.Load()), n.location.Load().simulatedRoundTrip)
+	known := n.location.Load()
+	roundTrip := cmp.Or(time.Duration(n.roundTrip.Load()), known.simulatedRoundTrip)
+	if roundTrip == 0 && !known.isInRegion {
+		return routepolicy.AssumedRoundTrip
+	}
+	return roundTrip
 }
 
-// getDistance ranks nodes: the gateway's own, then the region's, then the others by round trip.
-func (n *node) getDistance() time.Duration {
-	switch {
-	case n.isInProcess:
-		return 0
-	case n.location.Load().isInRegion:
-		return regionDistance
+// getCost ranks nodes: those with capacity first, and among them the gateway's own, the region's, and the others by latency.
+func (n *node) getCost(now hlc.Instant) time.Duration {
+	distance := routepolicy.Distance{RoundTrip: n.getRoundTrip()}
+	if n.isInProcess {
+		distance.Bias = regionDistance - 1
+	} else if n.location.Load().isInRegion {
+		distance.Bias = regionDistance
 	}
-	return cmp.Or(n.getRoundTrip(), assumedRoundTrip)
+	return n.policy.GetCost(distance, n.countFollowerReads, now)
+}
+
+func (n *node) countFollowerReads() (count int) {
+	for i := range maxConnectionsPerNode {
+		if conn := n.connections[i].Load(); conn != nil {
+			count += int(conn.followerReadCount.Load())
+		}
+	}
+	return count
 }
 
 // recordPong notes the clock in the answer to a ping. A late answer may have been delayed in either direction,
@@ -107,16 +114,6 @@ func (n *node) recordPong(reading hlc.Reading, sentAt, now hlc.Instant) {
 	n.client.clock.Synchronize(hlc.Sample{Reading: reading, SentAt: sentAt}, now)
 }
 
-// recordDelay follows recordPong for a ping that did not wait behind many of this client's reads.
-func (n *node) recordDelay(sentAt, now hlc.Instant) {
-	history := &delayHistory{takenAt: now}
-	history.delays[0] = now.Sub(sentAt) - n.getRoundTrip()
-	if previous := n.delays.Load(); previous != nil {
-		copy(history.delays[1:], previous.delays[:])
-	}
-	n.delays.Store(history)
-}
-
 // markDown keeps the start of an outage that has already begun.
 func (n *node) markDown(cause *Error, since hlc.Instant) {
 	if current := n.outage.Load(); current != nil {
@@ -127,47 +124,45 @@ func (n *node) markDown(cause *Error, since hlc.Instant) {
 
 func (n *node) markUp(now hlc.Instant) {
 	if n.outage.Load() != nil {
-		n.warmUpEnd.Store(int64(now.Add(warmUpDuration)))
+		n.policy.RecordReturn(now)
 		n.outage.Store(nil)
 	}
 }
 
-// isWarmingUpAndBusy reports whether a read should prefer any other replica.
-func (n *node) isWarmingUpAndBusy(now hlc.Instant) bool {
-	if now >= hlc.Instant(n.warmUpEnd.Load()) || n.client.congestion.isCongested() {
-		return false
-	}
-	conn := n.connections[0].Load()
-	return conn != nil && conn.readCount.Load() >= warmUpReadCount
-}
-
-// startProbe checks in the background whether a node that is down is back, or has a new address.
+// startProbe checks in the background whether a node that is down or cold is back, or has a new address.
 func (n *node) startProbe(now hlc.Instant) {
 	probedAt := n.probedAt.Load()
-	if now.Sub(hlc.Instant(probedAt)) < probeInterval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
+	if now.Sub(hlc.Instant(probedAt)) < pingInterval || !n.probedAt.CompareAndSwap(probedAt, int64(now)) {
 		return
 	}
-	n.client.directory.refreshTopology(now)
+	if n.outage.Load() != nil {
+		n.client.directory.refreshTopology(now)
+	}
 	n.getConnection().requestPing()
 }
 
-// getConnection returns the connection for the next request, which may still be opening.
+// getConnection returns the connection for the next request. While a further one opens, those that are established take the requests.
 func (n *node) getConnection() *connection {
 	var best *connection
+	var bestLoad int32
 	for i := range maxConnectionsPerNode {
 		conn := n.connections[i].Load()
 		if conn == nil {
-			if best != nil && n.client.congestion.isCongested() {
+			if best != nil && n.client.congestion.IsCongested() {
 				continue
 			}
-			return n.openConnection(i)
+			conn = n.openConnection(i)
 		}
-		readCount := conn.readCount.Load()
+		readCount := conn.countReads()
+		load := readCount
+		if !conn.isEstablished.Load() {
+			load += maxReadsInFlight / 2
+		}
+		if best == nil || load < bestLoad {
+			best, bestLoad = conn, load
+		}
 		if readCount < spillReadCount {
-			return conn
-		}
-		if best == nil || readCount < best.readCount.Load() {
-			best = conn
+			break
 		}
 	}
 	return best

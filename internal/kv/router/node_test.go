@@ -12,9 +12,25 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
+// idleClient knows 20 nodes in each of three regions, and has no connection.
+type idleClient struct {
+	*Client
+	now hlc.Instant
+}
+
+func newIdleClient() *idleClient {
+	f := &idleClient{Client: newClient(Config{Region: "a"}, hlc.NewSystemSource()), now: hlc.Instant(time.Second)}
+	topology := &tidemarkv1.Topology{}
+	for index := range uint32(60) {
+		topology.Nodes = append(topology.Nodes, &tidemarkv1.Node{Id: index + 1, Region: string(rune('a' + index/20))})
+	}
+	f.nodes.applyTopology(topology)
+	return f
+}
+
 func TestLatePongOnlyBoundsTheClock(t *testing.T) {
 	const roundTrip, delay = 2 * time.Millisecond, 1500 * time.Millisecond
-	f := newCongestionFixture()
+	f := newIdleClient()
 	member := f.nodes.getAll()[1]
 	member.roundTrip.Store(int64(roundTrip))
 	// The node's clock is the monotonic clock plus offset.
@@ -36,7 +52,7 @@ func TestLatePongOnlyBoundsTheClock(t *testing.T) {
 }
 
 func TestRemovedNodesDoNotFailACallEarly(t *testing.T) {
-	f := newCongestionFixture()
+	f := newIdleClient()
 	entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 1}, {NodeID: 21}, {NodeID: 41}}}})
 	c := call{client: f.Client, entry: &entry, startedAt: f.now}
 	for _, nodeID := range []NodeID{1, 21} {

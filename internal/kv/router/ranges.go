@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -21,9 +20,6 @@ const (
 	missPageRanges    = 512
 	listPageRanges    = 4096
 )
-
-// gapRetryInterval is the pause before asking again for a key that the directory lacks, as it may just after a split.
-const gapRetryInterval = 20 * time.Millisecond
 
 // Range is the key interval [Start, End) and its location. An empty End is the end of the keyspace.
 type Range struct {
@@ -104,6 +100,14 @@ func (c *Client) correctEntry(entry *rangecache.Entry, key []byte, route Route) 
 	return entry
 }
 
+// checkLoadable returns an error if a key that findRange does not know is not to be looked up in the directory.
+func (c *Client) checkLoadable(key []byte, route Route) *Error {
+	if route == RouteLocal && c.gateway != nil {
+		return meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of the range of key %.64q", c.homeNodeID, key)
+	}
+	return nil
+}
+
 // loadRange is findRange that asks the directory if need be, until ctx ends.
 func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*rangecache.Entry, *Error) {
 	for {
@@ -111,8 +115,8 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 		if entry.RangeID != 0 {
 			return entry, nil
 		}
-		if route == RouteLocal && c.gateway != nil {
-			return nil, meta.NewError(meta.CodeNoLocalReplica, "node %d has no replica of the range of key %.64q", c.homeNodeID, key)
+		if err := c.checkLoadable(key, route); err != nil {
+			return nil, err
 		}
 		err := c.directory.replaceEntry(ctx, key, entry)
 		if err == nil {
@@ -121,7 +125,8 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 		if err.Code != meta.CodeUnavailable {
 			return nil, err
 		}
-		if retry.SleepFor(ctx, gapRetryInterval) != nil {
+		// Just after a split, the directory may lack the key.
+		if retry.SleepFor(ctx, maxCheckInterval) != nil {
 			return nil, meta.NewError(meta.CodeUnavailable, "the range of key %.64q is not known: %s", key, err.Message)
 		}
 	}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -9,6 +10,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 )
+
+// maxHealthyLag is how far the closed timestamp of a healthy follower is behind at most.
+const maxHealthyLag = time.Second
 
 // errRangeSplit ends a read of several keys that turn out to be in more than one range.
 var errRangeSplit = meta.NewError(meta.CodeRangeMismatch, "the keys are in several ranges")
@@ -45,11 +49,14 @@ func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, ca
 
 // newCall returns a call that is routed by key.
 func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.Instant, canceled <-chan struct{}) call {
+	present := client.getReading(now).Time
+	prefersLeaseholder := p.needsLeaseholder()
 	return call{
 		client: client, operation: read, key: key, route: p.route, isRepeatable: true,
-		prefersLeaseholder: p.isFresh || p.route == RouteLeaseholder,
+		prefersLeaseholder: prefersLeaseholder,
+		isLikelyClosed:     !prefersLeaseholder && p.timestamp <= present.Add(-maxHealthyLag),
 		startedAt:          now, deadline: p.deadline, canceled: canceled,
-		hasValidTimestamp:  p.isFresh || p.timestamp <= client.getReading(now).Time,
+		hasValidTimestamp:  p.isFresh || p.timestamp <= present,
 		measurement:        p.measurement,
 		isServedWhenCutOff: p.mode == meta.ReadBounded && (p.route == RouteNearest || p.route == RouteNearestOnly),
 	}
@@ -57,6 +64,7 @@ func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.I
 
 func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
 	r.call = plan.newCall(client, r, r.request.GetFirstKey(), now, canceled)
+	r.read = r
 	r.request.Mode, r.request.Timestamp, r.request.TrustsLease = plan.mode, plan.timestamp, plan.trustsLease
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
@@ -127,7 +135,9 @@ func (r *readCall) getResumeKey() []byte {
 }
 
 func (r *readCall) getServedBy() ServedBy {
-	return newServedBy(&r.reply, r.request.RangeID, r.target, r.attemptCount == 1)
+	servedBy := newServedBy(&r.reply, r.request.RangeID, r.target, r.attemptCount == 1)
+	servedBy.IsHedged = r.isHedged
+	return servedBy
 }
 
 func newServedBy(reply *dataprotocol.RowsReply, rangeID RangeID, target *node, isFirstAttempt bool) ServedBy {

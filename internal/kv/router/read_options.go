@@ -23,7 +23,7 @@ type Route string
 
 // The routes.
 const (
-	// RouteNearest asks the nearest replica, and falls back to the leaseholder.
+	// RouteNearest asks the nearest replica, and others if that is late or cannot serve the timestamp.
 	RouteNearest Route = "nearest"
 	// RouteNearestOnly asks only replicas in the client's region.
 	RouteNearestOnly Route = "nearest_only"
@@ -73,6 +73,8 @@ type ServedBy struct {
 	Role    Role
 	// IsFirstAttempt is true if no other replica was asked first, and the request was not repeated.
 	IsFirstAttempt bool
+	// IsHedged is true if an attempt was late, so that the read was also sent to another replica. Either may have answered.
+	IsHedged bool
 }
 
 // Item is one version of a key.

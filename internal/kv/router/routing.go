@@ -7,15 +7,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
 )
 
 const (
-	// alternateDelay is how long a read that its nearest replica has not closed asks only that replica and the
-	// leaseholder. A third replica is far away, and the nearest usually catches up within its round trip.
-	alternateDelay = 200 * time.Millisecond
-	// minFallbackTimeout, plus two round trips and the call's age, bounds the wait for a remote replica
-	// before the nearest is asked again.
-	minFallbackTimeout = 50 * time.Millisecond
 	// probeTimeout is how long a call waits for probes and for the directory before it trusts what is cached.
 	probeTimeout = 500 * time.Millisecond
 	// quorumTimeout is how long most of a range's replicas must have been down before its calls fail early.
@@ -39,24 +34,28 @@ func (r *round) addNode(nodeID NodeID) {
 // isRestricted reports whether the route forbids falling back to another region or node.
 func (c *call) isRestricted() bool { return c.route == RouteNearestOnly || c.route == RouteLocal }
 
-// chooseTarget returns the next replica of this round, or nil. The order is the nearest replica unless the call
-// prefers the leaseholder, the leaseholder, and one alternate, which answers or knows a newer leaseholder.
+// chooseTarget returns the next replica of this round, or nil. A read that followers should have closed asks the replicas by their
+// cost. Another call asks the nearest unless it prefers the leaseholder, then the leaseholder, and then one alternate,
+// which answers or knows a newer leaseholder.
 func (c *call) chooseTarget(now hlc.Instant) *node {
-	if c.round.triedCount == len(c.round.triedNodes) {
+	switch {
+	case c.round.triedCount == len(c.round.triedNodes):
 		return nil
-	}
-	if c.route == RouteLocal {
+	case c.route == RouteLocal:
 		return c.findCandidate(c.client.homeNodeID, now)
-	}
-	if !c.prefersLeaseholder && c.round.triedCount == 0 || c.round.isShedding {
+	case !c.prefersLeaseholder && c.round.triedCount == 0 || c.round.isShedding:
 		return c.findNearest(now)
 	}
-	if leaseholder := c.findCandidate(c.entry.Leaseholder, now); leaseholder != nil {
-		return leaseholder
+	leaseholder := c.findCandidate(c.entry.Leaseholder, now)
+	if c.isLikelyClosed {
+		// The leaseholder is sure to answer, which is worth a small detour.
+		nearest := c.findNearest(now)
+		if leaseholder == nil || nearest != nil && nearest.getCost(now)+routepolicy.MinHedgeDelay < leaseholder.getCost(now) {
+			return nearest
+		}
 	}
-	isCatchingUp := c.lastError != nil && c.lastError.Code == meta.CodeNotClosed && now.Sub(c.startedAt) < alternateDelay
-	if c.round.hasAlternate || isCatchingUp {
-		return nil
+	if leaseholder != nil || c.round.hasAlternate {
+		return leaseholder
 	}
 	c.round.hasAlternate = true
 	if c.roundCount%2 == 0 {
@@ -72,19 +71,20 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 	return nil
 }
 
+// findNearest returns the candidate with the lowest cost.
 func (c *call) findNearest(now hlc.Instant) *node {
 	var nearest *node
-	var nearestDistance time.Duration
+	var lowestCost time.Duration
 	voters := c.entry.GetVoters()
 	index := int(uint32(uint64(c.entry.RangeID)+c.client.replicaSeed) % uint32(max(len(voters), 1)))
 	for range voters {
 		if candidate := c.findCandidate(voters[index], now); candidate != nil {
-			distance := candidate.getDistance()
-			if candidate.isWarmingUpAndBusy(now) {
-				distance += time.Hour
+			if cost := candidate.getCost(now); nearest == nil || cost < lowestCost {
+				nearest, lowestCost = candidate, cost
 			}
-			if nearest == nil || distance < nearestDistance {
-				nearest, nearestDistance = candidate, distance
+			// Only a gateway's own node can cost less than another of the region.
+			if lowestCost < regionDistance || lowestCost == regionDistance && c.client.gateway == nil {
+				break
 			}
 		}
 		if index++; index == len(voters) {
@@ -94,7 +94,12 @@ func (c *call) findNearest(now hlc.Instant) *node {
 	return nearest
 }
 
-// findCandidate returns a node if the route permits it, it is up, and this round has not asked it.
+// mayAsk reports whether the route permits a node, and the node has no attempt of the same read.
+func (c *call) mayAsk(candidate *node) bool {
+	return (c.route != RouteNearestOnly || !isRemote(candidate)) && (c.hedge == nil || !c.hedge.isPendingOn(candidate.id))
+}
+
+// findCandidate returns a node if the call may ask it, it is up, and this round has not asked it.
 func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 	if nodeID == 0 || slices.Contains(c.round.triedNodes[:c.round.triedCount], nodeID) {
 		return nil
@@ -104,20 +109,21 @@ func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 		c.client.directory.refreshTopology(now)
 		return nil
 	}
-	if c.route == RouteNearestOnly && !candidate.location.Load().isInRegion {
+	if !c.mayAsk(candidate) {
 		return nil
 	}
-	if down := candidate.outage.Load(); down != nil {
+	down := candidate.outage.Load()
+	if down != nil || candidate.policy.IsCold() {
 		candidate.startProbe(now)
-		// A gateway's own node answers inline reads even while it shuts down.
-		if !candidate.isInProcess || c.route != RouteLocal {
-			if c.lastError == nil {
-				c.lastError = down.cause
-			}
-			return nil
-		}
 	}
-	return candidate
+	// A gateway's own node answers inline reads even while it shuts down.
+	if down == nil || candidate.isInProcess && c.route == RouteLocal {
+		return candidate
+	}
+	if c.lastError == nil {
+		c.lastError = down.cause
+	}
+	return nil
 }
 
 // isMisrouted reports whether an outdated entry or topology explains why the call has no target left, or why a follower
@@ -144,18 +150,6 @@ func (c *call) hasFoundReplica() bool {
 }
 
 func isRemote(n *node) bool { return n != nil && !n.location.Load().isInRegion }
-
-// getAttemptExpiry ends a fallback early, because the leaseholder may be silent while the nearest replica catches up.
-func (c *call) getAttemptExpiry(now hlc.Instant) hlc.Instant {
-	if c.round.triedCount == 1 || c.lastError == nil || c.lastError.Code != meta.CodeNotClosed {
-		return c.deadline
-	}
-	roundTrip := c.target.getRoundTrip()
-	if roundTrip == 0 {
-		roundTrip = assumedRoundTrip
-	}
-	return min(c.deadline, now.Add(minFallbackTimeout+2*roundTrip+now.Sub(c.startedAt)+c.client.congestion.getTimeoutExtension()))
-}
 
 // shouldFailEarly reports, after a round, whether the call should fail now rather than at its deadline.
 func (c *call) shouldFailEarly(now hlc.Instant) bool {

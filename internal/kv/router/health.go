@@ -1,0 +1,253 @@
+package router
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	// pingInterval separates the pings of a connection with reads, and the probes of a node that is down.
+	// A connection that waits for replies and receives nothing for that long also sends one.
+	pingInterval = 100 * time.Millisecond
+	// writePingInterval replaces it on a connection with only writes, where the pong needs a packet of its own.
+	writePingInterval = time.Second
+	// After downSilence the node is marked as down, and after closeSilence the connection is closed.
+	// Both are extended by round trips, the client's congestion, and the time to upload the largest request.
+	downSilence  = 500 * time.Millisecond
+	closeSilence = 5 * time.Second
+	// uploadTimePerByte is that of a slow link, 1 MB/s.
+	uploadTimePerByte = time.Microsecond
+	// maxQueueDelay is how long a ping may wait behind many reads before further reads are refused.
+	// A bound on the count alone would let a slow node's queue grow until every read in it times out.
+	maxQueueDelay = 250 * time.Millisecond
+)
+
+// health is a connection's failure detector. All but hasReceived is guarded by the connection's mutex.
+type health struct {
+	hasReceived atomic.Bool
+	isMonitored bool
+	meter       routepolicy.Meter
+	// silence adds up the monitor's intervals rather than elapsed time, so that a pause of this process blames no node.
+	silence      time.Duration
+	isMarkedDown bool
+	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
+	isPingInFlight, isPingQueued bool
+	ping                         routepolicy.Attempt
+	// isPingBehindReads is true if the node's own queue may explain the ping's delay.
+	isPingBehindReads bool
+	// isOverloaded is true while many reads are in flight, and the node answers but has a queue of over maxQueueDelay.
+	isOverloaded        bool
+	largestRequestBytes int
+	// answerCount covers the successful replies since the last check.
+	answerCount int
+}
+
+func (h *health) recordReply(request *slot, kind dataprotocol.Kind, now hlc.Instant) {
+	if request.kind == kindShortRead {
+		h.meter.RecordReply(request.timing, now)
+	}
+	if kind != dataprotocol.KindError {
+		h.answerCount++
+	}
+}
+
+func (c *connection) startMonitoringLocked() {
+	if !c.health.isMonitored {
+		c.health.isMonitored = true
+		c.node.client.monitor.addConnection(c)
+	}
+}
+
+func (c *connection) stopMonitoringIfIdle() (isStopped bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := &c.health
+	if c.failure != nil || c.countInFlightLocked() == 0 && !state.isPingInFlight {
+		state.isMonitored, state.silence, state.largestRequestBytes = false, 0, 0
+	}
+	return !state.isMonitored
+}
+
+// restartMeterLocked excuses the node for the time so far, and for the handshakes that the connection still needs.
+func (c *connection) restartMeterLocked(now hlc.Instant) {
+	const handshakeCount = 3
+	if !c.isEstablished.Load() {
+		now = now.Add(handshakeCount * max(c.node.getRoundTrip(), routepolicy.MinHedgeDelay))
+	}
+	c.health.meter.Restart(now)
+	c.reportMeterLocked()
+}
+
+func (c *connection) reportMeterLocked() {
+	c.health.meter.Report(&c.node.policy, c.node.getRoundTrip(), &c.node.client.congestion)
+}
+
+// requestPing makes the node prove that it is up. On a connection that is opening, the hello does that.
+// It returns false if the node already owes a pong.
+func (c *connection) requestPing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasInFlight := c.health.isPingInFlight
+	c.sendPingLocked(c.node.client.time.ReadMonotonic())
+	return !wasInFlight
+}
+
+func (c *connection) sendPingLocked(now hlc.Instant) {
+	if c.queuePingLocked(now) {
+		c.signalWriter()
+	}
+}
+
+func (c *connection) queuePingLocked(now hlc.Instant) (isQueued bool) {
+	if !c.isEstablished.Load() || c.failure != nil || c.health.isPingInFlight {
+		return false
+	}
+	c.health.isPingInFlight, c.health.isPingQueued, c.health.ping = true, true, routepolicy.Attempt{SentAt: now}
+	c.queue = dataprotocol.AppendSignal(c.queue, dataprotocol.KindPing)
+	c.startMonitoringLocked()
+	return true
+}
+
+// addSamplingPingLocked runs just before the queue is written, so that the ping shares a packet with requests.
+func (c *connection) addSamplingPingLocked(now hlc.Instant) {
+	if age := now.Sub(c.health.ping.SentAt); age >= writePingInterval || age >= pingInterval && c.countReads() > 0 {
+		c.queuePingLocked(now)
+	}
+	if c.health.isPingQueued {
+		c.health.isPingQueued, c.health.ping.SentAt, c.health.isPingBehindReads = false, now, c.isBusy()
+	}
+}
+
+func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant) error {
+	reading, err := dataprotocol.DecodePong(frame.Body)
+	if err != nil {
+		return err
+	}
+	state := &c.health
+	state.isPingInFlight, state.isOverloaded = false, false
+	state.meter.RecordReply(state.ping, now)
+	c.node.recordPong(reading, state.ping.SentAt, now)
+	if !state.isPingBehindReads {
+		c.node.policy.RecordPingDelay(now.Sub(state.ping.SentAt)-c.node.getRoundTrip(), now)
+	}
+	if !c.isDraining {
+		c.node.markUp(now)
+	}
+	return nil
+}
+
+// checkHealth hedges the reads that are late, and fails the calls whose node is down or whose deadline has passed.
+func (c *connection) checkHealth(current *check) {
+	c.mutex.Lock()
+	state, now := &c.health, current.now
+	if current.wasPaused {
+		c.restartMeterLocked(now)
+	}
+	excess := c.measureSilenceLocked(current)
+	var cause *Error
+	var abandoned []attempt
+	switch down := c.node.outage.Load(); {
+	case excess >= downSilence && !state.isMarkedDown || excess >= closeSilence:
+		state.isMarkedDown = true
+		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.silence.Round(time.Millisecond))
+		c.node.markDown(cause, now.Add(-state.silence))
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.call.canRepeat() })
+	case !c.isEstablished.Load() && down != nil:
+		// Another connection has found the node silent, so these calls need not wait for the dial to time out.
+		cause = down.cause
+		abandoned = c.abandonCallsLocked(func(*slot) bool { return true })
+	case now >= c.nextExpiry:
+		cause = meta.NewError(meta.CodeUnavailable, "node %d did not answer in time", c.node.id)
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return now >= waiting.expiresAt })
+	}
+	hedges := c.hedgeLateReadsLocked(current)
+	c.reportMeterLocked()
+	current.answerCount, state.answerCount = current.answerCount+state.answerCount, 0
+	wasSent := c.isEstablished.Load()
+	c.mutex.Unlock()
+
+	for _, started := range hedges {
+		started.dispatchAttempt(now)
+	}
+	for _, pending := range abandoned {
+		pending.handleFailure(cause, wasSent)
+	}
+	if excess >= closeSilence {
+		c.closeWithCause(cause)
+	}
+}
+
+// measureSilenceLocked pings a node that is busy or silent, and returns the part of the silence that nothing else explains.
+func (c *connection) measureSilenceLocked(current *check) time.Duration {
+	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
+	hasReceived := state.hasReceived.Swap(false)
+	if hasReceived || !c.isEstablished.Load() {
+		state.silence, state.isMarkedDown = 0, false
+	} else {
+		state.silence += current.interval
+	}
+	var pingDelay time.Duration
+	if state.isPingInFlight {
+		state.meter.RecordPending(&state.ping, current.now)
+		pingDelay = state.meter.GetAge(state.ping, current.now) - roundTrip
+	}
+	isSilent := state.silence >= pingInterval
+	state.isOverloaded = c.isBusy() && !isSilent && pingDelay > maxQueueDelay+congestion.GetTimeoutExtension()
+	if c.isBusy() || state.silence >= pingInterval+roundTrip+congestion.GetOwnDelay() {
+		c.sendPingLocked(current.now)
+	}
+	current.hasReceived = current.hasReceived || hasReceived
+	isPingOverdue := isSilent && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
+	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
+	return state.silence - 2*roundTrip - congestion.GetTimeoutExtension() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
+}
+
+// hedgeLateReadsLocked times the follower reads in flight, and returns hedges for the caller to dispatch.
+func (c *connection) hedgeLateReadsLocked(current *check) (hedges []*hedge) {
+	remainingCount := c.followerReadCount.Load()
+	for i := 0; remainingCount > 0; i++ {
+		waiting := &c.slots[i]
+		if !waiting.kind.isFollowerRead() {
+			continue
+		}
+		remainingCount--
+		if waiting.kind == kindShortRead {
+			c.health.meter.RecordPending(&waiting.timing, current.now)
+		}
+		read, canHedge := waiting.call.(hedgeableAttempt)
+		if !canHedge {
+			continue
+		}
+		if wait := c.getTimeToHedgeLocked(waiting, current.now); wait > 0 {
+			current.nextInterval = min(current.nextInterval, wait)
+			continue
+		}
+		original := read.resumeRead()
+		if started := original.tryHedge(current.now); started != nil {
+			waiting.call, hedges = hedgedAttempt{started}, append(hedges, started)
+		} else {
+			waiting.call = &original.call
+			waiting.timing.DeferHedge()
+		}
+	}
+	return hedges
+}
+
+// getTimeToHedgeLocked judges a long read by a ping, because its own age says nothing about the node.
+func (c *connection) getTimeToHedgeLocked(waiting *slot, now hlc.Instant) time.Duration {
+	wait := c.health.meter.GetTimeToHedge(waiting.timing, now)
+	switch {
+	case wait > 0 || waiting.kind == kindShortRead || !c.isEstablished.Load():
+		return wait
+	case c.health.isPingInFlight:
+		return c.health.meter.GetTimeToHedge(c.health.ping, now)
+	}
+	c.sendPingLocked(now)
+	return math.MaxInt64
+}

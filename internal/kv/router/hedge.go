@@ -1,0 +1,136 @@
+package router
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+// hedgeableAttempt is an attempt that can have kindShortRead or kindLongRead, and has not been hedged.
+type hedgeableAttempt interface {
+	// resumeRead returns the read that waits for this attempt, and that replaces it from now on.
+	resumeRead() *readCall
+}
+
+// hedge races a copy of a read against the read's late attempt. The copy is a call of its own, with the same
+// timestamp, route and deadline, so it follows redirects and may be hedged in turn. The original call is
+// parked meanwhile. It takes the first answer, or the last failure, and the loser's reply is dropped.
+type hedge struct {
+	readCall
+	// lateRequest and lateNode are those of the late attempt, which can outlive the original call.
+	lateRequest dataprotocol.ReadRequest
+	lateNode    NodeID
+	// parent is the hedge that the original call is, or nil.
+	parent        *hedge
+	reservedBytes int
+
+	// original is nil once the race is decided. It and isLatePending change only under mutex.
+	original      atomic.Pointer[readCall]
+	isLatePending atomic.Bool
+	mutex         sync.Mutex
+	hasFailed     bool
+}
+
+func (c *call) resumeRead() *readCall { return c.read }
+
+// tryHedge returns a hedge that has yet to be dispatched, or nil if no other replica has capacity, or the budget is spent.
+// It runs under the mutex of the attempt's connection.
+func (r *readCall) tryHedge(now hlc.Instant) *hedge {
+	size := callOverheadBytes + len(r.request.Span.Start) + len(r.request.Span.End) + len(r.spanEnd)
+	for _, key := range r.request.Keys {
+		size += len(key)
+	}
+	if r.isAbandoned() || !r.hasAlternative(now) || !r.client.budget.TryHedge(now) || !r.client.memory.Reserve(size) {
+		return nil
+	}
+	h := &hedge{lateRequest: r.request.Clone(), lateNode: r.target.id, parent: r.hedge, reservedBytes: size}
+	h.call, h.request, h.spanEnd = r.call, h.lateRequest, bytes.Clone(r.spanEnd)
+	h.operation, h.read, h.hedge, h.key, h.round, h.roundCount = h, &h.readCall, h, h.request.GetFirstKey(), round{}, 0
+	r.isHedged = true
+	h.original.Store(r)
+	h.isLatePending.Store(true)
+	return h
+}
+
+// hasAlternative reports whether the route has a further replica that is up and has capacity. It has no side effect.
+func (c *call) hasAlternative(now hlc.Instant) bool {
+	return slices.ContainsFunc(c.entry.GetVoters(), func(nodeID NodeID) bool {
+		other := c.client.nodes.findNode(nodeID)
+		return other != nil && other != c.target && c.mayAsk(other) && other.outage.Load() == nil && routepolicy.HasCapacity(other.getCost(now))
+	})
+}
+
+// isPendingOn reports whether the node still has an attempt of the read. h may be nil.
+func (h *hedge) isPendingOn(nodeID NodeID) bool {
+	return h != nil && (h.lateNode == nodeID && h.isLatePending.Load() || h.parent.isPendingOn(nodeID))
+}
+
+// hasLost reports whether another attempt has answered the read. h may be nil.
+func (h *hedge) hasLost() bool { return h != nil && (h.original.Load() == nil || h.parent.hasLost()) }
+
+// endCopy returns the original call if the copy's outcome decides the race, and otherwise nil.
+func (h *hedge) endCopy(isDecisive bool) *readCall {
+	h.client.memory.Release(h.reservedBytes)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.hasFailed = !isDecisive; h.hasFailed && h.isLatePending.Load() {
+		return nil
+	}
+	return h.original.Swap(nil)
+}
+
+// endLateAttempt is endCopy for the other side.
+func (h *hedge) endLateAttempt(isDecisive bool) *readCall {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isLatePending.Store(false); !isDecisive && !h.hasFailed {
+		return nil
+	}
+	return h.original.Swap(nil)
+}
+
+// handleSuccess lets the original call take the reply as that of an attempt of its own.
+func (h *hedge) handleSuccess(frame dataprotocol.Frame) error {
+	if original := h.endCopy(true); original != nil {
+		original.entry, original.target, original.round = h.entry, h.target, round{}
+		original.request.RangeID, original.request.Span.End = h.request.RangeID, h.request.Span.End
+		original.round.addNode(h.lateNode)
+		original.countAttempt()
+		original.handleReply(frame)
+	}
+	return nil
+}
+
+func (h *hedge) failCall(cause *Error) {
+	// These make the original start over, which need not wait for the late attempt.
+	if original := h.endCopy(cause == errRangeSplit || cause == errClockCorrected); original != nil {
+		original.operation.failCall(cause)
+	}
+}
+
+// hedgedAttempt stands in the slot of a hedge's late attempt.
+type hedgedAttempt struct{ race *hedge }
+
+func (a hedgedAttempt) canRepeat() bool { return true }
+func (a hedgedAttempt) prefetchState()  {}
+
+func (a hedgedAttempt) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
+	return a.race.lateRequest.AppendTo(buffer, callID)
+}
+
+func (a hedgedAttempt) handleReply(frame dataprotocol.Frame) {
+	if original := a.race.endLateAttempt(frame.Kind != dataprotocol.KindError); original != nil {
+		original.handleReply(frame)
+	}
+}
+
+func (a hedgedAttempt) handleFailure(cause *Error, wasSent bool) {
+	if original := a.race.endLateAttempt(false); original != nil {
+		original.handleFailure(cause, wasSent)
+	}
+}

@@ -1,0 +1,173 @@
+package router_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// slowReadDelay is far above the delay of a hedge, and below the silence after which a node is considered down.
+const slowReadDelay = 300 * time.Millisecond
+
+func TestEveryKindOfLateReadIsHedged(t *testing.T) {
+	t.Parallel()
+	scan := func(limit int) func(*testing.T, *router.Client) ([]router.Item, router.ServedBy) {
+		return func(t *testing.T, db *router.Client) ([]router.Item, router.ServedBy) {
+			t.Helper()
+			page, err := db.ScanPage(newContext(t), router.ScanRequest{End: []byte("b"), Limit: limit}, stale)
+			testkit.RequireNoError(t, err)
+			return page.Items, page.ServedBy[0]
+		}
+	}
+	get := func(options router.ReadOptions) func(*testing.T, *router.Client) ([]router.Item, router.ServedBy) {
+		return func(t *testing.T, db *router.Client) ([]router.Item, router.ServedBy) {
+			t.Helper()
+			result := getKey(t, db, "a", options)
+			return []router.Item{result.Item}, result.ServedBy
+		}
+	}
+	for name, read := range map[string]func(*testing.T, *router.Client) ([]router.Item, router.ServedBy){
+		"get": get(stale), "bounded get": get(router.ReadOptions{MaxStaleness: time.Minute}), "recent get": get(router.ReadOptions{Staleness: time.Millisecond}),
+		"short scan": scan(10), "long scan": scan(router.MaxScanLimit),
+		"many keys": func(t *testing.T, db *router.Client) ([]router.Item, router.ServedBy) {
+			t.Helper()
+			result, err := db.GetMany(newContext(t), convertToBytes("a", "b", "z"), stale)
+			testkit.RequireNoError(t, err)
+			return result.Items, result.ServedBy[0]
+		},
+		"batch": func(t *testing.T, db *router.Client) ([]router.Item, router.ServedBy) {
+			t.Helper()
+			results := make(chan router.GetResult, 1)
+			db.GetAsyncBatch(convertToBytes("a"), stale, func(_ int, result router.GetResult, _ error) {
+				result.Key, result.Value = slices.Clone(result.Key), slices.Clone(result.Value)
+				results <- result
+			})
+			result := <-results
+			return []router.Item{result.Item}, result.ServedBy
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
+			cluster.Load("a", "1")
+			db := enableHedging(dialNode(t, cluster, 3))
+			read(t, db)
+			cluster.GetNode(3).SetPaused(true)
+			items, servedBy := read(t, db)
+			expectEqual(t, "items", formatItems(items), "[a=1]")
+			expectEqual(t, "IsHedged", servedBy.IsHedged, true)
+			expectEqual(t, "IsFirstAttempt", servedBy.IsFirstAttempt, false)
+		})
+	}
+}
+
+func TestHedgeKeepsTheTimestamp(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := enableHedging(dialNode(t, cluster, 3))
+	getKey(t, db, "a", stale)
+	cluster.GetNode(3).SetPaused(true)
+	results := make(chan router.GetResult, 1)
+	db.GetAsync([]byte("a"), stale, func(result router.GetResult, _ error) { results <- result })
+	// The margin covers a correction of the client's clock, and is below the delay of a hedge.
+	latest := db.ReadClock().Add(10*time.Millisecond - stale.Staleness)
+	if result := <-results; !result.ServedBy.IsHedged || result.ReadTimestamp > latest {
+		t.Errorf("the result is %+v, expected a hedged read at or below %s", result, latest)
+	}
+}
+
+func TestHedgeStaysWithinTheRoute(t *testing.T) {
+	for _, route := range []router.Route{router.RouteNearestOnly, router.RouteLocal, router.RouteLeaseholder} {
+		t.Run(string(route), func(t *testing.T) {
+			cluster := startCluster(t, fakecluster.Config{})
+			cluster.MoveLease("", 3)
+			cluster.GetNode(3).SetReadDelay(slowReadDelay)
+			servedBy := getKey(t, enableHedging(dialNode(t, cluster, 3)), "a", router.ReadOptions{Staleness: 3 * time.Second, Route: route}).ServedBy
+			expectEqual(t, "node", servedBy.NodeID, 3)
+			expectEqual(t, "IsHedged", servedBy.IsHedged, false)
+		})
+	}
+}
+
+func TestReadsLeaveASlowReplicaAndReturn(t *testing.T) {
+	// The gateway's node has no replica, so it forwards to node 4.
+	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, []meta.Region{"eu-west"})}
+	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		cluster.MoveReplicas("", 1, 2, 4)
+		db := enableHedging(connect())
+		getKey(t, db, "a", stale)
+		cluster.GetNode(4).SetReadDelay(slowReadDelay)
+		testkit.WaitUntil(t, testTimeout, "a read asks another region first", func() bool {
+			servedBy := getKey(t, db, "a", stale).ServedBy
+			return servedBy.NodeID != 4 && servedBy.IsFirstAttempt
+		})
+		cluster.GetNode(4).SetReadDelay(0)
+		testkit.WaitUntil(t, testTimeout, "a burst of reads is local again", func() bool {
+			nodeIDs := make(chan router.NodeID, 100)
+			for range cap(nodeIDs) {
+				db.GetAsync([]byte("a"), stale, func(result router.GetResult, _ error) { nodeIDs <- result.ServedBy.NodeID })
+			}
+			isLocal := true
+			for range cap(nodeIDs) {
+				isLocal = <-nodeIDs == 4 && isLocal
+			}
+			return isLocal
+		})
+	})
+}
+
+func TestLaggingReplicaIsReplacedByTheNextNearest(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{RoundTrips: socket.RoundTrips{
+		{RegionA: "eu-west", RegionB: "us-east", Duration: 10 * time.Millisecond}, {RegionA: "eu-west", RegionB: "us-west", Duration: 400 * time.Millisecond},
+	}})
+	cluster.MoveLease("", 2)
+	cluster.GetNode(3).SetLag(time.Hour)
+	expectEqual(t, "node", getKey(t, dialNode(t, cluster, 3), "a", stale).ServedBy.NodeID, 1)
+}
+
+// The test is not parallel, because it counts the process's goroutines.
+func TestOutageCostsBoundedRetriesAndNoGoroutines(t *testing.T) {
+	const callCount, outage = 10_000, time.Second
+	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions})
+	defer cluster.Close()
+	db := enableHedging(dialNode(t, cluster, 3))
+	// No node knows a leaseholder, so each round of a strong read is refused once.
+	cluster.MoveLease("", 0)
+	setPaused := func(isPaused bool) {
+		for nodeID := range router.NodeID(3) {
+			cluster.GetNode(nodeID + 1).SetPaused(isPaused)
+		}
+	}
+	setPaused(true)
+	goroutineCount, startedAt := runtime.NumGoroutine(), time.Now()
+	results := make(chan error, callCount)
+	for range callCount {
+		db.GetAsync([]byte("a"), strong, func(_ router.GetResult, err error) { results <- err })
+	}
+	if addedCount := runtime.NumGoroutine() - goroutineCount; addedCount > 100 {
+		t.Errorf("%d calls with an empty range cache have started %d goroutines", callCount, addedCount)
+	}
+	setPaused(false)
+	time.Sleep(outage)
+	attemptCount := 0
+	for nodeID := range router.NodeID(3) {
+		attemptCount += cluster.GetNode(nodeID + 1).CountReads("not_leaseholder")
+	}
+	// The budget has 2,500 saved retries, and gains 1,000 a second.
+	if limit := callCount + 2500 + int(1000*time.Since(startedAt).Seconds()); attemptCount == 0 || attemptCount > limit {
+		t.Errorf("%d calls have made %d attempts, expected at most %d", callCount, attemptCount, limit)
+	}
+	cluster.MoveLease("", 2)
+	for range callCount {
+		// On a slow machine, the node's queue may refuse a part of the burst.
+		if err := <-results; err != nil {
+			expectError(t, err, router.ErrOverloaded)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+const (
+	// The pause between a call's rounds is a whole number of minCheckInterval, up to maxBackoff.
+	maxBackoff = 200 * time.Millisecond
+	// maxFetchCount bounds the concurrent requests to the directory for missing or doubtful entries.
+	maxFetchCount = 4
+)
+
+// waitingCall is a call that goes on at expiresAt, even if its turn has not come.
+type waitingCall struct {
+	call      *call
+	expiresAt hlc.Instant
+}
+
+// callQueue is first in, first out.
+type callQueue []waitingCall
+
+func (q *callQueue) takeFirst() waitingCall {
+	first := (*q)[0]
+	(*q)[0], *q = waitingCall{}, (*q)[1:]
+	return first
+}
+
+// takeExpired appends to expired the calls that must go on at now.
+func (q *callQueue) takeExpired(expired []*call, now hlc.Instant) []*call {
+	*q = slices.DeleteFunc(*q, func(waiting waitingCall) bool {
+		if waiting.expiresAt <= now {
+			expired = append(expired, waiting.call)
+		}
+		return waiting.expiresAt <= now
+	})
+	return expired
+}
+
+// waitingCalls holds the calls that have no attempt in flight. They cost no timer and no goroutine of their own,
+// and the budget bounds how often they run, so an outage makes the client wait rather than work.
+type waitingCalls struct {
+	client *Client
+
+	mutex sync.Mutex
+	// paused is a timing wheel, which runWheel advances to paused[tickCount%len(paused)]. It runs while a call waits anywhere.
+	paused      [maxBackoff/minCheckInterval + 1]callQueue
+	pausedCount int
+	tickCount   int
+	isRunning   bool
+	// forBudget holds the calls whose pause is over, and forDirectory those that wait for one of fetcherCount goroutines.
+	forBudget, forDirectory callQueue
+	fetcherCount            int
+}
+
+// pauseCall retries c after pause, once the budget permits it.
+func (w *waitingCalls) pauseCall(c *call, pause time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	bucket := &w.paused[(w.tickCount+int(min(max(pause, minCheckInterval), maxBackoff)/minCheckInterval))%len(w.paused)]
+	*bucket = append(*bucket, waitingCall{c, c.deadline})
+	w.pausedCount++
+	w.startWheelLocked()
+}
+
+// fetchRange retries c after it has asked the directory about its key, or at expiresAt.
+func (w *waitingCalls) fetchRange(c *call, expiresAt hlc.Instant) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.forDirectory = append(w.forDirectory, waitingCall{c, expiresAt})
+	if w.fetcherCount < maxFetchCount {
+		w.fetcherCount++
+		go w.runFetches()
+	} else {
+		w.startWheelLocked()
+	}
+}
+
+func (w *waitingCalls) runFetches() {
+	for {
+		w.mutex.Lock()
+		if len(w.forDirectory) == 0 {
+			w.fetcherCount--
+			w.mutex.Unlock()
+			return
+		}
+		next := w.forDirectory.takeFirst()
+		w.mutex.Unlock()
+		ctx, cancel := context.WithTimeout(w.client.lifetime, next.expiresAt.Sub(w.client.time.ReadMonotonic()))
+		err := w.client.directory.replaceEntry(ctx, next.call.key, next.call.entry)
+		cancel()
+		next.call.resumeAfterWait(err)
+	}
+}
+
+func (w *waitingCalls) startWheelLocked() {
+	if !w.isRunning {
+		w.isRunning = true
+		go w.runWheel()
+	}
+}
+
+func (w *waitingCalls) runWheel() {
+	var due []*call
+	for isRunning := true; isRunning; {
+		time.Sleep(minCheckInterval)
+		due, isRunning = w.advanceWheel(due[:0], w.client.time.ReadMonotonic())
+		for _, c := range due {
+			c.resumeAfterWait(nil)
+		}
+		clear(due)
+	}
+}
+
+// advanceWheel appends the calls that go on now to due, and reports whether others still wait.
+func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_ []*call, isRunning bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.tickCount++
+	bucket := &w.paused[w.tickCount%len(w.paused)]
+	w.forBudget, w.pausedCount, *bucket = append(w.forBudget, *bucket...), w.pausedCount-len(*bucket), nil
+	isClosed := w.client.lifetime.Err() != nil
+	for len(w.forBudget) > 0 && (isClosed || w.forBudget[0].expiresAt <= now || w.client.budget.TryRetry(now)) {
+		due = append(due, w.forBudget.takeFirst().call)
+	}
+	if w.tickCount%int(maxCheckInterval/minCheckInterval) == 0 {
+		due = w.forDirectory.takeExpired(w.forBudget.takeExpired(due, now), now)
+	}
+	w.isRunning = w.pausedCount+len(w.forBudget)+len(w.forDirectory) > 0
+	return due, w.isRunning
+}
