@@ -118,6 +118,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 	if err := p.checkDivergence(); err != nil {
 		return err
 	}
+	p.resumeClusterTime()
 	front, err := p.startFrontend(p.listSeeds(view))
 	if err != nil {
 		return err

@@ -10,6 +10,10 @@ var (
 var clockMutations = []Mutation{
 	newMutation("Timestamps come from the wall clock", randomSeeds,
 		newEdit("base/hlc/cluster_clock.go", "Reading{Time: state.getTime(now),", "Reading{Time: c.source.ReadWall(),")),
+	newMutation("Slow clocks hide the downtime of all nodes", inPackage("server", "TestDowntimeOfAllNodesCountsDespiteSlowClocks"),
+		newEdit("server/time_anchor.go", "p.time.SetWallFloor(present)", "")),
+	newMutation("A slow clock hides the downtime of a node without a majority", inPackage("server", "TestDowntimeOfANodeWithoutAMajorityCountsDespiteASlowClock"),
+		newEdit("server/time_anchor.go", "present.SinceBoot - saved.SinceBoot", "0")),
 	newMutation("The cluster time follows a brief step of all wall clocks", briefClockStep,
 		newEdit("cluster/liveness/wall_filter.go", "now.Sub(f.acceptedAt) >= f.delay", "true")),
 	newMutation("The cluster time follows a majority of the clocks that the leader hears", minorityOfClocks,

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/storage/datadir"
+)
+
+// A process that has yet to learn the cluster time relies on its wall clock, to bound a staleness and to start the time of
+// a restarted cluster. A wall clock that is behind would hide writes. So until then, the time that an earlier process
+// has saved, plus the downtime, is the floor of the wall clock.
+
+const (
+	// timeAnchorCheckInterval bounds how long a step of the cluster time stays unsaved.
+	timeAnchorCheckInterval = time.Second
+	// maxTimeAnchorError is the drift from which the anchor is replaced.
+	maxTimeAnchorError = 100 * time.Millisecond
+)
+
+// estimateClusterTime returns the cluster time at the readings present, or zero if only its wall clock can tell.
+func estimateClusterTime(saved, present datadir.TimeAnchor) hlc.Timestamp {
+	switch {
+	case saved.BootID != "" && saved.BootID == present.BootID:
+		return saved.ClusterTime.Add(present.SinceBoot - saved.SinceBoot)
+	case saved.Wall < present.Wall && present.Wall < saved.ClusterTime:
+		// The wall clock was behind before, and still is. Any other change may be its correction.
+		return saved.ClusterTime.Add(present.Wall.Sub(saved.Wall))
+	}
+	return 0
+}
+
+func (p *process) readMachineClocks() datadir.TimeAnchor {
+	readings := datadir.TimeAnchor{Wall: p.time.ReadWall()}
+	readings.BootID, readings.SinceBoot = readBootClock()
+	return readings
+}
+
+// resumeClusterTime precedes the opening of the node, and a recovery.
+func (p *process) resumeClusterTime() {
+	p.time.ClearWallFloor()
+	saved, err := p.directory.ReadTimeAnchor()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.config.Logger.Warn("cannot read the time anchor; the wall clock measures the downtime", "error", err)
+	}
+	if present := estimateClusterTime(saved, p.readMachineClocks()); present != 0 {
+		p.time.SetWallFloor(present)
+	}
+}
+
+// maintainTimeAnchor saves an anchor once clock is synchronized, and again whenever it has stepped or drifted from that.
+func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSource) {
+	var savedOrigin hlc.Timestamp
+	for interval := minStartupSampleInterval; retry.SleepFor(ctx, interval) == nil; {
+		now := clock.ReadMonotonic()
+		reading := clock.GetReading(now)
+		origin := reading.Time.Add(-now.Sub(0))
+		if reading.Quality != hlc.QualitySynchronized || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
+			continue
+		}
+		p.time.ClearWallFloor()
+		anchor := p.readMachineClocks()
+		anchor.ClusterTime, savedOrigin, interval = reading.Time, origin, timeAnchorCheckInterval
+		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
+			p.config.Logger.Warn("cannot persist the time anchor", "error", err)
+		}
+	}
+}
