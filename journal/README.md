@@ -10,7 +10,7 @@ A *target* is a goal that the [benchmark profiles](../docs/bench.md#profiles) pr
 
 | Area | Entries |
 |---|---|
-| Protocol | [Closed timestamps](closed-timestamps.md), [the last region's data](last-region.md), [leases and failover](leases.md), [cluster time](cluster-time.md), [strong reads](strong-reads.md), [the store's structure](store.md), [direct replication](direct-replication.md), [flow control](overload.md) |
+| Protocol | [Closed timestamps](closed-timestamps.md), [the last region's data](last-region.md), [leases and failover](leases.md), [cluster time](cluster-time.md), [downtime](downtime.md), [strong reads](strong-reads.md), [the store's structure](store.md), [direct replication](direct-replication.md), [flow control](overload.md) |
 | Cluster | [System group](system-group.md), [placement](placement.md), [growing to three nodes](growth.md), [split records](split-records.md), [old disks](old-disks.md), [recovering from a minority](recovery.md), [forming a cluster and the memory limit](node-startup.md), [transport](transport.md) |
 | Storage | [Raft log](raft-log.md), [syncs](log-syncs.md), [refusals that end](engine-overload.md), [Pebble's cost per write](storage-engine.md), [history by time](history-storage.md), [a full disk and long keys](full-disk.md), [snapshots](snapshot-transfer.md), [read path](read-path.md), [row cache](row-cache.md) |
 | Clients | [Protocol](client-protocol.md), [routing](client-routing.md), [gRPC pipeline](grpc-pipeline.md), [HTTP gets](http-get.md), [limits on clients](client-limits.md), [request IDs and write order](request-ids.md), [security](security.md), [import and export](import-export.md), [duplicate keys](import-duplicates.md), [console](console.md) |

@@ -68,8 +68,33 @@ CPU time of one node per cached point read, at a fixed rate. Both versions ran a
 
 The fast paths gain a few atomic operations and a clock reading per system call, and the data protocol loses a clock reading. A profile attributes about 4% of HTTP's time to admission.
 
+## Stalled clients behind one gateway
+
+The audit's 24 stalled clients delayed other callers by up to 2.7 s. That is near the stall timeout, so the shares of memory were the suspect. But a share refuses, and these requests succeeded late.
+The clients ask for 88 replies of 8 MiB. The gateway fetched all 700 MiB from the leaseholder, and only then found that their callers had no memory. A get of 32 keys counts as small,
+so those replies were in the one queue of the gateway's connection, ahead of everyone's commits.
+
+| Option | Verdict |
+|---|---|
+| Send small replies first at the replica | Not built: the transfer is still wasted, and other callers' large reads wait behind it |
+| A second connection for gets of many keys | Not built: a request does not show the size of its reply, and a stalled client would delay all such gets |
+| The replica reports the size of every reply above 128 KiB; the gateway reserves it and reads again on a separate connection | Built in f9dfa2d, and replaced. It doubled the time of a lone large read |
+| **The same, beyond 4 MiB per ping** | Chosen. The next ping follows the pong, which follows the replies, so the bound holds on a link of any speed |
+
+Three nodes with 256 MiB on an 8-core virtual machine, three runs each. A put through the gateway takes 137 ms without load.
+
+| | Before | Always deferred | Beyond 4 MiB |
+|---|---|---|---|
+| Slowest put or strong get beside 90 stalled gets of 8 MiB, ms | 972 to 1,094 | 229 to 260 | 212 to 285 |
+| The same beside 600 stalled gets of 256 KiB | 249 to 325 | 183 to 277 | 185 to 270 |
+| A lone strong get of 256 KiB | 135 to 137 | 267 to 270 | 135 to 139 |
+
+Five minutes of the audit had 517 late requests and 10 samples of excess memory before. They then still had 3 violations, of the suspected kind: stalled replies and bodies filled the waiting class,
+which left a busy gRPC connection its 32 KiB. Small requests now have a threshold of their own, over an eighth of the pool, which no other connection's large request lowers.
+
 ## What remains
 
+- Stalled clients still hold memory that other clients' large requests could use, until the sweep closes them after 2 s.
 - Inside the store, writes are divided by size and not by client. A flood of small writes gets other clients' writes refused too.
 - A write is copied more often than the four times that the pools assume. On a node with 256 MiB or less, a lone batch of 15 MB therefore has part of its writes refused, as it had before.
 - An HTTP header is charged by its bytes, so one with a million short fields takes several times its charge.

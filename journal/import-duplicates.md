@@ -50,5 +50,17 @@ An empty CSV cell is now refused like an empty key. An explicit `""` in JSON is 
 | `--value-column`, `--key-prefix` or export's `--prefix` twice | The first value was ignored |
 | `--skip-existing` after an attempt with an unknown outcome | The import's own write was counted as an existing key |
 
-Repeated column names and JSON members were already refused; they have more tests now. The last count rests on the version's timestamp,
-so a key that someone else creates during an ambiguous attempt, or in the second before it, is counted as written.
+Repeated column names and JSON members were already refused; they have more tests now.
+
+## Exact counts with `--skip-existing`
+
+The first fix took a version from the time of an ambiguous attempt for the import's own. A key that someone else created in that time counted as written.
+
+| Option | Verdict |
+|---|---|
+| Read the version, and compare its value | Not built: two imports of one file both count the row |
+| The client's nonce | Not built: it ends with the call, so a longer outage brings the ambiguity back |
+| **One random request ID per batch** | Chosen. The record is per key, and holds the attempt's own result. The heuristic and its clock margin are gone |
+
+500,000 rows into one new node on a shared machine, three alternating runs: 3.9, 3.9, 3.9 s before, and 7.2, 6.3, 6.6 s after. Each row also leaves about 50 bytes and its key for a day.
+An import without the flag has no request IDs, as before.

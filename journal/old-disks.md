@@ -55,7 +55,7 @@ they took its higher term for that of their witness, and all three served the ol
 Nothing inside can tell that copy from a single node's restart, so the evidence has to come from outside. There are two sources, and both are used:
 
 - `--join`. A node that knows no other waits for those addresses, and any node of the cluster answers with its node records, even before it runs. The usual wait for witnesses follows.
-- A message from a node ID that a sole voter has never admitted. It is not answered, and the node sets its data aside once it has applied its whole log.
+- A message from a node ID that a sole voter has never admitted. It is not answered, and the node stops once it has applied its whole log.
 
 Without `--join`, the copy still runs alone until a later node reaches it. The price is that a single node whose `--join` names absent machines no longer restarts.
 
@@ -70,3 +70,26 @@ With those copies, batches of 10,000 to 30,000 seeds found more faults:
 | A node was ready while the directory lacked a right half with two voters, which an old disk then stopped | Full redundancy needs a directory without gaps |
 | A voter stayed excluded for good, because the third one, on a copy from before its membership, could not vote | A probe from a voter without state ends the exclusion |
 | A waiting witness kept an append for later, reported a log without it to the restored leader, and then committed it | A kept message is dropped once its sender has restarted |
+
+## A copy that has run alone
+
+Take two histories. In one, a single node stops at time T and restarts. In the other, its directory is copied at T, the cluster grows, the later nodes go down, and the copy is started.
+Without `--join` the process has the same files, the same flags and no message in both. It must serve in the first, so it serves in the second. That is a restore of every node of the cluster as it was at T.
+
+| Option | Why not |
+|---|---|
+| Refuse a second node until the first has `--join` | A first node without it is a released way to grow. And the flag is not in the copy: the restore can omit it again |
+| Compare the directory's inode or birth time with a stored one | A block device snapshot keeps both, and that is the usual restore. A harmless move to another disk changes both |
+| A marker outside the directory | A machine image restores it too, and a container or a new machine has none. A missing marker must then mean either a refused restart or this same case |
+
+So only what follows can be fixed. It was wrong in two ways. The copy set its data aside with a warning, and the peers waited for `decommission`.
+And a copy that was restarted with `--join`, after it had run alone, took the seeds' view. It then knew its peers, and could answer them as a witness with its higher terms.
+
+- The copy stops with its directory in place. It records its address, and refuses to start there or with `--join`, since a supervisor would otherwise restart it after the peers have stopped calling.
+- It tells the nodes that have connected to it. They repeat that to the system members until its ID is written off. That is as safe as any old disk's answer:
+  the current disk is gone, and the copy has nothing to report that the peers lack. If the notice is lost, `/readyz` names the `decommission`.
+- A directory records that it has restarted alone. Such a one does not take a view with nodes that it lacks, and its system log decides whether it has diverged. One that has not restarted alone is a prefix, and catches up as before.
+- Views are ordered by their number of records first. The copy's versions are its own, and a returning peer could have taken its view.
+
+Comparing log positions would not do: both histories can reach the same term and index. The price is that a copy which was taken after a restart of the single node exits even if it is
+restored with `--join`, and needs an empty directory. The peers resume about 4 s after the meeting, once the copy's epoch has ended.
