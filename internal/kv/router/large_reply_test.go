@@ -33,7 +33,7 @@ func TestGatewayFetchesALargeReplyOnlyWithinItsCallersMemory(t *testing.T) {
 		_, err := getKeys(keys, 1<<20)
 		expectError(t, err, router.ErrOverloaded)
 		// These replies exceed a burst, so some of them are deferred too.
-		for keyCount := range len(keys) {
+		for keyCount := range keys {
 			result, err := getKeys(keys[:keyCount+1], 64<<20)
 			expectEqual(t, "error", err, nil)
 			expectEqual(t, "whether the last value is whole", string(result.Items[keyCount].Value) == value, true)

@@ -144,7 +144,7 @@ func TestKeyThatAnotherWriterCreatesDuringARetryCountsAsSkipped(t *testing.T) {
 		writer := newFakeWriter(nil)
 		writer.chooseError = func(write client.Write) error {
 			writer.chooseError = func(client.Write) error { return nil }
-			return cmp.Or(writer.applyWrite(client.Write{Key: write.Key, Value: write.Value}), error(client.ErrOutcomeUnknown))
+			return cmp.Or(writer.applyWrite(client.Write{Key: write.Key, Value: write.Value}), client.ErrOutcomeUnknown)
 		}
 		_, result, err := importText(t, writer, input, input, ImportOptions{SkipExisting: true})
 		if expected := (ImportResult{SkippedCount: 1, LastLine: 2}); err != nil || result != expected {
