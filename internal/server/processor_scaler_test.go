@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestProcessorsFollowTheLoad(t *testing.T) {
@@ -42,11 +44,11 @@ func TestScalerRestoresGOMAXPROCS(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
 	scaler := newProcessorScaler()
 	scaler.recordInterval(intervalLoad{elapsed: shrinkPeriod}, 0)
-	shrunkCount := runtime.GOMAXPROCS(0)
+	// An earlier test's long task may still have a processor.
+	testkit.WaitUntil(t, time.Minute, "GOMAXPROCS is 1", func() bool { return runtime.GOMAXPROCS(0) == 1 })
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	scaler.followLoad(ctx)
-	if restoredCount := runtime.GOMAXPROCS(0); shrunkCount != 1 || restoredCount != 3 {
-		t.Errorf("GOMAXPROCS is %d and then %d, expected 1 and 3", shrunkCount, restoredCount)
+	if scaler.followLoad(ctx); runtime.GOMAXPROCS(0) != 3 {
+		t.Errorf("GOMAXPROCS is %d afterwards, expected 3", runtime.GOMAXPROCS(0))
 	}
 }
