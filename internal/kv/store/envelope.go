@@ -78,6 +78,16 @@ type envelope struct {
 	splits   []replica.EntryID // envelopeRemoved
 }
 
+// estimateSize is usually above the size of the encoding.
+func (e *envelope) estimateSize() int {
+	const headerBytes, entryHeaderBytes = 96, 16
+	sizeBytes := headerBytes
+	for i := range e.message.Entries {
+		sizeBytes += entryHeaderBytes + len(e.message.Entries[i].Data)
+	}
+	return sizeBytes
+}
+
 func (e *envelope) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(buffer, e.kind), e.rangeID)
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.from), e.to), e.applied)

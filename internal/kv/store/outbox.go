@@ -25,7 +25,6 @@ const (
 	// promptDuration is how long acknowledgements to a peer stay urgent after its last urgent request.
 	promptDuration = 200 * time.Millisecond
 
-	minOutboxBytes = 256
 	// maxDeferredBytes bounds the work that one deferred message causes, and maxOutboxBytes that of any message.
 	maxDeferredBytes = 128 << 10
 	maxOutboxBytes   = 1 << 20
@@ -48,7 +47,7 @@ const (
 // the sender's health.startEpoch, and the envelopes of any number of ranges, in order.
 type outbox struct {
 	message []byte
-	// averageBytes is a moving average of the size of the messages, which sizes the next.
+	// averageBytes is a moving average of the size of the messages, and the first capacity of the next.
 	averageBytes int
 	// promptUntil is promptDuration after the peer's last message of urgencyRequest.
 	promptUntil hlc.Instant
@@ -122,13 +121,13 @@ func (ob *outboxSet) queueEnvelope(to meta.NodeID, e *envelope, level urgency) {
 		p.flushOutbox(&ob.deps)
 	}
 	if len(o.message) == 0 {
-		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(o.averageBytes+o.averageBytes/4+minOutboxBytes), byte(urgencyDeferred)), ob.health.startEpoch)
+		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(bufferpool.RoundSize(o.averageBytes)), byte(urgencyDeferred)), ob.health.startEpoch)
 	}
 	if level == urgencyReply && ob.deferral > 0 && ob.now >= o.promptUntil {
 		level = urgencyDeferred
 	}
 	o.message[0] = max(o.message[0], byte(level))
-	o.message = e.appendTo(o.message)
+	o.message = e.appendTo(bufferpool.GrowBuffer(o.message, e.estimateSize()))
 }
 
 // readUrgency consumes the first byte of a peer's message.
