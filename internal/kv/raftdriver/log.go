@@ -7,16 +7,13 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/fifo"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-const (
-	// entryOverheadBytes is the memory of an entry apart from its data.
-	entryOverheadBytes = 64
-	// maxReusedEntries is the capacity up to which a log keeps its array, so that appends allocate nothing.
-	maxReusedEntries = 16
-)
+// entryOverheadBytes is the memory of an entry apart from its data.
+const entryOverheadBytes = 64
 
 // Log is the part of a group's Raft log that is still needed, all in memory: the entries that are not
 // yet applied, and the applied ones that a follower may lack. The copy on disk is read only at start.
@@ -25,7 +22,7 @@ type Log struct {
 	compactedIndex meta.LogIndex
 	compactedTerm  meta.Term
 	// The last stagedCount entries wait for the Ready of a direct mode. Exported methods do not show them.
-	entries     []raftpb.Entry
+	entries     fifo.Queue[raftpb.Entry]
 	stagedCount int
 	// sizeBytes is the memory of entries. totalBytes is the sum for all logs of a node.
 	sizeBytes  int64
@@ -39,19 +36,19 @@ func (l *Log) GetCompactedIndex() meta.LogIndex { return l.compactedIndex }
 
 // GetLastIndex returns the index of the last entry.
 func (l *Log) GetLastIndex() meta.LogIndex {
-	return l.compactedIndex + meta.LogIndex(len(l.entries)-l.stagedCount)
+	return l.compactedIndex + meta.LogIndex(l.entries.GetLength()-l.stagedCount)
 }
 
 // GetEntriesAfter returns the entries above index that the log holds. The slice is valid until the log changes.
 func (l *Log) GetEntriesAfter(index meta.LogIndex) []raftpb.Entry {
-	return l.entries[max(index, l.compactedIndex)-l.compactedIndex : len(l.entries)-l.stagedCount]
+	return l.entries.GetAll()[max(index, l.compactedIndex)-l.compactedIndex : l.entries.GetLength()-l.stagedCount]
 }
 
 // Reset empties the log, to continue after the given entry.
 func (l *Log) Reset(index meta.LogIndex, term meta.Term) {
-	l.adjustSize(l.entries, -1)
+	l.adjustSize(l.entries.GetAll(), -1)
 	*l = Log{compactedIndex: index, compactedTerm: term, totalBytes: l.totalBytes}
-	l.entries = l.inline[:0]
+	l.entries.Reset(l.inline[:])
 }
 
 // Append replaces the log from the first of entries on. It skips entries that have been compacted. No entry may be staged.
@@ -68,11 +65,10 @@ func (l *Log) Append(entries []raftpb.Entry) error {
 		firstIndex = l.compactedIndex + 1
 	}
 	keptCount := int(firstIndex - l.compactedIndex - 1)
-	l.adjustSize(l.entries[keptCount:], -1)
-	clear(l.entries[keptCount:])
+	l.adjustSize(l.entries.GetAll()[keptCount:], -1)
 	l.adjustSize(entries, +1)
-	l.entries = l.entries[:keptCount]
-	l.appendEntries(entries...)
+	l.entries.Truncate(keptCount)
+	l.entries.Append(entries...)
 	return nil
 }
 
@@ -81,42 +77,25 @@ func (l *Log) Compact(index meta.LogIndex) {
 	if index <= l.compactedIndex {
 		return
 	}
-	count := int(index - l.compactedIndex)
-	l.adjustSize(l.entries[:count], -1)
-	l.compactedIndex, l.compactedTerm = index, meta.Term(l.entries[count-1].Term)
-	switch {
-	case count == len(l.entries):
-		clear(l.inline[:])
-		l.entries = l.inline[:0]
-	case cap(l.entries) <= maxReusedEntries:
-		l.entries = slices.Delete(l.entries, 0, count)
-	case len(l.entries)-count <= maxReusedEntries:
-		// Slicing would keep a burst's array alive behind a small capacity.
-		l.entries = append(make([]raftpb.Entry, 0, maxReusedEntries), l.entries[count:]...)
-	default:
-		clear(l.entries[:count])
-		l.entries = l.entries[count:]
-	}
-}
-
-func (l *Log) appendEntries(entries ...raftpb.Entry) {
-	isLeavingInline := cap(l.entries) == len(l.inline) && len(l.entries)+len(entries) > len(l.inline)
-	if l.entries = append(l.entries, entries...); isLeavingInline {
-		clear(l.inline[:])
-	}
+	dropped := l.entries.GetAll()[:index-l.compactedIndex]
+	l.adjustSize(dropped, -1)
+	l.compactedIndex, l.compactedTerm = index, meta.Term(dropped[len(dropped)-1].Term)
+	l.entries.RemoveFirst(len(dropped))
 }
 
 func (l *Log) stageEntry(entry *raftpb.Entry) {
-	l.appendEntries(*entry)
+	l.entries.Append(*entry)
 	l.stagedCount++
-	l.adjustSize(l.entries[len(l.entries)-1:], +1)
+	l.adjustSize(l.entries.GetAll()[l.entries.GetLength()-1:], +1)
 }
 
-func (l *Log) getStagedEntries() []raftpb.Entry { return l.entries[len(l.entries)-l.stagedCount:] }
+func (l *Log) getStagedEntries() []raftpb.Entry {
+	return l.entries.GetAll()[l.entries.GetLength()-l.stagedCount:]
+}
 
 // getLastStagedID identifies the last entry, whether it is staged or not.
 func (l *Log) getLastStagedID() replica.EntryID {
-	index := l.compactedIndex + meta.LogIndex(len(l.entries))
+	index := l.compactedIndex + meta.LogIndex(l.entries.GetLength())
 	term, _ := l.getStagedTerm(index) // The last index always has a term.
 	return replica.EntryID{Index: index, Term: term}
 }
@@ -144,10 +123,10 @@ func (l *Log) getStagedTerm(index meta.LogIndex) (meta.Term, error) {
 		return 0, raft.ErrCompacted
 	case index == l.compactedIndex:
 		return l.compactedTerm, nil
-	case index > l.compactedIndex+meta.LogIndex(len(l.entries)):
+	case index > l.compactedIndex+meta.LogIndex(l.entries.GetLength()):
 		return 0, raft.ErrUnavailable
 	}
-	return meta.Term(l.entries[index-l.compactedIndex-1].Term), nil
+	return meta.Term(l.entries.GetAll()[index-l.compactedIndex-1].Term), nil
 }
 
 // getSlice returns a copy of the entries in [low, high), staged or not, cut to maxBytes but not to less than one entry.
@@ -155,7 +134,7 @@ func (l *Log) getSlice(low, high meta.LogIndex, maxBytes uint64) ([]raftpb.Entry
 	if low <= l.compactedIndex {
 		return nil, raft.ErrCompacted
 	}
-	entries := l.entries[low-l.compactedIndex-1 : high-l.compactedIndex-1]
+	entries := l.entries.GetAll()[low-l.compactedIndex-1 : high-l.compactedIndex-1]
 	var size uint64
 	for i := range entries {
 		if size += uint64(entries[i].Size()); size > maxBytes && i > 0 {

@@ -6,15 +6,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
-// maxPrefetchedEntries is what a range with 50 writes a second has in flight to a distant follower.
-const maxPrefetchedEntries = 7
-
-// PrefetchLastEntries prefetches the end of the log, including the slot of the next entry.
-func (g *Group) PrefetchLastEntries() {
-	if entries := g.Log.entries; cap(entries) > len(g.Log.inline) {
-		prefetch.LoadSlice(entries[max(len(entries)-maxPrefetchedEntries, 0):min(len(entries)+1, cap(entries))])
-	}
-}
+// PrefetchLogEnds prefetches the slots of the log that an append and a compaction touch.
+func (g *Group) PrefetchLogEnds() { g.Log.entries.PrefetchEnds() }
 
 // GetNextEntryData returns the data of the first entry that is not applied, or nil.
 func (g *Group) GetNextEntryData() []byte {

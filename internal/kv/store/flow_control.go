@@ -94,7 +94,7 @@ func (fc *flowControl) isReplicated(e inflightEntry) bool {
 	if leader == nil {
 		return true
 	}
-	if len(leader.proposals) > 0 && leader.proposals[0].index <= e.index {
+	if proposals := leader.proposals.GetAll(); len(proposals) > 0 && proposals[0].index <= e.index {
 		return false
 	}
 	return !fc.admission.IsLimiting(fc.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {

@@ -57,7 +57,9 @@ func TestEntryStaysInTheWindowUntilAMajorityHasAppliedIt(t *testing.T) {
 	leader := fillWindow(s, 1)
 	fillWindow(s, 2)
 	for _, proposals := range [][]proposal{{{index: replica.InitialIndex}}, nil} {
-		leader.proposals, s.now = proposals, s.now.Add(tickInterval)
+		leader.proposals.Reset(nil)
+		leader.proposals.Append(proposals...)
+		s.now = s.now.Add(tickInterval)
 		if s.pipeline.resumeWrites(); s.flow.window.IsFull() != (proposals != nil) {
 			t.Errorf("with %d unanswered proposals, IsFull is %t", len(proposals), s.flow.window.IsFull())
 		}

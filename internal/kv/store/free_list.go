@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"unsafe"
 )
 
@@ -41,16 +40,3 @@ func (l *freeList[T]) takeObject() *T {
 
 // releaseObject must follow the last use of a result of takeObject.
 func (l *freeList[T]) releaseObject(object *T) { l.releaseSlice(unsafe.Slice(object, 1)) }
-
-// removeFirst returns queue without its first count elements. If none remains, it releases queue and returns nil.
-func (l *freeList[T]) removeFirst(queue []T, count int) []T {
-	switch {
-	case count == len(queue):
-		l.releaseSlice(queue)
-		return nil
-	case cap(queue) <= maxFreeCapacity:
-		return slices.Delete(queue, 0, count)
-	}
-	clear(queue[:count])
-	return queue[count:]
-}

@@ -3,6 +3,7 @@ package store
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/fifo"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
@@ -24,7 +25,9 @@ type leadership struct {
 	// followerArray holds followers if they fit, which saves a cache miss.
 	followerArray [2]raftdriver.Follower
 	// proposals are in log order, and the first appliedCount of them are applied.
-	proposals     []proposal
+	proposals fifo.Queue[proposal]
+	// proposalArray holds proposals if they fit.
+	proposalArray [1]proposal
 	appliedCount  int
 	confirmations confirmations
 	// controlIndex is the last lease, split or replica change proposed. One is in flight at a time.
@@ -54,6 +57,7 @@ func (rt *roleTracker) observeRole(r *localReplica) {
 	}
 	if r.leader == nil && isLeader {
 		r.leader = &leadership{term: term}
+		r.leader.proposals.Reset(r.leader.proposalArray[:])
 		r.updateFollowers()
 		for i := range r.leader.followers {
 			r.leader.followers[i].WaitingSince = rt.now

@@ -16,7 +16,7 @@ const (
 	partView
 	// partLeadership is a leader's own state, and its last index.
 	partLeadership
-	// partReplication is the Raft group with the end of its log, and a leader's proposals.
+	// partReplication is the Raft group with the ends of its log and of a leader's proposals.
 	partReplication
 	// partNextEntry is the data of the next entry to apply, and the end of the retry records.
 	partNextEntry
@@ -87,7 +87,7 @@ func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 			prefetch.LoadObject(&v.info)
 		}
 		if parts&partReplication != 0 {
-			r.group.PrefetchLastEntries()
+			r.group.PrefetchLogEnds()
 		}
 		if parts&partRecords != 0 {
 			r.savedRequests.PrefetchChunks()
@@ -99,7 +99,7 @@ func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 	}
 	for _, r := range replicas {
 		if r.leader != nil {
-			prefetch.LoadSlice(r.leader.proposals)
+			r.leader.proposals.PrefetchEnds()
 		}
 		if parts&partNextEntry != 0 {
 			prefetch.LoadSlice(r.group.GetNextEntryData())
@@ -107,8 +107,8 @@ func prefetchForWork(replicas []*localReplica, parts replicaParts) {
 		}
 	}
 	for _, r := range replicas {
-		if parts&partWrites != 0 && r.leader != nil && len(r.leader.proposals) > 0 {
-			prefetch.LoadSlice(r.leader.proposals[0].writes)
+		if parts&partWrites != 0 && r.leader != nil && r.leader.proposals.GetLength() > 0 {
+			prefetch.LoadSlice(r.leader.proposals.GetAll()[0].writes)
 		}
 	}
 }

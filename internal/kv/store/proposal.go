@@ -22,8 +22,7 @@ type proposer struct {
 	// checkSize follows each acknowledgement.
 	checkSize func(*localReplica)
 
-	freeWrites    freeList[pendingWrite]
-	freeProposals freeList[proposal]
+	freeWrites freeList[pendingWrite]
 }
 
 // proposal is an entry that this leader has appended, until a majority has applied it.
@@ -49,7 +48,7 @@ func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, si
 	if command.Kind != replica.CommandWrite {
 		leader.controlIndex = p.index
 	}
-	leader.proposals = pr.freeProposals.appendTo(leader.proposals, p)
+	leader.proposals.Append(p)
 	pr.closing.markChanged(r)
 	pr.scheduler.enqueueReplica(r)
 }
@@ -57,10 +56,10 @@ func (pr *proposer) proposeCommand(r *localReplica, command *replica.Command, si
 // recordOutcome stores the effect of an applied entry in its proposal, if this leader made it.
 func (r *localReplica) recordOutcome(entry *raftpb.Entry, effect *replica.Effect) {
 	leader := r.leader
-	if leader == nil || leader.appliedCount == len(leader.proposals) {
+	if leader == nil || leader.appliedCount == leader.proposals.GetLength() {
 		return
 	}
-	p := &leader.proposals[leader.appliedCount]
+	p := &leader.proposals.GetAll()[leader.appliedCount]
 	if p.index != meta.LogIndex(entry.Index) {
 		return
 	}
@@ -78,9 +77,10 @@ func (pr *proposer) acknowledgeProposals(r *localReplica) {
 		return
 	}
 	majorityApplied := leader.followers.GetMajorityApplied(r.state.Descriptor, r.state.AppliedIndex)
-	for leader.appliedCount > 0 && leader.proposals[0].index <= majorityApplied {
-		p := leader.proposals[0]
-		leader.proposals, leader.appliedCount = pr.freeProposals.removeFirst(leader.proposals, 1), leader.appliedCount-1
+	for leader.appliedCount > 0 && leader.proposals.GetAll()[0].index <= majorityApplied {
+		p := leader.proposals.GetAll()[0]
+		leader.proposals.RemoveFirst(1)
+		leader.appliedCount--
 		for i := range p.writes {
 			pr.answerWrite(r, &p.writes[i], pr.now.Sub(p.writes[0].admittedAt))
 		}
@@ -101,7 +101,7 @@ func (pr *proposer) acknowledgeProposals(r *localReplica) {
 // beyond the writes to the right half, which it has not applied.
 func (pr *proposer) abandonSplitOffWrites(r *localReplica) {
 	isSplitOff := func(pending pendingWrite) bool { return !r.state.Descriptor.Span.ContainsKey(pending.write.Key) }
-	if slices.ContainsFunc(r.leader.proposals, func(p proposal) bool { return slices.ContainsFunc(p.writes, isSplitOff) }) {
+	if slices.ContainsFunc(r.leader.proposals.GetAll(), func(p proposal) bool { return slices.ContainsFunc(p.writes, isSplitOff) }) {
 		pr.abandonProposals(r, "the range split before a majority applied the request")
 	}
 }
@@ -109,12 +109,13 @@ func (pr *proposer) abandonSplitOffWrites(r *localReplica) {
 // abandonProposals answers all proposals with outcome_unknown. Their entries may still commit.
 func (pr *proposer) abandonProposals(r *localReplica, reason string) {
 	leader := r.leader
-	if len(leader.proposals) == 0 {
+	if leader.proposals.GetLength() == 0 {
 		return
 	}
 	requestErr := meta.NewError(meta.CodeOutcomeUnknown, "range %d on node %d: %s", r.getRangeID(), pr.config.NodeID, reason)
-	proposals := leader.proposals
-	leader.proposals, leader.appliedCount = nil, 0
+	proposals := slices.Clone(leader.proposals.GetAll())
+	leader.proposals.Truncate(0)
+	leader.appliedCount = 0
 	for i := range proposals {
 		pr.results.failProposal(&proposals[i], requestErr)
 	}

@@ -70,7 +70,7 @@ func (ls *leaseManager) continueHandover(r *localReplica) {
 		return
 	}
 	ls.scheduler.scheduleWake(r, handover.deadline)
-	if len(r.leader.proposals) > 0 || r.state.Lease.Holder.NodeID != handover.target.NodeID {
+	if r.leader.proposals.GetLength() > 0 || r.state.Lease.Holder.NodeID != handover.target.NodeID {
 		return
 	}
 	if suspectedAt := ls.peers.getSuspicionTime(handover.target.NodeID); ls.now < suspectedAt {

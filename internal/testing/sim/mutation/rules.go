@@ -74,7 +74,7 @@ var ruleMutations = []Mutation{
 
 	// Applied on a majority, and early commit.
 	newMutation("A write is acknowledged before a majority has applied it", randomSeeds,
-		newEdit("kv/store/proposal.go", "leader.proposals[0].index <= majorityApplied", "majorityApplied >= 0")),
+		newEdit("kv/store/proposal.go", "leader.proposals.GetAll()[0].index <= majorityApplied", "majorityApplied >= 0")),
 	newMutation("A leader sends an entry before it has synced it", randomSeeds,
 		newEdit("kv/store/pipeline.go", "if ready.MustSync || pending.snapshot != nil {", "if ready.MustSync && r.leader == nil || pending.snapshot != nil {")),
 	newMutation("A learner commits early", earlyCommitConditions,
