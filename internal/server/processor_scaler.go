@@ -72,16 +72,13 @@ func readLoadSample() loadSample {
 // intervalLoad is the difference of two samples.
 type intervalLoad struct{ elapsed, cpuTime, longTaskTime time.Duration }
 
-// recordInterval leaves out the long tasks, which have processors of their own. It does not know how much
-// of their time they have waited for the disk, so an interval with one never counts towards shrinking.
+// recordInterval does not expand for long tasks, which have processors of their own. It does not know how much
+// of their time they have waited for the disk, so it shrinks only by the whole load.
 func (s *processorScaler) recordInterval(load intervalLoad, timerDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if timerDelay > maxTimerDelay || s.isShrunk && (load.cpuTime-load.longTaskTime).Seconds() > expandCores*load.elapsed.Seconds() {
 		s.startPeriodLocked(false)
-		return
-	}
-	if load.longTaskTime > 0 {
 		return
 	}
 	s.periodDuration += load.elapsed

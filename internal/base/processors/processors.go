@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// minPause is the time for which an idle processor costs more than removing and adding it.
+const minPause = 5 * time.Millisecond
+
 var state struct {
 	sync.Mutex
 	// fullCount is the GOMAXPROCS to return to, or zero unless the process is shrunk.
@@ -32,11 +35,28 @@ func SetShrunk(isShrunk bool) {
 }
 
 // RunLongTask runs a task that may compute or stay in a system call for many milliseconds. On a shared processor, each request would
-// wait 10 to 20 ms for the runtime to take it back. A change of the count stops the world, so short tasks must not use this.
+// wait 10 to 20 ms for the runtime to take it back. A change of the count waits for a running collection and
+// stops the world, so short and urgent tasks must not use this.
 func RunLongTask(task func() error) error {
-	addLongTasks(1)
-	defer addLongTasks(-1)
+	StartLongTask()
+	defer EndLongTask()
 	return task()
+}
+
+// StartLongTask and EndLongTask are RunLongTask for a task that a library runs.
+func StartLongTask() { addLongTasks(1) }
+
+// EndLongTask follows StartLongTask.
+func EndLongTask() { addLongTasks(-1) }
+
+// PauseLongTask calls sleep, which takes about duration, from within a long task. The task's processor would be idle meanwhile,
+// and the runtime would wake its thread for every goroutine that becomes runnable.
+func PauseLongTask(duration time.Duration, sleep func()) {
+	if duration >= minPause {
+		EndLongTask()
+		defer StartLongTask()
+	}
+	sleep()
 }
 
 // GetLongTaskTime returns the sum of the durations of all long tasks, those in progress included.

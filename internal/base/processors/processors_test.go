@@ -45,3 +45,19 @@ func TestLongTaskTimeIncludesTheTasksInProgress(t *testing.T) {
 		t.Errorf("two tasks of %s add %s, and no task adds %s", duration, during, GetLongTaskTime()-after)
 	}
 }
+
+func TestLongTaskReturnsItsProcessorDuringALongPause(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	SetShrunk(true)
+	defer SetShrunk(false)
+	var counts []int
+	recordCount := func() { counts = append(counts, runtime.GOMAXPROCS(0)) }
+	_ = RunLongTask(func() error {
+		PauseLongTask(minPause, recordCount)
+		PauseLongTask(minPause/2, recordCount)
+		return nil
+	})
+	if expected := []int{1, 2}; !slices.Equal(counts, expected) {
+		t.Errorf("GOMAXPROCS in a long and a short pause is %v, expected %v", counts, expected)
+	}
+}

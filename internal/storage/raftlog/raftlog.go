@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
@@ -162,7 +161,7 @@ func (l *Log) writeGroup(work *group) error {
 	counterBefore, segmentEnd := l.writer.counter, l.segmentEnd
 	for index := range work.blocks {
 		if index > 0 || l.writer.file == nil {
-			if err := processors.RunLongTask(func() error { return l.writer.createSegment(segmentEnd) }); err != nil {
+			if err := l.writer.createSegment(segmentEnd); err != nil {
 				return err
 			}
 			segmentEnd++

@@ -1,11 +1,13 @@
 package pebbleengine
 
 import (
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 )
 
@@ -54,7 +56,7 @@ func (p *pacer) sleepFor(duration time.Duration) bool {
 	}
 }
 
-// paceTable returns a file whose writer pauses between chunks, except while isUrgent returns true.
+// paceTable returns a file whose writer, a long task, pauses between chunks, except while isUrgent returns true.
 func (p *pacer) paceTable(file vfs.File, isUrgent func() bool) vfs.File {
 	return &pacedTable{File: file, pacer: p, isUrgent: isUrgent, resumedAt: time.Now()}
 }
@@ -74,7 +76,7 @@ func (t *pacedTable) SyncTo(length int64) (isFullSync bool, err error) {
 		isFullSync, err = t.File.SyncTo(length)
 	}
 	if pause := t.pacer.chargeWork(t.resumedAt); !isUrgent {
-		t.pacer.sleepFor(pause)
+		processors.PauseLongTask(pause, func() { t.pacer.sleepFor(pause) })
 	}
 	t.resumedAt = time.Now()
 	return isFullSync, err
@@ -86,7 +88,7 @@ func (t *pacedTable) Close() error {
 	return t.File.Close()
 }
 
-// pacingFS paces the tables that Pebble's compactions write.
+// pacingFS paces the tables that Pebble's compactions write, and makes Pebble's work on tables a long task.
 type pacingFS struct {
 	vfs.FS
 	engine *Engine
@@ -97,7 +99,26 @@ func (fs pacingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || category != diskspace.CategoryCompaction {
 		return file, err
 	}
-	return fs.engine.pacer.paceTable(file, fs.engine.isCompactionUrgent.Load), nil
+	processors.StartLongTask()
+	return compactionTable{fs.engine.pacer.paceTable(file, fs.engine.isCompactionUrgent.Load), sync.OnceFunc(processors.EndLongTask)}, nil
+}
+
+// Remove takes several milliseconds for a table.
+func (fs pacingFS) Remove(name string) error {
+	if !strings.HasSuffix(name, ".sst") {
+		return fs.FS.Remove(name)
+	}
+	return processors.RunLongTask(func() error { return fs.FS.Remove(name) })
 }
 
 func (fs pacingFS) Unwrap() vfs.FS { return fs.FS }
+
+type compactionTable struct {
+	vfs.File
+	endLongTask func()
+}
+
+func (t compactionTable) Close() error {
+	defer t.endLongTask()
+	return t.File.Close()
+}

@@ -18,6 +18,8 @@ var pacingMutations = []Mutation{
 		newEdit("base/processors/processors.go", "min(1+state.longTaskCount, state.fullCount)", "1")),
 	newMutation("A flush or merge ends the use of one processor", inPackage("server", "TestProcessorsFollowTheLoad"),
 		newEdit("server/processor_scaler.go", "(load.cpuTime-load.longTaskTime).Seconds()", "load.cpuTime.Seconds()")),
+	newMutation("A merge keeps an idle processor during its pauses", inPackage("base/processors", "TestLongTaskReturnsItsProcessorDuringALongPause"),
+		newEdit("base/processors/processors.go", "duration >= minPause", "false")),
 	newMutation("A busy node's store runs on the goroutine that polled the network", inPackage("base/eventloop", "TestLoopBorrowsTheCallerOnlyWithOneProcessor"),
 		newEdit("base/eventloop/loop.go", "runtime.GOMAXPROCS(0) > 1", "runtime.GOMAXPROCS(0) < 0")),
 	newMutation("A client gathers requests although its callers wait for replies", inPackage("kv/router", "TestGatheringDoesNotSlowCallersThatWaitForReplies"),
