@@ -55,7 +55,8 @@ type Timekeeper struct {
 	isRunning            bool
 	// stepAt is the instant of the announced step, or zero.
 	stepAt hlc.Instant
-	// dueStep is the size of a step that waits for a heartbeat to commit it, or zero.
+	// dueStep is the size of a step that waits for a heartbeat to commit it, or zero. It is final,
+	// because a heartbeat that includes it may commit at any time, and only a step that has happened renews the notice.
 	dueStep time.Duration
 	reports map[meta.NodeID]receivedReport
 	// walls is scratch space of Update.
@@ -158,11 +159,15 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	}
 	present := k.clock.GetReading(now).Time
 	target := k.getMajorityWall(present, nodeCount)
-	k.dueStep = 0
 	switch lead := target.Sub(present); {
 	case times.recent.Sub(present) > k.maxOffset:
 		// This node's monotonic clock has stood still, or it was synchronized by a late answer.
 		target, step = times.recent, times.recent.Sub(present)
+		if k.dueStep -= step; k.dueStep <= k.maxOffset {
+			k.dueStep = 0
+		}
+	case k.dueStep != 0:
+		target = present
 	case lead <= k.maxOffset:
 		k.stepAt, target = 0, present.Add(min(max(lead, -elapsed/slewDivisor), elapsed/slewDivisor))
 	case k.stepAt == 0:

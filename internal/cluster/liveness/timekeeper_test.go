@@ -75,6 +75,29 @@ func TestTimekeeperStepsOnlyAfterACommit(t *testing.T) {
 	}
 }
 
+// The wall clock moves on, or returns, while the first heartbeat with the step has yet to commit.
+func TestNoStepFollowsARenewedNotice(t *testing.T) {
+	const step = 10 * time.Second
+	for _, laterStep := range []time.Duration{2 * step, 0} {
+		clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
+		clock.SetTime(floor, 1)
+		clock.Confirm(hlc.Sample{SentAt: 1})
+		keeper, now := newTestTimekeeper(clock, floor), hlc.Instant(1)
+		var expirations []hlc.Timestamp
+		for i, wallOffset := range []time.Duration{step, step, laterStep} {
+			now = hlc.Instant(1).Add(time.Duration(min(i, 1)) * ttl)
+			keeper.RecordReport(1, ClockReport{Wall: floor.Add(now.Sub(1) + wallOffset)}, now)
+			keeper.Update(now, 1)
+			expirations = append(expirations, keeper.GetExpiration(now))
+		}
+		for _, expiration := range expirations[1:] {
+			if notice := keeper.GetReading(now).Notice; keeper.HandleCommit(expiration, now, now) != 0 && notice > 0 {
+				t.Errorf("with the wall clock %v ahead, the time steps within a notice of %v", laterStep, notice)
+			}
+		}
+	}
+}
+
 func TestLeaderDoesNotContinueATimeThatMayHaveMissedAStep(t *testing.T) {
 	for notice, expected := range map[time.Duration]bool{-time.Second: true, -2 * time.Second: false} {
 		clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
