@@ -26,6 +26,7 @@ type failureDetector struct {
 	closing    *closer
 	incoming   *snapshot.Receiver
 	elector    *elector
+	replicator *replicator
 	checks     *witnessChecks
 }
 
@@ -82,6 +83,7 @@ func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
 		return err
 	}
 	p.RecordStatus(b.status, fd.now, fd.config.CloseInterval)
+	fd.replicator.recordStartEpoch(p, b.startEpoch)
 	if b.status.NeedsFullUpdate {
 		p.sender.RequestFull()
 	}

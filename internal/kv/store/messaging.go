@@ -59,10 +59,9 @@ func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	p.outbox.readUrgency(decoder, dp.now)
 	// A delayed message of an earlier process would be missing from the reports that the current one relies on.
-	if startEpoch := wire.ReadInt[meta.Epoch](decoder); startEpoch != 0 && startEpoch < p.startEpoch {
+	startEpoch := wire.ReadInt[meta.Epoch](decoder)
+	if dp.replicator.recordStartEpoch(p, startEpoch); startEpoch != 0 && startEpoch < p.startEpoch {
 		return nil
-	} else if startEpoch != 0 {
-		p.startEpoch = startEpoch
 	}
 	group := &dp.envelopes
 	usedCount := 0

@@ -198,7 +198,8 @@ func (p *parts) connectDrivers(env *environment) {
 	}
 	p.detector = failureDetector{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
-		peers: &p.peers, log: &p.log, closing: &p.closing, incoming: &p.incoming, elector: &p.elector, checks: &p.checks,
+		peers: &p.peers, log: &p.log, closing: &p.closing, incoming: &p.incoming, elector: &p.elector, replicator: &p.replicator,
+		checks: &p.checks,
 	}
 	p.recovery = recovery{
 		environment: env, replicas: &p.replicas, exclusions: &p.exclusions, storage: &p.storage, log: &p.log,

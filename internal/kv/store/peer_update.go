@@ -11,22 +11,24 @@ import (
 // and everything that failure detection needs.
 type peerUpdate struct {
 	status peerhealth.Status
+	// startEpoch is health.startEpoch.
+	startEpoch meta.Epoch
 	// update has epoch zero until the sender has an epoch.
 	update closedts.Update
 }
 
 func (b *peerUpdate) encodeUpdate() []byte {
-	return b.update.AppendTo(b.status.AppendTo(make([]byte, 0, 64+8*len(b.update.Indexes))))
+	return b.update.AppendTo(wire.AppendInt(b.status.AppendTo(make([]byte, 0, 64+8*len(b.update.Indexes))), b.startEpoch))
 }
 
 func decodePeerUpdate(payload []byte) (peerUpdate, error) {
 	decoder := wire.NewDecoder(payload)
-	b := peerUpdate{status: peerhealth.DecodeStatus(decoder), update: closedts.DecodeUpdate(decoder)}
+	b := peerUpdate{status: peerhealth.DecodeStatus(decoder), startEpoch: wire.ReadInt[meta.Epoch](decoder), update: closedts.DecodeUpdate(decoder)}
 	return b, decoder.Finish()
 }
 
 func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
-	b := peerUpdate{update: update, status: peerhealth.Status{
+	b := peerUpdate{update: update, startEpoch: cl.health.startEpoch, status: peerhealth.Status{
 		IsAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.IsExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
 		AcceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
 		IsDiskLow:       cl.health.isDiskLow,

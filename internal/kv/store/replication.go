@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -60,6 +62,25 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 	if needsHeartbeat && rp.now >= r.heldUntil {
 		r.group.SendHeartbeats()
 	}
+}
+
+// recordStartEpoch forgets what a peer's followers have applied once it has restarted, so that they are asked until they answer.
+// On an old disk it may lack a replica, which then has no way of telling its leader.
+func (rp *replicator) recordStartEpoch(p *peer, startEpoch meta.Epoch) {
+	if startEpoch <= p.startEpoch {
+		return
+	}
+	if p.startEpoch != 0 {
+		for _, rangeID := range slices.Sorted(maps.Keys(p.replicas)) {
+			r := p.replicas[rangeID]
+			member, _ := r.state.Descriptor.FindNode(p.id)
+			if follower := r.findFollower(member.ID); follower != nil {
+				follower.Applied = 0
+				rp.scheduler.requestReconcile(r)
+			}
+		}
+	}
+	p.startEpoch = startEpoch
 }
 
 // contactFollower makes the leader send a heartbeat to a replica that has no contact with it.

@@ -50,6 +50,24 @@ func (s *scenario) awaitReports(restored *machine) {
 	})
 }
 
+// The range is idle, and its leader's first heartbeats to the restarted node are lost.
+func TestOldDiskGetsAReplicaThatItsCopyLacks(t *testing.T) {
+	t.Parallel()
+	p := newManualMoveParameters()
+	p.regionLatency = time.Millisecond
+	runScenario(t, p, func(s *scenario) {
+		backup := s.findNonMember().copyDisk()
+		spare := s.startReplicaMove()
+		s.requireEvent(progressTimeout, "the end of the move", func() bool { return !s.otherFollower.hasReplica(0) })
+		s.runFor(time.Second)
+		spare.restoreUndetectably(backup)
+		s.cutOneWay(s.holder, spare, raftChannel, 1500*time.Millisecond)
+		// A new system leader plans after a TTL, and its order would wake the range.
+		s.requireEvent(p.node.System.LivenessTTL, "a snapshot", func() bool { return spare.process != nil && spare.hasReplica(0) })
+		s.requireProgress()
+	})
+}
+
 func TestOldDiskWaitsForTheOnlyWitness(t *testing.T) {
 	t.Parallel()
 	scripts := map[string]func(s *scenario) (restored, witness *machine){
