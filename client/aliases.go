@@ -53,7 +53,7 @@ type Code = router.Code
 //	}
 type Config = router.Config
 
-// Error is a refusal or failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed
+// Error is a rejection or a failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed
 // timestamp for ErrNotClosed, the key's current version for ErrConditionFailed, and the oldest readable
 // timestamp for ErrHistoryCollected.
 type Error = router.Error

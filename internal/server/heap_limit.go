@@ -33,7 +33,7 @@ const (
 
 // heapLimiter keeps the Go runtime's memory within a budget. It is safe for concurrent use.
 //
-// After each collection it sets the runtime's soft limit, and lets requests in progress have a part of the room
+// After each collection it sets the runtime's soft limit, and lets requests in progress have a part of the headroom
 // that is left. When little is left, it also limits the rate of writes, whose records cannot be evicted.
 // Nor can replicas and the directory. A limit below their size would make the collector run without pause,
 // until the node misses its heartbeats, so they may exceed the budget.
@@ -67,7 +67,7 @@ func (l *heapLimiter) stopAdjusting() {
 	l.isStopped = true
 }
 
-// addRequestPool makes the soft limit of pool follow the heap's room. It starts at that of an empty heap.
+// addRequestPool makes the soft limit of pool follow the heap's headroom. It starts at that of an empty heap.
 func (l *heapLimiter) addRequestPool(pool *budget.Pool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -104,22 +104,22 @@ func (l *heapLimiter) setCacheLoan(loan cacheLoan) {
 }
 
 func (l *heapLimiter) limitRequestsLocked(neededBytes int64) {
-	roomBytes := l.budgetBytes - neededBytes
+	capacityBytes := l.budgetBytes - neededBytes
 	// The requests in progress are part of neededBytes, with their copies.
 	for _, pool := range l.requestPools {
-		pool.SetSoftLimit(max(int(roomBytes-l.loan.lentBytes)/requestCopyCount+pool.GetUsedBytes(), minRequestBytes))
+		pool.SetSoftLimit(max(int(capacityBytes-l.loan.lentBytes)/requestCopyCount+pool.GetUsedBytes(), minRequestBytes))
 	}
-	l.isShort.Store(roomBytes < l.getRecordReserveBytes())
-	if roomBytes < 0 && !l.hasWarned {
+	l.isShort.Store(capacityBytes < l.getRecordReserveBytes())
+	if capacityBytes < 0 && !l.hasWarned {
 		l.hasWarned = true
 		l.logger.Warn("the node uses more than --memory; raise it", "needed_heap_bytes", neededBytes, "heap_budget_bytes", l.budgetBytes)
 	}
 }
 
-// getRecordReserveBytes returns the room that the records of the writes admitted while isShort can fill.
+// getRecordReserveBytes returns the headroom that the records of the writes admitted while isShort can fill.
 func (l *heapLimiter) getRecordReserveBytes() int64 { return l.budgetBytes / 8 }
 
-// codesWithoutRecord are the refusals that do not count towards the rate of writes. During a failover, each waiting
+// codesWithoutRecord are the errors that do not count towards the rate of writes. During a failover, each waiting
 // write gets several a second.
 var codesWithoutRecord = []meta.Code{
 	meta.CodeNotLeaseholder, meta.CodeNoLocalReplica, meta.CodeRangeMismatch, meta.CodeUnavailable, meta.CodeOverloaded,
@@ -178,7 +178,7 @@ func (l *heapLimiter) extendCacheLoan() {
 }
 
 // measureNeededBytes returns the lowest soft limit at which the collector takes a bounded share of the CPU time.
-// A collection costs as much as it scans, so the room for garbage follows that, not the live heap.
+// A collection costs as much as it scans, so the headroom for garbage follows that, not the live heap.
 func measureNeededBytes() int64 {
 	liveBytes, scannedBytes := readMetrics("/gc/heap/live:bytes"), readMetrics("/gc/scan/total:bytes")
 	// Stacks, the runtime's own structures and fragmentation count towards the limit too.

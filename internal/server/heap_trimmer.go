@@ -18,7 +18,7 @@ type heapUsage struct {
 	allocatedBytes, residentBytes int64
 }
 
-// heapTrimmer returns an idle node's garbage to the operating system. The runtime would keep room
+// heapTrimmer returns an idle node's garbage to the operating system. The runtime would keep headroom
 // for as much garbage as there is live heap, although an idle node takes minutes to fill it.
 type heapTrimmer struct {
 	readUsage func() heapUsage

@@ -114,12 +114,12 @@ func (f *frontend) serveHTTP(listener net.Listener) {
 }
 
 func (f *frontend) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	refusal := f.newNotRunningError()
+	requestErr := f.newNotRunningError()
 	if running := f.running.Load(); running != nil {
-		refusal = running.monitor.checkReady()
+		requestErr = running.monitor.checkReady()
 	}
-	if refusal != nil {
-		httpapi.WriteError(writer, refusal)
+	if requestErr != nil {
+		httpapi.WriteError(writer, requestErr)
 		return
 	}
 	_, _ = fmt.Fprintln(writer, "ok")

@@ -45,7 +45,7 @@ func planDescriptors(descriptorCount int, memoryBytes int64) descriptorPlan {
 	}
 }
 
-// registerPool makes a pool follow the heap's room, and exports its use.
+// registerPool makes a pool follow the heap's headroom, and exports its use.
 func (p *process) registerPool(registry prometheus.Registerer, protocol string, pool *budget.Pool) {
 	p.limiter.addRequestPool(pool)
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{

@@ -50,7 +50,7 @@ const (
 )
 
 func TestClientLimits(t *testing.T) {
-	// The nodes of a process share one heap, so its room must not set their limits.
+	// The nodes of a process share one heap, so its headroom must not set their limits.
 	t.Setenv("GOMEMLIMIT", "off")
 	runWithAndWithoutTLS(t, "paused clients hold only their share and are disconnected", checkPausedClients)
 	runWithAndWithoutTLS(t, "input beyond a limit is refused", checkOversizedInput)
@@ -160,7 +160,7 @@ func (n limitedNode) pauseClient() *grpc.ClientConn {
 	for heldCount := 0; ; {
 		stream := requireValue(connection.NewStream(n.t.Context(), &grpc.StreamDesc{}, tidemarkv1.KV_Get_FullMethodName))
 		_ = stream.SendMsg(request)
-		// A refusal has only trailers.
+		// An error has only trailers.
 		if header, _ := stream.Header(); header == nil {
 			expectCode(n.t, stream.RecvMsg(&tidemarkv1.GetResponse{}), meta.CodeOverloaded, "share")
 			return connection
@@ -203,7 +203,7 @@ func checkOversizedInput(n limitedNode) {
 	}
 	_, err := kv.Write(t.Context(), newBatch(21, meta.MaxValueBytes))
 	expectCode(t, err, meta.CodeInvalidArgument, "gRPC message")
-	// Decoded, these would exceed the node's memory for requests, which is a different refusal.
+	// Decoded, these would exceed the node's memory for requests, which is a different error.
 	_, err = kv.Write(t.Context(), newBatch(200_000, 0))
 	expectCode(t, err, meta.CodeInvalidArgument, "200000 keys")
 	for _, result := range requireValue(kv.Write(newContext(t), newBatch(15, 1_000_000))).GetResults() {
@@ -224,7 +224,7 @@ func checkOversizedInput(n limitedNode) {
 
 	// Unfinished bodies take the memory, and the requests that follow are refused before they are buffered.
 	// On a slow machine the bodies can reach their stall timeout first, and are then replaced.
-	expectRefusal := func(name string, isRefused func() bool) {
+	expectRequestError := func(name string, isRefused func() bool) {
 		const unfinishedPut = "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nExpect: 100-continue\r\nContent-Length: 6000000\r\n\r\n"
 		testkit.WaitUntil(t, testTimeout, name+" is refused", func() bool {
 			for count := 0; !strings.HasPrefix(n.dialHTTP().sendRequest(unfinishedPut), overloadedResponse); count++ {
@@ -237,9 +237,9 @@ func checkOversizedInput(n limitedNode) {
 	}
 	const chunkedPut = "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nTransfer-Encoding: chunked\r\n\r\n600000\r\n"
 	for name, request := range map[string]string{"a long URL": oversizedGet, "a chunked body": chunkedPut + strings.Repeat(" ", 0x600000) + "\r\n0\r\n\r\n"} {
-		expectRefusal(name, func() bool { return strings.HasPrefix(n.dialHTTP().sendRequest(request), overloadedResponse) })
+		expectRequestError(name, func() bool { return strings.HasPrefix(n.dialHTTP().sendRequest(request), overloadedResponse) })
 	}
-	expectRefusal("a large batch", func() bool {
+	expectRequestError("a large batch", func() bool {
 		_, err := kv.Write(t.Context(), newBatch(15, 1_000_000))
 		return strings.Contains(fmt.Sprint(err), budget.ErrExhausted.Message)
 	})

@@ -39,7 +39,7 @@ func TestOldDiskAndALaggingNodeWaitForTheNodeWithTheWrite(t *testing.T) {
 	lagging.startNode().waitForWitness(currentID)
 	restored.waitForWitness(currentID)
 	if status, reply := restored.callHTTP("/v1/get?key=a&timeout=2s", ""); status == http.StatusOK {
-		t.Errorf("a strong read without the current node returned %s, expected a refusal", reply)
+		t.Errorf("a strong read without the current node returned %s, expected an error", reply)
 	}
 	lagging.waitForHTTP("/v1/get?key=a&max_staleness=10m&route=local", "", "read_timestamp")
 	current.startNode()
@@ -92,7 +92,7 @@ func TestCopyOfASoleNodeWaitsForItsJoinAddresses(t *testing.T) {
 	restored.startNode()
 	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if status, reply := restored.callHTTP("/v1/get?key=a&timeout=1s", ""); status == http.StatusOK {
-			t.Fatalf("a strong read without the other nodes returned %s, expected a refusal", reply)
+			t.Fatalf("a strong read without the other nodes returned %s, expected an error", reply)
 		}
 	}
 	nodes[1].startNode()

@@ -40,9 +40,9 @@ type trafficMeter struct {
 
 // trafficSample holds totals since the node started.
 type trafficSample struct {
-	takenAt                                                       hlc.Instant
-	followerReadCount, leaseholderReadCount, followerRefusalCount float64
-	readLatency, writeLatency                                     *prometheusmodel.Histogram
+	takenAt                                                     hlc.Instant
+	followerReadCount, leaseholderReadCount, followerErrorCount float64
+	readLatency, writeLatency                                   *prometheusmodel.Histogram
 }
 
 func newTrafficMeter(source hlc.Source) *trafficMeter {
@@ -80,7 +80,7 @@ func (m *trafficMeter) takeSample() {
 		m.recent.Store(&tidemarkv1.Traffic{
 			FollowerReadsPerSecond:    (sample.followerReadCount - first.followerReadCount) / seconds,
 			LeaseholderReadsPerSecond: (sample.leaseholderReadCount - first.leaseholderReadCount) / seconds,
-			FollowerRefusalsPerSecond: (sample.followerRefusalCount - first.followerRefusalCount) / seconds,
+			FollowerRefusalsPerSecond: (sample.followerErrorCount - first.followerErrorCount) / seconds,
 			WritesPerSecond:           float64(sample.writeLatency.GetSampleCount()-first.writeLatency.GetSampleCount()) / seconds,
 			ReadLatencyP99:            findP99(first.readLatency, sample.readLatency),
 			WriteLatencyP99:           findP99(first.writeLatency, sample.writeLatency),
@@ -104,7 +104,7 @@ func (s *trafficSample) addReadCount(metric *prometheusmodel.Metric) {
 	case labels["role"] == "follower" && isAnswered:
 		s.followerReadCount += count
 	case labels["role"] == "follower":
-		s.followerRefusalCount += count
+		s.followerErrorCount += count
 	case isAnswered:
 		s.leaseholderReadCount += count
 	}
@@ -142,9 +142,9 @@ func (s *timedStore) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult
 		return s.Store.Read(read, rows)
 	}
 	startedAt := s.meter.time.ReadMonotonic()
-	result, refusal := s.Store.Read(read, rows)
+	result, requestErr := s.Store.Read(read, rows)
 	s.meter.readLatency.Observe(s.meter.time.ReadMonotonic().Sub(startedAt).Seconds())
-	return result, refusal
+	return result, requestErr
 }
 
 // ReadPoints gives each sampled read the time of its whole batch.

@@ -27,7 +27,7 @@ func TestForwardStepStopsBelowTheExpiration(t *testing.T) {
 		t.Fatalf("Close = %d, expected 8999", closed)
 	}
 	if next, ok := clock.Next(0, 9000); ok || clock.GetHighWater() != 8999 {
-		t.Fatalf("Next = %d, %t with high water %d; expected a refusal that leaves 8999", next, ok, clock.GetHighWater())
+		t.Fatalf("Next = %d, %t with high water %d; expected an error that leaves 8999", next, ok, clock.GetHighWater())
 	}
 }
 

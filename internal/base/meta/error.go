@@ -38,13 +38,13 @@ const (
 // The attempt has no effect, and a router reports CodeOutcomeUnknown without a retry.
 const CodeRequestIDExpired Code = "request_id_expired"
 
-// Error is an expected refusal or failure of a request.
+// Error is an expected rejection or failure of a request.
 type Error struct {
 	Code    Code
 	Message string
 	// Timestamp is the closed timestamp for CodeNotClosed, the key's current version for
 	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeWriteExpired.
-	// For CodeTimestampRefused it is nonzero only if the refusal is recorded under the write's Nonce or RequestID.
+	// For CodeTimestampRefused it is nonzero only if the error is recorded under the write's Nonce or RequestID.
 	Timestamp hlc.Timestamp
 	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
 	Ranges []RangeInfo

@@ -91,7 +91,7 @@ func (w *Write) CheckExpiration(timestamp hlc.Timestamp) *Error {
 	if w.Expiration == 0 || timestamp <= w.Expiration && w.Expiration.Sub(timestamp) <= w.GetMaxLifetime()+lifetimeTolerance {
 		return nil
 	}
-	refusal := NewError(CodeWriteExpired, "the write's expiration %d does not fit the leaseholder's clock, %d", w.Expiration, timestamp)
-	refusal.Timestamp = timestamp
-	return refusal
+	requestErr := NewError(CodeWriteExpired, "the write's expiration %d does not fit the leaseholder's clock, %d", w.Expiration, timestamp)
+	requestErr.Timestamp = timestamp
+	return requestErr
 }

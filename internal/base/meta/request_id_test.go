@@ -28,8 +28,8 @@ func TestExpirationBoundsTheTimestampOnBothSides(t *testing.T) {
 	write := Write{Nonce: 1, Expiration: hlc.Timestamp(time.Hour)}
 	earliest := write.Expiration.Add(-MaxNonceLifetime - lifetimeTolerance)
 	for timestamp, isExpected := range map[hlc.Timestamp]bool{earliest - 1: false, earliest: true, write.Expiration: true, write.Expiration + 1: false} {
-		if refusal := write.CheckExpiration(timestamp); (refusal == nil) != isExpected {
-			t.Errorf("timestamp %d gets the refusal %v, expected acceptance: %t", timestamp, refusal, isExpected)
+		if requestErr := write.CheckExpiration(timestamp); (requestErr == nil) != isExpected {
+			t.Errorf("timestamp %d gets the error %v, expected acceptance: %t", timestamp, requestErr, isExpected)
 		}
 	}
 }

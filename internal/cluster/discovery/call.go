@@ -42,8 +42,8 @@ func callAddress[Request, Response any](
 	defer cancel()
 	response, err := method(tidemarkv1.NewClusterClient(connection), ctx, request)
 	if err != nil {
-		refusal := apiconvert.FromStatus(err)
-		return nil, meta.NewError(refusal.Code, "%s: %s", address, refusal.Message)
+		requestErr := apiconvert.FromStatus(err)
+		return nil, meta.NewError(requestErr.Code, "%s: %s", address, requestErr.Message)
 	}
 	return response, nil
 }

@@ -127,7 +127,7 @@ func TestFollowerNamesTheLeaderAndAnswersReads(t *testing.T) {
 	follower.GetSummary(func(result Summary, _ error) { summary = result })
 	c.runFor(time.Millisecond)
 
-	if refusal, _ := errors.AsType[*NotLeaderError](joinErr); refusal == nil || refusal.Leader != c.getLeaderNode().id {
+	if requestErr, _ := errors.AsType[*NotLeaderError](joinErr); requestErr == nil || requestErr.Leader != c.getLeaderNode().id {
 		t.Fatalf("the error is %v, expected one that names node %d", joinErr, c.getLeaderNode().id)
 	}
 	requireEqual(t, "whether a non-member refuses a summary", isNotLeader(summaryErr), true)

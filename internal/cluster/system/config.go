@@ -32,10 +32,10 @@ type Config struct {
 
 	// TickInterval is the period of the leader's Raft heartbeats and of its batches of node heartbeats.
 	TickInterval time.Duration
-	// ElectionTimeout is the shortest silence of the leader after which a voter campaigns, and of a majority after which the leader steps down.
+	// ElectionTimeout is the shortest time without a message of the leader after which a voter campaigns, and of a majority after which the leader steps down.
 	// Each further voter waits ElectionStagger longer, which avoids split votes.
 	ElectionTimeout, ElectionStagger time.Duration
-	// StallTimeout is how long a leader tolerates an unfinished sync, or counts a silent member as working.
+	// StallTimeout is how long a leader tolerates an unfinished sync, or counts an unresponsive member as working.
 	StallTimeout time.Duration
 
 	// PlanInterval is the shortest time between two runs of the placement planner.

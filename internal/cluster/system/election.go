@@ -33,7 +33,7 @@ type election struct {
 	// nextTick and unpausedSince are zero unless this replica is the Raft leader.
 	nextTick hlc.Instant
 	// unpausedSince is the start of the time in which the leader has run without a pause.
-	// Silence before it says nothing about other nodes.
+	// A missing message before it says nothing about other nodes.
 	unpausedSince hlc.Instant
 }
 

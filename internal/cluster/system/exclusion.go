@@ -117,7 +117,7 @@ func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 	return e.nextProbe
 }
 
-// findReadmitter returns the third voter if it is silent while the excluded one is back, or else zero.
+// findReadmitter returns the third voter if it is unresponsive while the excluded one is back, or else zero.
 // The group then has no quorum until that voter returns or is decommissioned.
 func (r *replica) findReadmitter(now hlc.Instant) meta.NodeID {
 	excluded := r.exclusion.current.nodeID

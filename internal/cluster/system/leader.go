@@ -63,7 +63,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 			l.sendReply(l.getSession(node.id).route, &reply{destination: node.id}, r.state.viewVersion)
 		}
 	}
-	// All other nodes get a full TTL to find this leader. The previous leader has been silent since before
+	// All other nodes get a full TTL to find this leader. The previous leader has been unresponsive since before
 	// the election, and counting that time lets writes to its leases resume as soon as after any other failure.
 	// If its disk had stalled, it went on appending the heartbeats of others after its own last one.
 	if previous := r.findLastLeader(); previous != nil && now.Sub(r.logChangedAt) < r.config.LivenessTTL {

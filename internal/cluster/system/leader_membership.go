@@ -98,7 +98,7 @@ func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount in
 	}
 }
 
-// proposeMemberChange ignores a refusal during a leadership transfer: the next tick tries again.
+// proposeMemberChange ignores an error during a leadership transfer: the next tick tries again.
 func (l *leader) proposeMemberChange(change raftpb.ConfChangeI) { l.group.ProposeConfigChange(change) }
 
 // getProgress returns zeros unless the replica is the Raft leader.

@@ -277,8 +277,8 @@ func (r *replica) applyEntry(entry *raftpb.Entry) error {
 		if err := decoder.Err(); err != nil {
 			return err
 		}
-		if refusal := command.applyTo(r.state); r.leader != nil {
-			r.leader.proposals.finishNext(refusal)
+		if requestErr := command.applyTo(r.state); r.leader != nil {
+			r.leader.proposals.finishNext(requestErr)
 		}
 	}
 	return nil

@@ -38,13 +38,13 @@ func TestFindReturnsTheNewestDescriptorInAnyOrderOfUpdates(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		// Long shared prefixes and zero bytes make abbreviations collide.
-		pieces := []string{"\x00", "a", "b", "shipment/00000", "\xff"}
+		parts := []string{"\x00", "a", "b", "shipment/00000", "\xff"}
 		prefix := rapid.SampledFrom([]string{"", "common/"}).Draw(t, "prefix")
 		keys := make([][]byte, rapid.IntRange(0, 400).Draw(t, "key count"))
 		for i := range keys {
 			keys[i] = []byte(prefix)
 			for range 1 + random.IntN(5) {
-				keys[i] = append(keys[i], pieces[random.IntN(len(pieces))]...)
+				keys[i] = append(keys[i], parts[random.IntN(len(parts))]...)
 			}
 		}
 		history := buildHistory(keys[:len(keys)*3/4])

@@ -41,8 +41,8 @@ type Congestion struct {
 	// standingDecayTime grows while there is a standing delay, and shrinks ten times more slowly.
 	// So a short delay spaces writes briefly, and a lasting limit is approached slowly.
 	standingDecayTime time.Duration
-	// totalSilence is how long nothing has arrived on any connection while some ping was overdue.
-	totalSilence time.Duration
+	// totalIdleDuration is how long nothing has arrived on any connection while some ping was overdue.
+	totalIdleDuration time.Duration
 }
 
 // pingHistory holds how much longer than its shortest round trip a node's last pings took.
@@ -97,18 +97,18 @@ func (c *Congestion) getDetour() time.Duration {
 	return AssumedRoundTrip
 }
 
-// RecordSilence counts the time since the previous call if isTotal: nothing has arrived on any connection, although a ping is
+// RecordTimeout counts the time since the previous call if isTotal: nothing has arrived on any connection, although a ping is
 // overdue. It reports whether the client should ping a further node of each region, whose answer would show that it is not cut off.
-func (c *Congestion) RecordSilence(isTotal bool, elapsed time.Duration) (needsWitnesses bool) {
+func (c *Congestion) RecordTimeout(isTotal bool, elapsed time.Duration) (needsWitnesses bool) {
 	if !isTotal {
-		c.totalSilence = 0
+		c.totalIdleDuration = 0
 		return false
 	}
-	previous := c.totalSilence
-	c.totalSilence += elapsed
+	previous := c.totalIdleDuration
+	c.totalIdleDuration += elapsed
 	// A node that works has two intervals to accept a connection and to answer its hello.
-	c.ownDelay.Store(int64(max(c.GetOwnDelay(), min(c.totalSilence-2*controlInterval, maxOwnDelay))))
-	return previous == 0 || previous/controlInterval != c.totalSilence/controlInterval
+	c.ownDelay.Store(int64(max(c.GetOwnDelay(), min(c.totalIdleDuration-2*controlInterval, maxOwnDelay))))
+	return previous == 0 || previous/controlInterval != c.totalIdleDuration/controlInterval
 }
 
 // Region holds the nodes of one region that are up.

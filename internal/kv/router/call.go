@@ -194,11 +194,11 @@ func (c *call) failWithLastError(now hlc.Instant) {
 }
 
 func (c *call) handleReply(frame dataprotocol.Frame) {
-	if refusal := c.measurement.checkClock(c.client); refusal == errClockCorrected {
-		c.operation.failCall(refusal)
+	if requestErr := c.measurement.checkClock(c.client); requestErr == errClockCorrected {
+		c.operation.failCall(requestErr)
 		return
-	} else if refusal != nil && frame.Kind != dataprotocol.KindError {
-		c.handleRefusal(refusal)
+	} else if requestErr != nil && frame.Kind != dataprotocol.KindError {
+		c.handleRefusal(requestErr)
 		return
 	}
 	var err error
@@ -210,9 +210,9 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 			return
 		}
 	} else {
-		var refusal *Error
-		if refusal, err = dataprotocol.DecodeError(frame.Body); err == nil {
-			c.handleRefusal(refusal)
+		var requestErr *Error
+		if requestErr, err = dataprotocol.DecodeError(frame.Body); err == nil {
+			c.handleRefusal(requestErr)
 			return
 		}
 	}
@@ -224,46 +224,46 @@ func (c *call) handleFailure(cause *Error, wasSent bool) {
 	c.handleRefusal(cause)
 }
 
-func (c *call) handleRefusal(refusal *Error) {
-	c.client.ranges.Update(refusal.Ranges...)
-	switch refusal.Code {
+func (c *call) handleRefusal(requestErr *Error) {
+	c.client.ranges.Update(requestErr.Ranges...)
+	switch requestErr.Code {
 	case meta.CodeOutcomeUnknown:
 		c.isAmbiguous = true
 	case meta.CodeWriteExpired:
-		c.target.clock.Store(&clockSample{clock: refusal.Timestamp, takenAt: c.client.time.ReadMonotonic()})
+		c.target.clock.Store(&clockSample{clock: requestErr.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.
-		if c.round.isShedding = c.tryShed(refusal); !c.round.isShedding && !c.isAmbiguous {
-			c.operation.failCall(refusal)
+		if c.round.isShedding = c.tryShed(requestErr); !c.round.isShedding && !c.isAmbiguous {
+			c.operation.failCall(requestErr)
 			return
 		}
 	case meta.CodeTimestampRefused:
 		// A leaseholder that refuses a valid timestamp has yet to learn of a step of the cluster time.
 		if !c.hasValidTimestamp {
-			c.operation.failCall(refusal)
+			c.operation.failCall(requestErr)
 			return
 		}
 	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable, meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
 	default:
-		c.operation.failCall(refusal)
+		c.operation.failCall(requestErr)
 		return
 	}
-	c.recordError(refusal)
+	c.recordError(requestErr)
 	if c.isAmbiguous && !c.isRepeatable {
-		c.operation.failCall(refusal)
+		c.operation.failCall(requestErr)
 		return
 	}
 	c.retryAttempt()
 }
 
 // tryShed reports whether a read that was refused as overloaded may ask a further replica.
-func (c *call) tryShed(refusal *Error) bool {
+func (c *call) tryShed(requestErr *Error) bool {
 	// If the caller has no memory for the reply, no other replica would help.
 	if c.prefersLeaseholder || c.route == RouteLocal || c.isChargedToCaller && c.target.isInProcess {
 		return false
 	}
 	c.target.policy.RecordOverload()
-	return refusal == errQueueFull || c.client.budget.TryHedge(c.client.time.ReadMonotonic())
+	return requestErr == errQueueFull || c.client.budget.TryHedge(c.client.time.ReadMonotonic())
 }
 
 // recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.

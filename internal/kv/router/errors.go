@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// Error is a refusal or failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed
+// Error is a rejection or a failure, with the fields Code, Message and Timestamp. Timestamp is the replica's closed
 // timestamp for ErrNotClosed, the key's current version for ErrConditionFailed, and the oldest readable
 // timestamp for ErrHistoryCollected.
 type Error = meta.Error
@@ -38,11 +38,11 @@ var (
 )
 
 // exportError removes what only the router needs, and turns a nil *Error into a nil error.
-func exportError(refusal *Error) error {
-	if refusal == nil {
+func exportError(requestErr *Error) error {
+	if requestErr == nil {
 		return nil
 	}
-	return &Error{Code: refusal.Code, Message: refusal.Message, Timestamp: refusal.Timestamp}
+	return &Error{Code: requestErr.Code, Message: requestErr.Message, Timestamp: requestErr.Timestamp}
 }
 
 // addContextError makes errors.Is also match the error of a context that has ended.

@@ -39,7 +39,7 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 	}
 }
 
-func TestFirstAttemptOutlastsASilenceOfEveryNode(t *testing.T) {
+func TestFirstAttemptOutlastsAPauseOfEveryNode(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db := enableHedging(dialNode(t, cluster, 3))
 	getKey(t, db, "a", stale)
@@ -56,7 +56,7 @@ func TestFirstAttemptOutlastsASilenceOfEveryNode(t *testing.T) {
 func TestRevokedTokenIsNotReportedAsAnOutage(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	db := dialNode(t, cluster, 3)
-	// The route permits one replica, so no connection to another node can report the refusal.
+	// The route permits one replica, so no connection to another node can report the error.
 	nearestOnly := router.ReadOptions{Staleness: 3 * time.Second, Route: router.RouteNearestOnly}
 	getKey(t, db, "a", nearestOnly)
 	cluster.GetNode(3).RevokeToken()
@@ -136,7 +136,7 @@ func TestCutOffRegionServesWhatItHasClosed(t *testing.T) {
 		expectError(t, err, router.ErrUnavailable)
 		_, err = db.Put(ctx, []byte("a"), nil, router.WriteOptions{})
 		expectError(t, err, router.ErrUnavailable)
-		expectEqual(t, "context error after the refusals", ctx.Err(), nil)
+		expectEqual(t, "context error after the errors", ctx.Err(), nil)
 
 		cluster.GetNode(1).SetPaused(false)
 		putKey(t, db, "a", "healed")
@@ -187,12 +187,12 @@ func TestGatewayWithoutLivenessDoesNotWaitForTheDeadline(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	gateway, ctx := cluster.GetNode(3).GetGateway(), newContext(t)
 	putKey(t, gateway, "a", "1")
-	// One silent replica of three would be retried until the deadline.
+	// One unresponsive replica of three would be retried until the deadline.
 	cluster.GetNode(1).SetPaused(true)
 	cluster.GetNode(3).LoseLiveness()
 	_, err := gateway.Get(ctx, []byte("a"), strong)
 	expectError(t, err, router.ErrUnavailable)
-	expectEqual(t, "context error after the refusal", errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil, false)
+	expectEqual(t, "context error after the error", errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil, false)
 	expectEqual(t, "node of a closed timestamp", getKey(t, gateway, "a", stale).ServedBy.NodeID, 3)
 }
 
@@ -279,7 +279,7 @@ func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
 		return overloadedCount.Load() > 0
 	})
 	if sentCount.Load() > 50_000 {
-		t.Errorf("the first refusal came after %d reads, which is the bound on their count", sentCount.Load())
+		t.Errorf("the first error came after %d reads, which is the bound on their count", sentCount.Load())
 	}
 	cluster.GetNode(3).SetReadDelay(0)
 	testkit.WaitUntil(t, testTimeout, "reads succeed again", func() bool {
@@ -307,13 +307,13 @@ func TestReadsQueueWhileTheirConnectionsOpen(t *testing.T) {
 }
 
 func TestOverloadedReadAsksEachReplicaOnce(t *testing.T) {
-	// A node with this budget has no room for a reply of 1 MiB.
+	// A node with this budget has no capacity for a reply of 1 MiB.
 	cluster := startCluster(t, fakecluster.Config{MaxPendingBytes: 1 << 20})
 	cluster.Load("a", string(make([]byte, meta.MaxValueBytes)))
 	_, err := dialNode(t, cluster, 3).Get(newContext(t), []byte("a"), stale)
 	expectError(t, err, router.ErrOverloaded)
 	for nodeID := range router.NodeID(3) {
-		expectEqual(t, "refusals of a node", cluster.GetNode(nodeID+1).CountReads("overloaded"), 1)
+		expectEqual(t, "errors of a node", cluster.GetNode(nodeID+1).CountReads("overloaded"), 1)
 	}
 }
 

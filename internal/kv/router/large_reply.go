@@ -12,8 +12,8 @@ func (r *readCall) fetchLargeReply(frame dataprotocol.Frame) error {
 	if err != nil {
 		return err
 	}
-	if refusal := r.client.reserveFrom(r.getAccount(), byteCount); refusal != nil {
-		r.failCall(refusal)
+	if requestErr := r.client.reserveFrom(r.getAccount(), byteCount); requestErr != nil {
+		r.failCall(requestErr)
 		return nil
 	}
 	// The same replica is asked again, which counts as neither an attempt nor a retry.

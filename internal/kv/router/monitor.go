@@ -16,7 +16,7 @@ const (
 	maxCheckInterval = routepolicy.MinHedgeDelay
 )
 
-// monitor hedges reads, times out calls and detects silent nodes, without a timer per call.
+// monitor hedges reads, times out calls and detects unresponsive nodes, without a timer per call.
 // Its goroutine runs only while some connection waits for a reply.
 type monitor struct {
 	client *Client
@@ -81,7 +81,7 @@ func (m *monitor) checkConnections(watched []*connection, current *check) []*con
 	client := m.client
 	client.budget.RecordAnswers(current.answerCount, current.now)
 	client.congestion.Update(m.visitRegions, current.now)
-	if client.congestion.RecordSilence(current.hasOverduePing && !current.hasReceived, current.interval) {
+	if client.congestion.RecordTimeout(current.hasOverduePing && !current.hasReceived, current.interval) {
 		m.pingWitnesses()
 	}
 	return watched

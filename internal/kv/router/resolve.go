@@ -48,11 +48,11 @@ func (m *multiRead) resolveByRange(spans []meta.Span) *Error {
 	for len(spans) > 0 {
 		var batchSpans []meta.Span
 		for len(spans) > 0 && len(batchSpans) < maxResolveParts {
-			pieces, restStart, err := m.splitSpan(spans[0], maxResolveParts-len(batchSpans))
+			parts, restStart, err := m.splitSpan(spans[0], maxResolveParts-len(batchSpans))
 			if err != nil {
 				return err
 			}
-			batchSpans = append(batchSpans, pieces...)
+			batchSpans = append(batchSpans, parts...)
 			if spans[0].Start = restStart; restStart == nil {
 				spans = spans[1:]
 			}
@@ -93,7 +93,7 @@ func (m *multiRead) resolveByNode(spans []meta.Span) ([]meta.Span, *Error) {
 	}
 	var skippedSpans []meta.Span
 	for _, resolve := range calls {
-		if len(resolve.result.SkippedIndexes) < len(resolve.pieces) {
+		if len(resolve.result.SkippedIndexes) < len(resolve.parts) {
 			m.mergeTimestamp(resolve.result.Timestamp)
 		}
 		m.isRetried = m.isRetried || resolve.attemptCount > 1
@@ -116,7 +116,7 @@ func (m *multiRead) groupRanges(spans []meta.Span) (calls []*resolveCall, rangeC
 			router.round = round{}
 			target := router.chooseTarget(now)
 			resolve := openCalls[target]
-			if resolve == nil || len(resolve.pieces) == meta.MaxResolveRanges {
+			if resolve == nil || len(resolve.parts) == meta.MaxResolveRanges {
 				resolve = &resolveCall{request: meta.Resolve{Mode: m.plan.mode, Timestamp: m.plan.timestamp, TrustsLease: m.plan.trustsLease}}
 				openCalls[target], calls = resolve, append(calls, resolve)
 			}
@@ -135,23 +135,23 @@ type resolveCall struct {
 	batch   *partBatch
 	request meta.Resolve
 	// pieces[i] stands for request.Ranges[i].
-	pieces []spanPiece
+	parts  []spanPart
 	result meta.ResolveResult
 }
 
-// spanPiece is the intersection of a range and a span of the read.
-type spanPiece struct {
+// spanPart is the intersection of a range and a span of the read.
+type spanPart struct {
 	entry *rangecache.Entry
 	span  *meta.Span
 }
 
 func (r *resolveCall) addRange(entry *rangecache.Entry, span *meta.Span) {
 	r.request.Ranges = append(r.request.Ranges, meta.RangeGeneration{RangeID: entry.RangeID, Generation: entry.Generation})
-	r.pieces = append(r.pieces, spanPiece{entry, span})
+	r.parts = append(r.parts, spanPart{entry, span})
 }
 
 func (r *resolveCall) getSpan(index int) meta.Span {
-	span, bounds := *r.pieces[index].span, r.pieces[index].entry.Span
+	span, bounds := *r.parts[index].span, r.parts[index].entry.Span
 	if bytes.Compare(bounds.Start, span.Start) > 0 {
 		span.Start = bounds.Start
 	}
@@ -172,7 +172,7 @@ func (r *resolveCall) handleSuccess(frame dataprotocol.Frame) (err error) {
 	if frame.Kind != dataprotocol.KindResolved {
 		return wire.ErrMalformed
 	}
-	if r.result, err = dataprotocol.DecodeResolved(frame.Body, len(r.pieces)); err == nil {
+	if r.result, err = dataprotocol.DecodeResolved(frame.Body, len(r.parts)); err == nil {
 		r.batch.finishPart()
 	}
 	return err

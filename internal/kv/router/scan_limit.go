@@ -12,7 +12,7 @@ const (
 	// scanLimitDuration is how long a limit lasts after the last overloaded scan.
 	scanLimitDuration = 2 * time.Second
 	// The limit is a sum of row limits, each counted up to DefaultScanLimit. Its maximum bounds
-	// the scans that start before the first refusal arrives.
+	// the scans that start before the first error arrives.
 	minActiveRows, maxActiveRows = 16 * DefaultScanLimit, 1024 * DefaultScanLimit
 	// Each success raises the limit by this fraction of its rows, so that share of the admitted scans fails while the overload lasts.
 	scanLimitDivisor = 16

@@ -228,8 +228,8 @@ func (w *writeCall) handleSuccess(frame dataprotocol.Frame) error {
 	return nil
 }
 
-// failCall reports an unknown outcome after an ambiguous attempt, because a later refusal says nothing about that attempt.
-// The exceptions are the refusals that are decided at apply, and recorded like a success. An expired
+// failCall reports an unknown outcome after an ambiguous attempt, because a later error says nothing about that attempt.
+// The exceptions are the errors that are decided at apply, and recorded like a success. An expired
 // RequestID is ambiguous by itself, because an earlier call may have used it.
 func (w *writeCall) failCall(cause *Error) {
 	isRecorded := cause.Code == meta.CodeConditionFailed || cause.Code == meta.CodeTimestampRefused && cause.Timestamp != 0

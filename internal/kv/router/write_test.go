@@ -65,10 +65,10 @@ func TestWriteBatchHasAResultForEachWrite(t *testing.T) {
 func loseFirstReply(cluster *fakecluster.Cluster, observe func(*meta.Write)) {
 	cluster.GetNode(1).InterceptWrites(func(write *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
 		observe(write)
-		timestamp, refusal := apply()
+		timestamp, requestErr := apply()
 		cluster.MoveLease("", 2)
 		cluster.GetNode(1).Kill()
-		return timestamp, refusal
+		return timestamp, requestErr
 	})
 }
 
@@ -92,7 +92,7 @@ func TestAmbiguousWriteIsRetriedWithTheSameIdentity(t *testing.T) {
 	expectEqual(t, "IsRetry", [2]bool{first.IsRetry, second.IsRetry}, [2]bool{false, true})
 }
 
-func TestRefusalAfterAnAmbiguousAttemptIsAnUnknownOutcome(t *testing.T) {
+func TestErrorAfterAnAmbiguousAttemptIsAnUnknownOutcome(t *testing.T) {
 	for _, code := range []meta.Code{
 		meta.CodeOverloaded, meta.CodeUnavailable, meta.CodeTimestampRefused, meta.CodeWriteExpired, meta.CodePermissionDenied,
 	} {
@@ -112,7 +112,7 @@ func TestRefusalAfterAnAmbiguousAttemptIsAnUnknownOutcome(t *testing.T) {
 	}
 }
 
-func TestRecordedRefusalAfterAnAmbiguousAttemptIsReturned(t *testing.T) {
+func TestRecordedErrorAfterAnAmbiguousAttemptIsReturned(t *testing.T) {
 	for expected, options := range map[error]router.WriteOptions{
 		router.ErrConditionFailed:  {IfTimestamp: new(router.Timestamp(7))},
 		router.ErrTimestampRefused: {MaxTimestamp: 7},
@@ -171,18 +171,18 @@ func TestWriteExpiresWithItsCaller(t *testing.T) {
 			putKey(t, db, "connect", "")
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			refusals := make(chan error, 1)
+			requestErrs := make(chan error, 1)
 			leaseholder.InterceptWrites(func(_ *meta.Write, apply applyFunc) (router.Timestamp, *meta.Error) {
 				// The attempt reaches the leaseholder's log 15 s after it was sent.
 				cancel()
 				leaseholder.SetClockOffset(15 * time.Second)
-				timestamp, refusal := apply()
-				refusals <- refusal
-				return timestamp, refusal
+				timestamp, requestErr := apply()
+				requestErrs <- requestErr
+				return timestamp, requestErr
 			})
 			_, err := db.Put(ctx, []byte("a"), nil, options)
 			expectEqual(t, "has failed", err != nil, true)
-			expectError(t, <-refusals, &meta.Error{Code: meta.CodeWriteExpired})
+			expectError(t, <-requestErrs, &meta.Error{Code: meta.CodeWriteExpired})
 			expectEqual(t, "versions", cluster.CountVersions("a"), 0)
 		})
 	}

@@ -14,7 +14,7 @@ type Exporter struct {
 	head     []byte
 	versions *mvcc.Exporter
 	requests *requeststore.Cursor
-	// hasReadVersions is true after the empty chunk.
+	// hasReadVersions is true after the empty block.
 	hasReadVersions bool
 }
 
@@ -32,20 +32,20 @@ func NewExporter(machine *replica.Machine, versions *mvcc.Store, requests reques
 	return &Exporter{head: wire.AppendBytes(machine.State.AppendTo(nil), machine.AppendRecords(nil, 0)), versions: exporter, requests: cursor}, nil
 }
 
-// readChunks returns about the next maxBytes of the encoding, and whether they are the last. It blocks.
-func (e *Exporter) readChunks(maxBytes int) (buffer []byte, isLast bool, err error) {
-	var chunk []byte
+// readBlocks returns about the next maxBytes of the encoding, and whether they are the last. It blocks.
+func (e *Exporter) readBlocks(maxBytes int) (buffer []byte, isLast bool, err error) {
+	var block []byte
 	if buffer, e.head = e.head, nil; !e.hasReadVersions {
-		if chunk, e.hasReadVersions, err = e.versions.ReadChunk(maxBytes); len(chunk) > 0 {
-			buffer = wire.AppendBytes(buffer, chunk)
+		if block, e.hasReadVersions, err = e.versions.ReadBlock(maxBytes); len(block) > 0 {
+			buffer = wire.AppendBytes(buffer, block)
 		}
 		if err != nil || !e.hasReadVersions {
 			return buffer, false, err
 		}
 		buffer = wire.AppendBytes(buffer, "")
 	}
-	chunk, isLast, err = e.requests.ReadChunk(maxBytes)
-	return wire.AppendBytes(buffer, chunk), isLast, err
+	block, isLast, err = e.requests.ReadBlock(maxBytes)
+	return wire.AppendBytes(buffer, block), isLast, err
 }
 
 func (e *Exporter) closeViews() error { return errors.Join(e.versions.Close(), e.requests.Close()) }

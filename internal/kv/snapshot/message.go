@@ -24,12 +24,12 @@ type Environment struct {
 
 type messageKind uint8
 
-// A transfer is an offer and, once that is accepted, the pieces of the encoded snapshot.
-// An acceptance covers all messages up to its own, and a refusal ends the transfer.
+// A transfer is an offer and, once that is accepted, the chunks of the encoded snapshot.
+// An acceptance covers all messages up to its own, and an error ends the transfer.
 const (
 	kindOffer messageKind = iota
-	kindPiece
-	kindLastPiece
+	kindChunk
+	kindLastChunk
 	kindAccept
 	kindRefuse
 )
@@ -43,10 +43,10 @@ type Message struct {
 	transferID TransferID
 	// sequence numbers the messages of a transfer from 0. A reply repeats it.
 	sequence int
-	// after is Snapshot.After. The acceptance of the offer sets it, and each piece repeats it.
+	// after is Snapshot.After. The acceptance of the offer sets it, and each chunk repeats it.
 	after hlc.Timestamp
 	offer Offer  // kindOffer
-	piece []byte // kindPiece, kindLastPiece
+	chunk []byte // kindChunk, kindLastChunk
 }
 
 // Offer describes a snapshot.
@@ -63,12 +63,12 @@ type Offer struct {
 func (m *Message) IsReply() bool { return m.kind == kindAccept || m.kind == kindRefuse }
 
 func (m *Message) encodeMessage() []byte {
-	buffer := wire.AppendInt(wire.AppendInt(make([]byte, 0, 48+len(m.piece)), m.kind), m.transferID)
+	buffer := wire.AppendInt(wire.AppendInt(make([]byte, 0, 48+len(m.chunk)), m.kind), m.transferID)
 	if buffer = wire.AppendInt(wire.AppendInt(buffer, m.sequence), m.after); m.kind == kindOffer {
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.From), m.offer.To), m.offer.LeaderTerm)
 		buffer = wire.AppendInt(m.offer.State.AppendTo(buffer), m.offer.Closed)
 	}
-	return wire.AppendBytes(buffer, m.piece)
+	return wire.AppendBytes(buffer, m.chunk)
 }
 
 // DecodeMessage returns a message that aliases payload.
@@ -91,6 +91,6 @@ func DecodeMessage(payload []byte) (*Message, error) {
 	} else if m.kind > kindRefuse {
 		decoder.Fail()
 	}
-	m.piece = decoder.ReadBytes()
+	m.chunk = decoder.ReadBytes()
 	return m, decoder.Finish()
 }

@@ -56,16 +56,16 @@ type incoming struct {
 	id       TransferID
 	offer    Offer
 	deadline hlc.Instant
-	// sequence is that of the last message, and hasLastPiece whether that ends the transfer.
+	// sequence is that of the last message, and hasLastChunk whether that ends the transfer.
 	sequence     int
-	hasLastPiece bool
+	hasLastChunk bool
 	after        hlc.Timestamp
 	// encoded holds what has arrived, and has not been passed to stager.
 	encoded []byte
 	// stager is nil for a small snapshot. It belongs to a background task while isStaging is true.
 	stager    *stager
 	isStaging bool
-	// complete is not nil once the snapshot waits for the destination. Its last piece is answered after that.
+	// complete is not nil once the snapshot waits for the destination. Its last chunk is answered after that.
 	complete *Snapshot
 }
 
@@ -77,24 +77,24 @@ func (r *Receiver) HandleMessage(from meta.NodeID, m *Message) {
 		return
 	}
 	t := r.transfers[index]
-	if m.sequence <= t.sequence || t.hasLastPiece {
+	if m.sequence <= t.sequence || t.hasLastChunk {
 		return
 	}
 	isNext := m.sequence == t.sequence+1
 	if t.sequence = m.sequence; !isNext {
-		// A piece was lost, and none is sent twice.
+		// A chunk was lost, and none is sent twice.
 		r.endTransfer(t, kindRefuse)
 		return
 	}
-	t.encoded, t.after, t.hasLastPiece = append(t.encoded, m.piece...), m.after, m.kind == kindLastPiece
+	t.encoded, t.after, t.hasLastChunk = append(t.encoded, m.chunk...), m.after, m.kind == kindLastChunk
 	t.deadline = r.GetTime().Add(progressTimeout)
 	if t.stager == nil && int64(len(t.encoded)) > r.MemoryBytes/stagingDivisor {
 		t.stager, t.encoded = newStager(r.Versions, t.encoded, t.after)
 	}
 	switch {
 	case t.stager != nil:
-		r.stagePieces(t)
-	case t.hasLastPiece:
+		r.stageChunks(t)
+	case t.hasLastChunk:
 		r.completeTransfer(t, t.encoded)
 	default:
 		r.sendReply(t, kindAccept, t.sequence)
@@ -126,16 +126,16 @@ func (r *Receiver) hasCapacityFor(added *incoming) bool {
 	return len(r.transfers) < maxIncomingCount && sizeBytes <= r.MemoryBytes
 }
 
-// stagePieces answers pieces only once they are written, so the sender's window bounds those in memory.
-func (r *Receiver) stagePieces(t *incoming) {
+// stageChunks answers chunks only once they are written, so the sender's window bounds those in memory.
+func (r *Receiver) stageChunks(t *incoming) {
 	if t.isStaging {
 		return
 	}
-	encoded, sequence, isLast := t.encoded, t.sequence, t.hasLastPiece
+	encoded, sequence, isLast := t.encoded, t.sequence, t.hasLastChunk
 	t.encoded, t.isStaging = nil, true
 	var err error
 	r.RunInBackground("staging a snapshot", func() error {
-		err = t.stager.writePieces(encoded, isLast)
+		err = t.stager.writeChunks(encoded, isLast)
 		return nil
 	}, func() {
 		switch t.isStaging = false; {
@@ -148,7 +148,7 @@ func (r *Receiver) stagePieces(t *incoming) {
 		default:
 			t.deadline = r.GetTime().Add(progressTimeout)
 			if r.sendReply(t, kindAccept, sequence); t.sequence > sequence {
-				r.stagePieces(t)
+				r.stageChunks(t)
 			}
 		}
 	})
@@ -229,7 +229,7 @@ func (r *Receiver) discardStage(t *incoming) {
 
 // AbandonTransfers frees the memory of a failed sender's transfers at once, because its ranges may need this node for their majority.
 func (r *Receiver) AbandonTransfers(sender meta.NodeID) {
-	r.removeTransfers(func(t *incoming) bool { return t.sender == sender && !t.hasLastPiece })
+	r.removeTransfers(func(t *incoming) bool { return t.sender == sender && !t.hasLastChunk })
 }
 
 // ExpireTransfers abandons the transfers that have made no progress. Call it periodically.

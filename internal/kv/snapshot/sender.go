@@ -16,8 +16,8 @@ const (
 	maxLongCount = 4
 	// maxBurst is how much unused rate a sender may catch up on.
 	maxBurst = 100 * time.Millisecond
-	// maxInflightPieces lets one transfer fill the window.
-	maxInflightPieces = 4
+	// maxInflightChunks lets one transfer fill the window.
+	maxInflightChunks = 4
 )
 
 // Request names the snapshot that a local replica owes to another.
@@ -52,8 +52,8 @@ type Sender struct {
 	active []*outgoing
 	// requested holds what is waiting or active.
 	requested map[Request]struct{}
-	// nextPieceAt is when the rate limit allows the next piece.
-	nextPieceAt hlc.Instant
+	// nextChunkAt is when the rate limit allows the next chunk.
+	nextChunkAt hlc.Instant
 }
 
 // link is the way to one node.
@@ -77,7 +77,7 @@ type outgoing struct {
 	// inflight holds the unanswered messages, and acceptedCount counts those before them. The offer is the first.
 	inflight      []sentMessage
 	acceptedCount int
-	// unsent is encoded, and waits to be cut into pieces. After it comes what exporter has not yet read.
+	// unsent is encoded, and waits to be cut into chunks. After it comes what exporter has not yet read.
 	unsent                            []byte
 	exporter                          *Exporter
 	isExported, isReading, isFinished bool
@@ -132,14 +132,14 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 		if index < 0 {
 			return hlc.Never
 		}
-		if s.GetTime() < s.nextPieceAt {
-			return s.nextPieceAt
+		if s.GetTime() < s.nextChunkAt {
+			return s.nextChunkAt
 		}
 		t := s.active[index]
-		if pieceBytes := min(s.MaxPieceBytes, int(t.link.limitBytes/maxInflightPieces)); len(t.unsent) < pieceBytes && !t.isExported {
-			s.readPiece(t, pieceBytes)
+		if chunkBytes := min(s.MaxPieceBytes, int(t.link.limitBytes/maxInflightChunks)); len(t.unsent) < chunkBytes && !t.isExported {
+			s.readChunk(t, chunkBytes)
 		} else {
-			s.sendPiece(t, min(len(t.unsent), pieceBytes))
+			s.sendChunk(t, min(len(t.unsent), chunkBytes))
 			s.active = append(slices.Delete(s.active, index, index+1), t)
 		}
 	}
@@ -199,36 +199,36 @@ func (s *Sender) sendOffer(l *link, request sizedRequest) {
 
 func (s *Sender) sendMessage(t *outgoing, m *Message) {
 	m.transferID, m.sequence, m.after = t.id, t.acceptedCount+len(t.inflight), t.after
-	sent := sentMessage{sizeBytes: int64(len(m.piece)), sentAt: s.GetTime()}
+	sent := sentMessage{sizeBytes: int64(len(m.chunk)), sentAt: s.GetTime()}
 	t.inflight, t.replyDeadline = append(t.inflight, sent), sent.sentAt.Add(progressTimeout)
 	t.link.inflightBytes += sent.sizeBytes
 	s.Send(t.Target.NodeID, m.encodeMessage())
 }
 
-func (s *Sender) readPiece(t *outgoing, pieceBytes int) {
-	var chunks []byte
+func (s *Sender) readChunk(t *outgoing, chunkBytes int) {
+	var blocks []byte
 	var isLast bool
 	t.isReading = true
 	s.RunInBackground("reading a snapshot", func() (err error) {
-		chunks, isLast, err = t.exporter.readChunks(pieceBytes)
+		blocks, isLast, err = t.exporter.readBlocks(chunkBytes)
 		return err
-	}, func() { t.unsent, t.isExported, t.isReading = append(t.unsent, chunks...), isLast, false })
+	}, func() { t.unsent, t.isExported, t.isReading = append(t.unsent, blocks...), isLast, false })
 }
 
-func (s *Sender) sendPiece(t *outgoing, sizeBytes int) {
-	m := Message{kind: kindPiece, piece: t.unsent[:sizeBytes]}
+func (s *Sender) sendChunk(t *outgoing, sizeBytes int) {
+	m := Message{kind: kindChunk, chunk: t.unsent[:sizeBytes]}
 	if t.unsent, t.unsentBytes = t.unsent[sizeBytes:], max(t.unsentBytes-int64(sizeBytes), 0); t.isAllSent() {
-		m.kind, t.unsentBytes = kindLastPiece, 0
+		m.kind, t.unsentBytes = kindLastChunk, 0
 	}
 	s.sendMessage(t, &m)
 	cost := time.Duration(int64(sizeBytes) * int64(time.Second) / s.BytesPerSecond)
-	s.nextPieceAt = max(s.nextPieceAt, s.GetTime().Add(-maxBurst)).Add(cost)
+	s.nextChunkAt = max(s.nextChunkAt, s.GetTime().Add(-maxBurst)).Add(cost)
 }
 
 func (t *outgoing) isAllSent() bool { return t.isExported && len(t.unsent) == 0 }
 
 func (t *outgoing) canContinue() bool {
-	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && len(t.inflight) < maxInflightPieces && t.link.isOpen()
+	return !t.isFinished && !t.isReading && !t.isAllSent() && t.acceptedCount > 0 && len(t.inflight) < maxInflightChunks && t.link.isOpen()
 }
 
 // HandleReply takes a message for which IsReply is true.

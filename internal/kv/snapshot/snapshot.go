@@ -1,6 +1,6 @@
 // Package snapshot moves a replica's state and data from one node to another.
 //
-// A Sender offers a snapshot, and streams it in pieces once the Receiver has accepted. The receiver keeps a small one
+// A Sender offers a snapshot, and streams it in chunks once the Receiver has accepted. The receiver keeps a small one
 // in memory, and writes a large one to a history.Stage as it arrives. A replica that still has a usable state gets
 // only the versions that it lacks, so one that falls behind during a long transfer catches up with a shorter one.
 //
@@ -19,17 +19,17 @@ import (
 )
 
 // Snapshot is a replica's whole state. It is encoded as the replica.State, and then with length prefixes:
-// the machine's records, the chunks of versions, an empty chunk, and the chunks of request records.
+// the machine's records, the blocks of versions, an empty block, and the blocks of request records.
 type Snapshot struct {
 	Encoded []byte
 	State   replica.State
-	// Records and the chunks alias Encoded.
+	// Records and the blocks alias Encoded.
 	Records                      []byte
-	VersionChunks, RequestChunks [][]byte
+	VersionBlocks, RequestBlocks [][]byte
 
 	// After is zero, or the receiving replica's last write. The snapshot then omits the versions up to it.
 	After hlc.Timestamp
-	// IsStaged means that the chunks have gone to a stage, and Encoded ends before them. Stage is nil in a replay.
+	// IsStaged means that the blocks have gone to a stage, and Encoded ends before them. Stage is nil in a replay.
 	IsStaged bool
 	Stage    *history.Stage
 }
@@ -39,28 +39,28 @@ func Decode(encoded []byte) (*Snapshot, error) {
 	decoder := wire.NewDecoder(encoded)
 	s := decodeHead(decoder)
 	for s.Encoded = encoded; decoder.HasMore(); {
-		s.VersionChunks = append(s.VersionChunks, decoder.ReadBytes())
+		s.VersionBlocks = append(s.VersionBlocks, decoder.ReadBytes())
 	}
-	if index := slices.IndexFunc(s.VersionChunks, func(chunk []byte) bool { return len(chunk) == 0 }); index >= 0 {
-		s.VersionChunks, s.RequestChunks = s.VersionChunks[:index], s.VersionChunks[index+1:]
+	if index := slices.IndexFunc(s.VersionBlocks, func(block []byte) bool { return len(block) == 0 }); index >= 0 {
+		s.VersionBlocks, s.RequestBlocks = s.VersionBlocks[:index], s.VersionBlocks[index+1:]
 	}
 	return s, decoder.Err()
 }
 
-// decodeHead reads what precedes the chunks.
+// decodeHead reads what precedes the blocks.
 func decodeHead(decoder *wire.Decoder) *Snapshot {
 	return &Snapshot{State: replica.DecodeState(decoder), Records: decoder.ReadBytes()}
 }
 
 // validateContent makes sure that a snapshot can be installed before it enters the log, where it would be replayed forever.
 func (s *Snapshot) validateContent() error {
-	for _, chunk := range s.VersionChunks {
-		if err := mvcc.ValidateChunk(s.State.Descriptor.Span, chunk); err != nil {
+	for _, block := range s.VersionBlocks {
+		if err := mvcc.ValidateBlock(s.State.Descriptor.Span, block); err != nil {
 			return err
 		}
 	}
-	for _, chunk := range s.RequestChunks {
-		if err := requeststore.VisitChunk(s.State.Descriptor.Span, chunk, func(replica.RequestKey, replica.RequestRecord) {}); err != nil {
+	for _, block := range s.RequestBlocks {
+		if err := requeststore.VisitBlock(s.State.Descriptor.Span, block, func(replica.RequestKey, replica.RequestRecord) {}); err != nil {
 			return err
 		}
 	}

@@ -12,13 +12,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
 
-// stager writes the chunks of a snapshot to a stage.
+// stager writes the blocks of a snapshot to a stage.
 type stager struct {
-	// head is the encoding before the chunks, and partial the start of a chunk whose end has not arrived.
+	// head is the encoding before the blocks, and partial the start of a block whose end has not arrived.
 	head, partial []byte
 	span          meta.Span
 	stage         *history.Stage
-	// requests is nil before the empty chunk.
+	// requests is nil before the empty block.
 	requests *requeststore.TableWriter
 }
 
@@ -29,23 +29,23 @@ func newStager(versions *history.Store, encoded []byte, after hlc.Timestamp) (*s
 	if decoder.Err() != nil {
 		return nil, encoded
 	}
-	chunks := decoder.ReadRest()
-	s := &stager{head: bytes.Clone(encoded[:len(encoded)-len(chunks)]), span: head.State.Descriptor.Span}
+	blocks := decoder.ReadRest()
+	s := &stager{head: bytes.Clone(encoded[:len(encoded)-len(blocks)]), span: head.State.Descriptor.Span}
 	if s.stage = versions.NewStage(); after == 0 {
 		s.stage.ClearSpan(s.span)
 	}
-	return s, chunks
+	return s, blocks
 }
 
-// writePieces blocks.
-func (s *stager) writePieces(encoded []byte, isLast bool) error {
+// writeChunks blocks.
+func (s *stager) writeChunks(encoded []byte, isLast bool) error {
 	for s.partial = append(s.partial, encoded...); len(s.partial) > 0; {
 		decoder := wire.NewDecoder(s.partial)
-		chunk := decoder.ReadBytes()
+		block := decoder.ReadBytes()
 		if decoder.Err() != nil {
 			break
 		}
-		if err := s.writeChunk(chunk); err != nil {
+		if err := s.writeBlock(block); err != nil {
 			return err
 		}
 		s.partial = decoder.ReadRest()
@@ -59,13 +59,13 @@ func (s *stager) writePieces(encoded []byte, isLast bool) error {
 	return s.stage.Finish()
 }
 
-func (s *stager) writeChunk(chunk []byte) error {
+func (s *stager) writeBlock(block []byte) error {
 	switch {
 	case s.requests != nil:
-		return requeststore.VisitChunk(s.span, chunk, s.requests.WriteRecord)
-	case len(chunk) == 0:
+		return requeststore.VisitBlock(s.span, block, s.requests.WriteRecord)
+	case len(block) == 0:
 		s.requests = requeststore.NewTableWriter(s.stage.NewUnversionedWriter(), s.span)
 		return nil
 	}
-	return mvcc.VisitChunk(s.span, chunk, s.stage.AddVersion)
+	return mvcc.VisitBlock(s.span, block, s.stage.AddVersion)
 }

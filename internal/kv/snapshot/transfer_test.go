@@ -198,15 +198,15 @@ func TestSmallSnapshotDoesNotWaitForALargeOne(t *testing.T) {
 func TestBrokenTransferFreesItsMemoryAtOnce(t *testing.T) {
 	for name, breakTransfer := range map[string]func(*Receiver){
 		"failed sender": func(r *Receiver) { r.AbandonTransfers(senderID) },
-		"lost piece": func(r *Receiver) {
+		"lost chunk": func(r *Receiver) {
 			var replies []messageKind
 			r.Send = func(_ meta.NodeID, payload []byte) {
 				reply, err := DecodeMessage(payload)
 				testkit.RequireNoError(t, err)
 				replies = append(replies, reply.kind)
 			}
-			if r.HandleMessage(senderID, &Message{kind: kindPiece, sequence: 2}); !slices.Equal(replies, []messageKind{kindRefuse}) {
-				t.Errorf("piece 2 after the offer gets replies of the kinds %v, expected one refusal", replies)
+			if r.HandleMessage(senderID, &Message{kind: kindChunk, sequence: 2}); !slices.Equal(replies, []messageKind{kindRefuse}) {
+				t.Errorf("chunk 2 after the offer gets replies of the kinds %v, expected one error", replies)
 			}
 		},
 	} {
@@ -220,11 +220,11 @@ func TestBrokenTransferFreesItsMemoryAtOnce(t *testing.T) {
 
 func FuzzMessage(f *testing.F) {
 	offer := Message{kind: kindOffer, transferID: 1 << 33, offer: Offer{From: 1, To: 2, LeaderTerm: 3, State: makeState(3, 0)}}
-	piece := Message{kind: kindLastPiece, transferID: 1 << 33, sequence: 1, after: 7, piece: []byte("piece")}
+	chunk := Message{kind: kindLastChunk, transferID: 1 << 33, sequence: 1, after: 7, chunk: []byte("piece")}
 	testkit.FuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
 		m, err := DecodeMessage(encoded)
 		return m.encodeMessage(), err
-	}, offer.encodeMessage(), piece.encodeMessage())
+	}, offer.encodeMessage(), chunk.encodeMessage())
 }
 
 func FuzzSnapshot(f *testing.F) {
@@ -235,8 +235,8 @@ func FuzzSnapshot(f *testing.F) {
 			return nil, err
 		}
 		recoded := wire.AppendBytes(decoded.State.AppendTo(nil), decoded.Records)
-		for _, chunk := range slices.Concat(decoded.VersionChunks, [][]byte{nil}, decoded.RequestChunks) {
-			recoded = wire.AppendBytes(recoded, chunk)
+		for _, block := range slices.Concat(decoded.VersionBlocks, [][]byte{nil}, decoded.RequestBlocks) {
+			recoded = wire.AppendBytes(recoded, block)
 		}
 		return recoded, decoded.validateContent()
 	}, wire.AppendBytes(wire.AppendBytes(seed.AppendTo(nil), ""), ""))

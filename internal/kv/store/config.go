@@ -15,7 +15,7 @@ type Config struct {
 	RandomSeed uint64
 	// CloseInterval is the period of closed timestamp updates, which double as node heartbeats between peers.
 	CloseInterval time.Duration
-	// PeerTimeout is the silence after which a peer's ranges elect other leaders.
+	// PeerTimeout is the time without a message after which a peer's ranges elect other leaders.
 	PeerTimeout time.Duration
 	// MaxClockOffset is the clock bound.
 	MaxClockOffset time.Duration

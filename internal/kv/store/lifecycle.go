@@ -64,7 +64,7 @@ func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
 	if sn.IsStaged {
 		lf.storage.publishStage(r, sn)
 	} else {
-		lf.storage.importChunks(r, sn)
+		lf.storage.importBlocks(r, sn)
 	}
 	lf.storage.local.DeleteRequests(&r.machine, &r.savedRequests)
 	r.machine = replica.Machine{State: sn.State}

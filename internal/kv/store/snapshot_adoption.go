@@ -8,7 +8,7 @@ import (
 
 // adoption installs a staged snapshot, as part of a checkpoint. Until then its replica takes no input.
 //
-//  1. The checkpoint logs the snapshot without its chunks, and flushes whatever the write buffer holds of the range.
+//  1. The checkpoint logs the snapshot without its blocks, and flushes whatever the write buffer holds of the range.
 //  2. One ingestion stores the staged tables and the snapshot's index. From then on, a replay installs the logged snapshot.
 //  3. The replica's Ready continues, and installs it. Only then does the checkpoint end, so none saves the former state again.
 type adoption struct {

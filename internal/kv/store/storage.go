@@ -100,18 +100,18 @@ func (st *storage) saveWatermark(r *localReplica) {
 	}
 }
 
-func (st *storage) importChunks(r *localReplica, sn *snapshot.Snapshot) {
+func (st *storage) importBlocks(r *localReplica, sn *snapshot.Snapshot) {
 	span := sn.State.Descriptor.Span
 	if sn.After == 0 {
 		st.recordFatalError(st.batch.clearData(r.state.Descriptor.Span))
 	} else {
 		st.requests.ClearSpan(span)
 	}
-	for _, chunk := range sn.VersionChunks {
-		st.recordFatalError(st.batch.Import(span, chunk))
+	for _, block := range sn.VersionBlocks {
+		st.recordFatalError(st.batch.Import(span, block))
 	}
-	for _, chunk := range sn.RequestChunks {
-		st.recordFatalError(requeststore.VisitChunk(span, chunk, st.batch.WriteRequest))
+	for _, block := range sn.RequestBlocks {
+		st.recordFatalError(requeststore.VisitBlock(span, block, st.batch.WriteRequest))
 	}
 }
 

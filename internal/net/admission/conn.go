@@ -59,9 +59,9 @@ func (c *Conn) ClaimSlot() *meta.Error {
 	if c.limiter == nil || c.hasSlot.Load() {
 		return nil
 	}
-	refusal := c.limiter.claimSlot(c)
-	c.hasSlot.Store(refusal == nil)
-	return refusal
+	requestErr := c.limiter.claimSlot(c)
+	c.hasSlot.Store(requestErr == nil)
+	return requestErr
 }
 
 // MarkPeer exempts another node's connection from the limits on the number of connections.

@@ -37,8 +37,8 @@ func addActiveConn(l *Limiter) *Conn {
 func addClient(t *testing.T, l *Limiter) *Conn {
 	t.Helper()
 	conn := addActiveConn(l)
-	if refusal := conn.ClaimSlot(); refusal != nil {
-		t.Fatal(refusal)
+	if requestErr := conn.ClaimSlot(); requestErr != nil {
+		t.Fatal(requestErr)
 	}
 	return conn
 }
@@ -75,13 +75,13 @@ func checkIdleClientsAreDisplaced(t *testing.T) {
 	l := NewLimiter(Config{SlotCount: 4, SpareCount: 8})
 	waiting, resumed, recent, oldest := addClient(t, l), addClient(t, l), addClient(t, l), addClient(t, l)
 	holdMemory(waiting, budget.NewPool(1<<20), 1)
-	expectRefusal := func() {
+	expectRequestError := func() {
 		t.Helper()
-		if refusal := addActiveConn(l).ClaimSlot(); refusal == nil || refusal.Code != meta.CodeOverloaded {
-			t.Fatalf("a client beyond the limit got %v, expected overloaded", refusal)
+		if requestErr := addActiveConn(l).ClaimSlot(); requestErr == nil || requestErr.Code != meta.CodeOverloaded {
+			t.Fatalf("a client beyond the limit got %v, expected overloaded", requestErr)
 		}
 	}
-	expectRefusal()
+	expectRequestError()
 	time.Sleep(time.Millisecond)
 	_, _ = recent.Read(make([]byte, 1))
 	time.Sleep(maxIdleDuration)
@@ -90,7 +90,7 @@ func checkIdleClientsAreDisplaced(t *testing.T) {
 		t.Fatal("the first new client did not displace the longest idle one")
 	}
 	last := addClient(t, l)
-	expectRefusal()
+	expectRequestError()
 	if !isClosed(recent) || isClosed(waiting) || isClosed(resumed) {
 		t.Fatal("the second new client did not displace the only idle one")
 	}
@@ -100,7 +100,7 @@ func checkIdleClientsAreDisplaced(t *testing.T) {
 	time.Sleep(minIdleDuration)
 	addClient(t, l)
 	addClient(t, l)
-	expectRefusal()
+	expectRequestError()
 	if isClosed(resumed) {
 		t.Fatal("a short pause displaced a client that has been active for long")
 	}

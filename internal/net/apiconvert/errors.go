@@ -36,11 +36,11 @@ var statuses = map[meta.Code]statusPair{
 
 // ToUserError returns err as an error with a code that users see. Any other error becomes CodeUnavailable.
 func ToUserError(err error) *meta.Error {
-	refusal := FromStatus(err)
-	if _, isPublic := statuses[refusal.Code]; !isPublic {
-		return &meta.Error{Code: meta.CodeUnavailable, Message: refusal.Error()}
+	requestErr := FromStatus(err)
+	if _, isPublic := statuses[requestErr.Code]; !isPublic {
+		return &meta.Error{Code: meta.CodeUnavailable, Message: requestErr.Error()}
 	}
-	return refusal
+	return requestErr
 }
 
 // GetHTTPStatus returns the HTTP status of a code that users see.
@@ -48,9 +48,9 @@ func GetHTTPStatus(code meta.Code) int { return statuses[code].httpStatus }
 
 // EncodeError converts a non-nil error.
 func EncodeError(err error) *tidemarkv1.Error {
-	refusal := ToUserError(err)
+	requestErr := ToUserError(err)
 	return &tidemarkv1.Error{
-		Code: string(refusal.Code), Message: strings.ToValidUTF8(refusal.Message, "?"), Timestamp: int64(refusal.Timestamp),
+		Code: string(requestErr.Code), Message: strings.ToValidUTF8(requestErr.Message, "?"), Timestamp: int64(requestErr.Timestamp),
 	}
 }
 
@@ -68,8 +68,8 @@ func ToStatus(err error) error {
 // FromStatus returns the meta.Error that a non-nil err wraps, or carries as the detail of a gRPC status.
 // Any other failure, such as a broken connection, becomes CodeUnavailable.
 func FromStatus(err error) *meta.Error {
-	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
-		return refusal
+	if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+		return requestErr
 	}
 	failure := status.Convert(err)
 	for _, detail := range failure.Details() {

@@ -33,7 +33,7 @@ const (
 
 // CheckFunc may refuse a message of a call before the message is received.
 // isWaiting is true if the call is known to wait for a leaseholder.
-type CheckFunc func(method, authorization string, messageBytes int) (isWaiting bool, refusal *meta.Error)
+type CheckFunc func(method, authorization string, messageBytes int) (isWaiting bool, requestErr *meta.Error)
 
 // Call is a call that grpc-go serves. It holds its memory until the last frame of its reply is written,
 // or its stream or connection ends. grpc-go itself would buffer any number of requests and replies.
@@ -189,9 +189,9 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 			break
 		}
 		c.prefixLength, c.missingBytes = 0, int(binary.BigEndian.Uint32(c.prefix[1:]))
-		isWaiting, refusal := check(c.method, c.authorization, c.missingBytes)
-		if refusal != nil {
-			return refusal
+		isWaiting, requestErr := check(c.method, c.authorization, c.missingBytes)
+		if requestErr != nil {
+			return requestErr
 		}
 		if !c.reserveMessage(messagePrefixBytes+c.missingBytes, isWaiting) {
 			return budget.ErrExhausted
@@ -213,8 +213,8 @@ func (c *Call) reserveMessage(sizeBytes int, isWaiting bool) bool {
 
 // forwardCall opens a new stream in grpc-go, unless the call is refused. grpc-go discards the frames of a stream that it has not seen.
 func (c *conn) forwardCall(streamID uint32, fields []hpack.HeaderField, endsStream bool) {
-	if refusal := c.calls.addCall(streamID, fields, c.config.StreamMethod); refusal != nil {
-		c.writeRefusal(streamID, refusal)
+	if requestErr := c.calls.addCall(streamID, fields, c.config.StreamMethod); requestErr != nil {
+		c.writeRequestError(streamID, requestErr)
 		return
 	}
 	c.forwarded.writeHeaders(streamID, append(fields, hpack.HeaderField{Name: streamIDHeader, Value: strconv.Itoa(int(streamID))}), endsStream)
@@ -248,20 +248,20 @@ func (c *conn) inspectData(streamID uint32, data []byte) (isDropped bool) {
 	if call.stream != nil {
 		return !call.stream.admitData(data, c.config.CheckMessage)
 	}
-	if refusal := call.admitData(data, c.config.CheckMessage); refusal != nil && c.calls.endCall(streamID) {
+	if requestErr := call.admitData(data, c.config.CheckMessage); requestErr != nil && c.calls.endCall(streamID) {
 		if call.hasMessage {
 			_ = c.replyFrames.WriteRSTStream(streamID, http2.ErrCodeEnhanceYourCalm) // gRPC reports RESOURCE_EXHAUSTED.
 		} else {
-			c.writeRefusal(streamID, refusal)
+			c.writeRequestError(streamID, requestErr)
 		}
 		_ = c.forwarded.frames.WriteRSTStream(streamID, http2.ErrCodeCancel)
 	}
 	return false
 }
 
-// writeRefusal ends a call whose handler has not run with a trailers-only response, and asks the client to stop sending its request.
-func (c *conn) writeRefusal(streamID uint32, refusal *meta.Error) {
-	failure := status.Convert(apiconvert.ToStatus(refusal))
+// writeRequestError ends a call whose handler has not run with a trailers-only response, and asks the client to stop sending its request.
+func (c *conn) writeRequestError(streamID uint32, requestErr *meta.Error) {
+	failure := status.Convert(apiconvert.ToStatus(requestErr))
 	details, _ := proto.Marshal(failure.Proto()) // ToStatus has made the text valid UTF-8.
 	block := bytes.NewBuffer(bytes.Clone(replyHeaders))
 	encoder := hpack.NewEncoder(block)

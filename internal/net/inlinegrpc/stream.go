@@ -16,9 +16,9 @@ type Stream struct {
 	call *Call
 	// messages are those that have begun to arrive and are not released, oldest first. The table's mutex guards it.
 	messages []*message
-	// refused is closed after the reading goroutine has set refusal.
-	refused chan struct{}
-	refusal *meta.Error
+	// refused is closed after the reading goroutine has set requestErr.
+	refused    chan struct{}
+	requestErr *meta.Error
 }
 
 type message struct {
@@ -39,18 +39,18 @@ func (s *Stream) GetClient() *admission.Conn { return s.call.table.client }
 func (s *Stream) GetRefusedSignal() <-chan struct{} { return s.refused }
 
 // GetRefusal may be called once the channel of GetRefusedSignal is closed.
-func (s *Stream) GetRefusal() *meta.Error { return s.refusal }
+func (s *Stream) GetRefusal() *meta.Error { return s.requestErr }
 
 // admitData returns false from the first refused message on.
 func (s *Stream) admitData(data []byte, check CheckFunc) bool {
-	if s.refusal != nil {
+	if s.requestErr != nil {
 		return false
 	}
-	if s.refusal = s.call.admitData(data, check); s.refusal != nil {
+	if s.requestErr = s.call.admitData(data, check); s.requestErr != nil {
 		s.call.setPending(&s.call.isReceiving, &s.call.table.client.Receiving, false)
 		close(s.refused)
 	}
-	return s.refusal == nil
+	return s.requestErr == nil
 }
 
 // reserveMessage falls back to the connection's unreserved buffer, because a refused message ends the stream.

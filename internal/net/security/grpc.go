@@ -22,14 +22,14 @@ func (g *Guard) NewServerOptions(policy Policy) []grpc.ServerOption {
 	}
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if refusal := g.AuthorizeContext(ctx, policy, info.FullMethod); refusal != nil {
-				return nil, apiconvert.ToStatus(refusal)
+			if requestErr := g.AuthorizeContext(ctx, policy, info.FullMethod); requestErr != nil {
+				return nil, apiconvert.ToStatus(requestErr)
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if refusal := g.AuthorizeContext(stream.Context(), policy, info.FullMethod); refusal != nil {
-				return apiconvert.ToStatus(refusal)
+			if requestErr := g.AuthorizeContext(stream.Context(), policy, info.FullMethod); requestErr != nil {
+				return apiconvert.ToStatus(requestErr)
 			}
 			return handler(server, stream)
 		}),
@@ -44,8 +44,8 @@ func (g *Guard) AuthorizeCall(state *tls.ConnectionState, authorization string, 
 			return newUnlistedError(method)
 		}
 	}
-	_, refusal := g.authorizeCaller(state, parseBearerToken(authorization), required)
-	return refusal
+	_, requestErr := g.authorizeCaller(state, parseBearerToken(authorization), required)
+	return requestErr
 }
 
 // AuthorizeContext enforces the role of method on the caller of a gRPC handler.

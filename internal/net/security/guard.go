@@ -127,15 +127,15 @@ func (g *Guard) GetExpiration() time.Time {
 // AuthorizePeer returns nil if an accepted connection may use the peer protocol. It is for connections
 // that bypass gRPC. state is from a completed handshake, or nil if the connection has no TLS.
 func (g *Guard) AuthorizePeer(state *tls.ConnectionState) *meta.Error {
-	_, refusal := g.authorizeCaller(state, "", RoleNode)
-	return refusal
+	_, requestErr := g.authorizeCaller(state, "", RoleNode)
+	return requestErr
 }
 
 // AuthorizeClient reports whether the caller on a connection of the data protocol may write, and refuses
 // one that may not even read. state is as for AuthorizePeer.
-func (g *Guard) AuthorizeClient(state *tls.ConnectionState, token string) (canWrite bool, refusal *meta.Error) {
-	role, refusal := g.authorizeCaller(state, token, RoleReader)
-	return role >= RoleWriter, refusal
+func (g *Guard) AuthorizeClient(state *tls.ConnectionState, token string) (canWrite bool, requestErr *meta.Error) {
+	role, requestErr := g.authorizeCaller(state, token, RoleReader)
+	return role >= RoleWriter, requestErr
 }
 
 // authorizeCaller returns the caller's role if it is at least required. A token overrides a certificate.

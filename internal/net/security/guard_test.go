@@ -153,15 +153,15 @@ func TestBrokenCertificateDoesNotDelayRevocation(t *testing.T) {
 	var log bytes.Buffer
 	guard, err := NewGuard(Config{CertsDirectory: authority.options.Directory, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	testkit.RequireNoError(t, err)
-	if canWrite, refusal := guard.AuthorizeClient(nil, token); !canWrite || refusal != nil {
-		t.Fatalf("the token was refused: %v", refusal)
+	if canWrite, requestErr := guard.AuthorizeClient(nil, token); !canWrite || requestErr != nil {
+		t.Fatalf("the token was refused: %v", requestErr)
 	}
 	authority.writeFile(t, "node.crt", "half a file")
 	testkit.RequireNoError(t, RevokeToken(authority.options.Directory, "importer"))
 	for range 2 {
 		expireCredentials(guard)
-		if _, refusal := guard.AuthorizeClient(nil, token); refusal == nil || strings.Contains(refusal.Message, token) {
-			t.Fatalf("the revoked token got %v", refusal)
+		if _, requestErr := guard.AuthorizeClient(nil, token); requestErr == nil || strings.Contains(requestErr.Message, token) {
+			t.Fatalf("the revoked token got %v", requestErr)
 		}
 	}
 	_, err = performHandshake(t, guard.NewServerTLSConfig(), authority.loadClient(t, "reader"))

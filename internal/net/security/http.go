@@ -22,7 +22,7 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 			mux.Handle(pattern, g.requireRole(required, next))
 		}
 		mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-			writeRefusal(writer, newUnlistedError(request.Method+" "+request.URL.Path))
+			writeRequestError(writer, newUnlistedError(request.Method+" "+request.URL.Path))
 		})
 		authorized = mux
 	}
@@ -30,8 +30,8 @@ func (g *Guard) WrapHandler(policy Policy, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header["X-Content-Type-Options"], header["X-Frame-Options"] = noSniffing, noFraming
-		if refusal := g.checkOrigin(request); refusal != nil {
-			writeRefusal(writer, refusal)
+		if requestErr := g.checkOrigin(request); requestErr != nil {
+			writeRequestError(writer, requestErr)
 			return
 		}
 		authorized.ServeHTTP(writer, request)
@@ -44,8 +44,8 @@ func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
 		if _, password, isBasic := request.BasicAuth(); isBasic {
 			token = password
 		}
-		if _, refusal := g.authorizeCaller(request.TLS, token, required); refusal != nil {
-			writeRefusal(writer, refusal)
+		if _, requestErr := g.authorizeCaller(request.TLS, token, required); requestErr != nil {
+			writeRequestError(writer, requestErr)
 			return
 		}
 		next.ServeHTTP(writer, request)
@@ -79,9 +79,9 @@ func (g *Guard) isOwnHost(host string) bool {
 	return err == nil || strings.EqualFold(host, "localhost") || strings.EqualFold(host, g.advertisedHost)
 }
 
-func writeRefusal(writer http.ResponseWriter, refusal *meta.Error) {
+func writeRequestError(writer http.ResponseWriter, requestErr *meta.Error) {
 	statusCode := http.StatusForbidden
-	if refusal.Code == meta.CodeUnauthenticated {
+	if requestErr.Code == meta.CodeUnauthenticated {
 		statusCode = http.StatusUnauthorized
 		writer.Header().Set("WWW-Authenticate", `Basic realm="Tidemark: enter a token as the password"`)
 	}
@@ -89,6 +89,6 @@ func writeRefusal(writer http.ResponseWriter, refusal *meta.Error) {
 	writer.WriteHeader(statusCode)
 	// An error means that the caller has disconnected.
 	_ = json.NewEncoder(writer).Encode(map[string]map[string]string{
-		"error": {"code": string(refusal.Code), "message": refusal.Message},
+		"error": {"code": string(requestErr.Code), "message": requestErr.Message},
 	})
 }

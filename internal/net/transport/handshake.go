@@ -13,7 +13,7 @@ import (
 )
 
 // Preamble starts every connection between nodes. A hello frame follows, and the acceptor
-// answers with a frame that is empty, or holds the reason for its refusal.
+// answers with a frame that is empty, or holds the reason for its error.
 const Preamble = "TDMKPEER"
 
 const (
@@ -27,13 +27,13 @@ const (
 
 var errRefused = errors.New("handshake refused")
 
-// generationRefusal is the format of the one refusal on which the dialling node acts.
-const generationRefusal = "the node is in cluster generation %d"
+// generationErrorFormat is the format of the one error on which the dialling node acts.
+const generationErrorFormat = "the node is in cluster generation %d"
 
-// generationError is the refusal of a node of the same cluster, in another generation.
+// generationError is the error of a node of the same cluster, in another generation.
 type generationError struct{ generation meta.ClusterGeneration }
 
-func (e generationError) Error() string { return fmt.Sprintf(generationRefusal, e.generation) }
+func (e generationError) Error() string { return fmt.Sprintf(generationErrorFormat, e.generation) }
 
 // hello introduces the dialling node. Its endpoint lets the acceptor reply to a node that is
 // new or has moved, before the system group has said so.
@@ -98,12 +98,12 @@ func sendHello(conn io.ReadWriter, h hello) error {
 	if _, err := request.WriteTo(conn); err != nil {
 		return err
 	}
-	refusal, err := (&frameReader{reader: conn, limitBytes: maxHandshakeBytes}).readFrame()
+	requestErr, err := (&frameReader{reader: conn, limitBytes: maxHandshakeBytes}).readFrame()
 	var other generationError
-	if _, scanErr := fmt.Sscanf(string(refusal), generationRefusal, &other.generation); scanErr == nil {
+	if _, scanErr := fmt.Sscanf(string(requestErr), generationErrorFormat, &other.generation); scanErr == nil {
 		return fmt.Errorf("%w: %w", errRefused, other)
-	} else if len(refusal) > 0 {
-		return fmt.Errorf("%w: %s", errRefused, refusal)
+	} else if len(requestErr) > 0 {
+		return fmt.Errorf("%w: %s", errRefused, requestErr)
 	}
 	return err
 }

@@ -28,9 +28,9 @@ type peer struct {
 	mutex            sync.Mutex
 	recordedEndpoint endpoint
 	// incoming holds the newest accepted connection of each channel.
-	incoming    [meta.ChannelCount]net.Conn
-	tunnels     map[*tunnel]struct{}
-	lastRefusal string
+	incoming      [meta.ChannelCount]net.Conn
+	tunnels       map[*tunnel]struct{}
+	lastErrorText string
 }
 
 func (p *peer) setRecordedEndpoint(recorded endpoint) {
@@ -62,15 +62,15 @@ func (p *peer) closeConnections() {
 }
 
 // handleRefusal returns to the recorded endpoint, because a copy of the peer's data directory may have
-// announced the dialled one. It logs err unless that repeats the previous refusal.
+// announced the dialled one. It logs err unless that repeats the previous error.
 func (p *peer) handleRefusal(dialled *endpoint, logger *slog.Logger, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.recordedEndpoint.address != "" {
 		p.endpoint.CompareAndSwap(dialled, new(p.recordedEndpoint))
 	}
-	if err.Error() != p.lastRefusal {
-		p.lastRefusal = err.Error()
+	if err.Error() != p.lastErrorText {
+		p.lastErrorText = err.Error()
 		logger.Warn("cannot connect to peer", "peer", p.id, "error", err)
 	}
 }

@@ -163,12 +163,12 @@ func TestHandshakeRefusesOtherRecipient(t *testing.T) {
 		sender, recipient := startNode(t, 1), startNode(t, 2, option)
 		sender.UpdateNode(meta.NodeRecord{ID: 2, Address: recipient.config.Address})
 		if _, err := sender.DialTunnel(t.Context(), 2); !errors.Is(err, errRefused) || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected a refusal with %q", err, expected)
+			t.Errorf("error is %v, expected an error with %q", err, expected)
 		}
 	}
 }
 
-func TestRefusalRestoresRecordedAddress(t *testing.T) {
+func TestErrorRestoresRecordedAddress(t *testing.T) {
 	sender, recipient, other := startNode(t, 1), startNode(t, 2), startNode(t, 3)
 	sender.addPeer(recipient)
 	sender.SuggestAddress(meta.NodeRecord{ID: 2, Address: other.config.Address})
@@ -334,7 +334,7 @@ func TestHandshakeRefusesOtherGeneration(t *testing.T) {
 	survivor.addPeer(lost)
 	for _, pair := range [][2]*testNode{{lost, survivor}, {survivor, lost}} {
 		if _, err := pair[0].DialTunnel(t.Context(), pair[1].config.NodeID); !errors.Is(err, errRefused) {
-			t.Errorf("node %d connects with error %v, expected a refusal", pair[0].config.NodeID, err)
+			t.Errorf("node %d connects with error %v, expected an error", pair[0].config.NodeID, err)
 		}
 	}
 	if actual := newerGeneration.Load(); actual != 3 {

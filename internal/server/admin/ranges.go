@@ -47,17 +47,17 @@ func (s *Service) TransferLease(ctx context.Context, request *tidemarkv1.Transfe
 
 // changeLocalRange runs a command of the store, and returns the range that holds key afterwards.
 func (s *Service) changeLocalRange(ctx context.Context, key []byte, start func(done func(*meta.Error))) (*tidemarkv1.Range, error) {
-	refusal, err := eventloop.Await(ctx, func(done func(*meta.Error, error)) {
-		start(func(refusal *meta.Error) { done(refusal, nil) })
+	requestErr, err := eventloop.Await(ctx, func(done func(*meta.Error, error)) {
+		start(func(requestErr *meta.Error) { done(requestErr, nil) })
 	})
 	switch {
 	case err != nil:
 		return nil, err
-	case refusal != nil && (refusal.Code == meta.CodeOutcomeUnknown || refusal.Code == meta.CodeNoLocalReplica):
+	case requestErr != nil && (requestErr.Code == meta.CodeOutcomeUnknown || requestErr.Code == meta.CodeNoLocalReplica):
 		// Both commands are idempotent, so the caller repeats them, on the next candidate.
-		return nil, meta.NewError(meta.CodeUnavailable, "%s", refusal.Message)
-	case refusal != nil:
-		return nil, refusal
+		return nil, meta.NewError(meta.CodeUnavailable, "%s", requestErr.Message)
+	case requestErr != nil:
+		return nil, requestErr
 	}
 	info, isLocal := s.config.Node.Store.FindRange(key)
 	if !isLocal {

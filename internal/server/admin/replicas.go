@@ -10,8 +10,8 @@ import (
 // ListReplicas implements tidemarkv1.DirectoryServer.
 func (s *Service) ListReplicas(_ context.Context, request *tidemarkv1.ListReplicasRequest) (*tidemarkv1.ListReplicasResponse, error) {
 	span := meta.Span{Start: request.GetStart(), End: request.GetEnd()}
-	if refusal := span.Validate(); refusal != nil {
-		return nil, refusal
+	if requestErr := span.Validate(); requestErr != nil {
+		return nil, requestErr
 	}
 	response, keyBytes := &tidemarkv1.ListReplicasResponse{}, 0
 	for _, replica := range s.config.Node.Store.ListReplicas(span, defaultPageRanges) {

@@ -57,10 +57,10 @@ func RegisterRelay(api *http.ServeMux, config RelayConfig) {
 }
 
 func (r *relay) serveEndpoint(writer http.ResponseWriter, request *http.Request, endpoint string) {
-	target, refusal := r.findTarget(request)
+	target, requestErr := r.findTarget(request)
 	switch {
-	case refusal != nil:
-		httpapi.WriteError(writer, refusal)
+	case requestErr != nil:
+		httpapi.WriteError(writer, requestErr)
 	case target.ID == r.config.NodeID:
 		local := request.Clone(request.Context())
 		local.URL.Path, local.URL.RawPath = "/v1/"+endpoint, ""

@@ -22,9 +22,9 @@ type deferredRequest struct {
 	conn   *connection
 	callID dataprotocol.CallID
 	memory budget.Reservation
-	// timestamp and refusal are the store's answer.
-	timestamp hlc.Timestamp
-	refusal   *meta.Error
+	// timestamp and requestErr are the store's answer.
+	timestamp  hlc.Timestamp
+	requestErr *meta.Error
 }
 
 func (r *deferredRequest) releaseMemory() { r.memory.Close() }
@@ -33,7 +33,7 @@ func (r *deferredRequest) releaseMemory() { r.memory.Close() }
 type deferredRead struct {
 	deferredRequest
 	request dataprotocol.ReadRequest
-	// isClosed is true once timestamp and refusal are set. outcome is that of appendReply.
+	// isClosed is true once timestamp and requestErr are set. outcome is that of appendReply.
 	isClosed bool
 	outcome  readOutcome
 }
@@ -51,7 +51,7 @@ func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
 		size += largeReadOverheadBytes
 	}
 	if hasGoroutine && c.getLargeQueue(outcome).isCongested() {
-		c.inline.appendRefusal(frame.CallID, &c.request, errLargeReadsCongested)
+		c.inline.appendError(frame.CallID, &c.request, errLargeReadsCongested)
 		return
 	}
 	read := &deferredRead{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewReservation()}}
@@ -59,7 +59,7 @@ func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
 		read.memory = c.memory.NewWaitingReservation()
 	}
 	if !read.memory.Reserve(size) {
-		c.inline.appendRefusal(frame.CallID, &c.request, budget.ErrExhausted)
+		c.inline.appendError(frame.CallID, &c.request, budget.ErrExhausted)
 		return
 	}
 	if read.request = c.request.Clone(); outcome != outcomeNotCached || hasGoroutine {
@@ -88,8 +88,8 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 	}
 }
 
-func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
-	r.timestamp, r.refusal, r.isClosed = timestamp, refusal, true
+func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, requestErr *meta.Error) {
+	r.timestamp, r.requestErr, r.isClosed = timestamp, requestErr, true
 	if r.request.IsLarge() {
 		r.continueRead(outcomeLarge)
 	} else {
@@ -100,7 +100,7 @@ func (r *deferredRead) completeRequest(timestamp hlc.Timestamp, refusal *meta.Er
 func (r *deferredRead) tryAnswer(replies *responder) readOutcome {
 	replies.burst = &r.conn.burst
 	if r.isClosed {
-		return replies.finishRead(r.callID, &r.request, r.timestamp, r.refusal)
+		return replies.finishRead(r.callID, &r.request, r.timestamp, r.requestErr)
 	}
 	return replies.tryRead(r.callID, &r.request)
 }

@@ -121,8 +121,8 @@ func (c *testClient) expectFrame(kind dataprotocol.Kind) dataprotocol.Frame {
 
 func (c *testClient) expectError(code meta.Code) {
 	c.tb.Helper()
-	if refusal, err := dataprotocol.DecodeError(c.expectFrame(dataprotocol.KindError).Body); err != nil || refusal.Code != code {
-		c.tb.Fatalf("refusal is %v with decoding error %v, expected %s", refusal, err, code)
+	if requestErr, err := dataprotocol.DecodeError(c.expectFrame(dataprotocol.KindError).Body); err != nil || requestErr.Code != code {
+		c.tb.Fatalf("error is %v with decoding error %v, expected %s", requestErr, err, code)
 	}
 }
 

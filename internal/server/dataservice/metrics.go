@@ -34,12 +34,12 @@ func newReadMetrics(registerer prometheus.Registerer) *readMetrics {
 	}
 }
 
-func (m *readMetrics) countRefusal(refusal *meta.Error, nodeID meta.NodeID) {
+func (m *readMetrics) countError(requestErr *meta.Error, nodeID meta.NodeID) {
 	role := roleFollower
-	if len(refusal.Ranges) == 0 || refusal.Code == meta.CodeNoLocalReplica {
+	if len(requestErr.Ranges) == 0 || requestErr.Code == meta.CodeNoLocalReplica {
 		role = roleNone
-	} else if refusal.Ranges[0].Leaseholder == nodeID {
+	} else if requestErr.Ranges[0].Leaseholder == nodeID {
 		role = roleLeaseholder
 	}
-	m.reads.WithLabelValues(role, string(refusal.Code)).Inc()
+	m.reads.WithLabelValues(role, string(requestErr.Code)).Inc()
 }

@@ -93,7 +93,7 @@ func (c *connection) serveMisses() {
 func (c *connection) flushMisses() {
 	if len(c.newMisses) > 0 && !c.queueMisses(c.newMisses...) {
 		for _, read := range c.newMisses {
-			c.inline.appendRefusal(read.callID, &read.request, errMissesCongested)
+			c.inline.appendError(read.callID, &read.request, errMissesCongested)
 			read.memory.Close()
 		}
 	}

@@ -30,14 +30,14 @@ func (c *connection) startResolve(frame dataprotocol.Frame) {
 	}
 }
 
-func (r *deferredResolve) completeRequest(result meta.ResolveResult, refusal *meta.Error) {
-	r.result, r.refusal = result, refusal
+func (r *deferredResolve) completeRequest(result meta.ResolveResult, requestErr *meta.Error) {
+	r.result, r.requestErr = result, requestErr
 	r.conn.queueCompletion(r)
 }
 
 func (r *deferredResolve) appendReply(replies *responder) {
-	if r.refusal != nil {
-		replies.buffer = dataprotocol.AppendError(replies.buffer, r.callID, r.refusal)
+	if r.requestErr != nil {
+		replies.buffer = dataprotocol.AppendError(replies.buffer, r.callID, r.requestErr)
 	} else {
 		replies.buffer = dataprotocol.AppendResolved(replies.buffer, r.callID, r.result)
 	}

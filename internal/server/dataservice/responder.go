@@ -114,51 +114,51 @@ func (r *responder) tryRead(callID dataprotocol.CallID, request *dataprotocol.Re
 	if request.Mode == meta.ReadStrong {
 		return outcomeNotClosed
 	}
-	refusal := r.appendRows(callID, request, false)
-	if refusal == nil {
+	requestErr := r.appendRows(callID, request, false)
+	if requestErr == nil {
 		return outcomeAnswered
 	}
 	// A follower refuses without involving the store's thread, which a lagging node would otherwise flood.
-	mayHoldLease := len(refusal.Ranges) == 0 || refusal.Ranges[0].Leaseholder == r.service.config.NodeID
-	if refusal.Code == meta.CodeNotClosed && request.CanClose && mayHoldLease {
+	mayHoldLease := len(requestErr.Ranges) == 0 || requestErr.Ranges[0].Leaseholder == r.service.config.NodeID
+	if requestErr.Code == meta.CodeNotClosed && request.CanClose && mayHoldLease {
 		return outcomeNotClosed
 	}
-	return r.settleRefusal(callID, request, refusal)
+	return r.settleError(callID, request, requestErr)
 }
 
-// settleRefusal appends refusal, unless that is nil or only asks for the disk.
-func (r *responder) settleRefusal(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, refusal *meta.Error) readOutcome {
-	if refusal == meta.ErrNotCached {
+// settleError appends requestErr, unless that is nil or only asks for the disk.
+func (r *responder) settleError(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, requestErr *meta.Error) readOutcome {
+	if requestErr == meta.ErrNotCached {
 		return outcomeNotCached
 	}
-	if refusal != nil {
-		r.appendRefusal(callID, request, refusal)
+	if requestErr != nil {
+		r.appendError(callID, request, requestErr)
 	}
 	return outcomeAnswered
 }
 
-// finishRead is tryRead for a request for which Store.CloseTimestamp has returned timestamp or refusal.
-func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, timestamp hlc.Timestamp, refusal *meta.Error) readOutcome {
+// finishRead is tryRead for a request for which Store.CloseTimestamp has returned timestamp or requestErr.
+func (r *responder) finishRead(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, timestamp hlc.Timestamp, requestErr *meta.Error) readOutcome {
 	switch {
-	case refusal == nil:
+	case requestErr == nil:
 		request.Mode, request.Timestamp = meta.ReadExact, timestamp
-		refusal = r.appendRows(callID, request, true)
-	case refusal.Code == meta.CodeNotLeaseholder && request.Mode != meta.ReadStrong:
+		requestErr = r.appendRows(callID, request, true)
+	case requestErr.Code == meta.CodeNotLeaseholder && request.Mode != meta.ReadStrong:
 		// The replica may have caught up meanwhile. If not, it says how far it has closed.
-		refusal = r.appendRows(callID, request, false)
-	case refusal.Code == meta.CodeNotLeaseholder:
-		refusal = r.addClosedTimestamp(refusal, request)
+		requestErr = r.appendRows(callID, request, false)
+	case requestErr.Code == meta.CodeNotLeaseholder:
+		requestErr = r.addClosedTimestamp(requestErr, request)
 	}
-	return r.settleRefusal(callID, request, refusal)
+	return r.settleError(callID, request, requestErr)
 }
 
 // addClosedTimestamp lets a client that may not leave this replica report what it could read instead.
-func (r *responder) addClosedTimestamp(refusal *meta.Error, request *dataprotocol.ReadRequest) *meta.Error {
+func (r *responder) addClosedTimestamp(requestErr *meta.Error, request *dataprotocol.ReadRequest) *meta.Error {
 	result, err := r.store.Read(&meta.Read{RangeID: request.RangeID, Mode: meta.ReadBounded}, r)
 	if err != nil {
-		return refusal
+		return requestErr
 	}
-	extended := *refusal
+	extended := *requestErr
 	extended.Timestamp = result.Timestamp
 	return &extended
 }
@@ -171,16 +171,16 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 		r.maxRowBytes = r.burst.getMaxRowBytes(request)
 	}
 	r.buffer = dataprotocol.BeginRows(r.buffer, callID)
-	result, refusal := r.store.Read(&request.Read, r)
+	result, requestErr := r.store.Read(&request.Read, r)
 	result.IsLeaseholder = result.IsLeaseholder || isClosedOnDemand
 	switch {
-	case refusal != nil:
+	case requestErr != nil:
 	case r.rowBytes > meta.MaxResponseBytes:
-		refusal = meta.NewResponseSizeError()
+		requestErr = meta.NewResponseSizeError()
 	case r.rowError != nil:
-		refusal = r.rowError
+		requestErr = r.rowError
 	case request.NeedsLeaseholder && !result.IsLeaseholder:
-		refusal = meta.NewError(meta.CodeNotLeaseholder, "node %d does not hold the lease of range %d", r.service.config.NodeID, request.RangeID)
+		requestErr = meta.NewError(meta.CodeNotLeaseholder, "node %d does not hold the lease of range %d", r.service.config.NodeID, request.RangeID)
 	case r.rowBytes > r.maxRowBytes:
 		r.buffer = dataprotocol.AppendReplySize(r.buffer[:r.replyStart], callID, r.rowBytes)
 		return nil
@@ -193,7 +193,7 @@ func (r *responder) appendRows(callID dataprotocol.CallID, request *dataprotocol
 		return nil
 	}
 	r.buffer = r.buffer[:r.replyStart]
-	return refusal
+	return requestErr
 }
 
 func (r *responder) findNewerRange(request *dataprotocol.ReadRequest) []meta.RangeInfo {
@@ -215,8 +215,8 @@ func (r *responder) countSuccess(isLeaseholder bool) {
 	}
 }
 
-func (r *responder) appendRefusal(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, refusal *meta.Error) {
-	refusal = r.service.addCurrentRange(refusal, request.GetFirstKey())
-	r.service.metrics.countRefusal(refusal, r.service.config.NodeID)
-	r.buffer = dataprotocol.AppendError(r.buffer, callID, refusal)
+func (r *responder) appendError(callID dataprotocol.CallID, request *dataprotocol.ReadRequest, requestErr *meta.Error) {
+	requestErr = r.service.addCurrentRange(requestErr, request.GetFirstKey())
+	r.service.metrics.countError(requestErr, r.service.config.NodeID)
+	r.buffer = dataprotocol.AppendError(r.buffer, callID, requestErr)
 }

@@ -41,9 +41,9 @@ func (c *connection) startWrite(frame dataprotocol.Frame) {
 	}
 	write := takeDeferredWrite()
 	write.deferredRequest = deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}
-	if refusal := write.decodeRequest(frame.Body); refusal != nil {
+	if requestErr := write.decodeRequest(frame.Body); requestErr != nil {
 		write.releaseMemory()
-		c.sendRefusal(frame.CallID, refusal)
+		c.sendRefusal(frame.CallID, requestErr)
 		return
 	}
 	write.startedAt = c.service.config.Time.ReadMonotonic()
@@ -65,14 +65,14 @@ func (w *deferredWrite) decodeRequest(body []byte) *meta.Error {
 	return w.request.Validate()
 }
 
-func (w *deferredWrite) completeRequest(timestamp hlc.Timestamp, refusal *meta.Error) {
-	w.timestamp, w.refusal = timestamp, refusal
+func (w *deferredWrite) completeRequest(timestamp hlc.Timestamp, requestErr *meta.Error) {
+	w.timestamp, w.requestErr = timestamp, requestErr
 	w.conn.queueCompletion(w)
 }
 
 func (w *deferredWrite) appendReply(replies *responder) {
-	if w.refusal != nil {
-		replies.buffer = dataprotocol.AppendError(replies.buffer, w.callID, replies.service.addCurrentRange(w.refusal, w.request.Key))
+	if w.requestErr != nil {
+		replies.buffer = dataprotocol.AppendError(replies.buffer, w.callID, replies.service.addCurrentRange(w.requestErr, w.request.Key))
 	} else {
 		replies.buffer = dataprotocol.AppendTimestampReply(replies.buffer, dataprotocol.KindCommitted, w.callID, w.timestamp)
 		if latency := replies.service.config.WriteLatency; latency != nil {

@@ -97,7 +97,7 @@ type outcome[Response any] struct {
 	err      error
 }
 
-// runRound starts the next candidate when an attempt fails or has been silent for hedgeDelay.
+// runRound starts the next candidate when an attempt fails or has been unresponsive for hedgeDelay.
 func (c Call[Response]) runRound(ctx context.Context, candidates []meta.NodeID) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()

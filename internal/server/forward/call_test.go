@@ -37,7 +37,7 @@ func newLocalCall(t *testing.T, runLocally func() error) Call[tidemarkv1.DrainRe
 	}
 }
 
-func TestRetriesPastSilentAndUnavailableCandidates(t *testing.T) {
+func TestRetriesPastUnresponsiveAndUnavailableCandidates(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var attemptCount atomic.Int32
 		_, err := newLocalCall(t, func() error {

@@ -125,9 +125,9 @@ func reserveResponse(w http.ResponseWriter, byteCount int) bool {
 func serveData(serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if admitted, isAdmitted := w.(*admittedWriter); isAdmitted {
-			if refusal := admitted.conn.client.ClaimSlot(); refusal != nil {
+			if requestErr := admitted.conn.client.ClaimSlot(); requestErr != nil {
 				w.Header().Set("Connection", "close")
-				WriteError(w, refusal)
+				WriteError(w, requestErr)
 				return
 			}
 		}

@@ -118,8 +118,8 @@ func TestScanCursorPinsTheTimestamp(t *testing.T) {
 func TestNotClosedNamesTheClosedTimestamp(t *testing.T) {
 	api := startAPI(t)
 	api.cluster.GetNode(3).SetLag(time.Minute)
-	refusal := api.callEndpoint("/v1/get?key=a&staleness=0s&route=local", "", http.StatusConflict).Error
-	api.callEndpoint("/v1/get?key=a&route=local&timestamp="+refusal.ClosedTimestamp, "", http.StatusOK)
+	requestErr := api.callEndpoint("/v1/get?key=a&staleness=0s&route=local", "", http.StatusConflict).Error
+	api.callEndpoint("/v1/get?key=a&route=local&timestamp="+requestErr.ClosedTimestamp, "", http.StatusOK)
 }
 
 func TestLargestRequestsAreAccepted(t *testing.T) {
@@ -170,9 +170,9 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"/v1/put", strings.Repeat(" ", maxBodyBytes+1), "exceeds"},
 		{"/v1/delete", `{"key": "a", "value": "v"}`, "delete has a value"},
 	} {
-		if refusal := api.callEndpoint(test.target, test.body, http.StatusBadRequest).Error; refusal.Code != meta.CodeInvalidArgument ||
-			!strings.Contains(refusal.Message, test.expected) {
-			t.Errorf("%.60s %.60s returned %+v, expected a mention of %s", test.target, test.body, refusal, test.expected)
+		if requestErr := api.callEndpoint(test.target, test.body, http.StatusBadRequest).Error; requestErr.Code != meta.CodeInvalidArgument ||
+			!strings.Contains(requestErr.Message, test.expected) {
+			t.Errorf("%.60s %.60s returned %+v, expected a mention of %s", test.target, test.body, requestErr, test.expected)
 		}
 	}
 	if count := api.cluster.CountVersions("a"); count != 0 {

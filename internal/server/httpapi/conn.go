@@ -20,7 +20,7 @@ const headerFieldBytes = 192
 var endOfHeader = []byte("\r\n\r\n")
 
 // drainTimeout is how long the rest of a refused request is discarded. Closing a socket with unread input
-// resets the connection, and the client then loses the refusal.
+// resets the connection, and the client then loses the error.
 const drainTimeout = time.Second
 
 // clientConn is an HTTP/1 connection above TLS. It charges a request's header as it arrives, because net/http
@@ -32,8 +32,8 @@ type clientConn struct {
 	memory budget.Reservation
 
 	isPastHeader, isReceiving, needsDrain atomic.Bool
-	// isRefused ends the input, and hasSentRefusal the output.
-	isRefused, hasSentRefusal atomic.Bool
+	// isRefused ends the input, and hasSentError the output.
+	isRefused, hasSentError atomic.Bool
 
 	inline inlineServer
 	// idleSteps counts down the calls of SetReadDeadline after a response. net/http waits for the next request between the first two.
@@ -84,7 +84,7 @@ func estimateHeaderBytes(input []byte) int {
 }
 
 func (c *clientConn) Write(data []byte) (int, error) {
-	if c.hasSentRefusal.Load() {
+	if c.hasSentError.Load() {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(data)
@@ -138,12 +138,12 @@ func (c *clientConn) handleState(state http.ConnState) {
 		// net/http has failed to read the header, and would answer "400 Bad Request".
 		c.memory.Close()
 		c.needsDrain.Store(true)
-		_ = writeRefusal(c.Conn)
-		c.hasSentRefusal.Store(true)
+		_ = writeRequestError(c.Conn)
+		c.hasSentError.Store(true)
 	}
 }
 
-func writeRefusal(stream io.Writer) error {
+func writeRequestError(stream io.Writer) error {
 	header := http.Header{"Content-Type": {jsonContentType}}
 	status, body := encodeError(header, budget.ErrExhausted)
 	encoded, _ := json.Marshal(body) // It holds only strings.

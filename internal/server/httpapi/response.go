@@ -34,17 +34,17 @@ func WriteError(w http.ResponseWriter, err error) {
 
 // encodeError also adds the error's fields to header.
 func encodeError(header http.Header, err error) (status int, wrapped map[string]errorBody) {
-	refusal := apiconvert.ToUserError(err)
-	body := errorBody{Code: refusal.Code, Message: refusal.Message}
-	switch refusal.Code {
+	requestErr := apiconvert.ToUserError(err)
+	body := errorBody{Code: requestErr.Code, Message: requestErr.Message}
+	switch requestErr.Code {
 	case meta.CodeNotClosed:
-		body.ClosedTimestamp = refusal.Timestamp.String()
+		body.ClosedTimestamp = requestErr.Timestamp.String()
 	case meta.CodeConditionFailed:
-		body.CurrentTimestamp = refusal.Timestamp.String()
+		body.CurrentTimestamp = requestErr.Timestamp.String()
 	case meta.CodeOverloaded:
 		header.Set("Retry-After", "1")
 	}
-	return apiconvert.GetHTTPStatus(refusal.Code), map[string]errorBody{"error": body}
+	return apiconvert.GetHTTPStatus(requestErr.Code), map[string]errorBody{"error": body}
 }
 
 // WriteJSON sends body with status 200.

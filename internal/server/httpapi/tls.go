@@ -20,7 +20,7 @@ func (c securedConn) ConnectionState() tls.ConnectionState {
 	defer cancel()
 	if failure, isNotTLS := errors.AsType[tls.RecordHeaderError](secured.HandshakeContext(ctx)); isNotTLS && failure.Conn != nil {
 		_, _ = io.WriteString(failure.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
-		c.hasSentRefusal.Store(true)
+		c.hasSentError.Store(true)
 	}
 	c.inline.tlsState = new(secured.ConnectionState())
 	return *c.inline.tlsState

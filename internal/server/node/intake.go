@@ -23,7 +23,7 @@ func (l *intakeLog) Sync(done func(meta.DiskCounter, error)) {
 	})
 }
 
-// admitMessage counts a message, and reports whether the earlier ones have left room. It is safe for concurrent use.
+// admitMessage counts a message, and reports whether the earlier ones have left capacity. It is safe for concurrent use.
 func (l *intakeLog) admitMessage(sizeBytes int64) bool {
 	return l.receivedBytes.Add(sizeBytes)-sizeBytes < l.limitBytes
 }

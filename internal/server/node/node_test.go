@@ -81,7 +81,7 @@ func TestNodeServesPublishesAndDrains(t *testing.T) {
 	// A split needs a lease and a range ID from the system group, and ends in its directory.
 	testkit.WaitUntil(t, time.Minute, "the range splits", func() bool {
 		result := make(chan *meta.Error, 1)
-		n.Store.Split([]byte("m"), func(refusal *meta.Error) { result <- refusal })
+		n.Store.Split([]byte("m"), func(requestErr *meta.Error) { result <- requestErr })
 		return <-result == nil
 	})
 	testkit.WaitUntil(t, time.Minute, "the directory has both halves", func() bool {

@@ -37,7 +37,7 @@ type Warmer struct {
 	// HasRoom reports whether the cache can take more rows without evicting any. It is called concurrently.
 	HasRoom func() bool
 
-	// hasAllRows is true if Load has found no file, and room for every row.
+	// hasAllRows is true if Load has found no file, and capacity for every row.
 	hasAllRows bool
 }
 

@@ -87,16 +87,16 @@ func (b *Batch) InvalidateSpan(span meta.Span) error {
 	return err
 }
 
-// Import adds the versions of a chunk from an Exporter, which are newer than those that span holds.
-// If the chunk is not valid for span, it adds none.
-func (b *Batch) Import(span meta.Span, chunk []byte) error {
-	if err := ValidateChunk(span, chunk); err != nil || len(chunk) == 0 {
+// Import adds the versions of a block from an Exporter, which are newer than those that span holds.
+// If the block is not valid for span, it adds none.
+func (b *Batch) Import(span meta.Span, block []byte) error {
+	if err := ValidateBlock(span, block); err != nil || len(block) == 0 {
 		return err
 	}
 	if count := len(b.replaced); b.store.cache != nil && (count == 0 || !b.replaced[count-1].span.ContainsSpan(span)) {
 		b.replaced = append(b.replaced, replacedSpan{span: cloneSpan(span)})
 	}
-	return VisitChunk(span, chunk, func(key []byte, v history.Version) { b.store.versions.AddVersion(key, v) })
+	return VisitBlock(span, block, func(key []byte, v history.Version) { b.store.versions.AddVersion(key, v) })
 }
 
 func cloneSpan(span meta.Span) meta.Span {

@@ -373,7 +373,7 @@ func TestImportedTombstoneInvalidatesItsRowAlsoOnceCollected(t *testing.T) {
 	batch.Commit()
 	exporter, err := source.NewExporter(meta.Span{})
 	testkit.RequireNoError(t, err)
-	chunk, _, err := exporter.ReadChunk(1 << 20)
+	block, _, err := exporter.ReadBlock(1 << 20)
 	testkit.RequireNoError(t, cmp.Or(err, exporter.Close()))
 
 	var tasks []func()
@@ -381,7 +381,7 @@ func TestImportedTombstoneInvalidatesItsRowAlsoOnceCollected(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	putKeys(t, store, 1, 1, 1)
 	batch = store.NewBatch()
-	testkit.RequireNoError(t, batch.Import(meta.Span{}, chunk))
+	testkit.RequireNoError(t, batch.Import(meta.Span{}, block))
 	batch.Commit()
 	collectGarbage(t, store, 2)
 	for ; len(tasks) > 0; tasks = tasks[1:] {

@@ -9,10 +9,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
-// Exporter reads all versions in a span, as of its creation, in chunks for Batch.Import.
+// Exporter reads all versions in a span, as of its creation, in blocks for Batch.Import.
 // It may be handed to another goroutine.
 //
-// A chunk is a sequence of versions, each one a key, a timestamp, a tombstone flag and, unless that is
+// A block is a sequence of versions, each one a key, a timestamp, a tombstone flag and, unless that is
 // set, a value, in package wire's encoding.
 type Exporter struct {
 	cursor    *history.Cursor
@@ -29,47 +29,47 @@ func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
 	return &Exporter{cursor: c}, nil
 }
 
-// SkipThrough omits the versions at or below after. It must precede ReadChunk.
+// SkipThrough omits the versions at or below after. It must precede ReadBlock.
 func (e *Exporter) SkipThrough(after hlc.Timestamp) { e.after = after }
 
-// ReadChunk returns the next versions, up to the one with which the chunk reaches maxBytes.
-// The caller owns the chunk. Only a last chunk can be empty.
-func (e *Exporter) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
+// ReadBlock returns the next versions, up to the one with which the block reaches maxBytes.
+// The caller owns the block. Only a last block can be empty.
+func (e *Exporter) ReadBlock(maxBytes int) (block []byte, isLast bool, err error) {
 	c := e.cursor
 	if !e.isStarted {
 		e.isStarted = true
 		c.SeekKey(nil)
 	}
-	for c.IsValid && len(chunk) < max(maxBytes, 1) {
+	for c.IsValid && len(block) < max(maxBytes, 1) {
 		if c.Timestamp <= e.after {
 			c.MoveToNextKey()
 			continue
 		}
-		chunk = wire.AppendBytes(chunk, c.Key)
-		chunk = wire.AppendInt(chunk, c.Timestamp)
-		chunk = wire.AppendBool(chunk, c.IsTombstone)
+		block = wire.AppendBytes(block, c.Key)
+		block = wire.AppendInt(block, c.Timestamp)
+		block = wire.AppendBool(block, c.IsTombstone)
 		if !c.IsTombstone {
-			chunk = wire.AppendBytes(chunk, c.Value)
+			block = wire.AppendBytes(block, c.Value)
 		}
 		c.MoveToNextVersion()
 	}
 	if err := c.Err(); err != nil {
 		return nil, false, err
 	}
-	return chunk, !c.IsValid, nil
+	return block, !c.IsValid, nil
 }
 
 // Close releases the view.
 func (e *Exporter) Close() error { return e.cursor.Close() }
 
-// ValidateChunk returns an error unless chunk is well formed and all its keys are in span.
-func ValidateChunk(span meta.Span, chunk []byte) error {
-	return VisitChunk(span, chunk, func([]byte, history.Version) {})
+// ValidateBlock returns an error unless block is well formed and all its keys are in span.
+func ValidateBlock(span meta.Span, block []byte) error {
+	return VisitBlock(span, block, func([]byte, history.Version) {})
 }
 
-// VisitChunk visits the versions of a chunk, and fails at the first that is malformed or outside span.
-func VisitChunk(span meta.Span, chunk []byte, visit func(key []byte, v history.Version)) error {
-	for decoder := wire.NewDecoder(chunk); decoder.HasMore(); {
+// VisitBlock visits the versions of a block, and fails at the first that is malformed or outside span.
+func VisitBlock(span meta.Span, block []byte, visit func(key []byte, v history.Version)) error {
+	for decoder := wire.NewDecoder(block); decoder.HasMore(); {
 		key := decoder.ReadBytes()
 		v := history.Version{Timestamp: wire.ReadInt[hlc.Timestamp](decoder), IsTombstone: decoder.ReadBool()}
 		if !v.IsTombstone {
@@ -77,7 +77,7 @@ func VisitChunk(span meta.Span, chunk []byte, visit func(key []byte, v history.V
 		}
 		switch {
 		case decoder.Err() != nil:
-			return fmt.Errorf("snapshot chunk of %d bytes: %w", len(chunk), decoder.Err())
+			return fmt.Errorf("snapshot block of %d bytes: %w", len(block), decoder.Err())
 		case v.Timestamp <= 0:
 			return fmt.Errorf("snapshot chunk: key %q has timestamp %d, which is not positive", key, v.Timestamp)
 		case !span.ContainsKey(key):

@@ -133,9 +133,9 @@ func reinstallSpan(t testing.TB, store *Store, batch *Batch, span meta.Span) {
 	t.Helper()
 	exporter, err := store.NewExporter(span)
 	testkit.RequireNoError(t, err)
-	chunk, _, err := exporter.ReadChunk(1 << 30)
-	testkit.RequireNoError(t, cmp.Or(err, exporter.Close(), batch.ClearSpan(span), batch.Import(span, chunk)))
+	block, _, err := exporter.ReadBlock(1 << 30)
+	testkit.RequireNoError(t, cmp.Or(err, exporter.Close(), batch.ClearSpan(span), batch.Import(span, block)))
 }
 
-// encodePut returns a snapshot chunk with one empty value at timestamp 1.
+// encodePut returns a snapshot block with one empty value at timestamp 1.
 func encodePut(key byte) []byte { return []byte{1, key, 1, 0, 0} }

@@ -172,8 +172,8 @@ func (m *storeMachine) TransferSnapshot(t *rapid.T) {
 	s := m.snapshot
 	m.clearSpan(t, s.span)
 	for isDone := false; !isDone; {
-		chunk, isLast, err := s.exporter.ReadChunk(rapid.IntRange(0, 2000).Draw(t, "maxBytes"))
-		testkit.RequireNoError(t, cmp.Or(err, m.batch.Import(s.span, chunk)))
+		block, isLast, err := s.exporter.ReadBlock(rapid.IntRange(0, 2000).Draw(t, "maxBytes"))
+		testkit.RequireNoError(t, cmp.Or(err, m.batch.Import(s.span, block)))
 		isDone = isLast
 	}
 	for _, id := range s.versions.getSortedIDs(s.span) {

@@ -31,18 +31,18 @@ func TestCorruptVersionIsNeverServed(t *testing.T) {
 }
 
 func FuzzImport(f *testing.F) {
-	for _, chunk := range []string{"", "\x01b\x05\x00\x01v\x01b\x04\x01", "\x01b\x05\x00\x01v\x01z\x04\x01", "\x01b\x00\x00\x00", "\x01b\x05\x00\x09v"} {
-		f.Add([]byte(chunk))
+	for _, block := range []string{"", "\x01b\x05\x00\x01v\x01b\x04\x01", "\x01b\x05\x00\x01v\x01z\x04\x01", "\x01b\x00\x00\x00", "\x01b\x05\x00\x09v"} {
+		f.Add([]byte(block))
 	}
-	f.Fuzz(func(t *testing.T, chunk []byte) {
+	f.Fuzz(func(t *testing.T, block []byte) {
 		store, span := NewStore(openVersions(t, memengine.New())), meta.Span{Start: []byte("a"), End: []byte("m")}
 		batch := store.NewBatch()
-		importError := batch.Import(span, chunk)
+		importError := batch.Import(span, block)
 		batch.Commit()
 		totalBytes, _, totalError := store.MeasureSpan(meta.Span{})
 		spanBytes, _, spanError := store.MeasureSpan(span)
 		testkit.RequireNoError(t, cmp.Or(totalError, spanError))
 		requireEqual(t, spanBytes, totalBytes)
-		requireEqual(t, totalBytes > 0, importError == nil && len(chunk) > 0)
+		requireEqual(t, totalBytes > 0, importError == nil && len(block) > 0)
 	})
 }

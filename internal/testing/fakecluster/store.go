@@ -23,8 +23,8 @@ type writeIdentity struct {
 }
 
 type writeResult struct {
-	timestamp hlc.Timestamp
-	refusal   *meta.Error
+	timestamp  hlc.Timestamp
+	requestErr *meta.Error
 }
 
 func (c *Cluster) addVersionLocked(key string, added version) {
@@ -53,8 +53,8 @@ type store struct{ *Node }
 func (s store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 	for i := range reads {
 		point, row := &reads[i], versionWriter{}
-		result, refusal := s.Read(&meta.Read{RangeID: point.RangeID, Mode: point.Mode, Timestamp: point.Timestamp, Keys: [][]byte{point.Key}}, &row)
-		point.IsAnswered = refusal == nil && output.WritePoint(point, result, row.value, row.timestamp)
+		result, requestErr := s.Read(&meta.Read{RangeID: point.RangeID, Mode: point.Mode, Timestamp: point.Timestamp, Keys: [][]byte{point.Key}}, &row)
+		point.IsAnswered = requestErr == nil && output.WritePoint(point, result, row.value, row.timestamp)
 	}
 }
 
@@ -87,11 +87,11 @@ func (s store) findReplicaLocked(read *meta.Read) (meta.RangeInfo, *meta.Error) 
 }
 
 func (s store) checkLeaseLocked(read *meta.Read) *meta.Error {
-	info, refusal := s.findReplicaLocked(read)
-	if refusal == nil && info.Leaseholder != s.id {
-		refusal = &meta.Error{Code: meta.CodeNotLeaseholder, Message: "the lease is elsewhere", Ranges: []meta.RangeInfo{info}}
+	info, requestErr := s.findReplicaLocked(read)
+	if requestErr == nil && info.Leaseholder != s.id {
+		requestErr = &meta.Error{Code: meta.CodeNotLeaseholder, Message: "the lease is elsewhere", Ranges: []meta.RangeInfo{info}}
 	}
-	return refusal
+	return requestErr
 }
 
 func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
@@ -99,9 +99,9 @@ func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *met
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	info, refusal := s.findReplicaLocked(read)
-	if refusal != nil {
-		return meta.ReadResult{}, refusal
+	info, requestErr := s.findReplicaLocked(read)
+	if requestErr != nil {
+		return meta.ReadResult{}, requestErr
 	}
 	result := meta.ReadResult{Timestamp: read.Timestamp, IsLeaseholder: info.Leaseholder == s.id}
 	closed := hlc.FromTime(time.Now().Add(-time.Duration(s.lag.Load())))
@@ -148,26 +148,26 @@ func (c *Cluster) scanLocked(read *meta.Read, at hlc.Timestamp, rows meta.RowWri
 }
 
 func (s store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
-	timestamp, refusal := s.closeTimestamp(read)
-	go done(timestamp, refusal)
+	timestamp, requestErr := s.closeTimestamp(read)
+	go done(timestamp, requestErr)
 }
 
 func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {
 	s.cluster.mutex.Lock()
 	defer s.cluster.mutex.Unlock()
-	refusal := s.checkLeaseLocked(read)
+	requestErr := s.checkLeaseLocked(read)
 	timestamp := read.Timestamp
 	switch clock := s.time.ReadWall(); {
-	case refusal != nil:
+	case requestErr != nil:
 	case read.Mode == meta.ReadStrong:
 		timestamp = max(clock, s.cluster.floors[read.RangeID])
 	case timestamp > max(clock.Add(maxClockOffset), s.cluster.floors[read.RangeID]):
-		refusal = meta.NewError(meta.CodeTimestampRefused, "timestamp %s is beyond the clock bound", timestamp)
+		requestErr = meta.NewError(meta.CodeTimestampRefused, "timestamp %s is beyond the clock bound", timestamp)
 	}
-	if refusal == nil {
+	if requestErr == nil {
 		s.cluster.floors[read.RangeID] = max(s.cluster.floors[read.RangeID], timestamp)
 	}
-	return timestamp, refusal
+	return timestamp, requestErr
 }
 
 // ResolveTimestamp merges what Read or CloseTimestamp answer for each range.
@@ -176,15 +176,15 @@ func (s store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRes
 	for index, named := range request.Ranges {
 		read := &meta.Read{RangeID: named.RangeID, Mode: request.Mode, Timestamp: request.Timestamp}
 		s.cluster.mutex.Lock()
-		info, refusal := s.findReplicaLocked(read)
+		info, requestErr := s.findReplicaLocked(read)
 		s.cluster.mutex.Unlock()
 		var proposed meta.ReadResult
-		if refusal == nil && request.Mode == meta.ReadBounded {
-			proposed, refusal = s.Read(read, nil)
-		} else if refusal == nil {
-			proposed.Timestamp, refusal = s.closeTimestamp(read)
+		if requestErr == nil && request.Mode == meta.ReadBounded {
+			proposed, requestErr = s.Read(read, nil)
+		} else if requestErr == nil {
+			proposed.Timestamp, requestErr = s.closeTimestamp(read)
 		}
-		if refusal != nil || info.Descriptor.Generation != named.Generation {
+		if requestErr != nil || info.Descriptor.Generation != named.Generation {
 			result.SkippedIndexes = append(result.SkippedIndexes, index)
 		} else if result.Timestamp == 0 || (request.Mode == meta.ReadStrong) == (proposed.Timestamp > result.Timestamp) {
 			result.Timestamp = proposed.Timestamp
@@ -208,12 +208,12 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 	c := s.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if refusal := s.checkLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); refusal != nil {
-		return 0, refusal
+	if requestErr := s.checkLeaseLocked(&meta.Read{RangeID: rangeID, Keys: [][]byte{write.Key}}); requestErr != nil {
+		return 0, requestErr
 	}
 	timestamp := max(s.time.ReadWall(), c.floors[rangeID]+1, write.MinTimestamp, write.PreviousCommit+1)
-	if refusal := write.CheckExpiration(timestamp); refusal != nil {
-		return 0, refusal
+	if requestErr := write.CheckExpiration(timestamp); requestErr != nil {
+		return 0, requestErr
 	}
 	identity := writeIdentity{write.Nonce, write.RequestID}
 	result, isRepeat := c.results[identity]
@@ -221,9 +221,9 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 	switch {
 	case isRepeat:
 	case write.HasCondition && write.IfTimestamp != current:
-		result.refusal = &meta.Error{Code: meta.CodeConditionFailed, Message: "the version differs", Timestamp: current}
+		result.requestErr = &meta.Error{Code: meta.CodeConditionFailed, Message: "the version differs", Timestamp: current}
 	case write.MaxTimestamp != 0 && timestamp > write.MaxTimestamp:
-		result.refusal = &meta.Error{Code: meta.CodeTimestampRefused, Message: "above max_timestamp", Timestamp: timestamp}
+		result.requestErr = &meta.Error{Code: meta.CodeTimestampRefused, Message: "above max_timestamp", Timestamp: timestamp}
 	default:
 		result.timestamp, c.floors[rangeID] = timestamp, timestamp
 		c.addVersionLocked(string(write.Key), version{bytes.Clone(write.Value), write.IsDelete, timestamp})
@@ -231,5 +231,5 @@ func (s store) applyWrite(rangeID meta.RangeID, write *meta.Write) (hlc.Timestam
 	if identity != (writeIdentity{}) {
 		c.results[identity] = result
 	}
-	return result.timestamp, result.refusal
+	return result.timestamp, result.requestErr
 }

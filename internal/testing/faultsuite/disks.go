@@ -130,7 +130,7 @@ func corruptFile(path string) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
-// scanLocally reads all sample keys from a node that has every range. A wrong page fails the scenario, and a refusal is returned.
+// scanLocally reads all sample keys from a node that has every range. A wrong page fails the scenario, and an error is returned.
 func (s *session) scanLocally(ctx context.Context, node *process) error {
 	connection, err := dialNode(ctx, node)
 	if err != nil {

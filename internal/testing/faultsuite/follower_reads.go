@@ -46,7 +46,7 @@ func runHeldWrite(s *session) {
 		start := time.Now()
 		s.holdWrite(getProbeKey(held), holdDuration)
 		s.sleepFor(firstCheck - time.Since(start))
-		var checkCount, refusalCount int
+		var checkCount, errorCount int
 		for ; time.Since(start) < lastCheck; s.sleepFor(pollInterval) {
 			for _, node := range s.listHealthy() {
 				s.requireNoError(readLocalReplicas(s.ctx, node, others))
@@ -54,12 +54,12 @@ func runHeldWrite(s *session) {
 			for _, nodeID := range held.Replicas {
 				checkCount++
 				if errors.Is(readLocalReplicas(s.ctx, s.cluster.FindProcess(nodeID), []client.Range{held}), client.ErrNotClosed) {
-					refusalCount++
+					errorCount++
 				}
 			}
 		}
-		s.expectMeasurement(checkCount > 0 && refusalCount == checkCount,
-			"every replica of %d other ranges served every read; the held range refused %d of %d", len(others), refusalCount, checkCount)
+		s.expectMeasurement(checkCount > 0 && errorCount == checkCount,
+			"every replica of %d other ranges served every read; the held range refused %d of %d", len(others), errorCount, checkCount)
 		s.healFaults()
 	})
 }

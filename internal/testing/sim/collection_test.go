@@ -25,8 +25,8 @@ func TestReadFailsIfItsVersionIsCollectedBeforeItOpensStorage(t *testing.T) {
 			s.writeFor(30 * time.Second)
 			open()
 		}
-		refusal := reader.serveRead(s.model.BeginRead(read), read)
-		oracle.Require(refusal != nil && refusal.Code == meta.CodeHistoryCollected, "the read at %d ends with %v, expected %s",
-			read.Timestamp, refusal, meta.CodeHistoryCollected)
+		requestErr := reader.serveRead(s.model.BeginRead(read), read)
+		oracle.Require(requestErr != nil && requestErr.Code == meta.CodeHistoryCollected, "the read at %d ends with %v, expected %s",
+			read.Timestamp, requestErr, meta.CodeHistoryCollected)
 	})
 }

@@ -21,7 +21,7 @@ func listOperations() []operation {
 // requestSplit never splits at the first key, because the checks find ranges by their keys.
 func requestSplit(s *simulation, key oracle.KeyIndex) {
 	if p := s.drawRoute(key).getRunningProcess(); p != nil && key > 0 {
-		p.node.Store.Split(key.GetKey(), func(refusal *meta.Error) { s.tracef("%v: split at %s: error %v", p.machine, key, refusal) })
+		p.node.Store.Split(key.GetKey(), func(requestErr *meta.Error) { s.tracef("%v: split at %s: error %v", p.machine, key, requestErr) })
 	}
 }
 
@@ -32,8 +32,8 @@ func requestTransfer(s *simulation, key oracle.KeyIndex) {
 }
 
 func (p *process) transferLease(key oracle.KeyIndex, target meta.NodeID) {
-	p.node.Store.TransferLease(key.GetKey(), target, func(refusal *meta.Error) {
-		p.machine.simulation.tracef("%v: transfer of key %s to n%d: error %v", p.machine, key, target, refusal)
+	p.node.Store.TransferLease(key.GetKey(), target, func(requestErr *meta.Error) {
+		p.machine.simulation.tracef("%v: transfer of key %s to n%d: error %v", p.machine, key, target, requestErr)
 	})
 }
 

@@ -30,8 +30,8 @@ func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
 		servedCount := 0
 		count := s.countMessages(duration, time.Millisecond, func() {
 			read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}
-			s.holder.process.startLeaseholderRead(read, func(refusal *meta.Error) {
-				oracle.Require(refusal == nil, "a strong read is refused: %v", refusal)
+			s.holder.process.startLeaseholderRead(read, func(requestErr *meta.Error) {
+				oracle.Require(requestErr == nil, "a strong read is refused: %v", requestErr)
 				servedCount++
 			})
 		})
@@ -41,7 +41,7 @@ func TestBusyLeaseholderExchangesTwoMessagesPerPeriod(t *testing.T) {
 	})
 }
 
-// One of the followers is the nearer. Its beacons still arrive, so it stays live.
+// One of the followers is the nearer. Its updates still arrive, so it stays live.
 func TestWritesTakeOneRoundTripWhileEitherFollowerIsLate(t *testing.T) {
 	t.Parallel()
 	const maxLatency = 100 * time.Millisecond

@@ -156,8 +156,8 @@ func (p *process) checkFollowerReads() (err error) {
 		}
 		if _, isMember := s.model.GetRange(key).Descriptor.FindNode(p.nodeID); !isMember {
 			err = fmt.Errorf("node %d keeps the orphaned replica %s", p.nodeID, describeRange(info.Descriptor))
-		} else if refusal := p.serveRead(s.model.BeginRead(read), read); refusal != nil {
-			err = fmt.Errorf("node %d refuses a read that is %v old: %w", p.nodeID, followerReadAge, refusal)
+		} else if requestErr := p.serveRead(s.model.BeginRead(read), read); requestErr != nil {
+			err = fmt.Errorf("node %d refuses a read that is %v old: %w", p.nodeID, followerReadAge, requestErr)
 		}
 	})
 	return err
@@ -192,7 +192,7 @@ func (s *simulation) requireWritable(timeout time.Duration, ranges []rangeState)
 				writers[i] = append(writers[i], s.startPut(p.machine, r.key))
 			}
 			if p != nil && !hasRead[i] {
-				p.startLeaseholderRead(meta.Read{Keys: [][]byte{r.key.GetKey()}}, func(refusal *meta.Error) { hasRead[i] = hasRead[i] || refusal == nil })
+				p.startLeaseholderRead(meta.Read{Keys: [][]byte{r.key.GetKey()}}, func(requestErr *meta.Error) { hasRead[i] = hasRead[i] || requestErr == nil })
 			}
 		}
 		return err

@@ -102,10 +102,10 @@ func TestRemovedReplicaNamesItsReplacement(t *testing.T) {
 	runScenario(t, newManualMoveParameters(), func(s *scenario) {
 		spare := s.startReplicaMove()
 		s.requireEvent(availabilityTimeout, "the removal", func() bool { return !s.otherFollower.hasReplica(0) })
-		_, refusal := s.otherFollower.process.node.Store.Read(&meta.Read{RangeID: s.model.GetRange(0).Descriptor.RangeID, IsScan: true}, nil)
-		oracle.Require(refusal != nil && len(refusal.Ranges) == 1, "the refusal is %v, expected one with a location", refusal)
-		replacement, isMember := refusal.Ranges[0].Descriptor.FindNode(spare.disk.nodeID)
-		oracle.Require(isMember && !replacement.IsLearner, "the refusal names the replicas %v", refusal.Ranges[0].Descriptor.Replicas)
+		_, requestErr := s.otherFollower.process.node.Store.Read(&meta.Read{RangeID: s.model.GetRange(0).Descriptor.RangeID, IsScan: true}, nil)
+		oracle.Require(requestErr != nil && len(requestErr.Ranges) == 1, "the error is %v, expected one with a location", requestErr)
+		replacement, isMember := requestErr.Ranges[0].Descriptor.FindNode(spare.disk.nodeID)
+		oracle.Require(isMember && !replacement.IsLearner, "the error names the replicas %v", requestErr.Ranges[0].Descriptor.Replicas)
 	})
 }
 

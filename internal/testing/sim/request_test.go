@@ -32,7 +32,7 @@ func (s *scenario) requireAcknowledgement(w *writer) {
 	s.requireEvent(time.Second, "an acknowledgement", func() bool { return w.acknowledgedAt != 0 })
 }
 
-func (s *scenario) requireWriteRefusal(w *writer, code meta.Code) {
+func (s *scenario) requireWriteError(w *writer, code meta.Code) {
 	before := s.counts[getErrorCounter(code)]
 	w.sendAttempt(s.getLeaseholder(w.key), 0, func() {})
 	s.requireEvent(time.Second, string(code), func() bool { return s.counts[getErrorCounter(code)] > before })
@@ -69,7 +69,7 @@ func TestRequestRetentionCountsElapsedTime(t *testing.T) {
 		for _, w := range writers {
 			s.requireAcknowledgement(w)
 		}
-		s.requireWriteRefusal(unnamed, meta.CodeWriteExpired)
+		s.requireWriteError(unnamed, meta.CodeWriteExpired)
 	})
 }
 
@@ -119,8 +119,8 @@ func runExpiredUUIDScenario(t *testing.T, p parameters) {
 			oracle.Require(m.measureRequestRecords() == recordBytes, "%v has %d bytes of records, expected %d", m, m.measureRequestRecords(), recordBytes)
 		}
 		s.restartAllMachines(time.Second)
-		s.requireWriteRefusal(old, meta.CodeRequestIDExpired)
-		s.requireWriteRefusal(recent, meta.CodeRequestIDExpired)
+		s.requireWriteError(old, meta.CodeRequestIDExpired)
+		s.requireWriteError(recent, meta.CodeRequestIDExpired)
 		s.requireAcknowledgement(future)
 		s.requireAcknowledgement(s.newNamedWriter(0, now+1))
 	})

@@ -43,10 +43,10 @@ func TestReturningNodeRedirectsAtOnceWhileItIsBehind(t *testing.T) {
 		s.isolateMachine(s.holder, raftChannel|snapshotChannel, lastingFaultDuration)
 		s.holder.startProcess()
 		s.runFor(3 * time.Second)
-		var refusal *meta.Error
-		s.holder.process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(result *meta.Error) { refusal = result })
+		var requestErr *meta.Error
+		s.holder.process.startLeaseholderRead(meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}}, func(result *meta.Error) { requestErr = result })
 		s.runFor(10 * time.Millisecond)
-		oracle.Require(refusal != nil && refusal.Code == meta.CodeNotLeaseholder, "the refusal is %v, expected not_leaseholder", refusal)
+		oracle.Require(requestErr != nil && requestErr.Code == meta.CodeNotLeaseholder, "the error is %v, expected not_leaseholder", requestErr)
 	})
 }
 

@@ -21,14 +21,14 @@ func TestFollowerCatchesUpAfterASnapshotOfRequestRecords(t *testing.T) {
 	runCatchUpScenario(t, newCompactingParameters(), func(s *scenario) {
 		write := s.makePut(0)
 		write.HasCondition, write.IfTimestamp = true, 1
-		s.requireWriteRefusal(s.newWriter(0, write), meta.CodeConditionFailed)
+		s.requireWriteError(s.newWriter(0, write), meta.CodeConditionFailed)
 	})
 }
 
 func runCatchUpScenario(t *testing.T, p parameters, requireWrite func(*scenario)) {
 	t.Helper()
 	p.node.Store.SnapshotChunkBytes = 200
-	// The follower acknowledges the snapshot after its sync, so well after the last piece.
+	// The follower acknowledges the snapshot after its sync, so well after the last chunk.
 	p.syncLatency = 50 * time.Millisecond
 	runScenario(t, p, func(s *scenario) {
 		s.isolateMachine(s.follower, snapshotChannel, time.Minute)
@@ -63,7 +63,7 @@ func TestNewReplicaNeedsOneSnapshot(t *testing.T) {
 	})
 }
 
-func TestSnapshotSendsSeveralPiecesPerRoundTrip(t *testing.T) {
+func TestSnapshotSendsSeveralChunksPerRoundTrip(t *testing.T) {
 	t.Parallel()
 	p := newCompactingParameters()
 	p.node.Store.SnapshotChunkBytes = 100
@@ -76,9 +76,9 @@ func TestSnapshotSendsSeveralPiecesPerRoundTrip(t *testing.T) {
 		s.runFor(healedAt - s.now)
 		expected, messageCount := s.holder.getReplicaStatus(0), s.rangeMessageCount
 		s.requireEvent(progressTimeout, "the snapshot", func() bool { return s.follower.getReplicaStatus(0).AppliedIndex >= expected.AppliedIndex })
-		// Each piece is two messages, with its reply.
-		pieceCount, roundTripCount := (s.rangeMessageCount-messageCount)/2, int((s.now-healedAt)/(2*p.regionLatency))
-		oracle.Require(pieceCount > 2*roundTripCount, "%d pieces took %d round trips, expected less than half as many", pieceCount, roundTripCount)
+		// Each chunk is two messages, with its reply.
+		chunkCount, roundTripCount := (s.rangeMessageCount-messageCount)/2, int((s.now-healedAt)/(2*p.regionLatency))
+		oracle.Require(chunkCount > 2*roundTripCount, "%d chunks took %d round trips, expected less than half as many", chunkCount, roundTripCount)
 	})
 }
 

@@ -12,7 +12,7 @@ func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 	t.Parallel()
 	p := newParameters(5)
 	p.hasSuspensions = true
-	for _, requireRefusal := range []func(s *scenario, ranges []rangeState){
+	for _, requireRequestError := range []func(s *scenario, ranges []rangeState){
 		func(s *scenario, _ []rangeState) { s.requireRefusedStrongRead(s.holder) },
 		func(s *scenario, ranges []rangeState) { s.requireStrongResolve(s.holder, ranges, 0) },
 	} {
@@ -27,7 +27,7 @@ func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 				s.setClockOffset(s.holder, -availabilityTimeout)
 				s.isolateMachine(s.holder, allChannels, availabilityTimeout)
 				s.failOverUnnoticedByAFollower()
-				requireRefusal(s, ranges)
+				requireRequestError(s, ranges)
 			})
 		}
 	}
@@ -49,7 +49,7 @@ func (s *scenario) failOverUnnoticedByAFollower() {
 func (s *scenario) measureStrongRead(trustsLease bool) time.Duration {
 	start, isServed := s.now, false
 	read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}, TrustsLease: trustsLease}
-	s.holder.process.startLeaseholderRead(read, func(refusal *meta.Error) { isServed = refusal == nil })
+	s.holder.process.startLeaseholderRead(read, func(requestErr *meta.Error) { isServed = requestErr == nil })
 	s.requireEvent(time.Second, "a strong read", func() bool { return isServed })
 	return s.now - start
 }

@@ -41,13 +41,13 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 func TestSnapshotDoesNotRecreateADestroyedReplica(t *testing.T) {
 	t.Parallel()
 	p := newManualMoveParameters()
-	// The sender's beacons end with the removal. If it counted as failed before its piece arrives, the transfer would be abandoned.
+	// The sender's updates end with the removal. If it counted as failed before its chunk arrives, the transfer would be abandoned.
 	p.node.Store.PeerTimeout = 4 * time.Second
 	runScenario(t, p, func(s *scenario) {
 		spare := s.findNonMember()
 		hasReplica := func() bool { return spare.hasReplica(0) }
 
-		// The new learner accepts the offer of a snapshot, whose only piece is delayed by less than the transfer's timeout.
+		// The new learner accepts the offer of a snapshot, whose only chunk is delayed by less than the transfer's timeout.
 		s.holdOneWay(spare, s.holder, snapshotChannel, 1600*time.Millisecond)
 		s.startReplicaMove()
 		s.runFor(1500 * time.Millisecond)

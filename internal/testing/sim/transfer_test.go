@@ -47,7 +47,7 @@ func TestLinkFailsDuringATransfer(t *testing.T) {
 	}
 }
 
-func TestLeaseDoesNotMoveToASilentNode(t *testing.T) {
+func TestLeaseDoesNotMoveToAnUnresponsiveNode(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.follower.crashProcess()

@@ -115,7 +115,7 @@ func TestImportChecksAPipeBeforeItWrites(t *testing.T) {
 		return fmt.Sprint(string(output), err)
 	}
 	if output := importPipe("import"); !strings.Contains(output, `line 3002: key "r/0000" is also on line 2`) || len(scanAll(t, database)) > 0 {
-		t.Errorf("the output is %q, expected a refusal before the first write", output)
+		t.Errorf("the output is %q, expected an error before the first write", output)
 	}
 	output, rows := importPipe("import", "--keep-last"), scanAll(t, database)
 	if !strings.Contains(output, "Imported 3,000 rows") || len(rows) != 3000 || rows[0] != "r/0000=last" {

@@ -42,11 +42,11 @@ func ExportReachable(ctx context.Context, database *client.Client, output io.Wri
 		return ExportResult{}, context.Cause(ctx)
 	}
 	covered := coverage.Compute(span, nodes.listReplicas())
-	if refusal := checkCoverage(&covered, startedAt, options.MaxStaleness); refusal != nil {
+	if requestErr := checkCoverage(&covered, startedAt, options.MaxStaleness); requestErr != nil {
 		if unreachable := nodes.describeUnreachableNodes(); unreachable != "" {
-			refusal.Message += "\nThese nodes are unreachable:" + unreachable
+			requestErr.Message += "\nThese nodes are unreachable:" + unreachable
 		}
-		return ExportResult{}, refusal
+		return ExportResult{}, requestErr
 	}
 	defer holdHistoryIfPossible(ctx, database, covered.Timestamp)()
 

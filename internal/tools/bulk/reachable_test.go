@@ -137,8 +137,8 @@ func TestExportRefusesAnIncompleteOrOldSnapshot(t *testing.T) {
 		`the oldest keys are from "" up to "m"`:        {{Span: left, Closed: second}, {Span: right, Closed: 100 * second}},
 	} {
 		covered := coverage.Compute(meta.Span{}, replicas)
-		if refusal := checkCoverage(&covered, 100*second, 10*time.Second); refusal == nil || !strings.Contains(refusal.Message, expected) {
-			t.Errorf("the refusal is %v, expected %q", refusal, expected)
+		if requestErr := checkCoverage(&covered, 100*second, 10*time.Second); requestErr == nil || !strings.Contains(requestErr.Message, expected) {
+			t.Errorf("the error is %v, expected %q", requestErr, expected)
 		}
 	}
 }

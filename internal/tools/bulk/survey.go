@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// surveyTimeout is the silence after which a node counts as unreachable. It answers from memory.
+	// surveyTimeout is the time without a message after which a node counts as unreachable. It answers from memory.
 	surveyTimeout = 5 * time.Second
 	// maxListedItems bounds each list in an error message.
 	maxListedItems = 20

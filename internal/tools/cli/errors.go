@@ -60,8 +60,8 @@ func reportError(command *cobra.Command, err error) int {
 	if failure, isConnectError := errors.AsType[*rpcclient.ConnectError](err); isConnectError {
 		command.PrintErrln(getConnectHint(failure))
 	}
-	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal && exitCodes[refusal.Code] != 0 {
-		return exitCodes[refusal.Code]
+	if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal && exitCodes[requestErr.Code] != 0 {
+		return exitCodes[requestErr.Code]
 	}
 	if errors.Is(err, system.ErrDecommissioned) || errors.Is(err, system.ErrDiverged) {
 		return exitDecommissioned

@@ -50,7 +50,7 @@ func (p *progressLine) showProgress(stage, details string) {
 	}
 }
 
-// eraseLine makes room for other output. The next update draws the line again.
+// eraseLine clears the line for other output. The next update draws the line again.
 func (p *progressLine) eraseLine() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -22,7 +22,7 @@ func buildLargeStatus(deadRegion string) *tidemarkv1.GetClusterStatusResponse {
 			status = &tidemarkv1.NodeStatus{Node: node, IsReady: true, ReplicaCount: 1667, LeaseCount: 556}
 		}
 		if node.GetIsLive() && deadRegion != "" {
-			status.Warnings = []string{"a peer is silent\x1b[2J"}
+			status.Warnings = []string{"a peer is unresponsive\x1b[2J"}
 			status.LaggingReplicas = []*tidemarkv1.ReplicaStatus{{NodeId: id, Cause: "no_lease", Lag: durationpb.New(time.Duration(id) * time.Second)}}
 		}
 		response.Nodes = append(response.Nodes, status)

@@ -10,24 +10,24 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
-// ReadChunk encodes the next records for VisitChunk, up to the one with which the chunk reaches maxBytes.
-func (c *Cursor) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
-	for len(chunk) < max(maxBytes, 1) {
+// ReadBlock encodes the next records for VisitBlock, up to the one with which the block reaches maxBytes.
+func (c *Cursor) ReadBlock(maxBytes int) (block []byte, isLast bool, err error) {
+	for len(block) < max(maxBytes, 1) {
 		if !c.MoveToNext() {
-			return chunk, true, cmp.Or(c.iterator.Err(), c.err)
+			return block, true, cmp.Or(c.iterator.Err(), c.err)
 		}
-		chunk = appendRecord(append(wire.AppendBytes(chunk, c.Key.Key), c.Key.Digest[:]...), c.Record)
+		block = appendRecord(append(wire.AppendBytes(block, c.Key.Key), c.Key.Digest[:]...), c.Record)
 	}
-	return chunk, false, nil
+	return block, false, nil
 }
 
-// VisitChunk visits the records of a chunk, and fails at the first that is malformed or outside span.
-func VisitChunk(span meta.Span, chunk []byte, visit func(replica.RequestKey, replica.RequestRecord)) error {
-	for decoder := wire.NewDecoder(chunk); decoder.HasMore(); {
+// VisitBlock visits the records of a block, and fails at the first that is malformed or outside span.
+func VisitBlock(span meta.Span, block []byte, visit func(replica.RequestKey, replica.RequestRecord)) error {
+	for decoder := wire.NewDecoder(block); decoder.HasMore(); {
 		key := replica.RequestKey{Key: decoder.ReadBytes(), Digest: meta.DecodeRequestDigest(decoder)}
 		record := decodeRecord(decoder)
 		if err := decoder.Err(); err != nil {
-			return fmt.Errorf("snapshot chunk of %d bytes of request records: %w", len(chunk), err)
+			return fmt.Errorf("snapshot block of %d bytes of request records: %w", len(block), err)
 		}
 		if !span.ContainsKey(key.Key) {
 			return fmt.Errorf("snapshot chunk: the request record of key %q is outside the span [%q, %q)", key.Key, span.Start, span.End)

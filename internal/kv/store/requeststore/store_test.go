@@ -59,7 +59,7 @@ func TestClearSpanRemovesExactlyItsRecords(t *testing.T) {
 	}
 }
 
-func TestChunksCarryTheRecordsOfASpan(t *testing.T) {
+func TestBlocksCarryTheRecordsOfASpan(t *testing.T) {
 	span := meta.Span{Start: []byte(orderedKeys[1])}
 	store, _ := newFilledStore(t)
 	cursor, err := store.OpenCursor(span)
@@ -67,22 +67,22 @@ func TestChunksCarryTheRecordsOfASpan(t *testing.T) {
 	cursor.SkipThrough(makeKey(orderedKeys[2]))
 	index := 3
 	for isLast := false; !isLast; {
-		var chunk []byte
-		chunk, isLast, err = cursor.ReadChunk(30)
+		var block []byte
+		block, isLast, err = cursor.ReadBlock(30)
 		testkit.RequireNoError(t, err)
-		testkit.RequireNoError(t, VisitChunk(span, chunk, func(key replica.RequestKey, record replica.RequestRecord) {
+		testkit.RequireNoError(t, VisitBlock(span, block, func(key replica.RequestKey, record replica.RequestRecord) {
 			if !reflect.DeepEqual(key, makeKey(orderedKeys[index])) || record != makeRecord(index) {
 				t.Errorf("record %d is %+v with key %q", index, record, key.Key)
 			}
 			index++
 		}))
-		if len(chunk) > 0 && VisitChunk(meta.Span{End: []byte{0}}, chunk, nil) == nil {
-			t.Error("a chunk is valid for a span without its keys")
+		if len(block) > 0 && VisitBlock(meta.Span{End: []byte{0}}, block, nil) == nil {
+			t.Error("a block is valid for a span without its keys")
 		}
 	}
 	testkit.RequireNoError(t, cursor.Close())
 	if index != len(orderedKeys) {
-		t.Fatalf("the chunks end before record %d, expected %d", index, len(orderedKeys))
+		t.Fatalf("the blocks end before record %d, expected %d", index, len(orderedKeys))
 	}
 }
 

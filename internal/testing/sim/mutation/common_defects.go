@@ -126,7 +126,7 @@ var stallMutations = []Mutation{
 		newEdit("kv/store/takeover.go", "ls.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)", "")),
 	newMutation("A lease moves to a replica that needs a snapshot", inPackage("testing/sim", "TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot"),
 		newEdit("kv/store/peers.go", "if ps.isCaughtUp(r, follower) ||", "if true ||")),
-	newMutation("A lease moves to a node that has fallen silent", inPackage("testing/sim", "TestLeaseDoesNotMoveToASilentNode"),
+	newMutation("A lease moves to a node that is unresponsive", inPackage("testing/sim", "TestLeaseDoesNotMoveToAnUnresponsiveNode"),
 		newEdit("kv/store/peers.go", " || ps.now >= ps.getSuspicionTime(nodeID)", "")),
 	newMutation("A transfer across a failed link ends in a failover", inPackage("testing/sim", "TestTransferAcrossAFailedLinkIsReversed"),
 		newEdit("kv/store/transfer.go", "handover.isTransfer && ls.health.canLead()", "false")),

@@ -55,7 +55,7 @@ var historyMutations = []Mutation{
 		newEdit("storage/history/merge_plan.go", "s.hasLackedSpace.Swap(false)", "false")),
 	newMutation("Snapshots: a large one is assembled in memory", inPackage("kv/snapshot", "TestLargeSnapshotIsStagedAndOmitsWhatTheReplicaHas"),
 		newEdit("kv/snapshot/receiver.go", "t.stager == nil && int64", "false && int64")),
-	newMutation("Snapshots: pieces queue up on a slow link", inPackage("kv/snapshot", "TestTransfersFinishAtTheSpeedOfASlowLink"),
+	newMutation("Snapshots: chunks queue up on a slow link", inPackage("kv/snapshot", "TestTransfersFinishAtTheSpeedOfASlowLink"),
 		newEdit("kv/snapshot/window.go", "roundTrip > w.lowestRoundTrip+maxQueueDelay", "false")),
 	newMutation("Snapshots: a replay installs one that was not adopted", randomSeeds,
 		newEdit("kv/store/recovery.go", "decoded.IsStaged && !rv.storage.wasAdopted(decoded)", "false")),
@@ -64,7 +64,7 @@ var historyMutations = []Mutation{
 	newMutation("Snapshots: a staged one keeps the replica's former versions", randomSeeds,
 		newEdit("kv/snapshot/stager.go", "s.stage.ClearSpan(s.span)", "")),
 	newMutation("Snapshots: a staged one omits the records of request IDs", randomSeeds,
-		newEdit("kv/snapshot/stager.go", "VisitChunk(s.span, chunk, s.requests", "VisitChunk(s.span, chunk[:0], s.requests")),
+		newEdit("kv/snapshot/stager.go", "VisitBlock(s.span, block, s.requests", "VisitBlock(s.span, block[:0], s.requests")),
 	newMutation("Snapshots: an incremental one omits a collected deletion", randomSeeds,
 		newEdit("kv/store/snapshot_receive.go", "state.CollectionThreshold > r.state.LastWrite || ", "")),
 }

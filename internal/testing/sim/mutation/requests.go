@@ -21,7 +21,7 @@ var requestMutations = []Mutation{
 	newMutation("A restart forgets the floor", inPackage("testing/sim", "TestExpiredUUIDIsRejectedAfterItsRecordIsDeleted"),
 		newEdit("kv/store/localstate/requests.go", "if saved.state != machine.Requests {", "if false {")),
 	newMutation("A snapshot omits the records of request IDs", randomSeeds,
-		newEdit("kv/store/storage.go", "requeststore.VisitChunk(span, chunk, ", "requeststore.VisitChunk(span, chunk[:0], ")),
+		newEdit("kv/store/storage.go", "requeststore.VisitBlock(span, block, ", "requeststore.VisitBlock(span, block[:0], ")),
 	newMutation("A clock step expires request IDs", inPackage("testing/sim", "TestRequestRetentionCountsElapsedTime"),
 		newEdit("kv/store/request_expiry.go", "re.deps.Cluster.GetAgedTimestamp(re.config.RequestRetention)", "r.getClosed().Add(-re.config.RequestRetention)")),
 	newMutation("Request records do not count toward a split", inPackage("testing/sim", "TestRangeSplitsForItsRequestRecords"),
