@@ -4,7 +4,7 @@ import "github.com/tidemark-db/tidemark/internal/storage/rowcache"
 
 const (
 	// minHeapRoomBytes is what the heap keeps for requests in progress, besides what it needs.
-	minHeapRoomBytes = 448 << 20
+	minHeapRoomBytes = 320 << 20
 	// peakDecayDivisor makes the remembered peak of the heap halve in about three minutes.
 	peakDecayDivisor = 256
 )

@@ -38,6 +38,9 @@ const maxBufferBytes = 128 << 20
 // Beyond largeEngineBytes, the block cache grows only enough for the indexes and filters of data of several times the budget.
 const largeEngineBytes = 256 << 20
 
+// Beyond largeMarginBytes, the distance between the budget and the limits grows slowly, since most of a large budget is the read cache.
+const largeMarginBytes = 64 << 20
+
 // minGoHeapBytes is what the read cache leaves to the Go heap and the program in the lowest budget.
 const minGoHeapBytes = 96 << 20
 
@@ -54,7 +57,7 @@ func planMemory(totalBytes int64) memoryPlan {
 	engineBytes = min(engineBytes, max(totalBytes/32, largeEngineBytes))
 	cacheBytes = max(cacheBytes-programBytes-totalBytes/16, cacheBytes/4)
 	// The runtime's limit is soft, so it keeps a distance from the budget.
-	goHeapBytes := totalBytes - cacheBytes - textBytes - totalBytes/32
+	goHeapBytes := totalBytes - cacheBytes - textBytes - min(totalBytes/32, largeMarginBytes+totalBytes/128)
 	if !pebbleengine.UsesGoHeap {
 		goHeapBytes -= engineBytes + engineBytes/4 // malloc keeps freed blocks.
 	}

@@ -8,14 +8,17 @@ import (
 	"time"
 )
 
-var benchmarkKeyCount = flag.Int("keys", 1_000_000, "number of keys that the benchmark loads")
+var (
+	benchmarkKeyCount     = flag.Int("keys", 1_000_000, "number of keys that the benchmark loads")
+	benchmarkCachePercent = flag.Int("cache-percent", 130, "size of the cache, less 128 MiB, in percent of the rows' size")
+)
 
-// BenchmarkMainJob alternates 16 writes, at 40,000 a second, with 192 reads from 3 s earlier, in 1.3 times the size of the rows.
+// BenchmarkMainJob alternates 16 writes, at 40,000 a second, with 192 reads from 3 s earlier.
 // The writes and half of the reads go to a tenth of the keys, with Zipf 0.99 popularity.
 func BenchmarkMainJob(b *testing.B) {
 	const writeCount, readCount, writeInterval = 16, 6 * MaxLookupCount, 25 * time.Microsecond
 	keyCount, random := *benchmarkKeyCount, rand.New(rand.NewPCG(1, 1))
-	c := newTestCache(b, int64(keyCount*(keyBytes+valueBytes))*13/10+128<<20)
+	c := newTestCache(b, int64(keyCount*(keyBytes+valueBytes)**benchmarkCachePercent/100)+128<<20)
 	c.loadKeys(keyCount)
 	drawWrittenKey := func() int {
 		return int(math.Pow((math.Pow(float64(keyCount/10), 0.01)-1)*random.Float64()+1, 100)) * 2_654_435_761 % (keyCount / 10)

@@ -29,8 +29,8 @@ import (
 const MinBytes = 4 << 10
 
 const (
-	// tableShareDivisor gives the hash table one slot per 160 bytes of the highest limit.
-	tableShareDivisor = 20
+	// tableShareDivisor gives the hash table one slot per 192 bytes of the highest limit.
+	tableShareDivisor = 24
 	changeStripeCount = 1024
 )
 
@@ -74,7 +74,7 @@ func New(maxBytes int64, startTask StartTaskFunc) (*Cache, error) {
 	if maxBytes < MinBytes {
 		return nil, fmt.Errorf("maxBytes %d is below the minimum %d", maxBytes, MinBytes)
 	}
-	c, tableBytes := &Cache{startTask: startTask}, int(maxBytes/tableShareDivisor)
+	c, tableBytes := &Cache{startTask: startTask}, max(int(maxBytes/tableShareDivisor)/pairBytes, 1)*pairBytes
 	segmentBytes := chooseSegmentBytes(int(maxBytes))
 	segmentCount := (int(maxBytes) - tableBytes) / segmentBytes
 	var err error
@@ -131,11 +131,11 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 // prefetchForWrites prefetches the buckets, then the newest versions, and then their directories.
 func (c *Cache) prefetchForWrites(writes []Write) {
 	for index := range writes {
-		prefetch.LoadObject(c.table.getBucket(writes[index].hash))
+		c.table.prefetchBucket(writes[index].hash)
 	}
 	var newest [prefetch.GroupSize]*record
 	for index := range writes {
-		newest[index] = c.table.prefetchRow(writes[index].hash)
+		newest[index] = c.table.prefetchRow(writes[index].hash, recordStartBytes)
 	}
 	for _, r := range newest[:len(writes)] {
 		if r != nil && r.getOlder().isDirectory() {

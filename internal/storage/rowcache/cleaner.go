@@ -11,7 +11,8 @@ const (
 	// A cache that has room keeps superseded versions up to minGarbageBytes, or up to 1/garbageShareDivisor of its live bytes.
 	// More would cost page faults and serve few reads.
 	minGarbageBytes, garbageShareDivisor = 256 << 20, 8
-	// A segment is compacted only if 1/compactionDivisor of it is garbage, and evictions free on average at least 1/evictionDivisor of one.
+	// A full cache compacts a segment if 1/compactionDivisor of it is garbage, and any other only if most is.
+	// Evictions free on average at least 1/evictionDivisor of a segment.
 	compactionDivisor, evictionDivisor = 4, 8
 	// The cleaner visits cleaningFactor bytes per allocated byte, which outpaces the allocations, in steps of cleaningStepBytes.
 	cleaningFactor, cleaningStepBytes = 12, 32 << 10
@@ -70,7 +71,7 @@ func (c *Cache) freeDrainedLocked() {
 func (c *Cache) chooseVictimLocked() bool {
 	s := &c.segments
 	var oldest, best *segment
-	garbageBytes, recentCount, bestScore := 0, 0, 0.0
+	garbageBytes, recentCount, bestScore, isFull := 0, 0, 0.0, s.activeCount > s.getActiveLimit()
 	for index := range s.all {
 		candidate := &s.all[index]
 		if candidate.state != stateFree && c.newestWrite.Sub(candidate.openedAt) < recentAge {
@@ -83,15 +84,15 @@ func (c *Cache) chooseVictimLocked() bool {
 			oldest = candidate
 		}
 		deadBytes := candidate.usedBytes - candidate.liveBytes
-		if garbageBytes += deadBytes; deadBytes*compactionDivisor >= s.segmentBytes {
+		if deadBytes*compactionDivisor >= s.segmentBytes && (isFull || deadBytes > candidate.liveBytes) {
+			garbageBytes += deadBytes
 			if score := float64(deadBytes) * float64(s.openCount-candidate.openNumber+1) / float64(s.segmentBytes+candidate.liveBytes); score > bestScore {
 				best, bestScore = candidate, score
 			}
 		}
 	}
-	isFull := s.activeCount > s.getActiveLimit()
 	// Segments drain for recentAge if as many are left to them as are opened in that time. That is worth cheap compactions.
-	needsDrainRoom := best != nil && s.activeCount+recentCount > s.getActiveLimit() && best.liveBytes < s.segmentBytes/2
+	needsDrainRoom := s.activeCount+recentCount > s.getActiveLimit()
 	switch {
 	case best != nil && (isFull || needsDrainRoom || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
@@ -140,7 +141,7 @@ func (c *Cache) relocateRecordLocked(address arena.Address, hash keyHash) {
 	original := getRecord(c.memory, address)
 	added, r := c.allocateRecordLocked(headFills, original.getKind(), original.getKey(), int(original.valueLength), original.timestamp, original.getOlder())
 	if r != nil && !c.cleaner.isEvicting && original.isReferenced() {
-		r.setUnshared(r.state.Load()|flagReferenced, r.getOlder())
+		r.addFlagsUnshared(flagReferenced)
 	}
 	if original.getKind() == kindRun {
 		if c.removeRunLocked(address); r != nil {

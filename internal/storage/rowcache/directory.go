@@ -24,6 +24,7 @@ const (
 // Its timestamp is that of the first entry, and its link leads to the versions before that. The entries follow it.
 type directory struct {
 	record
+	_      link
 	length atomic.Int64
 	// lastTimestamp may be ahead of length.
 	lastTimestamp atomic.Int64
@@ -37,7 +38,7 @@ type directoryEntry struct {
 func (r *record) asDirectory() *directory { return (*directory)(unsafe.Pointer(r)) }
 
 func (d *directory) getCapacity() int {
-	return (recordHeaderBytes + int(d.valueLength) - directoryBytes) / entryBytes
+	return (recordHeaderBytes + linkBytes + int(d.valueLength) - directoryBytes) / entryBytes
 }
 
 func (d *directory) getEntries(length int64) []directoryEntry {
@@ -90,7 +91,7 @@ func (c *Cache) linkVersionLocked(head headIndex, address arena.Address, now hlc
 		ageFactor := max(int(now.Sub(last.timestamp)/recentAge), 1)
 		capacity = max(min(length*directoryGrowth/ageFactor, maxDirectoryLength, c.segments.segmentBytes/entryBytes/4), capacity)
 	}
-	added, r := c.allocateRecordLocked(head, kindDirectory, nil, directoryBytes-recordHeaderBytes+capacity*entryBytes, entry.timestamp, older)
+	added, r := c.allocateRecordLocked(head, kindDirectory, nil, directoryBytes-recordHeaderBytes-linkBytes+capacity*entryBytes, entry.timestamp, older)
 	if r == nil {
 		return link(address)
 	}

@@ -181,7 +181,7 @@ func (c *Cache) FinishRunFill(fill *RunFill, rows *Rows, nextKey []byte, validFr
 	keyCount, rowBytes, firstWrite := 0, 0, hlc.MaxTimestamp
 	for ; keyCount < len(rows.keys) && fill.span.EndsAfter(rows.keys[keyCount]); keyCount++ {
 		versions := rows.getVersions(keyCount)
-		rowBytes += getRecordBytes(len(rows.keys[keyCount]), len(versions[0].Value))
+		rowBytes += recordHeaderBytes + len(rows.keys[keyCount]) + len(versions[0].Value)
 		if len(versions) > 1 && versions[len(versions)-1].Timestamp == 0 {
 			firstWrite = min(firstWrite, versions[len(versions)-2].Timestamp)
 		} else {

@@ -14,7 +14,8 @@ const (
 	// MaxLookupCount is how many lookups overlap their cache misses.
 	MaxLookupCount = prefetch.GroupSize
 	// maxStepCount bounds a search within a row. Beyond it, storage is faster.
-	maxStepCount = 96
+	maxStepCount       = 96
+	firstPrefetchBytes = recordStartBytes
 	// entryWindowLength entries of a directory are prefetched around the estimate.
 	entryWindowLength = 12
 )
@@ -66,14 +67,14 @@ func (r Reader) FindVersions(lookups []Lookup) {
 	for index := range lookups {
 		// The fence is checked first, because stale rows are removed before it is lifted.
 		if isFenced[index] = c.fences.containsKey(lookups[index].Key); !isFenced[index] {
-			lookups[index].current = c.table.prefetchRow(lookups[index].hash)
+			lookups[index].current = c.table.prefetchRow(lookups[index].hash, firstPrefetchBytes)
 		}
 	}
 	var buffer [MaxLookupCount]uint8
 	pending := buffer[:0]
 	for index := range lookups {
 		l := &lookups[index]
-		if l.current != nil && !bytes.Equal(l.current.getKey(), l.Key) {
+		if l.current == nil && !isFenced[index] || l.current != nil && !bytes.Equal(l.current.getKey(), l.Key) {
 			l.current = c.table.findNewest(l.hash, l.Key)
 		}
 		if l.current != nil {

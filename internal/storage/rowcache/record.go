@@ -25,21 +25,26 @@ const (
 	flagLive uint32 = 1 << iota
 	// flagReferenced marks a live record that was read since it was written or relocated.
 	flagReferenced
+	// flagOldest stands for linkNone in a record without flagLinked.
+	flagOldest
+	// flagLinked marks a record whose header is followed by a link. It equals the size of that.
+	flagLinked
 )
 
 const (
 	kindShift, keyLengthShift = 8, 16
 	recordHeaderBytes         = int(unsafe.Sizeof(record{}))
+	linkBytes                 = int(flagLinked)
+	// recordStartBytes hold the header, the link and a short key.
+	recordStartBytes = 48
 )
 
-// record is the header of an allocation in the arena. The key and the value follow it.
+// record is the header of an allocation in the arena. A link, if it has one that is no constant, the key and the value follow it.
 type record struct {
-	// state holds the flags, which change, and above them the kind and the key's length.
+	// state holds the flags, of which flagLive and flagReferenced change, and above them the kind and the key's length.
 	state       atomic.Uint32
 	valueLength uint32
 	timestamp   hlc.Timestamp
-	// older is a link, which never changes. A run has another use for it.
-	older atomic.Uint64
 }
 
 // link leads to the versions of a key before some timestamp: it is the address of a version, that of a directory
@@ -60,30 +65,53 @@ func getRecord(memory *arena.Arena, address arena.Address) *record {
 	return (*record)(memory.GetPointer(address))
 }
 
-func getRecordBytes(keyLength, valueLength int) int {
-	return (recordHeaderBytes + keyLength + valueLength + arena.Alignment - 1) &^ (arena.Alignment - 1)
-}
+func alignSize(sizeBytes int) int { return (sizeBytes + arena.Alignment - 1) &^ (arena.Alignment - 1) }
+
+func getKeyOffset(state uint32) int   { return recordHeaderBytes + int(state&flagLinked) }
+func getValueOffset(state uint32) int { return getKeyOffset(state) + int(state>>keyLengthShift) }
 
 func (r *record) getKind() recordKind { return recordKind(r.state.Load() >> kindShift) }
-func (r *record) getKeyLength() int   { return int(r.state.Load() >> keyLengthShift) }
-func (r *record) getOlder() link      { return link(r.older.Load()) }
-func (r *record) getSize() int        { return getRecordBytes(r.getKeyLength(), int(r.valueLength)) }
+func (r *record) getSize() int        { return alignSize(len(r.getBytes())) }
 func (r *record) isLive() bool        { return r.state.Load()&flagLive != 0 }
 func (r *record) isReferenced() bool  { return r.state.Load()&flagReferenced != 0 }
 
-func (r *record) getBytes() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(r)), recordHeaderBytes+r.getKeyLength()+int(r.valueLength))
+func (r *record) getLinkPointer() *link {
+	return (*link)(unsafe.Add(unsafe.Pointer(r), recordHeaderBytes))
 }
 
-func (r *record) getKey() []byte   { return r.getBytes()[recordHeaderBytes:][:r.getKeyLength()] }
-func (r *record) getValue() []byte { return r.getBytes()[recordHeaderBytes+r.getKeyLength():] }
+func (r *record) getOlder() link {
+	switch state := r.state.Load(); {
+	case state&flagLinked != 0:
+		return *r.getLinkPointer()
+	case state&flagOldest != 0:
+		return linkNone
+	}
+	return linkUnknown
+}
+
+func (r *record) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), getValueOffset(r.state.Load())+int(r.valueLength))
+}
+
+func (r *record) getKeyAndValue() (key, value []byte) {
+	state := r.state.Load()
+	data := unsafe.Slice((*byte)(unsafe.Pointer(r)), getValueOffset(state)+int(r.valueLength))
+	return data[getKeyOffset(state):getValueOffset(state)], data[getValueOffset(state):]
+}
+
+func (r *record) getKey() []byte {
+	state := r.state.Load()
+	return unsafe.Slice((*byte)(unsafe.Pointer(r)), getValueOffset(state))[getKeyOffset(state):]
+}
+
+func (r *record) getValue() []byte { return r.getBytes()[getValueOffset(r.state.Load()):] }
 
 func (r *record) getVersion() history.Version {
 	return history.Version{Timestamp: r.timestamp, Value: r.getValue(), IsTombstone: r.getKind() == kindTombstone}
 }
 
-// prefetchStart prefetches the header and a short key, without reading the record.
-func (r *record) prefetchStart() { prefetch.LoadBytes(unsafe.Pointer(r), 2*recordHeaderBytes) }
+// prefetchStart does not read the record.
+func (r *record) prefetchStart() { prefetch.LoadBytes(unsafe.Pointer(r), recordStartBytes) }
 
 // prefetchBytes prefetches the key and the start of the value. r may be nil.
 func (r *record) prefetchBytes() {
@@ -99,22 +127,30 @@ func (r *record) markReferenced() {
 	}
 }
 
-// setUnshared stores to a header that no reader can see yet. An atomic store would wait for the cache line.
-func (r *record) setUnshared(state uint32, older link) {
-	*(*uint32)(unsafe.Pointer(&r.state)), *(*link)(unsafe.Pointer(&r.older)) = state, older
-}
+// addFlagsUnshared stores to a header that no reader can see yet. An atomic store would wait for the cache line.
+func (r *record) addFlagsUnshared(flags uint32) { r.setStateUnshared(r.state.Load() | flags) }
+
+func (r *record) setStateUnshared(state uint32) { *(*uint32)(unsafe.Pointer(&r.state)) = state }
 
 // allocateRecordLocked adds a record that is not live, and whose value the caller writes. It returns zero and nil if there is no room.
 func (c *Cache) allocateRecordLocked(head headIndex, kind recordKind, key []byte, valueLength int, timestamp hlc.Timestamp, older link) (arena.Address, *record) {
 	if len(key) > math.MaxUint16 {
 		return 0, nil
 	}
-	address := c.segments.allocateBytes(head, getRecordBytes(len(key), valueLength), c.newestWrite)
+	state := uint32(len(key))<<keyLengthShift | uint32(kind)<<kindShift
+	if kind == kindDirectory || c.memory.IsValid(older.getAddress()) {
+		state |= flagLinked
+	} else if older == linkNone {
+		state |= flagOldest
+	}
+	address := c.segments.allocateBytes(head, alignSize(getValueOffset(state)+valueLength), c.newestWrite)
 	if address == 0 {
 		return 0, nil
 	}
 	r := getRecord(c.memory, address)
-	r.setUnshared(uint32(len(key))<<keyLengthShift|uint32(kind)<<kindShift, older)
+	if r.setStateUnshared(state); state&flagLinked != 0 {
+		*r.getLinkPointer() = older
+	}
 	r.valueLength, r.timestamp = uint32(valueLength), timestamp
 	copy(r.getKey(), key)
 	return address, r

@@ -33,6 +33,8 @@ type run struct {
 // the span's start and end, and each key without the prefix. The record ends with a hint for each key.
 type runHeader struct {
 	record
+	// validUntil is the timestamp of the first write to a key that is not listed, or hlc.MaxTimestamp.
+	validUntil atomic.Int64
 	// firstWrite is a timestamp below which no listed key has a version.
 	firstWrite hlc.Timestamp
 	keyCount   uint16
@@ -66,12 +68,13 @@ func (c *Cache) appendRunLocked(span meta.Span, keys [][]byte, validFrom, validU
 	for _, key := range keys {
 		listEnd += len(key) - prefixLength
 	}
-	valueLength := getRecordBytes(0, listEnd-recordHeaderBytes+len(keys)*runHintBytes) - recordHeaderBytes
-	address, r := c.allocateRecordLocked(headFills, kindRun, nil, valueLength, validFrom, link(validUntil))
+	valueLength := alignSize(listEnd+len(keys)*runHintBytes) - recordHeaderBytes
+	address, r := c.allocateRecordLocked(headFills, kindRun, nil, valueLength, validFrom, linkUnknown)
 	if r == nil {
 		return run{}
 	}
 	added := getRun(c.memory, address)
+	added.setValidUntil(validUntil)
 	added.keyCount, added.prefixLength = uint16(len(keys)), uint16(prefixLength)
 	data, offsets := r.getBytes(), added.getOffsets()[:0]
 	appendString := func(text []byte) {
@@ -124,10 +127,9 @@ func (r run) appendKey(buffer []byte, index int) []byte {
 	return append(append(buffer, r.getPrefix()...), r.getString(firstKeyStringIndex+index)...)
 }
 
-// getValidUntil returns the timestamp of the first write to a key that is not listed, or hlc.MaxTimestamp.
-func (r run) getValidUntil() hlc.Timestamp { return hlc.Timestamp(r.older.Load()) }
+func (r run) getValidUntil() hlc.Timestamp { return hlc.Timestamp(r.validUntil.Load()) }
 
-func (r run) setValidUntil(timestamp hlc.Timestamp) { r.older.Store(uint64(timestamp)) }
+func (r run) setValidUntil(timestamp hlc.Timestamp) { r.validUntil.Store(int64(timestamp)) }
 
 func (r run) isValidAt(at hlc.Timestamp) bool { return at >= r.timestamp && at < r.getValidUntil() }
 

@@ -139,8 +139,10 @@ func (s *scan) scanRun(found run) (reason StopReason, isStopped bool) {
 				return StopMissingRow, true
 			case visible == nil || visible.getKind() == kindTombstone:
 				s.skipCount++
-			case !s.output.addRow(visible.getKey(), visible.getValue(), visible.timestamp):
-				return StopComplete, true
+			default:
+				if key, value := visible.getKeyAndValue(); !s.output.addRow(key, value, visible.timestamp) {
+					return StopComplete, true
+				}
 			}
 		}
 		index += len(rows)

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	slotsPerBucket = 16 // two cache lines, which overflow a tenth as often as one
+	slotsPerBucket = 16 // two cache lines
 	bucketBytes    = int(unsafe.Sizeof(bucket{}))
+	pairBytes      = 2 * bucketBytes
 	// A slot has tagBits of the hash. The other bits hold an aligned address.
 	tagBits = 64 - arena.AddressBits + 3
 	tagMask = 1<<tagBits - 1
@@ -43,7 +44,8 @@ func (s *slot) getMatch(hash keyHash) arena.Address {
 	return 0
 }
 
-// rowTable is a set-associative hash table: a key has one bucket, and a full bucket evicts a row.
+// rowTable is a set-associative hash table. A key has one bucket, which overflows into the other bucket of its pair.
+// A full pair evicts a row.
 type rowTable struct {
 	memory          *arena.Arena
 	words           []uint64 // the memory of buckets
@@ -88,19 +90,21 @@ func (t *rowTable) expandBuckets() []arena.Address {
 	return addresses
 }
 
-func (t *rowTable) getBucket(hash keyHash) *bucket {
+// getBuckets returns the bucket of hash, and then that of its overflow.
+func (t *rowTable) getBuckets(hash keyHash) [2]*bucket {
 	index, _ := bits.Mul64(uint64(hash), t.usedBucketCount.Load())
-	return &t.buckets[index]
+	return [2]*bucket{&t.buckets[index], &t.buckets[index^1]}
 }
 
 func (t *rowTable) getSizeBytes() int { return len(t.buckets) * bucketBytes }
 
 // findRow returns the slot and address of key's row, or nil and zero.
 func (t *rowTable) findRow(hash keyHash, key []byte) (*slot, arena.Address) {
-	bucket := t.getBucket(hash)
-	for index := range bucket {
-		if address := bucket[index].getMatch(hash); address != 0 && t.memory.IsValid(address) && bytes.Equal(getRecord(t.memory, address).getKey(), key) {
-			return &bucket[index], address
+	for _, bucket := range t.getBuckets(hash) {
+		for index := range bucket {
+			if address := bucket[index].getMatch(hash); address != 0 && t.memory.IsValid(address) && bytes.Equal(getRecord(t.memory, address).getKey(), key) {
+				return &bucket[index], address
+			}
 		}
 	}
 	return nil, 0
@@ -116,37 +120,42 @@ func (t *rowTable) findNewest(hash keyHash, key []byte) *record {
 
 // findFreeSlot returns an empty slot for hash, or else preferably one whose row has not been read.
 func (t *rowTable) findFreeSlot(hash keyHash) *slot {
-	bucket := t.getBucket(hash)
-	for index := range bucket {
-		if !t.memory.IsValid(bucket[index].getAddress()) {
-			return &bucket[index]
+	buckets := t.getBuckets(hash)
+	for _, bucket := range buckets {
+		for index := range bucket {
+			if !t.memory.IsValid(bucket[index].getAddress()) {
+				return &bucket[index]
+			}
 		}
 	}
 	const probeCount = 4 // Each costs a cache miss.
-	index := hash >> tagBits % slotsPerBucket
+	bucket, index := buckets[0], hash>>tagBits%slotsPerBucket
 	for count := 1; count < probeCount && getRecord(t.memory, bucket[index].getAddress()).isReferenced(); count++ {
 		index = (index + 1) % slotsPerBucket
 	}
 	return &bucket[index]
 }
 
+func (t *rowTable) prefetchBucket(hash keyHash) { prefetch.LoadObject(t.getBuckets(hash)[0]) }
+
 // prefetchKey prefetches the bucket of key, and returns its hash.
 func (t *rowTable) prefetchKey(key []byte) keyHash {
 	hash := hashKey(key)
-	prefetch.LoadObject(t.getBucket(hash))
+	t.prefetchBucket(hash)
 	return hash
 }
 
-// prefetchRow prefetches and returns the first row that may have hash, or nil.
-func (t *rowTable) prefetchRow(hash keyHash) *record {
-	bucket := t.getBucket(hash)
-	for index := range bucket {
-		if address := bucket[index].getMatch(hash); address != 0 && t.memory.IsValid(address) {
-			r := getRecord(t.memory, address)
-			r.prefetchStart()
-			return r
+// prefetchRow prefetches sizeBytes of the first row in the bucket that may have hash, and returns it.
+// If there is none, it prefetches the overflow and returns nil.
+func (t *rowTable) prefetchRow(hash keyHash, sizeBytes int) *record {
+	buckets := t.getBuckets(hash)
+	for index := range buckets[0] {
+		if address := buckets[0][index].getMatch(hash); address != 0 && t.memory.IsValid(address) {
+			prefetch.LoadBytes(t.memory.GetPointer(address), sizeBytes)
+			return getRecord(t.memory, address)
 		}
 	}
+	prefetch.LoadObject(buckets[1])
 	return nil
 }
 
@@ -156,6 +165,6 @@ func (t *rowTable) prefetchRows(keys [][]byte, hashes *[prefetch.GroupSize]keyHa
 		hashes[index] = t.prefetchKey(key)
 	}
 	for _, hash := range hashes[:len(keys)] {
-		t.prefetchRow(hash)
+		t.prefetchRow(hash, recordStartBytes)
 	}
 }
