@@ -3,3 +3,5 @@
 package prefetch
 
 func loadRange(_, _ uintptr) {}
+
+func loadRanges(*uintptr, int) {}

@@ -8,6 +8,14 @@ func TestLoadsAcceptAnyAddress(t *testing.T) {
 		LoadObject[object](nil)
 		LoadObject(&object{})
 		LoadSlice([]object(nil))
+		var batch Batch
+		batch.Load()
+		for sizeBytes := range GroupSize - 1 {
+			batch.AddBytes(nil, sizeBytes*lineBytes/3)
+		}
+		AddObject(&batch, &object{})
+		AddObject[object](&batch, nil)
+		batch.Load()
 	})
 	if allocationCount != 0 {
 		t.Errorf("prefetching made %v allocations, expected none", allocationCount)

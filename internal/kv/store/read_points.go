@@ -19,41 +19,43 @@ func (s *Store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 
 // readPointGroup takes each step for all reads, so that their cache misses overlap.
 func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
-	cache := rd.data.GetCache()
 	var slots [rowcache.MaxLookupCount]*indexSlot
 	var views [rowcache.MaxLookupCount]*view
 	var lookups [rowcache.MaxLookupCount]rowcache.Lookup
+	var batch prefetch.Batch
 	for index := range reads {
 		slots[index] = rd.replicas.findSlot(reads[index].RangeID)
-		prefetch.LoadObject(slots[index])
-		lookups[index] = cache.PrepareLookup(reads[index].Key, reads[index].Timestamp)
+		prefetch.AddObject(&batch, slots[index])
 	}
+	batch.Load()
 	for index, slot := range slots[:len(reads)] {
 		if slot != nil {
 			views[index] = slot.view.Load()
-			prefetch.LoadObject(views[index])
+			prefetch.AddObject(&batch, views[index])
 		}
 	}
+	batch.Load()
 	// The reads that their views allow move to the front of views and lookups.
 	var allowedBuffer [rowcache.MaxLookupCount]*meta.PointRead
 	allowed := allowedBuffer[:0]
 	for index, v := range views[:len(reads)] {
-		read, lookup := &reads[index], &lookups[index]
 		if v == nil {
 			continue
 		}
+		read, lookup := &reads[index], &lookups[len(allowed)]
+		lookup.Key, lookup.At = read.Key, read.Timestamp
 		closed, isCurrent := v.getClosed()
 		if read.Mode == meta.ReadBounded {
 			lookup.At = max(closed, lookup.At)
 		}
 		if isCurrent && lookup.At <= closed && lookup.At >= v.threshold && v.span.ContainsKey(read.Key) {
-			views[len(allowed)], lookups[len(allowed)] = v, *lookup
+			views[len(allowed)] = v
 			allowed = append(allowed, read)
 		}
 	}
 
 	// The cache is read only now, so it includes everything that the closed timestamps cover.
-	reader := cache.OpenReader()
+	reader := rd.data.GetCache().OpenReader()
 	defer reader.Close()
 	reader.FindVersions(lookups[:len(allowed)])
 	sampledIndex := unitsPerSample - 1 - int((rd.replicas.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)

@@ -55,7 +55,7 @@ func (s *Store) getCachedPrefix(keys [][]byte, at hlc.Timestamp, rows meta.RowWr
 		lookups = make([]rowcache.Lookup, rowcache.MaxLookupCount)[:len(keys)]
 	}
 	for index, key := range keys {
-		lookups[index] = s.cache.PrepareLookup(key, at)
+		lookups[index] = rowcache.Lookup{Key: key, At: at}
 	}
 	reader := s.cache.OpenReader()
 	defer reader.Close()

@@ -48,7 +48,7 @@ func BenchmarkMainJob(b *testing.B) {
 		start := time.Now()
 		for rest := keys; len(rest) > 0; reply = reply[:0] {
 			for i := range lookups {
-				lookups[i], rest = c.PrepareLookup(rest[:keyBytes], c.now.Add(-3*time.Second)), rest[keyBytes:]
+				lookups[i], rest = Lookup{Key: rest[:keyBytes], At: c.now.Add(-3 * time.Second)}, rest[keyBytes:]
 			}
 			reader := c.OpenReader()
 			reader.FindVersions(lookups[:])

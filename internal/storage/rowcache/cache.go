@@ -29,8 +29,8 @@ import (
 const MinBytes = 4 << 10
 
 const (
-	// tableShareDivisor gives the hash table one slot per 192 bytes of the highest limit.
-	tableShareDivisor = 24
+	// tableShareDivisor gives the hash table one slot per 160 bytes of the highest limit.
+	tableShareDivisor = 20
 	changeStripeCount = 1024
 )
 
@@ -130,18 +130,22 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 
 // prefetchForWrites prefetches the buckets, then the newest versions, and then their directories.
 func (c *Cache) prefetchForWrites(writes []Write) {
+	var batch prefetch.Batch
 	for index := range writes {
-		c.table.prefetchBucket(writes[index].hash)
+		prefetch.AddObject(&batch, c.table.getBuckets(writes[index].hash)[0])
 	}
+	batch.Load()
 	var newest [prefetch.GroupSize]*record
 	for index := range writes {
-		newest[index] = c.table.prefetchRow(writes[index].hash, recordStartBytes)
+		newest[index] = c.table.guessRow(writes[index].hash, &batch)
 	}
+	batch.Load()
 	for _, r := range newest[:len(writes)] {
 		if r != nil && r.getOlder().isDirectory() {
-			prefetch.LoadBytes(c.memory.GetPointer(r.getOlder().getAddress()), minDirectoryBytes)
+			batch.AddBytes(c.memory.GetPointer(r.getOlder().getAddress()), minDirectoryBytes)
 		}
 	}
+	batch.Load()
 }
 
 // applyWriteLocked extends the key's row, if it has one. A key without a row gets one only while there is room:
@@ -241,12 +245,15 @@ func (c *Cache) expandTable() {
 	defer c.mutex.Unlock()
 	var hashes [prefetch.GroupSize]keyHash
 	for addresses := range slices.Chunk(c.table.expandBuckets(), len(hashes)) {
+		var batch prefetch.Batch
 		for _, address := range addresses {
-			getRecord(c.memory, address).prefetchStart()
+			batch.AddBytes(c.memory.GetPointer(address), recordStartBytes)
 		}
+		batch.Load()
 		for index, address := range addresses {
-			hashes[index] = c.table.prefetchKey(getRecord(c.memory, address).getKey())
+			hashes[index] = hashKey(getRecord(c.memory, address).getKey())
 		}
+		c.table.prefetchBuckets(hashes[:len(addresses)])
 		for index, address := range addresses {
 			slot := c.table.findFreeSlot(hashes[index])
 			c.segments.retireRecord(slot.getAddress())

@@ -67,7 +67,7 @@ func (c *testCache) loadKeys(keyCount int) {
 // findTimestamp returns that of the visible version, or zero if it is not cached.
 func (c *testCache) findTimestamp(t *testing.T, index int, at hlc.Timestamp) hlc.Timestamp {
 	t.Helper()
-	reader, lookups := c.OpenReader(), []Lookup{c.PrepareLookup(appendKey(nil, index), at)}
+	reader, lookups := c.OpenReader(), []Lookup{{Key: appendKey(nil, index), At: at}}
 	defer reader.Close()
 	if reader.FindVersions(lookups); !lookups[0].IsCached {
 		return 0
@@ -99,7 +99,7 @@ func TestTableExpandsInATaskAndKeepsItsRows(t *testing.T) {
 // A tenth of the keys are overwritten until the cache's memory has been reused twice, as the others stay unread.
 func TestNearlyFullCacheKeepsItsRowsAndTheirRecentVersions(t *testing.T) {
 	const maxBytes, interval, readAge = 30 << 20, 4 * time.Millisecond, time.Second
-	const keyCount = maxBytes * 10 / 14 / (keyBytes + valueBytes)
+	const keyCount = maxBytes * 10 / 13 / (keyBytes + valueBytes)
 	c, random := newTestCache(t, maxBytes), rand.New(rand.NewPCG(1, 1))
 	c.loadKeys(keyCount)
 	var recentKeys []int
@@ -150,6 +150,19 @@ func TestLowerLimitReleasesMemoryAndKeepsRowsThatAreRead(t *testing.T) {
 	}
 	if c.SetLimit(maxBytes); !c.HasRoom() {
 		t.Error("the cache has no room after its limit was raised")
+	}
+	testkit.RequireNoError(t, c.CheckInvariants())
+}
+
+// At this load, one bucket in a thousand overflows.
+func TestFullBucketsLoseNoRow(t *testing.T) {
+	c := newTestCache(t, 16<<20)
+	keyCount := len(c.table.buckets) * slotsPerBucket * 7 / 16
+	c.loadKeys(keyCount)
+	for index := range keyCount {
+		if c.findTimestamp(t, index, c.now) == 0 {
+			t.Fatalf("key %d of %d is not cached", index, keyCount)
+		}
 	}
 	testkit.RequireNoError(t, c.CheckInvariants())
 }

@@ -124,12 +124,13 @@ func (c *Cache) cleanRecordsLocked() int {
 			if state.isEvicting {
 				state.keptBytes += sizeBytes
 			}
-			addresses[count], hashes[count] = address, c.table.prefetchKey(r.getKey())
+			addresses[count], hashes[count] = address, hashKey(r.getKey())
 			count++
 		case r.getKind() == kindRun:
 			c.removeRunLocked(address)
 		}
 	}
+	c.table.prefetchBuckets(hashes[:count])
 	for index, address := range addresses[:count] {
 		c.relocateRecordLocked(address, hashes[index])
 	}

@@ -70,9 +70,7 @@ func (f *fenceSet) overlapsSpan(span meta.Span) bool {
 func (c *Cache) RemoveRows(keys [][]byte) {
 	var hashes [prefetch.GroupSize]keyHash
 	for group := range slices.Chunk(keys, len(hashes)) {
-		for index, key := range group {
-			hashes[index] = c.table.prefetchKey(key)
-		}
+		c.table.prefetchKeys(group, &hashes)
 		c.mutex.Lock()
 		for index, key := range group {
 			if slot, _ := c.table.findRow(hashes[index], key); slot != nil {

@@ -14,8 +14,7 @@ const (
 	// MaxLookupCount is how many lookups overlap their cache misses.
 	MaxLookupCount = prefetch.GroupSize
 	// maxStepCount bounds a search within a row. Beyond it, storage is faster.
-	maxStepCount       = 96
-	firstPrefetchBytes = recordStartBytes
+	maxStepCount = 96
 	// entryWindowLength entries of a directory are prefetched around the estimate.
 	entryWindowLength = 12
 )
@@ -33,7 +32,7 @@ func (c *Cache) OpenReader() Reader { return Reader{c, c.memory.Pin()} }
 // Close ends the read.
 func (r Reader) Close() { r.pin.Release() }
 
-// Lookup is the search for the version of a key that is visible at a timestamp.
+// Lookup is the search for the version of a key that is visible at a timestamp. The caller sets Key and At.
 type Lookup struct {
 	Key []byte
 	At  hlc.Timestamp
@@ -55,21 +54,23 @@ func (l *Lookup) GetVersion() history.Version {
 	return l.current.getVersion()
 }
 
-// PrepareLookup returns a lookup for FindVersions, and prefetches its bucket.
-func (c *Cache) PrepareLookup(key []byte, at hlc.Timestamp) Lookup {
-	return Lookup{Key: key, At: at, hash: c.table.prefetchKey(key)}
-}
-
 // FindVersions completes up to MaxLookupCount lookups. All take each step together, so that their cache misses overlap.
 func (r Reader) FindVersions(lookups []Lookup) {
 	c := r.cache
+	var batch prefetch.Batch
+	for index := range lookups {
+		lookups[index].hash = hashKey(lookups[index].Key)
+		prefetch.AddObject(&batch, c.table.getBuckets(lookups[index].hash)[0])
+	}
+	batch.Load()
 	var isFenced [MaxLookupCount]bool
 	for index := range lookups {
 		// The fence is checked first, because stale rows are removed before it is lifted.
 		if isFenced[index] = c.fences.containsKey(lookups[index].Key); !isFenced[index] {
-			lookups[index].current = c.table.prefetchRow(lookups[index].hash, firstPrefetchBytes)
+			lookups[index].current = c.table.guessRow(lookups[index].hash, &batch)
 		}
 	}
+	batch.Load()
 	var buffer [MaxLookupCount]uint8
 	pending := buffer[:0]
 	for index := range lookups {
@@ -78,12 +79,13 @@ func (r Reader) FindVersions(lookups []Lookup) {
 			l.current = c.table.findNewest(l.hash, l.Key)
 		}
 		if l.current != nil {
-			if l.current.markReferenced(); c.advanceLookup(l) {
+			if l.current.markReferenced(); c.advanceLookup(l, &batch) {
 				pending = append(pending, uint8(index))
 			}
 		}
 	}
-	c.finishLookups(lookups, pending)
+	batch.Load()
+	c.finishLookups(lookups, pending, &batch)
 	for index := range lookups {
 		if l := &lookups[index]; !l.IsCached && !isFenced[index] {
 			found, isCovered := r.findRun(l.Key)
@@ -92,34 +94,35 @@ func (r Reader) FindVersions(lookups []Lookup) {
 	}
 }
 
-// finishLookups advances the lookups at the indexes pending until they end.
-func (c *Cache) finishLookups(lookups []Lookup, pending []uint8) {
+// finishLookups advances the lookups at the indexes pending until they end. batch is empty.
+func (c *Cache) finishLookups(lookups []Lookup, pending []uint8, batch *prefetch.Batch) {
 	for stepCount := 0; len(pending) > 0 && stepCount < maxStepCount; stepCount++ {
 		remaining := pending[:0]
 		for _, index := range pending {
-			if c.advanceLookup(&lookups[index]) {
+			if c.advanceLookup(&lookups[index], batch) {
 				remaining = append(remaining, index)
 			}
 		}
+		batch.Load()
 		pending = remaining
 	}
 }
 
-// advanceLookup reads memory that the last step has prefetched, and prefetches that of the next step. It reports whether there is one.
-func (c *Cache) advanceLookup(l *Lookup) bool {
+// advanceLookup reads memory that the last step has prefetched, and adds that of the next step to batch. It reports whether there is one.
+func (c *Cache) advanceLookup(l *Lookup, batch *prefetch.Batch) bool {
 	r := l.current
 	next := r.getOlder()
 	switch {
 	case r.timestamp > l.At:
 	case r.getKind() != kindDirectory:
-		r.prefetchBytes()
+		r.addToPrefetch(batch)
 		l.IsCached = true
 		return false
 	case l.entryIndex == 0 && r.asDirectory().length.Load() > minDirectoryLength:
 		index := r.asDirectory().estimateIndex(l.At)
 		l.entryIndex = int32(index + 1)
 		window := unsafe.Add(unsafe.Pointer(r), directoryBytes+max(index-entryWindowLength/2, 0)*entryBytes)
-		prefetch.LoadBytes(window, entryWindowLength*entryBytes)
+		batch.AddBytes(window, entryWindowLength*entryBytes)
 		return true
 	default:
 		next, l.entryIndex = link(r.asDirectory().findVersion(l.At, max(int(l.entryIndex)-1, 0))), 0
@@ -129,7 +132,7 @@ func (c *Cache) advanceLookup(l *Lookup) bool {
 		return false
 	}
 	l.current = getRecord(c.memory, next.getAddress())
-	prefetch.LoadBytes(unsafe.Pointer(l.current), minDirectoryBytes)
+	batch.AddBytes(unsafe.Pointer(l.current), minDirectoryBytes)
 	return true
 }
 
@@ -137,7 +140,7 @@ func (c *Cache) advanceLookup(l *Lookup) bool {
 func (c *Cache) findVisible(newest *record, at hlc.Timestamp) Lookup {
 	lookups := [1]Lookup{{At: at, current: newest}}
 	if newest != nil {
-		c.finishLookups(lookups[:], []uint8{0})
+		c.finishLookups(lookups[:], []uint8{0}, new(prefetch.Batch))
 	}
 	return lookups[0]
 }

@@ -37,6 +37,8 @@ const (
 	linkBytes                 = int(flagLinked)
 	// recordStartBytes hold the header, the link and a short key.
 	recordStartBytes = 48
+	// From maxPrefetchedRowBytes on, the processor prefetches a row by itself.
+	maxPrefetchedRowBytes = 384
 )
 
 // record is the header of an allocation in the arena. A link, if it has one that is no constant, the key and the value follow it.
@@ -110,14 +112,9 @@ func (r *record) getVersion() history.Version {
 	return history.Version{Timestamp: r.timestamp, Value: r.getValue(), IsTombstone: r.getKind() == kindTombstone}
 }
 
-// prefetchStart does not read the record.
-func (r *record) prefetchStart() { prefetch.LoadBytes(unsafe.Pointer(r), recordStartBytes) }
-
-// prefetchBytes prefetches the key and the start of the value. r may be nil.
-func (r *record) prefetchBytes() {
-	if r != nil {
-		prefetch.LoadSlice(r.getBytes())
-	}
+// addToPrefetch adds the key and the start of the value to batch.
+func (r *record) addToPrefetch(batch *prefetch.Batch) {
+	batch.AddBytes(unsafe.Pointer(r), min(len(r.getBytes()), maxPrefetchedRowBytes))
 }
 
 // markReferenced writes only the first time, so that readers of a hot key share its cache line.

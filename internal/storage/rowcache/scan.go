@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A scan finds scanGroupSize rows together. While it copies them, it prefetches up to maxPrefetchedRowBytes of each of the next.
-	scanGroupSize, maxPrefetchedRowBytes = MaxLookupCount, 384
+	// A scan finds scanGroupSize rows together. While it copies them, it prefetches the next.
+	scanGroupSize = MaxLookupCount
 	// One call of Scan skips at most maxSkipCount keys that have no visible value, in about 50 µs, and one more per row
 	// that it writes. A run counts as runSkipCount.
 	maxSkipCount, runSkipCount = 1024, 16
@@ -222,14 +222,16 @@ func (s *scan) renewHints(rows []*record, found run, firstIndex int, stale offse
 		keys[i] = keyBuffer[start:]
 	}
 	c.table.prefetchRows(keys[:len(offsets)], &hashes)
+	var batch prefetch.Batch
 	for i, offset := range offsets {
 		slot, address := c.table.findRow(hashes[i], keys[i])
 		if rows[offset] = nil; slot != nil {
 			rows[offset] = getRecord(c.memory, address)
-			rows[offset].prefetchBytes()
+			rows[offset].addToPrefetch(&batch)
 		}
 		hints[offset].Store(uint64(address))
 	}
+	batch.Load()
 }
 
 // findOlderVersions replaces the rows that are newer than the scan by their visible versions.
@@ -239,7 +241,7 @@ func (s *scan) findOlderVersions(group *scanGroup, newer offsetSet) {
 	for _, offset := range offsets {
 		lookups[offset] = Lookup{At: s.at, current: group.rows[offset]}
 	}
-	s.cache.finishLookups(lookups[:], newer.appendOffsets(make([]uint8, 0, scanGroupSize)))
+	s.cache.finishLookups(lookups[:], newer.appendOffsets(make([]uint8, 0, scanGroupSize)), new(prefetch.Batch))
 	for _, offset := range offsets {
 		if group.rows[offset] = lookups[offset].current; !lookups[offset].IsCached {
 			group.missing |= 1 << offset

@@ -12,9 +12,7 @@ const (
 	// A segment, and so the largest record, is about 1/segmentShareDivisor of the cache, or more if that admits the largest row.
 	segmentShareDivisor, minSegmentBytes, maxSegmentBytes = 64, 256, 4 << 20
 	// A full cache leaves 1/reserveShareDivisor of its segments to draining ones, to relocation and to pinned readers.
-	// What those need follows the rate of writes more than the size, so the reserve grows slowly beyond largeReserveCount.
-	reserveShareDivisor, minReserveCount        = 32, 3
-	largeReserveCount, largeReserveShareDivisor = 16, 256
+	reserveShareDivisor, minReserveCount = 32, 3
 	// minSegmentCount is the lowest limit.
 	minSegmentCount = 8
 )
@@ -77,7 +75,7 @@ type segmentSet struct {
 
 // getActiveLimit returns the number of active segments above which the cache is full.
 func (s *segmentSet) getActiveLimit() int {
-	return s.limit - max(min(s.limit/reserveShareDivisor, largeReserveCount+s.limit/largeReserveShareDivisor), minReserveCount)
+	return s.limit - max(s.limit/reserveShareDivisor, minReserveCount)
 }
 
 // allocateBytes returns zero if there is no room. It never frees anything.

@@ -136,35 +136,43 @@ func (t *rowTable) findFreeSlot(hash keyHash) *slot {
 	return &bucket[index]
 }
 
-func (t *rowTable) prefetchBucket(hash keyHash) { prefetch.LoadObject(t.getBuckets(hash)[0]) }
-
-// prefetchKey prefetches the bucket of key, and returns its hash.
-func (t *rowTable) prefetchKey(key []byte) keyHash {
-	hash := hashKey(key)
-	t.prefetchBucket(hash)
-	return hash
+// prefetchBuckets takes up to prefetch.GroupSize hashes.
+func (t *rowTable) prefetchBuckets(hashes []keyHash) {
+	var batch prefetch.Batch
+	for _, hash := range hashes {
+		prefetch.AddObject(&batch, t.getBuckets(hash)[0])
+	}
+	batch.Load()
 }
 
-// prefetchRow prefetches sizeBytes of the first row in the bucket that may have hash, and returns it.
-// If there is none, it prefetches the overflow and returns nil.
-func (t *rowTable) prefetchRow(hash keyHash, sizeBytes int) *record {
+// guessRow returns the first row in the bucket that may have hash, and adds its start to batch.
+// If there is none, it returns nil and adds the overflow.
+func (t *rowTable) guessRow(hash keyHash, batch *prefetch.Batch) *record {
 	buckets := t.getBuckets(hash)
 	for index := range buckets[0] {
 		if address := buckets[0][index].getMatch(hash); address != 0 && t.memory.IsValid(address) {
-			prefetch.LoadBytes(t.memory.GetPointer(address), sizeBytes)
+			batch.AddBytes(t.memory.GetPointer(address), recordStartBytes)
 			return getRecord(t.memory, address)
 		}
 	}
-	prefetch.LoadObject(buckets[1])
+	prefetch.AddObject(batch, buckets[1])
 	return nil
 }
 
-// prefetchRows hashes keys, and prefetches their buckets and then their rows.
-func (t *rowTable) prefetchRows(keys [][]byte, hashes *[prefetch.GroupSize]keyHash) {
+// prefetchKeys hashes up to prefetch.GroupSize keys, and prefetches their buckets.
+func (t *rowTable) prefetchKeys(keys [][]byte, hashes *[prefetch.GroupSize]keyHash) {
 	for index, key := range keys {
-		hashes[index] = t.prefetchKey(key)
+		hashes[index] = hashKey(key)
 	}
+	t.prefetchBuckets(hashes[:len(keys)])
+}
+
+// prefetchRows is prefetchKeys, and then prefetches the keys' rows.
+func (t *rowTable) prefetchRows(keys [][]byte, hashes *[prefetch.GroupSize]keyHash) {
+	t.prefetchKeys(keys, hashes)
+	var batch prefetch.Batch
 	for _, hash := range hashes[:len(keys)] {
-		t.prefetchRow(hash, recordStartBytes)
+		t.guessRow(hash, &batch)
 	}
+	batch.Load()
 }
