@@ -33,6 +33,8 @@ const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
 	maxConcurrentStreams  = 1024
+	// writeBufferBytes is the most that one system call sends. A connection holds the buffer only while it writes.
+	writeBufferBytes = 64 << 10
 	// streamWorkerCount goroutines keep their grown stacks between calls. Further concurrent calls each grow a new one.
 	streamWorkerCount = 256
 	minPingInterval   = 5 * time.Second
@@ -99,6 +101,7 @@ func (f *frontend) createGRPCServer() {
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // inlinegrpc buffers the input.
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),

@@ -77,6 +77,8 @@ type PointRead struct {
 	// Index is the caller's.
 	Index int
 	Mode  ReadMode
+	// IsContinuation marks a further key of the previous read's request, which metrics do not count again.
+	IsContinuation bool
 	// IsAnswered is set once a PointWriter has taken the answer.
 	IsAnswered bool
 }

@@ -125,12 +125,23 @@ func (c *Client) Close() {
 // GetRegion implements client.Client.GetRegion.
 func (c *Client) GetRegion() Region { return c.config.Region }
 
+type timeoutKey struct{}
+
+// WithTimeout returns a context whose calls have timeout in place of Config.Timeout. Unlike context.WithTimeout
+// it needs no timer, because a call ends by itself.
+func WithTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, timeoutKey{}, timeout)
+}
+
 // getDeadline returns the instant at which a blocking call ends.
 func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
 	// The bound keeps the sum from overflowing.
 	const maxTimeout = 365 * 24 * time.Hour
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return now.Add(min(time.Until(deadline), maxTimeout))
+	timeout, hasTimeout := ctx.Value(timeoutKey{}).(time.Duration)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && (!hasTimeout || time.Until(deadline) < timeout) {
+		timeout = time.Until(deadline)
+	} else if !hasTimeout {
+		timeout = c.config.Timeout
 	}
-	return now.Add(c.config.Timeout)
+	return now.Add(min(timeout, maxTimeout))
 }

@@ -11,8 +11,12 @@ import (
 // A gateway asks its own replicas for the keys of a request together, so that their cache misses overlap,
 // and makes a call only for a key that they do not answer.
 
-// maxLocalValueBytes bounds a value that is copied while the node's cache is held open.
-const maxLocalValueBytes = 16 << 10
+const (
+	// maxLocalValueBytes bounds a value that is copied while the node's cache is held open.
+	maxLocalValueBytes = 16 << 10
+	// More than maxLocalGroupLength keys of one range are as cheap in a call.
+	maxLocalGroupLength = 16
+)
 
 // canReadLocally reports whether an answer of the gateway's own replica would end a read.
 func (c *Client) canReadLocally(plan *readPlan) bool {
@@ -62,40 +66,77 @@ func (b *getBatch) WritePoint(read *meta.PointRead, result meta.ReadResult, valu
 	return true
 }
 
-// readLocalGroups answers groups of one key, and returns the remaining groups.
+// localGroupRead is the meta.PointWriter of one readLocalGroups.
+type localGroupRead struct {
+	*keyRead
+	// isLeaseholder is indexed like sortedKeys.
+	isLeaseholder []bool
+}
+
+// readLocalGroups returns the groups that the gateway's own replicas do not answer in full.
 func (r *keyRead) readLocalGroups(groups []keyGroup) []keyGroup {
 	if r.plan.mode != meta.ReadExact || !r.client.canReadLocally(&r.plan) {
 		return groups
 	}
-	reads := make([]meta.PointRead, 0, len(groups))
-	groups = slices.DeleteFunc(groups, func(group keyGroup) bool {
-		isLocal := group.end == group.start+1 && r.client.hasOwnReplica(group.entry)
-		if isLocal {
-			reads = append(reads, r.plan.newPointRead(group.entry.RangeID, r.sortedKeys[group.start], group.start))
-		}
-		return isLocal
-	})
-	r.client.gateway.Local.ReadPoints(reads, r)
-	for i := range reads {
-		if !reads[i].IsAnswered {
-			groups = append(groups, keyGroup{start: reads[i].Index, end: reads[i].Index + 1})
+	isLocal := func(group keyGroup) bool {
+		return group.end-group.start <= maxLocalGroupLength && r.client.hasOwnReplica(group.entry)
+	}
+	var reads []meta.PointRead
+	for _, group := range groups {
+		for index := group.start; index < group.end && isLocal(group); index++ {
+			if reads == nil {
+				reads = make([]meta.PointRead, 0, len(r.sortedKeys)-index)
+			}
+			read := r.plan.newPointRead(group.entry.RangeID, r.sortedKeys[index], index)
+			read.IsContinuation = index > group.start
+			reads = append(reads, read)
 		}
 	}
-	return groups
+	if reads == nil {
+		return groups
+	}
+	local := &localGroupRead{keyRead: r, isLeaseholder: make([]bool, len(r.sortedKeys))}
+	r.client.gateway.Local.ReadPoints(reads, local)
+	remaining := groups[:0]
+	for _, group := range groups {
+		var groupReads []meta.PointRead
+		if isLocal(group) {
+			groupReads, reads = reads[:group.end-group.start], reads[group.end-group.start:]
+		}
+		if groupReads == nil || !local.finishGroup(groupReads) {
+			remaining = append(remaining, group)
+		}
+	}
+	return remaining
 }
 
 // WritePoint implements meta.PointWriter. It leaves it to a call to report a limit.
-func (r *keyRead) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp hlc.Timestamp) bool {
-	if timestamp != 0 {
-		rowBytes := len(read.Key) + len(value)
-		if len(value) > maxLocalValueBytes || r.responseBytes+rowBytes > meta.MaxResponseBytes || !r.memory.Reserve(rowBytes) {
-			return false
-		}
-		r.responseBytes, r.heldBytes = r.responseBytes+rowBytes, r.heldBytes+rowBytes
-		r.result.Items[r.requestIndexes[read.Index]] = Item{Key: read.Key, Value: slices.Clone(value), Timestamp: timestamp}
+func (r *localGroupRead) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp hlc.Timestamp) bool {
+	r.isLeaseholder[read.Index] = result.IsLeaseholder
+	if timestamp == 0 {
+		return true
 	}
-	servedBy := r.client.NewLocalServedBy(read.RangeID, result)
+	rowBytes := len(read.Key) + len(value)
+	if len(value) > maxLocalValueBytes || r.responseBytes+rowBytes > meta.MaxResponseBytes || !r.memory.Reserve(rowBytes) {
+		return false
+	}
+	r.responseBytes, r.heldBytes = r.responseBytes+rowBytes, r.heldBytes+rowBytes
+	r.result.Items[r.requestIndexes[read.Index]] = Item{Key: read.Key, Value: slices.Clone(value), Timestamp: timestamp}
+	return true
+}
+
+// finishGroup records who answered the reads of a group. If one is not answered, it drops all their rows and returns false.
+func (r *localGroupRead) finishGroup(reads []meta.PointRead) bool {
+	if slices.ContainsFunc(reads, func(read meta.PointRead) bool { return !read.IsAnswered }) {
+		for i := range reads {
+			item := &r.result.Items[r.requestIndexes[reads[i].Index]]
+			r.responseBytes -= len(item.Key) + len(item.Value)
+			*item = Item{}
+		}
+		return false
+	}
+	servedBy := r.client.NewLocalServedBy(reads[0].RangeID, meta.ReadResult{IsLeaseholder: r.isLeaseholder[reads[0].Index]})
 	servedBy.IsFirstAttempt = !r.isRetried
-	r.result.ReadTimestamp, r.result.ServedBy = result.Timestamp, append(r.result.ServedBy, servedBy)
+	r.result.ReadTimestamp, r.result.ServedBy = r.plan.timestamp, append(r.result.ServedBy, servedBy)
 	return true
 }

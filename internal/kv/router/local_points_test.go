@@ -12,7 +12,7 @@ import (
 
 func TestGatewayCallsForTheKeysThatItsReplicasDecline(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"b", "c", "d"}})
-	keys, values := []string{"d", "c", "b", "a"}, []string{"small", strings.Repeat("large", 10_000), "", "first"}
+	keys, values := []string{"d", "c2", "c1", "b", "a2", "a1"}, []string{"small", strings.Repeat("large", 10_000), "beside it", "", "second", "first"}
 	for index, key := range keys {
 		if values[index] != "" {
 			cluster.Load(key, values[index])
@@ -24,7 +24,7 @@ func TestGatewayCallsForTheKeysThatItsReplicasDecline(t *testing.T) {
 		cluster.GetNode(3).SetLag(lag)
 		result, err := gateway.GetMany(newContext(t), convertToBytes(keys...), stale)
 		expectEqual(t, "error", err, nil)
-		expectEqual(t, "entries of ServedBy", len(result.ServedBy), len(keys))
+		expectEqual(t, "entries of ServedBy", len(result.ServedBy), 4)
 		for index, outcome := range runBatch(t, gateway, stale, keys...) {
 			single := getKey(t, gateway, keys[index], stale)
 			expectEqual(t, "outcome of "+keys[index], outcome, batchOutcome{values[index], single.IsFound, single.ServedBy, nil})

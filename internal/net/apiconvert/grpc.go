@@ -6,6 +6,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 )
 
 // Codec is gRPC's protobuf codec with the generated vtprotobuf methods for the messages that have them.
@@ -32,11 +34,17 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	if !isGenerated {
 		return encoding.GetCodecV2(proto.Name).Marshal(value)
 	}
-	// A pooled buffer can be 32 times as large as its message, and stays queued for as long as the client takes.
-	buffer := make([]byte, message.SizeVT())
-	_, err := message.MarshalToSizedBufferVT(buffer)
-	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
+	buffer := messagePool{}.Get(message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(*buffer)
+	return mem.BufferSlice{mem.NewBuffer(buffer, messagePool{})}, err
 }
+
+// messagePool is a mem.BufferPool whose buffers are at most twice as large as their messages, which stay queued
+// for as long as the client takes. Those of grpc-go's own pool can be 32 times as large.
+type messagePool struct{}
+
+func (messagePool) Get(length int) *[]byte { return new(bufferpool.TakeBuffer(length)[:length]) }
+func (messagePool) Put(buffer *[]byte)     { bufferpool.RecycleBuffer(*buffer) }
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {

@@ -29,7 +29,7 @@ func (s *Service) NewInlineGetter(gateway *router.Client) *InlineGetter {
 // AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every refusal to the KV server.
 func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []byte, isAnswered bool) {
 	var request tidemarkv1.GetRequest
-	if request.UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > dataprotocol.MaxSmallReadRows {
+	if (aliasingGet{&request}).UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > dataprotocol.MaxSmallReadRows {
 		return nil, false
 	}
 	options, err := decodeReadOptions(request.GetOptions())

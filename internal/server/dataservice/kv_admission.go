@@ -1,6 +1,7 @@
 package dataservice
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -51,6 +52,21 @@ func newBatchHandler(handle grpc.MethodHandler, elementBytes int) grpc.MethodHan
 
 type batchRequest interface{ UnmarshalVT(encoded []byte) error }
 
+// aliasingGet decodes a GetRequest without an allocation per key. The keys alias the encoding, and are appended to Keys.
+type aliasingGet struct{ *tidemarkv1.GetRequest }
+
+// UnmarshalVT takes the leading keys, and leaves the rest to the generated code.
+func (g aliasingGet) UnmarshalVT(encoded []byte) error {
+	for keyTag := byte(protowire.EncodeTag(batchField, protowire.BytesType)); len(encoded) > 0 && encoded[0] == keyTag; {
+		key, size := protowire.ConsumeBytes(encoded[1:])
+		if size < 0 {
+			break
+		}
+		g.Keys, encoded = append(g.Keys, slices.Clip(key)), encoded[1+size:]
+	}
+	return g.GetRequest.UnmarshalVT(encoded)
+}
+
 // visitFields passes each field of an encoded message to visit. value is the field without its tag and length.
 func visitFields(encoded []byte, visit func(number protowire.Number, value []byte)) *meta.Error {
 	for len(encoded) > 0 {
@@ -88,6 +104,9 @@ func decodeBatch(ctx context.Context, encoded []byte, request batchRequest, elem
 	}
 	if memory := budget.GetReservation(ctx); memory != nil && !memory.Reserve(elementCount*elementBytes) {
 		return budget.ErrExhausted
+	}
+	if get, isGet := request.(*tidemarkv1.GetRequest); isGet {
+		get.Keys, request, encoded = make([][]byte, 0, elementCount), aliasingGet{get}, bytes.Clone(encoded)
 	}
 	if err := request.UnmarshalVT(encoded); err != nil {
 		return meta.NewError(meta.CodeInvalidArgument, "request: %v", err)

@@ -26,7 +26,7 @@ type countingWriter struct {
 
 func (w *countingWriter) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp hlc.Timestamp) bool {
 	isTaken := w.PointWriter.WritePoint(read, result, value, timestamp)
-	if isTaken {
+	if isTaken && !read.IsContinuation {
 		w.replies.countSuccess(result.IsLeaseholder)
 	}
 	return isTaken

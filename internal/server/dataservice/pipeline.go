@@ -67,6 +67,8 @@ type pipeline struct {
 	replies   *replyQueue
 	// workers counts the goroutines that are using the gateway.
 	workers sync.WaitGroup
+	// keyBuffer belongs to the receiving goroutine, and saves most calls of get_each an allocation.
+	keyBuffer [256][]byte
 }
 
 // ServeStream returns when the stream has ended, and none of its goroutines uses the gateway.

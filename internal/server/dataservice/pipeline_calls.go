@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	fastdurationpb "github.com/planetscale/vtprotobuf/types/known/durationpb"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
@@ -48,7 +48,6 @@ type pipelineCall struct {
 	encodedTimeout, encodedRequest []byte
 
 	memory         budget.Reservation
-	cancel         context.CancelFunc
 	remainingCount atomic.Int32
 }
 
@@ -99,10 +98,10 @@ func (c *pipelineCall) admitCall(ctx context.Context) (context.Context, error) {
 	}
 	if c.encodedTimeout != nil {
 		var timeout durationpb.Duration
-		if proto.Unmarshal(c.encodedTimeout, &timeout) != nil || timeout.AsDuration() <= 0 {
+		if (*fastdurationpb.Duration)(&timeout).UnmarshalVT(c.encodedTimeout) != nil || timeout.AsDuration() <= 0 {
 			return nil, meta.NewError(meta.CodeInvalidArgument, "timeout is %s, expected a positive duration", timeout.AsDuration())
 		}
-		ctx, c.cancel = context.WithTimeout(ctx, timeout.AsDuration())
+		ctx = router.WithTimeout(ctx, timeout.AsDuration())
 	}
 	return budget.WithReservation(ctx, &c.memory), nil
 }
@@ -123,7 +122,7 @@ func (c *pipelineCall) dispatchRequest(ctx context.Context) error {
 		return startUnary(ctx, c, c.unary.Write, decodedMutationBytes)
 	}
 	if keyCount, _ := countElements(c.encodedRequest); keyCount == 1 || keyCount > 1 && c.requestField == getEachField {
-		return c.startPointReads(ctx)
+		return c.startPointReads(ctx, keyCount)
 	}
 	return startUnary(ctx, c, c.unary.Get, decodedKeyBytes)
 }
@@ -159,9 +158,10 @@ func startUnary[Request any, Pointer interface {
 }
 
 // startPointReads needs no goroutine, and sends one packet to each node that has some of the keys.
-func (c *pipelineCall) startPointReads(ctx context.Context) error {
-	var request tidemarkv1.GetRequest
-	if refusal := decodeBatch(ctx, c.encodedRequest, &request, pointReadBytes); refusal != nil {
+func (c *pipelineCall) startPointReads(ctx context.Context, keyCount int) error {
+	request := tidemarkv1.GetRequest{Keys: c.keyBuffer[:0]}
+	defer clear(c.keyBuffer[:min(keyCount, len(c.keyBuffer))])
+	if refusal := decodeBatch(ctx, c.encodedRequest, aliasingGet{&request}, pointReadBytes); refusal != nil {
 		return refusal
 	}
 	options, err := decodeReadOptions(request.GetOptions())
@@ -185,9 +185,6 @@ func (c *pipelineCall) finishPointRead(index int, result router.GetResult, err e
 }
 
 func (c *pipelineCall) finishCall() {
-	if c.cancel != nil {
-		c.cancel()
-	}
 	c.memory.Close()
 	c.replies.endCall()
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
@@ -21,20 +22,16 @@ const (
 	maxReplyMessageBytes = 256 << 10
 	// minReplyMessageBytes is the least capacity of a message, because grpc-go does not report when it has written a smaller one.
 	minReplyMessageBytes = 2 << 10
-	// pooledMessageBytes is the capacity of the messages that are reused. A message of over an eighth of that takes one.
-	pooledMessageBytes = 64 << 10
 	// maxUnwrittenBytes of replies make a stream start no further call.
 	maxUnwrittenBytes = 1 << 20
 	// maxReplyDelay is how long a reply of get_each waits for the others, so that they share a message.
-	maxReplyDelay = time.Millisecond
+	maxReplyDelay = 3 * time.Millisecond
 
 	// repliesField and drainingField are in PipelineResponse, and errorField is in Reply.
 	repliesField  protowire.Number = 1
 	drainingField protowire.Number = 2
 	errorField    protowire.Number = 2
 )
-
-var messageBuffers = sync.Pool{New: func() any { return new([pooledMessageBytes]byte) }}
 
 type encodable interface {
 	SizeVT() int
@@ -198,7 +195,7 @@ func (q *replyQueue) extendLocked(byteCount int, canRefuse bool) []byte {
 	if len(q.unsent) > 0 {
 		message = q.unsent[len(q.unsent)-1]
 	}
-	if message == nil || len(message.encoded)+byteCount > max(maxReplyMessageBytes, cap(message.encoded)) {
+	if message == nil || len(message.encoded)+byteCount > maxReplyMessageBytes {
 		message = &replyMessage{queue: q, memory: q.share.NewReservation()}
 	}
 	start := len(message.encoded)
@@ -222,11 +219,11 @@ func (q *replyQueue) extendLocked(byteCount int, canRefuse bool) []byte {
 func (q *replyQueue) growLocked(message *replyMessage, requiredBytes int, canRefuse bool) bool {
 	requiredBytes = max(requiredBytes, minReplyMessageBytes)
 	oldBytes := cap(message.encoded)
-	newBytes := max(requiredBytes, min(max(2*oldBytes, q.lastMessageBytes*5/4), maxReplyMessageBytes))
-	if newBytes > pooledMessageBytes/8 {
-		newBytes = max(newBytes, pooledMessageBytes)
-	}
-	if !message.memory.Resize(newBytes) {
+	newBytes := bufferpool.RoundSize(max(requiredBytes, min(q.lastMessageBytes*5/4, maxReplyMessageBytes)))
+	previous := message.encoded
+	if message.memory.Resize(newBytes) {
+		message.encoded = append(bufferpool.TakeBuffer(newBytes), previous...)
+	} else {
 		if newBytes = requiredBytes; !message.memory.Resize(newBytes) {
 			if canRefuse {
 				return false
@@ -234,12 +231,9 @@ func (q *replyQueue) growLocked(message *replyMessage, requiredBytes int, canRef
 			newBytes = max(requiredBytes, oldBytes+oldBytes/4)
 			message.memory.Charge(newBytes - oldBytes)
 		}
+		message.encoded = append(make([]byte, 0, newBytes), previous...)
 	}
-	if newBytes == pooledMessageBytes {
-		message.encoded = append(messageBuffers.Get().(*[pooledMessageBytes]byte)[:0], message.encoded...)
-	} else {
-		message.encoded = append(make([]byte, 0, newBytes), message.encoded...)
-	}
+	bufferpool.RecycleBuffer(previous)
 	q.unwrittenBytes += newBytes - oldBytes
 	return true
 }
@@ -280,7 +274,5 @@ func (m *replyMessage) Put(*[]byte) {
 	m.queue.mutex.Lock()
 	defer m.queue.mutex.Unlock()
 	m.queue.releaseLocked(m)
-	if cap(m.encoded) == pooledMessageBytes {
-		messageBuffers.Put((*[pooledMessageBytes]byte)(m.encoded[:pooledMessageBytes]))
-	}
+	bufferpool.RecycleBuffer(m.encoded)
 }

@@ -101,11 +101,11 @@ func (q *query) recordError(err error) {
 }
 
 // newContext applies the parameter "timeout". Without it, the gateway applies its default.
-func (q *query) newContext(r *http.Request) (context.Context, context.CancelFunc) {
+func (q *query) newContext(r *http.Request) context.Context {
 	if q.timeout == 0 {
-		return r.Context(), func() {}
+		return r.Context()
 	}
-	return context.WithTimeout(r.Context(), q.timeout)
+	return router.WithTimeout(r.Context(), q.timeout)
 }
 
 func (q *query) decodeData(name, text string) []byte {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
@@ -20,9 +21,7 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 	if memory := budget.GetReservation(r.Context()); memory != nil && !memory.Reserve(len(keys)*decodedKeyBytes) {
 		return budget.ErrExhausted
 	}
-	ctx, cancel := q.newContext(r)
-	defer cancel()
-	result, err := h.gateway.GetMany(ctx, keys, options)
+	result, err := h.gateway.GetMany(q.newContext(r), keys, options)
 	if err != nil {
 		return err
 	}
@@ -35,9 +34,7 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := q.newContext(r)
-	defer cancel()
-	page, err := h.gateway.ScanPage(ctx, request, options)
+	page, err := h.gateway.ScanPage(q.newContext(r), request, options)
 	if err != nil {
 		return err
 	}
@@ -57,7 +54,9 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	if isLarge {
 		h.encodingGate.Enter()
 	}
-	body, err := appendReadResult(make([]byte, 0, size), result, encoding)
+	buffer := bufferpool.TakeBuffer(size)
+	defer bufferpool.RecycleBuffer(buffer)
+	body, err := appendReadResult(buffer, result, encoding)
 	if isLarge {
 		h.encodingGate.Leave()
 	}
@@ -65,7 +64,7 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 		return err
 	}
 	// Escapes can make the body several times its estimate.
-	if !reserveResponse(w, cap(body)) {
+	if !reserveResponse(w, max(size, len(body))) {
 		return budget.ErrExhausted
 	}
 	header := w.Header()

@@ -46,9 +46,7 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if hasClientGone(r) {
 		return meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
 	}
-	ctx, cancel := q.newContext(r)
-	defer cancel()
-	results, err := h.gateway.WriteBatch(ctx, []router.Write{write})
+	results, err := h.gateway.WriteBatch(q.newContext(r), []router.Write{write})
 	if err == nil {
 		err = results[0].Err
 	}

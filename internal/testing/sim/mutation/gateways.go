@@ -7,7 +7,7 @@ var gatewayMutations = []Mutation{
 	newMutation("The trailers of a refused gRPC message repeat :status", inPackage("net/inlinegrpc", "TestRefusalAfterAResponseHasValidTrailers"),
 		newEdit("net/inlinegrpc/admission.go", "c.hasMessage = true", "")),
 	newMutation("A gateway takes a key that its replica has declined for absent", inPackage("kv/router", "TestGatewayCallsForTheKeysThatItsReplicasDecline"),
-		newEdit("kv/router/local_points.go", "!reads[i].IsAnswered", "false")),
+		newEdit("kv/router/local_points.go", "!read.IsAnswered", "false")),
 	newMutation("A lightly loaded node joins huge pages every second", inPackage("server", "TestJoiningTakesASmallShareOfALightLoad"),
 		newEdit("server/huge_pages.go", "j.lastTurnCPUTime = cpuTime", "")),
 	newMutation("An HTTP get runs with the header of the previous one", inPackage("server/httpapi", "FuzzRepeatedHeaderIsParsedAsByItself"),
