@@ -24,6 +24,7 @@ func (p *process) guardFiles() {
 		BallastPath: p.directory.GetBallastPath(), BallastBytes: max(2*p.memory.bufferBytes, minBallastBytes), Logger: p.config.Logger,
 	})
 	p.fs = p.guardedFS
+	p.directory.GuardWrites(p.guardedFS.RunRequiredWrite)
 }
 
 // storage is a node's open engine and logs.

@@ -43,6 +43,8 @@ type Directory struct {
 	path     string
 	lock     io.Closer
 	identity Identity
+	// runRequiredWrite runs the writes of the identity.
+	runRequiredWrite func(write func() error) error
 }
 
 // Open creates or locks the directory at path, and checks that it is complete and belongs to region.
@@ -54,7 +56,7 @@ func Open(path string, region meta.Region) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data %w", err)
 	}
-	directory := &Directory{path: path, lock: lock}
+	directory := &Directory{path: path, lock: lock, runRequiredWrite: func(write func() error) error { return write() }}
 	if err := directory.loadIdentity(region); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
 	}
@@ -114,6 +116,11 @@ func (d *Directory) checkComplete() error {
 	return nil
 }
 
+// GuardWrites passes the writes without which the node cannot run to runWrite, which may repeat them.
+func (d *Directory) GuardWrites(runWrite func(write func() error) error) {
+	d.runRequiredWrite = runWrite
+}
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.lock.Close() }
 
@@ -124,7 +131,9 @@ func (d *Directory) GetIdentity() Identity { return d.identity }
 func (d *Directory) GetEnginePath() string { return filepath.Join(d.path, storeName, "engine") }
 
 // GetWorkingSetPath returns the file of the read cache's keys.
-func (d *Directory) GetWorkingSetPath() string { return filepath.Join(d.path, storeName, "working-set") }
+func (d *Directory) GetWorkingSetPath() string {
+	return filepath.Join(d.path, storeName, "working-set")
+}
 
 // GetBallastPath returns the file of package diskspace.
 func (d *Directory) GetBallastPath() string { return filepath.Join(d.path, "ballast") }
@@ -170,7 +179,7 @@ func (d *Directory) ResetIdentity() error {
 }
 
 func (d *Directory) setIdentity(identity Identity) error {
-	if err := writeIdentity(filepath.Join(d.path, identityName), identity); err != nil {
+	if err := d.runRequiredWrite(func() error { return writeIdentity(filepath.Join(d.path, identityName), identity) }); err != nil {
 		return err
 	}
 	d.identity = identity

@@ -124,6 +124,11 @@ func (fs *FS) runWrite(category vfs.DiskWriteCategory, sizeBytes int, operation 
 		}
 		return operation()
 	}
+	return fs.RunRequiredWrite(operation)
+}
+
+// RunRequiredWrite repeats operation while it fails for lack of space.
+func (fs *FS) RunRequiredWrite(operation func() error) error {
 	for isLogged := false; ; {
 		err := operation()
 		if !IsNoSpace(err) || fs.isStopping.Load() {
@@ -187,17 +192,17 @@ func (fs *FS) openFile(category vfs.DiskWriteCategory, open func() (vfs.File, er
 
 // Link implements vfs.FS. A directory entry can take space.
 func (fs *FS) Link(oldName, newName string) error {
-	return fs.runWrite(vfs.WriteCategoryUnspecified, 0, func() error { return fs.FS.Link(oldName, newName) })
+	return fs.RunRequiredWrite(func() error { return fs.FS.Link(oldName, newName) })
 }
 
 // Rename implements vfs.FS.
 func (fs *FS) Rename(oldName, newName string) error {
-	return fs.runWrite(vfs.WriteCategoryUnspecified, 0, func() error { return fs.FS.Rename(oldName, newName) })
+	return fs.RunRequiredWrite(func() error { return fs.FS.Rename(oldName, newName) })
 }
 
 // MkdirAll implements vfs.FS.
 func (fs *FS) MkdirAll(directory string, mode os.FileMode) error {
-	return fs.runWrite(vfs.WriteCategoryUnspecified, 0, func() error { return fs.FS.MkdirAll(directory, mode) })
+	return fs.RunRequiredWrite(func() error { return fs.FS.MkdirAll(directory, mode) })
 }
 
 // file never repeats a sync, after whose failure the kernel may have dropped the pages.

@@ -2,7 +2,6 @@ package faultsuite
 
 import (
 	"bytes"
-	"context"
 	"net"
 	"slices"
 	"sync"
@@ -109,16 +108,9 @@ func (s *session) verifyResilience(stress func()) {
 	const recoveryDuration = 3 * time.Second
 	verifyEpochs := s.watchEpochs(s.listMembers())
 	report := s.runUnderLoad(s.newLoad(workload.Spec{}), func() {
-		peakBytes := 0.0
-		stop := s.startRepeating(500*time.Millisecond, func(context.Context) {
-			for _, node := range s.listMembers() {
-				peakBytes = max(peakBytes, s.readMetric(node, "process_resident_memory_bytes"))
-			}
-		})
-		defer stop()
+		verifyMemory := s.watchMemory(overloadMemoryBytes)
 		stress()
-		stop()
-		s.expectMeasurement(peakBytes <= overloadMemoryBytes, "peak memory of a node: %.0f MiB of %d MiB", peakBytes/mebibyte, overloadMemoryBytes/mebibyte)
+		verifyMemory()
 		s.logger.Printf("afterwards, %s", s.waitForProgress())
 	})
 	lag := time.Duration(report.Server.LagP99Milliseconds) * time.Millisecond

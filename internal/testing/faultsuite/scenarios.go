@@ -68,6 +68,16 @@ var Scenarios = []Scenario{
 		scale: Scale{NodeCount: 3, WritesPerSecond: 2000}, nodeArguments: []string{"--retention=5s"}, run: runCollectedScan,
 	},
 	{
+		Name: "light-writes", Summary: "at 20 writes a second, expiries do not read the written ranges",
+		scale:         Scale{NodeCount: 3, KeyCount: 1_000_000, ReadsPerSecond: 10, WritesPerSecond: 20},
+		nodeArguments: []string{"--retention=" + lightWritesRetention.String()}, run: runLightWrites,
+	},
+	{Name: "ascending-load", Summary: "2 GB of appended rows slow their writers down, and none is refused", scale: Scale{NodeCount: 3, RangeCount: 1}, run: runAscendingLoad},
+	{
+		Name: "hot-key", Summary: "one key with 200 writes of 64 KiB a second fails no request to its neighbours, and moves within the memory budget",
+		scale: Scale{NodeCount: 3, RangeCount: 1, KeyCount: 1000}, run: runHotKey,
+	},
+	{
 		Name: "split-by-size", Summary: "appended keys do not pile up in one range",
 		scale: Scale{RangeCount: 10, WritesPerSecond: 2000}, nodeArguments: []string{fmt.Sprintf("--split-size=%dMiB", smallSplitBytes/mebibyte)}, run: runSplitBySize,
 	},
