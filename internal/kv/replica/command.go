@@ -66,6 +66,8 @@ type Split struct {
 	RightID meta.RangeID
 	// Timestamp is assigned like a write's, and is the previous write of both halves.
 	Timestamp hlc.Timestamp
+	// LeftCommits and RightCommits may be incomplete, or empty.
+	LeftCommits, RightCommits Commits
 }
 
 // Flags of an encoded write.
@@ -96,6 +98,7 @@ func (c *Command) AppendTo(buffer []byte) []byte {
 	case CommandSplit:
 		buffer = wire.AppendBytes(buffer, c.Split.Key)
 		buffer = wire.AppendInt(wire.AppendInt(buffer, c.Split.RightID), c.Split.Timestamp)
+		buffer = c.Split.RightCommits.appendTo(c.Split.LeftCommits.appendTo(buffer))
 	case CommandChangeReplicas:
 		buffer = c.Descriptor.AppendTo(buffer)
 	case CommandExpireRequests:
@@ -129,6 +132,8 @@ func (c *Command) Decode(data []byte) error {
 			RightID:   wire.ReadInt[meta.RangeID](decoder),
 			Timestamp: wire.ReadInt[hlc.Timestamp](decoder),
 		}
+		c.Split.LeftCommits = decodeCommits(decoder)
+		c.Split.RightCommits = decodeCommits(decoder)
 	case CommandChangeReplicas:
 		c.Descriptor = meta.DecodeDescriptor(decoder)
 	case CommandExpireRequests:

@@ -161,7 +161,8 @@ func (m *Machine) applySplit(split Split) (*Machine, error) {
 
 	m.State.Descriptor = leftDescriptor.Pack()
 	m.State.SizeBytes /= 2
-	right := &Machine{State: m.State, Retries: m.Retries.cloneRecords(), Requests: m.Requests}
+	right := &Machine{State: m.State, Retries: m.Retries.copyWithout(split.LeftCommits), Requests: m.Requests}
+	m.Retries = m.Retries.copyWithout(split.RightCommits)
 	right.State.Descriptor = rightDescriptor.Pack()
 	right.State.AppliedIndex, right.State.AppliedTerm = InitialIndex, InitialTerm
 	right.State.UnconfirmedSplits = nil

@@ -112,6 +112,29 @@ func TestSplitDividesKeysAndKeepsRecords(t *testing.T) {
 	}
 }
 
+func TestSplitGivesAListedCommitsRecordToItsHalfOnly(t *testing.T) {
+	left := newTestMachine(t)
+	writes := []meta.Write{{Key: []byte("a")}, {Key: []byte("m")}, {Key: []byte("n"), HasCondition: true, IfTimestamp: 1}, {Key: []byte("z")}}
+	results := []Result{{Timestamp: 10}, {Timestamp: 20}, {Outcome: OutcomeConditionFailed}, {Timestamp: 40}}
+	for index := range writes {
+		writes[index].Nonce, writes[index].Expiration, writes[index].IsRetry = meta.Nonce(index+1), 100, true
+		left.expectWrite(writes[index], hlc.Timestamp(10*(index+1)), results[index])
+	}
+	endOffset, right := left.Retries.GetEndOffset(), left
+	split := Split{Key: []byte("m"), RightID: 9, Timestamp: 50, LeftCommits: Commits{10}, RightCommits: Commits{20}}
+	right.Machine = left.applyCommand(Command{Kind: CommandSplit, LeaseSequence: 1, Split: split}).Right
+
+	for index, half := range []testMachine{left, right, right, right} {
+		half.expectWrite(writes[index], hlc.Timestamp(60+index), results[index])
+		if count := half.Retries.GetSizeBytes() / retryRecordBytes; count != 3 {
+			t.Errorf("the half of key %q has %d records, expected 3", writes[index].Key, count)
+		}
+	}
+	if startOffset := left.Retries.GetStartOffset(); startOffset != endOffset {
+		t.Errorf("the left half's records start at offset %d, expected %d, so that a checkpoint replaces the former ones", startOffset, endOffset)
+	}
+}
+
 func TestCommandOfAnotherLeaseHasNoEffect(t *testing.T) {
 	m := newTestMachine(t)
 	m.applyCommand(Command{Kind: CommandLease, LeaseSequence: 1, Lease: lease.Lease{Holder: lease.Holder{NodeID: 2, Epoch: 1}, Start: 5, Sequence: 2}})
@@ -144,7 +167,7 @@ func FuzzDecodeCommand(f *testing.F) {
 		{Kind: CommandWrite, Writes: []StampedWrite{{Write: newNamedWrite(1, 2), Timestamp: 4}}},
 		{Kind: CommandExpireRequests, Expiry: &RequestExpiry{Keys: []RequestKey{{Key: []byte("k")}}, Floor: 1, ScannedThrough: 2, Oldest: 3}},
 		{Kind: CommandLease, Lease: lease.Lease{Predecessors: []lease.Holder{{NodeID: 1, Epoch: 2}}}},
-		{Kind: CommandSplit, Split: Split{Key: []byte("m"), RightID: 2, Timestamp: 3}},
+		{Kind: CommandSplit, Split: Split{Key: []byte("m"), RightID: 2, Timestamp: 3, LeftCommits: Commits{1, 2}}},
 		{Kind: CommandChangeReplicas, Descriptor: newTestState().Descriptor},
 	} {
 		f.Add(seed.AppendTo(nil))

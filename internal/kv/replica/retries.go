@@ -150,12 +150,6 @@ func (r *RetryRecords) ReleaseExpired(closed hlc.Timestamp) {
 	r.buffer, r.releasedBytes = nil, 0
 }
 
-// cloneRecords returns the records of a split's right half. A record has no key, so both halves keep all of them.
-func (r *RetryRecords) cloneRecords() (clone RetryRecords) {
-	clone.addEncoded(r.getEncoded())
-	return clone
-}
-
 // addEncoded takes a whole number of records.
 func (r *RetryRecords) addEncoded(encoded []byte) {
 	for record := range slices.Chunk(encoded, retryRecordBytes) {

@@ -56,8 +56,8 @@ func (re *retainer) scheduleMaintenance(r *localReplica) {
 	re.visits = append(re.visits, maintenanceVisit{replica: r, dueAt: re.now.Add(max(interval, time.Millisecond))})
 }
 
-// watchSplitHalves releases the retry records of replicas as they expire. A split copies them all, and under
-// ascending keys the left half gets no further write, so a copy per split would wait for the next visit.
+// watchSplitHalves releases the retry records of replicas as they expire. Under ascending keys
+// the left half gets no further write, so the records of many splits would wait for the next visit.
 func (re *retainer) watchSplitHalves(halves ...*localReplica) {
 	for _, r := range halves {
 		re.splitHalves = append(re.splitHalves, maintenanceVisit{replica: r, dueAt: re.now.Add(meta.MaxNonceLifetime)})

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -32,20 +33,21 @@ type splitter struct {
 // Split makes key the start of a range, and calls done once a majority has applied that.
 // It is safe for concurrent use.
 func (s *Store) Split(key []byte, done func(*meta.Error)) {
-	s.replicas.postToReplica(0, key, done, func(r *localReplica) { s.splitter.requestSplit(r, key, done) })
+	s.replicas.postToReplica(0, key, done, func(r *localReplica) { s.splitter.requestSplit(r, replica.Split{Key: key}, done) })
 }
 
-func (sp *splitter) requestSplit(r *localReplica, key []byte, done func(*meta.Error)) {
-	sp.waiting.addOperation(r, func() bool { return sp.trySplit(r, key, done) }, done)
+// requestSplit sets the RightID and the Timestamp of split.
+func (sp *splitter) requestSplit(r *localReplica, split replica.Split, done func(*meta.Error)) {
+	sp.waiting.addOperation(r, func() bool { return sp.trySplit(r, split, done) }, done)
 }
 
-func (sp *splitter) trySplit(r *localReplica, key []byte, done func(*meta.Error)) bool {
+func (sp *splitter) trySplit(r *localReplica, split replica.Split, done func(*meta.Error)) bool {
 	span := r.state.Descriptor.Span
 	switch {
-	case !span.ContainsKey(key):
+	case !span.ContainsKey(split.Key):
 		done(sp.replicas.newMismatchError(r.state.GetInfo()))
 		return true
-	case bytes.Equal(key, span.Start):
+	case bytes.Equal(split.Key, span.Start):
 		done(nil)
 		return true
 	case !sp.availability.canProposeControl(r):
@@ -60,7 +62,7 @@ func (sp *splitter) trySplit(r *localReplica, key []byte, done func(*meta.Error)
 		return false
 	}
 	sp.counts.SplitCount++
-	split := replica.Split{Key: key, RightID: rightID, Timestamp: timestamp}
+	split.RightID, split.Timestamp = rightID, timestamp
 	sp.proposer.proposeCommand(r, &replica.Command{Kind: replica.CommandSplit, Split: split}, 0, proposal{done: done})
 	return true
 }
@@ -112,9 +114,34 @@ func (sp *splitter) splitForSize(r *localReplica, key []byte) {
 		return
 	}
 	leader.measureAt = sp.now.Add(remeasureInterval)
-	sp.requestSplit(r, key, func(*meta.Error) {
-		leader.measureAt = 0
-		sp.scheduler.wakeAfter(r, 0)
+	sp.listCommits(r, key, func(split replica.Split) {
+		if r.leader != leader {
+			return
+		}
+		sp.requestSplit(r, split, func(*meta.Error) {
+			leader.measureAt = 0
+			sp.scheduler.wakeAfter(r, 0)
+		})
+	})
+}
+
+// listCommits calls done with a split at key that says which half needs which retry records.
+func (sp *splitter) listCommits(r *localReplica, key []byte, done func(replica.Split)) {
+	split, span := replica.Split{Key: key}, r.state.Descriptor.Span
+	oldest, isFound := r.machine.Retries.FindOldestCommit()
+	if !isFound {
+		done(split)
+		return
+	}
+	sp.measurements.addJob(sp.environment, func() func() {
+		left, leftErr := sp.storage.data.ListTimestamps(meta.Span{Start: span.Start, End: key}, oldest)
+		right, rightErr := sp.storage.data.ListTimestamps(meta.Span{Start: key, End: span.End}, oldest)
+		split.LeftCommits, split.RightCommits = replica.NewCommits(left), replica.NewCommits(right)
+		return func() {
+			if sp.recordFatalError(cmp.Or(leftErr, rightErr)); sp.err == nil {
+				done(split)
+			}
+		}
 	})
 }
 
@@ -124,6 +151,6 @@ func (sp *splitter) splitForLoad(r *localReplica, key []byte) {
 		sp.outboxes.sendToNode(r, r.state.Lease.Holder.NodeID, &envelope{kind: envelopeSplitRequest, splitKey: key})
 	} else if sp.now >= r.leader.loadSplitAt {
 		r.leader.loadSplitAt = sp.now.Add(loadWindow)
-		sp.requestSplit(r, key, func(*meta.Error) {})
+		sp.requestSplit(r, replica.Split{Key: key}, func(*meta.Error) {})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
@@ -87,4 +88,21 @@ func (s *Store) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, 
 		leftBytes += history.GetVersionSize(c.Key, c.Value)
 	}
 	return sizeBytes, middleKey, c.Close()
+}
+
+// ListTimestamps returns those of the versions in span from oldest on. It reads the whole span, so call it in the background.
+func (s *Store) ListTimestamps(span meta.Span, oldest hlc.Timestamp) (timestamps []hlc.Timestamp, err error) {
+	c, err := s.versions.OpenCursor(span)
+	if err != nil {
+		return nil, err
+	}
+	for c.SeekKey(span.Start); c.IsValid; {
+		if c.Timestamp < oldest {
+			c.MoveToNextKey()
+			continue
+		}
+		timestamps = append(timestamps, c.Timestamp)
+		c.MoveToNextVersion()
+	}
+	return timestamps, c.Close()
 }

@@ -58,7 +58,7 @@ var ruleMutations = []Mutation{
 
 	// Retries.
 	newMutation("A split drops the right half's request records", randomSeeds,
-		newEdit("kv/replica/machine.go", "Retries: m.Retries.cloneRecords(), ", "")),
+		newEdit("kv/replica/machine.go", "Retries: m.Retries.copyWithout(split.LeftCommits), ", "")),
 	newMutation("A snapshot drops the request records", randomSeeds,
 		newEdit("kv/store/lifecycle.go", "r.machine.LoadRecords(sn.Records)", "r.machine.LoadRecords(nil)")),
 	newMutation("A retry is accepted after its record has expired", randomSeeds,
