@@ -14,7 +14,7 @@ import (
 // The check lasts until the replica has applied what the witnesses have reported.
 type diskCheck struct {
 	replica *replica
-	floor   witness.Floor
+	bounds  witness.Bounds
 	// reports has the latest report of each node.
 	reports map[meta.NodeID]*memberReport
 	// newest is the report with the highest applied index, this replica's own included.
@@ -36,7 +36,7 @@ type diskCheck struct {
 func newDiskCheck(r *replica) *diskCheck {
 	own := r.buildReport(r.id)
 	return &diskCheck{
-		replica: r, floor: witness.NewFloor(own.Term), startedAt: r.Time.ReadMonotonic(),
+		replica: r, bounds: witness.NewBounds(own.Term), startedAt: r.Time.ReadMonotonic(),
 		reports: map[meta.NodeID]*memberReport{r.config.NodeID: own}, newest: own,
 	}
 }
@@ -45,7 +45,7 @@ func (r *replica) isAwaitingWitnesses() bool { return r.diskCheck != nil && !r.d
 
 // isBehindWitness reports whether the replica must not campaign.
 func (r *replica) isBehindWitness() bool {
-	return r.diskCheck != nil && len(r.diskCheck.floor.ListAhead(r.group.GetLastPosition())) > 0
+	return r.diskCheck != nil && len(r.diskCheck.bounds.ListAhead(r.group.GetLastPosition())) > 0
 }
 
 func (c *diskCheck) addReport(from meta.NodeID, report *memberReport) {
@@ -117,16 +117,16 @@ func (c *diskCheck) isExclusionConfirmed(excluded meta.NodeID, witnesses []meta.
 	return isConfirmed && c.replica.exclusion.wasExcluded(excluded)
 }
 
-// updateFloor omits the logs of the nodes that this replica could not vote for. Had an excluded node committed
+// updateBounds omits the logs of the nodes that this replica could not vote for. Had an excluded node committed
 // anything since, its report would have ended the exclusion. A learner matters only if it has applied what a sole voter has lost.
-func (c *diskCheck) updateFloor(witnesses map[meta.NodeID]memberID) {
+func (c *diskCheck) updateBounds(witnesses map[meta.NodeID]memberID) {
 	r := c.replica
 	for _, nodeID := range slices.Sorted(maps.Keys(witnesses)) {
 		if report := c.reports[nodeID]; report != nil {
-			c.floor.AddReport(nodeID, report.Report, &r.group)
+			c.bounds.AddReport(nodeID, report.Report, &r.group)
 		}
 	}
-	c.floor.IgnoreLogs(func(nodeID meta.NodeID) bool {
+	c.bounds.IgnoreLogs(func(nodeID meta.NodeID) bool {
 		id, isWitness := witnesses[nodeID]
 		hasLostApplied := len(c.newest.voters.listAll()) == 1 && c.reports[nodeID].Applied.Index > r.group.GetLastPosition().Index
 		return !isWitness || c.newest.voters.getRole(id) == roleNonVoter && !hasLostApplied || r.exclusion.isExcluded(nodeID)
@@ -141,18 +141,18 @@ func (r *replica) advanceCheck(now hlc.Instant) hlc.Instant {
 	}
 	ids := c.listWitnesses()
 	witnesses := slices.Sorted(maps.Keys(ids))
-	c.updateFloor(ids)
+	c.updateBounds(ids)
 	awaited := c.listAwaited(witnesses)
 	if !c.hasPassed && len(awaited) == 0 && c.newest.Applied.Index > 0 {
 		c.hasPassed = true
 		r.scheduleElection(now, 0)
 	}
 	if c.hasPassed {
-		r.group.EnterTerm(c.floor.GetTerm())
-		awaited = c.floor.ListAhead(r.group.GetLastPosition())
+		r.group.EnterTerm(c.bounds.GetTerm())
+		awaited = c.bounds.ListAhead(r.group.GetLastPosition())
 	}
 	c.awaited = awaited
-	if c.hasPassed && c.floor.IsReached(&r.group) {
+	if c.hasPassed && c.bounds.IsReached(&r.group) {
 		r.diskCheck = nil
 		return hlc.Never
 	}
@@ -184,7 +184,7 @@ func (r *replica) admitMessage(from meta.NodeID, message *memberMessage) bool {
 	case c == nil:
 		return true
 	case c.hasPassed:
-		return !c.floor.IsForbiddenVote(&message.raft, &r.group)
+		return !c.bounds.IsForbiddenVote(&message.raft, &r.group)
 	case c.reports[from] == nil:
 		r.requestReport(from, memberID(message.raft.From))
 	}

@@ -21,7 +21,7 @@ func (getNode GetNodeFunc) visitAll(visit func(meta.NodeRecord)) {
 // Check decides which witnesses the replica of a range waits for, and when it asks them.
 // The voters that the replica knows may have been replaced, so it collects the descriptors that the witnesses report.
 type Check struct {
-	Floor
+	Bounds
 	self meta.Replica
 	// applied is the newest descriptor that any replica is known to have applied, and logged holds the later ones in their logs.
 	applied *meta.Descriptor
@@ -34,7 +34,7 @@ type Check struct {
 
 // NewCheck starts the check of self, which is in term and has applied descriptor.
 func NewCheck(self meta.Replica, term meta.Term, descriptor *meta.Descriptor) Check {
-	return Check{Floor: NewFloor(term), self: self, applied: descriptor}
+	return Check{Bounds: NewBounds(term), self: self, applied: descriptor}
 }
 
 // GetGeneration returns that of the newest descriptor that is known to be applied.

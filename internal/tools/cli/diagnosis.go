@@ -14,12 +14,12 @@ import (
 
 const causeNone = string(store.LagNone)
 
-type diagnosisView struct {
-	Range    rangeView     `json:"range"`
-	Replicas []replicaView `json:"replicas"`
+type diagnosisOutput struct {
+	Range    rangeOutput     `json:"range"`
+	Replicas []replicaOutput `json:"replicas"`
 }
 
-type replicaView struct {
+type replicaOutput struct {
 	RangeID         meta.RangeID  `json:"range_id"`
 	NodeID          meta.NodeID   `json:"node_id"`
 	Region          string        `json:"region"`
@@ -35,8 +35,8 @@ type replicaView struct {
 	Explanation     string        `json:"explanation"`
 }
 
-func newReplicaView(status *tidemarkv1.ReplicaStatus) replicaView {
-	return replicaView{
+func newReplicaOutput(status *tidemarkv1.ReplicaStatus) replicaOutput {
+	return replicaOutput{
 		RangeID: meta.RangeID(status.GetRange().GetRangeId()), NodeID: meta.NodeID(status.GetNodeId()), Region: status.GetRegion(),
 		Error: status.GetError(), IsLeaseholder: status.GetIsServing(), Term: meta.Term(status.GetTerm()),
 		AppliedIndex: meta.LogIndex(status.GetAppliedIndex()), AnnouncedIndex: meta.LogIndex(status.GetAnnouncedIndex()),
@@ -54,27 +54,27 @@ func diagnoseKey(command *cobra.Command, node *rpcclient.Client, keyText string,
 	if err != nil {
 		return err
 	}
-	var view diagnosisView
-	if view.Range, err = newRangeView(response.GetRange(), output); err != nil {
+	var document diagnosisOutput
+	if document.Range, err = newRangeOutput(response.GetRange(), output); err != nil {
 		return err
 	}
 	for _, replica := range response.GetReplicas() {
-		view.Replicas = append(view.Replicas, newReplicaView(replica))
+		document.Replicas = append(document.Replicas, newReplicaOutput(replica))
 	}
 	if output.isJSON {
-		return printJSON(command.OutOrStdout(), view)
+		return printJSON(command.OutOrStdout(), document)
 	}
-	return printDiagnosis(command.OutOrStdout(), view)
+	return printDiagnosis(command.OutOrStdout(), document)
 }
 
-func printDiagnosis(output io.Writer, view diagnosisView) error {
-	if err := printRangeTable(output, view.Range); err != nil {
+func printDiagnosis(output io.Writer, document diagnosisOutput) error {
+	if err := printRangeTable(output, document.Range); err != nil {
 		return err
 	}
 	fmt.Fprintln(output)
 	rows := newTable(output, "NODE", "REGION", "ROLE", "TERM", "APPLIED", "ANNOUNCED", "LAG", "CAUSE")
 	var findings []string
-	for _, replica := range view.Replicas {
+	for _, replica := range document.Replicas {
 		if replica.Error != "" {
 			rows.addRow(formatNumber(replica.NodeID), replica.Region, "-", "-", "-", "-", "-", "no answer")
 			findings = append(findings, fmt.Sprintf("node %d: %s", replica.NodeID, replica.Error))

@@ -30,7 +30,7 @@ type exportRun struct {
 	command *cobra.Command
 }
 
-type exportView struct {
+type exportOutput struct {
 	Timestamp        string          `json:"timestamp"`
 	RowCount         int64           `json:"rows"`
 	SHA256           string          `json:"sha256"`
@@ -162,7 +162,7 @@ func (r *exportRun) checkArguments(path string) error {
 
 func (r *exportRun) printResult(output io.Writer, result bulk.ExportResult, duration time.Duration) error {
 	if r.output.isJSON {
-		return printJSON(output, exportView{
+		return printJSON(output, exportOutput{
 			Timestamp: result.Timestamp.String(), RowCount: result.RowCount, SHA256: result.SHA256,
 			FollowerFraction: result.FollowerFraction, Seconds: duration.Seconds(), UnreachableNodes: result.UnreachableNodes,
 		})

@@ -28,10 +28,10 @@ type importRun struct {
 	command  *cobra.Command
 	progress *progressLine
 	input    io.Reader
-	view     importView
+	document importOutput
 }
 
-type importView struct {
+type importOutput struct {
 	Input string `json:"input"`
 	// RowCount is the sum of the next three counts, except in a dry run, which writes and skips nothing.
 	RowCount      int64   `json:"rows"`
@@ -101,7 +101,7 @@ func (r *importRun) importPath(path string) error {
 	if err != nil {
 		return err
 	}
-	r.view.Seconds, r.view.IsDryRun = time.Since(startedAt).Seconds(), r.isDryRun
+	r.document.Seconds, r.document.IsDryRun = time.Since(startedAt).Seconds(), r.isDryRun
 	return r.printResult(time.Since(startedAt))
 }
 
@@ -156,7 +156,7 @@ func (r *importRun) checkInput(visitRow func(bulk.Row) error) (*bulk.Plan, error
 	}
 	plan, err := bulk.PlanImport(r.command.Context(), rows, bulk.PlanOptions{KeepsLast: r.keepsLast, VisitRow: visitRow})
 	if err == nil {
-		r.view = importView{Input: rows.DescribeInput(), RowCount: plan.RowCount, ReplacedCount: plan.ReplacedCount}
+		r.document = importOutput{Input: rows.DescribeInput(), RowCount: plan.RowCount, ReplacedCount: plan.ReplacedCount}
 	}
 	return plan, err
 }
@@ -186,26 +186,26 @@ func (r *importRun) writeInput(cluster *client.Client, plan *bulk.Plan) error {
 		return fmt.Errorf("%w\nThe import is incomplete: it stopped after %s, at line %d. It is safe to run it again",
 			err, formatQuantity(int(result.WrittenCount+result.SkippedCount), "row"), result.LastLine)
 	}
-	r.view.WrittenCount, r.view.SkippedCount = result.WrittenCount, result.SkippedCount
+	r.document.WrittenCount, r.document.SkippedCount = result.WrittenCount, result.SkippedCount
 	return nil
 }
 
 func (r *importRun) printResult(duration time.Duration) error {
 	if r.output.isJSON {
-		return printJSON(r.command.OutOrStdout(), r.view)
+		return printJSON(r.command.OutOrStdout(), r.document)
 	}
-	if err := printLine(r.command.ErrOrStderr(), "The input is %s.", r.view.Input); err != nil {
+	if err := printLine(r.command.ErrOrStderr(), "The input is %s.", r.document.Input); err != nil {
 		return err
 	}
-	summary := fmt.Sprintf("Imported %s in %s", formatQuantity(int(r.view.WrittenCount), "row"), formatDuration(duration))
+	summary := fmt.Sprintf("Imported %s in %s", formatQuantity(int(r.document.WrittenCount), "row"), formatDuration(duration))
 	switch {
 	case r.isDryRun:
-		summary = fmt.Sprintf("Checked %s, and wrote nothing", formatQuantity(int(r.view.RowCount), "row"))
+		summary = fmt.Sprintf("Checked %s, and wrote nothing", formatQuantity(int(r.document.RowCount), "row"))
 	case r.options.SkipExisting:
-		summary += fmt.Sprintf(", and skipped %s whose keys exist", formatCount(int(r.view.SkippedCount)))
+		summary += fmt.Sprintf(", and skipped %s whose keys exist", formatCount(int(r.document.SkippedCount)))
 	}
-	if r.view.ReplacedCount > 0 {
-		summary += fmt.Sprintf(". --keep-last drops %s whose key a later row repeats", formatQuantity(int(r.view.ReplacedCount), "row"))
+	if r.document.ReplacedCount > 0 {
+		summary += fmt.Sprintf(". --keep-last drops %s whose key a later row repeats", formatQuantity(int(r.document.ReplacedCount), "row"))
 	}
 	return printLine(r.command.OutOrStdout(), "%s.", summary)
 }

@@ -29,9 +29,9 @@ const (
 )
 
 type initResult struct {
-	ClusterID  string     `json:"cluster_id"`
-	RangeCount uint64     `json:"range_count"`
-	Nodes      []nodeView `json:"nodes"`
+	ClusterID  string       `json:"cluster_id"`
+	RangeCount uint64       `json:"range_count"`
+	Nodes      []nodeOutput `json:"nodes"`
 }
 
 func newInitCommand() *cobra.Command {
@@ -87,7 +87,7 @@ func printInitResult(output io.Writer, response *tidemarkv1.InitResponse, isJSON
 	result := initResult{ClusterID: response.GetClusterId(), RangeCount: response.GetRangeCount()}
 	nodeCounts := map[string]int{}
 	for _, node := range response.GetNodes() {
-		result.Nodes = append(result.Nodes, newNodeView(node))
+		result.Nodes = append(result.Nodes, newNodeOutput(node))
 		nodeCounts[node.GetRegion()]++
 	}
 	if isJSON {

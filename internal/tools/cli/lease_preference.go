@@ -10,7 +10,7 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-type leasePreferenceView struct {
+type leasePreferenceOutput struct {
 	Prefix string `json:"prefix"`
 	Region string `json:"region"`
 }
@@ -95,20 +95,20 @@ func newPreferenceListCommand() *cobra.Command {
 }
 
 func printLeasePreferences(output io.Writer, preferences []*tidemarkv1.LeasePreference, flags outputFlags) error {
-	views := []leasePreferenceView{}
+	outputs := []leasePreferenceOutput{}
 	for _, preference := range preferences {
 		prefix, err := flags.formatKey(preference.GetPrefix())
 		if err != nil {
 			return err
 		}
-		views = append(views, leasePreferenceView{Prefix: prefix, Region: preference.GetRegion()})
+		outputs = append(outputs, leasePreferenceOutput{Prefix: prefix, Region: preference.GetRegion()})
 	}
 	if flags.isJSON {
-		return printJSON(output, map[string][]leasePreferenceView{"lease_preferences": views})
+		return printJSON(output, map[string][]leasePreferenceOutput{"lease_preferences": outputs})
 	}
 	rows := newTable(output, "PREFIX", "REGION")
-	for _, view := range views {
-		rows.addRow(cmp.Or(view.Prefix, "(all keys)"), view.Region)
+	for _, document := range outputs {
+		rows.addRow(cmp.Or(document.Prefix, "(all keys)"), document.Region)
 	}
 	return rows.flushRows()
 }

@@ -21,11 +21,11 @@ const (
 	maxFailedPolls = 40
 )
 
-type handoverView struct {
-	Node         nodeView `json:"node"`
-	LeaseCount   uint64   `json:"lease_count"`
-	ReplicaCount uint64   `json:"replica_count"`
-	IsComplete   bool     `json:"is_complete"`
+type handoverOutput struct {
+	Node         nodeOutput `json:"node"`
+	LeaseCount   uint64     `json:"lease_count"`
+	ReplicaCount uint64     `json:"replica_count"`
+	IsComplete   bool       `json:"is_complete"`
 }
 
 // handover is a drain or a decommission, as the command follows it.
@@ -147,18 +147,18 @@ func (h *handover) describeRemainder(progress *tidemarkv1.Progress) string {
 }
 
 func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Progress) error {
-	view := handoverView{
-		Node: newNodeView(progress.GetNode()), LeaseCount: progress.GetLeaseCount(),
+	document := handoverOutput{
+		Node: newNodeOutput(progress.GetNode()), LeaseCount: progress.GetLeaseCount(),
 		ReplicaCount: progress.GetReplicaCount(), IsComplete: progress.GetIsComplete(),
 	}
 	switch output := command.OutOrStdout(); {
 	case h.isJSON:
-		return printJSON(output, view)
+		return printJSON(output, document)
 	case h.isCancelled:
-		return printLine(output, "Node %d is in service.", view.Node.ID)
-	case view.IsComplete:
-		return printLine(output, "Node %d %s.", view.Node.ID, h.conclusion)
+		return printLine(output, "Node %d is in service.", document.Node.ID)
+	case document.IsComplete:
+		return printLine(output, "Node %d %s.", document.Node.ID, h.conclusion)
 	default:
-		return printLine(output, "%s node %d: %s.", h.stage, view.Node.ID, h.describeRemainder(progress))
+		return printLine(output, "%s node %d: %s.", h.stage, document.Node.ID, h.describeRemainder(progress))
 	}
 }

@@ -16,8 +16,8 @@ import (
 
 const rangePageSize = 5000
 
-type rangeListView struct {
-	Ranges []rangeView `json:"ranges"`
+type rangeListOutput struct {
+	Ranges []rangeOutput `json:"ranges"`
 	// NextStart is the --start of the next page, if there is one.
 	NextStart string `json:"next_start,omitempty"`
 }
@@ -57,8 +57,8 @@ func newRangesCommand() *cobra.Command {
 	return command
 }
 
-func listRanges(ctx context.Context, node *rpcclient.Client, startKey []byte, limit uint, output outputFlags) (rangeListView, error) {
-	var list rangeListView
+func listRanges(ctx context.Context, node *rpcclient.Client, startKey []byte, limit uint, output outputFlags) (rangeListOutput, error) {
+	var list rangeListOutput
 	for {
 		pageSize := uint(rangePageSize)
 		if limit > 0 {
@@ -69,11 +69,11 @@ func listRanges(ctx context.Context, node *rpcclient.Client, startKey []byte, li
 			return list, err
 		}
 		for _, location := range page.GetRanges() {
-			view, err := newRangeView(location, output)
+			document, err := newRangeOutput(location, output)
 			if err != nil {
 				return list, err
 			}
-			list.Ranges, list.NextStart, startKey = append(list.Ranges, view), view.End, location.GetEnd()
+			list.Ranges, list.NextStart, startKey = append(list.Ranges, document), document.End, location.GetEnd()
 		}
 		if len(startKey) == 0 || uint(len(list.Ranges)) == limit {
 			return list, nil
@@ -81,7 +81,7 @@ func listRanges(ctx context.Context, node *rpcclient.Client, startKey []byte, li
 	}
 }
 
-func printRanges(command *cobra.Command, list rangeListView, isJSON bool) error {
+func printRanges(command *cobra.Command, list rangeListOutput, isJSON bool) error {
 	if isJSON {
 		return printJSON(command.OutOrStdout(), list)
 	}
@@ -91,28 +91,28 @@ func printRanges(command *cobra.Command, list rangeListView, isJSON bool) error 
 	return printLine(command.ErrOrStderr(), "More ranges follow: pass --start %s, or --limit 0 for all.", list.NextStart)
 }
 
-func printRangeTable(output io.Writer, ranges ...rangeView) error {
+func printRangeTable(output io.Writer, ranges ...rangeOutput) error {
 	rows := newTable(output, "RANGE", "START", "END", "LEASEHOLDER", "REPLICAS")
-	for _, view := range ranges {
+	for _, document := range ranges {
 		leaseholder := "unknown"
-		if view.Leaseholder != 0 {
-			leaseholder = formatNumber(view.Leaseholder)
+		if document.Leaseholder != 0 {
+			leaseholder = formatNumber(document.Leaseholder)
 		}
-		rows.addRow(formatNumber(view.RangeID), cmp.Or(view.Start, "(first key)"), cmp.Or(view.End, "(no end)"),
-			leaseholder, strings.Trim(fmt.Sprint(view.Replicas), "[]"))
+		rows.addRow(formatNumber(document.RangeID), cmp.Or(document.Start, "(first key)"), cmp.Or(document.End, "(no end)"),
+			leaseholder, strings.Trim(fmt.Sprint(document.Replicas), "[]"))
 	}
 	return rows.flushRows()
 }
 
 func printRange(output io.Writer, encoded *tidemarkv1.Range, flags outputFlags) error {
-	view, err := newRangeView(encoded, flags)
+	document, err := newRangeOutput(encoded, flags)
 	if err != nil {
 		return err
 	}
 	if flags.isJSON {
-		return printJSON(output, view)
+		return printJSON(output, document)
 	}
-	return printRangeTable(output, view)
+	return printRangeTable(output, document)
 }
 
 func newSplitCommand() *cobra.Command {

@@ -25,19 +25,19 @@ type readPrinter struct {
 	outputFlags
 	command   *cobra.Command
 	startedAt time.Time
-	view      readView
+	document  readOutput
 }
 
 func newReadPrinter(command *cobra.Command, flags outputFlags) *readPrinter {
-	return &readPrinter{outputFlags: flags, command: command, startedAt: time.Now(), view: readView{Items: []itemView{}}}
+	return &readPrinter{outputFlags: flags, command: command, startedAt: time.Now(), document: readOutput{Items: []itemOutput{}}}
 }
 
 func (p *readPrinter) addPage(page readPage) error {
-	p.view.ReadTimestamp = page.GetReadTimestamp()
+	p.document.ReadTimestamp = page.GetReadTimestamp()
 	for _, replica := range page.GetServedBy() {
 		// A range that spans two pages is the last of one and the first of the next.
-		if view := newServedByView(replica); len(p.view.ServedBy) == 0 || p.view.ServedBy[len(p.view.ServedBy)-1] != view {
-			p.view.ServedBy = append(p.view.ServedBy, view)
+		if document := newServedByOutput(replica); len(p.document.ServedBy) == 0 || p.document.ServedBy[len(p.document.ServedBy)-1] != document {
+			p.document.ServedBy = append(p.document.ServedBy, document)
 		}
 	}
 	rows := bufio.NewWriterSize(p.command.OutOrStdout(), outputBufferBytes)
@@ -46,22 +46,22 @@ func (p *readPrinter) addPage(page readPage) error {
 			fmt.Fprintf(rows, "%s\t%s\n", p.encoding.formatText(item.GetKey()), p.encoding.formatText(item.GetValue()))
 			continue
 		}
-		view, err := newItemView(item, p.encoding)
+		document, err := newItemOutput(item, p.encoding)
 		if err != nil {
 			return err
 		}
-		p.view.Items = append(p.view.Items, view)
+		p.document.Items = append(p.document.Items, document)
 	}
 	return rows.Flush()
 }
 
 func (p *readPrinter) printSummary(quantity, cursor string) error {
 	if p.isJSON {
-		p.view.Cursor = cursor
-		return printJSON(p.command.OutOrStdout(), p.view)
+		p.document.Cursor = cursor
+		return printJSON(p.command.OutOrStdout(), p.document)
 	}
 	err := printLine(p.command.ErrOrStderr(), "%s at %s from %s in %s", quantity,
-		formatTimestamp(p.view.ReadTimestamp), describeReplicas(p.view.ServedBy), formatDuration(time.Since(p.startedAt)))
+		formatTimestamp(p.document.ReadTimestamp), describeReplicas(p.document.ServedBy), formatDuration(time.Since(p.startedAt)))
 	if err == nil && cursor != "" {
 		err = printLine(p.command.ErrOrStderr(), "More rows may follow: tidemark scan --cursor %s", cursor)
 	}
@@ -69,7 +69,7 @@ func (p *readPrinter) printSummary(quantity, cursor string) error {
 }
 
 // describeReplicas names the nodes that answered, or counts them if they are many.
-func describeReplicas(replicas []servedByView) string {
+func describeReplicas(replicas []servedByOutput) string {
 	const maxNamedNodes = 3
 	var descriptions []string
 	followerCount := 0

@@ -15,7 +15,7 @@ import (
 // oldestRangeCount ranges are listed, so that one outdated replica can be told from a general loss.
 const oldestRangeCount = 5
 
-type recoveryView struct {
+type recoveryOutput struct {
 	// IsRecovered is false for a preview. It is true, with only Generation, if nothing was left to do.
 	IsRecovered        bool                   `json:"is_recovered"`
 	Generation         meta.ClusterGeneration `json:"generation"`
@@ -25,11 +25,11 @@ type recoveryView struct {
 	WriteFloor         string                 `json:"write_floor,omitempty"`
 	MajorityRangeCount int                    `json:"majority_range_count"`
 	MinorityRangeCount int                    `json:"minority_range_count"`
-	OldestRanges       []recoveredRangeView   `json:"oldest_ranges"`
-	EmptyRanges        []recoveredRangeView   `json:"ranges_without_survivor"`
+	OldestRanges       []recoveredRangeOutput `json:"oldest_ranges"`
+	EmptyRanges        []recoveredRangeOutput `json:"ranges_without_survivor"`
 }
 
-type recoveredRangeView struct {
+type recoveredRangeOutput struct {
 	Start           string `json:"start"`
 	End             string `json:"end"`
 	CompleteThrough string `json:"complete_through,omitempty"`
@@ -37,7 +37,7 @@ type recoveredRangeView struct {
 
 func (r *recoverRun) printNothingToDo(generation meta.ClusterGeneration) error {
 	if r.output.isJSON {
-		return printJSON(r.command.OutOrStdout(), recoveryView{IsRecovered: true, Generation: generation})
+		return printJSON(r.command.OutOrStdout(), recoveryOutput{IsRecovered: true, Generation: generation})
 	}
 	return printLine(r.command.OutOrStdout(), "All nodes of cluster generation %d are running. There is nothing left to recover.", generation)
 }
@@ -46,54 +46,54 @@ func (r *recoverRun) printPlan(plan *recovery.Plan, isRecovered bool) error {
 	empty := plan.ListEmptyRanges()
 	minority := slices.DeleteFunc(slices.Clone(plan.Ranges), func(planned recovery.PlannedRange) bool { return planned.IsEmpty || planned.HasMajority })
 	slices.SortStableFunc(minority, func(a, b recovery.PlannedRange) int { return cmp.Compare(a.Closed, b.Closed) })
-	view := recoveryView{
+	document := recoveryOutput{
 		IsRecovered: isRecovered, Generation: plan.Generation, Survivors: plan.Survivors, LostNodes: plan.LostNodes,
 		CompleteThrough: plan.CompleteThrough.String(), WriteFloor: plan.WriteFloor.String(),
 		MajorityRangeCount: len(plan.Ranges) - len(minority) - len(empty), MinorityRangeCount: len(minority),
 	}
 	var oldestErr, emptyErr error
-	view.OldestRanges, oldestErr = r.describeRanges(minority[:min(len(minority), oldestRangeCount)])
-	view.EmptyRanges, emptyErr = r.describeRanges(empty)
+	document.OldestRanges, oldestErr = r.describeRanges(minority[:min(len(minority), oldestRangeCount)])
+	document.EmptyRanges, emptyErr = r.describeRanges(empty)
 	if err := cmp.Or(oldestErr, emptyErr); err != nil {
 		return err
 	}
 	if r.output.isJSON {
-		return printJSON(r.command.OutOrStdout(), view)
+		return printJSON(r.command.OutOrStdout(), document)
 	}
-	return printRecoveryText(r.command.OutOrStdout(), plan, &view)
+	return printRecoveryText(r.command.OutOrStdout(), plan, &document)
 }
 
-func (r *recoverRun) describeRanges(ranges []recovery.PlannedRange) ([]recoveredRangeView, error) {
-	views := make([]recoveredRangeView, len(ranges))
+func (r *recoverRun) describeRanges(ranges []recovery.PlannedRange) ([]recoveredRangeOutput, error) {
+	outputs := make([]recoveredRangeOutput, len(ranges))
 	for i, planned := range ranges {
 		var startErr, endErr error
-		views[i].Start, startErr = r.output.formatKey(planned.Info.Descriptor.Span.Start)
-		views[i].End, endErr = r.output.formatKey(planned.Info.Descriptor.Span.End)
+		outputs[i].Start, startErr = r.output.formatKey(planned.Info.Descriptor.Span.Start)
+		outputs[i].End, endErr = r.output.formatKey(planned.Info.Descriptor.Span.End)
 		if err := cmp.Or(startErr, endErr); err != nil {
 			return nil, err
 		}
 		if !planned.IsEmpty && r.output.isJSON {
-			views[i].CompleteThrough = planned.Closed.String()
+			outputs[i].CompleteThrough = planned.Closed.String()
 		} else if !planned.IsEmpty {
-			views[i].CompleteThrough = formatTimestamp(int64(planned.Closed))
+			outputs[i].CompleteThrough = formatTimestamp(int64(planned.Closed))
 		}
 	}
-	return views, nil
+	return outputs, nil
 }
 
-func printRecoveryText(output io.Writer, plan *recovery.Plan, view *recoveryView) error {
+func printRecoveryText(output io.Writer, plan *recovery.Plan, document *recoveryOutput) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Nodes:   %s surviving, %s lost\n", formatCount(len(view.Survivors)), formatCount(len(view.LostNodes)))
+	fmt.Fprintf(&text, "Nodes:   %s surviving, %s lost\n", formatCount(len(document.Survivors)), formatCount(len(document.LostNodes)))
 	fmt.Fprintf(&text, "Ranges:  %s with a majority, which lose nothing; %s with a minority; %s without a survivor\n",
-		formatCount(view.MajorityRangeCount), formatCount(view.MinorityRangeCount), formatCount(len(view.EmptyRanges)))
+		formatCount(document.MajorityRangeCount), formatCount(document.MinorityRangeCount), formatCount(len(document.EmptyRanges)))
 	if plan.CompleteThrough != 0 {
 		fmt.Fprintf(&text, "Data:    complete through %s in every range with a survivor\n", formatTimestamp(int64(plan.CompleteThrough)))
 	}
-	err := errors.Join(printRangeViews(&text, "Oldest ranges with a minority", view.OldestRanges), printRangeViews(&text, "Ranges without a survivor", view.EmptyRanges))
+	err := errors.Join(printRangeOutputs(&text, "Oldest ranges with a minority", document.OldestRanges), printRangeOutputs(&text, "Ranges without a survivor", document.EmptyRanges))
 	switch {
-	case view.IsRecovered:
-		fmt.Fprintf(&text, "\nRecovered as cluster generation %d. New writes are above %s.\n", view.Generation, formatTimestamp(int64(plan.WriteFloor)))
-	case len(view.EmptyRanges) > 0:
+	case document.IsRecovered:
+		fmt.Fprintf(&text, "\nRecovered as cluster generation %d. New writes are above %s.\n", document.Generation, formatTimestamp(int64(plan.WriteFloor)))
+	case len(document.EmptyRanges) > 0:
 		text.WriteString("\nNothing has changed. To recover, add --confirm-stopped and --allow-empty-ranges.\n")
 	default:
 		text.WriteString("\nNothing has changed. To recover, add --confirm-stopped.\n")
@@ -102,14 +102,14 @@ func printRecoveryText(output io.Writer, plan *recovery.Plan, view *recoveryView
 	return cmp.Or(err, writeErr)
 }
 
-func printRangeViews(text *strings.Builder, title string, ranges []recoveredRangeView) error {
+func printRangeOutputs(text *strings.Builder, title string, ranges []recoveredRangeOutput) error {
 	if len(ranges) == 0 {
 		return nil
 	}
 	fmt.Fprintf(text, "\n%s:\n", title)
 	rows := newTable(text, "START", "END", "COMPLETE THROUGH")
-	for _, view := range ranges {
-		rows.addRow(cmp.Or(view.Start, "(first key)"), cmp.Or(view.End, "(no end)"), cmp.Or(view.CompleteThrough, "-"))
+	for _, document := range ranges {
+		rows.addRow(cmp.Or(document.Start, "(first key)"), cmp.Or(document.End, "(no end)"), cmp.Or(document.CompleteThrough, "-"))
 	}
 	return rows.flushRows()
 }

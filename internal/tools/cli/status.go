@@ -27,24 +27,24 @@ const stateServing = "serving"
 
 var errNoSystemLeader = meta.NewError(meta.CodeUnavailable, "no leader of the system group answered")
 
-type clusterView struct {
+type clusterOutput struct {
 	ClusterID string `json:"cluster_id"`
 	// System is nil if no leader of the system group answered.
-	System  *systemView      `json:"system"`
-	Regions []regionView     `json:"regions"`
-	Nodes   []nodeStatusView `json:"nodes"`
+	System  *systemOutput      `json:"system"`
+	Regions []regionOutput     `json:"regions"`
+	Nodes   []nodeStatusOutput `json:"nodes"`
 	// LaggingReplicas is ordered by descending lag.
-	LaggingReplicas []replicaView `json:"lagging_replicas"`
+	LaggingReplicas []replicaOutput `json:"lagging_replicas"`
 }
 
-type systemView struct {
+type systemOutput struct {
 	Leader                    meta.NodeID `json:"leader"`
 	RangeCount                uint64      `json:"range_count"`
 	UnderReplicatedRangeCount uint64      `json:"under_replicated_range_count"`
 	UnavailableRangeCount     uint64      `json:"unavailable_range_count"`
 }
 
-type regionView struct {
+type regionOutput struct {
 	Region       string       `json:"region"`
 	NodeCount    int          `json:"node_count"`
 	ServingCount int          `json:"serving_node_count"`
@@ -53,8 +53,8 @@ type regionView struct {
 	LagMax       milliseconds `json:"lag_max_ms"`
 }
 
-type nodeStatusView struct {
-	nodeView
+type nodeStatusOutput struct {
+	nodeOutput
 	State              string       `json:"state"`
 	Error              string       `json:"error,omitempty"`
 	Warnings           []string     `json:"warnings,omitempty"`
@@ -104,38 +104,38 @@ no_lease, missed_update, unapplied_index or clock.`,
 			return err
 		}
 		if output.isJSON {
-			return printJSON(command.OutOrStdout(), newClusterView(response))
+			return printJSON(command.OutOrStdout(), newClusterOutput(response))
 		}
-		return statusPrinter{output: command.OutOrStdout(), isComplete: *isComplete}.printCluster(newClusterView(response))
+		return statusPrinter{output: command.OutOrStdout(), isComplete: *isComplete}.printCluster(newClusterOutput(response))
 	})
 	return command
 }
 
-func newClusterView(response *tidemarkv1.GetClusterStatusResponse) clusterView {
-	view := clusterView{ClusterID: response.GetClusterId(), LaggingReplicas: []replicaView{}}
+func newClusterOutput(response *tidemarkv1.GetClusterStatusResponse) clusterOutput {
+	document := clusterOutput{ClusterID: response.GetClusterId(), LaggingReplicas: []replicaOutput{}}
 	if system := response.GetSystem(); system != nil {
-		view.System = &systemView{
+		document.System = &systemOutput{
 			Leader: meta.NodeID(system.GetLeader()), RangeCount: system.GetRangeCount(),
 			UnderReplicatedRangeCount: system.GetUnderReplicatedRangeCount(), UnavailableRangeCount: system.GetUnavailableRangeCount(),
 		}
 	}
-	regions := map[string]regionView{}
+	regions := map[string]regionOutput{}
 	for _, status := range response.GetNodes() {
-		node := newNodeStatusView(status)
-		view.Nodes = append(view.Nodes, node)
+		node := newNodeStatusOutput(status)
+		document.Nodes = append(document.Nodes, node)
 		regions[node.Region] = regions[node.Region].addNode(node)
 		for _, replica := range status.GetLaggingReplicas() {
 			if replica.GetCause() != causeNone {
-				view.LaggingReplicas = append(view.LaggingReplicas, newReplicaView(replica))
+				document.LaggingReplicas = append(document.LaggingReplicas, newReplicaOutput(replica))
 			}
 		}
 	}
-	view.Regions = slices.SortedFunc(maps.Values(regions), func(a, b regionView) int { return cmp.Compare(a.Region, b.Region) })
-	slices.SortStableFunc(view.LaggingReplicas, func(a, b replicaView) int { return cmp.Compare(b.Lag, a.Lag) })
-	return view
+	document.Regions = slices.SortedFunc(maps.Values(regions), func(a, b regionOutput) int { return cmp.Compare(a.Region, b.Region) })
+	slices.SortStableFunc(document.LaggingReplicas, func(a, b replicaOutput) int { return cmp.Compare(b.Lag, a.Lag) })
+	return document
 }
 
-func (r regionView) addNode(node nodeStatusView) regionView {
+func (r regionOutput) addNode(node nodeStatusOutput) regionOutput {
 	r.Region = node.Region
 	r.NodeCount++
 	if node.State == stateServing {
@@ -147,9 +147,9 @@ func (r regionView) addNode(node nodeStatusView) regionView {
 	return r
 }
 
-func newNodeStatusView(status *tidemarkv1.NodeStatus) nodeStatusView {
-	view := nodeStatusView{
-		nodeView: newNodeView(status.GetNode()), State: stateServing, Error: status.GetError(), Warnings: status.GetWarnings(),
+func newNodeStatusOutput(status *tidemarkv1.NodeStatus) nodeStatusOutput {
+	document := nodeStatusOutput{
+		nodeOutput: newNodeOutput(status.GetNode()), State: stateServing, Error: status.GetError(), Warnings: status.GetWarnings(),
 		Version: status.GetVersion(), Uptime: milliseconds(status.GetUptime().AsDuration()),
 		ReplicaCount: status.GetReplicaCount(), LeaseCount: status.GetLeaseCount(),
 		PeerCount: status.GetPeerCount(), LivePeerCount: status.GetLivePeerCount(),
@@ -157,49 +157,49 @@ func newNodeStatusView(status *tidemarkv1.NodeStatus) nodeStatusView {
 		LagMax: milliseconds(status.GetLagMax().AsDuration()), DiskAvailableBytes: status.GetDiskAvailableBytes(),
 	}
 	switch {
-	case !view.IsLive:
-		view.State = "dead"
-	case view.Error != "":
-		view.State = "unreachable"
+	case !document.IsLive:
+		document.State = "dead"
+	case document.Error != "":
+		document.State = "unreachable"
 	case status.GetNode().GetMembership() != tidemarkv1.Membership_MEMBERSHIP_ACTIVE:
-		view.State = view.Membership
+		document.State = document.Membership
 	case !status.GetIsReady():
-		view.State = "not ready"
+		document.State = "not ready"
 	}
-	return view
+	return document
 }
 
-// statusPrinter prints a clusterView as text. A broken output shows as an error of the next table.
+// statusPrinter prints a clusterOutput as text. A broken output shows as an error of the next table.
 type statusPrinter struct {
 	output     io.Writer
 	isComplete bool
 }
 
-func (p statusPrinter) printCluster(view clusterView) error {
+func (p statusPrinter) printCluster(document clusterOutput) error {
 	summary := errNoSystemLeader.Message
-	if system := view.System; system != nil {
+	if system := document.System; system != nil {
 		summary = fmt.Sprintf("%s, %s under-replicated, %s unavailable; node %d leads the system group", formatQuantity(system.RangeCount, "range"),
 			formatCount(system.UnderReplicatedRangeCount), formatCount(system.UnavailableRangeCount), system.Leader)
 	}
-	fmt.Fprintf(p.output, "Cluster %s\n%s\n\n", escapeText(view.ClusterID), summary)
+	fmt.Fprintf(p.output, "Cluster %s\n%s\n\n", escapeText(document.ClusterID), summary)
 	rows := newTable(p.output, "REGION", "SERVING", "REPLICAS", "LEASES", "LAG MAX")
-	for _, region := range view.Regions {
+	for _, region := range document.Regions {
 		rows.addRow(region.Region, fmt.Sprintf("%d of %d", region.ServingCount, region.NodeCount),
 			formatCount(region.ReplicaCount), formatCount(region.LeaseCount), region.LagMax.String())
 	}
 	if err := rows.flushRows(); err != nil {
 		return err
 	}
-	if err := p.printNodes(view.Nodes); err != nil {
+	if err := p.printNodes(document.Nodes); err != nil {
 		return err
 	}
 	var warnings, lags []string
-	for _, node := range view.Nodes {
+	for _, node := range document.Nodes {
 		for _, warning := range node.Warnings {
 			warnings = append(warnings, fmt.Sprintf("node %d: %s", node.ID, warning))
 		}
 	}
-	for _, replica := range view.LaggingReplicas {
+	for _, replica := range document.LaggingReplicas {
 		lags = append(lags, fmt.Sprintf("range %d on node %d is %s behind (%s): %s", replica.RangeID, replica.NodeID, replica.Lag, replica.Cause, replica.Explanation))
 	}
 	p.printList("Warnings", warnings, maxListedWarnings)
@@ -207,15 +207,15 @@ func (p statusPrinter) printCluster(view clusterView) error {
 	return nil
 }
 
-func (p statusPrinter) printNodes(nodes []nodeStatusView) error {
+func (p statusPrinter) printNodes(nodes []nodeStatusOutput) error {
 	listed := nodes
 	if !p.isComplete && len(nodes) > maxListedNodes {
-		listed = slices.DeleteFunc(slices.Clone(nodes), func(node nodeStatusView) bool { return node.State == stateServing && len(node.Warnings) == 0 })
+		listed = slices.DeleteFunc(slices.Clone(nodes), func(node nodeStatusOutput) bool { return node.State == stateServing && len(node.Warnings) == 0 })
 	}
 	healthyCount := len(nodes) - len(listed)
 	if !p.isComplete && len(listed) > maxListedNodes {
 		// Warnings have their own list, so the rows go to the nodes that do not serve.
-		notServing := slices.DeleteFunc(slices.Clone(listed), func(node nodeStatusView) bool { return node.State == stateServing })
+		notServing := slices.DeleteFunc(slices.Clone(listed), func(node nodeStatusOutput) bool { return node.State == stateServing })
 		listed = notServing[:min(len(notServing), maxListedNodes)]
 	}
 	fmt.Fprintln(p.output)

@@ -42,7 +42,7 @@ func TestStatusOfALargeClusterIsShort(t *testing.T) {
 		{"region-2", true, 1050, 1070, nil},
 	} {
 		var output strings.Builder
-		testkit.RequireNoError(t, (statusPrinter{output: &output, isComplete: test.isComplete}).printCluster(newClusterView(buildLargeStatus(test.deadRegion))))
+		testkit.RequireNoError(t, (statusPrinter{output: &output, isComplete: test.isComplete}).printCluster(newClusterOutput(buildLargeStatus(test.deadRegion))))
 		text := output.String()
 		if lineCount := strings.Count(text, "\n"); lineCount < test.minLineCount || lineCount > test.maxLineCount || strings.Contains(text, "\x1b") {
 			t.Errorf("%+v: got %d lines:\n%.3000q", test, lineCount, text)

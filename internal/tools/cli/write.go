@@ -46,7 +46,7 @@ func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
 // printCommit fails with outcome_unknown, because any other exit code says that the write had no effect.
 func (f *writeFlags) printCommit(command *cobra.Command, timestamp int64) (err error) {
 	if f.isJSON {
-		err = printJSON(command.OutOrStdout(), commitView{Timestamp: timestamp})
+		err = printJSON(command.OutOrStdout(), commitOutput{Timestamp: timestamp})
 	} else {
 		err = printLine(command.OutOrStdout(), "%d", timestamp)
 	}

@@ -6,7 +6,7 @@ var earlyVoteRequest = newEdit("kv/raftdriver/asynchronous.go", "case raftpb.Msg
 var durabilityMutations = []Mutation{
 	newMutation("A member of the system group leads a term that is not on its disk", inPackage("cluster/system", "TestReplicaLeadsOnlyADurableTerm"), earlyVoteRequest),
 	newMutation("A member of the system group is elected twice in one term", randomSeeds, earlyVoteRequest,
-		newEdit("cluster/system/disk_check.go", "r.group.EnterTerm(c.floor.GetTerm())", "")),
+		newEdit("cluster/system/disk_check.go", "r.group.EnterTerm(c.bounds.GetTerm())", "")),
 	newMutation("An asynchronous write of the log is not synced", inPackage("storage/raftlog", "TestAsyncWriterMakesSyncedWrites"),
 		newEdit("storage/raftlog/async_writer_linux.go", "|unix.O_DSYNC", "")),
 	newMutation("The log relies on a sync flag on any file system", inPackage("storage/raftlog", "TestOtherFileSystemGetsAnExplicitSyncPerWrite"),

@@ -74,8 +74,8 @@ func (r Report) isAcknowledgementLost(log Log) bool {
 	}
 }
 
-// Floor is the lowest term and log that a restarted replica may act on.
-type Floor struct {
+// Bounds holds the lowest term and log that a restarted replica may act on.
+type Bounds struct {
 	term meta.Term
 	ends []logEnd
 }
@@ -86,45 +86,45 @@ type logEnd struct {
 	isIgnored bool
 }
 
-// NewFloor returns the floor of a replica in term, in which it may have voted.
-func NewFloor(term meta.Term) Floor { return Floor{term: term} }
+// NewBounds returns the bounds of a replica in term, in which it may have voted.
+func NewBounds(term meta.Term) Bounds { return Bounds{term: term} }
 
 // GetTerm returns the term that the replica must enter before it takes part.
-func (f *Floor) GetTerm() meta.Term { return f.term }
+func (b *Bounds) GetTerm() meta.Term { return b.term }
 
 // AddReport replaces the witness's previous report, whose last entries may not have been durable.
-func (f *Floor) AddReport(nodeID meta.NodeID, report Report, log Log) {
-	f.term = max(f.term, report.Term)
+func (b *Bounds) AddReport(nodeID meta.NodeID, report Report, log Log) {
+	b.term = max(b.term, report.Term)
 	if report.isAcknowledgementLost(log) {
 		// Only a new term makes a Raft leader forget an acknowledgement.
-		f.term = max(f.term, report.Term+1)
+		b.term = max(b.term, report.Term+1)
 	}
-	f.RemoveReports(func(other meta.NodeID) bool { return other == nodeID })
-	f.ends = append(f.ends, logEnd{nodeID: nodeID, position: report.Last})
+	b.RemoveReports(func(other meta.NodeID) bool { return other == nodeID })
+	b.ends = append(b.ends, logEnd{nodeID: nodeID, position: report.Last})
 }
 
 // RemoveReports forgets the logs of the nodes that are no longer witnesses.
-func (f *Floor) RemoveReports(isRemoved func(meta.NodeID) bool) {
-	f.ends = slices.DeleteFunc(f.ends, func(end logEnd) bool { return isRemoved(end.nodeID) })
+func (b *Bounds) RemoveReports(isRemoved func(meta.NodeID) bool) {
+	b.ends = slices.DeleteFunc(b.ends, func(end logEnd) bool { return isRemoved(end.nodeID) })
 }
 
 // IgnoreLogs says which witnesses cannot be elected. Waiting for their logs would never end, and is needless:
 // an entry commits only with a voter other than the restarted replica.
-func (f *Floor) IgnoreLogs(isIgnored func(meta.NodeID) bool) {
-	for i := range f.ends {
-		f.ends[i].isIgnored = isIgnored(f.ends[i].nodeID)
+func (b *Bounds) IgnoreLogs(isIgnored func(meta.NodeID) bool) {
+	for i := range b.ends {
+		b.ends[i].isIgnored = isIgnored(b.ends[i].nodeID)
 	}
 }
 
 // HasReport reports whether the node has answered.
-func (f *Floor) HasReport(nodeID meta.NodeID) bool {
-	return slices.ContainsFunc(f.ends, func(end logEnd) bool { return end.nodeID == nodeID })
+func (b *Bounds) HasReport(nodeID meta.NodeID) bool {
+	return slices.ContainsFunc(b.ends, func(end logEnd) bool { return end.nodeID == nodeID })
 }
 
 // ListAhead returns the witnesses whose log is more up to date than one that ends at position.
 // The replica must not campaign while there is one for its own log.
-func (f *Floor) ListAhead(position Position) (nodeIDs []meta.NodeID) {
-	for _, end := range f.ends {
+func (b *Bounds) ListAhead(position Position) (nodeIDs []meta.NodeID) {
+	for _, end := range b.ends {
 		if !end.isIgnored && position.IsBefore(end.position) {
 			nodeIDs = append(nodeIDs, end.nodeID)
 		}
@@ -133,18 +133,18 @@ func (f *Floor) ListAhead(position Position) (nodeIDs []meta.NodeID) {
 }
 
 // IsForbiddenVote reports whether message asks for a vote that Raft might grant, and a forgotten state would have refused.
-func (f *Floor) IsForbiddenVote(message *raftpb.Message, log Log) bool {
+func (b *Bounds) IsForbiddenVote(message *raftpb.Message, log Log) bool {
 	candidate := Position{Term: meta.Term(message.LogTerm), Index: meta.LogIndex(message.Index)}
 	if message.Type != raftpb.MsgVote && message.Type != raftpb.MsgPreVote || candidate.IsBefore(log.GetLastPosition()) {
 		return false
 	}
-	return message.Type == raftpb.MsgVote && meta.Term(message.Term) <= f.term || len(f.ListAhead(candidate)) > 0
+	return message.Type == raftpb.MsgVote && meta.Term(message.Term) <= b.term || len(b.ListAhead(candidate)) > 0
 }
 
-// IsReached reports whether log has applied so much that Raft's own rules imply the floor.
-func (f *Floor) IsReached(log Log) bool {
+// IsReached reports whether log has applied so much that Raft's own rules imply the bounds.
+func (b *Bounds) IsReached(log Log) bool {
 	applied := log.GetAppliedPosition()
-	return applied.Term >= f.term && len(f.ListAhead(applied)) == 0
+	return applied.Term >= b.term && len(b.ListAhead(applied)) == 0
 }
 
 // RevealsLostEntries reports whether message is a heartbeat that commits beyond the end of log. Its sender counts on

@@ -34,16 +34,16 @@ func TestLostAcknowledgementRaisesTheTerm(t *testing.T) {
 		"compacted and held":       {testLog{1, 5, 5}, Position{Index: 2}, 5},
 		"compacted, in older term": {testLog{1, 4, 4}, Position{Index: 2}, 6},
 	} {
-		floor := NewFloor(4)
-		if floor.AddReport(2, Report{Term: 5, Acknowledged: test.acknowledged}, test.log); floor.GetTerm() != test.expectedTerm {
-			t.Errorf("%s: the term is %d, expected %d", name, floor.GetTerm(), test.expectedTerm)
+		bounds := NewBounds(4)
+		if bounds.AddReport(2, Report{Term: 5, Acknowledged: test.acknowledged}, test.log); bounds.GetTerm() != test.expectedTerm {
+			t.Errorf("%s: the term is %d, expected %d", name, bounds.GetTerm(), test.expectedTerm)
 		}
 	}
 }
 
 func TestForbiddenVotes(t *testing.T) {
-	log, floor := testLog{1, 2}, NewFloor(2)
-	floor.AddReport(2, Report{Term: 3, Last: Position{Term: 2, Index: 4}}, log)
+	log, bounds := testLog{1, 2}, NewBounds(2)
+	bounds.AddReport(2, Report{Term: 3, Last: Position{Term: 2, Index: 4}}, log)
 	for name, test := range map[string]struct {
 		message     raftpb.Message
 		isForbidden bool
@@ -55,7 +55,7 @@ func TestForbiddenVotes(t *testing.T) {
 		"a log that Raft rejects":  {raftpb.Message{Type: raftpb.MsgVote, Term: 4, LogTerm: 1, Index: 1}, false},
 		"an append":                {raftpb.Message{Type: raftpb.MsgApp, Term: 3, LogTerm: 2, Index: 2}, false},
 	} {
-		if isForbidden := floor.IsForbiddenVote(&test.message, log); isForbidden != test.isForbidden {
+		if isForbidden := bounds.IsForbiddenVote(&test.message, log); isForbidden != test.isForbidden {
 			t.Errorf("%s: IsForbiddenVote is %t, expected %t", name, isForbidden, test.isForbidden)
 		}
 	}
