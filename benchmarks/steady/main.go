@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -60,23 +59,19 @@ func (s *settings) runRepeats(ctx context.Context, environment *harness.Environm
 		}
 		rates = append(rates, rate)
 	}
-	builds := []build{{name: "candidate", executable: environment.Executable}}
-	if s.baseline != "" {
-		path, err := filepath.Abs(s.baseline)
-		if err != nil {
-			return err
-		}
-		builds = []build{{name: "baseline", executable: path}, builds[0]}
+	builds, err := environment.ListBuilds(s.baseline)
+	if err != nil {
+		return err
 	}
 	environment.Table.Setup = fmt.Sprintf("%d nodes of %s, %d ranges, %d keys, retention %s, round trips of %s, periods of %s",
 		s.NodeCount, s.Memory, s.RangeCount, s.KeyCount, s.Retention, s.roundTrips, s.Duration)
 	environment.Table.Columns = resultColumns
 	for repeat := range s.repeatCount {
 		for _, b := range builds {
-			log.Printf("starting cluster %d of the %s", repeat+1, b.name)
-			r := &clusterRun{settings: s, Environment: environment, build: b, seed: repeat + 1}
-			if err := r.measureRates(ctx, rates); err != nil {
-				return fmt.Errorf("%s: %w", b.name, err)
+			log.Printf("starting cluster %d of the %s", repeat+1, b.Name)
+			r := &clusterRun{settings: s, Environment: environment, seed: repeat + 1}
+			if err := r.measureRates(ctx, b, rates); err != nil {
+				return fmt.Errorf("%s: %w", b.Name, err)
 			}
 		}
 	}

@@ -30,8 +30,10 @@ var Profiles = map[string]Profile{
 		NodeCount: 9, RangeCount: 250_000, KeyCount: 40_000_000, Memory: "10GiB", Retention: time.Minute,
 		ReadsPerSecond: 1_500_000, WarmUp: 5 * time.Second, Duration: 10 * time.Minute,
 	},
-	"slice": {NodeCount: 30, RangeCount: 16_700, KeyCount: 2_700_000, ReadsPerSecond: 100_000, Duration: 20 * time.Second},
-	"wide":  {NodeCount: 450, RangeCount: 250_000, KeyCount: 1_000_000, ReadsPerSecond: 12_500, Duration: 10 * time.Second},
+	// Duration is that of each fault.
+	"faults": {NodeCount: 9, RangeCount: 75_000, KeyCount: 12_000_000, ReadsPerSecond: 450_000, Duration: 15 * time.Second},
+	"slice":  {NodeCount: 30, RangeCount: 16_700, KeyCount: 2_700_000, ReadsPerSecond: 100_000, Duration: 20 * time.Second},
+	"wide":   {NodeCount: 450, RangeCount: 250_000, KeyCount: 1_000_000, ReadsPerSecond: 12_500, Duration: 10 * time.Second},
 }
 
 // AddFlags adds the flags that change p, except its read rate.

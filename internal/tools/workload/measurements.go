@@ -57,9 +57,10 @@ func (c *hitCounts) addCounts(other hitCounts) {
 type requestCounts struct {
 	ScheduledCount int
 	// SucceededCount, unlike the other fields, covers the requests that returned in the period.
-	SucceededCount int
-	FailureCounts  map[meta.Code]int `json:",omitempty"`
-	ConflictCount  int
+	SucceededCount             int
+	FailureCounts              map[meta.Code]int `json:",omitempty"`
+	ConflictCount, HedgedCount int
+	Latencies                  latencyCounts
 	// IdleCount covers the reads of idle ranges.
 	IdleCount             int
 	LongestWait           time.Duration
@@ -77,6 +78,8 @@ func (c *requestCounts) addCounts(other requestCounts) {
 	c.ScheduledCount += other.ScheduledCount
 	c.SucceededCount += other.SucceededCount
 	c.ConflictCount += other.ConflictCount
+	c.HedgedCount += other.HedgedCount
+	c.Latencies.addCounts(other.Latencies)
 	c.IdleCount += other.IdleCount
 	c.LongestWait = max(c.LongestWait, other.LongestWait)
 	c.WrittenHits.addCounts(other.WrittenHits)
@@ -92,9 +95,9 @@ type requestOutcome struct {
 	times    requestTimes
 	returned time.Duration
 	// code is empty for a success. A conflict of a conditional write is a success.
-	code                meta.Code
-	hasConflict, isIdle bool
-	routing             routingOutcome
+	code                          meta.Code
+	hasConflict, isIdle, isHedged bool
+	routing                       routingOutcome
 }
 
 // requestMeasurements covers the reads or the writes of the measured period.
@@ -142,6 +145,10 @@ func (m *requestMeasurements) recordRequest(r *run, outcome requestOutcome) {
 		latency = max(latency, r.config.Timeout)
 	}
 	m.getLatencies(outcome.name).recordLatency(latency)
+	counts.Latencies.recordLatency(latency)
+	if outcome.isHedged {
+		counts.HedgedCount++
+	}
 	if outcome.hasConflict {
 		counts.ConflictCount++
 	}
