@@ -120,6 +120,9 @@ func (m *monitor) sampleStatus(ctx context.Context) *store.Status {
 	return m.lastStatus.Load()
 }
 
+// isCold is false without liveness: the node may then be in a cut-off region, whose clients have no other replica.
+func (m *monitor) isCold() bool { return !m.hasStarted.Load() && m.running.node.IsLive() }
+
 // checkReady returns why a load balancer should avoid the node, or nil.
 func (m *monitor) checkReady() *meta.Error {
 	if reason := m.getCondition().explainUnreadiness(m.hasStarted.Load()); reason != "" {

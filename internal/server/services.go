@@ -34,6 +34,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	r.data = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: r.id, Store: r.monitor.traffic.wrapStore(p.limiter.wrapStore(r.node.Store)), Time: r.node.Clock,
 		Registerer: r.monitor.traffic.registry, WriteLatency: r.monitor.traffic.writeLatency, MaxPendingBytes: p.memory.clientBytes,
+		IsCold: r.monitor.isCold,
 	})
 	p.registerPool(front.registry, "data", r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)

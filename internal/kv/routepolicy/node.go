@@ -37,8 +37,8 @@ const (
 // least one, so real reads keep probing the node, and their hedges hide the cost of that from their callers.
 type Node struct {
 	// window is zero while there is no limit.
-	window atomic.Int32
-	isCold atomic.Bool
+	window    atomic.Int32
+	coldUntil atomic.Int64
 	// latency is what a read should expect, in nanoseconds. It is valid until sampleLifetime after updatedAt.
 	latency, updatedAt atomic.Int64
 
@@ -64,7 +64,7 @@ type Distance struct {
 // Within its window, a node of the client's region precedes all others, so that noise moves no read out of the region.
 func (n *Node) GetCost(distance Distance, countReads func() int, now hlc.Instant) time.Duration {
 	window := int(n.window.Load())
-	isFull := window != 0 && countReads() >= window || n.isCold.Load()
+	isFull := window != 0 && countReads() >= window || n.IsCold(now)
 	if !isFull && distance.Bias != 0 {
 		return distance.Bias
 	}
@@ -100,15 +100,15 @@ func (n *Node) RecordReturn(now hlc.Instant) {
 	n.setWindowLocked(1, now)
 }
 
-// SetCold takes the node's own word on whether it is still loading its cache. Until that ends, its window counts as full.
-func (n *Node) SetCold(isCold bool, now hlc.Instant) {
-	if wasCold := n.isCold.Swap(isCold); wasCold && !isCold {
-		n.RecordReturn(now)
-	}
+// RecordCold takes the node's own word that it is still starting. Its window then counts as full,
+// for a time in which pings renew that word.
+func (n *Node) RecordCold(now hlc.Instant) {
+	n.coldUntil.Store(int64(now.Add(3 * controlInterval)))
+	n.RecordReturn(now)
 }
 
-// IsCold returns the last argument of SetCold.
-func (n *Node) IsCold() bool { return n.isCold.Load() }
+// IsCold reports whether RecordCold is in effect.
+func (n *Node) IsCold(now hlc.Instant) bool { return now < hlc.Instant(n.coldUntil.Load()) }
 
 // RecordOverload counts a read that the node has refused for lack of capacity.
 func (n *Node) RecordOverload() { n.addObservation(observation{lateCount: 1}) }

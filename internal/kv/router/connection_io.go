@@ -85,9 +85,9 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 		}
 		return refusal
 	}
-	reading, err := dataprotocol.DecodePong(frame.Body)
+	pong, err := dataprotocol.DecodePong(frame.Body)
 	if err == nil {
-		c.node.recordPong(reading, sentAt, client.time.ReadMonotonic())
+		c.node.recordPong(pong, sentAt, client.time.ReadMonotonic())
 	}
 	return err
 }

@@ -125,14 +125,14 @@ func (c *connection) addSamplingPingLocked(now hlc.Instant) {
 }
 
 func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant) error {
-	reading, err := dataprotocol.DecodePong(frame.Body)
+	pong, err := dataprotocol.DecodePong(frame.Body)
 	if err != nil {
 		return err
 	}
 	state := &c.health
 	state.isPingInFlight, state.isOverloaded = false, false
 	state.meter.RecordReply(state.ping, now)
-	c.node.recordPong(reading, state.ping.SentAt, now)
+	c.node.recordPong(pong, state.ping.SentAt, now)
 	if !state.isPingBehindReads {
 		c.node.policy.RecordPingDelay(now.Sub(state.ping.SentAt)-c.node.getRoundTrip(), now)
 	}

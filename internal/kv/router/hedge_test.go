@@ -122,6 +122,17 @@ func TestReadsLeaveASlowReplicaAndReturn(t *testing.T) {
 	})
 }
 
+func TestColdNodeIsAskedLast(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := dialNode(t, cluster, 3)
+	cluster.GetNode(3).SetCold(true)
+	testkit.WaitUntil(t, testTimeout, "reads avoid the cold node", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID != 3 })
+	inRegion := router.ReadOptions{Staleness: time.Second, Route: router.RouteNearestOnly}
+	expectEqual(t, "node without an alternative", getKey(t, db, "a", inRegion).ServedBy.NodeID, 3)
+	cluster.GetNode(3).SetCold(false)
+	testkit.WaitUntil(t, testTimeout, "reads are local again", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID == 3 })
+}
+
 func TestLaggingReplicaIsReplacedByTheNextNearest(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{RoundTrips: socket.RoundTrips{
 		{RegionA: "eu-west", RegionB: "us-east", Duration: 10 * time.Millisecond}, {RegionA: "eu-west", RegionB: "us-west", Duration: 400 * time.Millisecond},

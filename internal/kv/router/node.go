@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/routepolicy"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -99,8 +100,11 @@ func (n *node) countFollowerReads() (count int) {
 
 // recordPong notes the clock in the answer to a ping. A late answer may have been delayed in either direction,
 // so it only bounds the clock, and corrects the previous estimate no further than to those bounds.
-func (n *node) recordPong(reading hlc.Reading, sentAt, now hlc.Instant) {
-	clock := reading.Time
+func (n *node) recordPong(pong dataprotocol.Pong, sentAt, now hlc.Instant) {
+	if pong.IsCold {
+		n.policy.RecordCold(now)
+	}
+	clock := pong.Reading.Time
 	roundTrip := max(now.Sub(sentAt), 2)
 	if shortest := time.Duration(n.roundTrip.Load()); shortest != 0 && shortest < roundTrip {
 		roundTrip = shortest
@@ -111,7 +115,7 @@ func (n *node) recordPong(reading hlc.Reading, sentAt, now hlc.Instant) {
 		estimate = max(estimate, min(previous.getClockAt(now), clock.Add(now.Sub(sentAt)-roundTrip/2)))
 	}
 	n.clock.Store(&clockSample{clock: estimate, takenAt: now})
-	n.client.clock.Synchronize(hlc.Sample{Reading: reading, SentAt: sentAt}, now)
+	n.client.clock.Synchronize(hlc.Sample{Reading: pong.Reading, SentAt: sentAt}, now)
 }
 
 // markDown keeps the start of an outage that has already begun.

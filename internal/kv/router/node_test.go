@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -39,7 +40,7 @@ func TestLatePongOnlyBoundsTheClock(t *testing.T) {
 		sentAt := f.now
 		answeredAt := sentAt.Add(roundTrip/2 + outboundDelay)
 		f.now = answeredAt.Add(roundTrip/2 + returnDelay)
-		member.recordPong(hlc.Reading{Time: Timestamp(answeredAt).Add(offset)}, sentAt, f.now)
+		member.recordPong(dataprotocol.Pong{Reading: hlc.Reading{Time: Timestamp(answeredAt).Add(offset)}}, sentAt, f.now)
 		if actual := time.Duration(member.clock.Load().getClockAt(0)); actual != expected {
 			t.Fatalf("after delays of %v and %v, the offset is %v, expected %v", outboundDelay, returnDelay, actual, expected)
 		}

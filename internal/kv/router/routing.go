@@ -113,7 +113,7 @@ func (c *call) findCandidate(nodeID NodeID, now hlc.Instant) *node {
 		return nil
 	}
 	down := candidate.outage.Load()
-	if down != nil || candidate.policy.IsCold() {
+	if down != nil || candidate.policy.IsCold(now) {
 		candidate.startProbe(now)
 	}
 	// A gateway's own node answers inline reads even while it shuts down.

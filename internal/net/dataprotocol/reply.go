@@ -8,16 +8,23 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
+// Pong answers a hello or a ping.
+type Pong struct {
+	Reading hlc.Reading
+	// IsCold asks the client to prefer other replicas, because the node is still catching up or loading its cache.
+	IsCold bool
+}
+
 // AppendPong appends a KindPong frame.
-func AppendPong(buffer []byte, reading hlc.Reading) []byte {
-	return endFrame(meta.AppendReading(beginFrame(buffer, KindPong, 0), reading), len(buffer))
+func AppendPong(buffer []byte, pong Pong) []byte {
+	return endFrame(wire.AppendBool(meta.AppendReading(beginFrame(buffer, KindPong, 0), pong.Reading), pong.IsCold), len(buffer))
 }
 
 // DecodePong decodes the body of a KindPong frame.
-func DecodePong(body []byte) (hlc.Reading, error) {
+func DecodePong(body []byte) (Pong, error) {
 	decoder := wire.NewDecoder(body)
-	reading := meta.DecodeReading(decoder)
-	return reading, decoder.Finish()
+	pong := Pong{Reading: meta.DecodeReading(decoder), IsCold: decoder.ReadBool()}
+	return pong, decoder.Finish()
 }
 
 // AppendTimestampReply appends a KindCommitted frame.

@@ -114,8 +114,8 @@ func (c *connection) renewAuthorization() (refusal *meta.Error) {
 }
 
 func (c *connection) appendPong(buffer []byte) []byte {
-	clock := c.service.config.Time
-	return dataprotocol.AppendPong(buffer, clock.GetReading(clock.ReadMonotonic()))
+	clock, isCold := c.service.config.Time, c.service.config.IsCold
+	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: clock.GetReading(clock.ReadMonotonic()), IsCold: isCold != nil && isCold()})
 }
 
 // serveRequests alternates between one read of the stream and one write, until either fails.

@@ -38,6 +38,8 @@ type Config struct {
 	NodeID    meta.NodeID
 	Store     Store
 	Time      hlc.ClusterSource
+	// IsCold is as in dataprotocol.Pong. It may be nil.
+	IsCold func() bool
 	// Registerer receives tidemark_reads_total. It may be nil.
 	Registerer prometheus.Registerer
 	// WriteLatency observes the seconds that each committed write has spent in the store. It may be nil.

@@ -42,6 +42,7 @@ type Node struct {
 	hasLostLiveness atomic.Bool
 	isTokenRevoked  atomic.Bool
 	isUnlisted      atomic.Bool
+	isCold          atomic.Bool
 	isRemoved       atomic.Bool
 	isSystemMember  atomic.Bool
 }
@@ -72,6 +73,7 @@ func (n *Node) Start() {
 	p := &process{address: listener.Addr().String(), registry: prometheus.NewRegistry(), grpcConns: make(chan net.Conn), listener: listener}
 	p.service = dataservice.New(dataservice.Config{
 		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
+		IsCold: n.isCold.Load,
 	})
 	var earlierCommitsEnd hlc.Instant
 	if n.process.Load() != nil {
@@ -106,6 +108,9 @@ func (n *Node) Kill() { n.process.Load().kill() }
 
 // SetPaused makes the node stop reading and writing its connections, which stay open.
 func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
+
+// SetCold sets whether the node asks clients to prefer other replicas.
+func (n *Node) SetCold(isCold bool) { n.isCold.Store(isCold) }
 
 // SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
 func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }
