@@ -78,17 +78,24 @@ Three nodes in three simulated regions, on a machine that was shared and busy.
 With all wall clocks an hour ahead for good, the time stepped after 63.4 s. Of 487 writes and 8,877 reads at 3 s, none failed and none missed a write.
 The longest write took 410 ms and the longest read 152 ms, and history from before the step stayed readable.
 
-A cluster that restarts while any node is down starts up to 3 s later. History is kept about 5% longer.
+A cluster that restarts while a node stays down starts up to 3 s later. History is kept about 5% longer.
 
-## Seeds that still fail
+## The last failing seeds
 
-Seed 21011430 had a resumed machine win the system group's election, and continue its own time, which had stopped during the pause. A new leader now takes the highest time that has missed no step.
+Six seeds of 150,000 failed at bd438db, and I assumed that the product was wrong in each. It was in four. A [stricter check](test-strictness.md#the-check-of-staleness) then found a further fault in 15,000 seeds.
 
-Six other seeds fail at bc9b86b. The first five come from 150,000 seeds. None has been diagnosed, so each may be a fault of the product or of the check.
+| Seed | Cause | Fix |
+|---|---|---|
+| 21011430 | A resumed machine won the election, and continued its own time, which had stopped | A new leader takes the highest time that has missed no step |
+| 71209403 | A restart on fast clocks waited for all nodes but the removed ones. One of those still ran, on its notice, and missed writes that were 2.7 hours ahead | The start waits for every node whose expiration is above the last heartbeat. So it no longer waits for a node that was down before |
+| 70713944 | A suspended node's next sample took 2.7 s, and confirmed its clock because the era was the same | A clock that a sample of its own era finds over 500 ms behind starts over, like a new one |
+| 70715070 | The leader and the only other node with a time had both been suspended, and a restarted node followed the leader | None is possible. The check had excused 3 s after the suspension, not the lag that it caused |
+| 24000695 | The simulation put a second skew on the rest of a first, beyond what its tolerance assumed | The check counts each skew |
+| 71202305, 70602155 | Not the time; see [old disks](old-disks.md#a-recent-copy) | |
+| New | Wall clocks moved on while a step was being committed. The answer to the first heartbeat renewed the notice, and the next one stepped again by 3.2 s. A withdrawn step could do the same | A step is final once it is due |
 
-| Seed | Failure |
-|---|---|
-| 70713944, 70715070, 71209403 | A read with a staleness would miss an older write. The write's timestamp is 1.7 s, 21 ms and 2.7 hours above the read's |
-| 70602155 | A replica has no snapshot a minute after healing |
-| 71202305 | A node on an old disk exits, where the simulation does not expect it |
-| 24000695 | The same as the first, by 37 ms, under two clock skews. The write was 0.9 s ahead, probably through `min_timestamp` |
+A restarted leader had taken the time from one-way reports, whose delay it could not know, and waited a second if one looked late. Its replies now carry how long it has led,
+and a report returns that, which bounds its delay. A report that may be over 500 ms late is moved forward, and counts only after a TTL. The wait and its constant are gone.
+
+The changed timing made a test fail in which the leader receives nothing. It failed in 3 of 150 seeds before the change too: the leader went on sending for 1 s, and only then did
+the election timeout start, so other nodes lost their epochs. The leader now steps down after one election timeout, and 400 seeds pass.

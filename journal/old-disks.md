@@ -93,3 +93,12 @@ And a copy that was restarted with `--join`, after it had run alone, took the se
 
 Comparing log positions would not do: both histories can reach the same term and index. The price is that a copy which was taken after a restart of the single node exits even if it is
 restored with `--join`, and needs an empty directory. The peers resume about 4 s after the meeting, once the copy's epoch has ended.
+
+## A recent copy
+
+A copy that is newer than the node's last heartbeat keeps its ID. Two seeds of 150,000 showed what else that allows.
+
+| Fault | Fix |
+|---|---|
+| The first heartbeat of the process before the restore arrived late. Its counter was higher, so it ended the epoch on which the new process relied, and a read that trusts the lease could have been stale | The answer to the disk query names the epoch that the process may start, and a first heartbeat applies only to that one |
+| The copy lacked a replica that the node had just got. The range was idle, the restart took 50 ms, and nobody noticed the missing voter | Updates carry the process's first epoch. When it rises, leaders forget what that node has applied, and ask until it answers |

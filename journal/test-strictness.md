@@ -24,3 +24,33 @@ The fault suite looked for a set-aside directory under a name that nodes do not 
 A seed whose small cluster had lost node 1 ended with almost no check, whether or not a majority was lost. The prediction of that loss also missed a promotion that was
 only in a log, which failed 2 of 40,000 seeds. Such a seed now waits for a full recovery, needs evidence of a lost majority otherwise, and then runs `recover` and demands progress.
 That showed one dependency, in 1 of 6,000 seeds: a voter that has missed a split cannot take the right half while the left half has lost its majority. No write is lost by it.
+
+## Four relaxations, reviewed
+
+| Relaxation | Verdict | Now |
+|---|---|---|
+| An acknowledgement may rest on the voters under which the write committed (e40d576) | Weaker than P1: it accepted a removed voter that applied the write after its removal, and any later repeat of the write. An attempt whose replica was gone was not checked at all | Each descriptor of the answering process is judged at the moment at which it is replaced, and only within the attempt |
+| A range need not take writes while a voter has not applied the split that created it | Weaker: it held for any such voter, needed or not, and whether or not the parent had lost its majority | Only if the range has no quorum without voters whose parent needs the lost disk. The manual states that limit |
+| A repeated start of the time counts as a restart on slow clocks (99ea410) | Weaker: any leader that set the time back by over 250 ms, for any reason, excused all nodes for 3 s | Gone, see below |
+| An era's offset is the one first seen (dc847d5) | It only served that excuse | Gone |
+
+## The check of staleness
+
+The check compared reads with committed writes, allowed 1 s and 4%, and was off for all nodes for 3 s after any suspension. Two of its four failing seeds were its own fault.
+
+It now takes the leaders' answers as the cluster time, and keeps for each process the lag that no protocol could avoid: the last round trip, the rate error since, and the time for which its clock has stood still.
+On a quiet cluster that is 10 to 150 ms. It needs no write to notice a fault, and a leader that sets the time back fails at once. It found a step without notice in the first 15,000 seeds.
+
+I considered an exact product instead, which adds its uncertainty to the timestamp of each read. A write may be ahead of the clock by the bound, so a 3 s read would be 2.4 s old, or the write would wait for up to 500 ms. I did not build it.
+
+My first model was wrong in three ways, in about 1 of 2,000 seeds together. A clock that has stood still measures too short a round trip. A sample can make a clock worse,
+within its round trip. And a second answer to one heartbeat looked like a confirmation.
+
+## Promises that a recovery cannot know
+
+The oracle forgot every closed timestamp above the slowest survivor's clock. That hid a dependence on clocks where the system group had kept its majority: the write floor counted only applied expirations,
+and the last ones were only in the survivors' logs. The floor now counts those, and the oracle forgets a timestamp only if no survivor has the group's whole log.
+
+Strong reads that trust the lease were left out of every run with suspensions, and now only for one TTL on the suspended node. The clock bound had 10 ms of slack, and now has one nanosecond per write.
+
+Two tests lacked a precondition, and failed in a few percent of their seeds: the pacing test had no nearer follower, and the promotion of a system voter could overtake the previous entry.

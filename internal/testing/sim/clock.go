@@ -22,16 +22,27 @@ type clock struct {
 	// origin is the monotonic clock at the start of the run. It differs between processes.
 	origin       hlc.Instant
 	rateErrorPPM time.Duration
-	// stoppedDuration is the total time for which the monotonic clock has stood still.
-	stoppedDuration time.Duration
-	// Until unreliableUntil, a fault may have put the machine's copy of the cluster time off.
-	unreliableUntil time.Duration
+	// The monotonic clock stands still until stoppedUntil, and will then have done so for stoppedDuration in all.
+	stoppedUntil, stoppedDuration time.Duration
+	// skewedUntil ends a fault that holds the machine's copy of the cluster time off.
+	skewedUntil time.Duration
+}
+
+func (c *clock) getStoppedDuration() time.Duration {
+	return c.stoppedDuration - max(c.stoppedUntil-c.scheduler.now, 0)
+}
+
+// stopFor makes the monotonic clock stand still from now on for duration, in place of any earlier stop.
+func (c *clock) stopFor(duration time.Duration) {
+	if duration > 0 || c.scheduler.now < c.stoppedUntil {
+		c.stoppedUntil, c.stoppedDuration = c.scheduler.now+duration, c.getStoppedDuration()+duration
+	}
 }
 
 func (c *clock) ReadWall() hlc.Timestamp { return startTimestamp.Add(c.scheduler.now + c.offset) }
 
 func (c *clock) ReadMonotonic() hlc.Instant {
-	return c.origin.Add((c.scheduler.now - c.stoppedDuration) * (million + c.rateErrorPPM) / million)
+	return c.origin.Add((c.scheduler.now - c.getStoppedDuration()) * (million + c.rateErrorPPM) / million)
 }
 
 // getDelay returns the true time until the monotonic clock reaches instant, at most one minute.
@@ -71,14 +82,19 @@ func (p *process) readClock() hlc.Reading {
 	return p.node.Clock.GetReading(p.machine.clock.ReadMonotonic())
 }
 
-// getClockLimit returns a timestamp that no node may have written or closed yet.
+func (s *simulation) recordClockReading(reading hlc.Reading) {
+	if reading.Quality == hlc.QualitySynchronized {
+		s.highestClusterOffset = max(s.highestClusterOffset, reading.Time.Sub(s.readTrueTime()))
+	}
+}
+
+// getClockLimit returns the highest timestamp that a node may have written or closed: the clock bound above
+// the highest clock so far, and one nanosecond for each attempt to write.
 func (s *simulation) getClockLimit() hlc.Timestamp {
 	for _, m := range s.machines {
 		if p := m.process; p != nil && p.node != nil {
-			if reading := p.readClock(); reading.Quality == hlc.QualitySynchronized {
-				s.highestClusterOffset = max(s.highestClusterOffset, reading.Time.Sub(s.readTrueTime()))
-			}
+			s.recordClockReading(p.readClock())
 		}
 	}
-	return s.readTrueTime().Add(s.highestClusterOffset + s.parameters.node.Store.MaxClockOffset + 10*time.Millisecond)
+	return s.readTrueTime().Add(s.highestClusterOffset + s.parameters.node.Store.MaxClockOffset + time.Duration(s.attemptCount))
 }

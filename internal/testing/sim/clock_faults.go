@@ -37,7 +37,7 @@ func (s *simulation) stepAllClocks(step time.Duration) {
 // injectClusterTimeSkew moves one node's copy of the cluster time within the clock bound.
 // Only the rules on leases then keep its successor's writes above what it has closed.
 func injectClusterTimeSkew(s *simulation, p *process, duration time.Duration) {
-	if p.node.Member.GetLeader() != p.nodeID && p.readClock().CanMeasure(0) && s.now >= p.machine.clock.unreliableUntil {
+	if p.node.Member.GetLeader() != p.nodeID && p.readClock().CanMeasure(0) && s.now >= p.machine.clock.skewedUntil {
 		bound := s.parameters.node.Store.MaxClockOffset
 		s.skewClusterTime(p.machine, s.random.drawDuration(-bound/2, bound/2), duration)
 	}
@@ -51,10 +51,8 @@ func (s *simulation) skewClusterTime(m *machine, offset, duration time.Duration)
 	skewed := p.readClock().Time.Add(offset)
 	p.node.Clock.SetTime(skewed, m.clock.ReadMonotonic())
 	s.highestClusterOffset = max(s.highestClusterOffset, skewed.Sub(s.readTrueTime()))
-	m.clock.unreliableUntil = s.now + duration
-	if offset.Abs() > s.parameters.node.Store.MaxClockOffset {
-		s.time.timeline.ExcuseStaleness(m.clock.unreliableUntil)
-	}
+	m.clock.skewedUntil = s.now + duration
+	p.clockChecker.ObserveSkew(offset, duration)
 	era := p.readClock().Era
 	var holdOffset func()
 	holdOffset = func() {

@@ -19,6 +19,7 @@ const (
 	CounterMajorityRange        Counter = "range recovered from a majority"
 	CounterMinorityRange        Counter = "range recovered from a minority"
 	CounterEmptiedRange         Counter = "range without a survivor"
+	CounterDroppedPromise       Counter = "closed timestamp lost with the system group's majority"
 	CounterDroppedWrite         Counter = "committed write dropped by a recovery"
 )
 
@@ -37,6 +38,10 @@ type disaster struct {
 	generation meta.ClusterGeneration
 	// failurePercent is the probability of each kind of crash at each step of the current attempt.
 	failurePercent int
+	// inspectedTime is the highest cluster time of a running node that the current attempt has seen,
+	// and reportedWalls has the wall clocks of the nodes that it has suspended.
+	inspectedTime hlc.Timestamp
+	reportedWalls []hlc.Timestamp
 	// isCommandDead makes the remaining calls of the current attempt fail.
 	isCommandDead bool
 	// canLoseMore allows further losses between the attempts.
@@ -137,6 +142,7 @@ func (d *disaster) loseAnotherMachine() {
 
 // runCommand does what tidemark recover does.
 func (d *disaster) runCommand(attempt recovery.AttemptID) error {
+	d.inspectedTime, d.reportedWalls = 0, nil
 	request := recovery.Request{Addresses: []string{drawElement(d.random, d.listSurvivors()...).getAddress()}, LostNodes: d.listLostNodes()}
 	coordinator, err := recovery.NewCoordinator(d, attempt, request)
 	if err == nil && coordinator.IsCommitUnfinished() {
@@ -181,21 +187,33 @@ func (d *disaster) observeCommit(generation meta.ClusterGeneration) {
 	}
 	plan := d.plan
 	oracle.Require(generation == plan.Generation, "a node commits generation %d, and the last plan has %d", generation, plan.Generation)
+	d.observeWriteFloor(plan.WriteFloor)
 	d.generation, d.raftModel = generation, oracle.NewRaftModel()
 	d.counts[CounterRecovery]++
-	hasMember, presentBound := false, hlc.MaxTimestamp
+	d.clockModel.StartGeneration()
+	hasMember := false
 	for _, m := range d.listSurvivors() {
 		suspended := d.suspended[m]
 		oracle.Require(suspended != nil, "%v runs while another node commits generation %d", m, generation)
 		hasMember = hasMember || suspended.GetReport().Member.View != nil
-		presentBound = min(presentBound, suspended.wall.Add(d.parameters.node.System.LivenessTTL))
 	}
-	d.model.ForgetUnknowablePromises(presentBound, plan.WriteFloor)
 	if !hasMember {
 		d.counts[CounterRecoveryWithoutState]++
 	}
 	for _, planned := range plan.Ranges {
 		d.observeRange(planned)
+	}
+}
+
+// observeWriteFloor demands a floor above every expiration that the survivors' clocks allow for. That is all that
+// they can do about the promises of lost nodes if the system group's last entries are lost too.
+func (d *disaster) observeWriteFloor(writeFloor hlc.Timestamp) {
+	hasWholeLog := slices.ContainsFunc(d.listSurvivors(), func(m *machine) bool { return d.raftModel.HasWholeSystemLog(m.disk.nodeID) })
+	slices.Sort(d.reportedWalls)
+	expected := max(d.reportedWalls[(len(d.reportedWalls)-1)/2], d.inspectedTime).Add(d.parameters.node.System.LivenessTTL)
+	oracle.Require(writeFloor >= expected, "the recovery's write floor is %d, expected at least %d", writeFloor, expected)
+	if !hasWholeLog && d.model.DropPromisesAbove(writeFloor) {
+		d.counts[CounterDroppedPromise]++
 	}
 }
 

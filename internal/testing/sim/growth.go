@@ -26,7 +26,7 @@ type growth struct {
 	isComplete bool
 	// probes are writes that began while the cluster had three nodes. The range of an acknowledged one must survive.
 	probes []*writer
-	// hasDeadNode ends the probes, because a dead node without replicas does not count toward the three.
+	// hasDeadNode voids the unacknowledged probes, because a dead node without replicas does not count toward the three.
 	hasDeadNode bool
 	// lostNodeID is the node that lost its disk before isComplete, or zero.
 	lostNodeID meta.NodeID
@@ -73,13 +73,15 @@ func (s *simulation) updateGrowth() {
 	g.isComplete = g.isComplete || slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return p.node.GetRedundancy() == meta.RedundancyComplete })
 	if first := s.machines[0].process; first != nil && !g.isComplete {
 		first.node.Member.GetSummary(func(summary system.Summary, _ error) {
-			g.hasDeadNode = g.hasDeadNode || slices.ContainsFunc(summary.Nodes, func(node system.NodeSummary) bool { return node.IsDead })
+			if !g.hasDeadNode && slices.ContainsFunc(summary.Nodes, func(node system.NodeSummary) bool { return node.IsDead }) {
+				g.hasDeadNode, g.probes = true, slices.DeleteFunc(g.probes, func(w *writer) bool { return w.acknowledgedAt == 0 })
+			}
 		})
 	}
 }
 
 func (s *simulation) startProbe() {
-	if key := s.drawKey(); len(s.machinesByNode) >= placement.ReplicationFactor && s.random.drawChance(30) {
+	if key := s.drawKey(); len(s.machinesByNode) >= placement.ReplicationFactor && !s.growth.hasDeadNode && s.random.drawChance(30) {
 		s.growth.probes = append(s.growth.probes, s.startPut(s.getLeaseholder(key), key))
 	}
 }
@@ -87,7 +89,7 @@ func (s *simulation) startProbe() {
 // listPromisedRanges returns the ranges with an acknowledged probe.
 func (s *simulation) listPromisedRanges() []rangeState {
 	return slices.DeleteFunc(s.listRanges(), func(r rangeState) bool {
-		return s.growth.hasDeadNode || !slices.ContainsFunc(s.growth.probes, func(w *writer) bool {
+		return !slices.ContainsFunc(s.growth.probes, func(w *writer) bool {
 			return w.acknowledgedAt != 0 && r.Descriptor.Span.ContainsKey(w.write.Key)
 		})
 	})
@@ -111,13 +113,10 @@ func (s *simulation) waitForLostMajority() bool {
 			return false
 		}
 	}
-	needsLostNode := func(descriptor *meta.Descriptor) bool {
-		return !descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != lostNodeID })
-	}
 	isNeeded := lostNodeID == 1 && s.findSystemLeader() == nil ||
-		slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return needsLostNode(r.Descriptor) })
+		slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return s.needsLostNode(r.Descriptor) })
 	for _, p := range s.listProcesses() {
-		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || needsLostNode(info.Descriptor) })
+		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || s.needsLostNode(info.Descriptor) })
 	}
 	return isNeeded
 }
@@ -125,23 +124,33 @@ func (s *simulation) waitForLostMajority() bool {
 // recoverFromLostMajority demands that the ranges with a promise continue by themselves, and keep it through recover, which the others need.
 func (s *simulation) recoverFromLostMajority() {
 	s.counts[CounterLostMajorityWhileGrowing]++
-	s.requireWritable(progressTimeout, slices.DeleteFunc(s.listPromisedRanges(), s.dependsOnUnappliedSplit))
+	s.requireWritable(progressTimeout, slices.DeleteFunc(s.listPromisedRanges(), s.dependsOnLostParent))
 	g := s.growth
 	s.recoverFromLoss(0)
 	for _, w := range g.probes {
-		oracle.Require(g.hasDeadNode || w.acknowledgedAt == 0 || w.call.IsInHistory(), "the recovery has dropped the write at %d to key %s", w.acknowledgedAt, w.key)
+		oracle.Require(w.acknowledgedAt == 0 || w.call.IsInHistory(), "the recovery has dropped the write at %d to key %s", w.acknowledgedAt, w.key)
 	}
 }
 
-// dependsOnUnappliedSplit reports whether a voter of r still holds its keys in the range that r was split from.
-// It can take a snapshot of r only after one of that range, which may be the one that has lost its majority.
-func (s *simulation) dependsOnUnappliedSplit(r rangeState) bool {
-	return slices.ContainsFunc(r.Descriptor.Replicas, func(member meta.Replica) bool {
+func (s *simulation) needsLostNode(descriptor *meta.Descriptor) bool {
+	return !descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != s.growth.lostNodeID })
+}
+
+// dependsOnLostParent reports whether r needs a voter that still holds its keys in a range that has lost its majority.
+// That voter can take a snapshot of r only after one of that range.
+func (s *simulation) dependsOnLostParent(r rangeState) bool {
+	isBlocked := func(member meta.Replica) bool {
 		p := s.findProcess(member.NodeID)
 		if p == nil {
 			return false
 		}
 		held, isHeld := p.node.Store.FindRange(r.key.GetKey())
-		return isHeld && held.Descriptor.RangeID != r.Descriptor.RangeID
-	})
+		if !isHeld || held.Descriptor.RangeID == r.Descriptor.RangeID {
+			return false
+		}
+		parentKey, _ := s.model.ListKeys(held.Descriptor.Span)
+		return s.needsLostNode(s.model.GetRange(parentKey).Descriptor)
+	}
+	return slices.ContainsFunc(r.Descriptor.Replicas, isBlocked) &&
+		!r.Descriptor.HasQuorum(func(member meta.Replica) bool { return member.NodeID != s.growth.lostNodeID && !isBlocked(member) })
 }

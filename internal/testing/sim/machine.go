@@ -49,6 +49,7 @@ type process struct {
 	node                      *node.Node
 	engine                    observedStorage
 	checker                   *oracle.ProcessChecker
+	clockChecker              *oracle.ClockChecker
 	storeThread, systemThread thread
 	failsNextSync             bool
 	// tracedReplicas holds the last line traced for each replica.
@@ -131,6 +132,7 @@ func (m *machine) startProcess() {
 	s.tracef("%v: starts on %s", m, m.getAddress())
 	m.clock.origin = hlc.Instant(s.random.drawDuration(time.Hour, 2*time.Hour))
 	p := &process{machine: m, nodeID: d.nodeID, generation: d.generation, checker: s.model.NewProcessChecker(d.nodeID)}
+	p.clockChecker = s.clockModel.NewProcessChecker(m.String(), m.clock.getStoppedDuration)
 	p.engine = observedStorage{Engine: d.engine, owner: p}
 	p.storeThread.owner, p.systemThread.owner, m.process = p, p, p
 	p.attachLog(d.storeLog, &p.storeThread)
@@ -169,9 +171,9 @@ func (m *machine) crashProcess() {
 	m.process.collectCounts()
 	if m.process.node != nil {
 		m.disk.ages = m.process.node.EncodeAgeLog()
-		m.simulation.getClockLimit() // Its writes may commit later, so the limit must have seen its clock.
 	}
 	m.process, m.pausedUntil = nil, 0
+	m.clock.stopFor(0)
 	m.disk.engine.SetOverloaded(false)
 	m.disk.losePower(m.simulation.random)
 }

@@ -41,6 +41,9 @@ func (p *process) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	if channel == meta.ChannelRaft || channel == meta.ChannelSnapshot {
 		s.rangeMessageCount++
 	}
+	if channel == meta.ChannelSystemReply {
+		p.observeReply(payload)
+	}
 	destination := s.machinesByNode[to]
 	if destination == nil {
 		return

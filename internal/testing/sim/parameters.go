@@ -33,8 +33,6 @@ type parameters struct {
 	syncWindowPercent int
 	// missedSplitCount, unless zero, begins each fault phase with injectMissedSplits.
 	missedSplitCount int
-	// hasSuspensions allows pauses that stop a monotonic clock.
-	hasSuspensions bool
 }
 
 // newParameters returns a three-region cluster with one range and the production settings.
@@ -78,7 +76,6 @@ func drawParameters(r random) parameters {
 	p.operationInterval = drawElement(r, 150*ms, 600*ms, 2500*ms)
 	p.writeInterval = drawElement(r, 30*ms, 100*ms, 100*ms, 500*ms)
 	p.readInterval = drawElement(r, 30*ms, 100*ms)
-	p.hasSuspensions = r.drawChance(50)
 
 	storeConfig, systemConfig := &p.node.Store, &p.node.System
 	storeConfig.CloseInterval = drawElement(r, 100*ms, 200*ms, 200*ms, 200*ms)

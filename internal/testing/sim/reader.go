@@ -30,7 +30,7 @@ func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
 	r := s.random
 	read := meta.Read{Mode: drawElement(r, meta.ReadStrong, meta.ReadExact, meta.ReadExact, meta.ReadBounded)}
 	if read.Mode == meta.ReadStrong {
-		read.TrustsLease = s.drawLeaseTrust()
+		read.TrustsLease = r.drawChance(50)
 	} else {
 		// Timestamps gather at the edges: around the retention, the collection threshold that trails it,
 		// the closed timestamp and the clock bound.
@@ -55,6 +55,7 @@ func (s *simulation) drawRead(key oracle.KeyIndex) meta.Read {
 // startLeaseholderRead has the timestamp closed on demand, then reads, and calls done with the outcome.
 func (p *process) startLeaseholderRead(read meta.Read, done func(*meta.Error)) {
 	s := p.machine.simulation
+	read.TrustsLease = read.TrustsLease && p.machine.mayTrustLease()
 	call := s.model.BeginRead(read)
 	p.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, refusal *meta.Error) {
 		if refusal != nil {

@@ -59,6 +59,9 @@ func (d *disaster) Inspect(address string, _ bool) (*recovery.Report, error) {
 		return nil, err
 	}
 	report := d.describeMachine(m)
+	if p := m.process; p != nil && p.readClock().Quality == hlc.QualitySynchronized {
+		d.inspectedTime = max(d.inspectedTime, p.readClock().Time)
+	}
 	report.PeerAddresses = map[meta.NodeID]string{}
 	for _, survivor := range d.listSurvivors() {
 		report.PeerAddresses[survivor.disk.nodeID] = survivor.getAddress()
@@ -79,6 +82,7 @@ func (d *disaster) Suspend(address string, attempt recovery.AttemptID, generatio
 	if d.suspended[m] == nil {
 		return nil, recovery.CheckGeneration(d.describeMachine(m).Identity, generation)
 	}
+	d.reportedWalls = append(d.reportedWalls, d.suspended[m].wall)
 	return d.suspended[m].Suspend(attempt, generation)
 }
 

@@ -13,6 +13,7 @@ import (
 // startResolve sends p a resolve of ranges, which may be outdated, and calls done with the number that p did not skip.
 // A strong timestamp must cover the writes committed so far. A bounded one must be readable on p.
 func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []rangeState, done func(resolvedCount int)) {
+	trustsLease = trustsLease && p.machine.mayTrustLease()
 	s, request := p.machine.simulation, &meta.Resolve{Mode: mode, Timestamp: 1, TrustsLease: trustsLease}
 	lastWrites := make([]hlc.Timestamp, len(ranges))
 	for i, named := range ranges {
@@ -55,7 +56,7 @@ func TestResolveUnderRandomFaults(t *testing.T) {
 			}
 			for _, m := range s.machines {
 				if p, mode := m.getRunningProcess(), drawElement(r, meta.ReadStrong, meta.ReadBounded); p != nil {
-					p.startResolve(mode, s.drawLeaseTrust(), ranges, func(count int) { resolvedCounts[mode] += count })
+					p.startResolve(mode, s.random.drawChance(50), ranges, func(count int) { resolvedCounts[mode] += count })
 				}
 			}
 			s.scheduleEvent(interval, resolveEverywhere)
@@ -70,7 +71,7 @@ func TestResolveUnderRandomFaults(t *testing.T) {
 }
 
 func (s *scenario) requireStrongResolve(m *machine, ranges []rangeState, expectedCount int) {
-	for _, trustsLease := range s.listLeaseTrustOptions() {
+	for _, trustsLease := range []bool{true, false} {
 		resolvedCount := -1
 		m.process.startResolve(meta.ReadStrong, trustsLease, ranges, func(count int) { resolvedCount = count })
 		s.waitUntil(progressTimeout, func() bool { return resolvedCount >= 0 })

@@ -92,20 +92,12 @@ func (s *scenario) requirePut(m *machine) {
 }
 
 func (s *scenario) requireRefusedStrongRead(m *machine) {
-	for _, trustsLease := range s.listLeaseTrustOptions() {
+	for _, trustsLease := range []bool{true, false} {
 		isRefused := false
 		read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}, TrustsLease: trustsLease}
 		m.process.startLeaseholderRead(read, func(refusal *meta.Error) { isRefused = refusal != nil })
 		oracle.Require(s.waitUntil(progressTimeout, func() bool { return isRefused }), "%v does not refuse a strong read", m)
 	}
-}
-
-// listLeaseTrustOptions returns the values of TrustsLease whose assumptions hold.
-func (s *scenario) listLeaseTrustOptions() []bool {
-	if s.parameters.hasSuspensions {
-		return []bool{false}
-	}
-	return []bool{true, false}
 }
 
 // requireImmediateRefusal is requireRefusedStrongRead for a node that must not let the read wait.

@@ -35,6 +35,8 @@ type simulation struct {
 	parameters parameters
 	model      *oracle.Model
 	raftModel  *oracle.RaftModel
+	clockModel *oracle.ClockModel
+	timeline   oracle.Timeline
 	// trace is nil unless the run is traced.
 	trace       io.Writer
 	counts      Counts
@@ -47,7 +49,6 @@ type simulation struct {
 	rangeMessageCount int
 	// clusterClockOffset is what correct wall clocks add to true time, and highestClusterOffset the most that any cluster time has added.
 	clusterClockOffset, highestClusterOffset time.Duration
-	time                                     timeChecker
 
 	isInjectingFaults bool
 	// faults is the subset that the current fault phase uses.
@@ -55,10 +56,10 @@ type simulation struct {
 	// faultsEndAt is when the last fault injected so far ends.
 	faultsEndAt time.Duration
 	// canLoseNode is false once the fault phase has lost a disk or decommissioned a node. A range survives one loss at a time.
-	canLoseNode     bool
-	growth          growth
-	isReadSuspended bool
-	writeCount      uint64
+	canLoseNode              bool
+	growth                   growth
+	isReadSuspended          bool
+	writeCount, attemptCount uint64
 }
 
 // Run runs one seed. If trace is not nil, it receives one line per fault, request and change of a replica.
@@ -96,7 +97,7 @@ func (s *simulation) finishFaultPhase() bool {
 func newSimulation(r random, p parameters, trace io.Writer) *simulation {
 	s := &simulation{random: r, parameters: p, trace: trace, counts: Counts{}, machinesByNode: map[meta.NodeID]*machine{}}
 	s.model = oracle.NewModel(p.keyCount, p.node.Store.Retention, s.getClockLimit)
-	s.raftModel = oracle.NewRaftModel()
+	s.raftModel, s.clockModel = oracle.NewRaftModel(), s.newClockModel()
 	s.tracef("parameters: %+v", p)
 	return s
 }

@@ -11,7 +11,6 @@ import (
 func TestSuspendedLeaseholderServesNoStrongRead(t *testing.T) {
 	t.Parallel()
 	p := newParameters(5)
-	p.hasSuspensions = true
 	for _, requireRequestError := range []func(s *scenario, ranges []rangeState){
 		func(s *scenario, _ []rangeState) { s.requireRefusedStrongRead(s.holder) },
 		func(s *scenario, ranges []rangeState) { s.requireStrongResolve(s.holder, ranges, 0) },

@@ -11,7 +11,7 @@ import (
 // Its wall clock is either set forward when it resumes, or corrected later.
 func injectSuspension(s *simulation, p *process, duration time.Duration) {
 	m := p.machine
-	if !s.parameters.hasSuspensions || s.now < m.pausedUntil {
+	if s.now < m.pausedUntil {
 		return
 	}
 	duration += drawElement(s.random, 0, s.parameters.node.System.LivenessTTL, s.parameters.node.System.LivenessTTL)
@@ -38,14 +38,12 @@ func injectSuspension(s *simulation, p *process, duration time.Duration) {
 func (s *simulation) suspendMachine(m *machine, duration time.Duration) {
 	s.tracef("%v: is suspended for %v", m, duration)
 	m.pausedUntil = s.now + duration
-	m.clock.stoppedDuration += duration
-	// Staleness assumes running monotonic clocks. The machine trusts its cluster time for one more TTL.
-	m.clock.unreliableUntil = max(m.clock.unreliableUntil, m.pausedUntil+s.parameters.node.System.LivenessTTL)
-	s.time.timeline.ExcuseStaleness(m.clock.unreliableUntil)
+	m.clock.stopFor(duration)
 }
 
-// drawLeaseTrust chooses whether a strong read trusts the lease. That option assumes running monotonic clocks,
-// so it is used only in runs whose machines are never suspended.
-func (s *simulation) drawLeaseTrust() bool {
-	return !s.parameters.hasSuspensions && s.random.drawChance(50)
+// mayTrustLease reports whether the monotonic clock has run since every heartbeat that the node can still take for valid.
+// Otherwise the node is live in the past.
+func (m *machine) mayTrustLease() bool {
+	s := m.simulation
+	return m.clock.stoppedDuration == 0 || s.now-m.clock.stoppedUntil >= s.parameters.node.System.LivenessTTL
 }

@@ -47,13 +47,14 @@ func (t *thread) Go(task func()) {
 // runIteration is one iteration of the event loop.
 func (t *thread) runIteration() {
 	s := t.owner.machine.simulation
-	batch, changeCount := t.tasks, s.model.CountRangeChanges()
+	batch, changeCount, reading := t.tasks, s.model.CountRangeChanges(), t.owner.readClock()
 	t.tasks = t.spareTasks[:0]
 	for _, task := range batch {
 		task()
 	}
 	t.spareTasks = batch
 	next, err := t.process()
+	t.owner.observeClock(reading)
 	if t == &t.owner.storeThread {
 		t.owner.checkViews()
 		t.owner.traceReplicas()

@@ -143,34 +143,31 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 	}
 	write.IsRetry = w.ambiguousCount > 0 || w.isDecided
 	w.ambiguousCount++
+	w.simulation.attemptCount++
 	p.scheduleTask(delay, func() {
-		// The range is fixed now: by the time of the answer, a split may have moved the key to another.
 		var rangeID meta.RangeID
 		if info, isLocal := p.node.Store.FindRange(write.Key); isLocal {
 			rangeID = info.Descriptor.RangeID
 		}
-		isAnswered := false
+		isAnswered, attempt := false, p.checker.BeginAttempt(w.call)
 		p.node.Store.Write(rangeID, &write, func(timestamp hlc.Timestamp, refusal *meta.Error) {
 			oracle.Require(!isAnswered, "node %d answers a write twice", p.nodeID)
 			isAnswered = true
 			w.simulation.tracef("%v: write of %q to key %s: timestamp %d, error %v", m, write.Value, w.key, timestamp, refusal)
 			if refusal == nil {
-				w.handleAcknowledgement(p, rangeID, timestamp)
+				p.checkViews()
+				attempt.CheckAcknowledgement(timestamp)
+				w.handleAcknowledgement(timestamp)
 			} else {
 				w.handleRefusal(refusal)
 			}
+			attempt.End()
 			onAnswer()
 		})
 	})
 }
 
-func (w *writer) handleAcknowledgement(p *process, rangeID meta.RangeID, timestamp hlc.Timestamp) {
-	p.checkViews()
-	p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) {
-		if info.Descriptor.RangeID == rangeID || rangeID == 0 && info.Descriptor.Span.ContainsKey(w.write.Key) {
-			w.call.CheckAcknowledgement(timestamp, info.Descriptor)
-		}
-	})
+func (w *writer) handleAcknowledgement(timestamp hlc.Timestamp) {
 	w.isDecided, w.acknowledgedAt = true, timestamp
 	w.simulation.counts[CounterAcknowledgedWrite]++
 	if w.ambiguousCount--; w.ambiguousCount > 0 {

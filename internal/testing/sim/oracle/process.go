@@ -30,12 +30,15 @@ type ProcessChecker struct {
 	// readable is the set of keys that had a replica at the last check.
 	readable  KeySet
 	isStopped bool
+	// attempts holds the unanswered ones.
+	attempts []*WriteAttempt
 
 	// The state of the check in progress.
-	source       ViewSource
-	visitView    func(info meta.RangeInfo, closed, threshold hlc.Timestamp)
-	visitedCount int
-	visitedKeys  KeySet
+	source          ViewSource
+	visitView       func(info meta.RangeInfo, closed, threshold hlc.Timestamp)
+	visitedCount    int
+	visitedKeys     KeySet
+	hasChangedRange bool
 }
 
 type keyState struct {
@@ -80,9 +83,14 @@ func (c *ProcessChecker) ObserveCommit(changed KeySet) {
 // Together with the check of each commit against the closed timestamps so far, that is the invariant.
 // It costs O(keys), and reads the engine only for keys that have changed.
 func (c *ProcessChecker) CheckViews(source ViewSource) {
-	c.source, c.visitedCount, c.visitedKeys = source, 0, 0
+	c.source, c.visitedCount, c.visitedKeys, c.hasChangedRange = source, 0, 0, false
 	source.VisitViews(c.visitView)
 	c.ranges, c.readable = c.ranges[:c.visitedCount], c.visitedKeys
+	if c.hasChangedRange {
+		for _, attempt := range c.attempts {
+			attempt.updateDescriptor()
+		}
+	}
 }
 
 func (c *ProcessChecker) checkView(info meta.RangeInfo, closed, threshold hlc.Timestamp) {
@@ -92,7 +100,7 @@ func (c *ProcessChecker) checkView(info meta.RangeInfo, closed, threshold hlc.Ti
 	checked := &c.ranges[c.visitedCount]
 	c.visitedCount++
 	if checked.info != info {
-		checked.info = info
+		checked.info, c.hasChangedRange = info, true
 		checked.first, checked.end = c.model.ListKeys(info.Descriptor.Span)
 		c.model.observeRange(info, checked.first, checked.end)
 	}

@@ -21,6 +21,9 @@ type groupHistory struct {
 	leaders map[meta.Term]*RaftChecker
 	sent    map[entryID]entryDigest
 	applied map[meta.LogIndex]entryDigest
+	// lastApplied is the highest entry of applied, and acknowledged the last that each node has reported as durable.
+	lastApplied  entryID
+	acknowledged map[meta.NodeID]entryID
 }
 
 type entryID struct {
@@ -52,6 +55,7 @@ func (m *RaftModel) getGroup(groupID meta.RangeID) *groupHistory {
 	group := &groupHistory{
 		name:    fmt.Sprint("range ", groupID),
 		leaders: map[meta.Term]*RaftChecker{}, sent: map[entryID]entryDigest{}, applied: map[meta.LogIndex]entryDigest{},
+		acknowledged: map[meta.NodeID]entryID{},
 	}
 	if groupID == raftutil.SystemGroupID {
 		group.name = "the system group"
@@ -65,6 +69,9 @@ func NewRaftModel() *RaftModel { return &RaftModel{groups: map[meta.RangeID]*gro
 
 // ObserveSend checks the messages that only a leader sends. Two processes of one node count as two leaders.
 func (c *RaftChecker) ObserveSend(groupID meta.RangeID, message *raftpb.Message) {
+	if message.Type == raftpb.MsgAppResp && !message.Reject && groupID == raftutil.SystemGroupID {
+		c.model.getGroup(groupID).acknowledged[c.nodeID] = entryID{index: meta.LogIndex(message.Index), term: meta.Term(message.Term)}
+	}
 	if message.Type != raftpb.MsgApp && message.Type != raftpb.MsgHeartbeat {
 		return
 	}
@@ -87,6 +94,16 @@ func (c *RaftChecker) ObserveApply(groupID meta.RangeID, entry *raftpb.Entry) {
 	if first := recordFirst(group.applied, meta.LogIndex(entry.Index), digest); first != digest {
 		Fail("node %d applies %+v at index %d of %s, where %+v is committed", c.nodeID, digest, entry.Index, group.name, first)
 	}
+	if index := meta.LogIndex(entry.Index); index > group.lastApplied.index {
+		group.lastApplied = entryID{index: index, term: digest.term}
+	}
+}
+
+// HasWholeSystemLog reports whether a node has acknowledged every entry that any replica of the system group has applied.
+func (m *RaftModel) HasWholeSystemLog(nodeID meta.NodeID) bool {
+	group := m.getGroup(raftutil.SystemGroupID)
+	acknowledged := group.acknowledged[nodeID]
+	return acknowledged.index >= group.lastApplied.index && acknowledged.term >= group.lastApplied.term
 }
 
 func computeDigest(entry *raftpb.Entry) entryDigest {

@@ -22,14 +22,15 @@ func (m *Model) RecoverSpan(span meta.Span, completeThrough hlc.Timestamp) (drop
 	return droppedCount
 }
 
-// ForgetUnknowablePromises lowers the closed timestamps that are above presentBound to writeFloor. presentBound is the lowest
-// wall clock of a survivor plus what a recovery adds to it. A timestamp beyond that is known only to nodes that have seen it.
-func (m *Model) ForgetUnknowablePromises(presentBound, writeFloor hlc.Timestamp) {
+// DropPromisesAbove gives up the closed timestamps above writeFloor. They rest on expirations
+// that were lost with the disks of the system group's majority.
+func (m *Model) DropPromisesAbove(writeFloor hlc.Timestamp) (hasDropped bool) {
 	for i := range m.keys {
-		if history := &m.keys[i]; history.closed > presentBound {
-			history.closed = min(history.closed, writeFloor)
+		if history := &m.keys[i]; history.closed > writeFloor {
+			history.closed, hasDropped = writeFloor, true
 		}
 	}
+	return hasDropped
 }
 
 // NewStoppedChecker returns the checker of a node that has no readers. It may replay a dropped write, and then delete it.

@@ -16,8 +16,6 @@ type WriteCall struct {
 	startIndex int
 	// committedAt is zero until the write commits.
 	committedAt hlc.Timestamp
-	// committedIn is the range as it was then.
-	committedIn *meta.Descriptor
 	isRefused   bool
 }
 
@@ -59,22 +57,13 @@ func (c *WriteCall) recordCommit(timestamp hlc.Timestamp, previous version) {
 		"a write to key %s commits at %d, not above its sender's acknowledged write at %d", c.key, timestamp, write.PreviousCommit)
 	Require(!write.HasCondition || write.IfTimestamp == previous.getVisibleTimestamp(),
 		"a write to key %s with if_timestamp %d commits over version %d", c.key, write.IfTimestamp, previous.getVisibleTimestamp())
-	c.committedAt, c.committedIn = timestamp, c.model.GetRange(c.key).Descriptor
+	c.committedAt = timestamp
 }
 
 // IsInHistory reports whether the write has committed, and no recovery has dropped it.
 func (c *WriteCall) IsInHistory() bool {
 	history := &c.model.keys[c.key]
 	return c.committedAt != 0 && history.versions[history.findVersion(c.committedAt)].timestamp == c.committedAt
-}
-
-// CheckAcknowledgement checks P1 at the moment of the acknowledgement. descriptor is the range as the leaseholder has applied it.
-func (c *WriteCall) CheckAcknowledgement(timestamp hlc.Timestamp, descriptor *meta.Descriptor) {
-	Require(timestamp == c.committedAt, "P1: the write of %q to key %s is acknowledged at %d, and committed at %d",
-		c.write.Value, c.key, timestamp, c.committedAt)
-	// The reply may be delivered after a later change of the voters.
-	Require(c.isAppliedOnMajority(descriptor) || c.isAppliedOnMajority(c.committedIn),
-		"P1: the write to key %s at %d is acknowledged before a majority of %v has applied it", c.key, timestamp, descriptor.Replicas)
 }
 
 func (c *WriteCall) isAppliedOnMajority(descriptor *meta.Descriptor) bool {
@@ -100,7 +89,7 @@ func (c *WriteCall) isAppliedOnMajority(descriptor *meta.Descriptor) bool {
 			return false
 		}
 	}
-	return true
+	return c.committedAt != 0
 }
 
 // CheckRefusal checks the final refusal of a call, after which the write must never commit.
