@@ -22,7 +22,7 @@ func TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed(t *testing.T) {
 	for _, step := range []struct{ dataBytes, neededBytes, minCacheBytes, maxCacheBytes int64 }{
 		{gibibyte, gibibyte, loan.ownBytes, loan.ownBytes},
 		{totalBytes, gibibyte, totalBytes * 8 / 10, totalBytes},
-		{totalBytes, 4 * gibibyte, loan.ownBytes + 1, totalBytes - 5*gibibyte - plan.engineBytes},
+		{totalBytes, 4 * gibibyte, loan.ownBytes + 1, totalBytes - 5*gibibyte - textBytes},
 		{totalBytes, totalBytes, loan.ownBytes, loan.ownBytes},
 	} {
 		cache.dataBytes = step.dataBytes

@@ -52,7 +52,9 @@ type call struct {
 	isLikelyClosed bool
 	isWrite        bool
 	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
-	isRepeatable        bool
+	isRepeatable bool
+	// rowLimit is that of a scan, or zero.
+	rowLimit            int
 	startedAt, deadline hlc.Instant
 	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
 	hasValidTimestamp bool
@@ -146,6 +148,8 @@ func (c *call) countAttempt() {
 func (c *call) prefetchState() { prefetch.LoadObject(c) }
 
 func (c *call) canRepeat() bool { return c.isRepeatable }
+
+func (c *call) getWeight() int { return 1 + min(c.rowLimit, maxWeighedRows)/rowsPerRequest }
 
 func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return c.operation.appendRequest(buffer, callID)

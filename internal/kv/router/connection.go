@@ -31,6 +31,8 @@ type attempt interface {
 	appendRequest(buffer []byte, callID dataprotocol.CallID) []byte
 	// canRepeat reports whether the request may be sent again while this attempt's outcome is unknown.
 	canRepeat() bool
+	// getWeight returns the number of requests as which the gatherer counts this one.
+	getWeight() int
 	// prefetchState precedes handleReply, so that the cache misses of a batch of replies overlap.
 	prefetchState()
 	// handleReply runs on the connection's reader. frame is valid only during the call.
@@ -87,7 +89,7 @@ type connection struct {
 	// failure is why the connection was closed, or nil.
 	failure *Error
 	queue   []byte
-	// queuedCount is the number of requests in queue.
+	// queuedCount is the number of requests in queue, each counted by its weight.
 	queuedCount int
 	slots       []slot
 	freeSlots   []dataprotocol.CallID
@@ -174,7 +176,7 @@ func (c *connection) admitLocked(isRead bool) *Error {
 
 func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	queuedBytes := len(c.queue)
-	c.queuedCount++
+	c.queuedCount += c.slots[callID].call.getWeight()
 	c.queue = c.slots[callID].call.appendRequest(c.queue, callID)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
 }

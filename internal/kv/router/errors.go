@@ -61,10 +61,15 @@ func addContextError(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %w", err, cause)
 }
 
-// waitForCall waits until done is readable, and returns false if ctx is canceled first. At ctx's deadline
-// it keeps waiting, because the call is about to end by itself, with a more specific error.
+// waitForCall sends the gathered requests, and then is waitForResult.
 func (c *Client) waitForCall(ctx context.Context, done <-chan struct{}) bool {
 	c.gatherer.flushRequests()
+	return waitForResult(ctx, done)
+}
+
+// waitForResult waits until done is readable, and returns false if ctx is canceled first. At ctx's deadline
+// it keeps waiting, because the call is about to end by itself, with a more specific error.
+func waitForResult(ctx context.Context, done <-chan struct{}) bool {
 	if canceled := ctx.Done(); canceled != nil {
 		select {
 		case <-done:

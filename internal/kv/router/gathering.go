@@ -16,6 +16,8 @@ const (
 	// From maxGatherRate on, batches are large without waiting.
 	minGatherRate = 50_000
 	maxGatherRate = 400_000
+	// A scan counts as one more request per rowsPerRequest of its limit, up to maxWeighedRows.
+	rowsPerRequest, maxWeighedRows = 10, 100
 
 	// rateWindow is the time over which a rate is measured.
 	rateWindow = 50 * time.Millisecond
@@ -49,11 +51,11 @@ func (m *rateMeter) addRequests(requestCount int, now hlc.Instant) bool {
 }
 
 // gatherer decides whether a client's busy connections gather requests. Callers that send at their own pace lose
-// at most gatherInterval. A blocking call ends the wait. Asynchronous callers that wait for each reply would lose most
+// at most gatherInterval. A blocking get or write ends the wait. Other callers that wait for each reply would lose most
 // of their throughput, which shows as a lower rate. They share the connections, so one decision covers all.
 // It is safe for concurrent use.
 type gatherer struct {
-	// flushed is closed by the next blocking call. It is nil if no connection has gathered since the last one.
+	// flushed is closed by flushRequests. It is nil if no connection has gathered since its last call.
 	flushed atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex

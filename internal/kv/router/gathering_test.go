@@ -70,3 +70,19 @@ func isClosed(signal <-chan struct{}) bool {
 		return false
 	}
 }
+
+func TestOnlyFrequentScansOfManyRowsAreGathered(t *testing.T) {
+	const period, duration = 200 * time.Microsecond, 10 * time.Second
+	for _, test := range []struct {
+		rowLimit, scansPerSecond int
+		isExpected               bool
+	}{{100, 10_000, true}, {10, 10_000, false}, {10_000, 2500, false}} {
+		scan := call{rowLimit: test.rowLimit}
+		writeCount, _ := simulateWrites(&gatherer{}, new(hlc.Instant), duration, period, func(elapsed time.Duration) int {
+			return int(elapsed * time.Duration(test.scansPerSecond*scan.getWeight()) / time.Second)
+		})
+		if isGathered := writeCount < int(duration/period)/2; isGathered != test.isExpected {
+			t.Errorf("%d writes in %v, expected %+v", writeCount, duration, test)
+		}
+	}
+}

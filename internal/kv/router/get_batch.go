@@ -156,6 +156,8 @@ func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
 
 func (r *batchedGet) canRepeat() bool { return true }
 
+func (r *batchedGet) getWeight() int { return 1 }
+
 func (r *batchedGet) resumeRead() *readCall { return &r.resumeAsCall().readCall }
 
 // appendRequest is called only within trySend, because the connection is established.

@@ -117,7 +117,9 @@ func (h *hedge) failCall(cause *Error) {
 type hedgedAttempt struct{ race *hedge }
 
 func (a hedgedAttempt) canRepeat() bool { return true }
-func (a hedgedAttempt) prefetchState()  {}
+
+func (a hedgedAttempt) getWeight() int { return 1 }
+func (a hedgedAttempt) prefetchState() {}
 
 func (a hedgedAttempt) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return a.race.lateRequest.AppendTo(buffer, callID)

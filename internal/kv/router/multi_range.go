@@ -23,6 +23,8 @@ type multiRead struct {
 	// resolved merges the timestamps that ranges have proposed so far, and is zero before the first.
 	resolved          Timestamp
 	hasResolvedByNode bool
+	// mayBeGathered lets the requests wait for others on a busy connection. Scans have no asynchronous form.
+	mayBeGathered bool
 	// heldBytes is the charge for the rows of earlier batches.
 	heldBytes int
 }
@@ -91,7 +93,10 @@ func (m *multiRead) runBatch(callCount, requestBytes int, startCall func(index i
 	for index := range callCount {
 		startCall(index, current)
 	}
-	if !m.client.waitForCall(m.ctx, current.finished) {
+	if !m.mayBeGathered {
+		m.client.gatherer.flushRequests()
+	}
+	if !waitForResult(m.ctx, current.finished) {
 		current.finishBatch(errCanceled)
 	}
 	return current.err

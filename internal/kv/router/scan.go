@@ -126,6 +126,7 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	if err != nil {
 		return nil, err
 	}
+	multi.mayBeGathered = true
 	page := &pageRead{multiRead: multi, span: span, limit: cmp.Or(request.Limit, DefaultScanLimit)}
 	if request.Cursor != "" {
 		cursor, err := decodeCursor(request.Cursor)

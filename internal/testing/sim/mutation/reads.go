@@ -14,6 +14,8 @@ var readPathMutations = []Mutation{
 		newEdit("kv/store/confirmation.go", "return near.NodeID", "return 0")),
 	newMutation("A strong read keeps waiting for a late follower", inPackage("testing/sim", "TestStrongReadAsksTheOtherFollowerIfOneIsLate"),
 		newEdit("kv/store/confirmation.go", " || isLate {", " {")),
+	newMutation("A scan counts as one request for gathering", inPackage("kv/router", "TestOnlyFrequentScansOfManyRowsAreGathered"),
+		newEdit("kv/router/call.go", " + min(c.rowLimit, maxWeighedRows)/rowsPerRequest", "")),
 	newMutation("A reused engine iterator misses an ingestion", inPackage("storage/engine/pebbleengine", "TestReusedIteratorSeesEveryEarlierChange"),
 		newEdit("storage/engine/pebbleengine/idle_iterators.go", "i.generation != p.generation || ", "")),
 	newMutation("A cache miss blocks its connection", inPackage("server/dataservice", "TestCachedReadsNeverWaitForMisses"),
