@@ -112,7 +112,7 @@ func (s *settings) measureFault(ctx context.Context, c *cluster, injected fault,
 	const maxDuration = time.Hour
 	startTime := time.Now().Add(connectTimeout)
 	bench, err := c.StartBench(ctx, s.ReadsPerSecond, fmt.Sprint("--seed=", seed), fmt.Sprint("--start-at=", startTime.UnixNano()),
-		"--warm-up", s.GetWarmUp().String(), "--duration", maxDuration.String())
+		"--warm-up", s.GetWarmUp().String(), "--duration", maxDuration.String(), "--time-series")
 	if err != nil {
 		return nil, err
 	}
