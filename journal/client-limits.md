@@ -92,6 +92,9 @@ Three nodes with 256 MiB on an 8-core virtual machine, three runs each. A put th
 Five minutes of the audit had 517 late requests and 10 samples of excess memory before. They then still had 3 violations, of the suspected kind: stalled replies and bodies filled the waiting class,
 which left a busy gRPC connection its 32 KiB. Small requests now have a threshold of their own, over an eighth of the pool, which no other connection's large request lowers.
 
+Two further runs, of 21 faults each, had no late or refused request among 273,000. In one of the 42 faults, a node that was both gateway and leaseholder reached 411 MiB for under 300 ms, against a limit of 384.
+I guessed that the waiting class admits too many large replies, and moved them to the other class. Neither build exceeded 242 MiB in 24 bursts of a reproduction, so that change was dropped, and the cause is unknown.
+
 ## What remains
 
 - Stalled clients still hold memory that other clients' large requests could use, until the sweep closes them after 2 s.
