@@ -52,10 +52,10 @@ func (q *Queue[T]) Truncate(count int) {
 }
 
 // PrefetchEnds prefetches the first and the last element and the slot of the next, unless they are in the initial array.
-func (q *Queue[T]) PrefetchEnds() {
+func (q *Queue[T]) PrefetchEnds(batch *prefetch.Batch) {
 	if end := len(q.array); cap(q.array) > cap(q.initial) {
-		prefetch.LoadObject(&q.array[q.start])
-		prefetch.LoadSlice(q.array[end-1 : min(end+1, cap(q.array))])
+		prefetch.AddObject(batch, &q.array[q.start])
+		prefetch.AddSlice(batch, q.array[end-1:min(end+1, cap(q.array))])
 	}
 }
 

@@ -161,8 +161,8 @@ func (d *Descriptor) Pack() *Descriptor {
 }
 
 // Prefetch loads the descriptor into the processor's cache, with its replicas and keys if it is a result of Pack.
-func (d *Descriptor) Prefetch() {
-	prefetch.LoadBytes(unsafe.Pointer(d), int(unsafe.Sizeof(packedDescriptor{})))
+func (d *Descriptor) Prefetch(batch *prefetch.Batch) {
+	batch.AddBytes(unsafe.Pointer(d), int(unsafe.Sizeof(packedDescriptor{})))
 }
 
 // DecodeDescriptor consumes a descriptor. The result does not alias the decoder's buffer.

@@ -2,7 +2,7 @@ package prefetch
 
 import "unsafe"
 
-// Batch collects up to GroupSize prefetches, and issues them together. A prefetch that misses the TLB holds its place
+// Batch collects prefetches, and issues up to GroupSize together. A prefetch that misses the TLB holds its place
 // in the processor's instruction window until the page walk ends, so only those that are close together overlap.
 // The zero value is empty.
 type Batch struct {
@@ -12,6 +12,9 @@ type Batch struct {
 
 // AddBytes adds sizeBytes at start, which need not all belong to one object.
 func (b *Batch) AddBytes(start unsafe.Pointer, sizeBytes int) {
+	if b.count == len(b.ranges) {
+		b.Load()
+	}
 	b.ranges[b.count].address, b.ranges[b.count].sizeBytes = uintptr(start), uintptr(sizeBytes)
 	b.count++
 }
@@ -20,6 +23,13 @@ func (b *Batch) AddBytes(start unsafe.Pointer, sizeBytes int) {
 func AddObject[T any](b *Batch, object *T) {
 	if object != nil {
 		b.AddBytes(unsafe.Pointer(object), int(unsafe.Sizeof(*object)))
+	}
+}
+
+// AddSlice adds the first elements of slice.
+func AddSlice[T any](b *Batch, slice []T) {
+	if len(slice) > 0 {
+		b.AddBytes(unsafe.Pointer(&slice[0]), min(len(slice)*int(unsafe.Sizeof(slice[0])), maxSliceBytes))
 	}
 }
 

@@ -10,9 +10,10 @@ func TestLoadsAcceptAnyAddress(t *testing.T) {
 		LoadSlice([]object(nil))
 		var batch Batch
 		batch.Load()
-		for sizeBytes := range GroupSize - 1 {
+		for sizeBytes := range 2 * GroupSize {
 			batch.AddBytes(nil, sizeBytes*lineBytes/3)
 		}
+		AddSlice(&batch, []object(nil))
 		AddObject(&batch, &object{})
 		AddObject[object](&batch, nil)
 		batch.Load()

@@ -79,7 +79,7 @@ type Group struct {
 	isReadyInProgress bool
 
 	Log Log
-	// PrefetchState omits the remaining fields.
+	// CommonFieldBytes omits the remaining fields.
 	leader  directLeader
 	machine StateMachine
 }

@@ -170,9 +170,9 @@ func (r *RetryRecords) GetStartOffset() int { return r.droppedBytes }
 func (r *RetryRecords) GetEndOffset() int { return r.droppedBytes + len(r.getEncoded()) }
 
 // PrefetchEnd prefetches the memory of the next record, which is all that a first attempt touches.
-func (r *RetryRecords) PrefetchEnd() {
-	prefetch.LoadSlice(r.buffer[len(r.buffer):min(len(r.buffer)+retryRecordBytes, cap(r.buffer))])
+func (r *RetryRecords) PrefetchEnd(batch *prefetch.Batch) {
+	prefetch.AddSlice(batch, r.buffer[len(r.buffer):min(len(r.buffer)+retryRecordBytes, cap(r.buffer))])
 }
 
 // PrefetchRecords prefetches the oldest records.
-func (r *RetryRecords) PrefetchRecords() { prefetch.LoadSlice(r.getEncoded()) }
+func (r *RetryRecords) PrefetchRecords(batch *prefetch.Batch) { prefetch.AddSlice(batch, r.getEncoded()) }

@@ -91,7 +91,7 @@ func (pl *pipeline) runStages() {
 		if count == 0 {
 			break
 		}
-		for r := range visitReplicasPrefetched(pl.scheduler.queue[:count], partsForMessages|partNextEntry) {
+		for r := range visitReplicasPrefetched(pl.scheduler.queue[:count], partsForApply|partWaitingWrite) {
 			pl.processQueued(r)
 			if r.isQueued = false; r.needsReconcile {
 				pl.scheduler.enqueueReplica(r)

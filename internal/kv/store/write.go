@@ -105,17 +105,6 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 	return writes[consumedCount:]
 }
 
-// prefetchWrites is for writes that have waited for their range, and have left the cache since distributeWrites.
-func prefetchWrites(writes []pendingWrite) {
-	for i := range writes {
-		prefetch.LoadObject(writes[i].write)
-	}
-	for i := range writes {
-		prefetch.LoadSlice(writes[i].write.Key)
-		prefetch.LoadSlice(writes[i].write.Value)
-	}
-}
-
 // stampWrite returns the write's timestamp, an error, or neither if the write must wait for the clock.
 func (wt *writer) stampWrite(r *localReplica, write *meta.Write) (hlc.Timestamp, *meta.Error) {
 	if !r.state.Descriptor.Span.ContainsKey(write.Key) {

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 )
 
 // maxWritesPerTask bounds one call of distributeWrites, so that other tasks run in between.
@@ -51,14 +50,13 @@ func (wt *writer) distributeWrites() {
 	if hasMore {
 		wt.postTask(wt.distributeWrites)
 	}
-	getReplica := func(w *addressedWrite) *localReplica {
-		prefetch.LoadObject(w.write)
-		return wt.replicas.getReplica(w.rangeID)
-	}
-	for w := range visitPrefetched(writes, partDescriptor|partLeadership, getReplica) {
-		prefetch.LoadSlice(w.write.Key)
-		prefetch.LoadSlice(w.write.Value)
-		if r := wt.replicas.findReplica(w.rangeID, w.write.Key); r != nil {
+	getReplica := func(w *addressedWrite) *localReplica { return wt.replicas.getReplica(w.rangeID) }
+	for w := range visitPrefetched(writes, partLeadership, getReplica) {
+		var key []byte // Reading it is a cache miss.
+		if w.rangeID == 0 {
+			key = w.write.Key
+		}
+		if r := wt.replicas.findReplica(w.rangeID, key); r != nil {
 			waiting := wt.waiting.getWaiting(r)
 			waiting.writes = append(waiting.writes, w.pendingWrite)
 		} else {

@@ -117,9 +117,7 @@ func (b *buffer) addVersion(key []byte, v Version) record {
 	binary.NativeEndian.PutUint16(r[keyLengthOffset:], uint16(len(key)))
 	copy(r[recordHeaderBytes+copy(r[recordHeaderBytes:], key):], v.Value)
 
-	bucket := b.getBucket(key)
-	prefetch.LoadObject(bucket)
-	b.unlinked = append(b.unlinked, unlinkedRecord{b.pending.end, bucket})
+	b.unlinked = append(b.unlinked, unlinkedRecord{b.pending.end, b.getBucket(key)})
 	b.pending.end += position(sizeBytes)
 	b.sizeBytes += int64(sizeBytes)
 	b.oldest, b.newest = min(b.oldest, v.Timestamp), max(b.newest, v.Timestamp)
@@ -150,6 +148,11 @@ func (b *buffer) commitChanges() {
 	if b.pending == *b.committed.Load() {
 		return
 	}
+	var buckets prefetch.Batch
+	for _, added := range b.unlinked {
+		prefetch.AddObject(&buckets, added.bucket)
+	}
+	buckets.Load()
 	for _, added := range b.unlinked {
 		binary.NativeEndian.PutUint64(b.getRecord(added.position), added.bucket.Load())
 		added.bucket.Store(uint64(added.position))

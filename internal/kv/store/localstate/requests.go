@@ -34,7 +34,7 @@ type savedChunk struct {
 func (s *SavedRequests) HasChunks() bool { return len(s.chunks) > 0 }
 
 // PrefetchChunks prefetches what SaveRequests reads.
-func (s *SavedRequests) PrefetchChunks() { prefetch.LoadSlice(s.chunks) }
+func (s *SavedRequests) PrefetchChunks(batch *prefetch.Batch) { prefetch.AddSlice(batch, s.chunks) }
 
 // SaveRequests brings what is saved up to date with machine, whose expired retry records it releases.
 func (s *Store) SaveRequests(machine *replica.Machine, saved *SavedRequests) {
