@@ -1,9 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"reflect"
+	"runtime"
 	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
 // A part that pointed to a higher one, or a replica that pointed to any, would make the store one object again.
@@ -38,4 +43,29 @@ func TestAllPartsAreConnected(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestIdleReplicaTakesLessThan4KiB(t *testing.T) {
+	const replicaCount, maxBytes = 4096, 4 << 10
+	measureHeap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	s := openEmptyStore(t)
+	before := measureHeap()
+	for i := range replicaCount {
+		state := replica.NewState(meta.RangeInfo{Descriptor: &meta.Descriptor{
+			RangeID:  meta.RangeID(i + 1),
+			Span:     meta.Span{Start: fmt.Appendf(nil, "shipment/%010d", i), End: fmt.Appendf(nil, "shipment/%010d", i+1)},
+			Replicas: []meta.Replica{{NodeID: 1, ID: 1}, {NodeID: 2, ID: 2}, {NodeID: 3, ID: 3}},
+		}})
+		s.views.publishView(s.lifecycle.addReplica(1, &replica.Machine{State: state}))
+	}
+	replicaBytes := (measureHeap() - before) / replicaCount
+	if t.Logf("a replica takes %d bytes", replicaBytes); replicaBytes >= maxBytes {
+		t.Errorf("expected less than %d", maxBytes)
+	}
+	runtime.KeepAlive(s)
 }

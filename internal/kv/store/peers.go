@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/closedts"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
-	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 )
 
 // peer is a node that shares a range with this one. Failure detection is per peer, never per range.
@@ -34,6 +33,7 @@ type peer struct {
 
 const recentPeerCount = 256
 
+// peerSet holds the peers of this node.
 type peerSet struct {
 	*environment
 	health *health
@@ -121,20 +121,6 @@ func (ps *peerSet) findShortestRoundTrip() (shortest time.Duration) {
 	return shortest
 }
 
-// findAnnouncer returns the live peer that announces the range, and the index that it announces.
-func (ps *peerSet) findAnnouncer(r *localReplica) (*peer, meta.LogIndex) {
-	var announcer *peer
-	var highest meta.LogIndex
-	for _, member := range r.state.Descriptor.Replicas {
-		if p := ps.getPeer(member.NodeID); p.IsServing() {
-			if index, _ := p.stream.GetIndex(r.getRangeID()); index > highest {
-				announcer, highest = p, index
-			}
-		}
-	}
-	return announcer, highest
-}
-
 func (ps *peerSet) hasRecentUpdate(p *peer) bool {
 	return !p.HasTimedOut(ps.now, ps.config.PeerTimeout)
 }
@@ -159,58 +145,4 @@ func (ps *peerSet) isAcceptingLeases(nodeID meta.NodeID) bool {
 // hasLiveQuorum reports whether a quorum of the descriptor's voters is live, this node included.
 func (ps *peerSet) hasLiveQuorum(descriptor *meta.Descriptor) bool {
 	return descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) })
-}
-
-// findNearFollower returns the follower with the shorter round trip, or nil unless this replica leads two.
-func (ps *peerSet) findNearFollower(r *localReplica) (*raftdriver.Follower, *peer) {
-	if r.leader == nil || len(r.leader.followers) != 2 {
-		return nil, nil
-	}
-	followers := r.leader.followers
-	first, second := ps.getPeer(followers[0].NodeID), ps.getPeer(followers[1].NodeID)
-	if first.GetRoundTrip() <= second.GetRoundTrip() {
-		return &followers[0], first
-	}
-	return &followers[1], second
-}
-
-// detectLateFollower runs before a report that some follower has applied an index is recorded.
-func (ps *peerSet) detectLateFollower(r *localReplica, applied meta.LogIndex) {
-	now := ps.now
-	near, p := ps.findNearFollower(r)
-	if near != nil && near.Applied != 0 && near.Applied < applied && now.Sub(near.WaitingSince) > p.GetRoundTrip()+lateMargin {
-		p.outbox.lateUntil = now.Add(lateDuration)
-	}
-}
-
-// isCaughtUp reports whether a follower is live and close enough to the log's end to vote or lead.
-func (ps *peerSet) isCaughtUp(r *localReplica, follower *raftdriver.Follower) bool {
-	isAdvancing := follower.Applied >= r.group.Log.GetCompactedIndex() && follower.Applied+maxCaughtUpEntries >= r.group.GetLastIndex()
-	return ps.isLive(follower.NodeID) && isAdvancing
-}
-
-// findEligibleFollower returns the follower on a node if it is a caught-up voter that accepts leases, or nil.
-func (ps *peerSet) findEligibleFollower(r *localReplica, nodeID meta.NodeID) *raftdriver.Follower {
-	member, _ := r.state.Descriptor.FindNode(nodeID)
-	follower := r.findFollower(member.ID)
-	if follower == nil || follower.IsLearner || !ps.isAcceptingLeases(nodeID) || ps.now >= ps.getSuspicionTime(nodeID) {
-		return nil
-	}
-	// A new leader has a report from only one follower yet, so it assumes that the holder is caught up.
-	if ps.isCaughtUp(r, follower) || follower.Applied == 0 && nodeID == r.state.Lease.Holder.NodeID {
-		return follower
-	}
-	return nil
-}
-
-// chooseSuccessor returns an eligible follower among those that accept allows, or nil. Ranges choose differently.
-func (ps *peerSet) chooseSuccessor(r *localReplica, accept func(meta.NodeID) bool) *raftdriver.Follower {
-	var best *raftdriver.Follower
-	for _, member := range r.state.Descriptor.Replicas {
-		follower := ps.findEligibleFollower(r, member.NodeID)
-		if follower != nil && accept(member.NodeID) && (best == nil || r.getPriority(follower.NodeID) > r.getPriority(best.NodeID)) {
-			best = follower
-		}
-	}
-	return best
 }

@@ -2,7 +2,7 @@
 //
 // One thread runs the protocol: it steps the ranges that have work, writes their log records with one
 // sync, applies their entries in one batch and sends one message per peer. An idle range has no
-// timer and no traffic. Reads bypass that thread; see read.go.
+// timer and no traffic. Reads bypass that thread; see read.go. parts.go lists the parts among which the work is divided.
 //
 // The package does no I/O of its own and is deterministic given its Dependencies.
 package store

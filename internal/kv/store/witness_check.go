@@ -79,7 +79,7 @@ func (wc *witnessChecks) endCheck(r *localReplica) {
 }
 
 // checkRightHalf takes the replica that a split of r has just created.
-func (wc *witnessChecks) checkRightHalf(r *localReplica, right *localReplica) {
+func (wc *witnessChecks) checkRightHalf(r, right *localReplica) {
 	if r.check != nil {
 		wc.startCheck(right, r.check.isRecovered)
 	}

@@ -9,7 +9,7 @@ var pacingMutations = []Mutation{
 	newMutation("The far follower gets each entry at once", twoMessagesPerPeriod,
 		newEdit("kv/store/outbox.go", "&& ob.canDeferFollower(r, to)", "&& !ob.canDeferFollower(r, to) && false")),
 	newMutation("The far follower stays deferred while the near one is late", inPackage("testing/sim", "TestWritesTakeOneRoundTripWhileEitherFollowerIsLate"),
-		newEdit("kv/store/peers.go", "p.outbox.lateUntil = now.Add(lateDuration)", "")),
+		newEdit("kv/store/peer_selection.go", "p.outbox.lateUntil = now.Add(lateDuration)", "")),
 	newMutation("The near follower defers its acknowledgements", inPackage("testing/sim", "TestStrongReadTakesOneRoundTripBesideWrites"),
 		newEdit("kv/store/outbox.go", "o.promptUntil = now.Add(promptDuration)", "")),
 	newMutation("Nodes that start together merge together", inPackage("kv/store", "TestNodesExpireOncePerRetentionAtDifferentTimes"),
