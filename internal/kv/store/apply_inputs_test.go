@@ -66,7 +66,7 @@ func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, executor := openFollowerStore(t), &slowDiskExecutor{}
 			s.deps.Executor = executor
-			slow, other := s.replicas.getReplica(1), s.replicas.getReplica(2)
+			slow, other := s.replicas.GetReplica(1), s.replicas.GetReplica(2)
 			replicateWrites(s, slow, test.writes...)
 			replicateWrites(s, other, replica.StampedWrite{Write: meta.Write{Key: []byte("z")}, Timestamp: 10})
 			if slow.state.AppliedIndex != replica.InitialIndex || other.state.AppliedIndex != replica.InitialIndex+1 {
@@ -85,7 +85,7 @@ func TestDiskReadOfAWriteDelaysOnlyItsRange(t *testing.T) {
 func TestConditionSeesADelayedApplyThatFollowsItsLoad(t *testing.T) {
 	s, executor, key := openFollowerStore(t), &slowDiskExecutor{}, []byte("a")
 	s.deps.Executor = executor
-	r := s.replicas.getReplica(1)
+	r := s.replicas.GetReplica(1)
 	s.SetFaults(Faults{ApplyDelay: time.Hour})
 	replicateWrites(s, r, replica.StampedWrite{Write: meta.Write{Key: key}, Timestamp: 10})
 	replicateWrites(s, r, replica.StampedWrite{Write: meta.Write{Key: key, HasCondition: true, IfTimestamp: 10}, Timestamp: 11})
@@ -103,7 +103,7 @@ func TestLoadBehindASlowOneGetsItsOwnWorker(t *testing.T) {
 	s.deps.Executor = executor
 	for i, key := range []string{"a", "z"} {
 		write := replica.StampedWrite{Write: meta.Write{Key: []byte(key), HasCondition: true}, Timestamp: 10}
-		replicateWrites(s, s.replicas.getReplica(meta.RangeID(i+1)), write)
+		replicateWrites(s, s.replicas.GetReplica(meta.RangeID(i+1)), write)
 	}
 	if len(executor.background) != 1 {
 		t.Fatalf("two loads have started %d workers, expected 1", len(executor.background))
@@ -114,7 +114,7 @@ func TestLoadBehindASlowOneGetsItsOwnWorker(t *testing.T) {
 	s.applier.loader.startWorkers(executor, s.now.Add(maxLoadDelay))
 	executor.runBackground()
 	s.pipeline.finishDurable()
-	if actual := s.replicas.getReplica(2).state.AppliedIndex; actual != replica.InitialIndex+1 {
+	if actual := s.replicas.GetReplica(2).state.AppliedIndex; actual != replica.InitialIndex+1 {
 		t.Errorf("the second range has applied %d, expected %d", actual, replica.InitialIndex+1)
 	}
 }

@@ -104,7 +104,7 @@ func (cl *closer) receiveUpdate(p *peer, update *closedts.Update) {
 }
 
 func (cl *closer) handleAnnouncements(rangeIDs []meta.RangeID) {
-	getReplica := func(rangeID *meta.RangeID) *localReplica { return cl.replicas.getReplica(*rangeID) }
+	getReplica := func(rangeID *meta.RangeID) *localReplica { return cl.replicas.GetReplica(*rangeID) }
 	for rangeID := range visitPrefetched(rangeIDs, partDescriptor|partView, getReplica) {
 		if r := getReplica(rangeID); r != nil && r.isInstalled() {
 			cl.handleAnnouncement(r)

@@ -39,7 +39,7 @@ func (s *Store) GetStatus() Status {
 
 func (dg *diagnostics) describeStore() Status {
 	status := dg.counts
-	status.ReplicaCount, status.PendingBytes = dg.replicas.getCount(), dg.admission.GetPendingBytes()
+	status.ReplicaCount, status.PendingBytes = dg.replicas.GetCount(), dg.admission.GetPendingBytes()
 	status.IsVerified = dg.health.isVerified()
 	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()
 	status.AwaitedNodes = dg.checks.listAwaitedNodes()
@@ -124,8 +124,8 @@ func (s *Store) VisitReplicas(visit func(ReplicaStatus)) {
 // VisitViews shows what a concurrent reader would find now, in key order. It is for simulations, which call it at every step.
 func (s *Store) VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp)) {
 	s.replicas.visitAll(func(r *localReplica) {
-		if v, closed := r.loadView(); v != nil {
-			visit(v.info, closed, v.threshold)
+		if v, closed := r.view.LoadWithClosed(); v != nil {
+			visit(v.Info, closed, v.Threshold)
 		}
 	})
 }

@@ -43,7 +43,7 @@ func (el *elector) reconcileFollower(r *localReplica) {
 func (el *elector) seekLeader(r *localReplica) {
 	action, wakeAt := r.search.Decide(election.Node{
 		Now: el.now, StartedAt: el.health.verifiedAt, PeerTimeout: el.config.PeerTimeout, CloseInterval: el.config.CloseInterval,
-		ReplicaCount: el.replicas.getCount(), CanLead: el.health.canLead(),
+		ReplicaCount: el.replicas.GetCount(), CanLead: el.health.canLead(),
 	}, el.describeCandidacy(r), &el.scheduler.pace)
 	switch action {
 	case election.Wait:

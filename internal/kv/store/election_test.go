@@ -17,7 +17,7 @@ func TestRetransmissionsWaitOnlyForABurstOfCampaigns(t *testing.T) {
 		for range test.campaignCount {
 			new(election.Search).Decide(node, candidacy, &s.scheduler.pace)
 		}
-		r := s.replicas.getReplica(1)
+		r := s.replicas.GetReplica(1)
 		r.waiting = test.waiting
 		if isWaiting := s.elector.waitForCampaignBurst(r); isWaiting != test.isExpectedWaiting {
 			t.Errorf("%+v: waitForCampaignBurst returns %t", test, isWaiting)

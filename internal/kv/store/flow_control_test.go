@@ -12,7 +12,7 @@ import (
 
 // fillWindow makes this node the leader of a range with one entry as large as the window. Node 3 has not applied it, and the other follower has.
 func fillWindow(s *Store, rangeID meta.RangeID) *leadership {
-	r := s.replicas.getReplica(rangeID)
+	r := s.replicas.GetReplica(rangeID)
 	r.leader = &leadership{followers: raftdriver.Followers(nil).Update(r.state.Descriptor, r.group.GetID())}
 	r.leader.followers[0].Applied = r.group.GetLastIndex()
 	s.flow.recordInflightEntry(r, s.config.MinWindowBytes)

@@ -32,7 +32,7 @@ func (lf *lifecycle) addReplica(id meta.ReplicaID, machine *replica.Machine) *lo
 	r := &localReplica{machine: *machine}
 	r.state = &r.machine.State
 	r.group.Init(id, r.state, &lf.compactor.logBytes)
-	lf.replicas.insertReplica(r)
+	lf.replicas.InsertReplica(r.state.Descriptor, r)
 	lf.peers.linkReplica(r, r.state.Descriptor)
 	return r
 }

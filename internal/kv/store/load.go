@@ -78,7 +78,7 @@ func (lm *loadMeter) rollLoadWindow() {
 // GetLoad returns the node's input to placement decisions.
 func (s *Store) GetLoad() meta.NodeLoad {
 	return meta.NodeLoad{
-		ReplicaCount:      s.replicas.getCount(),
+		ReplicaCount:      s.replicas.GetCount(),
 		LeaseCount:        s.counts.LeaseCount,
 		RequestsPerSecond: s.load.requestsPerSecond,
 		HotRanges:         s.load.hotRanges,

@@ -72,7 +72,7 @@ func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 				count++
 			}
 		}
-		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return dp.replicas.getReplica(e.rangeID) }) {
+		for e := range visitPrefetched(group[:count], partsForMessages, func(e *envelope) *localReplica { return dp.replicas.GetReplica(e.rangeID) }) {
 			dp.routeEnvelope(p.id, e)
 		}
 		usedCount = max(usedCount, count)
@@ -84,7 +84,7 @@ func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 // routeEnvelope never creates a replica. Only a split or a snapshot does, so every replica has data,
 // and no split can meet Raft state that already exists.
 func (dp *dispatcher) routeEnvelope(from meta.NodeID, e *envelope) {
-	r := dp.replicas.getReplica(e.rangeID)
+	r := dp.replicas.GetReplica(e.rangeID)
 	sender := meta.Replica{NodeID: from, ID: e.from}
 	isReply := e.kind == envelopeNotFound || e.kind == envelopeRemoved
 	switch {

@@ -36,7 +36,7 @@ func (o *activeOrder) reducesRedundancy(descriptor *meta.Descriptor) bool {
 // HandleOrder starts moving a range, if this node is, or is about to be, its leaseholder.
 func (s *Store) HandleOrder(order meta.Order) {
 	s.readClock()
-	r := s.replicas.getReplica(order.RangeID)
+	r := s.replicas.GetReplica(order.RangeID)
 	if r == nil || !r.isInstalled() {
 		return
 	}

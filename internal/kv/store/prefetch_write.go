@@ -162,7 +162,7 @@ func (r *localReplica) prefetchReferents(batch *prefetch.Batch, parts replicaPar
 		parts |= partView
 	}
 	if v := r.view.Load(); parts&partView != 0 && v != nil {
-		batch.AddBytes(unsafe.Pointer(v), int(unsafe.Offsetof(v.info)+unsafe.Sizeof(v.info)))
+		batch.AddBytes(unsafe.Pointer(v), int(unsafe.Offsetof(v.Info)+unsafe.Sizeof(v.Info)))
 	}
 	if parts&partRecords != 0 {
 		r.savedRequests.PrefetchChunks(batch)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -19,6 +20,9 @@ type reader struct {
 
 	data *mvcc.Store
 	_    cacheLinePadding
+	// pointReadCount selects the reads of ReadPoints that are sampled. A counter per replica would cost each a cache miss.
+	pointReadCount atomic.Uint32
+	_              cacheLinePadding
 }
 
 // Read serves a ReadExact or ReadBounded from what the replica already knows, as leaseholder or
@@ -33,7 +37,7 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 	if r == nil {
 		return meta.ReadResult{}, rd.replicas.newNoReplicaError(read.RangeID)
 	}
-	before, closed := r.loadView()
+	before, closed := r.view.LoadWithClosed()
 	result := meta.ReadResult{Timestamp: read.Timestamp}
 	if read.Mode == meta.ReadBounded {
 		result.Timestamp = max(closed, read.Timestamp)
@@ -42,7 +46,7 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 		return meta.ReadResult{}, requestErr
 	}
 	if result.Timestamp > closed || read.Mode == meta.ReadStrong {
-		return meta.ReadResult{}, newNotClosedError(before.info, closed, result.Timestamp)
+		return meta.ReadResult{}, newNotClosedError(before.Info, closed, result.Timestamp)
 	}
 
 	// The storage view opens only now, so it includes everything that the closed timestamp covers.
@@ -62,7 +66,7 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 		return meta.ReadResult{}, meta.ErrNotCached
 	}
 	if err != nil {
-		rd.postTask(func() { rd.recordFatalError(fmt.Errorf("reading range %d: %w", before.info.Descriptor.RangeID, err)) })
+		rd.postTask(func() { rd.recordFatalError(fmt.Errorf("reading range %d: %w", before.Info.Descriptor.RangeID, err)) })
 		return meta.ReadResult{}, meta.NewError(meta.CodeUnavailable, "node %d cannot read its storage", rd.config.NodeID)
 	}
 
@@ -78,21 +82,21 @@ func (rd *reader) readRows(read *meta.Read, rows meta.RowWriter) (meta.ReadResul
 	return result, nil
 }
 
-func (rd *reader) newReadResult(v *view, at hlc.Timestamp) meta.ReadResult {
-	return meta.ReadResult{Timestamp: at, Generation: rd.config.Generation, IsLeaseholder: v.info.Leaseholder == rd.config.NodeID}
+func (rd *reader) newReadResult(v *readView, at hlc.Timestamp) meta.ReadResult {
+	return meta.ReadResult{Timestamp: at, Generation: rd.config.Generation, IsLeaseholder: v.Info.Leaseholder == rd.config.NodeID}
 }
 
 // checkView refuses a read whose data the replica does not hold.
-func (rd *reader) checkView(v *view, read *meta.Read, at hlc.Timestamp) *meta.Error {
+func (rd *reader) checkView(v *readView, read *meta.Read, at hlc.Timestamp) *meta.Error {
 	if v == nil {
 		return rd.replicas.newNoReplicaError(read.RangeID)
 	}
-	if !coversRead(v.span, read) {
-		return rd.replicas.newMismatchError(v.info)
+	if !coversRead(v.Span, read) {
+		return rd.replicas.newMismatchError(v.Info)
 	}
-	if at < v.threshold {
-		requestErr := meta.NewError(meta.CodeHistoryCollected, "timestamp %d is below the oldest retained timestamp, %d", at, v.threshold)
-		requestErr.Timestamp = v.threshold
+	if at < v.Threshold {
+		requestErr := meta.NewError(meta.CodeHistoryCollected, "timestamp %d is below the oldest retained timestamp, %d", at, v.Threshold)
+		requestErr.Timestamp = v.Threshold
 		return requestErr
 	}
 	return nil
@@ -124,8 +128,8 @@ func (rd *reader) resolveBounded(request *meta.Resolve) meta.ResolveResult {
 	result := meta.ResolveResult{Timestamp: hlc.MaxTimestamp}
 	rd.replicas.visitNamedReplicas(request.Ranges, func(index int, r *localReplica) {
 		if r != nil {
-			v, closed := r.loadView()
-			if v != nil && v.info.Descriptor.Generation == request.Ranges[index].Generation && closed >= request.Timestamp {
+			v, closed := r.view.LoadWithClosed()
+			if v != nil && v.Info.Descriptor.Generation == request.Ranges[index].Generation && closed >= request.Timestamp {
 				result.Timestamp = min(result.Timestamp, closed)
 				return
 			}
@@ -139,11 +143,17 @@ func (rd *reader) resolveBounded(request *meta.Resolve) meta.ResolveResult {
 // It is safe for concurrent use.
 func (s *Store) ListReplicas(span meta.Span, maxCount int) []coverage.Replica {
 	var replicas []coverage.Replica
-	s.replicas.visitFrom(span.Start, func(entry indexEntry) bool {
-		if v, closed := entry.replica.loadView(); v != nil && v.info.Descriptor.Span.Overlaps(span) {
-			replicas = append(replicas, coverage.Replica{NodeID: s.config.NodeID, Span: v.info.Descriptor.Span, Closed: closed, Threshold: v.threshold})
+	s.replicas.VisitFrom(span.Start, func(start []byte, r *localReplica) bool {
+		if v, closed := r.view.LoadWithClosed(); v != nil && v.Info.Descriptor.Span.Overlaps(span) {
+			replicas = append(replicas, coverage.Replica{NodeID: s.config.NodeID, Span: v.Info.Descriptor.Span, Closed: closed, Threshold: v.Threshold})
 		}
-		return len(replicas) < maxCount && span.EndsAfter(entry.start)
+		return len(replicas) < maxCount && span.EndsAfter(start)
 	})
 	return replicas
+}
+
+func newNotClosedError(info meta.RangeInfo, closed, requested hlc.Timestamp) *meta.Error {
+	requestErr := meta.NewError(meta.CodeNotClosed, "this replica of range %d has closed %d, not yet %d", info.Descriptor.RangeID, closed, requested)
+	requestErr.Timestamp, requestErr.Ranges = closed, []meta.RangeInfo{info}
+	return requestErr
 }

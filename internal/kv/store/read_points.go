@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
+	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
 )
@@ -19,18 +20,18 @@ func (s *Store) ReadPoints(reads []meta.PointRead, output meta.PointWriter) {
 
 // readPointGroup takes each step for all reads, so that their cache misses overlap.
 func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter) {
-	var slots [rowcache.MaxLookupCount]*indexSlot
-	var views [rowcache.MaxLookupCount]*view
+	var slots [rowcache.MaxLookupCount]*readview.Slot[localReplica]
+	var views [rowcache.MaxLookupCount]*readView
 	var lookups [rowcache.MaxLookupCount]rowcache.Lookup
 	var batch prefetch.Batch
 	for index := range reads {
-		slots[index] = rd.replicas.findSlot(reads[index].RangeID)
+		slots[index] = rd.replicas.FindSlot(reads[index].RangeID)
 		prefetch.AddObject(&batch, slots[index])
 	}
 	batch.Load()
 	for index, slot := range slots[:len(reads)] {
 		if slot != nil {
-			views[index] = slot.view.Load()
+			views[index] = slot.View.Load()
 			prefetch.AddObject(&batch, views[index])
 		}
 	}
@@ -44,11 +45,11 @@ func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter
 		}
 		read, lookup := &reads[index], &lookups[len(allowed)]
 		lookup.Key, lookup.At = read.Key, read.Timestamp
-		closed, isCurrent := v.getClosed()
+		closed, isCurrent := v.GetClosed()
 		if read.Mode == meta.ReadBounded {
 			lookup.At = max(closed, lookup.At)
 		}
-		if isCurrent && lookup.At <= closed && lookup.At >= v.threshold && v.span.ContainsKey(read.Key) {
+		if isCurrent && lookup.At <= closed && lookup.At >= v.Threshold && v.Span.ContainsKey(read.Key) {
 			views[len(allowed)] = v
 			allowed = append(allowed, read)
 		}
@@ -58,17 +59,17 @@ func (rd *reader) readPointGroup(reads []meta.PointRead, output meta.PointWriter
 	reader := rd.data.GetCache().OpenReader()
 	defer reader.Close()
 	reader.FindVersions(lookups[:len(allowed)])
-	sampledIndex := unitsPerSample - 1 - int((rd.replicas.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
+	sampledIndex := unitsPerSample - 1 - int((rd.pointReadCount.Add(uint32(len(allowed)))-uint32(len(allowed)))%unitsPerSample)
 	for index, read := range allowed {
 		// Data is deleted only after the view is replaced.
-		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.isReplaced.Load() {
+		if v, lookup := views[index], &lookups[index]; lookup.IsCached && !v.IsReplaced() {
 			version := lookup.GetVersion()
 			if version.IsTombstone {
 				version.Timestamp = 0
 			}
 			read.IsAnswered = output.WritePoint(read, rd.newReadResult(v, lookup.At), version.Value, version.Timestamp)
 			if index == sampledIndex && read.IsAnswered {
-				rd.load.postSample(v.replica, read.Key)
+				rd.load.postSample(v.Replica, read.Key)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ func TestBatchAnswersOnlyCachedReadsThatTheViewAllows(t *testing.T) {
 		s.storage.batch.Put([]byte(key), nil, 1)
 	}
 	s.storage.commitBatch()
-	r := s.replicas.getReplica(1)
+	r := s.replicas.GetReplica(1)
 	r.state.CollectionThreshold = threshold
 	r.history.Raise(closed)
 	s.views.publishView(r)
@@ -52,7 +52,7 @@ func TestBatchAnswersNothingOnceItsViewIsReplaced(t *testing.T) {
 	s := openFollowerStore(t)
 	s.storage.batch.Put([]byte("a"), nil, 1)
 	s.storage.commitBatch()
-	r := s.replicas.getReplica(1)
+	r := s.replicas.GetReplica(1)
 	r.history.Raise(1)
 	s.views.publishView(r)
 	reads := []meta.PointRead{{RangeID: 1, Key: []byte("a"), Timestamp: 1}, {RangeID: 1, Key: []byte("a"), Timestamp: 1}}

@@ -33,7 +33,7 @@ type RebuiltRange struct {
 // that has just been opened, which is unusable afterwards. After a crash it can be repeated with the same result.
 func (s *Store) Rebuild(rebuild *Rebuild) error {
 	for _, rangeID := range rebuild.CommittedRanges {
-		if r := s.replicas.getReplica(rangeID); r != nil {
+		if r := s.replicas.GetReplica(rangeID); r != nil {
 			s.applier.applyThrough(r, r.group.Log.GetLastIndex())
 		}
 	}
@@ -100,7 +100,7 @@ func (rv *recovery) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timest
 	if rebuilt.IsEmpty {
 		r.state.CollectionThreshold = writeFloor
 	} else {
-		source := rv.replicas.findPreceding(descriptor.Span.Start)
+		source := rv.replicas.FindPreceding(descriptor.Span.Start)
 		if source == nil || !source.state.Descriptor.Span.ContainsSpan(descriptor.Span) {
 			return fmt.Errorf("node %d has no replica that contains the span of range %d", rv.config.NodeID, descriptor.RangeID)
 		}

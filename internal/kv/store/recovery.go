@@ -95,7 +95,7 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		rv.watermarks.replayWatermarks(&record.watermarks)
 		return rv.err
 	}
-	r := rv.replicas.getReplica(record.rangeID)
+	r := rv.replicas.GetReplica(record.rangeID)
 	if r == nil || r.group.GetID() != record.replicaID {
 		if rv.storage.local.WasDestroyed(record.rangeID, record.replicaID) {
 			return rv.err

@@ -17,7 +17,7 @@ func TestWaiverOfRedundancyEndsWithTheHeartbeat(t *testing.T) {
 	s.deps.Cluster = smallCluster{}
 	for validity, expected := range map[time.Duration]bool{time.Second: true, 0: false} {
 		s.health.liveness.ValidUntil = s.now.Add(validity)
-		if actual := s.availability.isRedundantEnough(s.replicas.getReplica(1)); actual != expected {
+		if actual := s.availability.isRedundantEnough(s.replicas.GetReplica(1)); actual != expected {
 			t.Errorf("isRedundantEnough is %t with a heartbeat that is valid for %v, expected %t", actual, validity, expected)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // if the directory shows that it was removed.
 func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	s.splitter.finishSplitLookup(info)
-	if r := s.replicas.getReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
+	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
 		s.lifecycle.handleInferredRemoval(r, info.Descriptor.Replicas...)
 	} else if r != nil {
 		s.checks.handleCheckedDescriptor(r, info.Descriptor)
@@ -51,7 +51,7 @@ func (lf *lifecycle) destroyReplica(r *localReplica) {
 	lf.closing.announceLastIndex(r)
 	r.followPeer(nil)
 	r.group.ResetLog(r.state.AppliedIndex, r.state.AppliedTerm)
-	lf.replicas.removeReplica(r)
+	lf.replicas.RemoveReplica(descriptor)
 	lf.peers.unlinkReplica(descriptor)
 
 	// Readers check the view after reading, so it must go before the data does.

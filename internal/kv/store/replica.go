@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/store/localstate"
+	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
 )
 
 // readyPhase says where a replica's Ready is. A replica has at most one.
@@ -37,7 +38,7 @@ const (
 // The fields are in the order of how often they are used, because prefetchForWork loads only a prefix.
 type localReplica struct {
 	// view is nil before the replica's data is installed and after it is destroyed.
-	view      atomic.Pointer[view]
+	view      readview.Pointer[localReplica]
 	loadUnits atomic.Uint32
 
 	// Membership of the store's work lists, which hold each replica at most once.

@@ -14,11 +14,11 @@ func TestSplitHalvesReleaseRetryRecordsAtTheirExpiration(t *testing.T) {
 	const rightID, expiration = 10, 100
 	s := openFollowerStore(t)
 	s.deps.Cluster = &lookupRecorder{}
-	left := s.replicas.getReplica(1)
+	left := s.replicas.GetReplica(1)
 	write := replica.StampedWrite{Write: meta.Write{Key: []byte("a"), Nonce: 1, Expiration: expiration}, Timestamp: 1}
 	commitCommand(t, s, left, replica.Command{Kind: replica.CommandWrite, Writes: []replica.StampedWrite{write}})
 	commitCommand(t, s, left, replica.Command{Kind: replica.CommandSplit, Split: replica.Split{Key: []byte("g"), RightID: rightID, Timestamp: 2}})
-	right := s.replicas.getReplica(rightID)
+	right := s.replicas.GetReplica(rightID)
 	update := closedts.Update{Epoch: 1, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: left.state.AppliedIndex}, {RangeID: rightID, Index: right.state.AppliedIndex}}}
 	for _, closed := range []hlc.Timestamp{expiration - 1, expiration} {
 		update.Sequence, update.Closed = update.Sequence+1, closed

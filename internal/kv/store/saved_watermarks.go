@@ -54,8 +54,8 @@ func (ws *watermarkSaver) logWatermarks(mustAppend bool) {
 	}
 	for r := range visitReplicasPrefetched(ws.changed, partView) {
 		r.loggedWatermark.isChanged = false
-		if v := r.view.Load(); v != nil && !v.closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
-			ws.setLoggedWatermark(r, v.closed.Load().Save())
+		if v := r.view.Load(); v != nil && !v.Closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {
+			ws.setLoggedWatermark(r, v.Closed.Load().Save())
 			record.Replicas = append(record.Replicas, closedts.ReplicaWatermark{
 				RangeID: r.getRangeID(), ReplicaID: r.group.GetID(), Watermark: r.loggedWatermark.value,
 			})
@@ -82,7 +82,7 @@ func (ws *watermarkSaver) setLoggedWatermark(r *localReplica, value closedts.Sav
 func (ws *watermarkSaver) replayWatermarks(record *closedts.Record) {
 	ws.setLoggedStreams(record.Streams)
 	for _, logged := range record.Replicas {
-		if r := ws.replicas.getReplica(logged.RangeID); r != nil && r.group.GetID() == logged.ReplicaID {
+		if r := ws.replicas.GetReplica(logged.RangeID); r != nil && r.group.GetID() == logged.ReplicaID {
 			ws.setLoggedWatermark(r, logged.Watermark)
 		}
 	}

@@ -14,7 +14,7 @@ func TestSavedWatermarkBelongsToOneReplica(t *testing.T) {
 	for replicaID, expected := range map[meta.ReplicaID]hlc.Timestamp{1: 100, 7: 0} {
 		s := openFollowerStore(t)
 		s.watermarks.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: replicaID, Watermark: history.Advance(0).Save()}}})
-		r := s.replicas.getReplica(1)
+		r := s.replicas.GetReplica(1)
 		s.watermarks.restoreWatermark(r)
 		s.views.publishView(r)
 		if closed := r.getClosed(); closed != expected {
@@ -30,7 +30,7 @@ func TestRestartedReplicaLeavesItsSavedStream(t *testing.T) {
 	stream := closedts.NewStream(closedts.StreamID{Sender: 2, Epoch: 1})
 	history.Follow(stream, 0, 0)
 	s.watermarks.replayWatermarks(&closedts.Record{Replicas: []closedts.ReplicaWatermark{{RangeID: 1, ReplicaID: 1, Watermark: history.Advance(0).Save()}}})
-	r := s.replicas.getReplica(1)
+	r := s.replicas.GetReplica(1)
 	s.watermarks.restoreWatermark(r)
 	s.views.publishView(r)
 	s.watermarks.logWatermarks(false)

@@ -31,7 +31,7 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 		sd.splitter.applySplitOf(header.State.Descriptor, header.From)
 		return 0, false
 	}
-	return sd.replicas.getReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true
+	return sd.replicas.GetReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true
 }
 
 // getIncrementStart returns the last write of r, which may be nil, if the versions above it lead to state. Otherwise it returns zero.
@@ -51,7 +51,7 @@ func (sd *snapshotDestination) needsSnapshot(header *snapshot.Offer) bool {
 	if !isMember || member.NodeID != sd.config.NodeID {
 		return false
 	}
-	r := sd.replicas.getReplica(descriptor.RangeID)
+	r := sd.replicas.GetReplica(descriptor.RangeID)
 	if r == nil {
 		return !sd.health.isDiskLow && !sd.replicas.overlapsOther(descriptor) && !sd.storage.local.WasDestroyed(descriptor.RangeID, header.To)
 	}
@@ -65,7 +65,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 	if !sd.needsSnapshot(header) {
 		return snapshot.VerdictRefused
 	}
-	r := sd.replicas.getReplica(sn.State.Descriptor.RangeID)
+	r := sd.replicas.GetReplica(sn.State.Descriptor.RangeID)
 	if r != nil && (r.isPersisting() || r.group.HasReady()) {
 		return snapshot.VerdictPostponed
 	} else if r != nil {

@@ -42,7 +42,7 @@ type snapshotSource struct {
 
 // findReplica returns nil if the replica has been destroyed.
 func (ss *snapshotSource) findReplica(request snapshot.Request) *localReplica {
-	if r := ss.replicas.getReplica(request.RangeID); r != nil && r.group.GetID() == request.From {
+	if r := ss.replicas.GetReplica(request.RangeID); r != nil && r.group.GetID() == request.From {
 		return r
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 // A RangeID is proposed once, so the range's existence proves that the entry is committed. Without that, two nodes
 // that each hold one half could refuse each other's snapshots forever, because the unsplit half overlaps the other.
 func (sp *splitter) applySplitOf(right *meta.Descriptor, informer meta.ReplicaID) {
-	r := sp.replicas.findPreceding(right.Span.Start)
+	r := sp.replicas.FindPreceding(right.Span.Start)
 	if r == nil || r.getRangeID() == right.RangeID || !r.isInstalled() || r.isRemoved() {
 		return
 	}
@@ -41,7 +41,7 @@ func (sp *splitter) applyLoggedSplit(r *localReplica, splits []replica.EntryID, 
 // records grow or are sent, so they cover only the ranges that were unconfirmed at that time.
 func (sp *splitter) pruneSplitRecords(r *localReplica) {
 	r.state.DropSplitRecords(func(split replica.SplitRecord) bool {
-		right := sp.replicas.getReplica(split.RightID)
+		right := sp.replicas.GetReplica(split.RightID)
 		if right == nil && split.RightID != 0 {
 			sp.lookups[split.RightID] = r.getRangeID()
 			sp.deps.Cluster.LookUpRange(split.RightID)
@@ -52,7 +52,7 @@ func (sp *splitter) pruneSplitRecords(r *localReplica) {
 
 // finishSplitLookup takes the directory's answer to pruneSplitRecords, and ignores the entries of other ranges.
 func (sp *splitter) finishSplitLookup(right meta.RangeInfo) {
-	if left := sp.replicas.getReplica(sp.lookups[right.Descriptor.RangeID]); left != nil {
+	if left := sp.replicas.GetReplica(sp.lookups[right.Descriptor.RangeID]); left != nil {
 		left.state.DropSplitRecords(func(split replica.SplitRecord) bool { return split.IsConfirmedBy(right) })
 	}
 	delete(sp.lookups, right.Descriptor.RangeID)

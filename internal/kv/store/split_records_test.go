@@ -32,7 +32,7 @@ func TestSplitRecordLastsUntilItsRightHalfCommits(t *testing.T) {
 	const splitCount, firstRightID, movedID = 100, 10, 11
 	s, cluster := openFollowerStore(t), &lookupRecorder{}
 	s.deps.Cluster = cluster
-	left := s.replicas.getReplica(1)
+	left := s.replicas.GetReplica(1)
 	requireRecords := func(expected ...meta.RangeID) {
 		t.Helper()
 		var actual []meta.RangeID
@@ -47,7 +47,7 @@ func TestSplitRecordLastsUntilItsRightHalfCommits(t *testing.T) {
 	for i := range splitCount {
 		split := replica.Split{Key: []byte{'a', byte(splitCount - i)}, RightID: meta.RangeID(firstRightID + i), Timestamp: hlc.Timestamp(i + 1)}
 		commitCommand(t, s, left, replica.Command{Kind: replica.CommandSplit, Split: split})
-		switch right := s.replicas.getReplica(split.RightID); split.RightID {
+		switch right := s.replicas.GetReplica(split.RightID); split.RightID {
 		case firstRightID:
 		case movedID:
 			moved = right.state.GetInfo()

@@ -32,7 +32,7 @@ func Open(config Config, deps Dependencies) (*Store, error) {
 	s.environment = newEnvironment(config, deps)
 	s.connectParts()
 	s.readClock()
-	s.replicas.initializeIndex()
+	s.replicas.Init()
 	s.peers.initializeSet(config.NodeID)
 	if err := s.storage.openStorage(s.replicas.findRange); err != nil {
 		return nil, err

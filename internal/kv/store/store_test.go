@@ -65,7 +65,7 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 		s.closing.receiveUpdate(s.peers.getPeer(test.sender.NodeID), &closedts.Update{
 			Epoch: test.sender.Epoch, Sequence: 1, Closed: 100, Indexes: []closedts.RangeIndex{{RangeID: 1, Index: replica.InitialIndex}},
 		})
-		if closed := s.replicas.getReplica(1).getClosed(); closed != test.expected {
+		if closed := s.replicas.GetReplica(1).getClosed(); closed != test.expected {
 			t.Errorf("a promise from %+v closes %d, expected %d", test.sender, closed, test.expected)
 		}
 	}
@@ -73,7 +73,7 @@ func TestPromiseCountsOnlyFromTheAppliedLeaseholder(t *testing.T) {
 
 func TestRemovedReplicaRefusesRequestsBeforeItsSyncEnds(t *testing.T) {
 	s := openFollowerStore(t)
-	r := s.replicas.getReplica(1)
+	r := s.replicas.GetReplica(1)
 	r.phase = phasePersisting
 	s.scheduler.markRemoved(r)
 	var requestErr *meta.Error
@@ -98,7 +98,7 @@ func TestSnapshotOfARightHalfCommitsOnlyItsOwnSplit(t *testing.T) {
 	const loggedRightID = 9
 	for offeredID, expected := range map[meta.RangeID]meta.LogIndex{loggedRightID: 2, loggedRightID + 1: 0} {
 		s := openFollowerStore(t)
-		left := s.replicas.getReplica(1)
+		left := s.replicas.GetReplica(1)
 		split := replica.Command{Kind: replica.CommandSplit, Split: replica.Split{Key: []byte("g"), RightID: loggedRightID}}
 		if err := left.group.Append(raftpb.HardState{Term: 2}, []raftpb.Entry{{Index: 2, Term: 2, Data: split.AppendTo(nil)}}); err != nil {
 			t.Fatal(err)
@@ -148,7 +148,7 @@ func TestPendingReadsAreBounded(t *testing.T) {
 
 func TestUnservedReplicasSleepUntilTheNodeCanLead(t *testing.T) {
 	s := openFollowerStore(t)
-	r := s.replicas.getReplica(1)
+	r := s.replicas.GetReplica(1)
 	s.now = s.now.Add(time.Hour)
 	s.scheduler.startWheel(s.now)
 	s.elector.seekLeader(r)

@@ -1,12 +1,12 @@
 package store
 
 import (
-	"sync/atomic"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
-	"github.com/tidemark-db/tidemark/internal/kv/closedts"
+	"github.com/tidemark-db/tidemark/internal/kv/store/readview"
 )
+
+type readView = readview.View[localReplica]
 
 // viewPublisher shows the applied state of replicas to readers and to the directory.
 type viewPublisher struct {
@@ -17,37 +17,9 @@ type viewPublisher struct {
 	watermarks *watermarkSaver
 }
 
-// view is everything that a read needs to know about a replica, in three adjacent cache lines. Storage holds every
-// version in span from threshold up to the closed timestamp. Only that timestamp changes; all else needs a new view.
-type view struct {
-	closed closedts.SharedWatermark
-	// isReplaced is set before the closed timestamp stops applying to span, and before any of the view's data is deleted.
-	isReplaced atomic.Bool
-	threshold  hlc.Timestamp
-	info       meta.RangeInfo
-	replica    *localReplica
-	// span is that of info.Descriptor. Its keys are in spanBytes if they fit.
-	span      meta.Span
-	spanBytes [80]byte
-}
-
-func (r *localReplica) newView(info meta.RangeInfo, threshold hlc.Timestamp, closed closedts.Watermark) *view {
-	v := &view{info: info, threshold: threshold, replica: r, span: info.Descriptor.Span}
-	if startLength := len(v.span.Start); startLength+len(v.span.End) <= len(v.spanBytes) {
-		keys := append(append(v.spanBytes[:0], v.span.Start...), v.span.End...)
-		v.span = meta.Span{Start: keys[:startLength], End: keys[startLength:]}
-	}
-	v.closed.Store(closed)
-	return v
-}
-
 // replaceView makes next, which may be nil, the replica's view.
-func (vp *viewPublisher) replaceView(r *localReplica, next *view) {
-	old := r.view.Swap(next)
-	vp.replicas.setView(r, next)
-	if old != nil {
-		old.isReplaced.Store(true)
-	}
+func (vp *viewPublisher) replaceView(r *localReplica, next *readView) {
+	vp.replicas.ReplaceView(r.getRangeID(), r, &r.view, next)
 }
 
 // publishView lets readers use the applied state, all of which must be committed to storage.
@@ -56,15 +28,15 @@ func (vp *viewPublisher) publishView(r *localReplica) {
 		return
 	}
 	old := r.view.Load()
-	if old == nil || old.info.LeaseSequence != r.state.Lease.Sequence {
+	if old == nil || old.Info.LeaseSequence != r.state.Lease.Sequence {
 		vp.followLeaseholder(r)
 	}
 	r.history.Raise(r.state.LastWrite)
 	info, closed := r.state.GetInfo(), r.history.Advance(r.state.AppliedIndex)
-	if old = r.view.Load(); old == nil || old.info != info || old.threshold != r.state.CollectionThreshold {
-		vp.replaceView(r, r.newView(info, r.state.CollectionThreshold, closed))
+	if old = r.view.Load(); old == nil || old.Info != info || old.Threshold != r.state.CollectionThreshold {
+		vp.replaceView(r, readview.New(r, info, r.state.CollectionThreshold, closed))
 		vp.watermarks.markWatermarkChanged(r)
-	} else if old.closed.Store(closed) {
+	} else if old.Closed.Store(closed) {
 		vp.watermarks.markWatermarkChanged(r)
 	}
 }
@@ -72,33 +44,14 @@ func (vp *viewPublisher) publishView(r *localReplica) {
 // restrictView announces that data is about to be deleted. It must precede the commit that deletes it.
 func (vp *viewPublisher) restrictView(r *localReplica, descriptor *meta.Descriptor, threshold hlc.Timestamp) {
 	if old := r.view.Load(); old != nil {
-		info := old.info
+		info := old.Info
 		info.Descriptor = descriptor
-		vp.replaceView(r, r.newView(info, threshold, old.closed.Load()))
-	}
-}
-
-// getClosed returns the view's closed timestamp, and false if the view has been replaced. It is safe for concurrent use.
-func (v *view) getClosed() (closed hlc.Timestamp, isCurrent bool) {
-	closed = v.closed.GetClosed()
-	return closed, !v.isReplaced.Load()
-}
-
-// loadView returns the current view, or nil, and its closed timestamp. It is safe for concurrent use.
-func (r *localReplica) loadView() (*view, hlc.Timestamp) {
-	for {
-		v := r.view.Load()
-		if v == nil {
-			return nil, 0
-		}
-		if closed, isCurrent := v.getClosed(); isCurrent {
-			return v, closed
-		}
+		vp.replaceView(r, readview.New(r, info, threshold, old.Closed.Load()))
 	}
 }
 
 func (r *localReplica) getClosed() hlc.Timestamp {
-	_, closed := r.loadView()
+	_, closed := r.view.LoadWithClosed()
 	return closed
 }
 

@@ -50,7 +50,7 @@ func (wt *writer) distributeWrites() {
 	if hasMore {
 		wt.postTask(wt.distributeWrites)
 	}
-	getReplica := func(w *addressedWrite) *localReplica { return wt.replicas.getReplica(w.rangeID) }
+	getReplica := func(w *addressedWrite) *localReplica { return wt.replicas.GetReplica(w.rangeID) }
 	for w := range visitPrefetched(writes, partLeadership, getReplica) {
 		var key []byte // Reading it is a cache miss.
 		if w.rangeID == 0 {
