@@ -71,11 +71,11 @@ type NodeLoad struct {
 	IsDiskLow bool
 }
 
-// Order tells a range's leaseholder where the range belongs. It is idempotent, and is repeated
+// Assignment tells a range's leaseholder where the range belongs. It is idempotent, and is repeated
 // until the directory shows the result. The leaseholder adds each missing replica as a learner,
 // swaps it for a surplus voter, removes that and transfers the lease. If its own replica is surplus,
-// it transfers the lease first and passes the order on.
-type Order struct {
+// it transfers the lease first and passes the assignment on.
+type Assignment struct {
 	RangeID RangeID
 	// Replicas lists the nodes of all voters. Empty keeps the current replicas.
 	Replicas []NodeID

@@ -25,7 +25,7 @@ func BenchmarkPlanBalancedCluster(b *testing.B) {
 	}
 }
 
-// BenchmarkConvergence reports what it takes to reach a fixed point. An order takes three rounds.
+// BenchmarkConvergence reports what it takes to reach a fixed point. An assignment takes three rounds.
 func BenchmarkConvergence(b *testing.B) {
 	for _, size := range []struct{ regionSize, rangeCount int }{{10, 16_700}, {150, 250_000}, {333, 1_000_000}} {
 		for _, event := range []struct {

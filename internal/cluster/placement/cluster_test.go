@@ -13,15 +13,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// testCluster executes orders in steps, as leaseholders do: one change per range and round.
+// testCluster executes assignments in steps, as leaseholders do: one change per range and round.
 type testCluster struct {
 	t      testing.TB
 	random *rand.Rand
 	// nodes and ranges are indexed by ID minus one.
-	nodes  []Node
-	ranges []meta.RangeInfo
-	index  *RangeIndex
-	orders []meta.Order
+	nodes       []Node
+	ranges      []meta.RangeInfo
+	index       *RangeIndex
+	assignments []meta.Assignment
 
 	roundCount, snapshotCount, transferCount int
 	planDurations                            []time.Duration
@@ -159,57 +159,57 @@ func (c *testCluster) listLiveVoters(descriptor *meta.Descriptor) []meta.NodeID 
 	return voters
 }
 
-// runRound plans once, and advances most orders by one step.
+// runRound plans once, and advances most assignments by one step.
 func (c *testCluster) runRound() {
 	c.t.Helper()
 	start := time.Now()
-	c.orders = Plan(c.index, c.nodes, c.orders)
+	c.assignments = Plan(c.index, c.nodes, c.assignments)
 	c.planDurations = append(c.planDurations, time.Since(start))
-	c.checkOrders()
-	for _, order := range c.orders {
+	c.checkAssignments()
+	for _, assignment := range c.assignments {
 		if c.random.IntN(10) > 0 {
-			c.advanceOrder(order)
+			c.advanceAssignment(assignment)
 		}
 	}
 	c.peakPeerCount = max(c.peakPeerCount, c.getMaxPeerCount())
 	c.roundCount++
 }
 
-func (c *testCluster) checkOrders() {
+func (c *testCluster) checkAssignments() {
 	c.t.Helper()
-	hasOrder := make(map[meta.RangeID]bool)
-	replicaOrderCount, receivedCounts := 0, make(map[meta.NodeID]int)
-	for _, order := range c.orders {
-		descriptor := c.ranges[order.RangeID-1].Descriptor
-		if hasOrder[order.RangeID] || len(c.listLiveVoters(descriptor)) <= descriptor.CountVoters()/2 {
-			c.t.Fatalf("order %+v is a duplicate, or range %+v has no quorum", order, descriptor)
+	hasAssignment := make(map[meta.RangeID]bool)
+	replicaAssignmentCount, receivedCounts := 0, make(map[meta.NodeID]int)
+	for _, assignment := range c.assignments {
+		descriptor := c.ranges[assignment.RangeID-1].Descriptor
+		if hasAssignment[assignment.RangeID] || len(c.listLiveVoters(descriptor)) <= descriptor.CountVoters()/2 {
+			c.t.Fatalf("assignment %+v is a duplicate, or range %+v has no quorum", assignment, descriptor)
 		}
-		hasOrder[order.RangeID] = true
-		if !c.getNode(order.Leaseholder).isAvailable() {
-			c.t.Fatalf("order %+v names an unavailable leaseholder", order)
+		hasAssignment[assignment.RangeID] = true
+		if !c.getNode(assignment.Leaseholder).isAvailable() {
+			c.t.Fatalf("assignment %+v names an unavailable leaseholder", assignment)
 		}
-		replicaOrderCount += min(1, len(order.Replicas))
-		for _, nodeID := range order.Replicas {
+		replicaAssignmentCount += min(1, len(assignment.Replicas))
+		for _, nodeID := range assignment.Replicas {
 			if _, exists := descriptor.FindNode(nodeID); exists {
 				continue
 			}
 			receivedCounts[nodeID]++
-			if node := c.getNode(nodeID); !node.isAvailable() || node.Load.IsDiskLow || receivedCounts[nodeID] > maxReplicaOrdersPerNode {
-				c.t.Fatalf("order %+v adds replica number %d to node %+v", order, receivedCounts[nodeID], node)
+			if node := c.getNode(nodeID); !node.isAvailable() || node.Load.IsDiskLow || receivedCounts[nodeID] > maxReplicaAssignmentsPerNode {
+				c.t.Fatalf("assignment %+v adds replica number %d to node %+v", assignment, receivedCounts[nodeID], node)
 			}
 		}
 	}
-	if replicaOrderCount > maxReplicaOrders {
-		c.t.Fatalf("%d replica orders, expected at most %d", replicaOrderCount, maxReplicaOrders)
+	if replicaAssignmentCount > maxReplicaAssignments {
+		c.t.Fatalf("%d replica assignments, expected at most %d", replicaAssignmentCount, maxReplicaAssignments)
 	}
 }
 
-// advanceOrder adds the learners, promotes them, or else transfers the lease and removes the surplus replicas.
-func (c *testCluster) advanceOrder(order meta.Order) {
-	info := c.ranges[order.RangeID-1]
+// advanceAssignment adds the learners, promotes them, or else transfers the lease and removes the surplus replicas.
+func (c *testCluster) advanceAssignment(assignment meta.Assignment) {
+	info := c.ranges[assignment.RangeID-1]
 	descriptor := info.Descriptor.CloneNextGeneration()
 	isChanged := false
-	for _, nodeID := range order.Replicas {
+	for _, nodeID := range assignment.Replicas {
 		i := slices.IndexFunc(descriptor.Replicas, func(replica meta.Replica) bool { return replica.NodeID == nodeID })
 		if i < 0 {
 			descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, IsLearner: true})
@@ -221,28 +221,28 @@ func (c *testCluster) advanceOrder(order meta.Order) {
 		}
 	}
 	if !isChanged {
-		if info.Leaseholder != order.Leaseholder {
+		if info.Leaseholder != assignment.Leaseholder {
 			c.transferCount++
 		}
-		info.Leaseholder = order.Leaseholder
+		info.Leaseholder = assignment.Leaseholder
 		descriptor.Replicas = slices.DeleteFunc(descriptor.Replicas, func(replica meta.Replica) bool {
-			return len(order.Replicas) > 0 && !slices.Contains(order.Replicas, replica.NodeID)
+			return len(assignment.Replicas) > 0 && !slices.Contains(assignment.Replicas, replica.NodeID)
 		})
 	}
 	info.Descriptor = descriptor
 	c.setRange(info)
 }
 
-// runUntilStable runs rounds until Plan orders nothing, which is a fixed point because Plan is pure.
+// runUntilStable runs rounds until Plan assigns nothing, which is a fixed point because Plan is pure.
 func (c *testCluster) runUntilStable() {
 	c.t.Helper()
 	const maxRoundCount = 1000
 	for range maxRoundCount {
-		if c.runRound(); len(c.orders) == 0 {
+		if c.runRound(); len(c.assignments) == 0 {
 			return
 		}
 	}
-	c.t.Fatalf("%d orders after %d rounds, the first is %+v", len(c.orders), maxRoundCount, c.orders[0])
+	c.t.Fatalf("%d assignments after %d rounds, the first is %+v", len(c.assignments), maxRoundCount, c.assignments[0])
 }
 
 // getMaxPeerCount counts the live peers of live nodes, learners included.

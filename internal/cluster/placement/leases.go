@@ -20,7 +20,7 @@ func (g *groupState) canMeetPreference() bool {
 	})
 }
 
-// canGiveLease reports whether a range of group may get a lease order.
+// canGiveLease reports whether a range of group may get a lease assignment.
 // The lease of a node that is not live needs none: the followers take it over.
 func (p *planner) canGiveLease(group *groupState) bool {
 	return group.freeCount > 0 && group.copyset.hasQuorum && group.leaseholder.Record.IsLive && !p.needsRepair(group)
@@ -38,7 +38,7 @@ func (p *planner) moveMisplacedLeases() {
 			if !p.canHoldLease(group, target) || !p.canTransferLease(holder, target) {
 				break
 			}
-			p.orderLease(group, p.chooseRange(group), target)
+			p.assignLease(group, p.chooseRange(group), target)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (p *planner) balanceLeases() {
 			pending = slices.DeleteFunc(pending, func(node *nodeState) bool {
 				hasSign := float64(sign)*(float64(node.leaseCount)-evenCount) > 0
 				return !hasSign || !isOutsideTolerance(node.leaseCount, evenCount) || isStuck[node] ||
-					!p.orderChain(p.findChain(node, sign, isStuck))
+					!p.assignChain(p.findChain(node, sign, isStuck))
 			})
 		}
 	}
@@ -137,8 +137,8 @@ func (p *planner) findLeaseGroup(set *copysetState, source, receiver *nodeState)
 	return nil
 }
 
-// orderChain orders all the transfers of a chain, or none, and reports which.
-func (p *planner) orderChain(last *leaseHop) bool {
+// assignChain assigns all the transfers of a chain, or none, and reports which.
+func (p *planner) assignChain(last *leaseHop) bool {
 	if last == nil {
 		return false
 	}
@@ -148,7 +148,7 @@ func (p *planner) orderChain(last *leaseHop) bool {
 		}
 	}
 	for hop := last; hop.previous != nil; hop = hop.previous {
-		p.orderLease(hop.group, p.chooseRange(hop.group), hop.receiver)
+		p.assignLease(hop.group, p.chooseRange(hop.group), hop.receiver)
 	}
 	return true
 }

@@ -93,7 +93,7 @@ func TestBalanceLoadSettlesDespiteNoise(t *testing.T) {
 			}
 			runInterval := func() {
 				c.reportLoads(rates, 0.1)
-				c.orders = BalanceLoad(c.index, c.nodes, c.orders)
+				c.assignments = BalanceLoad(c.index, c.nodes, c.assignments)
 				c.runUntilStable()
 			}
 			initialRatio := c.reportLoads(rates, 0)
@@ -130,10 +130,10 @@ func TestBalanceLoadAllowsForOldReports(t *testing.T) {
 		}
 	}
 	c.reportLoads(rates, 0)
-	c.orders = BalanceLoad(c.index, c.nodes, nil)
+	c.assignments = BalanceLoad(c.index, c.nodes, nil)
 	c.runUntilStable()
-	if orders := BalanceLoad(c.index, c.nodes, nil); len(orders) > 0 {
-		t.Errorf("the same reports caused %d more orders, expected none", len(orders))
+	if assignments := BalanceLoad(c.index, c.nodes, nil); len(assignments) > 0 {
+		t.Errorf("the same reports caused %d more assignments, expected none", len(assignments))
 	}
 	if ratio := c.reportLoads(rates, 0); ratio > 1.01 {
 		t.Errorf("the highest load is %.2f of the mean, expected 1", ratio)

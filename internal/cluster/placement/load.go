@@ -24,13 +24,13 @@ const (
 	maxColdRatio = 0.5
 )
 
-// nodeLoads holds each node's requests per second, as of the end of all orders.
+// nodeLoads holds each node's requests per second, as of the end of all assignments.
 type nodeLoads map[*nodeState]float64
 
 // BalanceLoad is Plan's counterpart for request rates, with the same contract, to be called once
 // every LoadInterval. It moves hot leases from the busiest nodes, in exchange for cold ones,
 // so that it never makes the lease counts less even, and Plan has nothing to undo.
-func BalanceLoad(index *RangeIndex, nodes []Node, inFlight []meta.Order) []meta.Order {
+func BalanceLoad(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
 	p := newPlanner(index, nodes, inFlight)
 	available := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.isAvailable() })
 	loads := p.estimateLoads(available)
@@ -47,7 +47,7 @@ func BalanceLoad(index *RangeIndex, nodes []Node, inFlight []meta.Order) []meta.
 			}
 		}
 	}
-	return p.orders
+	return p.assignments
 }
 
 // estimateLoads corrects the reports of nodes for the hot leases that have moved, or are about to.
@@ -58,7 +58,7 @@ func (p *planner) estimateLoads(nodes []*nodeState) nodeLoads {
 		for _, hotRange := range node.Load.HotRanges {
 			if group := p.findGroup(hotRange.RangeID); group != nil {
 				loads[node] -= float64(hotRange.RequestsPerSecond)
-				loads[cmp.Or(p.orderedLeaseholders[hotRange.RangeID], group.leaseholder)] += float64(hotRange.RequestsPerSecond)
+				loads[cmp.Or(p.assignedLeaseholders[hotRange.RangeID], group.leaseholder)] += float64(hotRange.RequestsPerSecond)
 			}
 		}
 	}
@@ -68,7 +68,7 @@ func (p *planner) estimateLoads(nodes []*nodeState) nodeLoads {
 // moveHotLease moves a lease of holder to the least loaded voter for which that reduces the imbalance.
 func (p *planner) moveHotLease(holder *nodeState, rangeID meta.RangeID, loads nodeLoads) {
 	group := p.findGroup(rangeID)
-	if group == nil || group.leaseholder != holder || p.orderedLeaseholders[rangeID] != nil || !p.canGiveLease(group) {
+	if group == nil || group.leaseholder != holder || p.assignedLeaseholders[rangeID] != nil || !p.canGiveLease(group) {
 		return
 	}
 	targets := slices.Clone(group.copyset.nodes)
@@ -90,9 +90,9 @@ func (p *planner) moveHotLease(holder *nodeState, rangeID meta.RangeID, loads no
 		if movedLoad < minGainRatio*loads[holder] || loads[target]+movedLoad > maxLoadRatio*loads[holder] {
 			continue
 		}
-		p.orderLease(group, rangeID, target)
+		p.assignLease(group, rangeID, target)
 		if coldRangeID != 0 {
-			p.orderLease(p.findGroup(coldRangeID), coldRangeID, holder)
+			p.assignLease(p.findGroup(coldRangeID), coldRangeID, holder)
 		}
 		loads[holder] -= movedLoad
 		loads[target] += movedLoad

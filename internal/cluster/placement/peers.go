@@ -3,7 +3,7 @@ package placement
 import "slices"
 
 // transientPeers is how far a node may exceed its peer limit while ranges move,
-// because the old and new replicas of a range are peers until its order finishes.
+// because the old and new replicas of a range are peers until its assignment finishes.
 const transientPeers = 4
 
 type peerLink struct {

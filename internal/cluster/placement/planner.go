@@ -6,27 +6,27 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// Bounds on the orders in flight. A replica order spends part of its time in configuration
+// Bounds on the assignments in flight. A replica assignment spends part of its time in configuration
 // changes, so its bound per node is twice the number of snapshots that a store sends at once.
 const (
-	maxReplicaOrdersPerNode = 128
-	maxReplicaOrders        = 4096
-	maxLeaseOrdersPerNode   = 512
-	maxLeaseOrders          = 4096
+	maxReplicaAssignmentsPerNode = 128
+	maxReplicaAssignments        = 4096
+	maxLeaseAssignmentsPerNode   = 512
+	maxLeaseAssignments          = 4096
 )
 
 // tolerance is the relative distance from its share within which a node counts as balanced.
 const tolerance = 0.05
 
-// Plan returns all the orders that should be in flight now, at most one per range: those of
+// Plan returns all the assignments that should be in flight now, at most one per range: those of
 // inFlight that are unfinished and still valid, followed by new ones. It modifies no argument.
 //
-// The caller passes the result back as inFlight, a few times a second. It sends each new order to
+// The caller passes the result back as inFlight, a few times a second. It sends each new assignment to
 // the range's leaseholder, and repeats it while Plan returns it. nodes lists every node record.
 //
-// Each step sees the cluster as it will be once all earlier orders have finished,
-// and an earlier step has priority for the bounded number of orders.
-func Plan(index *RangeIndex, nodes []Node, inFlight []meta.Order) []meta.Order {
+// Each step sees the cluster as it will be once all earlier assignments have finished,
+// and an earlier step has priority for the bounded number of assignments.
+func Plan(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.Assignment {
 	p := newPlanner(index, nodes, inFlight)
 	p.markRetiringCopysets()
 	p.repairRanges()
@@ -34,7 +34,7 @@ func Plan(index *RangeIndex, nodes []Node, inFlight []meta.Order) []meta.Order {
 	p.balanceReplicas()
 	p.moveMisplacedLeases()
 	p.balanceLeases()
-	return p.orders
+	return p.assignments
 }
 
 // isOutsideTolerance reports whether count is worth correcting, given the count of an even distribution.

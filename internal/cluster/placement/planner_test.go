@@ -31,7 +31,7 @@ func TestGrowAndShrink(t *testing.T) {
 			c.addNodes(test.joined...)
 			c.runUntilStable()
 			if c.peakPeerCount > MaxPeers+transientPeers {
-				t.Errorf("a node had %d peers during the orders, expected at most %d", c.peakPeerCount, MaxPeers+transientPeers)
+				t.Errorf("a node had %d peers during the assignments, expected at most %d", c.peakPeerCount, MaxPeers+transientPeers)
 			}
 			c.checkBalance(0.1)
 			for i := initialCount; i < len(c.nodes); i++ {
@@ -151,18 +151,18 @@ func TestDeadNodeStaysUntilItCanBeReplaced(t *testing.T) {
 	c.checkBalance(0.1)
 }
 
-func TestRangesWithoutQuorumGetNoOrders(t *testing.T) {
+func TestRangesWithoutQuorumGetNoAssignments(t *testing.T) {
 	c := newTestCluster(t, 900, 3, 3, 3)
 	c.killNode(1)
 	c.runRound()
 	c.killNode(4)
-	c.runUntilStable() // checkOrders rejects any order for a range without a quorum.
+	c.runUntilStable() // checkAssignments rejects any assignment for a range without a quorum.
 	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[4] == 0 || replicaCounts[4] > 200 {
 		t.Errorf("node 4 has %d replicas, expected only those that it shares with node 1", replicaCounts[4])
 	}
 }
 
-func TestAbandonedOrdersAreCleanedUp(t *testing.T) {
+func TestAbandonedAssignmentsAreCleanedUp(t *testing.T) {
 	for name, roundCount := range map[string]int{"learners": 1, "surplus voters": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 900, 3, 3, 3)
@@ -170,14 +170,14 @@ func TestAbandonedOrdersAreCleanedUp(t *testing.T) {
 			for range roundCount {
 				c.runRound()
 			}
-			c.orders = nil
+			c.assignments = nil
 			c.runUntilStable()
 			c.checkBalance(0.1)
 		})
 	}
 }
 
-func TestTargetDiesDuringOrders(t *testing.T) {
+func TestTargetDiesDuringAssignments(t *testing.T) {
 	c := newTestCluster(t, 900, 3, 3, 3)
 	c.addNodes(1)
 	c.runRound()
@@ -200,16 +200,16 @@ func TestNodeWithLowDiskGetsNoReplicas(t *testing.T) {
 	c.checkBalance(0.1)
 }
 
-func TestPlanIsDeterministicAndKeepsPendingOrders(t *testing.T) {
+func TestPlanIsDeterministicAndKeepsPendingAssignments(t *testing.T) {
 	c := newTestCluster(t, 3000, 10, 10, 10)
 	c.addNodes(2, 1)
 	c.killNode(15)
-	orders := Plan(c.index, c.nodes, nil)
-	if len(orders) == 0 || !reflect.DeepEqual(orders, Plan(c.index, c.nodes, nil)) {
-		t.Fatalf("two calls returned different orders, or none (%d)", len(orders))
+	assignments := Plan(c.index, c.nodes, nil)
+	if len(assignments) == 0 || !reflect.DeepEqual(assignments, Plan(c.index, c.nodes, nil)) {
+		t.Fatalf("two calls returned different assignments, or none (%d)", len(assignments))
 	}
-	if next := Plan(c.index, c.nodes, orders); len(next) < len(orders) || !reflect.DeepEqual(orders, next[:len(orders)]) {
-		t.Errorf("Plan did not keep the %d unfinished orders", len(orders))
+	if next := Plan(c.index, c.nodes, assignments); len(next) < len(assignments) || !reflect.DeepEqual(assignments, next[:len(assignments)]) {
+		t.Errorf("Plan did not keep the %d unfinished assignments", len(assignments))
 	}
 }
 
@@ -253,7 +253,7 @@ func applyRandomEvent(c *testCluster, random *rand.Rand) {
 	case 3:
 		node.Load.IsDiskLow = true
 	case 4:
-		c.orders = nil
+		c.assignments = nil
 	case 5:
 		rangeID := meta.RangeID(1 + random.IntN(len(c.ranges)))
 		for range random.IntN(200) {

@@ -43,7 +43,7 @@ func (p *planner) repairRanges() {
 	}
 }
 
-// repairBatch orders the repair of some ranges of group, and reports whether it could.
+// repairBatch assigns the repair of some ranges of group, and reports whether it could.
 func (p *planner) repairBatch(group *groupState) bool {
 	if !p.canSendReplica(group) {
 		return false
@@ -59,7 +59,7 @@ func (p *planner) repairBatch(group *groupState) bool {
 	// A batch must be small beside a node's share, or it would unbalance a small cluster.
 	rangeCount := min(batchSize, 1+int(tolerance*target[len(target)-1].evenReplicaCount/2))
 	for i := range rangeCount {
-		if !p.canSendReplica(group) || !canMoveRange(group.copyset.nodes, target) || !p.orderReplicas(group, target) {
+		if !p.canSendReplica(group) || !canMoveRange(group.copyset.nodes, target) || !p.assignReplicas(group, target) {
 			return i > 0
 		}
 	}
@@ -90,7 +90,7 @@ func (p *planner) chooseSurvivors(group *groupState) []*nodeState {
 }
 
 // chooseReplacement returns the cheapest node to add to partial that can take a range now.
-// It returns nil if there is none, or if a much cheaper node is only busy with other orders.
+// It returns nil if there is none, or if a much cheaper node is only busy with other assignments.
 func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *nodeState {
 	var best *nodeState
 	bestCost, minCost := math.Inf(1), math.Inf(1)

@@ -37,8 +37,8 @@ func (h *moveHeap) Pop() any {
 	return last
 }
 
-// balanceReplicas orders the moves with the highest scores, while some node is outside the tolerance.
-// Orders lower the scores of other moves, so a move is scored again when it reaches the top of the heap.
+// balanceReplicas assigns the moves with the highest scores, while some node is outside the tolerance.
+// Assignments lower the scores of other moves, so a move is scored again when it reaches the top of the heap.
 func (p *planner) balanceReplicas() {
 	if !p.hasReplicaImbalance() {
 		return
@@ -50,14 +50,14 @@ func (p *planner) balanceReplicas() {
 			heap.Push(&moves, best)
 		}
 	}
-	for len(moves) > 0 && p.replicaOrderCount < maxReplicaOrders {
+	for len(moves) > 0 && p.replicaAssignmentCount < maxReplicaAssignments {
 		previous := heap.Pop(&moves).(move)
 		best := p.findMove(previous.source, lightest, spareNodes)
 		if best.score <= 0 {
 			continue
 		}
 		if best.score >= scoreSlack*previous.score {
-			if !p.orderMove(best, scoreSlack*best.score) {
+			if !p.assignMove(best, scoreSlack*best.score) {
 				continue
 			}
 			if !p.hasReplicaImbalance() {
@@ -208,12 +208,12 @@ func (p *planner) findMovableGroup(source *copysetState, target []*nodeState) *g
 	return best
 }
 
-// orderMove applies a move to a batch of ranges, while its score is at least minScore.
-// It reports whether it ordered any.
-func (p *planner) orderMove(best move, minScore float64) bool {
+// assignMove applies a move to a batch of ranges, while its score is at least minScore.
+// It reports whether it assigned any.
+func (p *planner) assignMove(best move, minScore float64) bool {
 	for i := range batchSize {
 		group := p.findMovableGroup(best.source, best.target)
-		if group == nil || getScore(best.source.nodes, best.target, 0) < minScore || !p.orderReplicas(group, best.target) {
+		if group == nil || getScore(best.source.nodes, best.target, 0) < minScore || !p.assignReplicas(group, best.target) {
 			return i > 0
 		}
 	}

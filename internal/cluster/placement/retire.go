@@ -36,7 +36,7 @@ func (p *planner) emptyRetiringCopysets() {
 	for _, source := range p.copysets {
 		for source.isRetiring && source.isStable() {
 			best := p.findExistingMove(source, p.findLightestCopyset())
-			if best.target == nil || !p.orderMove(best, math.Inf(-1)) {
+			if best.target == nil || !p.assignMove(best, math.Inf(-1)) {
 				break
 			}
 		}

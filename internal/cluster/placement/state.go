@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// planner is the working state of one call. Its counts include the effect of all its orders.
+// planner is the working state of one call. Its counts include the effect of all its assignments.
 type planner struct {
 	index *RangeIndex
 	// members lists the nodes that are expected to hold replicas, in the caller's order.
@@ -25,10 +25,10 @@ type planner struct {
 	// hotRanges holds the request rates that the nodes have reported.
 	hotRanges map[meta.RangeID]float64
 
-	orders []meta.Order
-	// orderedLeaseholders has an entry for each range with an order.
-	orderedLeaseholders                map[meta.RangeID]*nodeState
-	replicaOrderCount, leaseOrderCount int
+	assignments []meta.Assignment
+	// assignedLeaseholders has an entry for each range with an assignment.
+	assignedLeaseholders                         map[meta.RangeID]*nodeState
+	replicaAssignmentCount, leaseAssignmentCount int
 }
 
 type nodeState struct {
@@ -40,11 +40,11 @@ type nodeState struct {
 	// peers lists the members that share at least one range with the node.
 	peers    []peerLink
 	copysets []*copysetState
-	// contacts lists the live nodes that share a range with the node now, or will during an order.
+	// contacts lists the live nodes that share a range with the node now, or will during an assignment.
 	contacts []*nodeState
 
 	snapshotsSent, snapshotsReceived int
-	leaseOrderCount                  int
+	leaseAssignmentCount             int
 }
 
 type copysetState struct {
@@ -64,27 +64,27 @@ type groupState struct {
 	*rangeGroup
 	copyset     *copysetState
 	leaseholder *nodeState
-	// freeCount is the number of ranges that have no order.
+	// freeCount is the number of ranges that have no assignment.
 	freeCount int
 }
 
-func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Order) *planner {
+func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *planner {
 	p := &planner{
-		index:               index,
-		nodesByID:           make(map[meta.NodeID]*nodeState, len(nodes)),
-		regions:             make(map[meta.Region]bool),
-		copysetsByKey:       make(map[copyset]*copysetState),
-		groupsByKey:         make(map[groupKey]*groupState, len(index.groups)),
-		hotRanges:           make(map[meta.RangeID]float64),
-		orderedLeaseholders: make(map[meta.RangeID]*nodeState, len(inFlight)),
+		index:                index,
+		nodesByID:            make(map[meta.NodeID]*nodeState, len(nodes)),
+		regions:              make(map[meta.Region]bool),
+		copysetsByKey:        make(map[copyset]*copysetState),
+		groupsByKey:          make(map[groupKey]*groupState, len(index.groups)),
+		hotRanges:            make(map[meta.RangeID]float64),
+		assignedLeaseholders: make(map[meta.RangeID]*nodeState, len(inFlight)),
 	}
 	p.addNodes(nodes)
 	for _, group := range index.listGroups() {
 		p.addGroup(group)
 	}
-	for _, order := range inFlight {
-		if group := p.findGroup(order.RangeID); group != nil && p.isOrderPending(group, order) {
-			p.addOrder(group, order)
+	for _, assignment := range inFlight {
+		if group := p.findGroup(assignment.RangeID); group != nil && p.isAssignmentPending(group, assignment) {
+			p.addAssignment(group, assignment)
 		}
 	}
 	return p

@@ -14,7 +14,7 @@ import (
 // LocalStore is the part of store.Store that an Agent uses.
 type LocalStore interface {
 	HandleNodeChange(nodeID meta.NodeID)
-	HandleOrder(order meta.Order)
+	HandleAssignment(assignment meta.Assignment)
 	HandleDirectoryEntry(info meta.RangeInfo)
 	GetBootCounter() meta.DiskCounter
 	SyncDisk(done func(meta.DiskCounter))
@@ -228,8 +228,8 @@ func (a *Agent) HandleReply(from meta.NodeID, payload []byte) {
 		a.sendHeartbeat(a.dependencies.Time.ReadMonotonic())
 	}
 	a.handleBatchReply(r)
-	for _, order := range r.orders {
-		a.store.HandleOrder(order)
+	for _, assignment := range r.assignments {
+		a.store.HandleAssignment(assignment)
 	}
 }
 

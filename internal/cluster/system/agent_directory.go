@@ -29,8 +29,8 @@ type publisher struct {
 
 // rangeQueue is a first-in, first-out queue with one value per range. Its zero value is empty.
 type rangeQueue[T any] struct {
-	order  []meta.RangeID
-	values map[meta.RangeID]T
+	assignment []meta.RangeID
+	values     map[meta.RangeID]T
 }
 
 func (q *rangeQueue[T]) putValue(rangeID meta.RangeID, value T) {
@@ -38,16 +38,16 @@ func (q *rangeQueue[T]) putValue(rangeID meta.RangeID, value T) {
 		q.values = make(map[meta.RangeID]T)
 	}
 	if _, isQueued := q.values[rangeID]; !isQueued {
-		q.order = append(q.order, rangeID)
+		q.assignment = append(q.assignment, rangeID)
 	}
 	q.values[rangeID] = value
 }
 
 func (q *rangeQueue[T]) popValue() (meta.RangeID, T) {
-	rangeID := q.order[0]
+	rangeID := q.assignment[0]
 	value := q.values[rangeID]
 	delete(q.values, rangeID)
-	if q.order = q.order[1:]; len(q.order) == 0 {
+	if q.assignment = q.assignment[1:]; len(q.assignment) == 0 {
 		*q = rangeQueue[T]{} // A map never shrinks, and a start fills this one with every lease.
 	}
 	return rangeID, value
@@ -78,16 +78,16 @@ func (a *Agent) processBatch(now hlc.Instant) {
 	p := &a.publisher
 	if p.inFlight.id == 0 {
 		needsRangeIDs := p.endRangeID-p.nextRangeID < rangeIDBlockSize/4
-		if a.GetLiveness().Epoch == 0 || !needsRangeIDs && len(p.ranges.order) == 0 && len(p.lookups.order) == 0 {
+		if a.GetLiveness().Epoch == 0 || !needsRangeIDs && len(p.ranges.assignment) == 0 && len(p.lookups.assignment) == 0 {
 			return
 		}
 		p.inFlight = directoryBatch{id: batchID(a.random.Uint64() | 1), update: updateDirectoryCommand{allocatesRangeIDs: needsRangeIDs}}
-		for sizeBytes := 0; sizeBytes < maxBatchBytes && len(p.ranges.order) > 0; {
+		for sizeBytes := 0; sizeBytes < maxBatchBytes && len(p.ranges.assignment) > 0; {
 			_, info := p.ranges.popValue()
 			p.inFlight.update.ranges = append(p.inFlight.update.ranges, info)
 			sizeBytes += estimateRangeBytes(info)
 		}
-		for len(p.inFlight.lookups) < maxBatchLookups && len(p.lookups.order) > 0 {
+		for len(p.inFlight.lookups) < maxBatchLookups && len(p.lookups.assignment) > 0 {
 			rangeID, _ := p.lookups.popValue()
 			p.inFlight.lookups = append(p.inFlight.lookups, rangeID)
 		}

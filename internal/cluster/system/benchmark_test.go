@@ -54,7 +54,7 @@ func measureRepublication(b *testing.B, c *testCluster) {
 	})
 	elapsed := c.waitUntil("all ranges are published", 5*time.Minute, func() bool {
 		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
-			return node.process.agent.publisher.inFlight.id != 0 || len(node.process.agent.publisher.ranges.order) > 0
+			return node.process.agent.publisher.inFlight.id != 0 || len(node.process.agent.publisher.ranges.assignment) > 0
 		})
 	})
 	b.ReportMetric(elapsed.Seconds(), "s-to-republish")

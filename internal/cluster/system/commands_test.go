@@ -174,7 +174,7 @@ func TestLeasePreferenceMovesLeases(t *testing.T) {
 	requireCode(t, setPreference("nowhere"), meta.CodeInvalidArgument)
 	c.runFor(10 * time.Second)
 	testkit.RequireNoError(t, setPreference("eu-west"))
-	c.lossFraction = 0.2 // Orders are repeated.
+	c.lossFraction = 0.2 // Assignments are repeated.
 	c.waitUntil("all leases are in the region", time.Minute, func() bool {
 		return !slices.ContainsFunc(c.ranges, func(info meta.RangeInfo) bool { return c.getNode(info.Leaseholder).identity.Region != "eu-west" })
 	})

@@ -40,8 +40,8 @@ type Config struct {
 
 	// PlanInterval is the shortest time between two runs of the placement planner.
 	PlanInterval time.Duration
-	// OrderRepeatInterval is the period at which unfinished orders are sent again.
-	OrderRepeatInterval time.Duration
+	// AssignmentRepeatInterval is the period at which unfinished assignments are sent again.
+	AssignmentRepeatInterval time.Duration
 
 	// CheckpointBytes is the least log growth after which the state is written and older segments are removed.
 	CheckpointBytes int
@@ -55,23 +55,23 @@ type Config struct {
 // NewConfig returns the default settings.
 func NewConfig(nodeID meta.NodeID) Config {
 	return Config{
-		NodeID:              nodeID,
-		RandomSeed:          uint64(nodeID),
-		HeartbeatInterval:   500 * time.Millisecond,
-		LivenessTTL:         3 * time.Second,
-		ClockRateMargin:     100 * time.Millisecond,
-		MaxClockOffset:      500 * time.Millisecond,
-		ClockStepDelay:      time.Minute,
-		RequestTimeout:      600 * time.Millisecond,
-		DeadNodeTimeout:     5 * time.Minute,
-		TickInterval:        100 * time.Millisecond,
-		ElectionTimeout:     600 * time.Millisecond,
-		ElectionStagger:     200 * time.Millisecond,
-		StallTimeout:        time.Second,
-		PlanInterval:        200 * time.Millisecond,
-		OrderRepeatInterval: 2 * time.Second,
-		CheckpointBytes:     8 << 20,
-		RetainedEntryCount:  50,
-		ChunkBytes:          768 << 10,
+		NodeID:                   nodeID,
+		RandomSeed:               uint64(nodeID),
+		HeartbeatInterval:        500 * time.Millisecond,
+		LivenessTTL:              3 * time.Second,
+		ClockRateMargin:          100 * time.Millisecond,
+		MaxClockOffset:           500 * time.Millisecond,
+		ClockStepDelay:           time.Minute,
+		RequestTimeout:           600 * time.Millisecond,
+		DeadNodeTimeout:          5 * time.Minute,
+		TickInterval:             100 * time.Millisecond,
+		ElectionTimeout:          600 * time.Millisecond,
+		ElectionStagger:          200 * time.Millisecond,
+		StallTimeout:             time.Second,
+		PlanInterval:             200 * time.Millisecond,
+		AssignmentRepeatInterval: 2 * time.Second,
+		CheckpointBytes:          8 << 20,
+		RetainedEntryCount:       50,
+		ChunkBytes:               768 << 10,
 	}
 }

@@ -12,8 +12,8 @@ import (
 // maxQueuedChanges bounds the directory changes that wait for the planner. Beyond it, the index is rebuilt.
 const maxQueuedChanges = 1 << 16
 
-// controller runs the placement planner in the background, and delivers its orders.
-// It does nothing while no input has changed and no order is unfinished.
+// controller runs the placement planner in the background, and delivers its assignments.
+// It does nothing while no input has changed and no assignment is unfinished.
 type controller struct {
 	leader *leader
 	// index is nil before the first run. It belongs to the background task while isRunning.
@@ -27,14 +27,14 @@ type controller struct {
 	// The inputs and the result of the last run.
 	nodes       []placement.Node
 	preferences []placement.LeasePreference
-	orders      []meta.Order
+	assignments []meta.Assignment
 	deliveries  map[meta.RangeID]delivery
 }
 
 type delivery struct {
-	order  meta.Order
-	to     meta.NodeID
-	sentAt hlc.Instant
+	assignment meta.Assignment
+	to         meta.NodeID
+	sentAt     hlc.Instant
 }
 
 func (c *controller) recordChanges(changes []meta.RangeInfo) {
@@ -53,7 +53,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 	l := c.leader
 	c.nextRun = now.Add(l.config.PlanInterval)
 	isRebuild, isLoadDue := c.index == nil || c.needsRebuild || c.hasChangedPreferences(), c.isLoadBalancingDue(now)
-	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.orders) == 0 && !c.hasChangedNodes() {
+	if !isRebuild && !isLoadDue && len(c.changes) == 0 && len(c.assignments) == 0 && !c.hasChangedNodes() {
 		return
 	}
 	if isRebuild {
@@ -63,7 +63,7 @@ func (c *controller) handleTick(now hlc.Instant) {
 	for i, node := range l.state.nodes {
 		c.nodes[i] = c.describeNode(node)
 	}
-	index, nodes, orders, changes := c.index, c.nodes, c.orders, c.changes
+	index, nodes, assignments, changes := c.index, c.nodes, c.assignments, c.changes
 	snapshot := l.publishedDirectory.Load()
 	c.isRunning, c.changes, c.needsRebuild = true, nil, false
 	l.Executor.Go(func() {
@@ -76,14 +76,14 @@ func (c *controller) handleTick(now hlc.Instant) {
 		for _, info := range changes {
 			index.UpdateRange(info)
 		}
-		planned := placement.Plan(index, nodes, orders)
+		planned := placement.Plan(index, nodes, assignments)
 		if isLoadDue {
 			planned = placement.BalanceLoad(index, nodes, planned)
 		}
 		l.Executor.Post(func() {
-			c.isRunning, c.orders = false, planned
+			c.isRunning, c.assignments = false, planned
 			if l.isCurrent() {
-				c.deliverOrders(l.Time.ReadMonotonic())
+				c.deliverAssignments(l.Time.ReadMonotonic())
 			}
 		})
 	})
@@ -117,28 +117,28 @@ func (c *controller) hasChangedNodes() bool {
 	})
 }
 
-// deliverOrders sends each order that is new, has a new leaseholder or is due to be repeated, in one message per node.
-func (c *controller) deliverOrders(now hlc.Instant) {
+// deliverAssignments sends each assignment that is new, has a new leaseholder or is due to be repeated, in one message per node.
+func (c *controller) deliverAssignments(now hlc.Instant) {
 	l := c.leader
-	deliveries := make(map[meta.RangeID]delivery, len(c.orders))
-	ordersByNode := make(map[meta.NodeID][]meta.Order)
-	for _, order := range c.orders {
-		info, _ := l.state.directory.FindID(order.RangeID)
+	deliveries := make(map[meta.RangeID]delivery, len(c.assignments))
+	assignmentsByNode := make(map[meta.NodeID][]meta.Assignment)
+	for _, assignment := range c.assignments {
+		info, _ := l.state.directory.FindID(assignment.RangeID)
 		if l.state.getNode(info.Leaseholder) == nil {
 			continue
 		}
-		last := c.deliveries[order.RangeID]
-		isSent := last.to == info.Leaseholder && last.order.Leaseholder == order.Leaseholder && slices.Equal(last.order.Replicas, order.Replicas)
-		if !isSent || now.Sub(last.sentAt) >= l.config.OrderRepeatInterval {
-			last = delivery{order: order, to: info.Leaseholder, sentAt: now}
-			ordersByNode[last.to] = append(ordersByNode[last.to], order)
+		last := c.deliveries[assignment.RangeID]
+		isSent := last.to == info.Leaseholder && last.assignment.Leaseholder == assignment.Leaseholder && slices.Equal(last.assignment.Replicas, assignment.Replicas)
+		if !isSent || now.Sub(last.sentAt) >= l.config.AssignmentRepeatInterval {
+			last = delivery{assignment: assignment, to: info.Leaseholder, sentAt: now}
+			assignmentsByNode[last.to] = append(assignmentsByNode[last.to], assignment)
 		}
-		deliveries[order.RangeID] = last
+		deliveries[assignment.RangeID] = last
 	}
 	c.deliveries = deliveries
-	for _, nodeID := range slices.Sorted(maps.Keys(ordersByNode)) {
-		// The records travel with the orders, so that the leaseholder knows every node that they name.
+	for _, nodeID := range slices.Sorted(maps.Keys(assignmentsByNode)) {
+		// The records travel with the assignments, so that the leaseholder knows every node that they name.
 		session := l.getSession(nodeID)
-		l.sendReply(session.route, &reply{destination: nodeID, orders: ordersByNode[nodeID]}, session.sentVersion)
+		l.sendReply(session.route, &reply{destination: nodeID, assignments: assignmentsByNode[nodeID]}, session.sentVersion)
 	}
 }

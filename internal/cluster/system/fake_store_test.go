@@ -6,13 +6,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// testStore implements LocalStore. If its cluster has ranges, it executes orders and takeovers at once.
+// testStore implements LocalStore. If its cluster has ranges, it executes assignments and takeovers at once.
 type testStore struct {
 	process      *testProcess
 	bootCounter  meta.DiskCounter
 	load         meta.NodeLoad
 	changedNodes []meta.NodeID
-	orders       []meta.Order
+	assignments  []meta.Assignment
 	entries      []meta.RangeInfo
 }
 
@@ -44,34 +44,34 @@ func (s *testStore) HandleNodeChange(nodeID meta.NodeID) {
 	}
 	for _, info := range node.cluster.ranges {
 		if _, isReplica := info.Descriptor.FindNode(node.id); isReplica && info.Leaseholder == nodeID {
-			s.executeOrder(meta.Order{RangeID: info.Descriptor.RangeID, Leaseholder: node.id})
+			s.executeAssignment(meta.Assignment{RangeID: info.Descriptor.RangeID, Leaseholder: node.id})
 		}
 	}
 }
 
-func (s *testStore) HandleOrder(order meta.Order) {
-	s.orders = append(s.orders, order)
-	if node := s.process.node; node.cluster.ranges != nil && node.cluster.ranges[order.RangeID-1].Leaseholder == node.id {
-		s.executeOrder(order)
+func (s *testStore) HandleAssignment(assignment meta.Assignment) {
+	s.assignments = append(s.assignments, assignment)
+	if node := s.process.node; node.cluster.ranges != nil && node.cluster.ranges[assignment.RangeID-1].Leaseholder == node.id {
+		s.executeAssignment(assignment)
 	}
 }
 
-func (s *testStore) executeOrder(order meta.Order) {
-	info := &s.process.node.cluster.ranges[order.RangeID-1]
-	if len(order.Replicas) > 0 {
+func (s *testStore) executeAssignment(assignment meta.Assignment) {
+	info := &s.process.node.cluster.ranges[assignment.RangeID-1]
+	if len(assignment.Replicas) > 0 {
 		descriptor := info.Descriptor.CloneNextGeneration()
 		descriptor.Replicas = nil
-		for _, nodeID := range order.Replicas {
+		for _, nodeID := range assignment.Replicas {
 			descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, ID: descriptor.NextReplicaID})
 			descriptor.NextReplicaID++
 		}
 		info.Descriptor = descriptor
-		if order.Leaseholder == 0 && !slices.Contains(order.Replicas, info.Leaseholder) {
-			order.Leaseholder = order.Replicas[0]
+		if assignment.Leaseholder == 0 && !slices.Contains(assignment.Replicas, info.Leaseholder) {
+			assignment.Leaseholder = assignment.Replicas[0]
 		}
 	}
-	if order.Leaseholder != 0 {
-		info.Leaseholder = order.Leaseholder
+	if assignment.Leaseholder != 0 {
+		info.Leaseholder = assignment.Leaseholder
 		info.LeaseSequence++
 	}
 	s.process.agent.PublishRange(*info)

@@ -40,7 +40,7 @@ type testCluster struct {
 	lastEvent uint64
 	nodes     []*testNode // nodes[i].id is i+1
 	checker   *checker    // nil in benchmarks
-	// ranges is what the ranges themselves know. It is nil unless the stores execute orders.
+	// ranges is what the ranges themselves know. It is nil unless the stores execute assignments.
 	ranges []meta.RangeInfo
 
 	lossFraction float64

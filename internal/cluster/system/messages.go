@@ -61,7 +61,7 @@ const (
 )
 
 // reply goes from a member to an agent, directly or through one other member. Most parts are usually empty.
-// The leader also sends replies unasked: to announce itself, to push node records, and to deliver orders.
+// The leader also sends replies unasked: to announce itself, to push node records, and to deliver assignments.
 type reply struct {
 	destination meta.NodeID
 	// leader is zero if the sender knows of none.
@@ -84,7 +84,7 @@ type reply struct {
 	firstRangeID meta.RangeID // of a new block, or zero
 	entries      []meta.RangeInfo
 
-	orders []meta.Order
+	assignments []meta.Assignment
 }
 
 func (r *request) encodeRequest() []byte {
@@ -149,7 +149,7 @@ func (r *reply) encodeReply() []byte {
 	buffer = wire.AppendInt(buffer, r.batchID)
 	buffer = wire.AppendInt(buffer, r.firstRangeID)
 	buffer = appendList(buffer, r.entries, meta.RangeInfo.AppendTo)
-	return appendList(buffer, r.orders, appendOrder)
+	return appendList(buffer, r.assignments, appendAssignment)
 }
 
 func decodeReply(payload []byte) (*reply, error) {
@@ -168,7 +168,7 @@ func decodeReply(payload []byte) (*reply, error) {
 		batchID:      wire.ReadInt[batchID](decoder),
 		firstRangeID: wire.ReadInt[meta.RangeID](decoder),
 		entries:      decodeList(decoder, meta.DecodeRangeInfo),
-		orders:       decodeList(decoder, decodeOrder),
+		assignments:  decodeList(decoder, decodeAssignment),
 	}
 	return r, decoder.Finish()
 }
@@ -189,13 +189,13 @@ func decodeRangeLoad(decoder *wire.Decoder) meta.RangeLoad {
 	return meta.RangeLoad{RangeID: wire.ReadInt[meta.RangeID](decoder), RequestsPerSecond: wire.ReadInt[uint32](decoder)}
 }
 
-func appendOrder(order meta.Order, buffer []byte) []byte {
-	buffer = appendList(wire.AppendInt(buffer, order.RangeID), order.Replicas, appendInt)
-	return wire.AppendInt(buffer, order.Leaseholder)
+func appendAssignment(assignment meta.Assignment, buffer []byte) []byte {
+	buffer = appendList(wire.AppendInt(buffer, assignment.RangeID), assignment.Replicas, appendInt)
+	return wire.AppendInt(buffer, assignment.Leaseholder)
 }
 
-func decodeOrder(decoder *wire.Decoder) meta.Order {
-	return meta.Order{
+func decodeAssignment(decoder *wire.Decoder) meta.Assignment {
+	return meta.Assignment{
 		RangeID:     wire.ReadInt[meta.RangeID](decoder),
 		Replicas:    decodeList(decoder, decodeNodeID),
 		Leaseholder: wire.ReadInt[meta.NodeID](decoder),

@@ -70,7 +70,7 @@ func TestThirdNodeIsNotPostponedWhileANodeIsDead(t *testing.T) {
 	c.joinNode("us-west", "dead:7400").killProcess()
 	c.runFor(20 * time.Second)
 	c.joinNode("us-west", "second:7400")
-	// The stores execute no orders, so the second node never gets its copy.
+	// The stores execute no assignments, so the second node never gets its copy.
 	c.joinNode("eu-west", "third:7400")
 	requireEqual(t, "the number of counted nodes", len(c.getState().listCountedNodes()), 3)
 }

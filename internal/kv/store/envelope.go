@@ -30,8 +30,8 @@ const (
 	envelopeFloorRequest
 	// envelopeFloor reports the highest timestamp that a predecessor closed before it ceased to serve.
 	envelopeFloor
-	// envelopeOrder passes an order on to the next leaseholder.
-	envelopeOrder
+	// envelopeAssignment passes an assignment on to the next leaseholder.
+	envelopeAssignment
 	// envelopeSplitRequest suggests a split key to the leaseholder.
 	envelopeSplitRequest
 	// envelopeRelayedFloorRequest and envelopeRelayedFloor pass through a third node; see floor_relay.go.
@@ -73,9 +73,9 @@ type envelope struct {
 
 	witness *witnessMessage // the witness kinds
 
-	order    meta.Order        // envelopeOrder
-	splitKey []byte            // envelopeSplitRequest
-	splits   []replica.EntryID // envelopeRemoved
+	assignment meta.Assignment   // envelopeAssignment
+	splitKey   []byte            // envelopeSplitRequest
+	splits     []replica.EntryID // envelopeRemoved
 }
 
 // estimateSize is usually above the size of the encoding.
@@ -99,9 +99,9 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 		fallthrough
 	case envelopeFloor:
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.leaseSequence), e.epoch), e.floor)
-	case envelopeOrder:
-		buffer = wire.AppendInt(wire.AppendInt(buffer, e.order.Leaseholder), len(e.order.Replicas))
-		for _, nodeID := range e.order.Replicas {
+	case envelopeAssignment:
+		buffer = wire.AppendInt(wire.AppendInt(buffer, e.assignment.Leaseholder), len(e.assignment.Replicas))
+		for _, nodeID := range e.assignment.Replicas {
 			buffer = wire.AppendInt(buffer, nodeID)
 		}
 	case envelopeTermRequest, envelopeTerm:
@@ -137,10 +137,10 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 	case envelopeFloor:
 		e.leaseSequence, e.epoch = wire.ReadInt[meta.LeaseSequence](decoder), wire.ReadInt[meta.Epoch](decoder)
 		e.floor = wire.ReadInt[hlc.Timestamp](decoder)
-	case envelopeOrder:
-		e.order = meta.Order{RangeID: e.rangeID, Leaseholder: wire.ReadInt[meta.NodeID](decoder)}
+	case envelopeAssignment:
+		e.assignment = meta.Assignment{RangeID: e.rangeID, Leaseholder: wire.ReadInt[meta.NodeID](decoder)}
 		for range decoder.ReadCount() {
-			e.order.Replicas = append(e.order.Replicas, wire.ReadInt[meta.NodeID](decoder))
+			e.assignment.Replicas = append(e.assignment.Replicas, wire.ReadInt[meta.NodeID](decoder))
 		}
 	case envelopeTermRequest, envelopeTerm:
 		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[raftdriver.ConfirmationRound](decoder), decoder.ReadBool()

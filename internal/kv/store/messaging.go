@@ -137,8 +137,8 @@ func (dp *dispatcher) handleEnvelope(r *localReplica, sender meta.Replica, e *en
 		dp.confirmer.reportTerm(r, sender, e)
 	case envelopeTerm:
 		dp.roles.handleTermReport(r, sender, e)
-	case envelopeOrder:
-		dp.mover.acceptOrder(r, e.order)
+	case envelopeAssignment:
+		dp.mover.acceptAssignment(r, e.assignment)
 	case envelopeSplitRequest:
 		dp.splitter.splitForLoad(r, e.splitKey)
 	case envelopeRelayedFloorRequest, envelopeRelayedFloor, envelopeWitnessRequest, envelopeWitnessReport, envelopeKindCount:

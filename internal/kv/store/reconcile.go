@@ -57,7 +57,7 @@ func (rc *reconciler) reconcileLeader(r *localReplica) {
 		rc.leases.settleLease(r)
 	default:
 		leader.settlement, leader.lookUpAt = nil, 0
-		rc.mover.executeOrder(r)
+		rc.mover.executeAssignment(r)
 		rc.leases.shedLease(r)
 		rc.splitter.checkSize(r)
 	}

@@ -75,7 +75,7 @@ type localReplica struct {
 
 	// A write touches none of the remaining fields.
 
-	order *activeOrder
+	assignment *activeAssignment
 	// unlistedSenders are senders that the applied descriptor does not list yet, so that replies can reach them.
 	unlistedSenders []meta.Replica
 	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.

@@ -139,10 +139,10 @@ func TestSoleVoterNeverDependsOnANewDisk(t *testing.T) {
 	})
 }
 
-func TestDelayedOrderDoesNotRemoveTheThirdVoter(t *testing.T) {
+func TestDelayedAssignmentDoesNotRemoveTheThirdVoter(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID)
+		s.holder.process.assignMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID)
 		isReduced := s.waitUntil(5*time.Second, func() bool { return s.model.GetRange(0).Descriptor.CountVoters() < 3 })
 		oracle.Require(!isReduced, "the range has the replicas %v", s.model.GetRange(0).Descriptor.Replicas)
 	})

@@ -62,7 +62,7 @@ func TestOldDiskGetsAReplicaThatItsCopyLacks(t *testing.T) {
 		s.runFor(time.Second)
 		spare.restoreUndetectably(backup)
 		s.cutOneWay(s.holder, spare, raftChannel, 1500*time.Millisecond)
-		// A new system leader plans after a TTL, and its order would wake the range.
+		// A new system leader plans after a TTL, and its assignment would wake the range.
 		s.requireEvent(p.node.System.LivenessTTL, "a snapshot", func() bool { return spare.process != nil && spare.hasReplica(0) })
 		s.requireProgress()
 	})

@@ -37,7 +37,7 @@ func (p *process) transferLease(key oracle.KeyIndex, target meta.NodeID) {
 	})
 }
 
-// requestMove orders a range onto random nodes. The planner usually disagrees, and orders it back.
+// requestMove assigns a range to random nodes. The planner usually disagrees, and moves it back.
 func requestMove(s *simulation, key oracle.KeyIndex) {
 	var targets []meta.NodeID
 	for _, index := range s.random.Perm(len(s.machines)) {
@@ -46,15 +46,15 @@ func requestMove(s *simulation, key oracle.KeyIndex) {
 		}
 	}
 	if p := s.getLeaseholder(key).process; p != nil && len(targets) == placement.ReplicationFactor {
-		p.orderMove(key, targets...)
+		p.assignMove(key, targets...)
 	}
 }
 
-func (p *process) orderMove(key oracle.KeyIndex, targets ...meta.NodeID) {
+func (p *process) assignMove(key oracle.KeyIndex, targets ...meta.NodeID) {
 	s := p.machine.simulation
-	order := meta.Order{RangeID: s.model.GetRange(key).Descriptor.RangeID, Replicas: targets}
-	s.tracef("%v: order %+v", p.machine, order)
-	p.storeThread.Post(func() { p.node.Store.HandleOrder(order) })
+	assignment := meta.Assignment{RangeID: s.model.GetRange(key).Descriptor.RangeID, Replicas: targets}
+	s.tracef("%v: assignment %+v", p.machine, assignment)
+	p.storeThread.Post(func() { p.node.Store.HandleAssignment(assignment) })
 }
 
 func requestLeasePreference(s *simulation, key oracle.KeyIndex) {

@@ -22,8 +22,8 @@ func TestReplacingTheLeaseholderNeverNeedsThreeOfFourVoters(t *testing.T) {
 		}
 		isMoved := false
 		for step := 0; step < 2000 && !isMoved; step++ {
-			// The planner prefers the initial placement, so the order must replace its orders.
-			s.getLeaseholder(0).process.orderMove(0, targets...)
+			// The planner prefers the initial placement, so this assignment must replace those of the planner.
+			s.getLeaseholder(0).process.assignMove(0, targets...)
 			s.runFor(5 * time.Millisecond)
 			descriptor := s.model.GetRange(0).Descriptor
 			oracle.Require(descriptor.IsJoint() || descriptor.CountVoters() == placement.ReplicationFactor, "the replicas are %v", descriptor.Replicas)
@@ -44,7 +44,7 @@ func TestDeposedLeaderGrantsThePreVoteOfALaterTerm(t *testing.T) {
 		s.isolateMachine(s.holder, allChannels, isolationDuration)
 		s.requireFailover()
 		successor := s.getLeaseholder(0)
-		successor.process.orderMove(0, s.holder.disk.nodeID, successor.disk.nodeID, spare.disk.nodeID)
+		successor.process.assignMove(0, s.holder.disk.nodeID, successor.disk.nodeID, spare.disk.nodeID)
 		hasMoved := s.waitUntil(availabilityTimeout, func() bool {
 			descriptor := spare.getReplicaStatus(0).Range.Descriptor
 			return descriptor != nil && descriptor.CountVoters() == 3 && len(descriptor.Replicas) == 3
@@ -122,7 +122,7 @@ func TestMoveOfSeveralReplicasKeepsAVoterInEachRegion(t *testing.T) {
 				}
 			}
 			// The order of the targets decides which learner is promoted first.
-			s.holder.process.orderMove(0, slices.Concat(targets[firstIndex:], targets[:firstIndex])...)
+			s.holder.process.assignMove(0, slices.Concat(targets[firstIndex:], targets[:firstIndex])...)
 			s.requireEvent(availabilityTimeout, "the move", func() bool {
 				descriptor, regions := s.model.GetRange(0).Descriptor, map[meta.Region]bool{}
 				for _, member := range descriptor.Replicas {

@@ -74,9 +74,9 @@ func TestLeaseReturnsOnlyToANodeThatHasCaughtUp(t *testing.T) {
 		s.requireFailover()
 		s.holder.startProcess()
 		successor := s.getLeaseholder(0).process
-		order := meta.Order{RangeID: s.model.GetRange(0).Descriptor.RangeID, Leaseholder: s.holder.disk.nodeID}
+		assignment := meta.Assignment{RangeID: s.model.GetRange(0).Descriptor.RangeID, Leaseholder: s.holder.disk.nodeID}
 		for range 20 {
-			successor.storeThread.Post(func() { successor.node.Store.HandleOrder(order) })
+			successor.storeThread.Post(func() { successor.node.Store.HandleAssignment(assignment) })
 			injectPause(s.simulation, s.holder.process, 400*time.Millisecond)
 			s.runFor(time.Second)
 			oracle.Require(s.getLeaseholder(0) != s.holder, "%v has the lease while its intervals are late", s.holder)

@@ -50,7 +50,7 @@ func newCompactingParameters() parameters {
 	return p
 }
 
-// newManualMoveParameters has one machine without a replica, and no planner, which would undo the moves that a scenario orders.
+// newManualMoveParameters has one machine without a replica, and no planner, which would undo the moves that a scenario requests.
 func newManualMoveParameters() parameters {
 	p := newParameters(4)
 	p.node.System.PlanInterval = time.Hour
@@ -66,10 +66,10 @@ func (s *scenario) requireTakeover() {
 	s.requireEvent(availabilityTimeout, "a takeover of the lease", func() bool { return s.getLeaseholder(0) != s.holder })
 }
 
-// startReplicaMove orders the replica of otherFollower to the machine that has none, and returns that machine.
+// startReplicaMove requests the move of the replica of otherFollower to the machine that has none, and returns that machine.
 func (s *scenario) startReplicaMove() (spare *machine) {
 	spare = s.findNonMember()
-	s.holder.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
+	s.holder.process.assignMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, spare.disk.nodeID)
 	return spare
 }
 

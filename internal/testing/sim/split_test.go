@@ -72,7 +72,7 @@ func TestRemovalDoesNotEraseALoggedSplit(t *testing.T) {
 				if _, isMember := s.model.GetRange(0).Descriptor.FindNode(s.holder.disk.nodeID); !isMember {
 					return nil
 				}
-				s.getLeaseholder(0).process.orderMove(0, s.follower.disk.nodeID, s.otherFollower.disk.nodeID, spare.disk.nodeID)
+				s.getLeaseholder(0).process.assignMove(0, s.follower.disk.nodeID, s.otherFollower.disk.nodeID, spare.disk.nodeID)
 				return errors.New("the left half has not moved")
 			})
 			// No snapshot can give it the right half again.

@@ -23,7 +23,7 @@ func TestSplitDoesNotRecreateADestroyedReplica(t *testing.T) {
 		// Another leaseholder creates the learner's replica of the right half, and removes it.
 		s.holder.process.transferLease(splitKey, s.follower.disk.nodeID)
 		s.requireEvent(availabilityTimeout, "the right half's snapshot", hasRightHalf)
-		s.follower.process.orderMove(splitKey, s.holder.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
+		s.follower.process.assignMove(splitKey, s.holder.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
 		s.requireEvent(availabilityTimeout, "the right half's removal", func() bool { return !hasRightHalf() })
 		oracle.Require(!spare.hasReplica(0), "the delayed snapshot has reached %v before the removal", spare)
 
@@ -57,7 +57,7 @@ func TestSnapshotDoesNotRecreateADestroyedReplica(t *testing.T) {
 		// Another leaseholder creates the learner's replica, and removes it.
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
 		oracle.Require(s.waitUntil(2*time.Second, hasReplica), "%v gets no snapshot from the new leaseholder", spare)
-		s.follower.process.orderMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
+		s.follower.process.assignMove(0, s.holder.disk.nodeID, s.follower.disk.nodeID, s.otherFollower.disk.nodeID)
 		oracle.Require(s.waitUntil(time.Second, func() bool { return !hasReplica() }), "%v keeps its removed replica", spare)
 
 		oracle.Require(!s.waitUntil(10*time.Second, hasReplica), "%v has created its destroyed replica again", spare)

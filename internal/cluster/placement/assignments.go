@@ -8,16 +8,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// isOrderPending reports whether an order for a range of group is unfinished, and can still finish.
-func (p *planner) isOrderPending(group *groupState, order meta.Order) bool {
-	leaseholder := p.getNode(order.Leaseholder)
-	if _, hasOrder := p.orderedLeaseholders[order.RangeID]; hasOrder || !group.copyset.hasQuorum || !leaseholder.isAvailable() {
+// isAssignmentPending reports whether an assignment for a range of group is unfinished, and can still finish.
+func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignment) bool {
+	leaseholder := p.getNode(assignment.Leaseholder)
+	if _, hasAssignment := p.assignedLeaseholders[assignment.RangeID]; hasAssignment || !group.copyset.hasQuorum || !leaseholder.isAvailable() {
 		return false
 	}
-	if len(order.Replicas) == 0 {
+	if len(assignment.Replicas) == 0 {
 		return leaseholder != group.leaseholder && p.canHoldLease(group, leaseholder) && !p.needsRepair(group)
 	}
-	target := p.getCopyset(newCopyset(order.Replicas))
+	target := p.getCopyset(newCopyset(assignment.Replicas))
 	if target == group.copyset && !group.key.hasLearner && leaseholder == group.leaseholder {
 		return false
 	}
@@ -26,22 +26,22 @@ func (p *planner) isOrderPending(group *groupState, order meta.Order) bool {
 	})
 }
 
-// addOrder appends an order for a range of group, and counts the range at its destination.
-func (p *planner) addOrder(group *groupState, order meta.Order) {
-	leaseholder := p.getNode(order.Leaseholder)
-	p.orders = append(p.orders, order)
-	p.orderedLeaseholders[order.RangeID] = leaseholder
+// addAssignment appends an assignment for a range of group, and counts the range at its destination.
+func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
+	leaseholder := p.getNode(assignment.Leaseholder)
+	p.assignments = append(p.assignments, assignment)
+	p.assignedLeaseholders[assignment.RangeID] = leaseholder
 	group.freeCount--
 	group.leaseholder.leaseCount--
 	leaseholder.leaseCount++
-	if len(order.Replicas) == 0 {
-		p.leaseOrderCount++
-		group.leaseholder.leaseOrderCount++
-		leaseholder.leaseOrderCount++
+	if len(assignment.Replicas) == 0 {
+		p.leaseAssignmentCount++
+		group.leaseholder.leaseAssignmentCount++
+		leaseholder.leaseAssignmentCount++
 		return
 	}
-	p.replicaOrderCount++
-	target := p.getCopyset(newCopyset(order.Replicas))
+	p.replicaAssignmentCount++
+	target := p.getCopyset(newCopyset(assignment.Replicas))
 	target.addRanges(1)
 	group.copyset.addRanges(-1)
 	addContacts(group.copyset.nodes, target.nodes)
@@ -57,12 +57,12 @@ func (p *planner) addOrder(group *groupState, order meta.Order) {
 // canGrow reports whether the node may get more replicas and leases.
 func (n *nodeState) canGrow() bool { return n.isAvailable() && !n.Load.IsDiskLow }
 
-// canReceiveReplica reports whether the node may be the destination of one more replica order.
+// canReceiveReplica reports whether the node may be the destination of one more replica assignment.
 func (n *nodeState) canReceiveReplica() bool {
-	return n.canGrow() && n.snapshotsReceived < maxReplicaOrdersPerNode
+	return n.canGrow() && n.snapshotsReceived < maxReplicaAssignmentsPerNode
 }
 
-// canMoveRange reports whether the nodes involved allow one more replica order from source to target.
+// canMoveRange reports whether the nodes involved allow one more replica assignment from source to target.
 func canMoveRange(source, target []*nodeState) bool {
 	for _, node := range target {
 		if !node.canReceiveReplica() && !slices.Contains(source, node) {
@@ -72,31 +72,31 @@ func canMoveRange(source, target []*nodeState) bool {
 	return canAddContacts(source, target)
 }
 
-// canSendReplica reports whether a range of group may get a replica order.
+// canSendReplica reports whether a range of group may get a replica assignment.
 func (p *planner) canSendReplica(group *groupState) bool {
 	return group.freeCount > 0 && group.copyset.hasQuorum &&
-		group.leaseholder.snapshotsSent < maxReplicaOrdersPerNode && p.replicaOrderCount < maxReplicaOrders
+		group.leaseholder.snapshotsSent < maxReplicaAssignmentsPerNode && p.replicaAssignmentCount < maxReplicaAssignments
 }
 
-// canTransferLease reports whether the bounds allow one more lease order between the nodes.
+// canTransferLease reports whether the bounds allow one more lease assignment between the nodes.
 func (p *planner) canTransferLease(from, to *nodeState) bool {
-	return max(from.leaseOrderCount, to.leaseOrderCount) < maxLeaseOrdersPerNode && p.leaseOrderCount < maxLeaseOrders
+	return max(from.leaseAssignmentCount, to.leaseAssignmentCount) < maxLeaseAssignmentsPerNode && p.leaseAssignmentCount < maxLeaseAssignments
 }
 
-// orderReplicas moves one range of group to target. It does nothing, and returns false,
+// assignReplicas moves one range of group to target. It does nothing, and returns false,
 // if no node of target can hold the lease.
-func (p *planner) orderReplicas(group *groupState, target []*nodeState) bool {
+func (p *planner) assignReplicas(group *groupState, target []*nodeState) bool {
 	leaseholder := chooseLeaseholder(group, target)
 	if !leaseholder.isAvailable() {
 		return false
 	}
-	p.addOrder(group, meta.Order{RangeID: p.chooseRange(group), Replicas: listNodeIDs(target), Leaseholder: leaseholder.Record.ID})
+	p.addAssignment(group, meta.Assignment{RangeID: p.chooseRange(group), Replicas: listNodeIDs(target), Leaseholder: leaseholder.Record.ID})
 	return true
 }
 
-// orderLease moves the lease of a range of group to another of its voters.
-func (p *planner) orderLease(group *groupState, rangeID meta.RangeID, leaseholder *nodeState) {
-	p.addOrder(group, meta.Order{RangeID: rangeID, Leaseholder: leaseholder.Record.ID})
+// assignLease moves the lease of a range of group to another of its voters.
+func (p *planner) assignLease(group *groupState, rangeID meta.RangeID, leaseholder *nodeState) {
+	p.addAssignment(group, meta.Assignment{RangeID: rangeID, Leaseholder: leaseholder.Record.ID})
 }
 
 // chooseLeaseholder returns the best of nodes for the lease of a range of group.
@@ -117,7 +117,7 @@ func chooseLeaseholder(group *groupState, nodes []*nodeState) *nodeState {
 	})
 }
 
-// chooseRange returns a range of group that has no order: one that is not hot, or else the least hot.
+// chooseRange returns a range of group that has no assignment: one that is not hot, or else the least hot.
 // Successive choices are spread over the group, because adjacent ranges tend to be busy together.
 func (p *planner) chooseRange(group *groupState) meta.RangeID {
 	seed := float64(group.freeCount) + float64(group.ranges[len(group.ranges)-1])
@@ -125,7 +125,7 @@ func (p *planner) chooseRange(group *groupState) meta.RangeID {
 	var best meta.RangeID
 	for i := range group.ranges {
 		rangeID := group.ranges[(start+i)%len(group.ranges)]
-		if _, hasOrder := p.orderedLeaseholders[rangeID]; hasOrder {
+		if _, hasAssignment := p.assignedLeaseholders[rangeID]; hasAssignment {
 			continue
 		}
 		if p.hotRanges[rangeID] == 0 {

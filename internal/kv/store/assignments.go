@@ -1,0 +1,115 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// assignmentTimeout is how long an assignment stays in force without being repeated.
+const assignmentTimeout = 20 * time.Second
+
+// replicaMover changes the replicas of the ranges that this node leads.
+type replicaMover struct {
+	*environment
+	scheduler    *scheduler
+	peers        *peerSet
+	availability *availability
+	views        *viewPublisher
+	outboxes     *outboxSet
+	proposer     *proposer
+	leases       *leaseManager
+}
+
+type activeAssignment struct {
+	meta.Assignment
+	expiresAt hlc.Instant
+}
+
+// reducesRedundancy is true for a delayed assignment from when the cluster had fewer than three nodes.
+func (o *activeAssignment) reducesRedundancy(descriptor *meta.Descriptor) bool {
+	return len(o.Replicas) > 0 && len(o.Replicas) < min(descriptor.CountVoters(), meta.MinRedundantVoterCount)
+}
+
+// HandleAssignment starts moving a range, if this node is, or is about to be, its leaseholder.
+func (s *Store) HandleAssignment(assignment meta.Assignment) {
+	s.readClock()
+	r := s.replicas.GetReplica(assignment.RangeID)
+	if r == nil || !r.isInstalled() {
+		return
+	}
+	if r.leader == nil && r.state.Lease.Holder.NodeID != s.config.NodeID {
+		// The assignment went by an outdated directory entry.
+		s.deps.Cluster.PublishRange(r.state.GetInfo())
+		return
+	}
+	s.mover.acceptAssignment(r, assignment)
+}
+
+func (mv *replicaMover) acceptAssignment(r *localReplica, assignment meta.Assignment) {
+	r.assignment = &activeAssignment{Assignment: assignment, expiresAt: mv.now.Add(assignmentTimeout)}
+	mv.scheduler.requestReconcile(r)
+}
+
+// executeAssignment takes the next step of the assignment. Replicas change one at a time, and are added before
+// others are removed, so the range never has fewer copies than it started with.
+func (mv *replicaMover) executeAssignment(r *localReplica) {
+	if r.state.Descriptor.IsJoint() {
+		mv.leaveJointConfiguration(r)
+		return
+	}
+	if r.assignment == nil || mv.now >= r.assignment.expiresAt || r.assignment.reducesRedundancy(r.state.Descriptor) {
+		r.assignment = nil
+		return
+	}
+	assignment := r.assignment.Assignment
+	mv.scheduler.wakeAfter(r, retransmitTimeout)
+	if !mv.availability.canProposeControl(r) {
+		return
+	}
+	self := mv.config.NodeID
+	isSurplus := len(assignment.Replicas) > 0 && !slices.Contains(assignment.Replicas, self)
+	isTarget := func(nodeID meta.NodeID) bool { return slices.Contains(assignment.Replicas, nodeID) }
+	// A holder cannot swap itself out. Promoting its replacement would put two of four voters
+	// in its region, whose loss would then stop the range, so a remaining voter does the swap.
+	isSwapPending := isSurplus && slices.ContainsFunc(assignment.Replicas, func(nodeID meta.NodeID) bool {
+		member, isMember := r.state.Descriptor.FindNode(nodeID)
+		return !isMember || member.IsLearner
+	})
+	if successor := mv.peers.chooseSuccessor(r, isTarget); isSwapPending && successor != nil {
+		mv.passAssignment(r, successor.Replica)
+		return
+	}
+	if len(assignment.Replicas) > 0 {
+		if next, isBlocked := mv.planReplicaChange(r, assignment.Replicas); next != nil {
+			mv.proposeDescriptor(r, next)
+			return
+		} else if isBlocked {
+			return
+		}
+	}
+	if !isSurplus && (assignment.Leaseholder == 0 || assignment.Leaseholder == self) {
+		r.assignment = nil
+		mv.views.publishToDirectory(r, r.state.GetInfo())
+		return
+	}
+	successor := mv.peers.findEligibleFollower(r, assignment.Leaseholder)
+	if successor != nil && !isSurplus && mv.peers.getPeer(successor.NodeID).IsWarmingUp(mv.now) {
+		return
+	}
+	if successor == nil && isSurplus {
+		successor = mv.peers.chooseSuccessor(r, isTarget)
+	}
+	if successor != nil {
+		mv.passAssignment(r, successor.Replica)
+	}
+}
+
+// passAssignment gives the lease, and the rest of the assignment, to successor.
+func (mv *replicaMover) passAssignment(r *localReplica, successor meta.Replica) {
+	mv.outboxes.sendToReplica(r, successor, &envelope{kind: envelopeAssignment, assignment: r.assignment.Assignment})
+	r.assignment = nil
+	mv.leases.startTransfer(r, successor, nil)
+}
