@@ -4,7 +4,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/tidemark-db/tidemark/internal/base/cputime"
 	"github.com/tidemark-db/tidemark/internal/base/processors"
 )
 
@@ -18,6 +17,8 @@ const (
 	// of the node's CPU time, so that joining costs no more than the least that it gains.
 	joinTurnDuration = 20 * time.Millisecond
 	joinCPUInterval  = 50 * joinTurnDuration
+	// Below minJoinCores a node sleeps between requests, and huge pages gain nothing.
+	minJoinCores = 0.4
 )
 
 // heapAnchor is allocated at the start of the process, and so in the heap's first arena.
@@ -29,14 +30,14 @@ var heapAnchor = make([]byte, 1<<16)
 type pageJoiner struct {
 	// offset is where in the heap the next turn starts.
 	offset uintptr
-	// lastTurnCPUTime is the process's total at the last turn.
-	lastTurnCPUTime time.Duration
+	// intervalStart is when the current joinCPUInterval began.
+	intervalStart loadSample
 }
 
 // joinNextPages is called about once a second while the node is busy.
 func (j *pageJoiner) joinNextPages() {
 	heapBytes := uintptr(readMetrics("/memory/classes/total:bytes"))
-	if heapBytes < minHugeHeapBytes || !j.takeTurn(cputime.ReadTotal()) {
+	if heapBytes < minHugeHeapBytes || !j.takeTurn(readLoadSample()) {
 		return
 	}
 	start, endOffset := uintptr(unsafe.Pointer(&heapAnchor[0]))&^(heapArenaBytes-1), heapBytes+heapArenaBytes
@@ -51,10 +52,11 @@ func (j *pageJoiner) joinNextPages() {
 	}
 }
 
-func (j *pageJoiner) takeTurn(cpuTime time.Duration) bool {
-	isDue := cpuTime-j.lastTurnCPUTime >= joinCPUInterval
-	if isDue {
-		j.lastTurnCPUTime = cpuTime
+func (j *pageJoiner) takeTurn(now loadSample) bool {
+	cpuTime, elapsed := now.cpuTime-j.intervalStart.cpuTime, now.time.Sub(j.intervalStart.time)
+	if cpuTime < joinCPUInterval {
+		return false
 	}
-	return isDue
+	j.intervalStart = now
+	return cpuTime.Seconds() >= minJoinCores*elapsed.Seconds()
 }

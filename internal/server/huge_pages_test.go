@@ -5,16 +5,17 @@ import (
 	"time"
 )
 
-func TestJoiningTakesASmallShareOfALightLoad(t *testing.T) {
-	const sampleCount, cpuTimePerSample = 100, 150 * time.Millisecond
-	var joiner pageJoiner
-	var joinTime time.Duration
-	for sample := range sampleCount {
-		if joiner.takeTurn(time.Duration(sample) * cpuTimePerSample) {
-			joinTime += joinTurnDuration
+func TestOnlyABusyNodeJoinsPages(t *testing.T) {
+	const sampleCount = 100
+	for cpuTimePerSecond, expectedCount := range map[time.Duration]int{150 * time.Millisecond: 0, 500 * time.Millisecond: sampleCount / 2} {
+		joiner, sample, turnCount := pageJoiner{}, loadSample{}, 0
+		for range sampleCount {
+			if sample.time, sample.cpuTime = sample.time.Add(time.Second), sample.cpuTime+cpuTimePerSecond; joiner.takeTurn(sample) {
+				turnCount++
+			}
 		}
-	}
-	if share := float64(joinTime) / float64(sampleCount*cpuTimePerSample); share < 0.01 || share > 0.02 {
-		t.Errorf("joining takes %.3f of the CPU time, expected 0.01 to 0.02", share)
+		if turnCount != expectedCount {
+			t.Errorf("with %s of CPU time a second, %d samples have %d turns, expected %d", cpuTimePerSecond, sampleCount, turnCount, expectedCount)
+		}
 	}
 }

@@ -8,8 +8,8 @@ var gatewayMutations = []Mutation{
 		newEdit("net/inlinegrpc/admission.go", "c.hasMessage = true", "")),
 	newMutation("A gateway takes a key that its replica has declined for absent", inPackage("kv/router", "TestGatewayCallsForTheKeysThatItsReplicasDecline"),
 		newEdit("kv/router/local_points.go", "!read.IsAnswered", "false")),
-	newMutation("A lightly loaded node joins huge pages every second", inPackage("server", "TestJoiningTakesASmallShareOfALightLoad"),
-		newEdit("server/huge_pages.go", "j.lastTurnCPUTime = cpuTime", "")),
+	newMutation("A lightly loaded node joins huge pages", inPackage("server", "TestOnlyABusyNodeJoinsPages"),
+		newEdit("server/huge_pages.go", "minJoinCores = 0.4", "minJoinCores = 0")),
 	newMutation("An HTTP get runs with the header of the previous one", inPackage("server/httpapi", "FuzzRepeatedHeaderIsParsedAsByItself"),
 		newEdit("server/httpapi/inline_request.go", " && bytes.Equal(text.suffix, p.suffix)", "")),
 }
