@@ -3,8 +3,8 @@ package server
 import "github.com/tidemark-db/tidemark/internal/storage/rowcache"
 
 const (
-	// minHeapRoomBytes is what the heap keeps for requests in progress, besides what it needs.
-	minHeapRoomBytes = 320 << 20
+	// minHeadroomBytes is what the heap keeps for requests in progress, besides what it needs.
+	minHeadroomBytes = 320 << 20
 	// peakDecayDivisor makes the remembered peak of the heap halve in about three minutes.
 	peakDecayDivisor = 256
 )
@@ -31,8 +31,8 @@ func (l *cacheLoan) adjustLoan(heapBudgetBytes, neededBytes int64) {
 		return
 	}
 	l.peakBytes = max(l.peakBytes, neededBytes)
-	spareBytes := heapBudgetBytes - l.peakBytes - max(l.peakBytes/4, minHeapRoomBytes)
-	// The loan stays only one step ahead of the cache, because a heap with more room is collected less often.
+	spareBytes := heapBudgetBytes - l.peakBytes - max(l.peakBytes/4, minHeadroomBytes)
+	// The loan stays only one step ahead of the cache, because a heap with more headroom is collected less often.
 	usefulBytes := l.cache.GetStats().ResidentBytes + heapBudgetBytes/8 - l.ownBytes
 	l.lentBytes = max(min(spareBytes, usefulBytes, l.maxBytes), 0)
 	l.cache.SetLimit(l.ownBytes + l.lentBytes)

@@ -38,7 +38,7 @@ const (
 	// streamWorkerCount goroutines keep their grown stacks between calls. Further concurrent calls each grow a new one.
 	streamWorkerCount = 256
 	minPingInterval   = 5 * time.Second
-	// maxDataMessageBytes adds room for the options of each write to the keys and values of a batch.
+	// maxDataMessageBytes adds capacity for the options of each write to the keys and values of a batch.
 	maxDataMessageBytes = meta.MaxRequestBytes + 4<<20
 
 	kvService        = "/tidemark.v1.KV/"
@@ -145,8 +145,8 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 		return nil, apiconvert.ToStatus(dataservice.ErrWriteCanceled)
 	}
 	response, err := handler(ctx, request)
-	if refusal, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
-		return nil, apiconvert.ToStatus(refusal)
+	if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+		return nil, apiconvert.ToStatus(requestErr)
 	}
 	if sized, hasSize := response.(interface{ SizeVT() int }); hasSize && err == nil {
 		// Only a call without effects may fail after its handler has succeeded.
@@ -166,8 +166,8 @@ func isRead(method string) bool {
 func (f *frontend) checkMessage(tlsState *tls.ConnectionState, client *admission.Conn, method, authorization string, messageBytes int) *meta.Error {
 	maxBytes := forward.MaxMessageBytes
 	if strings.HasPrefix(method, kvService) {
-		if refusal := client.ClaimSlot(); refusal != nil {
-			return refusal
+		if requestErr := client.ClaimSlot(); requestErr != nil {
+			return requestErr
 		}
 		maxBytes = maxDataMessageBytes
 	}

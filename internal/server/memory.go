@@ -61,7 +61,7 @@ func planMemory(totalBytes int64) memoryPlan {
 	if !pebbleengine.UsesGoHeap {
 		goHeapBytes -= engineBytes + engineBytes/4 // malloc keeps freed blocks.
 	}
-	maxLoanBytes := max(goHeapBytes-minHeapRoomBytes-2*bufferBytes, 0)
+	maxLoanBytes := max(goHeapBytes-minHeadroomBytes-2*bufferBytes, 0)
 	clientBytes := int(max(totalBytes/8, 3*meta.MaxRequestBytes))
 	return memoryPlan{
 		engineBytes:      engineBytes,

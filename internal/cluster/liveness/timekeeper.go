@@ -240,7 +240,7 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	case k.isPlausible(times.recent):
 		// A node that was suspended takes its time for recent, although the others' has run on.
 		start = times.steady
-	case (k.isNoticeHolderSilent() || 2*agreeingCount <= nodeCount) && mayHoldNotice:
+	case (k.isNoticeHolderUnresponsive() || 2*agreeingCount <= nodeCount) && mayHoldNotice:
 		return
 	case k.isPlausible(times.steady):
 		start = times.steady
@@ -258,8 +258,8 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	k.isRunning = true
 }
 
-// isNoticeHolderSilent reports whether a node whose notice outlasts the last committed heartbeat has not reported.
-func (k *Timekeeper) isNoticeHolderSilent() bool {
+// isNoticeHolderUnresponsive reports whether a node whose notice outlasts the last committed heartbeat has not reported.
+func (k *Timekeeper) isNoticeHolderUnresponsive() bool {
 	for nodeID, expiration := range k.expirations {
 		if _, hasReported := k.reports[nodeID]; !hasReported && expiration > k.floor {
 			return true

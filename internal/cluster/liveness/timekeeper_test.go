@@ -53,7 +53,7 @@ func TestStartWaitsOnlyForTheNodesThatMayHoldANotice(t *testing.T) {
 		keeper := NewTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), time.Second, ttl, 1, map[meta.NodeID]hlc.Timestamp{1: floor.Add(ttl), 2: expiration})
 		recordDelayedReport(keeper, 1, ClockReport{Wall: floor.Add(time.Hour)}, 1, 0)
 		if keeper.Update(1, 1); keeper.IsRunning() != expected {
-			t.Errorf("with a silent node's expiration at floor%+d, IsRunning is %t, expected %t", expiration-floor, keeper.IsRunning(), expected)
+			t.Errorf("with an unresponsive node's expiration at floor%+d, IsRunning is %t, expected %t", expiration-floor, keeper.IsRunning(), expected)
 		}
 	}
 }
@@ -139,7 +139,7 @@ func TestTimekeeperStart(t *testing.T) {
 		expected hlc.Timestamp // zero if the time must not start
 	}{
 		{"a majority agrees", []ClockReport{fast, fast, fast, fast, correct, correct, correct, correct, correct}, 0, correct.Wall},
-		{"a silent node may be running", slices.Repeat([]ClockReport{fast}, 8), 0, 0},
+		{"an unresponsive node may be running", slices.Repeat([]ClockReport{fast}, 8), 0, 0},
 		{"no majority agrees", slices.Repeat([]ClockReport{fast, correct, slow}, 3), 0, 0},
 		{"the first to report are wrong", []ClockReport{fast, fast, fast, correct, correct}, 0, 0},
 		{"no majority reports in time", []ClockReport{fast, correct, correct}, ttl, correct.Wall},

@@ -220,7 +220,7 @@ func (m *Member) handleOverride(nodeID meta.NodeID) {
 func (r *replica) publishAwaited(now hlc.Instant) {
 	var awaited []meta.NodeID
 	if c := r.diskCheck; c != nil && now.Sub(c.startedAt) >= r.config.ElectionTimeout {
-		awaited = slices.DeleteFunc(slices.Clone(c.awaited), func(nodeID meta.NodeID) bool { return !r.isSilent(nodeID, now) })
+		awaited = slices.DeleteFunc(slices.Clone(c.awaited), func(nodeID meta.NodeID) bool { return !r.isUnresponsive(nodeID, now) })
 	}
 	if readmitter := r.findReadmitter(now); readmitter != 0 && !slices.Contains(awaited, readmitter) {
 		awaited = append(awaited, readmitter)
@@ -231,7 +231,7 @@ func (r *replica) publishAwaited(now hlc.Instant) {
 	}
 }
 
-func (r *replica) isSilent(nodeID meta.NodeID, now hlc.Instant) bool {
+func (r *replica) isUnresponsive(nodeID meta.NodeID, now hlc.Instant) bool {
 	return now.Sub(r.getContact(nodeID).receivedAt) >= r.config.ElectionTimeout
 }
 

@@ -105,8 +105,8 @@ func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 	if !found.isSame(e.suspected) {
 		e.suspected, e.suspectedAt = found, now
 	}
-	isSilent := now.Sub(e.suspectedAt) >= r.config.ElectionTimeout && r.isSilent(found.nodeID, now)
-	if isSilent && (r.IsPortClosed(found.nodeID) || r.state.getNode(found.nodeID).isDead) {
+	isUnresponsive := now.Sub(e.suspectedAt) >= r.config.ElectionTimeout && r.isUnresponsive(found.nodeID, now)
+	if isUnresponsive && (r.IsPortClosed(found.nodeID) || r.state.getNode(found.nodeID).isDead) {
 		e.current, r.writer.isDirty = found, true
 		return hlc.Never
 	}
@@ -125,7 +125,7 @@ func (r *replica) findReadmitter(now hlc.Instant) meta.NodeID {
 		return 0
 	}
 	for _, id := range r.voters.current {
-		if nodeID := id.getNodeID(); id != r.id && nodeID != excluded && r.isSilent(nodeID, now) {
+		if nodeID := id.getNodeID(); id != r.id && nodeID != excluded && r.isUnresponsive(nodeID, now) {
 			return nodeID
 		}
 	}

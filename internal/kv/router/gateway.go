@@ -19,7 +19,7 @@ type LocalNode interface {
 	// ReadInline appends the reply frame of a read that needs no wait, and returns false for any other read.
 	// A large reply is charged to memory while it is built, unless that is nil.
 	ReadInline(request *dataprotocol.ReadRequest, buffer []byte, memory *budget.Reservation) ([]byte, bool)
-	// ReadPoints answers those of reads that need no wait and meet no refusal.
+	// ReadPoints answers those of reads that need no wait and meet no error.
 	ReadPoints(reads []meta.PointRead, output meta.PointWriter)
 	// Connect returns an in-process connection that speaks the data protocol.
 	Connect() net.Conn

@@ -17,10 +17,10 @@ const (
 	pingInterval = 100 * time.Millisecond
 	// writePingInterval replaces it on a connection with only writes, where the pong needs a packet of its own.
 	writePingInterval = time.Second
-	// After downSilence the node is marked as down, and after closeSilence the connection is closed.
+	// After downTimeout the node is marked as down, and after closeTimeout the connection is closed.
 	// Both are extended by round trips, the client's congestion, and the time to upload the largest request.
-	downSilence  = 500 * time.Millisecond
-	closeSilence = 5 * time.Second
+	downTimeout  = 500 * time.Millisecond
+	closeTimeout = 5 * time.Second
 	// uploadTimePerByte is that of a slow link, 1 MB/s.
 	uploadTimePerByte = time.Microsecond
 	// maxQueueDelay is how long a ping may wait behind many reads before further reads are refused.
@@ -149,11 +149,11 @@ func (c *connection) checkHealth(current *check) {
 	if current.wasPaused {
 		c.restartMeterLocked(now)
 	}
-	excess := c.measureSilenceLocked(current)
+	excess := c.measureIdleDurationLocked(current)
 	var cause *Error
 	var abandoned []attempt
 	switch down := c.node.outage.Load(); {
-	case excess >= downSilence && !state.isMarkedDown || excess >= closeSilence:
+	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.silence.Round(time.Millisecond))
 		c.node.markDown(cause, now.Add(-state.silence))
@@ -178,13 +178,13 @@ func (c *connection) checkHealth(current *check) {
 	for _, pending := range abandoned {
 		pending.handleFailure(cause, wasSent)
 	}
-	if excess >= closeSilence {
+	if excess >= closeTimeout {
 		c.closeWithCause(cause)
 	}
 }
 
-// measureSilenceLocked pings a node that is busy or silent, and returns the part of the silence that nothing else explains.
-func (c *connection) measureSilenceLocked(current *check) time.Duration {
+// measureIdleDurationLocked pings a node that is busy or unresponsive, and returns the part of the silence that nothing else explains.
+func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
 	hasReceived := state.hasReceived.Swap(false)
 	if hasReceived || !c.isEstablished.Load() {
@@ -197,13 +197,13 @@ func (c *connection) measureSilenceLocked(current *check) time.Duration {
 		state.meter.RecordPending(&state.ping, current.now)
 		pingDelay = state.meter.GetAge(state.ping, current.now) - roundTrip
 	}
-	isSilent := state.silence >= pingInterval
-	state.isOverloaded = c.isBusy() && !isSilent && pingDelay > maxQueueDelay+congestion.GetTimeoutExtension()
+	isUnresponsive := state.silence >= pingInterval
+	state.isOverloaded = c.isBusy() && !isUnresponsive && pingDelay > maxQueueDelay+congestion.GetTimeoutExtension()
 	if c.isBusy() || state.silence >= pingInterval+roundTrip+congestion.GetOwnDelay() {
 		c.sendPingLocked(current.now)
 	}
 	current.hasReceived = current.hasReceived || hasReceived
-	isPingOverdue := isSilent && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
+	isPingOverdue := isUnresponsive && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
 	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
 	return state.silence - 2*roundTrip - congestion.GetTimeoutExtension() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
 }

@@ -43,8 +43,8 @@ type Source interface {
 type Sender struct {
 	Environment
 	Source Source
-	// MaxPieceBytes is the size of one message on a fast link.
-	MaxPieceBytes  int
+	// MaxChunkBytes is the size of one message on a fast link.
+	MaxChunkBytes  int
 	BytesPerSecond int64
 
 	links []*link
@@ -136,7 +136,7 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 			return s.nextChunkAt
 		}
 		t := s.active[index]
-		if chunkBytes := min(s.MaxPieceBytes, int(t.link.limitBytes/maxInflightChunks)); len(t.unsent) < chunkBytes && !t.isExported {
+		if chunkBytes := min(s.MaxChunkBytes, int(t.link.limitBytes/maxInflightChunks)); len(t.unsent) < chunkBytes && !t.isExported {
 			s.readChunk(t, chunkBytes)
 		} else {
 			s.sendChunk(t, min(len(t.unsent), chunkBytes))

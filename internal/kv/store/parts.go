@@ -223,7 +223,7 @@ func (s *Store) initializeTransfers() {
 	}
 	s.outgoing = snapshot.Sender{
 		Environment: environment, Source: &s.sources,
-		MaxPieceBytes: s.config.SnapshotChunkBytes, BytesPerSecond: s.config.SnapshotBytesPerSecond,
+		MaxChunkBytes: s.config.SnapshotChunkBytes, BytesPerSecond: s.config.SnapshotBytesPerSecond,
 	}
 	s.incoming = snapshot.Receiver{
 		Environment: environment, Destination: &s.destination,

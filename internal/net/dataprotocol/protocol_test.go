@@ -137,8 +137,8 @@ func reencodeFrame(frame Frame) (encoded []byte) {
 		err = write.Decode(frame.Body)
 		encoded = write.AppendTo(nil, frame.CallID)
 	case KindError:
-		refusal, decodeErr := DecodeError(frame.Body)
-		encoded, err = AppendError(nil, frame.CallID, refusal), decodeErr
+		requestErr, decodeErr := DecodeError(frame.Body)
+		encoded, err = AppendError(nil, frame.CallID, requestErr), decodeErr
 	case KindRows:
 		var reply RowsReply
 		encoded = BeginRows(nil, frame.CallID)

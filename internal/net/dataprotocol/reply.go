@@ -54,23 +54,23 @@ func DecodeReplySize(body []byte) (byteCount int, err error) {
 }
 
 // AppendError appends a KindError frame.
-func AppendError(buffer []byte, callID CallID, refusal *meta.Error) []byte {
+func AppendError(buffer []byte, callID CallID, requestErr *meta.Error) []byte {
 	start := len(buffer)
-	buffer = wire.AppendBytes(beginFrame(buffer, KindError, callID), refusal.Code)
-	buffer = appendTimestamp(wire.AppendBytes(buffer, refusal.Message), refusal.Timestamp)
-	return endFrame(appendRanges(buffer, refusal.Ranges), start)
+	buffer = wire.AppendBytes(beginFrame(buffer, KindError, callID), requestErr.Code)
+	buffer = appendTimestamp(wire.AppendBytes(buffer, requestErr.Message), requestErr.Timestamp)
+	return endFrame(appendRanges(buffer, requestErr.Ranges), start)
 }
 
 // DecodeError decodes the body of a KindError frame. The result does not alias body.
 func DecodeError(body []byte) (*meta.Error, error) {
 	decoder := wire.NewDecoder(body)
-	refusal := &meta.Error{
+	requestErr := &meta.Error{
 		Code:      meta.Code(decoder.ReadString()),
 		Message:   decoder.ReadString(),
 		Timestamp: readTimestamp(decoder),
 		Ranges:    readRanges(decoder),
 	}
-	return refusal, decoder.Finish()
+	return requestErr, decoder.Finish()
 }
 
 // rowsLengthBytes is the size of the length that precedes the rows of a KindRows frame.

@@ -117,7 +117,7 @@ func (s *testServer) Pipeline(stream v1.KV_PipelineServer) error {
 	_ = stream.Send(&v1.PipelineResponse{})
 	select {
 	case <-admission.GetRefusedSignal():
-		return apiconvert.ToStatus(admission.GetRefusal())
+		return apiconvert.ToStatus(admission.GetRequestError())
 	case <-stream.Context().Done():
 		return stream.Context().Err()
 	}

@@ -228,7 +228,7 @@ func TestBothSendersShareTheConnectionWindow(t *testing.T) {
 	c.expectResponse(streamID, small)
 }
 
-func TestRefusalAfterAResponseHasValidTrailers(t *testing.T) {
+func TestErrorAfterAResponseHasValidTrailers(t *testing.T) {
 	for method, expected := range map[string]string{
 		v1.KV_Pipeline_FullMethodName:                                     strconv.Itoa(int(codes.InvalidArgument)),
 		reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName: http2.ErrCodeEnhanceYourCalm.String(),

@@ -35,11 +35,11 @@ func (s *Stream) GetShare() *budget.Share { return s.call.table.share }
 // GetClient returns the stream's connection.
 func (s *Stream) GetClient() *admission.Conn { return s.call.table.client }
 
-// GetRefusedSignal returns a channel that is closed when a message is refused. The handler must then end with GetRefusal.
+// GetRefusedSignal returns a channel that is closed when a message is refused. The handler must then end with GetRequestError.
 func (s *Stream) GetRefusedSignal() <-chan struct{} { return s.refused }
 
-// GetRefusal may be called once the channel of GetRefusedSignal is closed.
-func (s *Stream) GetRefusal() *meta.Error { return s.requestErr }
+// GetRequestError may be called once the channel of GetRefusedSignal is closed.
+func (s *Stream) GetRequestError() *meta.Error { return s.requestErr }
 
 // admitData returns false from the first refused message on.
 func (s *Stream) admitData(data []byte, check CheckFunc) bool {

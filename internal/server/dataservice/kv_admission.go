@@ -40,10 +40,10 @@ func newBatchHandler(handle grpc.MethodHandler, elementBytes int) grpc.MethodHan
 	return func(server any, ctx context.Context, receive func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
 		return handle(server, ctx, func(request any) error {
 			// grpc-go would report an error of the codec itself as Internal.
-			var refusal *meta.Error
-			err := receive(apiconvert.DecodeFunc(func(encoded []byte) { refusal = decodeBatch(ctx, encoded, request.(batchRequest), elementBytes) }))
-			if err == nil && refusal != nil {
-				return apiconvert.ToStatus(refusal)
+			var requestErr *meta.Error
+			err := receive(apiconvert.DecodeFunc(func(encoded []byte) { requestErr = decodeBatch(ctx, encoded, request.(batchRequest), elementBytes) }))
+			if err == nil && requestErr != nil {
+				return apiconvert.ToStatus(requestErr)
 			}
 			return err
 		}, intercept)
@@ -85,22 +85,22 @@ func visitFields(encoded []byte, visit func(number protowire.Number, value []byt
 	return nil
 }
 
-func countElements(encoded []byte) (elementCount int, refusal *meta.Error) {
-	refusal = visitFields(encoded, func(number protowire.Number, _ []byte) {
+func countElements(encoded []byte) (elementCount int, requestErr *meta.Error) {
+	requestErr = visitFields(encoded, func(number protowire.Number, _ []byte) {
 		if number == batchField {
 			elementCount++
 		}
 	})
-	return elementCount, refusal
+	return elementCount, requestErr
 }
 
 func decodeBatch(ctx context.Context, encoded []byte, request batchRequest, elementBytes int) *meta.Error {
-	elementCount, refusal := countElements(encoded)
-	if refusal != nil {
-		return refusal
+	elementCount, requestErr := countElements(encoded)
+	if requestErr != nil {
+		return requestErr
 	}
-	if refusal := meta.ValidateRequestSize(elementCount, 0); refusal != nil {
-		return refusal
+	if requestErr := meta.ValidateRequestSize(elementCount, 0); requestErr != nil {
+		return requestErr
 	}
 	if memory := budget.GetReservation(ctx); memory != nil && !memory.Reserve(elementCount*elementBytes) {
 		return budget.ErrExhausted

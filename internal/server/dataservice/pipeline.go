@@ -21,7 +21,7 @@ import (
 // It covers the calls that the client sent before it saw the announcement.
 const drainNoticePeriod = time.Second
 
-// ErrWriteCanceled is the refusal of a write whose caller has gone.
+// ErrWriteCanceled is the error of a write whose caller has gone.
 var ErrWriteCanceled = meta.NewError(meta.CodeUnavailable, "the call was canceled before the write began")
 
 var errPipelineDrained = meta.NewError(meta.CodeUnavailable, "the node is shutting down")
@@ -94,35 +94,35 @@ func (s *PipelineServer) ServeStream(stream grpc.ServerStream) error {
 
 // receiveCalls returns nil when the client has closed its side, and otherwise the stream's status.
 func (p *pipeline) receiveCalls(ctx context.Context) error {
-	var refusal *meta.Error
-	start := apiconvert.DecodeFunc(func(encoded []byte) { refusal = p.startCalls(ctx, encoded) })
-	for refusal == nil {
+	var requestErr *meta.Error
+	start := apiconvert.DecodeFunc(func(encoded []byte) { requestErr = p.startCalls(ctx, encoded) })
+	for requestErr == nil {
 		if err := p.stream.RecvMsg(start); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
-	return apiconvert.ToStatus(refusal)
+	return apiconvert.ToStatus(requestErr)
 }
 
 // startCalls decodes one call of a PipelineRequest at a time, because a few bytes of encoding can stand for hundreds in memory.
 func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
-	remainingCount, refusal := countElements(encoded)
-	if remainingCount == 0 || refusal != nil {
+	remainingCount, requestErr := countElements(encoded)
+	if remainingCount == 0 || requestErr != nil {
 		p.admission.ReleaseMessage()
-		return refusal
+		return requestErr
 	}
 	_ = visitFields(encoded, func(number protowire.Number, encodedCall []byte) { // countElements has validated it.
-		if number != batchField || refusal != nil {
+		if number != batchField || requestErr != nil {
 			return
 		}
 		call := &pipelineCall{pipeline: p}
-		if refusal = call.decodeHeader(encodedCall); refusal != nil {
+		if requestErr = call.decodeHeader(encodedCall); requestErr != nil {
 			return
 		}
 		if !p.replies.waitForCapacity() || !p.replies.beginCall(&p.workers) {
-			refusal = errPipelineDrained
+			requestErr = errPipelineDrained
 			return
 		}
 		defer p.workers.Done()
@@ -132,7 +132,7 @@ func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
 		}
 		call.startCall(ctx)
 	})
-	return refusal
+	return requestErr
 }
 
 // sendReplies returns the stream's status once the client has been sent every reply, or has gone.
@@ -149,7 +149,7 @@ func (p *pipeline) sendReplies(ctx context.Context) error {
 			p.replies.closeInput(apiconvert.ToStatus(errPipelineDrained))
 		case <-refused:
 			refused = nil
-			p.replies.closeInput(apiconvert.ToStatus(p.admission.GetRefusal()))
+			p.replies.closeInput(apiconvert.ToStatus(p.admission.GetRequestError()))
 		case <-p.replies.changed:
 		case <-p.replies.flushTimer.C:
 		}

@@ -90,8 +90,8 @@ func (c *pipelineCall) admitCall(ctx context.Context) (context.Context, error) {
 	if c.requestField == 0 {
 		return nil, meta.NewError(meta.CodeInvalidArgument, "call %d has no request that this node knows", c.id)
 	}
-	if refusal := c.authorize(ctx, unaryMethods[c.requestField]); refusal != nil {
-		return nil, refusal
+	if requestErr := c.authorize(ctx, unaryMethods[c.requestField]); requestErr != nil {
+		return nil, requestErr
 	}
 	if c.isWrite() && !c.memory.MarkWaiting() || !c.memory.Reserve(len(c.encodedRequest)) {
 		return nil, budget.ErrExhausted
@@ -133,8 +133,8 @@ func startUnary[Request any, Pointer interface {
 	batchRequest
 }, Response encodable](ctx context.Context, c *pipelineCall, handle func(context.Context, Pointer) (Response, error), elementBytes int) error {
 	request := Pointer(new(Request))
-	if refusal := decodeBatch(ctx, c.encodedRequest, request, elementBytes); refusal != nil {
-		return refusal
+	if requestErr := decodeBatch(ctx, c.encodedRequest, request, elementBytes); requestErr != nil {
+		return requestErr
 	}
 	if !c.memory.Reserve(goroutineBytes) {
 		return budget.ErrExhausted
@@ -161,8 +161,8 @@ func startUnary[Request any, Pointer interface {
 func (c *pipelineCall) startPointReads(ctx context.Context, keyCount int) error {
 	request := tidemarkv1.GetRequest{Keys: c.keyBuffer[:0]}
 	defer clear(c.keyBuffer[:min(keyCount, len(c.keyBuffer))])
-	if refusal := decodeBatch(ctx, c.encodedRequest, aliasingGet{&request}, pointReadBytes); refusal != nil {
-		return refusal
+	if requestErr := decodeBatch(ctx, c.encodedRequest, aliasingGet{&request}, pointReadBytes); requestErr != nil {
+		return requestErr
 	}
 	options, err := decodeReadOptions(request.GetOptions())
 	if err != nil {

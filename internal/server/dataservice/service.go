@@ -197,15 +197,15 @@ func (s *Service) FindRange(key []byte) (meta.RangeInfo, bool) { return s.config
 
 // addCurrentRange tells a client whose descriptor is outdated about the local range that does hold key.
 // After a split, that saves it a request to the directory. The store's error is not modified.
-func (s *Service) addCurrentRange(refusal *meta.Error, key []byte) *meta.Error {
-	if refusal.Code != meta.CodeRangeMismatch && refusal.Code != meta.CodeNoLocalReplica && len(refusal.Ranges) > 0 {
-		return refusal
+func (s *Service) addCurrentRange(requestErr *meta.Error, key []byte) *meta.Error {
+	if requestErr.Code != meta.CodeRangeMismatch && requestErr.Code != meta.CodeNoLocalReplica && len(requestErr.Ranges) > 0 {
+		return requestErr
 	}
 	info, isLocal := s.config.Store.FindRange(key)
 	if !isLocal {
-		return refusal
+		return requestErr
 	}
-	extended := *refusal
-	extended.Ranges = append([]meta.RangeInfo{info}, refusal.Ranges...)
+	extended := *requestErr
+	extended.Ranges = append([]meta.RangeInfo{info}, requestErr.Ranges...)
 	return &extended
 }

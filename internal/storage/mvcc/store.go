@@ -51,7 +51,7 @@ type CacheStats struct {
 	rowcache.Stats
 	// EngineReadCount is the number of key lookups and span reads that went to the engine.
 	EngineReadCount uint64
-	// HasColdSpans is true until the rows that snapshots have brought are loaded, as far as there is room.
+	// HasColdSpans is true until the rows that snapshots have brought are loaded, as far as there is capacity.
 	HasColdSpans bool
 }
 

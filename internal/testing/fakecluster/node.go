@@ -131,7 +131,7 @@ func (n *Node) LoseLiveness() { n.hasLostLiveness.Store(true) }
 // RevokeToken makes the node refuse every remote client, on open connections too.
 func (n *Node) RevokeToken() { n.isTokenRevoked.Store(true) }
 
-func (n *Node) authorizeClient(string) (canWrite bool, refusal *meta.Error) {
+func (n *Node) authorizeClient(string) (canWrite bool, requestErr *meta.Error) {
 	if n.isTokenRevoked.Load() {
 		return false, meta.NewError(meta.CodeUnauthenticated, "the token is revoked")
 	}

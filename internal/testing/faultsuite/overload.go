@@ -20,8 +20,8 @@ const (
 	overloadMemoryBytes = 1 << 30
 	overloadFactor      = 5
 	overloadDuration    = 10 * time.Second
-	// maxRefusalWait bounds the 99th percentile of the time until "overloaded".
-	maxRefusalWait = time.Second
+	// maxErrorBackoff bounds the 99th percentile of the time until "overloaded".
+	maxErrorBackoff = time.Second
 )
 
 // floodOperation starts the request with the given sequence number, and calls done once.
@@ -36,8 +36,8 @@ type flood struct {
 
 	resultMutex sync.Mutex
 	// counts has the successes under the empty code.
-	counts       map[meta.Code]int
-	refusalWaits []time.Duration
+	counts        map[meta.Code]int
+	errorBackoffs []time.Duration
 }
 
 func runOverload(s *session) {
@@ -94,11 +94,11 @@ func (s *session) verifyOverload(name string, concurrency int, operation floodOp
 		disturbance.Wait()
 		s.logger.Printf("%s per second: capacity %.0f, offered %.0f, served %.0f", name, capacity, offeredRate, float64(f.counts[""])/overloadDuration.Seconds())
 		delete(f.counts, "")
-		s.expectMeasurement(len(f.refusalWaits) > 0, "failures: %v", f.counts)
-		if len(f.refusalWaits) > 0 {
-			slices.Sort(f.refusalWaits)
-			median, tail := f.refusalWaits[len(f.refusalWaits)/2], f.refusalWaits[len(f.refusalWaits)*99/100]
-			s.expectMeasurement(tail <= maxRefusalWait, "time until overloaded: p50 %s, p99 %s", median.Round(time.Microsecond), tail.Round(time.Microsecond))
+		s.expectMeasurement(len(f.errorBackoffs) > 0, "failures: %v", f.counts)
+		if len(f.errorBackoffs) > 0 {
+			slices.Sort(f.errorBackoffs)
+			median, tail := f.errorBackoffs[len(f.errorBackoffs)/2], f.errorBackoffs[len(f.errorBackoffs)*99/100]
+			s.expectMeasurement(tail <= maxErrorBackoff, "time until overloaded: p50 %s, p99 %s", median.Round(time.Microsecond), tail.Round(time.Microsecond))
 		}
 	})
 }
@@ -132,7 +132,7 @@ func (f *flood) sendRequest(sequence int, done func()) {
 		f.resultMutex.Lock()
 		defer f.resultMutex.Unlock()
 		if f.counts[code]++; code == meta.CodeOverloaded {
-			f.refusalWaits = append(f.refusalWaits, time.Since(start))
+			f.errorBackoffs = append(f.errorBackoffs, time.Since(start))
 		}
 	})
 }
@@ -145,7 +145,7 @@ func (f *flood) measureCapacity(concurrency int) (requestsPerSecond float64) {
 	}
 	f.inFlight.Wait()
 	requestsPerSecond = float64(f.counts[""]) / time.Since(start).Seconds()
-	f.counts, f.refusalWaits = map[meta.Code]int{}, nil
+	f.counts, f.errorBackoffs = map[meta.Code]int{}, nil
 	return requestsPerSecond
 }
 

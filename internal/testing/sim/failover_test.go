@@ -87,7 +87,7 @@ func TestReplacedLeaseholderRefusesWithoutWaiting(t *testing.T) {
 		runScenario(t, newParameters(3), func(s *scenario) {
 			inject(s)
 			s.requireFailover()
-			s.requireImmediateRefusal(s.holder)
+			s.requireImmediateError(s.holder)
 		})
 	}
 }

@@ -57,25 +57,25 @@ func (p *process) startLeaseholderRead(read meta.Read, done func(*meta.Error)) {
 	s := p.machine.simulation
 	read.TrustsLease = read.TrustsLease && p.machine.mayTrustLease()
 	call := s.model.BeginRead(read)
-	p.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, refusal *meta.Error) {
-		if refusal != nil {
-			s.counts[getErrorCounter(refusal.Code)]++
-			done(refusal)
+	p.node.Store.CloseTimestamp(&read, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
+		if requestErr != nil {
+			s.counts[getErrorCounter(requestErr.Code)]++
+			done(requestErr)
 			return
 		}
 		p.scheduleTask(0, func() {
 			exact := read
 			exact.Mode, exact.Timestamp = meta.ReadExact, timestamp
-			refusal := p.serveRead(call, exact)
+			requestErr := p.serveRead(call, exact)
 			switch {
-			case refusal != nil:
-				oracle.Require(refusal.Code != meta.CodeNotClosed, "node %d has closed %d on demand, and refuses the read: %v", p.nodeID, timestamp, refusal)
+			case requestErr != nil:
+				oracle.Require(requestErr.Code != meta.CodeNotClosed, "node %d has closed %d on demand, and refuses the read: %v", p.nodeID, timestamp, requestErr)
 			case read.Mode == meta.ReadStrong:
 				s.counts[CounterStrongRead]++
 			default:
 				s.counts[CounterOnDemandRead]++
 			}
-			done(refusal)
+			done(requestErr)
 		})
 	})
 }
@@ -97,25 +97,25 @@ func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) *meta.Error {
 			}
 		}
 	}
-	result, refusal := p.readStore(&read, call)
+	result, requestErr := p.readStore(&read, call)
 	p.engine.onNextIterator = nil
 	if s.trace != nil {
-		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, refusal)
+		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, requestErr)
 	}
 	switch {
 	case p.machine.process != p:
 		return meta.NewError(meta.CodeUnavailable, "node %d crashed during the read", p.nodeID)
-	case refusal != nil && wasSuspended:
+	case requestErr != nil && wasSuspended:
 		s.counts[CounterReadInvalidated]++
-	case refusal != nil:
-		s.counts[getErrorCounter(refusal.Code)]++
+	case requestErr != nil:
+		s.counts[getErrorCounter(requestErr.Code)]++
 	default:
 		call.CheckResult(result)
 		if !result.IsLeaseholder {
 			s.counts[CounterFollowerRead]++
 		}
 	}
-	return refusal
+	return requestErr
 }
 
 func (p *process) suspendRead() {
@@ -139,7 +139,7 @@ func (p *process) readStore(read *meta.Read, rows meta.RowWriter) (meta.ReadResu
 	}
 	cacheOnly := *read
 	cacheOnly.IsCacheOnly = true
-	if result, refusal := p.node.Store.Read(&cacheOnly, &answer); refusal == nil {
+	if result, requestErr := p.node.Store.Read(&cacheOnly, &answer); requestErr == nil {
 		answer.writeRows(rows)
 		return result, nil
 	}

@@ -22,8 +22,8 @@ func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []ra
 			lastWrites[i] = max(lastWrites[i], s.model.GetVersionTimestamp(key))
 		}
 	}
-	p.node.Store.ResolveTimestamp(request, func(result meta.ResolveResult, refusal *meta.Error) {
-		if refusal != nil {
+	p.node.Store.ResolveTimestamp(request, func(result meta.ResolveResult, requestErr *meta.Error) {
+		if requestErr != nil {
 			result = meta.NewSkippedResult(len(ranges))
 		}
 		for i, named := range ranges {
@@ -33,8 +33,8 @@ func (p *process) startResolve(mode meta.ReadMode, trustsLease bool, ranges []ra
 				oracle.Require(result.Timestamp >= lastWrites[i], "range %d resolves to %d, below its write at %d", rangeID, result.Timestamp, lastWrites[i])
 			default:
 				read := meta.Read{RangeID: rangeID, Mode: meta.ReadExact, Timestamp: result.Timestamp, IsScan: true, Span: named.Descriptor.Span}
-				_, refusal := p.node.Store.Read(&read, nil)
-				oracle.Require(refusal == nil || refusal.Code == meta.CodeHistoryCollected, "range %d resolves to %d: %v", rangeID, result.Timestamp, refusal)
+				_, requestErr := p.node.Store.Read(&read, nil)
+				oracle.Require(requestErr == nil || requestErr.Code == meta.CodeHistoryCollected, "range %d resolves to %d: %v", rangeID, result.Timestamp, requestErr)
 			}
 		}
 		done(len(ranges) - len(result.SkippedIndexes))

@@ -95,13 +95,13 @@ func (s *scenario) requireRefusedStrongRead(m *machine) {
 	for _, trustsLease := range []bool{true, false} {
 		isRefused := false
 		read := meta.Read{Keys: [][]byte{oracle.KeyIndex(0).GetKey()}, TrustsLease: trustsLease}
-		m.process.startLeaseholderRead(read, func(refusal *meta.Error) { isRefused = refusal != nil })
+		m.process.startLeaseholderRead(read, func(requestErr *meta.Error) { isRefused = requestErr != nil })
 		oracle.Require(s.waitUntil(progressTimeout, func() bool { return isRefused }), "%v does not refuse a strong read", m)
 	}
 }
 
-// requireImmediateRefusal is requireRefusedStrongRead for a node that must not let the read wait.
-func (s *scenario) requireImmediateRefusal(m *machine) {
+// requireImmediateError is requireRefusedStrongRead for a node that must not let the read wait.
+func (s *scenario) requireImmediateError(m *machine) {
 	start := s.now
 	s.requireRefusedStrongRead(m)
 	oracle.Require(s.now-start < 100*time.Millisecond, "%v refuses a strong read only after %v", m, s.now-start)

@@ -34,7 +34,7 @@ func (t *thread) Dispatch(task func()) { t.Post(task) }
 // Expedite implements eventloop.Executor.
 func (t *thread) Expedite(task func()) { t.Post(task) }
 
-// Go implements eventloop.Executor. The task runs in one piece, possibly much later.
+// Go implements eventloop.Executor. The task runs atomically, possibly much later.
 func (t *thread) Go(task func()) {
 	s := t.owner.machine.simulation
 	delay := time.Millisecond

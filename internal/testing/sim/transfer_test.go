@@ -28,7 +28,7 @@ func TestTargetOfAReversedTransferRefusesWithoutWaiting(t *testing.T) {
 		s.requireEvent(time.Second, "the target's lease", func() bool { return s.follower.getReplicaStatus(0).Range.Leaseholder == s.follower.disk.nodeID })
 		s.cutOneWay(s.holder, s.follower, storeChannels, lastingFaultDuration)
 		s.runFor(700 * time.Millisecond)
-		s.requireImmediateRefusal(s.follower)
+		s.requireImmediateError(s.follower)
 	})
 }
 

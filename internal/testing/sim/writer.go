@@ -150,16 +150,16 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 			rangeID = info.Descriptor.RangeID
 		}
 		isAnswered, attempt := false, p.checker.BeginAttempt(w.call)
-		p.node.Store.Write(rangeID, &write, func(timestamp hlc.Timestamp, refusal *meta.Error) {
+		p.node.Store.Write(rangeID, &write, func(timestamp hlc.Timestamp, requestErr *meta.Error) {
 			oracle.Require(!isAnswered, "node %d answers a write twice", p.nodeID)
 			isAnswered = true
-			w.simulation.tracef("%v: write of %q to key %s: timestamp %d, error %v", m, write.Value, w.key, timestamp, refusal)
-			if refusal == nil {
+			w.simulation.tracef("%v: write of %q to key %s: timestamp %d, error %v", m, write.Value, w.key, timestamp, requestErr)
+			if requestErr == nil {
 				p.checkViews()
 				attempt.CheckAcknowledgement(timestamp)
 				w.handleAcknowledgement(timestamp)
 			} else {
-				w.handleRefusal(refusal)
+				w.handleRefusal(requestErr)
 			}
 			attempt.End()
 			onAnswer()
@@ -175,25 +175,25 @@ func (w *writer) handleAcknowledgement(timestamp hlc.Timestamp) {
 	}
 }
 
-func (w *writer) handleRefusal(refusal *meta.Error) {
-	w.simulation.counts[getErrorCounter(refusal.Code)]++
-	if s := w.simulation; refusal.Code == meta.CodeRequestIDExpired {
+func (w *writer) handleRefusal(requestErr *meta.Error) {
+	w.simulation.counts[getErrorCounter(requestErr.Code)]++
+	if s := w.simulation; requestErr.Code == meta.CodeRequestIDExpired {
 		issuedAt := w.write.RequestID.IssuedAt
 		oracle.Require(issuedAt != 0 && issuedAt <= s.getClockLimit().Add(-s.parameters.node.Store.RequestRetention),
 			"the request ID of %q, issued at %d, is rejected within the retention", w.write.Value, issuedAt)
 	}
-	if refusal.Code == meta.CodeOutcomeUnknown {
+	if requestErr.Code == meta.CodeOutcomeUnknown {
 		return
 	}
 	w.ambiguousCount--
 	isCertain := w.ambiguousCount == 0 && !w.isDecided
-	// A refusal that is recorded under the nonce or request ID is final even after an ambiguous attempt.
-	isRecorded := refusal.Code == meta.CodeConditionFailed || refusal.Code == meta.CodeTimestampRefused && refusal.Timestamp != 0
+	// An error that is recorded under the nonce or request ID is final even after an ambiguous attempt.
+	isRecorded := requestErr.Code == meta.CodeConditionFailed || requestErr.Code == meta.CodeTimestampRefused && requestErr.Timestamp != 0
 	switch {
-	case isRecorded, isCertain && (refusal.Code == meta.CodeTimestampRefused || w.attemptCount == maxWriteAttempts):
-		w.call.CheckRefusal(refusal)
+	case isRecorded, isCertain && (requestErr.Code == meta.CodeTimestampRefused || w.attemptCount == maxWriteAttempts):
+		w.call.CheckFinalError(requestErr)
 		w.isDecided, w.isAbandoned = true, !isRecorded
-	case isCertain && refusal.Code == meta.CodeWriteExpired:
-		w.write.Expiration = refusal.Timestamp.Add(maxAttemptTimeout)
+	case isCertain && requestErr.Code == meta.CodeWriteExpired:
+		w.write.Expiration = requestErr.Timestamp.Add(maxAttemptTimeout)
 	}
 }

@@ -4,7 +4,7 @@ package mutation
 var gatewayMutations = []Mutation{
 	newMutation("A blocking call waits for the requests that its connection gathers", inPackage("kv/router", "TestBlockingCallEndsGathering"),
 		newEdit("kv/router/errors.go", "c.gatherer.flushRequests()", "")),
-	newMutation("The trailers of a refused gRPC message repeat :status", inPackage("net/inlinegrpc", "TestRefusalAfterAResponseHasValidTrailers"),
+	newMutation("The trailers of a refused gRPC message repeat :status", inPackage("net/inlinegrpc", "TestErrorAfterAResponseHasValidTrailers"),
 		newEdit("net/inlinegrpc/admission.go", "c.hasMessage = true", "")),
 	newMutation("A gateway takes a key that its replica has declined for absent", inPackage("kv/router", "TestGatewayCallsForTheKeysThatItsReplicasDecline"),
 		newEdit("kv/router/local_points.go", "!read.IsAnswered", "false")),

@@ -34,7 +34,7 @@ var readPathMutations = []Mutation{
 		newEdit("storage/rowcache/fill.go", " && rows.viewedAfter >= c.lastFence", "")),
 	newMutation("The cache evicts rows although it could compact", inPackage("storage/rowcache", "TestNearlyFullCacheKeepsItsRowsAndTheirRecentVersions"),
 		newEdit("storage/rowcache/cleaner.go", "deadBytes*compactionDivisor >= s.segmentBytes", "false")),
-	newMutation("A full bucket evicts a row although its neighbour has room", inPackage("storage/rowcache", "TestFullBucketsLoseNoRow"),
+	newMutation("A full bucket evicts a row although its neighbour has capacity", inPackage("storage/rowcache", "TestFullBucketsLoseNoRow"),
 		newEdit("storage/rowcache/table.go", "t.buckets[index^1]", "t.buckets[index]")),
 	newMutation("The cache keeps memory that the heap needs", inPackage("server", "TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed"),
 		newEdit("server/cache_loan.go", "min(spareBytes, usefulBytes,", "min(max(spareBytes, usefulBytes),")),

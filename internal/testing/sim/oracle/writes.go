@@ -92,15 +92,15 @@ func (c *WriteCall) isAppliedOnMajority(descriptor *meta.Descriptor) bool {
 	return c.committedAt != 0
 }
 
-// CheckRefusal checks the final refusal of a call, after which the write must never commit.
-func (c *WriteCall) CheckRefusal(refusal *meta.Error) {
-	Require(c.committedAt == 0, "the write of %q to key %s committed at %d, and is refused with %v", c.write.Value, c.key, c.committedAt, refusal)
+// CheckFinalError checks the final error of a call, after which the write must never commit.
+func (c *WriteCall) CheckFinalError(requestErr *meta.Error) {
+	Require(c.committedAt == 0, "the write of %q to key %s committed at %d, and is refused with %v", c.write.Value, c.key, c.committedAt, requestErr)
 	c.isRefused = true
-	if refusal.Code == meta.CodeConditionFailed {
+	if requestErr.Code == meta.CodeConditionFailed {
 		wasCurrent := slices.ContainsFunc(c.model.keys[c.key].versions[c.startIndex:], func(v version) bool {
-			return v.getVisibleTimestamp() == refusal.Timestamp
+			return v.getVisibleTimestamp() == requestErr.Timestamp
 		})
-		Require(wasCurrent && refusal.Timestamp != c.write.IfTimestamp,
-			"if_timestamp %d of key %s fails on version %d, which never contradicted it during the call", c.write.IfTimestamp, c.key, refusal.Timestamp)
+		Require(wasCurrent && requestErr.Timestamp != c.write.IfTimestamp,
+			"if_timestamp %d of key %s fails on version %d, which never contradicted it during the call", c.write.IfTimestamp, c.key, requestErr.Timestamp)
 	}
 }
