@@ -187,13 +187,15 @@ func (c *ClockChecker) ObserveStep(before, after hlc.Reading, now hlc.Instant, w
 	if after.Era == 0 || before.Era != 0 && after.Notice == before.Notice {
 		return
 	}
-	isConfirming := func(sample sentSample) bool { return sample.SentAt.Add(sample.Notice) == now.Add(after.Notice) }
-	if index := slices.IndexFunc(c.pending, isConfirming); index >= 0 {
+	noticeEnd := now.Add(after.Notice)
+	if index := slices.IndexFunc(c.pending, func(sample sentSample) bool { return sample.getNoticeEnd() == noticeEnd }); index >= 0 {
 		c.checkLead(before.Time, after.Time, now)
 		c.recordConfirmation(c.pending[index], now)
-		c.pending = slices.DeleteFunc(c.pending, func(sample sentSample) bool { return sample.SentAt <= c.confirmed.SentAt })
+		c.pending = slices.DeleteFunc(c.pending, func(sample sentSample) bool { return sample.getNoticeEnd() <= noticeEnd })
 	}
 }
+
+func (s sentSample) getNoticeEnd() hlc.Instant { return s.SentAt.Add(s.Notice) }
 
 func (s sentSample) getRoundTrip(now hlc.Instant) time.Duration {
 	return max(now.Sub(s.SentAt)-s.Held, 0)
