@@ -25,9 +25,9 @@ const (
 // The zero value is full. It is safe for concurrent use.
 type Budget struct {
 	mutex sync.Mutex
-	// recentTokens is what answers have earned, decayed over savingTime. spentTokens is missing from a full budget.
-	recentTokens, spentTokens float64
-	updatedAt                 hlc.Instant
+	// tokens is at most the capacity, which follows recentTokens: what answers have earned, decayed over savingTime.
+	tokens, recentTokens float64
+	updatedAt            hlc.Instant
 }
 
 // RecordAnswers counts requests that have succeeded.
@@ -35,31 +35,31 @@ func (b *Budget) RecordAnswers(answerCount int, now hlc.Instant) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.advanceLocked(now)
-	tokens := tokensPerAnswer * float64(answerCount)
-	b.recentTokens, b.spentTokens = b.recentTokens+tokens, max(b.spentTokens-tokens, 0)
+	b.recentTokens += tokensPerAnswer * float64(answerCount)
+	b.addTokensLocked(tokensPerAnswer * float64(answerCount))
 }
 
 // RecordRecovery counts a call that has succeeded after TryRetry.
 func (b *Budget) RecordRecovery() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.spentTokens = max(b.spentTokens-tokensPerRecovery, 0)
+	b.addTokensLocked(tokensPerRecovery)
 }
 
 // TryHedge reports whether a read that is late, or was refused as overloaded, may be sent to a further replica.
-func (b *Budget) TryHedge(now hlc.Instant) bool { return b.trySpend(1, now) }
+func (b *Budget) TryHedge(now hlc.Instant) bool { return b.trySpend(0, now) }
 
 // TryRetry reports whether a call that no replica has served may ask them again.
 func (b *Budget) TryRetry(now hlc.Instant) bool { return b.trySpend(0.5, now) }
 
-func (b *Budget) trySpend(maxSpentFraction float64, now hlc.Instant) bool {
+func (b *Budget) trySpend(reservedFraction float64, now hlc.Instant) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.advanceLocked(now)
-	if b.spentTokens+1 > maxSpentFraction*b.getCapacityLocked() {
+	if b.tokens-1 < reservedFraction*b.getCapacityLocked() {
 		return false
 	}
-	b.spentTokens++
+	b.tokens--
 	return true
 }
 
@@ -67,13 +67,18 @@ func (b *Budget) getCapacityLocked() float64 {
 	return b.recentTokens + minTokensPerSecond*savingTime.Seconds()
 }
 
-// advanceLocked also forgives what exceeds the capacity, so that falling traffic leaves no debt.
+func (b *Budget) addTokensLocked(count float64) {
+	b.tokens = min(b.tokens+count, b.getCapacityLocked())
+}
+
 func (b *Budget) advanceLocked(now hlc.Instant) {
-	if now <= b.updatedAt {
-		return
-	}
 	elapsed := now.Sub(b.updatedAt)
-	b.updatedAt = now
-	b.recentTokens *= getDecay(elapsed, savingTime)
-	b.spentTokens = max(min(b.spentTokens, b.getCapacityLocked())-minTokensPerSecond*elapsed.Seconds(), 0)
+	if b.updatedAt == 0 {
+		elapsed = savingTime
+	}
+	if elapsed > 0 {
+		b.updatedAt = now
+		b.recentTokens *= getDecay(elapsed, savingTime)
+		b.addTokensLocked(minTokensPerSecond * elapsed.Seconds())
+	}
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
+// maxDeferralCount defers a hedge for longer than any read waits.
+const maxDeferralCount = 16
+
 // Attempt is the timing of one request that a healthy node answers at once.
 type Attempt struct {
 	SentAt hlc.Instant
@@ -15,17 +18,37 @@ type Attempt struct {
 	deferralCount uint8
 }
 
+// NewAttempt returns an attempt on a node of the given cost. A node without capacity is asked only if no
+// replica has any. The hedge of such an attempt would displace other reads, so there is none.
+func NewAttempt(cost time.Duration, now hlc.Instant) Attempt {
+	if HasCapacity(cost) {
+		return Attempt{SentAt: now}
+	}
+	return Attempt{SentAt: now, deferralCount: maxDeferralCount}
+}
+
 // DeferHedge doubles the age at which the attempt is due for a hedge.
 func (a *Attempt) DeferHedge() {
-	const maxDeferralCount = 16
 	a.deferralCount = min(a.deferralCount+1, maxDeferralCount)
 }
 
 // observation summarizes attempts. Each is counted once: when it becomes late, or else when it is answered.
 type observation struct {
 	onTimeCount, lateCount int
-	// worstLatency covers the answered attempts, and oldestAge the others.
-	worstLatency, oldestAge time.Duration
+	// The latencies cover the answered attempts, and are zero if there is none.
+	bestLatency, worstLatency time.Duration
+}
+
+func (o *observation) addLatencies(best, worst time.Duration) {
+	if o.bestLatency == 0 || best != 0 && best < o.bestLatency {
+		o.bestLatency = best
+	}
+	o.worstLatency = max(o.worstLatency, worst)
+}
+
+func (o *observation) addObservation(other observation) {
+	o.onTimeCount, o.lateCount = o.onTimeCount+other.onTimeCount, o.lateCount+other.lateCount
+	o.addLatencies(other.bestLatency, other.worstLatency)
 }
 
 // Meter times the attempts on one connection. Its owner serializes the calls, and calls Report first.
@@ -49,8 +72,8 @@ func (m *Meter) GetAge(attempt Attempt, now hlc.Instant) time.Duration {
 
 // RecordReply counts an answered attempt.
 func (m *Meter) RecordReply(attempt Attempt, now hlc.Instant) {
-	latency := m.GetAge(attempt, now)
-	m.observed.worstLatency = max(m.observed.worstLatency, latency)
+	latency := max(m.GetAge(attempt, now), 1)
+	m.observed.addLatencies(latency, latency)
 	if latency <= m.lateAge && !attempt.isLate {
 		m.observed.onTimeCount++
 	} else if !attempt.isLate {
@@ -60,9 +83,7 @@ func (m *Meter) RecordReply(attempt Attempt, now hlc.Instant) {
 
 // RecordPending counts an attempt that has no answer yet.
 func (m *Meter) RecordPending(attempt *Attempt, now hlc.Instant) {
-	age := m.GetAge(*attempt, now)
-	m.observed.oldestAge = max(m.observed.oldestAge, age)
-	if age > m.lateAge && !attempt.isLate {
+	if !attempt.isLate && m.GetAge(*attempt, now) > m.lateAge {
 		attempt.isLate = true
 		m.observed.lateCount++
 	}
@@ -75,7 +96,6 @@ func (m *Meter) GetTimeToHedge(attempt Attempt, now hlc.Instant) time.Duration {
 
 // Report passes the observations to the node for its next Update, and takes over its present thresholds.
 func (m *Meter) Report(node *Node, roundTrip time.Duration, shared *Congestion) {
-	node.addObservation(m.observed)
+	m.hedgeAge, m.lateAge = node.exchangeReport(m.observed, roundTrip, shared)
 	m.observed = observation{}
-	m.hedgeAge, m.lateAge = node.getThresholds(roundTrip, shared)
 }

@@ -6,6 +6,7 @@
 package routepolicy
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -33,8 +34,8 @@ const (
 // Node is a client's estimate of one node. The zero value is a healthy node. It is safe for concurrent use.
 //
 // A node that is slower than the detour to another region, or that was down, gets a window: it is the first choice only
-// while it has fewer reads in flight. The window halves while the node is slow, and doubles while it is not. It is at
-// least one, so real reads keep probing the node, and their hedges hide the cost of that from their callers.
+// while it has fewer reads in flight. The window halves while reads need their hedges, and doubles while they find no queue.
+// It is at least one, so real reads keep probing the node, and their hedges hide the cost of that from their callers.
 type Node struct {
 	// window is zero while there is no limit.
 	window    atomic.Int32
@@ -45,11 +46,12 @@ type Node struct {
 	mutex sync.Mutex
 	// mean and deviation follow the worst latency of each Update, as in RFC 6298.
 	mean, deviation time.Duration
-	// observed covers the time since the last Update, and the counts the time since adjustedAt.
-	observed               observation
-	onTimeCount, lateCount int
-	adjustedAt             hlc.Instant
-	pings                  pingHistory
+	// unloadedLatency is the best latency while the window was last one. pathLatency is the round trip with the client's own delay.
+	unloadedLatency, pathLatency time.Duration
+	// sinceUpdate and sinceAdjustment cover the attempts since the last Update, and since adjustedAt.
+	sinceUpdate, sinceAdjustment observation
+	adjustedAt                   hlc.Instant
+	pings                        pingHistory
 }
 
 // Distance is what a node's position says about its latency.
@@ -62,35 +64,38 @@ type Distance struct {
 
 // GetCost ranks the node for a read; the lowest is best. It calls countReads only if the node has a window.
 // Within its window, a node of the client's region precedes all others, so that noise moves no read out of the region.
+// Among full nodes the nearest wins: their latencies describe queues of the past, and would send all reads to and fro.
 func (n *Node) GetCost(distance Distance, countReads func() int, now hlc.Instant) time.Duration {
-	window := int(n.window.Load())
-	isFull := window != 0 && countReads() >= window || n.IsCold(now)
-	if !isFull && distance.Bias != 0 {
+	switch window := int(n.window.Load()); {
+	case window != 0 && countReads() >= window || n.IsCold(now):
+		return fullCost + cmp.Or(distance.Bias, distance.RoundTrip)
+	case distance.Bias != 0:
 		return distance.Bias
+	case now.Sub(hlc.Instant(n.updatedAt.Load())) < sampleLifetime:
+		return max(distance.RoundTrip, time.Duration(n.latency.Load()))
 	}
-	cost := distance.RoundTrip
-	if now.Sub(hlc.Instant(n.updatedAt.Load())) < sampleLifetime {
-		cost = max(cost, time.Duration(n.latency.Load()))
-	}
-	if isFull {
-		cost += fullCost
-	}
-	return cost
+	return distance.RoundTrip
 }
 
 // HasCapacity reports whether a node of the given cost may receive a hedge.
 func HasCapacity(cost time.Duration) bool { return cost < fullCost }
 
-// getThresholds returns the ages at which the node's attempts are hedged, and count as late.
-func (n *Node) getThresholds(roundTrip time.Duration, shared *Congestion) (hedge, late time.Duration) {
-	hedge = roundTrip + max(shared.getMinHedgeDelay(), shared.GetOwnDelay())
-	// A node with a window has not proved itself, so its own slowness must not postpone its hedges.
+// exchangeReport takes a meter's observation, and returns the ages at which its attempts are hedged, and count as late.
+func (n *Node) exchangeReport(observed observation, roundTrip time.Duration, shared *Congestion) (hedgeAge, lateAge time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sinceUpdate.addObservation(observed)
+	n.pathLatency = roundTrip + shared.GetOwnDelay()
+	margin := max(shared.getMinHedgeDelay(), 3*shared.GetOwnDelay()/2)
+	lateAge = roundTrip + max(shared.getMinHedgeDelay(), shared.getDetour()) + shared.GetTimeoutExtension()
 	if n.window.Load() == 0 {
-		n.mutex.Lock()
-		hedge = max(hedge, n.mean+4*n.deviation)
-		n.mutex.Unlock()
+		return max(roundTrip+margin, n.mean+4*n.deviation), lateAge
 	}
-	return hedge, roundTrip + max(shared.getMinHedgeDelay(), shared.getDetour()) + shared.GetTimeoutExtension()
+	// The node has not proved itself, so only the latency that it has without load postpones a hedge, and only if that beats the detour.
+	if hedgeAge = roundTrip + margin; n.unloadedLatency < lateAge {
+		hedgeAge = max(hedgeAge, n.unloadedLatency+margin)
+	}
+	return hedgeAge, min(hedgeAge, lateAge)
 }
 
 // RecordReturn follows an outage, after which the node's caches may be cold.
@@ -111,38 +116,31 @@ func (n *Node) RecordCold(now hlc.Instant) {
 func (n *Node) IsCold(now hlc.Instant) bool { return now < hlc.Instant(n.coldUntil.Load()) }
 
 // RecordOverload counts a read that the node has refused for lack of capacity.
-func (n *Node) RecordOverload() { n.addObservation(observation{lateCount: 1}) }
-
-func (n *Node) addObservation(other observation) {
+func (n *Node) RecordOverload() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.observed = observation{
-		onTimeCount: n.observed.onTimeCount + other.onTimeCount, lateCount: n.observed.lateCount + other.lateCount,
-		worstLatency: max(n.observed.worstLatency, other.worstLatency), oldestAge: max(n.observed.oldestAge, other.oldestAge),
-	}
+	n.sinceUpdate.lateCount++
 }
 
 // Update applies what the node's meters have reported. readCount is the number of reads in flight.
 func (n *Node) Update(readCount int, now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	observed := n.observed
+	observed := n.sinceUpdate
 	if observed == (observation{}) {
 		return
 	}
-	n.observed = observation{}
-	n.onTimeCount, n.lateCount = n.onTimeCount+observed.onTimeCount, n.lateCount+observed.lateCount
+	n.sinceUpdate = observation{}
+	n.sinceAdjustment.addObservation(observed)
+	if n.window.Load() == 1 && observed.bestLatency != 0 {
+		n.unloadedLatency = observed.bestLatency
+	}
 	n.adjustWindowLocked(readCount, now)
 	if observed.worstLatency != 0 {
 		n.smoothLatencyLocked(observed.worstLatency, now)
+		n.latency.Store(int64(n.mean + n.deviation))
+		n.updatedAt.Store(int64(now))
 	}
-	latency := n.mean + n.deviation
-	if n.window.Load() != 0 {
-		// A silent node completes nothing that could raise its mean.
-		latency = max(latency, observed.oldestAge)
-	}
-	n.latency.Store(int64(latency))
-	n.updatedAt.Store(int64(now))
 }
 
 func (n *Node) smoothLatencyLocked(sample time.Duration, now hlc.Instant) {
@@ -158,25 +156,29 @@ func (n *Node) smoothLatencyLocked(sample time.Duration, now hlc.Instant) {
 }
 
 func (n *Node) adjustWindowLocked(readCount int, now hlc.Instant) {
-	window, intervalCount := float64(n.window.Load()), float64(now.Sub(n.adjustedAt))/float64(controlInterval)
-	switch isSlow := n.lateCount*lateRatio > n.onTimeCount; {
+	window, observed, elapsed := float64(n.window.Load()), n.sinceAdjustment, now.Sub(n.adjustedAt)
+	isSlow := observed.lateCount*lateRatio > observed.onTimeCount
+	// Even the best read has waited, so twice as many would wait long enough for a hedge.
+	hasQueue := observed.bestLatency > max(n.unloadedLatency, n.pathLatency)+MinHedgeDelay/3
+	switch {
 	case isSlow && window == 0:
 		n.setWindowLocked(max(min(float64(readCount), maxWindow)/2, 1), now)
-	case intervalCount < 1:
+	case elapsed < controlInterval:
 	case isSlow:
 		n.setWindowLocked(max(min(float64(readCount), window)/2, 1), now)
-	case window == 0:
-		n.setWindowLocked(0, now)
-	case n.onTimeCount > 0:
-		// Growth follows the time, so that a client with few reads also trusts the node again.
-		n.setWindowLocked(window*math.Exp2(min(intervalCount, 64)), now)
+	case hasQueue || observed.onTimeCount == 0:
+		n.setWindowLocked(window, now)
+	default:
+		// Growth follows the time in which no read was waiting, so that a client with few reads also trusts the node again.
+		doublingCount := float64(elapsed-observed.worstLatency) / float64(controlInterval)
+		n.setWindowLocked(window*math.Exp2(min(max(doublingCount, 1), 32)), now)
 	}
 }
 
 func (n *Node) setWindowLocked(window float64, now hlc.Instant) {
 	if window >= maxWindow {
-		window = 0
+		window, n.unloadedLatency = 0, 0
 	}
 	n.window.Store(int32(window))
-	n.onTimeCount, n.lateCount, n.adjustedAt = 0, 0, now
+	n.sinceAdjustment, n.adjustedAt = observation{}, now
 }

@@ -64,8 +64,10 @@ type call struct {
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
-	entry        *rangecache.Entry
-	target       *node
+	entry  *rangecache.Entry
+	target *node
+	// targetCost is zero unless the target was chosen by its cost.
+	targetCost   time.Duration
 	attemptCount int
 	roundCount   int
 	round        round
@@ -137,7 +139,7 @@ func (c *call) newSlot(pending attempt, now hlc.Instant) slot {
 	case !c.isLikelyClosed || c.read.request.IsLarge():
 		kind = kindLongRead
 	}
-	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind}
+	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.NewAttempt(c.targetCost, now), kind: kind}
 }
 
 func (c *call) countAttempt() {
@@ -202,7 +204,7 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 		c.operation.failCall(requestErr)
 		return
 	} else if requestErr != nil && frame.Kind != dataprotocol.KindError {
-		c.handleRefusal(requestErr)
+		c.handleError(requestErr)
 		return
 	}
 	var err error
@@ -216,7 +218,7 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 	} else {
 		var requestErr *Error
 		if requestErr, err = dataprotocol.DecodeError(frame.Body); err == nil {
-			c.handleRefusal(requestErr)
+			c.handleError(requestErr)
 			return
 		}
 	}
@@ -225,10 +227,10 @@ func (c *call) handleReply(frame dataprotocol.Frame) {
 
 func (c *call) handleFailure(cause *Error, wasSent bool) {
 	c.isAmbiguous = c.isAmbiguous || c.isWrite && wasSent
-	c.handleRefusal(cause)
+	c.handleError(cause)
 }
 
-func (c *call) handleRefusal(requestErr *Error) {
+func (c *call) handleError(requestErr *Error) {
 	c.client.ranges.Update(requestErr.Ranges...)
 	switch requestErr.Code {
 	case meta.CodeOutcomeUnknown:
@@ -236,6 +238,9 @@ func (c *call) handleRefusal(requestErr *Error) {
 	case meta.CodeWriteExpired:
 		c.target.clock.Store(&clockSample{clock: requestErr.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
+		if c.isAwaitingFollower() && isRemote(c.target) {
+			break
+		}
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.
 		if c.round.isShedding = c.tryShed(requestErr); !c.round.isShedding && !c.isAmbiguous {
 			c.operation.failCall(requestErr)
@@ -260,6 +265,11 @@ func (c *call) handleRefusal(requestErr *Error) {
 	c.retryAttempt()
 }
 
+// isAwaitingFollower reports whether a replica has answered not_closed. It will serve the read, however busy the others are.
+func (c *call) isAwaitingFollower() bool {
+	return c.lastError != nil && c.lastError.Code == meta.CodeNotClosed
+}
+
 // tryShed reports whether a read that was refused as overloaded may ask a further replica.
 func (c *call) tryShed(requestErr *Error) bool {
 	// If the caller has no memory for the reply, no other replica would help.
@@ -270,16 +280,16 @@ func (c *call) tryShed(requestErr *Error) bool {
 	return requestErr == errQueueFull || c.client.budget.TryHedge(c.client.time.ReadMonotonic())
 }
 
-// recordError keeps not_closed, which tells the caller how far back to read, over failures to reach a node.
+// recordError keeps not_closed, which tells the caller how far back to read, over all but a later answer in the region.
 func (c *call) recordError(cause *Error) {
-	if c.lastError == nil || c.lastError.Code != meta.CodeNotClosed || cause.Code == meta.CodeNotClosed && !isRemote(c.target) {
+	if !c.isAwaitingFollower() || (cause.Code == meta.CodeNotClosed || cause.Code == meta.CodeOverloaded) && !isRemote(c.target) {
 		c.lastError = cause
 	}
 }
 
 // endRound ends the call if retries cannot succeed, and otherwise pauses.
 func (c *call) endRound(now hlc.Instant) {
-	if c.round.isShedding {
+	if c.round.isShedding && !c.isAwaitingFollower() {
 		c.operation.failCall(errReplicasOverloaded)
 		return
 	}

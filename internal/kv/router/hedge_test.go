@@ -142,6 +142,17 @@ func TestLaggingReplicaIsReplacedByTheNextNearest(t *testing.T) {
 	expectEqual(t, "node", getKey(t, dialNode(t, cluster, 3), "a", stale).ServedBy.NodeID, 1)
 }
 
+func TestReadWaitsForAFollowerWhileTheLeaseholderIsOverloaded(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetLag(stale.Staleness + slowReadDelay)
+	}
+	cluster.GetNode(1).SetLag(time.Hour)
+	cluster.GetNode(1).RefuseClosing()
+	getKey(t, dialNode(t, cluster, 3), "a", stale)
+	expectEqual(t, "the leaseholder has refused the read", cluster.GetNode(1).CountReads("overloaded") > 0, true)
+}
+
 // The test is not parallel, because it counts the process's goroutines.
 func TestOutageCostsBoundedRetriesAndNoGoroutines(t *testing.T) {
 	const callCount, outage = 10_000, time.Second

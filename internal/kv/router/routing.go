@@ -54,7 +54,7 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 			return nearest
 		}
 	}
-	if leaseholder != nil || c.round.hasAlternate {
+	if c.targetCost = 0; leaseholder != nil || c.round.hasAlternate {
 		return leaseholder
 	}
 	c.round.hasAlternate = true
@@ -91,6 +91,7 @@ func (c *call) findNearest(now hlc.Instant) *node {
 			index = 0
 		}
 	}
+	c.targetCost = lowestCost
 	return nearest
 }
 
@@ -146,7 +147,7 @@ func (c *call) mayBeCutOffFrom(target *node, isCutOff bool) bool {
 
 // hasFoundReplica reports whether a replica has refused the call as overloaded or not closed, which no other entry would change.
 func (c *call) hasFoundReplica() bool {
-	return c.round.isShedding || c.lastError != nil && c.lastError.Code == meta.CodeNotClosed
+	return c.round.isShedding || c.isAwaitingFollower()
 }
 
 func isRemote(n *node) bool { return n != nil && !n.location.Load().isInRegion }

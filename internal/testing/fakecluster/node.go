@@ -42,6 +42,7 @@ type Node struct {
 	hasLostLiveness atomic.Bool
 	isTokenRevoked  atomic.Bool
 	isUnlisted      atomic.Bool
+	refusesClosing  atomic.Bool
 	isCold          atomic.Bool
 	isRemoved       atomic.Bool
 	isSystemMember  atomic.Bool
@@ -111,6 +112,9 @@ func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
 
 // SetCold sets whether the node asks clients to prefer other replicas.
 func (n *Node) SetCold(isCold bool) { n.isCold.Store(isCold) }
+
+// RefuseClosing makes the node answer overloaded wherever it would have to close a timestamp on demand.
+func (n *Node) RefuseClosing() { n.refusesClosing.Store(true) }
 
 // SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
 func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }

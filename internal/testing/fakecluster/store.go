@@ -159,6 +159,8 @@ func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {
 	timestamp := read.Timestamp
 	switch clock := s.time.ReadWall(); {
 	case requestErr != nil:
+	case s.refusesClosing.Load():
+		requestErr = meta.NewError(meta.CodeOverloaded, "too many reads wait for their timestamp")
 	case read.Mode == meta.ReadStrong:
 		timestamp = max(clock, s.cluster.floors[read.RangeID])
 	case timestamp > max(clock.Add(maxClockOffset), s.cluster.floors[read.RangeID]):

@@ -57,6 +57,7 @@ func ListGroups() []Group {
 		{"Reads and the row cache", readPathMutations},
 		{"Limits on clients", clientMutations},
 		{"Pacing", pacingMutations},
+		{"Routing and hedging", routingMutations},
 		{"Structure of the store", structureMutations},
 		{"Gateways", gatewayMutations},
 	}
