@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -58,10 +59,17 @@ func (f *frontend) createHTTPServer(logger *slog.Logger) {
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("/v1/", f.serveAPI)
 	console.Register(mux)
+	// The API has a ServeMux of its own, and a second lookup would be a twentieth of the cost of a get.
+	route := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/v1/") {
+			f.serveAPI(writer, request)
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
+	})
 	f.httpServer = &http.Server{
-		Handler:           f.trackRequests(f.guard.WrapHandler(httpPolicy, mux)),
+		Handler:           f.trackRequests(f.guard.WrapHandler(httpPolicy, route)),
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		// A get names its keys in the URL.

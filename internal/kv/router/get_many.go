@@ -12,18 +12,7 @@ import (
 // GetMany implements client.Client.GetMany.
 func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions) (ReadResult, error) {
 	if len(keys) == 1 {
-		if err := c.admitSingleRead(ctx, &options); err != nil {
-			return ReadResult{}, exportError(err)
-		}
-		single, err := c.Get(ctx, keys[0], options)
-		if err != nil {
-			return ReadResult{}, err
-		}
-		result := ReadResult{ReadTimestamp: single.ReadTimestamp, ServedBy: []ServedBy{single.ServedBy}}
-		if single.IsFound {
-			result.Items = []Item{single.Item}
-		}
-		return result, nil
+		return c.readOneKey(ctx, keys[0], &options)
 	}
 	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) { return c.readKeys(ctx, keys, &options) })
 	if err != nil {
@@ -32,15 +21,44 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions
 	return result, nil
 }
 
-// admitSingleRead is for a gateway, which reads through GetMany. Get reports invalid options.
-func (c *Client) admitSingleRead(ctx context.Context, options *ReadOptions) *Error {
-	if c.gateway == nil {
-		return nil
+// readOneKey is GetMany for one key, which is how a gateway reads it. Get reports invalid options.
+func (c *Client) readOneKey(ctx context.Context, key []byte, options *ReadOptions) (ReadResult, error) {
+	answer := &singleResult{}
+	if c.gateway != nil {
+		plan, err := c.planRead(options, c.time.ReadMonotonic(), 0)
+		if err == nil && plan.needsLeaseholder() {
+			if err := c.admitWaitingCall(ctx); err != nil {
+				return ReadResult{}, exportError(err)
+			}
+		} else if err == nil && answer.readLocally(c, &plan, key) {
+			return answer.getResult(), nil
+		}
 	}
-	if plan, err := c.planRead(options, c.time.ReadMonotonic(), 0); err != nil || !plan.needsLeaseholder() {
-		return nil
+	single, err := c.Get(ctx, key, *options)
+	if err != nil {
+		return ReadResult{}, err
 	}
-	return c.admitWaitingCall(ctx)
+	answer.timestamp, answer.items[0], answer.servedBy[0] = single.ReadTimestamp, single.Item, single.ServedBy
+	return answer.getResult(), nil
+}
+
+// singleResult holds the parts of the ReadResult of one key in one allocation.
+type singleResult struct {
+	timestamp Timestamp
+	// items[0] is the zero value if the key is absent.
+	items    [1]Item
+	servedBy [1]ServedBy
+	// client and localReads belong to readLocally.
+	client     *Client
+	localReads [1]meta.PointRead
+}
+
+func (r *singleResult) getResult() ReadResult {
+	result := ReadResult{ReadTimestamp: r.timestamp, ServedBy: r.servedBy[:]}
+	if r.items[0].Key != nil {
+		result.Items = r.items[:]
+	}
+	return result
 }
 
 // keyRead is the state of one GetMany.

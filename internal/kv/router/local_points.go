@@ -66,6 +66,31 @@ func (b *getBatch) WritePoint(read *meta.PointRead, result meta.ReadResult, valu
 	return true
 }
 
+// readLocally reports whether the gateway's own replica has answered.
+func (r *singleResult) readLocally(client *Client, plan *readPlan, key []byte) bool {
+	if !client.canReadLocally(plan) || meta.ValidateKey(key) != nil {
+		return false
+	}
+	if entry := client.ranges.Find(key); client.hasOwnReplica(entry) {
+		r.client, r.localReads[0] = client, plan.newPointRead(entry.RangeID, key, 0)
+		client.gateway.Local.ReadPoints(r.localReads[:], r)
+	}
+	return r.localReads[0].IsAnswered
+}
+
+// WritePoint implements meta.PointWriter.
+func (r *singleResult) WritePoint(read *meta.PointRead, result meta.ReadResult, value []byte, timestamp hlc.Timestamp) bool {
+	if len(value) > maxLocalValueBytes {
+		return false
+	}
+	if timestamp != 0 {
+		row := slices.Concat(read.Key, value)
+		r.items[0] = Item{Key: row[:len(read.Key):len(read.Key)], Value: row[len(read.Key):], Timestamp: timestamp}
+	}
+	r.timestamp, r.servedBy[0] = result.Timestamp, r.client.NewLocalServedBy(read.RangeID, result)
+	return true
+}
+
 // localGroupRead is the meta.PointWriter of one readLocalGroups.
 type localGroupRead struct {
 	*keyRead

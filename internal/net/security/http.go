@@ -55,7 +55,7 @@ func (g *Guard) requireRole(required Role, next http.Handler) http.Handler {
 // checkOrigin refuses what a browser sends on behalf of another site. Unlike http.CrossOriginProtection,
 // it covers GET too, because reads have side effects (profiles, load) and observable timing.
 func (g *Guard) checkOrigin(request *http.Request) *meta.Error {
-	if g.credentials == nil && isLoopbackAddress(request.RemoteAddr) && !g.isOwnHost(stripPort(request.Host)) {
+	if g.credentials == nil && !g.isOwnHost(stripPort(request.Host)) && isLoopbackAddress(request.RemoteAddr) {
 		return meta.NewError(meta.CodePermissionDenied,
 			"the Host header %q does not name this node; use localhost, an IP address or the --advertise host", request.Host)
 	}

@@ -52,7 +52,9 @@ func EnableAdmission(server *http.Server) {
 			WriteError(w, budget.ErrExhausted)
 			return
 		}
-		next.ServeHTTP(&admittedWriter{ResponseWriter: w, conn: conn}, r)
+		conn.writer = admittedWriter{ResponseWriter: w, conn: conn}
+		next.ServeHTTP(&conn.writer, r)
+		conn.writer.ResponseWriter = nil
 	})
 }
 

@@ -28,8 +28,9 @@ const drainTimeout = time.Second
 type clientConn struct {
 	net.Conn
 	client *admission.Conn
-	// memory belongs to the current request.
+	// memory and writer belong to the current request.
 	memory budget.Reservation
+	writer admittedWriter
 
 	isPastHeader, isReceiving, needsDrain atomic.Bool
 	// isRefused ends the input, and hasSentError the output.

@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"encoding/binary"
+	"math/bits"
 	"strings"
 	"unicode/utf8"
 )
@@ -51,24 +53,33 @@ func (e Encoding) appendString(buffer, data []byte) ([]byte, bool) {
 		return append(base64.StdEncoding.AppendEncode(buffer, data), '"'), true
 	}
 	const hexDigits = "0123456789abcdef"
-	start := 0
-	for i, b := range data {
-		if !needsEscape[b] {
-			continue
-		}
-		buffer, start = append(buffer, data[start:i]...), i+1
+	rest := data
+	for index := findEscape(rest); index < len(rest); index = findEscape(rest) {
+		b := rest[index]
+		buffer, rest = append(buffer, rest[:index]...), rest[index+1:]
 		if b < ' ' {
 			buffer = append(buffer, '\\', 'u', '0', '0', hexDigits[b>>4], hexDigits[b&0xf])
 		} else {
 			buffer = append(buffer, '\\', b)
 		}
 	}
-	return append(append(buffer, data[start:]...), '"'), utf8.Valid(data)
+	return append(append(buffer, rest...), '"'), utf8.Valid(data)
 }
 
-var needsEscape = func() (table [256]bool) {
-	for b := range table {
-		table[b] = b < ' ' || b == '"' || b == '\\'
+// findEscape returns the index of the first byte that a JSON string must escape, or len(data). It tests eight bytes at a time.
+func findEscape(data []byte) int {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	index := 0
+	for ; index+8 <= len(data); index += 8 {
+		// A byte below 0x80 gets its high bit from a subtraction that borrows, and the lowest such byte is a true match.
+		word := binary.LittleEndian.Uint64(data[index:])
+		borrows := (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+		if matches := borrows &^ word & highBits; matches != 0 {
+			return index + bits.TrailingZeros64(matches)/8
+		}
 	}
-	return table
-}()
+	for index < len(data) && data[index] >= ' ' && data[index] != '"' && data[index] != '\\' {
+		index++
+	}
+	return index
+}

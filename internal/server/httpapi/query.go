@@ -37,6 +37,11 @@ type query struct {
 	encoding   Encoding
 	timeout    time.Duration
 	err        error
+
+	// These arrays hold the slices of a get of one key, which saves it three allocations.
+	firstParameters [4]parameter
+	firstKeyTexts   [1]string
+	firstKeys       [1][]byte
 }
 
 type parameter struct{ name, value string }
@@ -56,7 +61,8 @@ func (q *query) getText(name string) string {
 
 // parseQuery refuses parameters that are not known, and repeated ones other than "key".
 func parseQuery(r *http.Request, known []string) *query {
-	q := &query{parameters: make([]parameter, 0, 4)}
+	q := &query{}
+	q.parameters, q.keyTexts = q.firstParameters[:0], q.firstKeyTexts[:0]
 	// url.ParseQuery refuses more than 10,000 parameters, which the largest request has.
 	for pair := range strings.SplitSeq(r.URL.RawQuery, "&") {
 		escapedName, escapedValue, _ := strings.Cut(pair, "=")
@@ -174,9 +180,9 @@ func (q *query) getKeys() [][]byte {
 	if len(q.keyTexts) == 0 {
 		q.recordError(newArgumentError("parameter key is missing"))
 	}
-	keys := make([][]byte, len(q.keyTexts))
-	for i, text := range q.keyTexts {
-		keys[i] = q.decodeData("key", text)
+	keys := slices.Grow(q.firstKeys[:0], len(q.keyTexts))
+	for _, text := range q.keyTexts {
+		keys = append(keys, q.decodeData("key", text))
 	}
 	return keys
 }
