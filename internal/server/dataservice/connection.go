@@ -38,6 +38,7 @@ type connection struct {
 	request      dataprotocol.ReadRequest
 	points       pointBatch
 	newMisses    []*deferredRead
+	newClosings  []*deferredRead
 	authorize    AuthorizeFunc
 	token        string
 	canWrite     bool
@@ -121,7 +122,7 @@ func (c *connection) appendPong(buffer []byte) []byte {
 // serveRequests alternates between one read of the stream and one write, until either fails.
 func (c *connection) serveRequests() {
 	defer c.inline.resetBuffer()
-	defer c.flushMisses()
+	defer c.flushDeferred()
 	for {
 		bufferBytes := c.client.GetBufferBytes()
 		c.inline.freeBytes = bufferBytes
@@ -151,7 +152,7 @@ func (c *connection) serveFrames() bool {
 		}
 	}
 	isUsable := c.servePoints()
-	c.flushMisses()
+	c.flushDeferred()
 	return isUsable && c.flushReplies(&c.inline)
 }
 

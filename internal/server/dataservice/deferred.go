@@ -62,11 +62,29 @@ func (c *connection) deferRead(frame dataprotocol.Frame, outcome readOutcome) {
 		c.inline.appendError(frame.CallID, &c.request, budget.ErrExhausted)
 		return
 	}
-	if read.request = c.request.Clone(); outcome != outcomeNotCached || hasGoroutine {
+	switch read.request = c.request.Clone(); {
+	case outcome == outcomeNotClosed:
+		if c.newClosings = append(c.newClosings, read); len(c.newClosings) == flushRequestCount {
+			c.flushDeferred()
+		}
+	case outcome != outcomeNotCached || hasGoroutine:
 		read.continueRead(outcome)
-	} else if c.newMisses = append(c.newMisses, read); len(c.newMisses) == maxMissGroupLength {
-		c.flushMisses()
+	default:
+		if c.newMisses = append(c.newMisses, read); len(c.newMisses) == maxMissGroupLength {
+			c.flushMisses()
+		}
 	}
+}
+
+// flushDeferred passes on the reads that deferRead has collected. Those that reach the store together share its wake-up,
+// its round of confirmations and the write of their replies.
+func (c *connection) flushDeferred() {
+	for _, read := range c.newClosings {
+		read.continueRead(outcomeNotClosed)
+	}
+	clear(c.newClosings)
+	c.newClosings = c.newClosings[:0]
+	c.flushMisses()
 }
 
 // continueRead starts the next step, or follows the write of the reply.
