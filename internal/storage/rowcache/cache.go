@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -119,7 +120,7 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 		c.removeRunsLocked(span)
 	}
 	for group := range slices.Chunk(writes, prefetch.GroupSize) {
-		c.prefetchForWrites(group)
+		c.prefetchForWritesLocked(group)
 		for index := range group {
 			c.lastChanges[group[index].hash%changeStripeCount] = commit
 			c.applyWriteLocked(&group[index])
@@ -128,11 +129,14 @@ func (c *Cache) ApplyCommit(writes []Write, replacedSpans []meta.Span) {
 	}
 }
 
-// prefetchForWrites prefetches the buckets, then the newest versions, and then their directories.
-func (c *Cache) prefetchForWrites(writes []Write) {
+// prefetchForWritesLocked prefetches the buckets, the newest versions, their directories, and then all that the writes store to.
+// Each atomic store waits for the plain ones before it.
+func (c *Cache) prefetchForWritesLocked(writes []Write) {
 	var batch prefetch.Batch
+	addedBytes := 0
 	for index := range writes {
 		prefetch.AddObject(&batch, c.table.getBuckets(writes[index].hash)[0])
+		addedBytes += min(recordHeaderBytes+linkBytes+len(writes[index].Key)+len(writes[index].Value), maxPrefetchedRowBytes)
 	}
 	batch.Load()
 	var newest [prefetch.GroupSize]*record
@@ -140,10 +144,19 @@ func (c *Cache) prefetchForWrites(writes []Write) {
 		newest[index] = c.table.guessRow(writes[index].hash, &batch)
 	}
 	batch.Load()
+	directories := make([]*directory, 0, prefetch.GroupSize)
 	for _, r := range newest[:len(writes)] {
-		if r != nil && r.getOlder().isDirectory() {
-			batch.AddBytes(c.memory.GetPointer(r.getOlder().getAddress()), minDirectoryBytes)
+		if r != nil && r.getOlder().isDirectory() && c.memory.IsValid(r.getOlder().getAddress()) {
+			directories = append(directories, getRecord(c.memory, r.getOlder().getAddress()).asDirectory())
+			prefetch.AddObject(&batch, directories[len(directories)-1])
 		}
+	}
+	batch.Load()
+	if head := c.segments.heads[headWrites]; head != nil && head.usedBytes < c.segments.segmentBytes {
+		prefetch.LoadBytes(c.memory.GetPointer(c.memory.GetStart(head.index)+arena.Address(head.usedBytes)), addedBytes)
+	}
+	for _, d := range directories {
+		batch.AddBytes(unsafe.Pointer(&d.getEntries(d.length.Load())[d.length.Load()-1]), 2*entryBytes)
 	}
 	batch.Load()
 }
