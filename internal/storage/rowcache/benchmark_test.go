@@ -2,7 +2,6 @@ package rowcache
 
 import (
 	"flag"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -20,9 +19,7 @@ func BenchmarkMainJob(b *testing.B) {
 	keyCount, random := *benchmarkKeyCount, rand.New(rand.NewPCG(1, 1))
 	c := newTestCache(b, int64(keyCount*(keyBytes+valueBytes)**benchmarkCachePercent/100)+128<<20)
 	c.loadKeys(keyCount)
-	drawWrittenKey := func() int {
-		return int(math.Pow((math.Pow(float64(keyCount/10), 0.01)-1)*random.Float64()+1, 100)) * 2_654_435_761 % (keyCount / 10)
-	}
+	drawWrittenKey := func() int { return drawZipfKey(random, keyCount/10) }
 	var writeTime, readTime time.Duration
 	var keys, reply []byte
 	var lookups [MaxLookupCount]Lookup

@@ -2,6 +2,7 @@ package rowcache
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -17,6 +18,11 @@ const keyBytes, valueBytes = len("shipment/0000000000"), 256
 func appendKey(buffer []byte, index int) []byte {
 	const firstNumber = 1_000_000_000
 	return strconv.AppendInt(append(buffer, "shipment/"...), int64(firstNumber+index), 10)
+}
+
+// drawZipfKey returns one of the first keyCount keys, with Zipf 0.99 popularity and the popular ones scattered.
+func drawZipfKey(random *rand.Rand, keyCount int) int {
+	return int(math.Pow((math.Pow(float64(keyCount), 0.01)-1)*random.Float64()+1, 100)) * 2_654_435_761 % keyCount
 }
 
 // testCache writes values that start with their timestamp.
@@ -165,4 +171,22 @@ func TestFullBucketsLoseNoRow(t *testing.T) {
 		}
 	}
 	testkit.RequireNoError(t, c.CheckInvariants())
+}
+
+// Hot keys need their superseded versions, while the cleaner compacts many old segments with little garbage.
+func TestNearlyFullCacheKeepsRecentVersionsOfHotKeys(t *testing.T) {
+	const maxBytes, interval, readAge = 30 << 20, 2 * time.Millisecond, 3 * time.Second
+	const keyCount = maxBytes * 100 / 128 / (keyBytes + valueBytes)
+	c, random := newTestCache(t, maxBytes), rand.New(rand.NewPCG(1, 1))
+	c.loadKeys(keyCount)
+	missCount := 0
+	for range keyCount {
+		c.writeKeys(interval, drawZipfKey(random, keyCount/10))
+		if c.findTimestamp(t, drawZipfKey(random, keyCount/10), c.now.Add(-readAge)) == 0 {
+			missCount++
+		}
+	}
+	if missCount > keyCount/300 {
+		t.Errorf("%d of %d reads missed, expected at most %d", missCount, keyCount, keyCount/300)
+	}
 }

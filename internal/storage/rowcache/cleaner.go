@@ -14,6 +14,8 @@ const (
 	// A full cache compacts a segment if 1/compactionDivisor of it is garbage, and any other only if most is.
 	// Evictions free on average at least 1/evictionDivisor of a segment.
 	compactionDivisor, evictionDivisor = 4, 8
+	// Up to 1/youngShareDivisor of the segments are not compacted, because they were opened within recentAge.
+	youngShareDivisor = 4
 	// The cleaner visits cleaningFactor bytes per allocated byte, which outpaces the allocations, in steps of cleaningStepBytes.
 	cleaningFactor, cleaningStepBytes = 12, 32 << 10
 )
@@ -82,6 +84,10 @@ func (c *Cache) chooseVictimLocked() bool {
 		}
 		if oldest == nil || candidate.openNumber < oldest.openNumber {
 			oldest = candidate
+		}
+		// The superseded versions of a young segment are read more often than the rows that an eviction drops.
+		if c.newestWrite.Sub(candidate.openedAt) < recentAge && s.openCount-candidate.openNumber < s.limit/youngShareDivisor {
+			continue
 		}
 		deadBytes := candidate.usedBytes - candidate.liveBytes
 		if deadBytes*compactionDivisor >= s.segmentBytes && (isFull || deadBytes > candidate.liveBytes) {

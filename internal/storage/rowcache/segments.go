@@ -1,7 +1,9 @@
 package rowcache
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -136,12 +138,20 @@ func (s *segmentSet) startDraining(cleaned *segment, now hlc.Timestamp) {
 }
 
 // freeDrained frees the segments that have been draining for drainDuration, and as many more as the next allocations need.
-// Their rows that are still live are evicted: a slot with a stale address is empty.
+// Of those it takes the oldest first, whose superseded versions belong to keys that are seldom written.
 func (s *segmentSet) freeDrained(now hlc.Timestamp) {
-	for len(s.draining) > 0 && (now.Sub(s.draining[0].drainingSince) > drainDuration || s.activeCount+len(s.draining)+int(headCount) > s.limit) {
-		oldest := s.draining[0]
-		s.draining, s.liveBytes, s.rowCount = s.draining[1:], s.liveBytes-oldest.liveBytes, s.rowCount-oldest.rowCount
-		s.memory.FreeSegment(oldest.index)
-		*oldest = segment{}
+	for len(s.draining) > 0 && now.Sub(s.draining[0].drainingSince) > drainDuration {
+		s.freeSegment(s.draining[0])
 	}
+	for len(s.draining) > 0 && s.activeCount+len(s.draining)+int(headCount) > s.limit {
+		s.freeSegment(slices.MinFunc(s.draining, func(a, b *segment) int { return cmp.Compare(a.openNumber, b.openNumber) }))
+	}
+}
+
+// freeSegment evicts the rows of a draining segment that are still live: a slot with a stale address is empty.
+func (s *segmentSet) freeSegment(drained *segment) {
+	s.draining = slices.DeleteFunc(s.draining, func(other *segment) bool { return other == drained })
+	s.liveBytes, s.rowCount = s.liveBytes-drained.liveBytes, s.rowCount-drained.rowCount
+	s.memory.FreeSegment(drained.index)
+	*drained = segment{}
 }
