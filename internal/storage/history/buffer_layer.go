@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"sort"
+	"unsafe"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -12,8 +13,8 @@ import (
 const (
 	// maxChainLength is how many records of a hash bucket a lookup visits before it turns to the sorted runs.
 	maxChainLength = 128
-	// runPrefetchDistance is how many records ahead a run is requested from memory.
-	runPrefetchDistance = 8
+	// A run is requested from memory in groups of runPrefetchCount records, one group ahead. Most records have at most runPrefetchBytes.
+	runPrefetchCount, runPrefetchBytes = 16, 320
 )
 
 // bufferLayer is a write buffer as of one commit.
@@ -80,11 +81,19 @@ func (s *runSource) seek(key []byte, at hlc.Timestamp) *item {
 
 func (s *runSource) next() *item { return s.moveTo(s.index + 1) }
 
+func (s *runSource) prefetchRecords(positions []position) {
+	var batch prefetch.Batch
+	for _, at := range positions {
+		batch.AddBytes(unsafe.Pointer(&s.layer.getRecord(at)[0]), runPrefetchBytes)
+	}
+	batch.Load()
+}
+
 // moveTo moves to the first visible record from index on.
 func (s *runSource) moveTo(index int) *item {
 	for s.index = index; s.index < len(s.run); s.index++ {
-		if ahead := s.index + runPrefetchDistance; ahead < len(s.run) {
-			prefetch.LoadSlice(s.layer.getRecord(s.run[ahead]))
+		if s.index%runPrefetchCount == 0 {
+			s.prefetchRecords(s.run[min(s.index+runPrefetchCount, len(s.run)):min(s.index+2*runPrefetchCount, len(s.run))])
 		}
 		at := s.run[s.index]
 		r := s.layer.getRecord(at)

@@ -156,7 +156,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
 	if w.freeBytes = engine.MaxTableBytes; hasVersions {
-		options.BlockSize = versionBlockBytes
+		options.BlockSize, options.Compression = versionBlockBytes, newCompressionProfile(minSavedVersionPercent)
 	}
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
 	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)

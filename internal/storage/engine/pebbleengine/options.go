@@ -29,7 +29,9 @@ const (
 	// maxLevelZeroFileCount starts compactions of files that barely overlap, as those of ascending keys do.
 	// Each can add a sublevel, which every read has to visit.
 	maxLevelZeroFileCount = 128
-	bloomBitsPerKey       = 10
+	// Compression is a quarter of the cost of a flush. Versions are temporary, so it must save more of them.
+	minSavedPercent, minSavedVersionPercent = 12, 25
+	bloomBitsPerKey                         = 10
 )
 
 // Config holds an engine's settings.
@@ -61,7 +63,6 @@ func (e *Engine) newOptions() *pebble.Options {
 		L0CompactionThreshold:      12,
 		L0CompactionFileThreshold:  maxLevelZeroFileCount,
 		L0StopWritesThreshold:      stallSublevelCount,
-		LBaseMaxBytes:              256 << 20,
 		MaxOpenFiles:               e.config.MaxOpenFiles,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(4, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     logger{e},
@@ -91,7 +92,7 @@ func (e *Engine) newOptions() *pebble.Options {
 		options.TargetFileSizes[level] = engine.MaxTableBytes
 	}
 	options.TargetFileSizes[0] /= 2
-	options.Levels[0].Compression = newCompressionProfile
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return newCompressionProfile(minSavedPercent) }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit both
 	// A compaction cannot fit its blocks to its keys. These hold several of the longest, until a rewrite replaces them.
 	options.Levels[1].BlockSize, options.Levels[1].IndexBlockSize = 2*meta.MaxKeyBytes, 8*meta.MaxKeyBytes
@@ -99,11 +100,10 @@ func (e *Engine) newOptions() *pebble.Options {
 	return options
 }
 
-// newCompressionProfile uses Snappy only where a sample of the blocks shows that it saves enough to be kept.
-// The attempt is a quarter of the cost of a flush.
-func newCompressionProfile() *sstable.CompressionProfile {
+// newCompressionProfile uses Snappy only where it saves minPercent of a sample of the blocks.
+func newCompressionProfile(minPercent uint8) *sstable.CompressionProfile {
 	profile := *sstable.SnappyCompression
-	profile.OtherBlocks, profile.AdaptiveReductionCutoffPercent = sstable.NoCompression.OtherBlocks, profile.MinReductionPercent
+	profile.OtherBlocks, profile.AdaptiveReductionCutoffPercent = sstable.NoCompression.OtherBlocks, minPercent
 	return &profile
 }
 
