@@ -190,11 +190,11 @@ func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *g
 // newInlineGetHandler returns the handler of one connection. It repeats the checks of the interceptors.
 func (f *frontend) newInlineGetHandler(tlsState *tls.ConnectionState, client *admission.Conn) inlinegrpc.Handler {
 	var getter *dataservice.InlineGetter
-	return func(reply, request []byte, authorization string) ([]byte, bool) {
+	return func(reply, request []byte, authorization string) ([]byte, inlinegrpc.DeferFunc) {
 		running := f.running.Load()
 		if running == nil || client.ClaimSlot() != nil ||
 			f.guard.AuthorizeCall(tlsState, authorization, grpcPolicy, tidemarkv1.KV_Get_FullMethodName) != nil {
-			return nil, false
+			return nil, nil
 		}
 		if getter == nil {
 			getter = running.data.NewInlineGetter(running.gateway)

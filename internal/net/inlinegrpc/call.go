@@ -28,7 +28,7 @@ var (
 	replyTrailers = []byte("\x00" + "\x0bgrpc-status" + "\x010")
 )
 
-// heldCall is a call of the method whose request is incomplete. grpc-go has seen nothing of it.
+// heldCall is a call of the method whose request is incomplete, or deferred. grpc-go has seen nothing of it.
 type heldCall struct {
 	streamID      uint32
 	fields        []hpack.HeaderField
@@ -36,6 +36,8 @@ type heldCall struct {
 	body          []byte
 	// windowIncrement is from the stream's WINDOW_UPDATE, if it has had one.
 	windowIncrement uint32
+	// deferral is nil while the request is incomplete.
+	deferral *deferral
 }
 
 func (c *conn) handleHeaders(headers *http2.MetaHeadersFrame) {
@@ -87,35 +89,44 @@ func (c *conn) handleStreamFrame(header http2.FrameHeader, payload []byte) (isCo
 	case increment > 0 && call.windowIncrement == 0:
 		call.windowIncrement = increment
 		return true
-	case header.Type != http2.FrameData || header.Flags.Has(http2.FlagDataPadded) || len(call.body)+len(payload) > maxRequestBytes:
+	case call.deferral != nil || header.Type != http2.FrameData || header.Flags.Has(http2.FlagDataPadded) || len(call.body)+len(payload) > maxRequestBytes:
 	case !header.Flags.Has(http2.FlagDataEndStream):
 		call.body = append(call.body, payload...)
 		return true
 	case c.answerCall(call, append(call.body, payload...)):
-		c.heldCalls = slices.Delete(c.heldCalls, index, index+1)
+		if call.deferral == nil {
+			c.heldCalls = slices.Delete(c.heldCalls, index, index+1)
+		}
 		return true
 	}
 	c.releaseCalls(header.StreamID)
 	return false
 }
 
-// answerCall appends the reply, if body is one uncompressed message that the handler answers.
+// answerCall appends the reply or defers the call, if body is one uncompressed message that the handler takes.
 func (c *conn) answerCall(call *heldCall, body []byte) bool {
 	if len(body) < messagePrefixBytes || body[0] != 0 || int(binary.BigEndian.Uint32(body[1:])) != len(body)-messagePrefixBytes ||
 		c.isDisabled || !c.output.window.hasInlineCredit(maxFramePayloadBytes) {
 		return false
 	}
-	message, isAnswered := c.config.Handle(append(c.message[:0], make([]byte, messagePrefixBytes)...), body[messagePrefixBytes:], call.authorization)
-	if !isAnswered {
+	message, start := c.config.Handle(append(c.message[:0], make([]byte, messagePrefixBytes)...), body[messagePrefixBytes:], call.authorization)
+	if message == nil {
+		return start != nil && c.deferCall(call, body, start)
+	}
+	if !c.output.window.trySpendInlineCredit(len(message), func() bool { return true }) {
 		return false
 	}
-	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-messagePrefixBytes))
-	_ = c.replyFrames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, call.streamID, replyHeaders)
-	_ = c.replyFrames.WriteData(call.streamID, false, message)
-	_ = c.replyFrames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, call.streamID, replyTrailers)
-	c.output.window.spendInlineCredit(len(message))
+	writeReply(c.replyFrames, call.streamID, message)
 	c.message, c.consumedBytes, c.remainingPings = message, c.consumedBytes+len(body), pingsPerReply
 	return true
+}
+
+// writeReply fills in the prefix with which message starts. frames writes to memory.
+func writeReply(frames *http2.Framer, streamID uint32, message []byte) {
+	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-messagePrefixBytes))
+	_ = frames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, replyHeaders)
+	_ = frames.WriteData(streamID, false, message)
+	_ = frames.WriteRawFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, streamID, replyTrailers)
 }
 
 // releaseCalls forwards the held calls up to lastStreamID, because streams must open in the order of their IDs.
@@ -123,13 +134,16 @@ func (c *conn) releaseCalls(lastStreamID uint32) {
 	count := 0
 	for ; count < len(c.heldCalls) && c.heldCalls[count].streamID <= lastStreamID; count++ {
 		call := &c.heldCalls[count]
+		if call.deferral != nil && !c.reclaimCall(call) {
+			continue
+		}
 		c.forwardCall(call.streamID, call.fields, false)
 		if call.windowIncrement > 0 {
 			_ = c.forwarded.frames.WriteWindowUpdate(call.streamID, call.windowIncrement)
 		}
 		if len(call.body) > 0 {
 			c.inspectData(call.streamID, call.body)
-			_ = c.forwarded.frames.WriteData(call.streamID, false, call.body)
+			_ = c.forwarded.frames.WriteData(call.streamID, call.deferral != nil, call.body)
 		}
 	}
 	c.heldCalls = slices.Delete(c.heldCalls, 0, count)

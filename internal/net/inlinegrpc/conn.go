@@ -39,9 +39,9 @@ const (
 )
 
 // Handler appends to reply the encoded response to request, which is valid only during the call. authorization is
-// that header's value. To leave the call to grpc-go, it returns false and has no effect. It must not wait,
-// and a response has at most MaxResponseBytes.
-type Handler func(reply, request []byte, authorization string) (extended []byte, isAnswered bool)
+// that header's value. It must not wait, and a response has at most MaxResponseBytes.
+// If it returns nil and has had no effect, the call goes to start, unless that is nil too, and otherwise to grpc-go.
+type Handler func(reply, request []byte, authorization string) (extended []byte, start DeferFunc)
 
 // Config connects a client's connection to its server.
 type Config struct {
@@ -159,7 +159,7 @@ func (c *conn) handleFrame() error {
 	if err != nil {
 		return err
 	}
-	if header.Type == http2.FrameHeaders {
+	if c.collectDeferredCalls(); header.Type == http2.FrameHeaders {
 		return c.readHeaders(header)
 	}
 	payload, err := c.input.Peek(int(header.Length))
@@ -219,6 +219,9 @@ func (c *conn) handleConnectionFrame(header http2.FrameHeader, payload []byte) (
 			id, value := http2.SettingID(binary.BigEndian.Uint16(payload)), binary.BigEndian.Uint32(payload[2:])
 			c.isDisabled = c.isDisabled || id == http2.SettingInitialWindowSize && value < maxFramePayloadBytes ||
 				id == http2.SettingHeaderTableSize && value < headerTableBytes
+		}
+		if c.isDisabled {
+			c.releaseCalls(c.lastStreamID)
 		}
 	}
 	return false

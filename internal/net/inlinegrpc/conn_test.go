@@ -35,13 +35,13 @@ const (
 )
 
 // testServer answers a get of "ROUTE SIZE ..." with that key, a value of SIZE bytes, and the authorization as its region.
-// The inline handler takes the keys whose ROUTE is "inline".
+// The inline handler takes the keys whose ROUTE is "inline". It defers those of "deferred", "declined" and "stuck".
 type testServer struct {
 	v1.UnimplementedKVServer
 	net.Listener
-	server      *grpc.Server
-	inlineCount atomic.Int64
-	memory      *budget.Pool
+	server                   *grpc.Server
+	inlineCount, serverCount atomic.Int64
+	memory                   *budget.Pool
 }
 
 func startTestServer(t testing.TB) *testServer {
@@ -89,19 +89,28 @@ func newResponse(request *v1.GetRequest, authorization string) (response *v1.Get
 	}, route
 }
 
-func (s *testServer) answerInline(reply, encoded []byte, authorization string) ([]byte, bool) {
+func (s *testServer) answerInline(reply, encoded []byte, authorization string) ([]byte, DeferFunc) {
 	var request v1.GetRequest
 	err := proto.Unmarshal(encoded, &request)
 	response, route := newResponse(&request, authorization)
-	if err != nil || route != "inline" || proto.Size(response) > MaxResponseBytes {
-		return nil, false
+	if err != nil || proto.Size(response) > MaxResponseBytes {
+		return nil, nil
 	}
-	s.inlineCount.Add(1)
-	reply, err = proto.MarshalOptions{}.MarshalAppend(reply, response)
-	return reply, err == nil
+	encoded, _ = proto.Marshal(response) // Invalid UTF-8 in the authorization only leaves it incomplete.
+	switch route {
+	case "inline":
+		s.inlineCount.Add(1)
+		return append(reply, encoded...), nil
+	case "deferred":
+		return nil, func(finish func([]byte)) bool { go finish(encoded); return true }
+	case "declined":
+		return nil, func(finish func([]byte)) bool { go finish(nil); return true }
+	}
+	return nil, func(func([]byte)) bool { return route == "stuck" }
 }
 
 func (s *testServer) Get(ctx context.Context, request *v1.GetRequest) (*v1.GetResponse, error) {
+	s.serverCount.Add(1)
 	response, _ := newResponse(request, strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ""))
 	return response, nil
 }
@@ -164,10 +173,14 @@ func checkRandomCall(ctx context.Context, kv v1.KVClient) error {
 	case 4:
 		canceledCtx, cancel := context.WithTimeout(ctx, rand.N(200*time.Microsecond))
 		defer cancel()
-		if err := checkGet(canceledCtx, kv, newRequest("inline", 1, unique), unique); status.Code(err) != codes.DeadlineExceeded {
+		if err := checkGet(canceledCtx, kv, newRequest([]string{"inline", "deferred", "stuck"}[rand.N(3)], 1, unique), unique); status.Code(err) != codes.DeadlineExceeded {
 			return err
 		}
 		return nil
+	case 8, 9, 10, 11, 12, 13, 14, 15:
+		return checkGet(ctx, kv, newRequest("deferred", rand.N(MaxResponseBytes), unique), unique)
+	case 16:
+		return checkGet(ctx, kv, newRequest("declined", 1, unique), unique)
 	case 5, 6, 7:
 		return checkGet(ctx, kv, newRequest("server", rand.N(1000), unique), unique)
 	}
@@ -205,14 +218,25 @@ func TestInlineAndForwardedCallsShareAConnection(t *testing.T) {
 // A default client pings after most replies, and its requests here exceed the server's window many times.
 func TestLongSequenceOfCallsStaysInline(t *testing.T) {
 	const callCount = 1000
+	for _, route := range []string{"inline", "deferred"} {
+		s := startTestServer(t)
+		kv := s.dialClient(t)
+		for range callCount {
+			testkit.RequireNoError(t, checkGet(t.Context(), kv, newRequest(route, 100, strings.Repeat("k", 500)), "token"))
+		}
+		if count := s.serverCount.Load(); count > callCount*2/10 {
+			t.Errorf("%d of %d %s calls went to the server", count, callCount, route)
+		}
+	}
+}
+
+func TestServerAnswersADeferredCallThatIsDeclinedOrStuck(t *testing.T) {
 	s := startTestServer(t)
-	kv := s.dialClient(t)
-	for range callCount {
-		testkit.RequireNoError(t, checkGet(t.Context(), kv, newRequest("inline", 100, strings.Repeat("k", 500)), "token"))
+	kv := s.dialClient(t, grpc.WithStaticConnWindowSize(1<<20)) // This client sends no pings of its own.
+	for _, route := range []string{"inline", "declined", "stuck"} {
+		testkit.RequireNoError(t, checkGet(t.Context(), kv, newRequest(route, 1, ""), "token"))
 	}
-	if count := s.inlineCount.Load(); count < callCount*8/10 {
-		t.Errorf("%d of %d calls were answered inline", count, callCount)
-	}
+	s.waitForRelease(t)
 }
 
 func TestGracefulStopEndsAConnectionWithInlineCalls(t *testing.T) {

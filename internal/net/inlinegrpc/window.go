@@ -29,10 +29,15 @@ func (w *sendWindow) hasInlineCredit(sizeBytes int) bool {
 	return w.inlineBytes >= sizeBytes
 }
 
-func (w *sendWindow) spendInlineCredit(sizeBytes int) {
+// trySpendInlineCredit calls confirm only if the credit suffices, and spends it if that returns true.
+func (w *sendWindow) trySpendInlineCredit(sizeBytes int, confirm func() bool) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.inlineBytes < sizeBytes || !confirm() {
+		return false
+	}
 	w.inlineBytes -= sizeBytes
+	return true
 }
 
 // grantServerCredit returns the increment to forward to grpc-go, or zero. A server that has used up its part

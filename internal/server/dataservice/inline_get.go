@@ -1,9 +1,11 @@
 package dataservice
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
 	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
@@ -27,7 +29,30 @@ func (s *Service) NewInlineGetter(gateway *router.Client) *InlineGetter {
 }
 
 // AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every refusal to the KV server.
-func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []byte, isAnswered bool) {
+func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []byte, start inlinegrpc.DeferFunc) {
+	extended, isMiss := g.readResponse(reply, encodedRequest, g.service.config.Store, true)
+	if !isMiss {
+		return extended, nil
+	}
+	return nil, func(finish func(response []byte)) bool { return g.startDiskRead(bytes.Clone(encodedRequest), finish) }
+}
+
+// startDiskRead takes one goroutine, where the way through grpc-go and the gateway takes four.
+func (g *InlineGetter) startDiskRead(encodedRequest []byte, finish func(response []byte)) bool {
+	s := g.service
+	if !s.deferredGetTokens.TryAcquire(1) {
+		return false
+	}
+	s.missWorkers.startTask(func() {
+		defer s.deferredGetTokens.Release(1)
+		response, _ := s.NewInlineGetter(g.gateway).readResponse(nil, encodedRequest, &s.backgroundReader, false)
+		finish(response)
+	})
+	return true
+}
+
+// readResponse returns nil unless it has answered. isMiss is true if only isCacheOnly has prevented that.
+func (g *InlineGetter) readResponse(reply, encodedRequest []byte, store reader, isCacheOnly bool) (extended []byte, isMiss bool) {
 	var request tidemarkv1.GetRequest
 	if (aliasingGet{&request}).UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > dataprotocol.MaxSmallReadRows {
 		return nil, false
@@ -40,11 +65,11 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []
 	if !isLocal {
 		return nil, false
 	}
-	read.IsCacheOnly = true
+	read.IsCacheOnly = isCacheOnly
 	g.reply, g.maxReplyLength, g.isTooLarge = reply, len(reply)+inlinegrpc.MaxResponseBytes, false
-	result, refusal := g.service.config.Store.Read(&read, g)
+	result, refusal := store.Read(&read, g)
 	if refusal != nil {
-		return nil, false
+		return nil, refusal == meta.ErrNotCached
 	}
 	readCount := g.service.metrics.followerReads
 	if result.IsLeaseholder {
@@ -56,7 +81,7 @@ func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []
 		return nil, false
 	}
 	readCount.Inc()
-	return g.reply, true
+	return g.reply, false
 }
 
 // WriteRow implements meta.RowWriter.

@@ -46,7 +46,8 @@ func TestInlineGetAgreesWithTheKVServer(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		countReads := func() int { return node.CountReads("ok") + node.CountReads("not_closed") }
 		previousCount := countReads()
-		reply, isAnswered := getter.AppendResponse([]byte("prefix"), encoded)
+		reply, _ := getter.AppendResponse([]byte("prefix"), encoded)
+		isAnswered := reply != nil
 		if addedCount := countReads() - previousCount; isAnswered != test.isInline || isAnswered != (addedCount == 1) {
 			t.Errorf("%s: isAnswered is %t with %d reads counted, expected %t", name, isAnswered, addedCount, test.isInline)
 		}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -61,8 +62,10 @@ type Service struct {
 	// largeReadGate leaves processor time for point reads while large reads queue. Those that need the disk have their own gate.
 	largeReadGate, uncachedReadGate *budget.Gate
 	diskReadTokens                  chan struct{}
-	missWorkers                     workerPool
-	responders                      sync.Pool
+	// deferredGetTokens bounds the workers of InlineGetters, which may wait for their clients.
+	deferredGetTokens *semaphore.Weighted
+	missWorkers       workerPool
+	responders        sync.Pool
 	// inlineMemory holds the replies of ReadInline for callers without a reservation.
 	inlineMemory budget.Reservation
 
@@ -77,14 +80,15 @@ type Service struct {
 func New(config Config) *Service {
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, defaultMaxPendingBytes)
 	s := &Service{
-		config:           config,
-		memory:           budget.NewPool(config.MaxPendingBytes),
-		metrics:          newReadMetrics(config.Registerer),
-		largeReadGate:    budget.NewGate(),
-		uncachedReadGate: budget.NewGate(),
-		diskReadTokens:   make(chan struct{}, maxDiskReadCount),
-		connections:      map[*connection]struct{}{},
-		drained:          make(chan struct{}),
+		config:            config,
+		memory:            budget.NewPool(config.MaxPendingBytes),
+		metrics:           newReadMetrics(config.Registerer),
+		largeReadGate:     budget.NewGate(),
+		uncachedReadGate:  budget.NewGate(),
+		diskReadTokens:    make(chan struct{}, maxDiskReadCount),
+		deferredGetTokens: semaphore.NewWeighted(maxDiskReadCount),
+		connections:       map[*connection]struct{}{},
+		drained:           make(chan struct{}),
 	}
 	s.missWorkers = workerPool{tasks: make(chan func()), stopped: s.drained}
 	s.inlineMemory = s.memory.NewShare().NewReservation()
