@@ -31,13 +31,13 @@ type cacheKeeper struct {
 
 func (p *process) newCacheKeeper(r *runningNode, logger *slog.Logger) *cacheKeeper {
 	data := r.node.Store.GetData()
-	hasRoom := func() bool {
-		if !data.GetCache().HasRoom() {
+	hasCapacity := func() bool {
+		if !data.GetCache().HasCapacity() {
 			p.limiter.extendCacheLoan()
 		}
-		return data.GetCache().HasRoom()
+		return data.GetCache().HasCapacity()
 	}
-	return &cacheKeeper{logger: logger, warmer: warmup.Warmer{Data: data, Path: p.directory.GetWorkingSetPath(), HasRoom: hasRoom}}
+	return &cacheKeeper{logger: logger, warmer: warmup.Warmer{Data: data, Path: p.directory.GetWorkingSetPath(), HasCapacity: hasCapacity}}
 }
 
 // loadAndSave returns when ctx ends.

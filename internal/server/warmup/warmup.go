@@ -34,8 +34,8 @@ type Warmer struct {
 	Data *mvcc.Store
 	// Path is that of the file of saved keys.
 	Path string
-	// HasRoom reports whether the cache can take more rows without evicting any. It is called concurrently.
-	HasRoom func() bool
+	// HasCapacity reports whether the cache can take more rows without evicting any. It is called concurrently.
+	HasCapacity func() bool
 
 	// hasAllRows is true if Load has found no file, and capacity for every row.
 	hasAllRows bool
@@ -46,7 +46,7 @@ func (w *Warmer) Load(ctx context.Context, rangeStarts [][]byte) error {
 	file, err := os.Open(w.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = w.loadAllRows(ctx, rangeStarts)
-		w.hasAllRows = err == nil && w.HasRoom()
+		w.hasAllRows = err == nil && w.HasCapacity()
 		return err
 	} else if err != nil {
 		return err
@@ -72,7 +72,7 @@ func startWorker(workers *errgroup.Group, task func() error) {
 }
 
 func (w *Warmer) loadSpan(ctx context.Context, span meta.Span) (err error) {
-	for hasRest := true; hasRest && ctx.Err() == nil && w.HasRoom(); {
+	for hasRest := true; hasRest && ctx.Err() == nil && w.HasCapacity(); {
 		span, hasRest, err = w.Data.LoadRun(span)
 	}
 	return errors.Join(err, ctx.Err())
@@ -105,7 +105,7 @@ type batch struct {
 
 func (w *Warmer) startBatch(ctx context.Context, workers *errgroup.Group, b *batch) {
 	startWorker(workers, func() (err error) {
-		canContinue := func() bool { return err == nil && ctx.Err() == nil && w.HasRoom() }
+		canContinue := func() bool { return err == nil && ctx.Err() == nil && w.HasCapacity() }
 		slices.SortFunc(b.keys, bytes.Compare)
 		for keys := range slices.Chunk(b.keys, mvcc.MaxRestoredKeyCount) {
 			if canContinue() {
@@ -124,7 +124,7 @@ func (w *Warmer) startBatch(ctx context.Context, workers *errgroup.Group, b *bat
 // Save replaces the saved keys with those of the entries that are being read. It must follow Load.
 // It waits for pause after each chunk that it writes, and keeps the file incomplete if ctx ends.
 func (w *Warmer) Save(ctx context.Context, pause time.Duration) error {
-	if w.hasAllRows = w.hasAllRows && w.HasRoom(); w.hasAllRows {
+	if w.hasAllRows = w.hasAllRows && w.HasCapacity(); w.hasAllRows {
 		return nil
 	}
 	file, err := os.OpenFile(w.Path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -46,7 +46,7 @@ func storeRows(t *testing.T) *history.Store {
 func startWarmer(t *testing.T, versions *history.Store, cacheBytes int64, path string) *Warmer {
 	data, err := mvcc.NewCachedStore(versions, cacheBytes, func(task func()) { task() })
 	testkit.RequireNoError(t, err)
-	warmer := &Warmer{Data: data, Path: path, HasRoom: data.GetCache().HasRoom}
+	warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity}
 	testkit.RequireNoError(t, warmer.Load(t.Context(), rangeStarts))
 	return warmer
 }
@@ -123,7 +123,7 @@ func TestLoadEndsWithItsContext(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	warmer := &Warmer{Data: data, Path: filepath.Join(t.TempDir(), "absent"), HasRoom: data.GetCache().HasRoom}
+	warmer := &Warmer{Data: data, Path: filepath.Join(t.TempDir(), "absent"), HasCapacity: data.GetCache().HasCapacity}
 	if err := warmer.Load(ctx, rangeStarts); !errors.Is(err, context.Canceled) || data.GetCacheStats().RowCount > 0 {
 		t.Errorf("Load returned %v with %d rows, expected a cancellation and none", err, data.GetCacheStats().RowCount)
 	}

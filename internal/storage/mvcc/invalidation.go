@@ -95,7 +95,7 @@ func (s *Store) addColdSpan(span meta.Span) {
 
 // loadColdSpan loads one run, if that evicts nothing. After a failed load, a read that needs the data meets the error itself.
 func (s *Store) loadColdSpan(span meta.Span) {
-	if s.cache.HasRoom() {
+	if s.cache.HasCapacity() {
 		if rest, hasRest, _ := s.LoadRun(span); hasRest {
 			s.addColdSpan(rest)
 		}

@@ -32,7 +32,7 @@ func (s *Store) getKeys(keys [][]byte, at hlc.Timestamp, rows meta.RowWriter, re
 		}
 		key := keys[0]
 		keys, groupLength = keys[1:], cachedCount+1 // The lookups after a miss are repeated.
-		if readAheadCount > 0 && s.cache != nil && s.cache.HasRoom() && !s.cache.HasRun(key, loader.at) {
+		if readAheadCount > 0 && s.cache != nil && s.cache.HasCapacity() && !s.cache.HasRun(key, loader.at) {
 			readAheadCount--
 			s.requestReadAhead(key, loader.at, false)
 		}

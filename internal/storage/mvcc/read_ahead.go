@@ -67,7 +67,7 @@ func (s *Store) loadRuns(request readAheadRequest) {
 		}
 		return
 	}
-	for key, count := request.key, 0; count < scanReadAheadRunCount && s.cache.HasRoom(); count++ {
+	for key, count := request.key, 0; count < scanReadAheadRunCount && s.cache.HasCapacity(); count++ {
 		if key = s.cache.FindGap(key, request.at, scanReadAheadRunCount); key == nil {
 			return
 		}

@@ -104,19 +104,19 @@ func (s *fillingScan) scanThroughCache() (isComplete bool) {
 
 // tryRunFill loads the next run, if that is worthwhile.
 func (s *fillingScan) tryRunFill() bool {
-	store, hasRoom := s.store, s.store.cache.HasRoom()
-	if hasRoom && !s.hasFilledRun {
+	store, hasCapacity := s.store, s.store.cache.HasCapacity()
+	if hasCapacity && !s.hasFilledRun {
 		store.requestReadAhead(s.span.Start, s.at, true)
 	}
 	// A short scan would load a tiny run, or wait for rows that it does not need.
-	if hasRoom && s.output.RowLimit < minRunKeyCount {
+	if hasCapacity && s.output.RowLimit < minRunKeyCount {
 		return false
 	}
-	if s.remainingRunFills == 0 || !hasRoom && !s.hasFilledRun && store.uncoveredScanCount.Add(1)%scanAdmissionInterval != 0 {
+	if s.remainingRunFills == 0 || !hasCapacity && !s.hasFilledRun && store.uncoveredScanCount.Add(1)%scanAdmissionInterval != 0 {
 		return false
 	}
 	keyCount := max(min(s.output.RowLimit, maxRunKeyCount-1)+1, minRunKeyCount)
-	if hasRoom {
+	if hasCapacity {
 		keyCount = maxRunKeyCount
 	}
 	loaded, err := store.fillRun(s.span, s.at, runLimits{keyCount: keyCount})

@@ -45,9 +45,9 @@ type Cache struct {
 	runs      runIndex
 	fences    fenceSet
 	startTask StartTaskFunc
-	// hasRoom is true while a new row evicts none.
-	hasRoom atomic.Bool
-	_       [128]byte // keeps the writer's fields out of the readers' cache lines
+	// hasCapacity is true while a new row evicts none.
+	hasCapacity atomic.Bool
+	_           [128]byte // keeps the writer's fields out of the readers' cache lines
 
 	// commitCount changes under mutex.
 	commitCount atomic.Uint64
@@ -83,13 +83,13 @@ func New(maxBytes int64, startTask StartTaskFunc) (*Cache, error) {
 		return nil, err
 	}
 	c.segments = segmentSet{memory: c.memory, segmentBytes: segmentBytes, limit: segmentCount, all: make([]segment, segmentCount)}
-	c.hasRoom.Store(true)
+	c.hasCapacity.Store(true)
 	c.runs.initializeIndex(c.memory)
 	return c, c.table.initializeTable(c.memory, tableBytes)
 }
 
-// HasRoom reports whether a new row would evict none.
-func (c *Cache) HasRoom() bool { return c.hasRoom.Load() }
+// HasCapacity reports whether a new row would evict none.
+func (c *Cache) HasCapacity() bool { return c.hasCapacity.Load() }
 
 // keyHash is a deterministic hash of a user key. Collisions cost hits, never correctness.
 type keyHash uint64
@@ -161,7 +161,7 @@ func (c *Cache) prefetchForWritesLocked(writes []Write) {
 	batch.Load()
 }
 
-// applyWriteLocked extends the key's row, if it has one. A key without a row gets one only while there is room:
+// applyWriteLocked extends the key's row, if it has one. A key without a row gets one only while there is capacity:
 // unread data should not evict data that is read.
 func (c *Cache) applyWriteLocked(w *Write) {
 	c.newestWrite = max(c.newestWrite, w.Timestamp)
@@ -176,10 +176,10 @@ func (c *Cache) applyWriteLocked(w *Write) {
 				return
 			}
 		}
-		c.clearSlotLocked(slot) // a fill has loaded the write already, or there is no room
+		c.clearSlotLocked(slot) // a fill has loaded the write already, or there is no capacity
 	}
 	c.recordNewKeyLocked(w)
-	if !isFenced && c.hasRoom.Load() {
+	if !isFenced && c.hasCapacity.Load() {
 		if added := c.appendVersionLocked(headWrites, w.Key, w.Version, linkUnknown); added != 0 {
 			c.setRowLocked(c.table.findFreeSlot(w.hash), w.hash, added)
 		}

@@ -154,8 +154,8 @@ func TestLowerLimitReleasesMemoryAndKeepsRowsThatAreRead(t *testing.T) {
 	if residentBytes := c.GetStats().ResidentBytes; residentBytes > maxBytes/2 || countHits() != hotKeyCount {
 		t.Errorf("%d bytes are resident and %d keys cached, expected at most %d and %d", residentBytes, countHits(), maxBytes/2, hotKeyCount)
 	}
-	if c.SetLimit(maxBytes); !c.HasRoom() {
-		t.Error("the cache has no room after its limit was raised")
+	if c.SetLimit(maxBytes); !c.HasCapacity() {
+		t.Error("the cache has no capacity after its limit was raised")
 	}
 	testkit.RequireNoError(t, c.CheckInvariants())
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// drainDuration is how long a superseded version stays readable at least, unless memory is short.
 	drainDuration = 2 * recentAge
-	// A cache that has room keeps superseded versions up to minGarbageBytes, or up to 1/garbageShareDivisor of its live bytes.
+	// A cache that has capacity keeps superseded versions up to minGarbageBytes, or up to 1/garbageShareDivisor of its live bytes.
 	// More would cost page faults and serve few reads.
 	minGarbageBytes, garbageShareDivisor = 256 << 20, 8
 	// A full cache compacts a segment if 1/compactionDivisor of it is garbage, and any other only if most is.
@@ -58,8 +58,8 @@ func (c *Cache) cleanSegmentsLocked(budgetBytes int) {
 	}
 	// Once the last victim is done, the next allocation reviews the segments again.
 	s.allocatedBytes, s.needsReview = 0, state.victim == nil && budgetBytes <= 0
-	if hasRoom := s.activeCount < s.getActiveLimit() || s.liveBytes < s.getActiveLimit()*s.segmentBytes/compactionDivisor*(compactionDivisor-1); hasRoom != c.hasRoom.Load() {
-		c.hasRoom.Store(hasRoom)
+	if hasCapacity := s.activeCount < s.getActiveLimit() || s.liveBytes < s.getActiveLimit()*s.segmentBytes/compactionDivisor*(compactionDivisor-1); hasCapacity != c.hasCapacity.Load() {
+		c.hasCapacity.Store(hasCapacity)
 	}
 }
 
@@ -98,9 +98,9 @@ func (c *Cache) chooseVictimLocked() bool {
 		}
 	}
 	// Segments drain for recentAge if as many are left to them as are opened in that time. That is worth cheap compactions.
-	needsDrainRoom := s.activeCount+recentCount > s.getActiveLimit()
+	needsDrainCapacity := s.activeCount+recentCount > s.getActiveLimit()
 	switch {
-	case best != nil && (isFull || needsDrainRoom || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
+	case best != nil && (isFull || needsDrainCapacity || garbageBytes > max(minGarbageBytes, s.liveBytes/garbageShareDivisor)):
 		c.cleaner = cleaner{victim: best, keptBytes: c.cleaner.keptBytes}
 	case isFull:
 		c.cleaner = cleaner{victim: oldest, isEvicting: true, keptBytes: max(c.cleaner.keptBytes, 0) - s.segmentBytes + s.segmentBytes/evictionDivisor}
@@ -143,7 +143,7 @@ func (c *Cache) cleanRecordsLocked() int {
 	return state.visitedBytes - firstBytes
 }
 
-// relocateRecordLocked replaces a live record by a copy. If there is no room, the record is evicted with its segment.
+// relocateRecordLocked replaces a live record by a copy. If there is no capacity, the record is evicted with its segment.
 func (c *Cache) relocateRecordLocked(address arena.Address, hash keyHash) {
 	original := getRecord(c.memory, address)
 	added, r := c.allocateRecordLocked(headFills, original.getKind(), original.getKey(), int(original.valueLength), original.timestamp, original.getOlder())

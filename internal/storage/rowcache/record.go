@@ -129,7 +129,7 @@ func (r *record) addFlagsUnshared(flags uint32) { r.setStateUnshared(r.state.Loa
 
 func (r *record) setStateUnshared(state uint32) { *(*uint32)(unsafe.Pointer(&r.state)) = state }
 
-// allocateRecordLocked adds a record that is not live, and whose value the caller writes. It returns zero and nil if there is no room.
+// allocateRecordLocked adds a record that is not live, and whose value the caller writes. It returns zero and nil if there is no capacity.
 func (c *Cache) allocateRecordLocked(head headIndex, kind recordKind, key []byte, valueLength int, timestamp hlc.Timestamp, older link) (arena.Address, *record) {
 	if len(key) > math.MaxUint16 {
 		return 0, nil
@@ -153,7 +153,7 @@ func (c *Cache) allocateRecordLocked(head headIndex, kind recordKind, key []byte
 	return address, r
 }
 
-// appendVersionLocked adds a version that is not live. It returns zero if there is no room.
+// appendVersionLocked adds a version that is not live. It returns zero if there is no capacity.
 func (c *Cache) appendVersionLocked(head headIndex, key []byte, v history.Version, older link) arena.Address {
 	kind := kindValue
 	if v.IsTombstone {

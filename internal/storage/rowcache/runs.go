@@ -55,7 +55,7 @@ func getRun(memory *arena.Arena, address arena.Address) run {
 	return run{address, (*runHeader)(memory.GetPointer(address))}
 }
 
-// appendRunLocked adds a run of keys, which are within span. It is not live. The result has a nil header if there is no room.
+// appendRunLocked adds a run of keys, which are within span. It is not live. The result has a nil header if there is no capacity.
 func (c *Cache) appendRunLocked(span meta.Span, keys [][]byte, validFrom, validUntil hlc.Timestamp) run {
 	prefixLength := 0
 	if len(keys) > 0 {

@@ -80,7 +80,7 @@ func (s *segmentSet) getActiveLimit() int {
 	return s.limit - max(s.limit/reserveShareDivisor, minReserveCount)
 }
 
-// allocateBytes returns zero if there is no room. It never frees anything.
+// allocateBytes returns zero if there is no capacity. It never frees anything.
 func (s *segmentSet) allocateBytes(index headIndex, sizeBytes int, now hlc.Timestamp) arena.Address {
 	if sizeBytes > s.segmentBytes {
 		return 0
