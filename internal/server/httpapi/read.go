@@ -54,7 +54,7 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	if isLarge {
 		h.encodingGate.Enter()
 	}
-	buffer := bufferpool.TakeBuffer(size)
+	buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(size))
 	defer bufferpool.RecycleBuffer(buffer)
 	body, err := appendReadResult(buffer, result, encoding)
 	if isLarge {
