@@ -74,6 +74,10 @@ var Scenarios = []Scenario{
 	},
 	{Name: "ascending-load", Summary: "2 GB of appended rows slow their writers down, and none is refused", scale: Scale{NodeCount: 3, RangeCount: 1}, run: runAscendingLoad},
 	{
+		Name: "ascending-local", Summary: "the same in one region, where storage limits the rate",
+		scale: Scale{NodeCount: 3, RangeCount: 1}, regions: oneRegion, run: runAscendingLoad,
+	},
+	{
 		Name: "hot-key", Summary: "one key with 200 writes of 64 KiB a second fails no request to its neighbours, and moves within the memory budget",
 		scale: Scale{NodeCount: 3, RangeCount: 1, KeyCount: 1000}, run: runHotKey,
 	},

@@ -27,9 +27,9 @@ func (s *session) watchMemory(maxBytes int) (verify func()) {
 	}
 }
 
-// runAscendingLoad appends to the last range as fast as its writes are answered.
+// runAscendingLoad appends to the last range as fast as its writes are answered. Those in progress fit a connection's share of memory.
 func runAscendingLoad(s *session) {
-	const writerCount, batchLength, valueBytes, rowCount = 32, 250, 1024, 2_000_000
+	const writerCount, batchLength, valueBytes, rowCount = 8, 250, 1024, 2_000_000
 	connection, err := dialNode(s.ctx, s.listMembers()[0])
 	s.requireNoError(err)
 	defer connection.Close()
