@@ -51,11 +51,16 @@ type pingHistory struct {
 	takenAt hlc.Instant
 }
 
-// RecordPingDelay takes a ping that did not wait behind many of this client's reads, less the node's shortest round trip.
-func (n *Node) RecordPingDelay(delay time.Duration, now hlc.Instant) {
+// RecordPingDelay takes what a ping took beyond the node's shortest round trip. If it waited behind many of
+// this client's reads, the cause may be the node or the client, so the node's earlier pings no longer count either.
+func (n *Node) RecordPingDelay(delay time.Duration, wasBehindReads bool, now hlc.Instant) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.pings = pingHistory{delays: [...]time.Duration{delay, n.pings.delays[0], n.pings.delays[1]}, takenAt: now}
+	if wasBehindReads {
+		n.pings = pingHistory{}
+	} else {
+		n.pings = pingHistory{delays: [...]time.Duration{delay, n.pings.delays[0], n.pings.delays[1]}, takenAt: now}
+	}
 }
 
 func (n *Node) getPings() pingHistory {

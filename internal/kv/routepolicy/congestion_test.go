@@ -29,7 +29,7 @@ func newCongestionFixture() *congestionFixture {
 func (f *congestionFixture) advanceTime(duration time.Duration, getDelay func(index int) time.Duration) {
 	for end := f.now.Add(duration); f.now < end; f.now = f.now.Add(controlInterval) {
 		for index := range f.nodes {
-			f.nodes[index].RecordPingDelay(getDelay(index), f.now)
+			f.nodes[index].RecordPingDelay(getDelay(index), false, f.now)
 		}
 		f.Update(slices.Values(f.regions[:]), f.now)
 	}

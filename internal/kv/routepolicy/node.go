@@ -166,8 +166,11 @@ func (n *Node) adjustWindowLocked(readCount int, now hlc.Instant) {
 	case elapsed < controlInterval:
 	case isSlow:
 		n.setWindowLocked(max(min(float64(readCount), window)/2, 1), now)
-	case hasQueue || observed.onTimeCount == 0:
+	case window == 0 || observed.onTimeCount == 0:
 		n.setWindowLocked(window, now)
+	case hasQueue:
+		// The node may also have become slower without load, so the window must not stand still.
+		n.setWindowLocked(window*9/8+1, now)
 	default:
 		// Growth follows the time in which no read was waiting, so that a client with few reads also trusts the node again.
 		doublingCount := float64(elapsed-observed.worstLatency) / float64(controlInterval)

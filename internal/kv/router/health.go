@@ -133,9 +133,7 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant)
 	state.isPingInFlight, state.isOverloaded = false, false
 	state.meter.RecordReply(state.ping, now)
 	c.node.recordPong(pong, state.ping.SentAt, now)
-	if !state.isPingBehindReads {
-		c.node.policy.RecordPingDelay(now.Sub(state.ping.SentAt)-c.node.getRoundTrip(), now)
-	}
+	c.node.policy.RecordPingDelay(now.Sub(state.ping.SentAt)-c.node.getRoundTrip(), state.isPingBehindReads, now)
 	if !c.isDraining {
 		c.node.markUp(now)
 	}

@@ -182,9 +182,8 @@ func (m *routingModel) receiveReply(source *modelNode) {
 	}
 	read := attempt.read
 	if read == nil {
-		if source.isPinged = false; !attempt.isBehindReads {
-			source.policy.RecordPingDelay(now.Sub(attempt.SentAt)-modelRoundTrips[source.region], now)
-		}
+		source.isPinged = false
+		source.policy.RecordPingDelay(now.Sub(attempt.SentAt)-modelRoundTrips[source.region], attempt.isBehindReads, now)
 		return
 	}
 	source.readCount--

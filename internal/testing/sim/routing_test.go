@@ -76,6 +76,17 @@ func TestOneDegradedNodeCostsAReaderOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestReadsLeaveAnUnresponsiveNodeWithinTheDetour(t *testing.T) {
+	t.Parallel()
+	const readsPerSecond = 10_000
+	m := newRoutingModel(1, 1, fastServiceTime)
+	m.scheduleEvent(time.Second, func() { m.regions[0][0].busyUntil = 3 * time.Second })
+	m.runLoad(readsPerSecond, 2)
+	if hedgeCount := m.seconds[1].hedgeCount; hedgeCount > readsPerSecond/10 {
+		t.Errorf("%d reads were hedged, expected only those of the first 100 ms", hedgeCount)
+	}
+}
+
 // A node that takes 40 ms is still better than the next region, and a hedge could not beat it.
 func TestSteadilySlowNodeKeepsItsReadsWithoutHedges(t *testing.T) {
 	t.Parallel()
@@ -93,11 +104,24 @@ func TestReturningNodeGetsItsReadsGradually(t *testing.T) {
 	for _, node := range m.listNodes()[1:] {
 		restoreNode(node)
 	}
-	m.regions[0][0].isDown = true
-	m.sendAttempt(m.regions[0][0], nil)
+	m.regions[0][0].policy.RecordReturn(m.getInstant())
 	m.runLoad(20_000, 1)
 	if first := m.seconds[0]; first.hedgeCount > 200 {
 		t.Errorf("the cold node, which serves 100 reads a second, has made %d late", first.hedgeCount)
+	}
+}
+
+func TestWindowGrowsAlthoughItsNodeHasBecomeSlower(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{12 * time.Millisecond, 40 * time.Millisecond} {
+		m := newRoutingModel(1, 1, fastServiceTime)
+		node := m.regions[0][0]
+		node.policy.RecordReturn(m.getInstant())
+		m.scheduleEvent(250*time.Millisecond, func() { node.delay = delay })
+		m.runLoad(5000, 5)
+		if last := m.seconds[4]; last.localCount != last.readCount {
+			t.Errorf("with a delay of %s, %d of %d reads were local in the last second", delay, last.localCount, last.readCount)
+		}
 	}
 }
 
@@ -137,6 +161,20 @@ func TestCongestedClientStaysLocalWithoutHedges(t *testing.T) {
 		if lasting := m.sumSeconds(routingFaultStart+3*time.Second, routingFaultEnd); lasting.hedgeCount > 0 || lasting.localCount < lasting.readCount*99/100 {
 			t.Errorf("seed %d: %d of %d reads were local, and %d hedged", seed, lasting.localCount, lasting.readCount, lasting.hedgeCount)
 		}
+	}
+}
+
+func TestCongestedClientStillLeavesAPausedNode(t *testing.T) {
+	t.Parallel()
+	const delay = 150 * time.Millisecond
+	m := newRoutingModel(1, 3, fastServiceTime)
+	for _, node := range m.listNodes() {
+		node.delay = delay
+	}
+	m.scheduleEvent(4*time.Second, func() { m.regions[0][0].busyUntil = m.now + 2*time.Second })
+	m.runLoad(5000, 6)
+	if total := m.sumSeconds(4*time.Second, 6*time.Second); total.getLatency(1) > 4*delay {
+		t.Errorf("the longest read took %s, expected a hedge after %s", total.getLatency(1), 3*delay/2)
 	}
 }
 
