@@ -32,6 +32,8 @@ type ClusterClock struct {
 	// mutex serializes changes of state, and guards the fields below.
 	mutex             sync.Mutex
 	shortestRoundTrip time.Duration
+	// ignoredUntil is the instant from which a request must date for its sample to count.
+	ignoredUntil Instant
 	// suspectUntil is the end of the notice of the first sample that isFromStoppedClock has refused since the last accepted one, or zero.
 	suspectUntil Instant
 }
@@ -120,6 +122,9 @@ func (c *ClusterClock) getOneWayDelayLocked() time.Duration {
 func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if sample.SentAt < c.ignoredUntil {
+		return
+	}
 	roundTrip := max(now.Sub(sample.SentAt)-sample.Held, 0)
 	c.shortestRoundTrip = min(c.shortestRoundTrip, roundTrip)
 	earliest, latest := sample.Time.Add(c.shortestRoundTrip/2), sample.Time.Add(roundTrip-c.getOneWayDelayLocked())
@@ -170,6 +175,14 @@ func (c *ClusterClock) Confirm(sample Sample) {
 	next := *c.state.Load()
 	next.steadyUntil = max(next.steadyUntil, sample.SentAt.Add(sample.Notice))
 	c.state.Store(&next)
+}
+
+// IgnorePendingSamples refuses the answers to the requests before now. A new leader calls it, because
+// a late answer of its predecessor would change the time that it keeps.
+func (c *ClusterClock) IgnorePendingSamples(now Instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ignoredUntil = now
 }
 
 // SetTime makes target the cluster time at now. Only the system group's leader calls it.

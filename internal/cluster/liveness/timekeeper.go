@@ -73,6 +73,7 @@ type receivedReport struct {
 // NewTimekeeper returns the timekeeper of the leader of term. expirations has the highest one of each node, also of removed nodes.
 func NewTimekeeper(clock *hlc.ClusterClock, maxOffset, ttl time.Duration, term meta.Term, expirations map[meta.NodeID]hlc.Timestamp) *Timekeeper {
 	now := clock.ReadMonotonic()
+	clock.IgnorePendingSamples(now)
 	k := &Timekeeper{
 		clock: clock, maxOffset: maxOffset, ttl: ttl, term: term, expirations: expirations,
 		startedAt: now, updatedAt: now, reports: make(map[meta.NodeID]receivedReport),

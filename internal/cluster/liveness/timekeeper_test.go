@@ -119,6 +119,17 @@ func TestDelayedReportDoesNotSetTheLeaderBack(t *testing.T) {
 	}
 }
 
+func TestLateAnswerOfThePreviousLeaderDoesNotSetTheTimeBack(t *testing.T) {
+	clock, start, now := hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(time.Hour), hlc.Instant(1+ttl)
+	keeper := newTestTimekeeper(clock, floor.Add(ttl))
+	recordDelayedReport(keeper, 1, ClockReport{Wall: start}, now, 0)
+	keeper.Update(now, 9)
+	clock.Synchronize(hlc.Sample{Reading: hlc.Reading{Time: floor, Quality: hlc.QualitySynchronized, Era: 1, Notice: ttl}}, now)
+	if actual := keeper.GetReading(now).Time; actual != start {
+		t.Errorf("the time is %d, expected %d", actual, start)
+	}
+}
+
 func TestResumedNodeDoesNotSetTheTimeBack(t *testing.T) {
 	keeper, running := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl)), floor.Add(2*ttl)
 	recordDelayedReport(keeper, 1, ClockReport{Wall: floor, ClusterTime: floor, SteadyUntil: floor}, 1, 0)
