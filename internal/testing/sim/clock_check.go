@@ -68,7 +68,7 @@ func (p *process) checkTime() {
 		s.timeline.ObservePresent(reading.Time, s.now)
 	}
 	p.node.Store.VisitViews(func(info meta.RangeInfo, _, threshold hlc.Timestamp) {
-		s.timeline.CheckRetention(s.model, p.machine.String(), info.Descriptor.Span, threshold, s.now-s.parameters.node.Store.Retention)
+		s.timeline.CheckRetention(s.model, p.machine.String(), info.Descriptor.Span, threshold, s.now)
 	})
 }
 

@@ -30,3 +30,18 @@ func TestReadFailsIfItsVersionIsCollectedBeforeItOpensStorage(t *testing.T) {
 			read.Timestamp, requestErr, meta.CodeHistoryCollected)
 	})
 }
+
+// The oracle checks the hold.
+func TestNodeThatMissesAHoldCollectsNothing(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention = 5 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		timestamp := s.readClusterTime().Add(time.Second)
+		s.writeFor(3 * time.Second)
+		s.isolateMachine(s.findSystemFollower(), systemChannels, lastingFaultDuration)
+		s.findSystemLeader().holdHistory(timestamp, time.Minute)
+		s.writeFor(30 * time.Second)
+		oracle.Require(s.counts[CounterHistoryHold] == 1, "the hold is not confirmed")
+	})
+}

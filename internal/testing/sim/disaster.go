@@ -212,7 +212,10 @@ func (d *disaster) observeWriteFloor(writeFloor hlc.Timestamp) {
 	slices.Sort(d.reportedWalls)
 	expected := max(d.reportedWalls[(len(d.reportedWalls)-1)/2], d.inspectedTime).Add(d.parameters.node.System.LivenessTTL)
 	oracle.Require(writeFloor >= expected, "the recovery's write floor is %d, expected at least %d", writeFloor, expected)
-	if !hasWholeLog && d.model.DropPromisesAbove(writeFloor) {
+	if hasWholeLog {
+		return
+	}
+	if d.timeline.DropHolds(); d.model.DropPromisesAbove(writeFloor) {
 		d.counts[CounterDroppedPromise]++
 	}
 }

@@ -34,8 +34,10 @@ func (s *simulation) injectFaults() {
 	s.isInjectingFaults, s.noise = true, p.noise
 	s.faults = drawSubset(r, listFaults())
 	s.repeatAtRandom(p.faultInterval, func() { s.injectRandomFault(s.drawFaultTarget()) })
-	if operations := drawSubset(r, listOperations()); len(operations) > 0 {
-		s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
+	for _, all := range [][]operation{listOperations(), listStorageOperations()} {
+		if operations := drawSubset(r, all); len(operations) > 0 {
+			s.repeatAtRandom(p.operationInterval, func() { drawElement(r, operations...)(s, s.drawKey()) })
+		}
 	}
 	s.repeatAtRandom(p.writeInterval, s.startRandomWrite)
 	s.repeatAtRandom(p.readInterval, s.startRandomRead)

@@ -1,14 +1,21 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
+
+// CounterHistoryHold counts the holds that were confirmed within the retention period of their timestamp.
+const CounterHistoryHold Counter = "history hold"
+
+const maxHoldTTL = 20 * time.Second
 
 // operation is something that an operator or the placement planner may ask for, here at the range of key.
 type operation func(s *simulation, key oracle.KeyIndex)
@@ -16,6 +23,11 @@ type operation func(s *simulation, key oracle.KeyIndex)
 // listOperations repeats the operations that should be more frequent.
 func listOperations() []operation {
 	return []operation{requestSplit, requestTransfer, requestTransfer, requestMove, requestMove, requestMembershipChange, requestLeasePreference}
+}
+
+// listStorageOperations returns those that change no range.
+func listStorageOperations() []operation {
+	return []operation{requestHistoryHold, warmCache, warmCache, resizeCache}
 }
 
 // requestSplit never splits at the first key, because the checks find ranges by their keys.
@@ -63,6 +75,26 @@ func requestLeasePreference(s *simulation, key oracle.KeyIndex) {
 		s.tracef("lease preference %+v", preference)
 		leader.node.Member.SetLeasePreference(preference, func(error) {})
 	}
+}
+
+// requestHistoryHold holds the present, as an export does.
+func requestHistoryHold(s *simulation, _ oracle.KeyIndex) {
+	if leader := s.findSystemLeader(); leader != nil {
+		leader.holdHistory(s.readClusterTime(), s.random.drawDuration(time.Second, maxHoldTTL))
+	}
+}
+
+func (p *process) holdHistory(timestamp hlc.Timestamp, ttl time.Duration) {
+	s := p.machine.simulation
+	var id system.HoldID
+	binary.BigEndian.PutUint64(id[:], s.random.Uint64())
+	until := s.now + ttl*(million-maxRateErrorPPM)/million
+	p.node.Member.SetHistoryHold(id, timestamp, ttl, func(err error) {
+		s.tracef("%v: hold of %d for %v: error %v", p.machine, timestamp, ttl, err)
+		if err == nil && s.timeline.ObserveHold(timestamp, s.now-s.parameters.node.Store.Retention, until) {
+			s.counts[CounterHistoryHold]++
+		}
+	})
 }
 
 // requestMembershipChange adds a node, at most once in a run, or decommissions one.

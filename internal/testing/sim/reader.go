@@ -80,11 +80,10 @@ func (p *process) startLeaseholderRead(read meta.Read, done func(*meta.Error)) {
 	})
 }
 
-// serveRead runs a read as a client's goroutine would, and checks the result. While faults are injected, one read at
+// runSuspendable runs a task that reads storage beside the store's thread. While faults are injected, one such task at
 // a time is suspended just before or after it opens storage, until the store has deleted something.
-func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) *meta.Error {
+func (p *process) runSuspendable(task func()) (wasSuspended bool) {
 	s := p.machine.simulation
-	wasSuspended := false
 	if s.isInjectingFaults && !s.isReadSuspended {
 		p.engine.onNextIterator = func(open func()) {
 			wasSuspended = true
@@ -97,8 +96,16 @@ func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) *meta.Error {
 			}
 		}
 	}
-	result, requestErr := p.readStore(&read, call)
+	task()
 	p.engine.onNextIterator = nil
+	return wasSuspended
+}
+
+// serveRead runs a read as a client's goroutine would, and checks the result.
+func (p *process) serveRead(call *oracle.ReadCall, read meta.Read) (requestErr *meta.Error) {
+	s := p.machine.simulation
+	var result meta.ReadResult
+	wasSuspended := p.runSuspendable(func() { result, requestErr = p.readStore(&read, call) })
 	if s.trace != nil {
 		s.tracef("%v: read of %q %q at %d: timestamp %d, error %v", p.machine, read.Keys, read.Span, read.Timestamp, result.Timestamp, requestErr)
 	}

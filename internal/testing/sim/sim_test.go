@@ -26,6 +26,7 @@ func TestRandomSeeds(t *testing.T) {
 		CounterReadAcrossDeletion, CounterReadInvalidated, CounterElection, CounterTakeover, CounterTransfer, CounterSplit,
 		CounterSnapshot, CounterFullUpdate, CounterDeletion, CounterExcision, CounterCheckpoint, CounterFailedSync, CounterEmptyDisk,
 		CounterOldDiskDetected, CounterDecommission, CounterAvailableRange, CounterKeptClosedTimestamp, CounterSyncWindowCrash,
+		CounterHistoryHold,
 	}
 	for _, code := range []meta.Code{
 		meta.CodeConditionFailed, meta.CodeTimestampRefused, meta.CodeNotClosed, meta.CodeNoLocalReplica, meta.CodeHistoryCollected,

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 type Timeline struct {
 	// presents has the lowest timestamp that a write could get at each real time or later. It ascends in both.
 	presents []timedTimestamp
+	// holds has the timestamp of each history hold, and the real time at which it may end.
+	holds []timedTimestamp
 }
 
 type timedTimestamp struct {
@@ -27,14 +30,38 @@ func (t *Timeline) ObservePresent(timestamp hlc.Timestamp, now time.Duration) {
 	t.presents = append(t.presents, timedTimestamp{now, timestamp})
 }
 
-// CheckRetention checks that threshold spares every version that a write after the real time since can have replaced.
-func (t *Timeline) CheckRetention(model *Model, collector string, span meta.Span, threshold hlc.Timestamp, since time.Duration) {
+// findPresent returns the lowest timestamp that a write after the real time since can have.
+func (t *Timeline) findPresent(since time.Duration) (present timedTimestamp, isFound bool) {
+	if index := sort.Search(len(t.presents), func(i int) bool { return t.presents[i].at > since }); index < len(t.presents) {
+		return t.presents[index], true
+	}
+	return timedTimestamp{}, false
+}
+
+// ObserveHold notes a confirmed hold, and reports whether it binds: its timestamp must have been the present after the real time since.
+func (t *Timeline) ObserveHold(timestamp hlc.Timestamp, since, until time.Duration) bool {
+	present, isFound := t.findPresent(since)
+	if isFound = isFound && timestamp >= present.timestamp; isFound {
+		t.holds = append(t.holds, timedTimestamp{until, timestamp})
+	}
+	return isFound
+}
+
+// DropHolds follows the loss of the system group's last entries.
+func (t *Timeline) DropHolds() { t.holds = nil }
+
+// CheckRetention checks that threshold spares every held timestamp, and every version that a write within retention can have replaced.
+func (t *Timeline) CheckRetention(model *Model, collector string, span meta.Span, threshold hlc.Timestamp, now time.Duration) {
 	if key, end := model.ListKeys(span); key < end && threshold <= model.keys[key].emptiedAt {
 		return // A recovery has set the threshold of a range without a survivor.
 	}
-	if count := sort.Search(len(t.presents), func(i int) bool { return t.presents[i].at > since }); count < len(t.presents) {
-		present := t.presents[count]
-		Require(threshold < present.timestamp, "%s collects up to %d, although %d was the present at %v, after %v",
-			collector, threshold, present.timestamp, present.at, since)
+	if present, isFound := t.findPresent(now - model.retention); isFound && threshold >= present.timestamp {
+		Fail("%s collects up to %d, although %d was the present at %v", collector, threshold, present.timestamp, present.at)
+	}
+	t.holds = slices.DeleteFunc(t.holds, func(hold timedTimestamp) bool { return hold.at <= now })
+	for _, hold := range t.holds {
+		if threshold > hold.timestamp {
+			Fail("%s collects up to %d, although %d is held until %v", collector, threshold, hold.timestamp, hold.at)
+		}
 	}
 }
