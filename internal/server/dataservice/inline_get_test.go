@@ -13,7 +13,22 @@ import (
 	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-func TestInlineGetAgreesWithTheKVServer(t *testing.T) {
+func TestInlineGetAgreesWithTheKVServer(t *testing.T) { checkInlineGets(t, false) }
+
+func TestDeferredGetAgreesWithTheKVServer(t *testing.T) { checkInlineGets(t, true) }
+
+// finishDeferred returns the response of a deferred get.
+func finishDeferred(t *testing.T, start inlinegrpc.DeferFunc) []byte {
+	t.Helper()
+	responses := make(chan []byte)
+	if !start(func(response []byte) { responses <- response }) {
+		t.Fatal("the deferred get has not started")
+	}
+	return <-responses
+}
+
+func checkInlineGets(t *testing.T, isUncached bool) {
+	t.Helper()
 	cluster, kv := startKV(t)
 	var written int64
 	for key, valueBytes := range map[string]int{"a": 1, "b": 0, "large": inlinegrpc.MaxResponseBytes, "z": 1} {
@@ -22,6 +37,7 @@ func TestInlineGetAgreesWithTheKVServer(t *testing.T) {
 		written = max(written, put.GetTimestamp())
 	}
 	node, exact := cluster.GetNode(3), &v1.ReadOptions_Timestamp{Timestamp: written}
+	node.SetUncached(isUncached)
 	getter := node.GetService().NewInlineGetter(node.GetGateway())
 	for name, test := range map[string]struct {
 		keys     string
@@ -46,7 +62,12 @@ func TestInlineGetAgreesWithTheKVServer(t *testing.T) {
 		testkit.RequireNoError(t, err)
 		countReads := func() int { return node.CountReads("ok") + node.CountReads("not_closed") }
 		previousCount := countReads()
-		reply, _ := getter.AppendResponse([]byte("prefix"), encoded)
+		reply, start := getter.AppendResponse([]byte("prefix"), encoded)
+		if test.isInline && isUncached != (start != nil) {
+			t.Fatalf("%s: the get is deferred: %t, expected %t", name, start != nil, isUncached)
+		} else if start != nil {
+			reply = finishDeferred(t, start)
+		}
 		isAnswered := reply != nil
 		if addedCount := countReads() - previousCount; isAnswered != test.isInline || isAnswered != (addedCount == 1) {
 			t.Errorf("%s: isAnswered is %t with %d reads counted, expected %t", name, isAnswered, addedCount, test.isInline)

@@ -39,13 +39,13 @@ type Node struct {
 	interceptor atomic.Pointer[WriteInterceptor]
 	process     atomic.Pointer[process]
 
-	hasLostLiveness atomic.Bool
-	isTokenRevoked  atomic.Bool
-	isUnlisted      atomic.Bool
-	refusesClosing  atomic.Bool
-	isCold          atomic.Bool
-	isRemoved       atomic.Bool
-	isSystemMember  atomic.Bool
+	hasLostLiveness    atomic.Bool
+	isTokenRevoked     atomic.Bool
+	isUnlisted         atomic.Bool
+	refusesClosing     atomic.Bool
+	isCold, isUncached atomic.Bool
+	isRemoved          atomic.Bool
+	isSystemMember     atomic.Bool
 }
 
 // process is a node from one Start to the next Kill.
@@ -115,6 +115,9 @@ func (n *Node) SetCold(isCold bool) { n.isCold.Store(isCold) }
 
 // RefuseClosing makes the node answer overloaded wherever it would have to close a timestamp on demand.
 func (n *Node) RefuseClosing() { n.refusesClosing.Store(true) }
+
+// SetUncached makes every read of the node need its disk.
+func (n *Node) SetUncached(isUncached bool) { n.isUncached.Store(isUncached) }
 
 // SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
 func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }

@@ -95,6 +95,9 @@ func (s store) checkLeaseLocked(read *meta.Read) *meta.Error {
 }
 
 func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *meta.Error) {
+	if read.IsCacheOnly && s.isUncached.Load() {
+		return meta.ReadResult{}, meta.ErrNotCached
+	}
 	time.Sleep(time.Duration(s.readDelay.Load()))
 	c := s.cluster
 	c.mutex.Lock()

@@ -69,7 +69,7 @@ var Scenarios = []Scenario{
 	},
 	{
 		Name: "light-writes", Summary: "at 20 writes a second, expiries do not read the written ranges",
-		scale:         Scale{NodeCount: 3, KeyCount: 1_000_000, ReadsPerSecond: 10, WritesPerSecond: 20},
+		scale:         Scale{NodeCount: 3, KeyCount: 3_000_000, ReadsPerSecond: 10, WritesPerSecond: 20},
 		nodeArguments: []string{"--retention=" + lightWritesRetention.String()}, run: runLightWrites,
 	},
 	{Name: "ascending-load", Summary: "2 GB of appended rows slow their writers down, and none is refused", scale: Scale{NodeCount: 3, RangeCount: 1}, run: runAscendingLoad},

@@ -45,6 +45,8 @@ var historyMutations = []Mutation{
 		newEdit("kv/store/split.go", "split.LeftCommits, split.RightCommits =", "split.RightCommits, split.LeftCommits =")),
 	newMutation("Splits: each half keeps all retry records", inPackage("kv/replica", "TestSplitGivesAListedCommitsRecordToItsHalfOnly"),
 		newEdit("kv/replica/split_commits.go", "!isListed ||", "isListed || true ||")),
+	newMutation("Misses: a gRPC get that needs the disk goes through grpc-go", inPackage("server/dataservice", "TestDeferredGetAgreesWithTheKVServer"),
+		newEdit("server/dataservice/inline_get.go", "if !isMiss {", "if !isMiss || true {")),
 	newMutation("Engine: each writer of tables has a share of its own", inPackage("storage/engine/pebbleengine", "TestDeferrableWritersShareWhatUrgentOnesLeave"),
 		newEdit("storage/engine/pebbleengine/pacing.go", "p.paidAt = now.Add(pause)", "")),
 	newMutation("Engine: deletions wait for a compaction", inPackage("storage/engine/pebbleengine", "TestDeletionsFreeSpaceWithoutFurtherWrites"),
