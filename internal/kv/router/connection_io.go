@@ -120,7 +120,6 @@ func (c *connection) markEstablished() {
 func (c *connection) writeRequests(stream net.Conn) {
 	var batch []byte
 	var writtenAt hlc.Instant
-	var meter rateMeter
 	var requestCount int
 	var flushed <-chan struct{}
 	gatherTimer := time.NewTimer(gatherInterval)
@@ -142,7 +141,7 @@ func (c *connection) writeRequests(stream net.Conn) {
 		}
 		now := clock.ReadMonotonic()
 		if !c.node.isInProcess {
-			flushed = c.node.client.gatherer.planWrite(&meter, requestCount, now)
+			flushed = c.node.planWrite(requestCount, now)
 		}
 		if batch, requestCount = c.takeQueue(batch[:0], now); len(batch) == 0 {
 			continue

@@ -12,7 +12,7 @@ import (
 // writes once per gatherInterval, unless that slows its callers (journal/wake-ups.md).
 const (
 	gatherInterval = time.Millisecond
-	// minGatherRate is in requests per second and connection. Below it, the node has time to spare between two requests.
+	// minGatherRate is in requests per second and node. Below it, the node has time to spare between two requests.
 	// From maxGatherRate on, batches are large without waiting.
 	minGatherRate = 50_000
 	maxGatherRate = 400_000
@@ -69,10 +69,10 @@ type gatherer struct {
 	resumeAt    hlc.Instant
 }
 
-// planWrite precedes a write, and counts the requests of the previous one in the connection's meter. Unless it
+// planWrite precedes a write, and counts the requests of the previous one in the node's meter. Unless it
 // returns nil, the write after this one waits for gatherInterval, or until the result is closed.
-func (g *gatherer) planWrite(connectionMeter *rateMeter, requestCount int, now hlc.Instant) (flushed <-chan struct{}) {
-	if connectionMeter.addRequests(requestCount, now); connectionMeter.rate < minGatherRate {
+func (g *gatherer) planWrite(nodeMeter *rateMeter, requestCount int, now hlc.Instant) (flushed <-chan struct{}) {
+	if nodeMeter.addRequests(requestCount, now); nodeMeter.rate < minGatherRate {
 		return nil
 	}
 	g.mutex.Lock()
@@ -80,7 +80,7 @@ func (g *gatherer) planWrite(connectionMeter *rateMeter, requestCount int, now h
 	if g.meter.addRequests(requestCount, now) {
 		g.finishWindowLocked(now)
 	}
-	if g.windowsLeft == 0 || connectionMeter.rate >= maxGatherRate {
+	if g.windowsLeft == 0 || nodeMeter.rate >= maxGatherRate {
 		return nil
 	}
 	signal := g.flushed.Load()
@@ -89,6 +89,13 @@ func (g *gatherer) planWrite(connectionMeter *rateMeter, requestCount int, now h
 		g.flushed.Store(signal)
 	}
 	return *signal
+}
+
+// planWrite is gatherer.planWrite for one of the node's connections.
+func (n *node) planWrite(requestCount int, now hlc.Instant) (flushed <-chan struct{}) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.client.gatherer.planWrite(&n.meter, requestCount, now)
 }
 
 // flushRequests makes the connections write what they have gathered.

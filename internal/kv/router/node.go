@@ -64,8 +64,9 @@ type node struct {
 	probedAt  atomic.Int64
 	// The last connection is for large replies.
 	connections [maxConnectionsPerNode + 1]atomic.Pointer[connection]
-	// mutex serializes opening connections.
+	// mutex serializes opening connections, and guards meter, which counts the requests of all of them.
 	mutex sync.Mutex
+	meter rateMeter
 }
 
 // getRoundTrip returns an assumption until the first pong.
