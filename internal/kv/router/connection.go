@@ -119,17 +119,16 @@ func (c *connection) sendRequest(request slot) *Error {
 	return nil
 }
 
-// tryQueueRead is sendRequest for an established connection only. If needsSignal is true, the caller must
-// call signalWriter, which it delays in order to queue more reads for the same write.
-func (c *connection) tryQueueRead(request slot) (isQueued, needsSignal bool) {
+// tryQueueReads is sendRequest for an established connection only, up to the first read that it would refuse. If needsSignal
+// is true, the caller must call signalWriter, which it delays in order to queue more reads for the same write.
+func (c *connection) tryQueueReads(requests []slot) (queuedCount int, needsSignal bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isEstablished.Load() || c.admitLocked(true) != nil {
-		return false, false
-	}
 	wasEmpty := len(c.queue) == 0
-	c.addRequestLocked(&request)
-	return true, wasEmpty
+	for ; queuedCount < len(requests) && c.isEstablished.Load() && c.admitLocked(true) == nil; queuedCount++ {
+		c.addRequestLocked(&requests[queuedCount])
+	}
+	return queuedCount, wasEmpty && queuedCount > 0
 }
 
 func (c *connection) addRequestLocked(request *slot) {

@@ -18,6 +18,8 @@ const (
 	maxPooledBatchKeyBytes = 256 << 10
 	// lookupKeyCount is how many ranges are looked up at once. Their entries stay in the processor's cache until they are used.
 	lookupKeyCount = 64
+	// maxGroupReads bounds the reads that are queued under one acquisition of a connection's mutex.
+	maxGroupReads = 64
 )
 
 // GetAsyncBatch implements client.Client.GetAsyncBatch.
@@ -60,15 +62,24 @@ type getBatch struct {
 	entries    []*rangecache.Entry
 	reads      []batchedGet
 
-	// router chooses the target and encodes the request of each read in turn. Only sendReads uses it, unsignaled,
-	// the connections whose writers it has yet to wake, and unsent, the reads that trySend has declined.
+	// router chooses the target and encodes the request of each read in turn. Only sendReads uses it, group, unsignaled,
+	// the connections whose writers it has yet to wake, and unsent, the reads that need a call of their own.
 	router     *getCall
+	group      readGroup
 	unsignaled []*connection
 	unsent     []*batchedGet
 	// localReads are those of a gateway's own replicas.
 	localReads []meta.PointRead
 	// referenceCount counts sendReads and the reads that still need the batch.
 	referenceCount atomic.Int32
+}
+
+// readGroup holds consecutive reads for one connection. Callers that took its mutex for each read would mostly wait for each other.
+type readGroup struct {
+	conn  *connection
+	slots []slot
+	// limit is small beside the reads in flight, which the choice of a target depends on.
+	limit int
 }
 
 func newGetBatch() any { return &getBatch{router: newGetCall().(*getCall)} }
@@ -93,10 +104,13 @@ func (b *getBatch) sendReads(keys [][]byte) {
 		*read = batchedGet{batch: b, index: index}
 		if entry, key := b.entries[index], b.keys[index]; canReadLocally && b.client.hasOwnReplica(entry) && meta.ValidateKey(key) == nil {
 			b.localReads = append(b.localReads, b.plan.newPointRead(entry.RangeID, key, index))
-		} else if !canSend || !read.trySend() {
+		} else if canSend && read.chooseTarget() {
+			b.addToGroup(read)
+		} else {
 			b.unsent = append(b.unsent, read)
 		}
 	}
+	b.queueGroup()
 	for _, conn := range b.unsignaled {
 		conn.signalWriter()
 	}
@@ -110,6 +124,34 @@ func (b *getBatch) sendReads(keys [][]byte) {
 	clear(b.unsignaled)
 	b.unsignaled, b.unsent = b.unsignaled[:0], b.unsent[:0]
 	b.releaseReference()
+}
+
+func (b *getBatch) addToGroup(read *batchedGet) {
+	group := &b.group
+	if group.conn == nil || group.conn.node != read.target {
+		b.queueGroup()
+		group.conn = read.target.getConnection()
+		group.limit = min(int(group.conn.countReads())/2, maxGroupReads)
+	}
+	if group.slots = append(group.slots, b.router.newSlot(read, b.startedAt)); len(group.slots) >= group.limit {
+		b.queueGroup()
+	}
+}
+
+// queueGroup leaves the reads that the connection declines to calls of their own.
+func (b *getBatch) queueGroup() {
+	conn, slots := b.group.conn, b.group.slots
+	if conn == nil {
+		return
+	}
+	queuedCount, needsSignal := conn.tryQueueReads(slots)
+	if needsSignal {
+		b.unsignaled = append(b.unsignaled, conn)
+	}
+	for _, declined := range slots[queuedCount:] {
+		b.unsent = append(b.unsent, declined.call.(*batchedGet))
+	}
+	b.group = readGroup{slots: slots[:0]}
 }
 
 func (b *getBatch) releaseReference() {
@@ -127,16 +169,15 @@ type batchedGet struct {
 	rangeID RangeID
 }
 
-// trySend queues the read if its range is cached and its first target is another process with an established connection that has capacity.
-func (r *batchedGet) trySend() bool {
+// chooseTarget reports whether the read's range is cached and its first target is another process.
+func (r *batchedGet) chooseTarget() bool {
 	batch, router := r.batch, r.batch.router
 	router.keys[0], router.entry = batch.keys[r.index], batch.entries[r.index]
 	if batch.plan.measurement.needsSample || router.entry.RangeID == 0 || meta.ValidateKey(router.keys[0]) != nil {
 		return false
 	}
 	router.round, router.lastError = round{}, nil
-	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.target.isInProcess ||
-		router.isMisrouted(router.target) || router.prepareAttempt() != nil {
+	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.target.isInProcess {
 		return false
 	}
 	// No refusal would tell a gateway that its node has gained the region's first replica.
@@ -144,12 +185,7 @@ func (r *batchedGet) trySend() bool {
 		return false
 	}
 	r.target, r.rangeID = router.target, router.entry.RangeID
-	conn := r.target.getConnection()
-	isQueued, needsSignal := conn.tryQueueRead(router.newSlot(r, batch.startedAt))
-	if needsSignal {
-		batch.unsignaled = append(batch.unsignaled, conn)
-	}
-	return isQueued
+	return true
 }
 
 func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
@@ -160,9 +196,12 @@ func (r *batchedGet) getWeight() int { return 1 }
 
 func (r *batchedGet) resumeRead() *readCall { return &r.resumeAsCall().readCall }
 
-// appendRequest is called only within trySend, because the connection is established.
+// appendRequest is called only within queueGroup, because the connection is established.
 func (r *batchedGet) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
-	return r.batch.router.appendRequest(buffer, callID)
+	router := r.batch.router
+	router.keys[0], router.entry, router.target = r.batch.keys[r.index], r.batch.entries[r.index], r.target
+	_ = router.prepareAttempt() // It fails only for several keys.
+	return router.appendRequest(buffer, callID)
 }
 
 func (r *batchedGet) handleReply(frame dataprotocol.Frame) {

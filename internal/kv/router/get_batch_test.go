@@ -82,3 +82,19 @@ func TestBatchRetriesAFailedFirstAttempt(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeBatchAnswersEachKeyFromItsOwnRange(t *testing.T) {
+	keys := formatKeys(1, 1000)
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{keys[300], keys[700]}})
+	db := dialNode(t, cluster, 3)
+	for _, key := range keys {
+		cluster.Load(key, "value of "+key)
+	}
+	// The second batch finds its ranges cached, and queues its reads in groups.
+	for range 2 {
+		for index, outcome := range runBatch(t, db, stale, keys...) {
+			expectEqual(t, "error", outcome.err, nil)
+			expectEqual(t, "value", outcome.value, "value of "+keys[index])
+		}
+	}
+}
