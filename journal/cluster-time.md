@@ -88,6 +88,7 @@ Six seeds of 150,000 failed at bd438db, and I assumed that the product was wrong
 |---|---|---|
 | 21011430 | A resumed machine won the election, and continued its own time, which had stopped | A new leader takes the highest time that has missed no step |
 | 71209403 | A restart on fast clocks waited for all nodes but the removed ones. One of those still ran, on its notice, and missed writes that were 2.7 hours ahead | The start waits for every node whose expiration is above the last heartbeat. So it no longer waits for a node that was down before |
+| The same, on paper | A Go client holds a notice too, and no start waits for it | A node that answers without a time ends the client's notice |
 | 70713944 | A suspended node's next sample took 2.7 s, and confirmed its clock because the era was the same | A clock that a sample of its own era finds over 500 ms behind starts over, like a new one |
 | 70715070 | The leader and the only other node with a time had both been suspended, and a restarted node followed the leader | None is possible. The check had excused 3 s after the suspension, not the lag that it caused |
 | 24000695 | The simulation put a second skew on the rest of a first, beyond what its tolerance assumed | The check counts each skew |

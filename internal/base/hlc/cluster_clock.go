@@ -132,7 +132,14 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 
 	next := clockState{origin: earliest.Add(-now.Sub(0)), correctedAt: now, quality: sample.Quality, steadyUntil: -Never / 2}
 	if previous != nil && previous.quality == QualitySynchronized {
-		if sample.Quality != QualitySynchronized || steadyUntil <= previous.steadyUntil || c.isFromStoppedClock(sample, latest, now) {
+		if sample.Quality != QualitySynchronized {
+			// The node has restarted. If all have, the time may start with a step, which waits for no client's notice.
+			next = *previous
+			next.steadyUntil = min(next.steadyUntil, sample.SentAt)
+			c.state.Store(&next)
+			return
+		}
+		if steadyUntil <= previous.steadyUntil || c.isFromStoppedClock(sample, latest, now) {
 			return
 		}
 		c.suspectUntil = 0

@@ -123,3 +123,13 @@ func TestClientFollowsAnEarlierTimeOnlyAfterItsNoticeIsRenewed(t *testing.T) {
 		t.Errorf("after a renewed notice the clock is set back by %v, expected %v", lag, pause)
 	}
 }
+
+func TestRestartedNodeEndsAClientsNotice(t *testing.T) {
+	source := &manualSource{now: 1}
+	clock := NewClientClock(source)
+	before, _ := exchangeSample(clock, 0, 0, 0)
+	clock.Synchronize(Sample{Reading: Reading{Time: 1}, SentAt: source.now}, source.now)
+	if after := clock.GetReading(source.now); after.Notice != 0 || after.Time != before.Time {
+		t.Errorf("the reading is %+v, expected the time %d and no notice", after, before.Time)
+	}
+}

@@ -10,6 +10,8 @@ var livenessMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "case k.dueStep != 0:", "case false:")),
 	newMutation("A late answer of the previous leader sets the leader's time back", inPackage("cluster/liveness", "TestLateAnswerOfThePreviousLeaderDoesNotSetTheTimeBack"),
 		newEdit("cluster/liveness/timekeeper.go", "clock.IgnorePendingSamples(now)", "")),
+	newMutation("A client keeps its notice through a restart of all nodes", inPackage("base/hlc", "TestRestartedNodeEndsAClientsNotice"),
+		newEdit("base/hlc/cluster_clock.go", "next.steadyUntil = min(next.steadyUntil, sample.SentAt)", "")),
 	newMutation("A node collects history while it may have missed a hold", inPackage("testing/sim", "TestNodeThatMissesAHoldCollectsNothing"),
 		newEdit("kv/store/merges.go", "if mg.now >= mg.health.liveness.ValidUntil {", "if false {")),
 	newMutation("A leader relies on what a restarted follower's earlier process has applied", inPackage("testing/sim", "TestOldDiskGetsAReplicaThatItsCopyLacks"),
