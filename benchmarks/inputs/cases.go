@@ -109,7 +109,9 @@ func listModeCases() (cases []inputCase) {
 			inputCase{name: fmt.Sprintf("%s get 100", mode), readsPerSecond: 1000, read: getMany},
 			inputCase{name: fmt.Sprintf("%s scan 100", mode), readsPerSecond: 10_000, read: scan})
 	}
-	return cases
+	get := newGet(1, uniform)
+	get.Mode = workload.ModeStrong
+	return append(cases, newMixCase("mix, strong get 1", func(c *inputCase) { c.read = get }))
 }
 
 // newMixCase returns the default workload: point reads with Zipf popularity, and one write per 12.5 reads.
@@ -128,6 +130,10 @@ func listSkewCases() []inputCase {
 		newMixCase("mix, hot range", func(c *inputCase) { c.read, c.write = newGet(1, hot), newPut(1, hot) }),
 		newMixCase("mix, moving hot spot", func(c *inputCase) { c.read, c.write = newGet(1, moving), newPut(1, moving) }),
 		newMixCase("mix, appends", func(c *inputCase) { c.write = newPut(1, appended) }),
+		newMixCase("mix, scan 100 of a hot span", func(c *inputCase) {
+			span := workload.Popularity{Distribution: workload.DistributionZipf, Scope: workload.ScopeSpan, SpanStart: 0.25, SpanKeyCount: 10_000}
+			c.readsPerSecond, c.read, c.write = rowsPerSecond/100, newScan(100, span), newPut(1, span)
+		}),
 		newMixCase("mix, bursts of 5x", func(c *inputCase) {
 			c.burst = workload.Burst{Period: time.Second, Duration: 100 * time.Millisecond, Factor: 5}
 		}),
@@ -177,10 +183,13 @@ func listWriteCases() []inputCase {
 			}
 		})
 	}
+	longKeys := newWriteCase("long keys", sample.KeyShape{Prefix: "long/", DigitCount: 10, SuffixBytes: longKeyBytes}, workload.OperationPut)
+	longKeyScans := longKeys
+	longKeyScans.name, longKeyScans.readsPerSecond, longKeyScans.read = "mix, scan 100 of long keys", 2000, newScan(100, all)
 	return []inputCase{
 		newWriteCase("conditional puts", sample.KeyShape{Prefix: "conditional/", DigitCount: 10}, workload.OperationConditionalPut),
 		newWriteCase("deletes", sample.KeyShape{Prefix: "expiring/", DigitCount: 10}, workload.OperationDelete),
-		newWriteCase("long keys", sample.KeyShape{Prefix: "long/", DigitCount: 10, SuffixBytes: longKeyBytes}, workload.OperationPut),
+		longKeys, longKeyScans,
 	}
 }
 
