@@ -24,7 +24,7 @@ const (
 	// Gathering pauses for one window, to measure the rate without it again. The time between pauses doubles within these bounds.
 	minGatherWindowCount = 20
 	maxGatherWindowCount = 160
-	// If the rate falls below minRateFraction of that, gathering stops for a time that grows by suspensionFactor.
+	// If the rate then falls below minRateFraction of that, gathering stops for a time that grows by suspensionFactor.
 	minRateFraction  = 0.85
 	minSuspension    = 250 * time.Millisecond
 	maxSuspension    = 16 * time.Second
@@ -115,11 +115,13 @@ func (g *gatherer) finishWindowLocked(now hlc.Instant) {
 		}
 		g.baseRate = g.meter.rate
 	case g.meter.rate < minRateFraction*g.baseRate:
-		g.suspension = min(max(g.suspension*suspensionFactor, minSuspension), maxSuspension)
-		g.windowsLeft, g.windowCount, g.resumeAt = 0, 0, now.Add(g.suspension)
-	default:
-		if g.windowsLeft--; g.windowsLeft == 0 {
-			g.suspension = 0
+		// Callers that wait for replies slow down at once. A later drop has another cause, and needs only a new base rate.
+		if g.windowsLeft == g.windowCount {
+			g.suspension = min(max(g.suspension*suspensionFactor, minSuspension), maxSuspension)
+			g.windowCount, g.resumeAt = 0, now.Add(g.suspension)
 		}
+		g.windowsLeft = 0
+	default:
+		g.windowsLeft, g.suspension = g.windowsLeft-1, 0
 	}
 }

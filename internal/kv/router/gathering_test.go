@@ -86,3 +86,17 @@ func TestOnlyFrequentScansOfManyRowsAreGathered(t *testing.T) {
 		}
 	}
 }
+
+func TestGatheringResumesAfterADropOfTheRate(t *testing.T) {
+	const period, duration, dropPeriod = 100 * time.Microsecond, 20 * time.Second, 730 * time.Millisecond
+	now := new(hlc.Instant)
+	writeCount, _ := simulateWrites(&gatherer{}, now, duration, period, func(elapsed time.Duration) int {
+		if time.Duration(*now)%dropPeriod < rateWindow/2 {
+			return 0
+		}
+		return int(elapsed * 2 * minGatherRate / time.Second)
+	})
+	if expected := 3 * int(duration/gatherInterval); writeCount > expected {
+		t.Errorf("%d writes in %v, expected at most %d", writeCount, duration, expected)
+	}
+}

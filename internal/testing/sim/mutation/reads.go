@@ -16,6 +16,8 @@ var readPathMutations = []Mutation{
 		newEdit("kv/store/confirmation.go", " || isLate {", " {")),
 	newMutation("A scan counts as one request for gathering", inPackage("kv/router", "TestOnlyFrequentScansOfManyRowsAreGathered"),
 		newEdit("kv/router/call.go", " + min(c.rowLimit, maxWeighedRows)/rowsPerRequest", "")),
+	newMutation("Any drop of the request rate suspends gathering", inPackage("kv/router", "TestGatheringResumesAfterADropOfTheRate"),
+		newEdit("kv/router/gathering.go", "if g.windowsLeft == g.windowCount {", "if true {")),
 	newMutation("A reused engine iterator misses an ingestion", inPackage("storage/engine/pebbleengine", "TestReusedIteratorSeesEveryEarlierChange"),
 		newEdit("storage/engine/pebbleengine/idle_iterators.go", "i.generation != p.generation || ", "")),
 	newMutation("A cache miss blocks its connection", inPackage("server/dataservice", "TestCachedReadsNeverWaitForMisses"),
