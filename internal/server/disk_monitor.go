@@ -15,16 +15,18 @@ const minReservedBytes = 1 << 30
 type diskMonitor struct {
 	measureSpace    func() (datadir.Space, error)
 	isFullSimulated func() bool
-	// setLow is called on every change, and must not block.
-	setLow func(isLow bool)
-	logger *slog.Logger
+	// setLow and setScarce are called on every change, and must not block.
+	setLow, setScarce func(bool)
+	logger            *slog.Logger
 
 	mutex sync.Mutex
 	space datadir.Space
 	isLow bool
+	// A disk that has been low is scarce below twice the reserve, so that the replicas that have left it do not fill it again.
+	hasBeenLow, isScarce bool
 }
 
-// getReservedBytes returns the free space below which puts are refused: 1% of the disk,
+// getReservedBytes returns the free space below which the disk is low: 1% of the disk,
 // but at least minReservedBytes, unless that is more than a quarter of the disk.
 func getReservedBytes(totalBytes uint64) uint64 {
 	return min(max(totalBytes/100, minReservedBytes), totalBytes/4)
@@ -44,6 +46,11 @@ func (m *diskMonitor) checkSpace() {
 	}
 	m.space = space
 	requiredBytes := getReservedBytes(space.TotalBytes)
+	m.hasBeenLow = m.hasBeenLow || space.AvailableBytes < requiredBytes
+	if isScarce := m.hasBeenLow && space.AvailableBytes < 2*requiredBytes; isScarce != m.isScarce {
+		m.isScarce = isScarce
+		m.setScarce(isScarce)
+	}
 	if m.isLow {
 		requiredBytes += requiredBytes / 4
 	}
@@ -51,9 +58,9 @@ func (m *diskMonitor) checkSpace() {
 		m.isLow = isLow
 		m.setLow(isLow)
 		if isLow {
-			m.logger.Warn("the disk is nearly full; refusing puts", "available_bytes", space.AvailableBytes, "reserved_bytes", requiredBytes)
+			m.logger.Warn("the disk is nearly full", "available_bytes", space.AvailableBytes, "reserved_bytes", requiredBytes)
 		} else {
-			m.logger.Info("the disk has space again; accepting puts", "available_bytes", space.AvailableBytes)
+			m.logger.Info("the disk has space again", "available_bytes", space.AvailableBytes)
 		}
 	}
 }

@@ -10,18 +10,22 @@ import (
 
 func TestDiskMonitorHasHysteresis(t *testing.T) {
 	space := datadir.Space{TotalBytes: 50 << 30}
-	var changes []uint64
+	var changes, scarceChanges []uint64
 	monitor := diskMonitor{
 		measureSpace:    func() (datadir.Space, error) { return space, nil },
 		isFullSimulated: func() bool { return false },
 		setLow:          func(bool) { changes = append(changes, space.AvailableBytes>>20) },
+		setScarce:       func(bool) { scarceChanges = append(scarceChanges, space.AvailableBytes>>20) },
 		logger:          slog.New(slog.DiscardHandler),
 	}
-	for _, availableMiB := range []uint64{2000, 1100, 1000, 1100, 1000, 1300, 1100} {
+	for _, availableMiB := range []uint64{2000, 1100, 1000, 1100, 1000, 1300, 1100, 2100, 2000} {
 		space.AvailableBytes = availableMiB << 20
 		monitor.checkSpace()
 	}
 	if expected := []uint64{1000, 1300}; !slices.Equal(changes, expected) || monitor.isLow {
 		t.Errorf("the state changed at %v MiB and ended with isLow %t, expected %v and false", changes, monitor.isLow, expected)
+	}
+	if expected := []uint64{1000, 2100, 2000}; !slices.Equal(scarceChanges, expected) {
+		t.Errorf("the disk became and ceased to be scarce at %v MiB, expected %v", scarceChanges, expected)
 	}
 }

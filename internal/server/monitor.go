@@ -59,6 +59,8 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
+	m.disk.setScarce = func(isScarce bool) { running.storeLoop.Post(func() { running.node.Store.SetDiskScarce(isScarce) }) }
+	running.node.Store.SetStarting(true) // The store's thread does not run yet.
 	m.files, m.limiter = p.guardedFS, p.limiter
 	m.trimmer = heapTrimmer{readUsage: readHeapUsage, trimHeap: func() {
 		p.scaler.expandProcessors() // Returning pages cannot be preempted.
@@ -92,6 +94,7 @@ func (m *monitor) runChecks(ctx context.Context) {
 			m.liveSince.Store(new(time.Now()))
 		case m.getCondition().findStartupWork() == "":
 			m.hasStarted.Store(true)
+			m.running.storeLoop.Post(func() { m.running.node.Store.SetStarting(false) })
 			m.logger.Info("serving", "replica_count", status.ReplicaCount, "startup_duration", time.Since(m.startTime).Round(time.Millisecond))
 		}
 		m.setServing(m.checkReady() == nil)

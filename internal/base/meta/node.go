@@ -68,7 +68,10 @@ type NodeLoad struct {
 	RequestsPerSecond uint32
 	// HotRanges lists the busiest leases, in descending order.
 	HotRanges []RangeLoad
-	IsDiskLow bool
+	// Replicas leave a node with IsDiskLow, and none is added while it has IsDiskScarce.
+	IsDiskLow, IsDiskScarce bool
+	// IsDegraded keeps leases off the node.
+	IsDegraded bool
 }
 
 // Assignment tells a range's leaseholder where the range belongs. It is idempotent, and is repeated

@@ -54,8 +54,15 @@ func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
 	}
 }
 
-// canGrow reports whether the node may get more replicas and leases.
-func (n *nodeState) canGrow() bool { return n.isAvailable() && !n.Load.IsDiskLow }
+// canGrow reports whether the node may get more replicas.
+func (n *nodeState) canGrow() bool {
+	return n.isAvailable() && !n.Load.IsDiskLow && !n.Load.IsDiskScarce
+}
+
+// acceptsLeases reports whether the node may get more leases. A degraded node sheds its own.
+func (n *nodeState) acceptsLeases() bool {
+	return n.isAvailable() && !n.Load.IsDiskLow && !n.Load.IsDegraded
+}
 
 // canReceiveReplica reports whether the node may be the destination of one more replica assignment.
 func (n *nodeState) canReceiveReplica() bool {
@@ -110,7 +117,7 @@ func chooseLeaseholder(group *groupState, nodes []*nodeState) *nodeState {
 	return slices.MinFunc(nodes, func(a, b *nodeState) int {
 		return cmp.Or(
 			compareTrueFirst(a.isAvailable(), b.isAvailable()),
-			compareTrueFirst(a.canGrow(), b.canGrow()),
+			compareTrueFirst(a.acceptsLeases(), b.acceptsLeases()),
 			compareTrueFirst(a.Record.Region == group.key.preferredRegion, b.Record.Region == group.key.preferredRegion),
 			cmp.Compare(countOtherLeases(a), countOtherLeases(b)),
 			compareTrueFirst(a == group.leaseholder, b == group.leaseholder))

@@ -8,7 +8,7 @@ import (
 // canHoldLease reports whether node may be given the lease of a range of group. A voter outside
 // the preferred region may, only while no voter inside it can.
 func (p *planner) canHoldLease(group *groupState, node *nodeState) bool {
-	if !node.canGrow() || !slices.Contains(group.copyset.nodes, node) {
+	if !node.acceptsLeases() || !slices.Contains(group.copyset.nodes, node) {
 		return false
 	}
 	return node.Record.Region == group.key.preferredRegion || !group.canMeetPreference()
@@ -16,7 +16,7 @@ func (p *planner) canHoldLease(group *groupState, node *nodeState) bool {
 
 func (g *groupState) canMeetPreference() bool {
 	return g.key.preferredRegion != "" && slices.ContainsFunc(g.copyset.nodes, func(node *nodeState) bool {
-		return node.Record.Region == g.key.preferredRegion && node.canGrow()
+		return node.Record.Region == g.key.preferredRegion && node.acceptsLeases()
 	})
 }
 
@@ -62,7 +62,7 @@ type leaseHop struct {
 
 // balanceLeases evens out the lease counts. Each chain of transfers lowers the sum of their squares.
 func (p *planner) balanceLeases() {
-	nodes := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.canGrow() })
+	nodes := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.acceptsLeases() })
 	leaseCount := 0
 	for _, node := range nodes {
 		leaseCount += node.leaseCount
@@ -111,7 +111,7 @@ func (p *planner) findChain(start *nodeState, sign direction, isStuck map[*nodeS
 func (p *planner) appendHops(hops []*leaseHop, previous *leaseHop, sign direction, isVisited map[*nodeState]bool) []*leaseHop {
 	for _, set := range previous.node.copysets {
 		for _, peer := range set.nodes {
-			if isVisited[peer] || !peer.canGrow() {
+			if isVisited[peer] || !peer.acceptsLeases() {
 				continue
 			}
 			source, receiver := previous.node, peer

@@ -30,6 +30,7 @@ func Plan(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) []meta.As
 	p := newPlanner(index, nodes, inFlight)
 	p.markRetiringCopysets()
 	p.repairRanges()
+	p.relieveFullNodes()
 	p.emptyRetiringCopysets()
 	p.balanceReplicas()
 	p.moveMisplacedLeases()

@@ -186,16 +186,41 @@ func TestTargetDiesDuringAssignments(t *testing.T) {
 	c.checkBalance(0.1)
 }
 
-func TestNodeWithLowDiskGetsNoReplicas(t *testing.T) {
+func TestReplicasLeaveALowDiskAndReturnOnceItHasAmpleSpace(t *testing.T) {
 	c := newTestCluster(t, 900, 3, 3, 3)
-	c.getNode(2).Load.IsDiskLow = true
-	c.killNode(1)
-	c.runUntilStable()
-	c.checkReplicas()
-	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[2] != 300 {
-		t.Errorf("node 2 has %d replicas, expected its original 300", replicaCounts[2])
+	for _, load := range []meta.NodeLoad{{IsDiskLow: true, IsDiskScarce: true}, {IsDiskScarce: true}} {
+		c.getNode(2).Load = load
+		c.runUntilStable()
+		c.checkReplicas()
+		if replicaCounts, _ := countByNode(c.ranges); replicaCounts[2] != 0 {
+			t.Errorf("with the load %+v node 2 has %d replicas, expected none", load, replicaCounts[2])
+		}
 	}
-	c.getNode(2).Load.IsDiskLow = false
+	c.getNode(2).Load = meta.NodeLoad{}
+	c.runUntilStable()
+	c.checkBalance(0.1)
+}
+
+func TestReplicasStayInTheirRegionIfAllItsDisksAreLow(t *testing.T) {
+	c := newTestCluster(t, 900, 2, 3, 3)
+	c.getNode(1).Load.IsDiskLow, c.getNode(2).Load.IsDiskLow = true, true
+	c.runUntilStable()
+	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[1] != 450 || replicaCounts[2] != 450 {
+		t.Errorf("nodes 1 and 2 have %d and %d replicas, expected their original 450", replicaCounts[1], replicaCounts[2])
+	}
+}
+
+func TestDegradedNodeGetsNoLeasesUntilItRecovers(t *testing.T) {
+	c := newTestCluster(t, 900, 3, 3, 3)
+	c.stopNode(2)
+	node := c.getNode(2)
+	node.Record.IsLive, node.Load.IsDegraded = true, true
+	c.setLeasePreferences([]LeasePreference{{Prefix: []byte("key/0000001"), Region: node.Record.Region}})
+	c.runUntilStable()
+	if replicaCounts, leaseCounts := countByNode(c.ranges); replicaCounts[2] != 300 || leaseCounts[2] != 0 {
+		t.Errorf("node 2 has %d replicas and %d leases, expected 300 and none", replicaCounts[2], leaseCounts[2])
+	}
+	node.Load.IsDegraded = false
 	c.runUntilStable()
 	c.checkBalance(0.1)
 }

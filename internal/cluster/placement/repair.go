@@ -45,10 +45,31 @@ func (p *planner) repairRanges() {
 
 // repairBatch assigns the repair of some ranges of group, and reports whether it could.
 func (p *planner) repairBatch(group *groupState) bool {
-	if !p.canSendReplica(group) {
-		return false
+	return p.canSendReplica(group) && p.completeBatch(group, p.chooseSurvivors(group))
+}
+
+// relieveFullNodes replaces the replicas on nodes with a low disk, where another node can take their role.
+// It goes on until the node reports space, which it then keeps from being refilled.
+func (p *planner) relieveFullNodes() {
+	for _, node := range p.members {
+		if !node.Load.IsDiskLow {
+			continue
+		}
+		var groups []*groupState
+		for _, set := range node.copysets {
+			groups = append(groups, set.groups...)
+		}
+		for len(groups) > 0 {
+			groups = slices.DeleteFunc(groups, func(group *groupState) bool {
+				others := slices.DeleteFunc(slices.Clone(group.copyset.nodes), func(other *nodeState) bool { return other == node })
+				return p.needsRepair(group) || !group.copyset.isValid || !p.canSendReplica(group) || !p.completeBatch(group, others)
+			})
+		}
 	}
-	target := p.chooseSurvivors(group)
+}
+
+// completeBatch assigns some ranges of group to target and enough further nodes, and reports whether it could.
+func (p *planner) completeBatch(group *groupState, target []*nodeState) bool {
 	for len(target) < p.replicaCount {
 		node := p.chooseReplacement(group, target)
 		if node == nil {

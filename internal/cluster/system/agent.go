@@ -53,7 +53,7 @@ type Agent struct {
 	validUntil  atomic.Int64 // a copy of the holder's, for other goroutines
 	// heartbeat is the latest one. Its nodeID is zero before the first.
 	heartbeat     heartbeatCommand
-	hotRanges     []meta.RangeLoad
+	hints         placementHints
 	nextHeartbeat hlc.Instant
 	isSyncing     bool
 	isDraining    bool
@@ -167,7 +167,7 @@ func (a *Agent) createHeartbeat(counter meta.DiskCounter) {
 		isDraining: a.isDraining,
 		report:     nodeReport{load: a.store.GetLoad()},
 	}
-	a.hotRanges = slices.Clone(a.heartbeat.report.load.HotRanges)
+	a.hints = newPlacementHints(a.heartbeat.report.load)
 	if a.heartbeat.heldEpoch == 0 {
 		a.heartbeat.address, a.heartbeat.httpAddress, a.heartbeat.firstEpoch = a.config.Address, a.config.HTTPAddress, a.firstEpoch
 	}
@@ -184,7 +184,7 @@ func (a *Agent) sendHeartbeat(now hlc.Instant) {
 	clocks := a.time.createReport(now)
 	for _, to := range []meta.NodeID{a.route.leader, a.route.relay} {
 		a.sendRequest(to, &request{
-			isHeartbeat: true, heartbeat: a.heartbeat, hotRanges: a.hotRanges, epochEnds: a.epochEnds,
+			isHeartbeat: true, heartbeat: a.heartbeat, hints: a.hints, epochEnds: a.epochEnds,
 			sentAt: now, clocks: clocks, redundancy: a.redundancy, isDiskOld: a.disk == diskOld,
 		})
 	}

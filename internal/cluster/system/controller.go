@@ -95,12 +95,12 @@ func (c *controller) isLoadBalancingDue(now hlc.Instant) bool {
 		return false
 	}
 	c.nextLoadBalancing = now.Add(placement.LoadInterval)
-	return slices.ContainsFunc(c.leader.sessions, func(s *session) bool { return len(s.hotRanges) > 0 })
+	return slices.ContainsFunc(c.leader.sessions, func(s *session) bool { return len(s.hints.hotRanges) > 0 })
 }
 
 func (c *controller) describeNode(node *nodeState) placement.Node {
 	described := placement.Node{Record: node.getRecord(), IsDead: node.isDead, Load: node.report.load}
-	described.Load.HotRanges = c.leader.getSession(node.id).hotRanges
+	c.leader.getSession(node.id).hints.addToLoad(&described.Load)
 	return described
 }
 
@@ -113,7 +113,8 @@ func (c *controller) hasChangedPreferences() bool {
 func (c *controller) hasChangedNodes() bool {
 	return !slices.EqualFunc(c.nodes, c.leader.state.nodes, func(planned placement.Node, node *nodeState) bool {
 		current := c.describeNode(node)
-		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow
+		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
+			planned.Load.IsDiskScarce == current.Load.IsDiskScarce && planned.Load.IsDegraded == current.Load.IsDegraded
 	})
 }
 

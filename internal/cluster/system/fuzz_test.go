@@ -73,7 +73,8 @@ var fuzzHeartbeat = heartbeatCommand{
 func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, (*request).encodeRequest, decodeRequest,
 		&request{origin: 2, viewVersion: 3, isHeartbeat: true, heartbeat: fuzzHeartbeat,
-			hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, epochEnds: []epochEndRequest{{1, 2, true}}},
+			hints:     placementHints{hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, isDegraded: true},
+			epochEnds: []epochEndRequest{{1, 2, true}}},
 		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{listInitialRanges(f, newFuzzState(f)), true}, lookups: []meta.RangeID{1}}})
 }
 

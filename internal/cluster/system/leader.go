@@ -46,8 +46,8 @@ type session struct {
 	endingEpoch meta.Epoch
 	// isChangePending is true while a command that ends the epoch, or marks or removes the node, is in flight.
 	isChangePending bool
-	// hotRanges and isStoreEmpty come from the last heartbeat.
-	hotRanges    []meta.RangeLoad
+	// hints and isStoreEmpty come from the last heartbeat.
+	hints        placementHints
 	isStoreEmpty bool
 }
 

@@ -21,7 +21,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	now := l.Time.ReadMonotonic()
 	session, heartbeat := l.getSession(node.id), r.heartbeat.heartbeat
 	received := &receivedHeartbeat{command: r.heartbeat, from: from, viewVersion: r.viewVersion, sentAt: r.sentAt, receivedAt: now}
-	session.route, session.hotRanges, session.isStoreEmpty = from, r.hotRanges, r.heartbeat.report.load.ReplicaCount == 0
+	session.route, session.hints, session.isStoreEmpty = from, r.hints, r.heartbeat.report.load.ReplicaCount == 0
 	if l.timekeeper.RecordReport(node.id, r.clocks, now); !l.timekeeper.IsRunning() {
 		l.sendReply(from, &reply{destination: node.id}, l.state.viewVersion) // The node's next report needs the tenure.
 	}

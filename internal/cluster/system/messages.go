@@ -17,7 +17,7 @@ type request struct {
 
 	isHeartbeat bool
 	heartbeat   heartbeatCommand
-	hotRanges   []meta.RangeLoad
+	hints       placementHints
 	epochEnds   []epochEndRequest
 	isDiskOld   bool
 	// sentAt, on the origin's monotonic clock, returns in the reply.
@@ -94,7 +94,7 @@ func (r *request) encodeRequest() []byte {
 	if r.isHeartbeat {
 		buffer = wire.AppendBool(wire.AppendInt(r.heartbeat.appendFields(buffer), r.heartbeat.firstEpoch), r.isDiskOld)
 		buffer = r.clocks.AppendTo(wire.AppendInt(buffer, r.sentAt))
-		buffer = appendList(buffer, r.hotRanges, appendRangeLoad)
+		buffer = r.hints.appendTo(buffer)
 		buffer = r.redundancy.appendTo(buffer)
 		return appendList(buffer, r.epochEnds, epochEndRequest.appendTo)
 	}
@@ -119,7 +119,7 @@ func decodeRequest(payload []byte) (*request, error) {
 	if r.isHeartbeat {
 		r.heartbeat, r.isDiskOld = decodeFirstHeartbeat(decoder), decoder.ReadBool()
 		r.sentAt, r.clocks = wire.ReadInt[hlc.Instant](decoder), liveness.DecodeClockReport(decoder)
-		r.hotRanges = decodeList(decoder, decodeRangeLoad)
+		r.hints = decodePlacementHints(decoder)
 		r.redundancy = decodeRedundancyReport(decoder)
 		r.epochEnds = decodeList(decoder, decodeEpochEndRequest)
 		if r.heartbeat.nodeID != r.origin {

@@ -1,5 +1,5 @@
-// Package peerhealth judges a peer by the Status that it sends once per interval: whether it is live, how far away
-// it is, and whether it should get leases. It does no I/O, and takes the time as an argument.
+// Package peerhealth judges nodes by the Status that they exchange once per interval: whether a peer is live and how
+// far away it is, and whether this node is degraded. It does no I/O, and takes the time as an argument.
 package peerhealth
 
 import (
@@ -8,19 +8,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
-const (
-	// FailureGracePeriod is how long a failure may turn out to be a pause. It matches the time after which an epoch ends.
-	FailureGracePeriod = 3 * time.Second
-	// A node that has returned gets no lease for minWarmUpDuration, in which reads fill its caches, nor while it is
-	// catching up. After maxWarmUpDuration it is merely busy, which must not suspend lease preferences for good.
-	minWarmUpDuration = 8 * time.Second
-	maxWarmUpDuration = 2 * time.Minute
-	// A node has caught up after catchUpQuietPeriod without a snapshot, and without a status that is maxStatusDelay late.
-	catchUpQuietPeriod = 3 * time.Second
-	maxStatusDelay     = 100 * time.Millisecond
-	// roundTripRiseDivisor is the inverse of the weight of a sample above Peer.roundTrip.
-	roundTripRiseDivisor = 4
-)
+// FailureGracePeriod is how long a failure may turn out to be a pause. It matches the time after which an epoch ends.
+const FailureGracePeriod = 3 * time.Second
 
 // State is a node's verdict on a peer. Each state includes the abilities of the one before it.
 type State uint8
@@ -42,25 +31,20 @@ type Peer struct {
 	ReceivedAt hlc.Instant
 	// LiveSince and FailedAt are when the peer last left and entered StateFailed, or zero.
 	LiveSince, FailedAt hlc.Instant
-	// caughtUpAt is catchUpQuietPeriod after the last ExtendCatchUp.
-	caughtUpAt hlc.Instant
+	// startingAt is when the last status with IsStarting arrived.
+	startingAt hlc.Instant
 	clockLead  time.Duration
-	roundTrip  time.Duration
+	roundTrips roundTrips
 }
 
-// RecordStatus takes a status of a peer that sends one per interval.
-func (p *Peer) RecordStatus(status Status, now hlc.Instant, interval time.Duration) {
-	// Both times are on the peer's clock, so this notices a shortage of CPU or disk time, and no network delay.
-	if status.SentAt.Sub(p.Status.SentAt) > interval+maxStatusDelay {
-		p.ExtendCatchUp(now)
-	}
+// RecordStatus takes a status of the peer.
+func (p *Peer) RecordStatus(status Status, now hlc.Instant) {
 	p.ReceivedAt, p.Status, p.clockLead = now, status, status.SentAt.Sub(now)
-	// The clock offsets of the two one-way measurements cancel.
-	sample := -(p.clockLead + status.ClockLead)
-	if p.IsLive() && p.roundTrip > 0 {
-		sample = min(sample, p.roundTrip+(sample-p.roundTrip)/roundTripRiseDivisor)
+	if status.IsStarting {
+		p.startingAt = now
 	}
-	p.roundTrip = sample
+	// The clock offsets of the two one-way measurements cancel.
+	p.roundTrips.addSample(-(p.clockLead + status.ClockLead), status.Baseline, p.IsLive())
 }
 
 // ExcludePause postpones the peer's timeout by a time in which this node itself did not run.
@@ -110,17 +94,11 @@ func (p *Peer) HasFailedRecently(now hlc.Instant) bool {
 	return p.FailedAt != 0 && now.Sub(p.FailedAt) < FailureGracePeriod
 }
 
-// ExtendCatchUp records a sign that the peer is behind, such as a snapshot for one of its voters.
-func (p *Peer) ExtendCatchUp(now hlc.Instant) { p.caughtUpAt = now.Add(catchUpQuietPeriod) }
-
-// IsWarmingUp reports whether a live peer should get only the leases that cannot stay where they are.
-func (p *Peer) IsWarmingUp(now hlc.Instant) bool {
-	liveDuration := now.Sub(p.LiveSince)
-	return liveDuration < minWarmUpDuration || now < p.caughtUpAt && liveDuration < maxWarmUpDuration
+// IsOnProbation reports whether the peer has just returned from a pause or a partition, which may recur.
+// One that has restarted says itself when it is ready.
+func (p *Peer) IsOnProbation(now hlc.Instant) bool {
+	return p.FailedAt != 0 && p.startingAt < p.LiveSince && now.Sub(p.LiveSince) < minProbation
 }
 
 // GetClockLead returns the peer's monotonic clock at the sending of its last status, minus this node's at the receipt.
 func (p *Peer) GetClockLead() time.Duration { return p.clockLead }
-
-// GetRoundTrip returns an estimate that falls at once and rises slowly, so that it excludes most queueing.
-func (p *Peer) GetRoundTrip() time.Duration { return p.roundTrip }

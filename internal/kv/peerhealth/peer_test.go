@@ -19,7 +19,7 @@ func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {
 	p.SetState(StateLive, start)
 	for _, step := range []struct{ sample, expected time.Duration }{{60, 60}, {100, 70}, {40, 40}} {
 		oneWay := step.sample / 2
-		p.RecordStatus(Status{SentAt: start.Add(clockOffset - oneWay), ClockLead: -clockOffset - oneWay}, start, interval)
+		p.RecordStatus(Status{SentAt: start.Add(clockOffset - oneWay), ClockLead: -clockOffset - oneWay}, start)
 		if actual := p.GetRoundTrip(); actual != step.expected {
 			t.Errorf("after a sample of %v the round trip is %v, expected %v", step.sample, actual, step.expected)
 		}
@@ -29,7 +29,7 @@ func TestRoundTripFallsAtOnceAndRisesSlowly(t *testing.T) {
 func TestPauseOfThisNodeDoesNotTimeOutAPeer(t *testing.T) {
 	const pause = 5 * timeout
 	var p, unknown Peer
-	p.RecordStatus(Status{}, start, interval)
+	p.RecordStatus(Status{}, start)
 	now := start.Add(pause)
 	p.ExcludePause(pause, now)
 	unknown.ExcludePause(pause, now)
@@ -45,19 +45,5 @@ func TestOnlyAFailureAndAReturnAreTimed(t *testing.T) {
 	}
 	if p.LiveSince != start+1 || p.FailedAt != start+3 {
 		t.Errorf("LiveSince and FailedAt are those of steps %d and %d, expected 1 and 3", p.LiveSince-start, p.FailedAt-start)
-	}
-}
-
-func TestLateStatusesProlongTheWarmUpToItsMaximum(t *testing.T) {
-	for period, expected := range map[time.Duration]time.Duration{interval: minWarmUpDuration, 2 * interval: maxWarmUpDuration} {
-		var p Peer
-		p.SetState(StateServing, start)
-		now := start
-		for ; p.IsWarmingUp(now); now = now.Add(period) {
-			p.RecordStatus(Status{SentAt: now}, now, interval)
-		}
-		if actual := now.Sub(start); actual != expected {
-			t.Errorf("with a status per %v the warm-up takes %v, expected %v", period, actual, expected)
-		}
 	}
 }

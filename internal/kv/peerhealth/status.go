@@ -13,6 +13,8 @@ type Status struct {
 	IsAvailable   bool
 	AcceptsLeases bool
 	IsDiskLow     bool
+	// A sender that is degraded, or still starting, gets only the leases that no other node can take.
+	IsDegraded, IsStarting bool
 	// SharesRanges asks for updates in return, even if the receiver has no replica yet.
 	SharesRanges bool
 	// NeedsFullUpdate reports a gap in the receiver's closed timestamp updates.
@@ -21,25 +23,44 @@ type Status struct {
 	SentAt hlc.Instant
 	// ClockLead is the sender's Peer.GetClockLead of the receiver.
 	ClockLead time.Duration
+	// Baseline is the sender's Peer.GetBaseline of the receiver.
+	Baseline time.Duration
+	// RegionRoundTrip is the sender's shortest round trip to the other nodes of the receiver's region, or zero.
+	RegionRoundTrip time.Duration
+	// Service is the sender's Judge.GetService.
+	Service Service
 }
 
 // AppendTo appends the status's encoding to buffer.
 func (s *Status) AppendTo(buffer []byte) []byte {
-	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.SharesRanges, s.NeedsFullUpdate} {
+	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDegraded, s.IsStarting, s.SharesRanges, s.NeedsFullUpdate} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
-	return wire.AppendInt(wire.AppendInt(buffer, s.SentAt), s.ClockLead)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, s.SentAt), s.ClockLead)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, s.Baseline), s.RegionRoundTrip)
+	for _, duration := range s.Service {
+		buffer = wire.AppendInt(buffer, duration)
+	}
+	return buffer
 }
 
 // DecodeStatus consumes a status.
 func DecodeStatus(decoder *wire.Decoder) Status {
-	return Status{
+	status := Status{
 		IsAvailable:     decoder.ReadBool(),
 		AcceptsLeases:   decoder.ReadBool(),
 		IsDiskLow:       decoder.ReadBool(),
+		IsDegraded:      decoder.ReadBool(),
+		IsStarting:      decoder.ReadBool(),
 		SharesRanges:    decoder.ReadBool(),
 		NeedsFullUpdate: decoder.ReadBool(),
 		SentAt:          wire.ReadInt[hlc.Instant](decoder),
 		ClockLead:       wire.ReadInt[time.Duration](decoder),
+		Baseline:        wire.ReadInt[time.Duration](decoder),
+		RegionRoundTrip: wire.ReadInt[time.Duration](decoder),
 	}
+	for cause := range status.Service {
+		status.Service[cause] = wire.ReadInt[time.Duration](decoder)
+	}
+	return status
 }

@@ -31,8 +31,6 @@ type Request struct {
 type Source interface {
 	// OpenSnapshot returns a nil exporter if the request has become pointless.
 	OpenSnapshot(request Request) (Offer, *Exporter)
-	// RecordProgress follows each reply.
-	RecordProgress(request Request)
 	// FinishRequest is called once for each request, whatever its result. err is that of the exporter.
 	FinishRequest(request Request, err error)
 	NewTransferID() TransferID
@@ -251,7 +249,6 @@ func (s *Sender) HandleReply(from meta.NodeID, m *Message) {
 	}
 	t.inflight, t.acceptedCount, t.replyDeadline = t.inflight[count:], t.acceptedCount+count, now.Add(progressTimeout)
 	t.isFinished = t.isFinished || m.kind == kindRefuse || len(t.inflight) == 0 && t.isAllSent()
-	s.Source.RecordProgress(t.Request)
 }
 
 // ExpireTransfers abandons the transfers whose target has failed or stopped answering. Call it periodically.

@@ -134,7 +134,6 @@ func (p *pair) OpenSnapshot(request Request) (Offer, *Exporter) {
 	return Offer{State: machine.State}, exporter
 }
 
-func (p *pair) RecordProgress(Request)                   {}
 func (p *pair) FinishRequest(_ Request, err error)       { testkit.RequireNoError(p.t, err) }
 func (p *pair) NewTransferID() TransferID                { p.lastID++; return p.lastID }
 func (p *pair) IsLive(meta.NodeID) bool                  { return true }

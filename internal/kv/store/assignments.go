@@ -96,8 +96,8 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 		return
 	}
 	successor := mv.peers.findEligibleFollower(r, assignment.Leaseholder)
-	if successor != nil && !isSurplus && mv.peers.getPeer(successor.NodeID).IsWarmingUp(mv.now) {
-		return
+	if successor != nil && (!mv.peers.isFit(successor.NodeID) || mv.peers.getPeer(successor.NodeID).IsOnProbation(mv.now)) {
+		successor = nil
 	}
 	if successor == nil && isSurplus {
 		successor = mv.peers.chooseSuccessor(r, isTarget)

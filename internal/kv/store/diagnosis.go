@@ -44,7 +44,8 @@ func (dg *diagnostics) describeStore() Status {
 	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()
 	status.AwaitedNodes = dg.checks.listAwaitedNodes()
 	status.Cache, status.History = dg.storage.data.GetCacheStats(), dg.storage.versions.GetStats()
-	status.IsDiskLow, status.IsDiskStalled = dg.health.isDiskLow, dg.health.isDiskStalled
+	status.IsDiskLow, status.IsDiskStalled = dg.health.judge.IsDiskLow, dg.health.isDiskStalled
+	status.Degradation = dg.health.judge.GetDegradation()
 
 	activeCounts := map[*peer]int{}
 	var lagging []*localReplica

@@ -104,11 +104,11 @@ func (el *elector) waitForCampaignBurst(r *localReplica) bool {
 
 func (el *elector) describeCandidacy(r *localReplica) election.Range {
 	descriptor, holder := r.state.Descriptor, r.state.Lease.Holder
-	described, own := election.Range{HasWaitingRequests: r.waiting != nil}, r.getPriority(el.config.NodeID)
+	described := election.Range{HasWaitingRequests: r.waiting != nil}
 	for _, member := range descriptor.Replicas {
 		if member.ID == r.group.GetID() {
 			described.IsCandidate = !member.IsLearner && !r.isBehindWitness() && el.health.canLead() && el.peers.hasLiveQuorum(descriptor)
-		} else if !member.IsLearner && el.peers.isAcceptingLeases(member.NodeID) && (r.getPriority(member.NodeID) > own || el.health.isDraining()) {
+		} else if !member.IsLearner && el.peers.isAcceptingLeases(member.NodeID) && (el.peers.hasPrecedence(r, member.NodeID, el.config.NodeID) || el.health.isDraining()) {
 			described.Rank++
 		}
 	}
@@ -117,7 +117,7 @@ func (el *elector) describeCandidacy(r *localReplica) election.Range {
 		described.Holder = election.HolderSelf
 	case p != nil && p.LiveSince != 0 && !p.IsLive():
 		described.Holder, described.HolderFailedAt = election.HolderFailed, p.FailedAt
-	case el.peers.isAcceptingLeases(holder.NodeID) && p.stream.GetEpoch() != holder.Epoch:
+	case el.peers.isAcceptingLeases(holder.NodeID) && !p.Status.IsDegraded && p.stream.GetEpoch() != holder.Epoch:
 		described.Holder = election.HolderRestarted
 	}
 	return described

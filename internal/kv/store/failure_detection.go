@@ -27,7 +27,11 @@ type failureDetector struct {
 	incoming   *snapshot.Receiver
 	elector    *elector
 	replicator *replicator
+	flow       *flowControl
 	checks     *witnessChecks
+
+	// judgedPeers is the buffer of judgeNode.
+	judgedPeers []*peerhealth.Peer
 }
 
 // detectFailures runs once per interval, in O(peers).
@@ -49,6 +53,7 @@ func (fd *failureDetector) detectFailures() {
 	})
 	fd.checkDiskStall()
 	fd.checkCutOff()
+	fd.judgeNode()
 	fd.checks.updateWitnessChecks()
 	fd.elector.resumeElections()
 }
@@ -82,7 +87,7 @@ func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	p.RecordStatus(b.status, fd.now, fd.config.CloseInterval)
+	p.RecordStatus(b.status, fd.now)
 	fd.replicator.recordStartEpoch(p, b.startEpoch)
 	if b.status.NeedsFullUpdate {
 		p.sender.RequestFull()
@@ -122,10 +127,13 @@ func (fd *failureDetector) refreshLiveness() {
 
 // setHealthFlag sets a flag that decides whether leaders may go on leading.
 func (fd *failureDetector) setHealthFlag(flag *bool, value bool) {
-	if *flag == value {
-		return
+	if *flag != value {
+		*flag = value
+		fd.wakeLeaders()
 	}
-	*flag = value
+}
+
+func (fd *failureDetector) wakeLeaders() {
 	fd.replicas.visitAll(func(r *localReplica) {
 		if r.leader != nil {
 			fd.scheduler.requestReconcile(r)

@@ -67,6 +67,14 @@ func (fc *flowControl) isEngineBehind() bool {
 	return fc.now.Sub(fc.engineReadyAt) >= engineGracePeriod
 }
 
+// getEngineLag returns for how long the engine has been overloaded.
+func (fc *flowControl) getEngineLag() time.Duration {
+	if !fc.storage.versions.IsOverloaded() || fc.engineReadyAt == 0 {
+		return 0
+	}
+	return fc.now.Sub(fc.engineReadyAt)
+}
+
 // releaseCapacity precedes the calls of takeThrottled.
 func (fc *flowControl) releaseCapacity() {
 	if !fc.storage.versions.IsOverloaded() {
@@ -85,7 +93,7 @@ func (fc *flowControl) takeThrottled() *localReplica {
 	return r
 }
 
-// isReplicated reports whether a majority has applied the entry, or under overload every voter.
+// isReplicated reports whether a majority has applied the entry, or under overload every voter that is not degraded.
 //
 // A slow follower thus costs no write at a load that the others can serve. Under overload it would never catch up, and
 // writes are being refused anyway. One that has just failed counts too, so that after a pause it needs no snapshots.
@@ -99,6 +107,6 @@ func (fc *flowControl) isReplicated(e inflightEntry) bool {
 	}
 	return !fc.admission.IsLimiting(fc.now) || !slices.ContainsFunc(leader.followers, func(follower raftdriver.Follower) bool {
 		p := fc.peers.getPeer(follower.NodeID)
-		return follower.Applied < e.index && !follower.IsLearner && (p.IsLive() || p.HasFailedRecently(fc.now))
+		return follower.Applied < e.index && !follower.IsLearner && !p.Status.IsDegraded && (p.IsLive() || p.HasFailedRecently(fc.now))
 	})
 }

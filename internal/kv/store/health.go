@@ -1,11 +1,13 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
 // diskStallTimeout is the age of a sync at which the node reports itself unavailable to its peers.
@@ -36,9 +38,16 @@ type health struct {
 	// couldLead is canLead as of the last interval.
 	couldLead     bool
 	isDiskStalled bool
-	isDiskLow     bool
+	isDiskScarce  bool
 	// isShuttingDown is set by the node itself, and isRetiring by its record in the system group.
 	isShuttingDown, isRetiring bool
+
+	judge peerhealth.Judge
+	probe applyProbe
+	// passDueAt is the deadline that the last pass returned.
+	passDueAt hlc.Instant
+	// isShedding is a copy of judge.IsDegraded for other goroutines.
+	isShedding atomic.Bool
 }
 
 // isVerified reports whether the system group has accepted this disk as current.

@@ -82,7 +82,9 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		LeaseCount:        s.counts.LeaseCount,
 		RequestsPerSecond: s.load.requestsPerSecond,
 		HotRanges:         s.load.hotRanges,
-		IsDiskLow:         s.health.isDiskLow,
+		IsDiskLow:         s.health.judge.IsDiskLow,
+		IsDiskScarce:      s.health.isDiskScarce,
+		IsDegraded:        s.health.judge.IsDegraded(),
 	}
 }
 

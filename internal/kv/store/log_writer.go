@@ -59,6 +59,7 @@ func (lw *logWriter) startSync() hlc.Instant {
 				lw.recordFatalError(fmt.Errorf("syncing the Raft log: %w", err))
 				return
 			}
+			lw.measureSync()
 			lw.health.diskCounter, lw.syncStartedAt = counter, 0
 			lw.syncing.moveTo(&lw.durable)
 		})

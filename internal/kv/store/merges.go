@@ -84,7 +84,7 @@ func (mg *merger) isExpiryDue() bool {
 	}
 	oldest, newest := mg.storage.versions.GetTimestampBounds()
 	threshold := mg.getCollectableThreshold()
-	return oldest <= threshold && (mg.isExpiryPartial || mg.hasExpiryPeriodEnded() || newest <= threshold || mg.health.isDiskLow)
+	return oldest <= threshold && (mg.isExpiryPartial || mg.hasExpiryPeriodEnded() || newest <= threshold || mg.health.judge.IsDiskLow)
 }
 
 // hasExpiryPeriodEnded divides time into retention periods at a random offset. Nodes that started together would

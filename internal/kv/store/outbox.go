@@ -152,7 +152,7 @@ func (ob *outboxSet) getUrgency(r *localReplica, to meta.ReplicaID, e *envelope)
 // canDeferFollower reports whether the range is in its steady state, and gets its majority sooner without the given follower.
 func (ob *outboxSet) canDeferFollower(r *localReplica, id meta.ReplicaID) bool {
 	near, nearPeer := ob.peers.findNearFollower(r)
-	if near == nil || near.ID == id || ob.deferral == 0 || !nearPeer.IsLive() || ob.now < nearPeer.outbox.lateUntil {
+	if near == nil || near.ID == id || ob.deferral == 0 || !nearPeer.IsLive() || nearPeer.Status.IsDegraded || ob.now < nearPeer.outbox.lateUntil {
 		return false
 	}
 	// Under overload, flow control waits for every voter.

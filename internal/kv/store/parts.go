@@ -178,7 +178,7 @@ func (p *parts) connectDrivers(env *environment) {
 		leases: &p.leases, mover: &p.mover, replicator: &p.replicator, checks: &p.checks,
 	}
 	p.pipeline = pipeline{
-		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, storage: &p.storage, log: &p.log, views: &p.views,
+		environment: env, scheduler: &p.scheduler, pacer: &p.pacer, health: &p.health, storage: &p.storage, log: &p.log, views: &p.views,
 		outboxes: &p.outboxes, compactor: &p.compactor, results: &p.results, proposer: &p.proposer, confirmer: &p.confirmer,
 		roles: &p.roles, replicator: &p.replicator, flow: &p.flow, writer: &p.writer, lifecycle: &p.lifecycle, applier: &p.applier,
 		reconciler: &p.reconciler,
@@ -199,7 +199,7 @@ func (p *parts) connectDrivers(env *environment) {
 	p.detector = failureDetector{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,
 		peers: &p.peers, log: &p.log, closing: &p.closing, incoming: &p.incoming, elector: &p.elector, replicator: &p.replicator,
-		checks: &p.checks,
+		flow: &p.flow, checks: &p.checks,
 	}
 	p.recovery = recovery{
 		environment: env, replicas: &p.replicas, exclusions: &p.exclusions, storage: &p.storage, log: &p.log,

@@ -63,12 +63,20 @@ func (ps *peerSet) findEligibleFollower(r *localReplica, nodeID meta.NodeID) *ra
 	return nil
 }
 
+// hasPrecedence reports whether a node should lead r's range rather than other.
+func (ps *peerSet) hasPrecedence(r *localReplica, nodeID, other meta.NodeID) bool {
+	if isOtherDegraded := ps.isDegraded(other); isOtherDegraded != ps.isDegraded(nodeID) {
+		return isOtherDegraded
+	}
+	return r.getPriority(nodeID) > r.getPriority(other)
+}
+
 // chooseSuccessor returns an eligible follower among those that accept allows, or nil. Ranges choose differently.
 func (ps *peerSet) chooseSuccessor(r *localReplica, accept func(meta.NodeID) bool) *raftdriver.Follower {
 	var best *raftdriver.Follower
 	for _, member := range r.state.Descriptor.Replicas {
 		follower := ps.findEligibleFollower(r, member.NodeID)
-		if follower != nil && accept(member.NodeID) && (best == nil || r.getPriority(follower.NodeID) > r.getPriority(best.NodeID)) {
+		if follower != nil && accept(member.NodeID) && (best == nil || ps.hasPrecedence(r, follower.NodeID, best.NodeID)) {
 			best = follower
 		}
 	}

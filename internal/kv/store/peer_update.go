@@ -18,7 +18,7 @@ type peerUpdate struct {
 }
 
 func (b *peerUpdate) encodeUpdate() []byte {
-	return b.update.AppendTo(wire.AppendInt(b.status.AppendTo(make([]byte, 0, 64+8*len(b.update.Indexes))), b.startEpoch))
+	return b.update.AppendTo(wire.AppendInt(b.status.AppendTo(make([]byte, 0, 96+8*len(b.update.Indexes))), b.startEpoch))
 }
 
 func decodePeerUpdate(payload []byte) (peerUpdate, error) {
@@ -31,11 +31,16 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 	b := peerUpdate{update: update, startEpoch: cl.health.startEpoch, status: peerhealth.Status{
 		IsAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.IsExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
 		AcceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
-		IsDiskLow:       cl.health.isDiskLow,
+		IsDiskLow:       cl.health.judge.IsDiskLow,
+		IsDegraded:      cl.health.judge.IsDegraded(),
+		IsStarting:      cl.health.judge.IsStarting,
 		SharesRanges:    len(p.replicas) > 0,
 		NeedsFullUpdate: p.stream != nil && p.stream.HasGap(),
 		SentAt:          cl.deps.Time.ReadMonotonic(),
 		ClockLead:       p.GetClockLead(),
+		Baseline:        p.GetBaseline(),
+		RegionRoundTrip: cl.peers.findRegionRoundTrip(p),
+		Service:         cl.health.judge.GetService(),
 	}}
 	cl.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encodeUpdate())
 }

@@ -15,6 +15,8 @@ import (
 // This node is its own peer, so that leaseholder and follower reads get their promises the same way.
 type peer struct {
 	id meta.NodeID
+	// region is that of the last interval.
+	region meta.Region
 	// replicas are the local replicas of the shared ranges. It stays empty for this node.
 	replicas map[meta.RangeID]*localReplica
 

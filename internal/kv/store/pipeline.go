@@ -31,6 +31,7 @@ type pipeline struct {
 	*environment
 	scheduler  *scheduler
 	pacer      *pacer
+	health     *health
 	storage    *storage
 	log        *logWriter
 	views      *viewPublisher
@@ -138,6 +139,7 @@ func (pl *pipeline) persistReady(r *localReplica, ready *raftdriver.Ready, sn *s
 	if pending.snapshot == nil {
 		pending.inputs = pl.applier.startLoadingInputs(r, ready.CommitIndex)
 	}
+	pl.health.recordCommit(r, ready.CommitIndex)
 	r.phase = max(r.phase, phasePersisting)
 	if ready.MustSync || pending.snapshot != nil {
 		pl.log.open.readies = append(pl.log.open.readies, pending)
@@ -212,6 +214,7 @@ func (pl *pipeline) finishReady(p *pendingReady) {
 	hasApplied := r.state.AppliedIndex != p.appliedBefore || p.snapshot != nil
 	if hasApplied {
 		pl.views.publishView(r)
+		pl.health.measureApplyLag(r)
 	}
 	hasReported := false
 	r.group.VisitMessages(&p.outbox, &pl.message, func(message *raftpb.Message) {

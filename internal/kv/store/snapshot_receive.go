@@ -53,7 +53,7 @@ func (sd *snapshotDestination) needsSnapshot(header *snapshot.Offer) bool {
 	}
 	r := sd.replicas.GetReplica(descriptor.RangeID)
 	if r == nil {
-		return !sd.health.isDiskLow && !sd.replicas.overlapsOther(descriptor) && !sd.storage.local.WasDestroyed(descriptor.RangeID, header.To)
+		return !sd.health.judge.IsDiskLow && !sd.replicas.overlapsOther(descriptor) && !sd.storage.local.WasDestroyed(descriptor.RangeID, header.To)
 	}
 	return r.group.GetID() == header.To && r.isInstalled() && !r.isRemoved() && !r.isAdopting() && !r.isAwaitingWitnesses() &&
 		header.LeaderTerm != 0 && header.State.AppliedIndex > r.state.AppliedIndex

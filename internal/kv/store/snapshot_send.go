@@ -67,12 +67,6 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	return offer, exporter
 }
 
-func (ss *snapshotSource) RecordProgress(request snapshot.Request) {
-	if p := ss.peers.getPeer(request.Target.NodeID); p != nil && !request.Target.IsLearner {
-		p.ExtendCatchUp(ss.now)
-	}
-}
-
 // FinishRequest leaves the rest to the leader's heartbeats, which find out what the target has.
 func (ss *snapshotSource) FinishRequest(request snapshot.Request, err error) {
 	ss.recordFatalError(err)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
 )
@@ -33,6 +34,8 @@ type Status struct {
 	IsDiskStalled   bool
 	Cache           mvcc.CacheStats
 	History         history.Stats
+	// Degradation is nil unless leases are kept off the node.
+	Degradation *peerhealth.Degradation
 	// AwaitedNodes are the nodes whose answer some replica needs before it votes, in ascending order.
 	AwaitedNodes []meta.NodeID
 	// FollowerLags covers every follower replica, idle ones included.

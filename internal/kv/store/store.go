@@ -69,6 +69,7 @@ func (s *Store) Close() error {
 func (s *Store) Process() (hlc.Instant, error) {
 	defer s.results.deliverResults()
 	s.readClock()
+	s.health.measureLateness()
 	s.detector.refreshLiveness()
 	isCloseDue := s.now >= s.closing.nextAt
 	if isCloseDue {
@@ -102,7 +103,9 @@ func (s *Store) Process() (hlc.Instant, error) {
 	if len(s.scheduler.queue) > 0 || len(s.log.durable.readies) > 0 {
 		s.postTask(func() {})
 	}
-	return min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt), s.err
+	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt)
+	s.health.passDueAt = max(deadline, s.now)
+	return deadline, s.err
 }
 
 // HandleMessage handles a peer's message on one of the store's channels.
@@ -161,9 +164,6 @@ func (s *Store) HandleNodeChange(nodeID meta.NodeID) {
 func (s *Store) SetDraining(isDraining bool) {
 	s.detector.setHealthFlag(&s.health.isShuttingDown, isDraining)
 }
-
-// SetDiskLow makes the node, and the leaseholders that replicate to it, refuse puts.
-func (s *Store) SetDiskLow(isLow bool) { s.health.isDiskLow = isLow }
 
 // GetBootCounter returns the log's counter of synced writes as it was at Open.
 func (s *Store) GetBootCounter() meta.DiskCounter { return s.health.bootCounter }

@@ -3,13 +3,19 @@ package store
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/lease"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
 // handoverTimeout is how long a transfer may take before a new term resolves it.
 const handoverTimeout = 1200 * time.Millisecond
+
+// handoverRoundTrips is how many times a degraded node's delay is added to handoverTimeout.
+const handoverRoundTrips = 3
 
 // handover is a leader's attempt to pass the range to target. The leader does not serve again under its
 // lease, even if the attempt times out: a transfer that it has proposed may still commit.
@@ -20,6 +26,8 @@ type handover struct {
 	isTransfer bool
 	// isLeadershipOffered is true once Raft has been told to transfer leadership.
 	isLeadershipOffered bool
+	// isEager is true until the target has been sent the lease, and with it the request to campaign.
+	isEager bool
 }
 
 // TransferLease moves the lease of key's range to target, and calls done once a majority has applied
@@ -43,8 +51,8 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 		done(meta.NewError(meta.CodeInvalidArgument, "node_id %d has no voting replica of range %d", target, r.getRangeID()))
 	case target == ls.config.NodeID:
 		done(nil)
-	case follower == nil:
-		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is unreachable, draining or behind", target, r.getRangeID()))
+	case follower == nil || ls.peers.isDegraded(target):
+		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is unreachable, draining, degraded or behind", target, r.getRangeID()))
 	default:
 		ls.startTransfer(r, follower.Replica, done)
 	}
@@ -53,7 +61,17 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 
 // startTransfer first stops serving, so the high water mark covers every promise made for the range.
 func (ls *leaseManager) startTransfer(r *localReplica, target meta.Replica, done func(*meta.Error)) {
-	r.leader.handover = &handover{target: target, deadline: ls.now.Add(handoverTimeout), isTransfer: true}
+	// The target's campaign ends this term, and leaves the outcome of unanswered proposals unknown. Their clients
+	// learn it by a retry, which is sooner than a degraded node could tell them.
+	isSettled := r.leader.proposals.GetLength() == 0 && r.findFollower(target.ID).Applied == r.group.GetLastIndex()
+	timeout, degradation := handoverTimeout, ls.health.judge.GetDegradation()
+	if degradation != nil {
+		timeout += handoverRoundTrips * degradation.Measured
+	}
+	r.leader.handover = &handover{
+		target: target, deadline: ls.now.Add(timeout), isTransfer: true,
+		isEager: done == nil && (isSettled || degradation != nil && degradation.Cause != peerhealth.CauseSpace),
+	}
 	successor := lease.Holder{NodeID: target.NodeID, Epoch: ls.peers.getPeer(target.NodeID).stream.GetEpoch()}
 	ls.counts.TransferCount++
 	ls.proposeLease(r, r.state.Lease.Transfer(successor, ls.clock.GetHighWater()), done)
@@ -94,12 +112,25 @@ func (ls *leaseManager) reclaimLease(r *localReplica) {
 	ls.scheduler.requestReconcile(r)
 }
 
-// shedLease hands the lease of a draining node to another replica.
+// requestCampaign follows an append to a replica. It spares an eager handover the round trip of the acknowledgement.
+func (rp *replicator) requestCampaign(r *localReplica, to meta.Replica, sent *raftpb.Message) {
+	handover := r.leader.handover
+	if handover.isEager && to == handover.target && meta.LogIndex(sent.Index)+meta.LogIndex(len(sent.Entries)) == r.leader.controlIndex {
+		handover.isEager = false
+		request := raftpb.Message{Type: raftpb.MsgTimeoutNow, From: sent.From, To: sent.To, Term: sent.Term}
+		rp.outboxes.sendToReplica(r, to, &envelope{kind: envelopeRaft, message: request})
+	}
+}
+
+// shedLease hands the lease of a draining node to any other replica, and that of a degraded node to a fit one.
 func (ls *leaseManager) shedLease(r *localReplica) {
-	if !ls.health.isDraining() || !ls.availability.canProposeControl(r) {
+	if !ls.health.isDraining() && !ls.health.judge.IsDegraded() || !ls.availability.canProposeControl(r) {
 		return
 	}
-	successor := ls.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true })
+	successor := ls.peers.chooseSuccessor(r, ls.peers.isFit)
+	if successor == nil && ls.health.isDraining() {
+		successor = ls.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true })
+	}
 	if successor == nil {
 		ls.scheduler.wakeAfter(r, retransmitTimeout)
 	} else if delay, isGranted := ls.scheduler.pace.RequestMove(r.waiting != nil); !isGranted {

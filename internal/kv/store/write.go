@@ -56,7 +56,7 @@ type pendingWrite struct {
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	sizeBytes := int64(len(write.Key) + len(write.Value) + flowcontrol.RequestOverheadBytes)
 	if !s.admission.ReserveBytes(sizeBytes) {
-		done(0, s.admission.NewOverloadedError(s.config.NodeID))
+		done(0, s.health.newCapacityError(s.admission.NewOverloadedError(s.config.NodeID)))
 		return
 	}
 	pending := pendingWrite{write: write, done: done, admittedAt: s.deps.Time.ReadMonotonic(), sizeBytes: sizeBytes}
@@ -133,16 +133,10 @@ func (wt *writer) stampWrite(r *localReplica, write *meta.Write) (hlc.Timestamp,
 // checkCapacity lets deletes through where it refuses puts for lack of space, since they free it.
 func (wt *writer) checkCapacity(r *localReplica, write *meta.Write) *meta.Error {
 	if wt.flow.isEngineBehind() {
-		return meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", wt.config.NodeID)
+		return wt.health.newCapacityError(meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", wt.config.NodeID))
 	}
-	if write.IsDelete {
-		return nil
-	}
-	for _, member := range r.state.Descriptor.Replicas {
-		p := wt.peers.getPeer(member.NodeID)
-		if p.IsLive() && p.Status.IsDiskLow || p == wt.peers.self && wt.health.isDiskLow {
-			return meta.NewError(meta.CodeOverloaded, "node %d, a replica of range %d, is low on disk space", p.id, r.getRangeID())
-		}
+	if descriptor := r.state.Descriptor; !write.IsDelete && !wt.peers.hasQuorumWithSpace(descriptor) {
+		return meta.NewError(meta.CodeOverloaded, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())
 	}
 	return nil
 }

@@ -66,22 +66,22 @@ func TestReturningNodeNeedsNoSnapshotOfAnIdleRange(t *testing.T) {
 	})
 }
 
-// The pauses are too short to make the node look dead, but show that it is short of CPU time.
-func TestLeaseReturnsOnlyToANodeThatHasCaughtUp(t *testing.T) {
+func TestLeaseReturnsToARestartedNodeOnceItIsReady(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.holder.crashProcess()
 		s.requireFailover()
 		s.holder.startProcess()
+		s.holder.process.node.Store.SetStarting(true)
 		successor := s.getLeaseholder(0).process
 		assignment := meta.Assignment{RangeID: s.model.GetRange(0).Descriptor.RangeID, Leaseholder: s.holder.disk.nodeID}
 		for range 20 {
 			successor.storeThread.Post(func() { successor.node.Store.HandleAssignment(assignment) })
-			injectPause(s.simulation, s.holder.process, 400*time.Millisecond)
 			s.runFor(time.Second)
-			oracle.Require(s.getLeaseholder(0) != s.holder, "%v has the lease while its intervals are late", s.holder)
+			oracle.Require(s.getLeaseholder(0) != s.holder, "%v has the lease while it is starting", s.holder)
 		}
-		oracle.Require(s.waitUntil(5*time.Second, func() bool { return s.getLeaseholder(0) == s.holder }), "the lease does not return to %v", s.holder)
+		s.holder.process.node.Store.SetStarting(false)
+		oracle.Require(s.waitUntil(2*time.Second, func() bool { return s.getLeaseholder(0) == s.holder }), "the lease does not return to %v", s.holder)
 	})
 }
 

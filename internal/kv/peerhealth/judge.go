@@ -1,0 +1,155 @@
+package peerhealth
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+const (
+	// outlierRatio is how many times worse than most of its peers a degraded node is.
+	outlierRatio = 3
+	// minPeerCount is the number of live peers that tells a slow node from a slow link or a slow peer.
+	minPeerCount = 2
+	// A node is degraded until it has been healthy for its probation, which doubles with each relapse.
+	minProbation = 10 * time.Second
+	maxProbation = 10 * time.Minute
+	// relapseWindow is how long after a recovery a degradation is a relapse.
+	relapseWindow = 10 * time.Minute
+)
+
+// Degradation says why a node is degraded.
+type Degradation struct {
+	Cause Cause
+	// Measured is the node's duration when it was last above the limit, and PeerMedian that of its peers.
+	Measured, PeerMedian time.Duration
+	// Probation is how long the node must be healthy to recover.
+	Probation time.Duration
+}
+
+func (d *Degradation) String() string {
+	if d.Cause == CauseSpace {
+		return "its disk is nearly full"
+	}
+	return fmt.Sprintf("%s %v, against %v on its peers", causes[d.Cause].measurement, d.Measured.Round(time.Millisecond), d.PeerMedian.Round(time.Millisecond))
+}
+
+// Judge decides whether its own node is degraded, by comparing the node's service with that of its peers (journal/degraded-nodes.md).
+// A node judges only itself, so there is one verdict, which its Status carries. The zero value is a healthy node.
+type Judge struct {
+	// Current collects the local measurements of this interval.
+	Current Service
+	// IsDiskLow degrades the node. IsStarting excuses its measurements, since it is catching up.
+	IsDiskLow, IsStarting bool
+
+	history  serviceHistory
+	reported Service
+	// degradation is nil while the node is healthy. Its target is immutable.
+	degradation *Degradation
+	probation   time.Duration
+	// unhealthyAt is the last interval with a measurement near its limit, and recoveredAt the end of the last probation.
+	unhealthyAt, recoveredAt hlc.Instant
+	durations                []time.Duration
+}
+
+// GetDegradation returns nil while the node is healthy.
+func (j *Judge) GetDegradation() *Degradation { return j.degradation }
+
+// IsDegraded reports whether leases should leave the node.
+func (j *Judge) IsDegraded() bool { return j.degradation != nil }
+
+// GetService returns what peers compare themselves with. It rises at once, so a slowdown that they share is
+// known to them before it is sustained.
+func (j *Judge) GetService() Service { return j.reported }
+
+// FinishInterval judges the node, and reports whether the verdict has changed. peers are those that share a range with it.
+func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool) {
+	j.Current[CauseNetwork] = j.findNetworkDelay(peers)
+	j.history.addInterval(j.Current)
+	sustained, recurrent := j.history.summarize()
+	var worst Degradation
+	isOutlier := false
+	for cause := range CauseSpace {
+		j.reported[cause] = max(recurrent[cause], j.Current[cause])
+		if 2*recurrent[cause] < causes[cause].threshold {
+			continue
+		}
+		peerMedian, isKnown := j.findPeerMedian(peers, cause)
+		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
+		if 2*recurrent[cause] >= limit {
+			j.unhealthyAt = now
+		}
+		if isKnown && !j.IsStarting && !isOutlier && sustained[cause] >= limit {
+			worst, isOutlier = Degradation{Cause: cause, Measured: sustained[cause], PeerMedian: peerMedian}, true
+		}
+	}
+	if j.Current = (Service{}); j.IsDiskLow {
+		worst, isOutlier, j.unhealthyAt = Degradation{Cause: CauseSpace}, true, now
+	}
+	return j.updateVerdict(worst, isOutlier, peers, now)
+}
+
+func (j *Judge) updateVerdict(worst Degradation, isOutlier bool, peers []*Peer, now hlc.Instant) (hasChanged bool) {
+	wasDegraded := j.IsDegraded()
+	switch {
+	case isOutlier && (wasDegraded || canSpareNode(peers)):
+		if !wasDegraded {
+			j.startProbation(now)
+		}
+		j.degradation = &Degradation{Cause: worst.Cause, Measured: worst.Measured, PeerMedian: worst.PeerMedian, Probation: j.probation}
+	case wasDegraded && now.Sub(j.unhealthyAt) >= j.probation:
+		j.degradation, j.recoveredAt = nil, now
+	}
+	return j.IsDegraded() != wasDegraded
+}
+
+func (j *Judge) startProbation(now hlc.Instant) {
+	if j.recoveredAt == 0 || now.Sub(j.recoveredAt) >= relapseWindow {
+		j.probation = minProbation
+	} else {
+		j.probation = min(2*j.probation, maxProbation)
+	}
+}
+
+// canSpareNode reports whether most of a node and its peers would be live and not degraded without it.
+func canSpareNode(peers []*Peer) bool {
+	healthyCount := 0
+	for _, p := range peers {
+		if p.IsLive() && !p.Status.IsDegraded {
+			healthyCount++
+		}
+	}
+	return 2*healthyCount > len(peers)+1
+}
+
+// findNetworkDelay returns the delay that more than half of the live peers' links have.
+func (j *Judge) findNetworkDelay(peers []*Peer) time.Duration {
+	delays := j.sortDurations(peers, (*Peer).getLinkDelay)
+	if len(delays) < minPeerCount {
+		return 0
+	}
+	return delays[(len(delays)-1)/2]
+}
+
+// findPeerMedian returns the duration that at least half of the live peers report.
+func (j *Judge) findPeerMedian(peers []*Peer, cause Cause) (median time.Duration, isKnown bool) {
+	durations := j.sortDurations(peers, func(p *Peer) time.Duration { return p.Status.Service[cause] })
+	if len(durations) < minPeerCount {
+		return 0, false
+	}
+	return durations[len(durations)/2], true
+}
+
+// sortDurations returns one duration per live peer, in a buffer that is valid until the next call.
+func (j *Judge) sortDurations(peers []*Peer, getDuration func(*Peer) time.Duration) []time.Duration {
+	j.durations = j.durations[:0]
+	for _, p := range peers {
+		if p.IsLive() {
+			j.durations = append(j.durations, getDuration(p))
+		}
+	}
+	slices.Sort(j.durations)
+	return j.durations
+}

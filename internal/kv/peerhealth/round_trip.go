@@ -1,0 +1,59 @@
+package peerhealth
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// roundTripRiseDivisor is the inverse of the weight of a sample above the smoothed round trip.
+	roundTripRiseDivisor = 4
+	// baselineRisePerSample lets a permanent change of a route become normal: by 1 ms a minute, at the default interval.
+	baselineRisePerSample = 3333 * time.Nanosecond
+)
+
+// roundTrips holds the measurements of the link to one peer.
+type roundTrips struct {
+	// recent holds the last samples, the newest first. A restart or a suspension of either node can falsify one or two.
+	recent   [3]time.Duration
+	smoothed time.Duration
+	// baseline is the lowest duration that all recent samples have been within, at either end of the link, or zero.
+	baseline time.Duration
+}
+
+// addSample takes the peer's baseline too, so that the restart of one end does not make a delay normal.
+func (rt *roundTrips) addSample(sample, peerBaseline time.Duration, isLive bool) {
+	rt.recent = [...]time.Duration{sample, rt.recent[0], rt.recent[1]}
+	if isLive && rt.smoothed > 0 {
+		sample = min(sample, rt.smoothed+(sample-rt.smoothed)/roundTripRiseDivisor)
+	}
+	rt.smoothed = sample
+	if !isLive || slices.Min(rt.recent[:]) <= 0 {
+		return
+	}
+	lowest := slices.Max(rt.recent[:])
+	for _, baseline := range [...]time.Duration{rt.baseline, peerBaseline} {
+		if baseline > 0 {
+			lowest = min(lowest, baseline+baselineRisePerSample)
+		}
+	}
+	rt.baseline = lowest
+}
+
+// GetRoundTrip returns an estimate that falls at once and rises slowly, so that it excludes most queueing.
+func (p *Peer) GetRoundTrip() time.Duration { return p.roundTrips.smoothed }
+
+// GetLastRoundTrip returns the last sample.
+func (p *Peer) GetLastRoundTrip() time.Duration { return p.roundTrips.recent[0] }
+
+// GetBaseline returns the round trip of the healthy link, or zero while it is unknown.
+func (p *Peer) GetBaseline() time.Duration { return p.roundTrips.baseline }
+
+// getLinkDelay returns the part of the last round trip that neither the link's baseline explains,
+// nor the peer's round trips to the other nodes of this node's region.
+func (p *Peer) getLinkDelay() time.Duration {
+	if p.GetBaseline() == 0 {
+		return 0
+	}
+	return max(p.GetLastRoundTrip()-max(p.GetBaseline(), p.Status.RegionRoundTrip), 0)
+}

@@ -1,0 +1,77 @@
+package peerhealth
+
+import (
+	"slices"
+	"time"
+)
+
+// Cause is a way in which a node serves its peers badly.
+type Cause uint8
+
+// The causes. One that also raises the measurement of another precedes it.
+const (
+	// CauseCPU is measured by how late the store's thread runs its timers.
+	CauseCPU Cause = iota
+	// CauseSync is measured by the duration of the log's syncs.
+	CauseSync
+	// CauseApply is measured by the time from learning that an entry is committed to applying it.
+	CauseApply
+	// CauseNetwork is measured by how much longer than they should the round trips to most peers take.
+	CauseNetwork
+	// CauseSpace has no duration: the disk is low.
+	CauseSpace
+	// CauseCount is the number of causes.
+	CauseCount
+)
+
+var causes = [CauseCount]struct {
+	name, measurement string
+	// threshold is the duration below which a node is healthy, however fast its peers are.
+	threshold time.Duration
+}{
+	CauseCPU:     {"cpu", "its timers are late by", 50 * time.Millisecond},
+	CauseSync:    {"sync", "its log syncs take", 100 * time.Millisecond},
+	CauseApply:   {"apply", "its applies lag by", 250 * time.Millisecond},
+	CauseNetwork: {"network", "its round trips are delayed by", 75 * time.Millisecond},
+	CauseSpace:   {name: "space"},
+}
+
+func (c Cause) String() string { return causes[c].name }
+
+// Service holds the longest duration of each cause in one interval.
+type Service [CauseSpace]time.Duration
+
+// RecordDuration raises the measurement of cause to duration.
+func (s *Service) RecordDuration(cause Cause, duration time.Duration) {
+	s[cause] = max(s[cause], duration)
+}
+
+const (
+	// historyLength is the number of intervals from which a node is judged.
+	historyLength = 8
+	// A measurement is sustained if it is reached in sustainedCount of them, so a single stall does not count.
+	sustainedCount = 7
+	// It is recurrent if it is reached in recurrentCount, which is how many have a sync on an idle node.
+	recurrentCount = 3
+)
+
+// serviceHistory holds the last intervals, the newest first.
+type serviceHistory [historyLength]Service
+
+func (h *serviceHistory) addInterval(service Service) {
+	copy(h[1:], h[:])
+	h[0] = service
+}
+
+// summarize returns the highest durations that sustainedCount and recurrentCount intervals have reached.
+func (h *serviceHistory) summarize() (sustained, recurrent Service) {
+	for cause := range CauseSpace {
+		var durations [historyLength]time.Duration
+		for i := range h {
+			durations[i] = h[i][cause]
+		}
+		slices.Sort(durations[:])
+		sustained[cause], recurrent[cause] = durations[historyLength-sustainedCount], durations[historyLength-recurrentCount]
+	}
+	return sustained, recurrent
+}

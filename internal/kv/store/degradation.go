@@ -1,0 +1,143 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
+)
+
+// This file feeds the node's peerhealth.Judge.
+
+// applyProbe times one committed entry at a time, until it is applied.
+type applyProbe struct {
+	// replica is nil between two entries.
+	replica   *localReplica
+	index     meta.LogIndex
+	startedAt hlc.Instant
+}
+
+// recordCommit runs when r takes a Ready.
+func (h *health) recordCommit(r *localReplica, commitIndex meta.LogIndex) {
+	if h.probe.replica == nil && commitIndex > r.state.AppliedIndex {
+		h.probe = applyProbe{replica: r, index: commitIndex, startedAt: h.now}
+	}
+}
+
+// measureApplyLag runs when r has applied entries, and for the probed replica at the end of an interval.
+func (h *health) measureApplyLag(r *localReplica) {
+	if r != h.probe.replica {
+		return
+	}
+	h.judge.Current.RecordDuration(peerhealth.CauseApply, h.now.Sub(h.probe.startedAt))
+	if r.state.AppliedIndex >= h.probe.index || r.isRemoved() {
+		h.probe.replica = nil
+	}
+}
+
+// measureLateness runs at the start of a pass.
+func (h *health) measureLateness() {
+	if h.passDueAt != 0 {
+		h.judge.Current.RecordDuration(peerhealth.CauseCPU, h.now.Sub(h.passDueAt))
+	}
+}
+
+// measureSync runs at the end of a sync, and of an interval.
+func (lw *logWriter) measureSync() {
+	if lw.syncStartedAt != 0 {
+		lw.health.judge.Current.RecordDuration(peerhealth.CauseSync, lw.deps.Time.ReadMonotonic().Sub(lw.syncStartedAt))
+	}
+}
+
+// judgeNode runs once per interval. A change wakes the leaders, which then shed their leases.
+func (fd *failureDetector) judgeNode() {
+	judge := &fd.health.judge
+	fd.log.measureSync()
+	if r := fd.health.probe.replica; r != nil {
+		fd.health.measureApplyLag(r)
+	}
+	judge.Current.RecordDuration(peerhealth.CauseApply, fd.flow.getEngineLag())
+	fd.judgedPeers = fd.judgedPeers[:0]
+	for _, p := range fd.peers.all {
+		if p.region = fd.getRegion(p.id); len(p.replicas) > 0 {
+			fd.judgedPeers = append(fd.judgedPeers, &p.Peer)
+		}
+	}
+	if !judge.FinishInterval(fd.judgedPeers, fd.now) {
+		return
+	}
+	fd.health.isShedding.Store(judge.IsDegraded())
+	if degradation := judge.GetDegradation(); degradation != nil {
+		fd.deps.Logger.Warn("this node is degraded; moving its leases away",
+			"cause", degradation.Cause.String(), "reason", degradation.String(), "probation", degradation.Probation)
+		fd.wakeLeaders()
+	} else {
+		fd.deps.Logger.Info("this node is no longer degraded; accepting leases")
+	}
+}
+
+// findRegionRoundTrip returns the shortest last round trip to the other live peers of p's region, or zero.
+func (ps *peerSet) findRegionRoundTrip(p *peer) (shortest time.Duration) {
+	for _, other := range ps.all {
+		roundTrip := other.GetLastRoundTrip()
+		if other != p && other.IsLive() && roundTrip > 0 && (shortest == 0 || roundTrip < shortest) && other.region == p.region {
+			shortest = roundTrip
+		}
+	}
+	return shortest
+}
+
+// isDegraded reports whether a node, which may be this one, has judged itself degraded.
+func (ps *peerSet) isDegraded(nodeID meta.NodeID) bool {
+	if nodeID == ps.config.NodeID {
+		return ps.health.judge.IsDegraded()
+	}
+	p := ps.getPeer(nodeID)
+	return p != nil && p.Status.IsDegraded
+}
+
+// isFit reports whether a peer may get a lease that could also stay where it is.
+func (ps *peerSet) isFit(nodeID meta.NodeID) bool {
+	p := ps.getPeer(nodeID)
+	return p != nil && !p.Status.IsDegraded && !p.Status.IsStarting
+}
+
+// hasQuorumWithSpace reports whether a put can commit without the voters whose disk is low, or no disk is.
+func (ps *peerSet) hasQuorumWithSpace(descriptor *meta.Descriptor) bool {
+	return ps.findLowDisk(descriptor) == 0 ||
+		descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID) })
+}
+
+// findLowDisk returns a live node of descriptor whose disk is low, or zero.
+func (ps *peerSet) findLowDisk(descriptor *meta.Descriptor) meta.NodeID {
+	for _, member := range descriptor.Replicas {
+		if ps.isDiskLow(member.NodeID) {
+			return member.NodeID
+		}
+	}
+	return 0
+}
+
+func (ps *peerSet) isDiskLow(nodeID meta.NodeID) bool {
+	p := ps.getPeer(nodeID)
+	return p.IsLive() && p.Status.IsDiskLow || p == ps.self && ps.health.judge.IsDiskLow
+}
+
+// newCapacityError turns overloaded, which ends a write, into an error after which it tries the next leaseholder,
+// if the lease is leaving this node. It is safe for concurrent use.
+func (h *health) newCapacityError(overloaded *meta.Error) *meta.Error {
+	if !h.isShedding.Load() {
+		return overloaded
+	}
+	return meta.NewError(meta.CodeUnavailable, "%s, and its leases are moving away", overloaded.Message)
+}
+
+// SetStarting tells peers whether the node is still catching up or loading its cache, and so should get no lease that can wait.
+func (s *Store) SetStarting(isStarting bool) { s.health.judge.IsStarting = isStarting }
+
+// SetDiskLow degrades the node. Puts are refused in the ranges that have no quorum without it.
+func (s *Store) SetDiskLow(isLow bool) { s.health.judge.IsDiskLow = isLow }
+
+// SetDiskScarce tells the planner to add no replicas to the node.
+func (s *Store) SetDiskScarce(isScarce bool) { s.health.isDiskScarce = isScarce }
