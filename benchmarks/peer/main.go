@@ -41,7 +41,7 @@ type comparison struct {
 	keyCount, rangeCount, coresPerNode  int
 	searchStepCount, repeatCount        int
 	searchDuration, duration, retention time.Duration
-	etcdGCPercent                       int
+	concurrency, etcdGCPercent          int
 	etcdExecutable, rowNames            string
 
 	etcd, tidemark, tidemarkUnary *store
@@ -70,6 +70,7 @@ func main() {
 	flags.IntVar(&c.keyCount, "keys", 1_000_000, "`number` of keys")
 	flags.IntVar(&c.rangeCount, "ranges", 100, "`number` of Tidemark's ranges")
 	flags.IntVar(&c.coresPerNode, "cores-per-node", max(runtime.NumCPU()/8, 1), "`number` of cores to which each node and member is pinned; the generator gets the rest")
+	flags.IntVar(&c.concurrency, "concurrency", workload.DefaultConcurrency, "`number` of requests in flight in a closed loop")
 	flags.IntVar(&c.searchStepCount, "search-steps", 5, "`number` of bisection steps in the search for the highest rate")
 	flags.DurationVar(&c.searchDuration, "search-duration", 2*time.Second, "length of one step")
 	flags.IntVar(&c.repeatCount, "repeats", 3, "`number` of alternating runs at the rates found")

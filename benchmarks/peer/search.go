@@ -66,7 +66,7 @@ func (c *comparison) runTrial(ctx context.Context, s *store, name workloadName, 
 	c.runCount++
 	config := workload.Config{
 		Target: s.target, DefaultMode: s.readMode, KeyCount: c.keyCount, IsLoaded: true, Seed: c.runCount,
-		ReadsPerSecond: rate, WarmUp: time.Second, Duration: duration,
+		Concurrency: c.concurrency, ReadsPerSecond: rate, WarmUp: time.Second, Duration: duration,
 	}
 	switch name {
 	case workloadMix:

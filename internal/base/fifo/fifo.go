@@ -79,7 +79,8 @@ func (q *Queue[T]) moveToStart(length int) {
 	if length > cap(old) || 3*length > 2*cap(old) && !isInitial || q.isTooLarge(length) {
 		next = make([]T, 0, 2*length)
 	}
-	q.array, q.start = append(next, q.GetAll()...), 0
+	next = append(next, q.GetAll()...)
+	q.array, q.start = next, 0
 	if cap(next) == cap(old) {
 		old = old[len(q.array):]
 	}

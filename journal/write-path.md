@@ -1,0 +1,65 @@
+# The write path, second pass
+
+The [main job](main-job.md) was at 2.7 times the release, and the highest mix was far below its target of 3 M reads a second.
+The plan was one encoding per entry, fewer hand-offs, and shards. The profiles pointed elsewhere.
+
+Unless stated, figures are single runs on an 8-core virtual machine whose host was shared. The cost of one build rose from 1.46 to 1.97 cores within ten minutes,
+so only runs side by side, and shares of one profile, show a difference below a third.
+
+## Copies are not the cost
+
+An entry was already encoded once. What follows are copies of that encoding, or of its value:
+
+| | Copies | Allocations |
+|---|---|---|
+| Leaseholder | 9: request, entry, log block, two messages, two frames, write buffer, read cache | 1, the entry |
+| Follower | 4: entry, log block, write buffer, read cache | 1, the entry |
+
+In a `perf` profile with 132,000 samples they were about 1% of a node's time together. Sharing one buffer could not gain more, and would keep a whole message
+alive for each range's last entry, so it was not built. No line of the store's thread was above 0.9%, and the highest were all waits for memory.
+
+| Change | Gain |
+|---|---|
+| Messages and log blocks grow through the pool, or by doubling | Their growth was 25 to 33% of all allocated bytes |
+| The heap profile samples every 4 MiB | Its stack traces were 0.5% |
+| Entries and proposals in a queue that does not move its elements | Not measured alone. Those arrays were about 1.5% |
+| Prefetches are issued in batches, and an entry is prefetched only once it is committed | Side by side: prefetching 1.25 to 1.09 s, and the thread 5.03 to 4.89 s |
+| Staging a few retry records in the replica; not built | It would save 0.6%, and add two cache lines to each of the replica's 3.7 visits per write |
+
+## One processor for the main job
+
+With `--max-procs 1`, three nodes took 2.01 cores instead of 2.49, but flushes then gave reads a p99 of 30 ms. The node already had a mode with one processor
+and [one more per long task](wake-ups.md), and the main job never stayed in it, because each flush exceeded the threshold.
+The time of long tasks no longer counts towards expanding. Side by side, that gave 263,715 reads per CPU-second against 243,457.
+
+- A trace then showed reads waiting for 10 to 18 ms behind `io_destroy`, `madvise` and `unlink`. The runtime takes a processor from a blocked system call only when its monitor wakes. These are long tasks now.
+- A new segment of the log was one too, briefly. But changing `GOMAXPROCS` waits for a running collection, and no sync may.
+- I first left intervals with a long task out of the decision to shrink. Paced merges then began to last a whole retention period, so one node never shrank and the others kept an idle second processor,
+  which costs as much as five. A pause now returns its processor, and shrinking goes by the whole load.
+- The price is read latency: p99 was 3.6 to 4.5 ms on one processor, against 3.0 ms. On a slow host the load exceeds the threshold, and the gain is lost.
+
+## Periods
+
+The fixed costs of a period (a sync, two to four messages, a reply per connection, their wake-ups) are about a fifth of the main job.
+A write waits for up to one period on the leaseholder and one on the follower.
+
+| Period | Peer messages/s | Write p50 / p99 beyond the round trip, ms |
+|---|---|---|
+| **4 ms** | 1,059 | 9.9 / 16.1 |
+| 5 ms, with 3% steal | 884 | 12.1 / 28.3 |
+| 6 ms | 772 | 11.6 / 21.7 |
+
+The limit is 20 ms, so the period stays. By calculation, 8 ms on the leaseholder and an immediate sync on the follower would save a third of those costs with three nodes,
+and triple the syncs of a node that is the near follower of six.
+
+## Read latency at the highest mix
+
+At 1.6 M reads a second, read p99 was 5.2 to 5.6 ms with 20 of 32 cores idle.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| No thread polled the network during a pass of the store | In a trace, the longest gaps of a client's goroutine, 7 to 10 ms, matched passes on the log writer's goroutine. A thread that leaves the poller with one goroutine wakes no other | A pass borrows a goroutine only if there is one processor |
+| Callers waited for the connection's mutex, once per read | The generator's three pacers ran 26,000 times a second, for 6,000 ticks | A batch queues its reads in groups |
+| Each of four connections gathered for 1 ms | Each was below the rate at which gathering ends | The rate to the node decides |
+| The kernel wakes a thread on a busy core beside idle ones | `perf sched`: 1% of the wake-ups waited over 1 ms, four in five of them with a core idle. A read crosses about five | None |
+
