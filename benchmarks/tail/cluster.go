@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -46,9 +48,26 @@ func newCluster(demo *harness.Demo, faultDuration time.Duration) *cluster {
 	for _, listed := range demo.Manifest.Nodes {
 		c.nodes = append(c.nodes, &node{listed})
 	}
-	// The demo assigns the regions in turn, so the last node is in eu-west if they are of equal size.
-	c.target = c.nodes[len(c.nodes)-1]
 	return c
+}
+
+// chooseTarget takes the nodes of one region in turn, and waits until the target has its share of the leases.
+// They return later after each time that a node is degraded.
+func (c *cluster) chooseTarget(ctx context.Context, faultIndex, rangeCount int) error {
+	// The demo assigns the regions in turn, so the last node is in eu-west if they are of equal size.
+	const regionCount, minShare = 3, 0.9
+	c.target = c.nodes[len(c.nodes)-1-regionCount*(faultIndex%max(len(c.nodes)/regionCount, 1))]
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for retry.SleepFor(ctx, 10*pollInterval) == nil {
+		_, metrics, _ := c.target.callHTTP(ctx, http.MethodGet, "/metrics", nil)
+		_, value, _ := strings.Cut(metrics, "\ntidemark_leases ")
+		var leaseCount float64
+		if _, _ = fmt.Sscan(value, &leaseCount); leaseCount >= minShare*float64(rangeCount/(len(c.nodes)+len(c.added))) {
+			return nil
+		}
+	}
+	return fmt.Errorf("node %d lacks its share of the leases: %w", c.target.ID, ctx.Err())
 }
 
 func (c *cluster) waitOutFault(ctx context.Context) error {
@@ -152,25 +171,26 @@ func (n *node) restartCold(ctx context.Context, signal syscall.Signal) error {
 	return errors.Join(n.stopProcess(ctx, signal), evictFiles(), n.startProcess())
 }
 
-func (n *node) callHTTP(ctx context.Context, method, path string, body []byte) (statusCode int, err error) {
+func (n *node) callHTTP(ctx context.Context, method, path string, body []byte) (statusCode int, responseBody string, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+n.HTTPAddress+path, bytes.NewReader(body))
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	// A pooled connection may belong to an earlier process.
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
-	return response.StatusCode, response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(content), errors.Join(err, response.Body.Close())
 }
 
 func (n *node) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for retry.SleepFor(ctx, pollInterval) == nil {
-		if statusCode, _ := n.callHTTP(ctx, http.MethodGet, "/readyz", nil); statusCode == http.StatusOK {
+		if statusCode, _, _ := n.callHTTP(ctx, http.MethodGet, "/readyz", nil); statusCode == http.StatusOK {
 			return nil
 		}
 	}
@@ -182,7 +202,7 @@ func (n *node) setFaults(ctx context.Context, injected faults.Faults) error {
 	if err != nil {
 		return err
 	}
-	switch statusCode, err := n.callHTTP(ctx, http.MethodPost, "/v1/faults", body); {
+	switch statusCode, _, err := n.callHTTP(ctx, http.MethodPost, "/v1/faults", body); {
 	case statusCode == http.StatusBadRequest:
 		return errUnsupportedFault
 	case err == nil && statusCode != http.StatusOK:

@@ -89,6 +89,9 @@ func (s *settings) runFaults(ctx context.Context, environment *harness.Environme
 	c := newCluster(demo, s.Duration)
 	defer c.killAddedNodes()
 	for index, each := range selected {
+		if err := c.chooseTarget(ctx, index, s.RangeCount); err != nil {
+			return err
+		}
 		result, err := s.measureFault(ctx, c, each, index+1)
 		if errors.Is(err, errUnsupportedFault) {
 			log.Printf("%s: %v", each.name, err)

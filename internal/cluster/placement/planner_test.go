@@ -203,10 +203,11 @@ func TestReplicasLeaveALowDiskAndReturnOnceItHasAmpleSpace(t *testing.T) {
 
 func TestReplicasStayInTheirRegionIfAllItsDisksAreLow(t *testing.T) {
 	c := newTestCluster(t, 900, 2, 3, 3)
+	original, _ := countByNode(c.ranges)
 	c.getNode(1).Load.IsDiskLow, c.getNode(2).Load.IsDiskLow = true, true
 	c.runUntilStable()
-	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[1] != 450 || replicaCounts[2] != 450 {
-		t.Errorf("nodes 1 and 2 have %d and %d replicas, expected their original 450", replicaCounts[1], replicaCounts[2])
+	if replicaCounts, _ := countByNode(c.ranges); replicaCounts[1] != original[1] || replicaCounts[2] != original[2] {
+		t.Errorf("the nodes have %v replicas, expected the original %v", replicaCounts, original)
 	}
 }
 
