@@ -14,6 +14,8 @@ import (
 const (
 	maxNormalReadMilliseconds = 60
 	minNormalHitFraction      = 0.99
+	// maxNormalWriteMilliseconds covers the longest round trip from the client, and the longest from the leaseholder.
+	maxNormalWriteMilliseconds = 320
 )
 
 var resultColumns = []string{
@@ -58,7 +60,7 @@ func (r *result) logTimeSeries() {
 	log.Printf("the fault lasted from second %.0f to %.1f", leadTime.Seconds(), r.faultEndTime.Sub(r.Start).Seconds())
 	for _, name := range slices.Sorted(maps.Keys(r.Regions)) {
 		for index, second := range r.Regions[name].Seconds {
-			if !isNormal(second) || second.HedgedReadCount > 0 {
+			if !isNormal(second) || second.HedgedReadCount > 0 || second.LongestWriteWaitMilliseconds > maxNormalWriteMilliseconds {
 				log.Printf("%s, second %d: read p99 %.0f ms, longest %.0f ms, %.1f%% hits, %d hedged, failed %v; longest write %.0f ms, failed %v",
 					name, index, second.ReadP99BoundMilliseconds, second.LongestReadWaitMilliseconds, 100*second.GetFollowerHitFraction(),
 					second.HedgedReadCount, second.ReadFailures, second.LongestWriteWaitMilliseconds, second.WriteFailures)
