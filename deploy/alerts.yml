@@ -73,8 +73,16 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses puts for lack of disk space."
-          description: It recovers by itself once space is free.
+          summary: "{{ $labels.instance }} is nearly out of disk space."
+          description: Its replicas move to nodes that have space. A range refuses puts if it has no majority with space.
+
+      - alert: TidemarkNodeDegraded
+        expr: tidemark_degraded{cause!="space"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers ({{ $labels.cause }}), and holds no leases."
+          description: Run "tidemark status" for the measurements. Repair or decommission the node.
 
       - alert: TidemarkDiskStalled
         expr: tidemark_disk_stalled == 1

@@ -18,6 +18,7 @@ tests:
       - {series: 'tidemark_disk_available_bytes{instance="a"}', values: 50x90}
       - {series: 'tidemark_disk_total_bytes{instance="a"}', values: 100x90}
       - {series: 'tidemark_disk_low{instance="a"}', values: 0x90}
+      - {series: 'tidemark_degraded{instance="a", cause="sync"}', values: 0x90}
       - {series: 'tidemark_disk_stalled{instance="a"}', values: 0x90}
       - {series: 'tidemark_engine_overloaded{instance="a"}', values: 0x90}
       - {series: 'tidemark_certificate_expiration_timestamp_seconds{instance="a"}', values: 30000000x90}
@@ -39,10 +40,11 @@ tests:
       - {series: 'tidemark_disk_available_bytes{instance="b"}', values: 1x90}
       - {series: 'tidemark_disk_total_bytes{instance="b"}', values: 100x90}
       - {series: 'tidemark_disk_low{instance="b"}', values: 1x90}
+      - {series: 'tidemark_degraded{instance="b", cause="sync"}', values: 1x90}
       - {series: 'tidemark_disk_stalled{instance="b"}', values: 1x90}
       - {series: 'tidemark_engine_overloaded{instance="b"}', values: 1x90}
       - {series: 'tidemark_certificate_expiration_timestamp_seconds{instance="b"}', values: 1000000x90}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

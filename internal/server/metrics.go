@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
@@ -92,8 +93,9 @@ func (o metricOutput) addStoreStatus(status *store.Status) {
 	o.addCounter("tidemark_history_postponed_merges_total", "Merges that have found too little disk space.", status.NoSpaceCount)
 	o.addFlag("tidemark_clock_healthy", "1 if the wall clock is within the clock bound of the cluster time.", status.IsClockHealthy)
 	o.addGauge("tidemark_clock_offset_milliseconds", "The wall clock minus the cluster time.", status.WallClockOffset.Milliseconds())
-	o.addFlag("tidemark_disk_low", "1 while puts are refused for lack of disk space.", status.IsDiskLow)
+	o.addFlag("tidemark_disk_low", "1 while the disk is nearly full.", status.IsDiskLow)
 	o.addFlag("tidemark_disk_stalled", "1 while a sync is overdue.", status.IsDiskStalled)
+	o.addDegradation(status.Degradation)
 	o.addCounter("tidemark_elections_total", "Raft elections started.", status.ElectionCount)
 	o.addCounter("tidemark_lease_takeovers_total", "Leases taken over.", status.TakeoverCount)
 	o.addCounter("tidemark_lease_transfers_total", "Leases handed to another node.", status.TransferCount)
@@ -108,6 +110,17 @@ func (o metricOutput) addGauge(name, help string, value int64) {
 
 func (o metricOutput) addCounter(name, help string, value uint64) {
 	o <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (o metricOutput) addDegradation(degradation *peerhealth.Degradation) {
+	description := prometheus.NewDesc("tidemark_degraded", "1 for the cause for which leases are kept off this node.", []string{"cause"}, nil)
+	for cause := range peerhealth.CauseCount {
+		value := 0.0
+		if degradation != nil && degradation.Cause == cause {
+			value = 1
+		}
+		o <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, cause.String())
+	}
 }
 
 func (o metricOutput) addFlag(name, help string, isSet bool) {

@@ -56,6 +56,12 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 		LagP99:               durationpb.New(getLagQuantile(lags, 0.99)),
 		LagMax:               durationpb.New(getLagQuantile(lags, 1)),
 	}
+	if degradation := status.Degradation; degradation != nil {
+		encoded.Degradation = &tidemarkv1.Degradation{
+			Cause: degradation.Cause.String(), Measured: durationpb.New(degradation.Measured),
+			PeerMedian: durationpb.New(degradation.PeerMedian), Probation: durationpb.New(degradation.Probation),
+		}
+	}
 	for _, nodeID := range awaited {
 		encoded.AwaitedNodeIds = append(encoded.AwaitedNodeIds, uint32(nodeID))
 	}
@@ -90,7 +96,10 @@ func listWarnings(status store.Status, isLive bool, awaited []meta.NodeID) (warn
 	warnIf(!isLive, "The system group is not acknowledging this node's heartbeats.")
 	warnIf(!status.IsVerified, "The node has not yet verified that its disk is current.")
 	warnIf(!status.IsClockHealthy, "The wall clock differs from the cluster time by %v.", status.WallClockOffset.Round(time.Millisecond))
-	warnIf(status.IsDiskLow, "The disk is nearly full, so puts are refused.")
+	if degradation := status.Degradation; degradation != nil {
+		warnings = append(warnings, fmt.Sprintf("The node is degraded: %v. Leases return once it has been healthy for %v.", degradation, degradation.Probation))
+	}
+	warnIf(status.IsDiskLow, "The disk is nearly full, so puts are refused in the ranges that have no majority without it.")
 	warnIf(status.IsDiskStalled, "A disk sync is stalled.")
 	warnIf(status.LivePeerCount < status.PeerCount, "%d of %d peers are silent.", status.PeerCount-status.LivePeerCount, status.PeerCount)
 	warnIf(status.UnservedCount > 0, "%d replicas have no live leaseholder.", status.UnservedCount)

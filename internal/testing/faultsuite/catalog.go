@@ -92,7 +92,7 @@ var (
 	faultDiskStall = fault{name: "disk stall", isTolerated: true, inject: func(s *session, target *process) {
 		s.impairNode(target, func(next *faults.Faults) { next.DiskStall = true })
 	}}
-	faultDiskFull = fault{name: "full disk", inject: func(s *session, target *process) {
+	faultDiskFull = fault{name: "full disk", isTolerated: true, inject: func(s *session, target *process) {
 		s.impairNode(target, func(next *faults.Faults) { next.DiskFull = true })
 	}}
 	faultApplyDelay = fault{name: "delayed apply", inject: func(s *session, target *process) {

@@ -57,6 +57,7 @@ type nodeStatusOutput struct {
 	nodeOutput
 	State              string       `json:"state"`
 	Error              string       `json:"error,omitempty"`
+	DegradedCause      string       `json:"degraded_cause,omitempty"`
 	Warnings           []string     `json:"warnings,omitempty"`
 	Version            string       `json:"version"`
 	Uptime             milliseconds `json:"uptime_ms"`
@@ -150,7 +151,7 @@ func (r regionOutput) addNode(node nodeStatusOutput) regionOutput {
 func newNodeStatusOutput(status *tidemarkv1.NodeStatus) nodeStatusOutput {
 	document := nodeStatusOutput{
 		nodeOutput: newNodeOutput(status.GetNode()), State: stateServing, Error: status.GetError(), Warnings: status.GetWarnings(),
-		Version: status.GetVersion(), Uptime: milliseconds(status.GetUptime().AsDuration()),
+		DegradedCause: status.GetDegradation().GetCause(), Version: status.GetVersion(), Uptime: milliseconds(status.GetUptime().AsDuration()),
 		ReplicaCount: status.GetReplicaCount(), LeaseCount: status.GetLeaseCount(),
 		PeerCount: status.GetPeerCount(), LivePeerCount: status.GetLivePeerCount(),
 		LagP50: milliseconds(status.GetLagP50().AsDuration()), LagP99: milliseconds(status.GetLagP99().AsDuration()),
@@ -229,7 +230,11 @@ func (p statusPrinter) printNodes(nodes []nodeStatusOutput) error {
 					node.LagP99.String(), humanize.IBytes(node.DiskAvailableBytes), node.Uptime.String(),
 				}
 			}
-			rows.addRow(append([]string{formatNumber(node.ID), node.Region, node.Address, node.State}, measurements...)...)
+			state := node.State
+			if node.DegradedCause != "" && state == stateServing {
+				state = fmt.Sprintf("degraded (%s)", node.DegradedCause)
+			}
+			rows.addRow(append([]string{formatNumber(node.ID), node.Region, node.Address, state}, measurements...)...)
 		}
 		if err := rows.flushRows(); err != nil {
 			return err

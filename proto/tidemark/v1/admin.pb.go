@@ -500,8 +500,10 @@ type NodeStatus struct {
 	HasFaultInjection bool `protobuf:"varint,22,opt,name=has_fault_injection,json=hasFaultInjection,proto3" json:"has_fault_injection,omitempty"`
 	// The nodes that must answer, or be decommissioned, before this one votes again after its restart.
 	AwaitedNodeIds []uint32 `protobuf:"varint,23,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while leases are kept off the node.
+	Degradation   *Degradation `protobuf:"bytes,24,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -695,6 +697,85 @@ func (x *NodeStatus) GetAwaitedNodeIds() []uint32 {
 	return nil
 }
 
+func (x *NodeStatus) GetDegradation() *Degradation {
+	if x != nil {
+		return x.Degradation
+	}
+	return nil
+}
+
+// Degradation says in what way a node serves much worse than its peers.
+type Degradation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of cpu, sync, apply, network and space.
+	Cause string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The node's last measurement above the limit, and the median of its peers. Both are zero for space.
+	Measured   *durationpb.Duration `protobuf:"bytes,2,opt,name=measured,proto3" json:"measured,omitempty"`
+	PeerMedian *durationpb.Duration `protobuf:"bytes,3,opt,name=peer_median,json=peerMedian,proto3" json:"peer_median,omitempty"`
+	// How long the node must be healthy before leases return.
+	Probation     *durationpb.Duration `protobuf:"bytes,4,opt,name=probation,proto3" json:"probation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Degradation) Reset() {
+	*x = Degradation{}
+	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Degradation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Degradation) ProtoMessage() {}
+
+func (x *Degradation) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Degradation.ProtoReflect.Descriptor instead.
+func (*Degradation) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Degradation) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Degradation) GetMeasured() *durationpb.Duration {
+	if x != nil {
+		return x.Measured
+	}
+	return nil
+}
+
+func (x *Degradation) GetPeerMedian() *durationpb.Duration {
+	if x != nil {
+		return x.PeerMedian
+	}
+	return nil
+}
+
+func (x *Degradation) GetProbation() *durationpb.Duration {
+	if x != nil {
+		return x.Probation
+	}
+	return nil
+}
+
 // Traffic describes the per-range requests that a node's replicas answered in about the last three seconds.
 type Traffic struct {
 	state                     protoimpl.MessageState `protogen:"open.v1"`
@@ -714,7 +795,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +807,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[9]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +820,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Traffic) GetFollowerReadsPerSecond() float64 {
@@ -814,7 +895,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +907,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[10]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +920,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint32 {
@@ -963,7 +1044,7 @@ type DiagnoseKeyRequest struct {
 
 func (x *DiagnoseKeyRequest) Reset() {
 	*x = DiagnoseKeyRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1056,7 @@ func (x *DiagnoseKeyRequest) String() string {
 func (*DiagnoseKeyRequest) ProtoMessage() {}
 
 func (x *DiagnoseKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[11]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1069,7 @@ func (x *DiagnoseKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseKeyRequest.ProtoReflect.Descriptor instead.
 func (*DiagnoseKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiagnoseKeyRequest) GetKey() []byte {
@@ -1008,7 +1089,7 @@ type DiagnoseKeyResponse struct {
 
 func (x *DiagnoseKeyResponse) Reset() {
 	*x = DiagnoseKeyResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1101,7 @@ func (x *DiagnoseKeyResponse) String() string {
 func (*DiagnoseKeyResponse) ProtoMessage() {}
 
 func (x *DiagnoseKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[12]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1114,7 @@ func (x *DiagnoseKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnoseKeyResponse.ProtoReflect.Descriptor instead.
 func (*DiagnoseKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiagnoseKeyResponse) GetRange() *Range {
@@ -1059,7 +1140,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1152,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[13]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1165,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -1104,7 +1185,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1197,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[14]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1210,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitResponse) GetRange() *Range {
@@ -1149,7 +1230,7 @@ type TransferLeaseRequest struct {
 
 func (x *TransferLeaseRequest) Reset() {
 	*x = TransferLeaseRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1242,7 @@ func (x *TransferLeaseRequest) String() string {
 func (*TransferLeaseRequest) ProtoMessage() {}
 
 func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[15]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1255,7 @@ func (x *TransferLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransferLeaseRequest) GetKey() []byte {
@@ -1200,7 +1281,7 @@ type TransferLeaseResponse struct {
 
 func (x *TransferLeaseResponse) Reset() {
 	*x = TransferLeaseResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1293,7 @@ func (x *TransferLeaseResponse) String() string {
 func (*TransferLeaseResponse) ProtoMessage() {}
 
 func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[16]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1306,7 @@ func (x *TransferLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaseResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeaseResponse) GetRange() *Range {
@@ -1247,7 +1328,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1340,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[17]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1353,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainRequest) GetNodeId() uint32 {
@@ -1298,7 +1379,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1391,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[18]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1404,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainResponse) GetProgress() *Progress {
@@ -1346,7 +1427,7 @@ type DecommissionRequest struct {
 
 func (x *DecommissionRequest) Reset() {
 	*x = DecommissionRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1439,7 @@ func (x *DecommissionRequest) String() string {
 func (*DecommissionRequest) ProtoMessage() {}
 
 func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[19]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1452,7 @@ func (x *DecommissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DecommissionRequest) GetNodeId() uint32 {
@@ -1404,7 +1485,7 @@ type DecommissionResponse struct {
 
 func (x *DecommissionResponse) Reset() {
 	*x = DecommissionResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1497,7 @@ func (x *DecommissionResponse) String() string {
 func (*DecommissionResponse) ProtoMessage() {}
 
 func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[20]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1510,7 @@ func (x *DecommissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DecommissionResponse) GetProgress() *Progress {
@@ -1452,7 +1533,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1545,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[21]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1558,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetNode() *Node {
@@ -1519,7 +1600,7 @@ type SetLeasePreferenceRequest struct {
 
 func (x *SetLeasePreferenceRequest) Reset() {
 	*x = SetLeasePreferenceRequest{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1612,7 @@ func (x *SetLeasePreferenceRequest) String() string {
 func (*SetLeasePreferenceRequest) ProtoMessage() {}
 
 func (x *SetLeasePreferenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[22]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1625,7 @@ func (x *SetLeasePreferenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeasePreferenceRequest.ProtoReflect.Descriptor instead.
 func (*SetLeasePreferenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetLeasePreferenceRequest) GetPrefix() []byte {
@@ -1569,7 +1650,7 @@ type SetLeasePreferenceResponse struct {
 
 func (x *SetLeasePreferenceResponse) Reset() {
 	*x = SetLeasePreferenceResponse{}
-	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1662,7 @@ func (x *SetLeasePreferenceResponse) String() string {
 func (*SetLeasePreferenceResponse) ProtoMessage() {}
 
 func (x *SetLeasePreferenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidemark_v1_admin_proto_msgTypes[23]
+	mi := &file_tidemark_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1675,7 @@ func (x *SetLeasePreferenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLeasePreferenceResponse.ProtoReflect.Descriptor instead.
 func (*SetLeasePreferenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 var File_tidemark_v1_admin_proto protoreflect.FileDescriptor
@@ -1632,7 +1713,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x14GetNodeStatusRequest\"{\n" +
 	"\x15GetNodeStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.tidemark.v1.NodeStatusR\x06status\x121\n" +
-	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\xd3\a\n" +
+	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\x8f\b\n" +
 	"\n" +
 	"NodeStatus\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x14\n" +
@@ -1660,7 +1741,14 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\x14 \x01(\x04R\x0ediskTotalBytes\x12.\n" +
 	"\atraffic\x18\x15 \x01(\v2\x14.tidemark.v1.TrafficR\atraffic\x12.\n" +
 	"\x13has_fault_injection\x18\x16 \x01(\bR\x11hasFaultInjection\x12(\n" +
-	"\x10awaited_node_ids\x18\x17 \x03(\rR\x0eawaitedNodeIds\"\xfe\x02\n" +
+	"\x10awaited_node_ids\x18\x17 \x03(\rR\x0eawaitedNodeIds\x12:\n" +
+	"\vdegradation\x18\x18 \x01(\v2\x18.tidemark.v1.DegradationR\vdegradation\"\xcf\x01\n" +
+	"\vDegradation\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x125\n" +
+	"\bmeasured\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bmeasured\x12:\n" +
+	"\vpeer_median\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"peerMedian\x127\n" +
+	"\tprobation\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tprobation\"\xfe\x02\n" +
 	"\aTraffic\x129\n" +
 	"\x19follower_reads_per_second\x18\x01 \x01(\x01R\x16followerReadsPerSecond\x12?\n" +
 	"\x1cleaseholder_reads_per_second\x18\x02 \x01(\x01R\x19leaseholderReadsPerSecond\x12?\n" +
@@ -1748,7 +1836,7 @@ func file_tidemark_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_admin_proto_rawDescData
 }
 
-var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*InitRequest)(nil),                // 0: tidemark.v1.InitRequest
 	(*InitResponse)(nil),               // 1: tidemark.v1.InitResponse
@@ -1759,73 +1847,78 @@ var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 6: tidemark.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),      // 7: tidemark.v1.GetNodeStatusResponse
 	(*NodeStatus)(nil),                 // 8: tidemark.v1.NodeStatus
-	(*Traffic)(nil),                    // 9: tidemark.v1.Traffic
-	(*ReplicaStatus)(nil),              // 10: tidemark.v1.ReplicaStatus
-	(*DiagnoseKeyRequest)(nil),         // 11: tidemark.v1.DiagnoseKeyRequest
-	(*DiagnoseKeyResponse)(nil),        // 12: tidemark.v1.DiagnoseKeyResponse
-	(*SplitRequest)(nil),               // 13: tidemark.v1.SplitRequest
-	(*SplitResponse)(nil),              // 14: tidemark.v1.SplitResponse
-	(*TransferLeaseRequest)(nil),       // 15: tidemark.v1.TransferLeaseRequest
-	(*TransferLeaseResponse)(nil),      // 16: tidemark.v1.TransferLeaseResponse
-	(*DrainRequest)(nil),               // 17: tidemark.v1.DrainRequest
-	(*DrainResponse)(nil),              // 18: tidemark.v1.DrainResponse
-	(*DecommissionRequest)(nil),        // 19: tidemark.v1.DecommissionRequest
-	(*DecommissionResponse)(nil),       // 20: tidemark.v1.DecommissionResponse
-	(*Progress)(nil),                   // 21: tidemark.v1.Progress
-	(*SetLeasePreferenceRequest)(nil),  // 22: tidemark.v1.SetLeasePreferenceRequest
-	(*SetLeasePreferenceResponse)(nil), // 23: tidemark.v1.SetLeasePreferenceResponse
-	(*Node)(nil),                       // 24: tidemark.v1.Node
-	(*durationpb.Duration)(nil),        // 25: google.protobuf.Duration
-	(*Range)(nil),                      // 26: tidemark.v1.Range
+	(*Degradation)(nil),                // 9: tidemark.v1.Degradation
+	(*Traffic)(nil),                    // 10: tidemark.v1.Traffic
+	(*ReplicaStatus)(nil),              // 11: tidemark.v1.ReplicaStatus
+	(*DiagnoseKeyRequest)(nil),         // 12: tidemark.v1.DiagnoseKeyRequest
+	(*DiagnoseKeyResponse)(nil),        // 13: tidemark.v1.DiagnoseKeyResponse
+	(*SplitRequest)(nil),               // 14: tidemark.v1.SplitRequest
+	(*SplitResponse)(nil),              // 15: tidemark.v1.SplitResponse
+	(*TransferLeaseRequest)(nil),       // 16: tidemark.v1.TransferLeaseRequest
+	(*TransferLeaseResponse)(nil),      // 17: tidemark.v1.TransferLeaseResponse
+	(*DrainRequest)(nil),               // 18: tidemark.v1.DrainRequest
+	(*DrainResponse)(nil),              // 19: tidemark.v1.DrainResponse
+	(*DecommissionRequest)(nil),        // 20: tidemark.v1.DecommissionRequest
+	(*DecommissionResponse)(nil),       // 21: tidemark.v1.DecommissionResponse
+	(*Progress)(nil),                   // 22: tidemark.v1.Progress
+	(*SetLeasePreferenceRequest)(nil),  // 23: tidemark.v1.SetLeasePreferenceRequest
+	(*SetLeasePreferenceResponse)(nil), // 24: tidemark.v1.SetLeasePreferenceResponse
+	(*Node)(nil),                       // 25: tidemark.v1.Node
+	(*durationpb.Duration)(nil),        // 26: google.protobuf.Duration
+	(*Range)(nil),                      // 27: tidemark.v1.Range
 }
 var file_tidemark_v1_admin_proto_depIdxs = []int32{
-	24, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
+	25, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
 	8,  // 1: tidemark.v1.GetClusterStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	4,  // 2: tidemark.v1.GetClusterStatusResponse.system:type_name -> tidemark.v1.SystemStatus
 	5,  // 3: tidemark.v1.SystemStatus.lease_preferences:type_name -> tidemark.v1.LeasePreference
 	8,  // 4: tidemark.v1.GetNodeStatusResponse.status:type_name -> tidemark.v1.NodeStatus
 	4,  // 5: tidemark.v1.GetNodeStatusResponse.system:type_name -> tidemark.v1.SystemStatus
-	24, // 6: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
-	25, // 7: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
-	25, // 8: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
-	25, // 9: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
-	25, // 10: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
-	10, // 11: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
-	9,  // 12: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
-	25, // 13: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
-	25, // 14: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
-	26, // 15: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
-	25, // 16: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
-	26, // 17: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
-	10, // 18: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
-	26, // 19: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
-	26, // 20: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
-	21, // 21: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
-	21, // 22: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
-	24, // 23: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
-	0,  // 24: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
-	2,  // 25: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 26: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	11, // 27: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
-	13, // 28: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
-	15, // 29: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
-	17, // 30: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
-	19, // 31: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
-	22, // 32: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
-	1,  // 33: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
-	3,  // 34: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
-	7,  // 35: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
-	12, // 36: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
-	14, // 37: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
-	16, // 38: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
-	18, // 39: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
-	20, // 40: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
-	23, // 41: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 6: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
+	26, // 7: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
+	26, // 8: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
+	26, // 9: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
+	26, // 10: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
+	11, // 11: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
+	10, // 12: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
+	9,  // 13: tidemark.v1.NodeStatus.degradation:type_name -> tidemark.v1.Degradation
+	26, // 14: tidemark.v1.Degradation.measured:type_name -> google.protobuf.Duration
+	26, // 15: tidemark.v1.Degradation.peer_median:type_name -> google.protobuf.Duration
+	26, // 16: tidemark.v1.Degradation.probation:type_name -> google.protobuf.Duration
+	26, // 17: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
+	26, // 18: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
+	27, // 19: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
+	26, // 20: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
+	27, // 21: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
+	11, // 22: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
+	27, // 23: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
+	27, // 24: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
+	22, // 25: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
+	22, // 26: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
+	25, // 27: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
+	0,  // 28: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
+	2,  // 29: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 30: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	12, // 31: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
+	14, // 32: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
+	16, // 33: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
+	18, // 34: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
+	20, // 35: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
+	23, // 36: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
+	1,  // 37: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
+	3,  // 38: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
+	7,  // 39: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
+	13, // 40: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
+	15, // 41: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
+	17, // 42: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
+	19, // 43: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
+	21, // 44: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
+	24, // 45: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
+	37, // [37:46] is the sub-list for method output_type
+	28, // [28:37] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_admin_proto_init() }
@@ -1840,7 +1933,7 @@ func file_tidemark_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_admin_proto_rawDesc), len(file_tidemark_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
