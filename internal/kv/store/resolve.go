@@ -12,7 +12,7 @@ import (
 const resolveRangeBytes = 16
 
 // ResolveTimestamp chooses one timestamp for many ranges, and skips those that it cannot serve now.
-// Unlike CloseTimestamp it makes no promise: the reads that follow have the timestamp closed.
+// Unlike CloseTimestamp it guarantees no promise: the reads that follow have the timestamp closed if they need to.
 // It is safe for concurrent use. done must not block, and request must not change until done is called.
 func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveResult, *meta.Error)) {
 	if request.Mode == meta.ReadBounded {
@@ -54,6 +54,10 @@ func (pm *promiser) resolveStrong(request *meta.Resolve, done func(meta.ResolveR
 				if requestErr != nil && result.Timestamp != 0 {
 					result.SkippedIndexes = append(result.SkippedIndexes, index)
 				}
+				// A full request is part of a wide scan, which reads few of its ranges at first.
+				if requestErr == nil && len(request.Ranges) < meta.MaxResolveRanges {
+					pm.closePresent(r)
+				}
 				finishPart()
 			})
 		}
@@ -64,4 +68,13 @@ func (pm *promiser) resolveStrong(request *meta.Resolve, done func(meta.ResolveR
 		result = meta.NewSkippedResult(len(request.Ranges))
 	}
 	finishPart()
+}
+
+// closePresent closes the present if that needs no wait. After a round trip, the present is usually above the timestamps
+// that the other nodes have chosen, so the read that follows does not involve the store's thread.
+func (pm *promiser) closePresent(r *localReplica) {
+	if present, isStamped := pm.clock.Next(0, pm.health.liveness.Expiration); isStamped {
+		read := &meta.Read{Mode: meta.ReadExact, Timestamp: present}
+		(&closeRequest{owner: pm, replica: r, read: read, done: func(hlc.Timestamp, *meta.Error) {}}).tryClose()
+	}
 }

@@ -130,3 +130,19 @@ func TestNewLeaseholderResolvesAboveAWriteThatIsAheadOfItsClock(t *testing.T) {
 		s.requireStrongResolve(s.follower, s.listRanges()[:1], 1)
 	})
 }
+
+func TestStrongResolveClosesAnIdleRangeBeyondItsTimestamp(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		descriptor, store, isResolved := s.listRanges()[0].Descriptor, s.holder.process.node.Store, false
+		request := &meta.Resolve{Mode: meta.ReadStrong, Ranges: []meta.RangeGeneration{{RangeID: descriptor.RangeID, Generation: descriptor.Generation}}}
+		store.ResolveTimestamp(request, func(result meta.ResolveResult, requestErr *meta.Error) {
+			oracle.Require(requestErr == nil && len(result.SkippedIndexes) == 0, "the resolve returns %+v and %v", result, requestErr)
+			read := meta.Read{RangeID: descriptor.RangeID, Mode: meta.ReadExact, Timestamp: result.Timestamp.Add(s.parameters.regionLatency), IsScan: true, Span: descriptor.Span}
+			_, requestErr = store.Read(&read, nil)
+			oracle.Require(requestErr == nil, "a read half a round trip after the resolved timestamp returns %v", requestErr)
+			isResolved = true
+		})
+		s.requireEvent(time.Second, "the resolve", func() bool { return isResolved })
+	})
+}

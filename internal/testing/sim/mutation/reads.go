@@ -18,6 +18,8 @@ var readPathMutations = []Mutation{
 		newEdit("kv/router/call.go", " + min(c.rowLimit, maxWeighedRows)/rowsPerRequest", "")),
 	newMutation("Any drop of the request rate suspends gathering", inPackage("kv/router", "TestGatheringResumesAfterADropOfTheRate"),
 		newEdit("kv/router/gathering.go", "if g.windowsLeft == g.windowCount {", "if true {")),
+	newMutation("Each range of a strong read is closed by a request of its own", inPackage("testing/sim", "TestStrongResolveClosesAnIdleRangeBeyondItsTimestamp"),
+		newEdit("kv/store/resolve.go", "pm.closePresent(r)", "")),
 	newMutation("A reused engine iterator misses an ingestion", inPackage("storage/engine/pebbleengine", "TestReusedIteratorSeesEveryEarlierChange"),
 		newEdit("storage/engine/pebbleengine/idle_iterators.go", "i.generation != p.generation || ", "")),
 	newMutation("A cache miss blocks its connection", inPackage("server/dataservice", "TestCachedReadsNeverWaitForMisses"),
