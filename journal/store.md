@@ -8,6 +8,59 @@ A pool of workers, each owning some ranges, was the plan. I chose one thread for
 to each peer are per node, and every worker would have had to share them. Reads never use the thread, and disk syncs, scans and flushes run beside it.
 The limit that this sets is measured in `docs/benchmarks.md`. Workers were not built.
 
+## Parts
+
+The package had 8,600 lines, and nearly all of them were methods of two types. Every replica pointed to the `Store`, so any method could reach any state,
+and nothing said what a change to flow control or failure detection would touch.
+
+| Option | Result |
+|---|---|
+| Pass the `*Store` to each method of a replica, or hide it behind one wide interface | The same object under another name. Not built |
+| A package per job, with an interface for each dependency | Most jobs read a replica's leadership and Raft group, which would all be exported, and a write would make some twenty calls through interfaces. Used only where a job needs no replica |
+| **Parts**: one type per job, with pointers to the lower parts that it uses. A replica is data | Chosen |
+
+I assigned each method to a part, and a rewriter on `go/types` changed the calls and printed the dependencies. I expected cycles everywhere. There were two calls upward:
+an acknowledgement checks the range's size, and a witness check replays a deferred message. Both are function fields. The layers existed; nothing had shown or kept them.
+
+| Type | Methods before | Fields before | Methods after | Fields after |
+|---|---|---|---|---|
+| `Store` | 149 | 33 | 32, of which 29 are exported | 46 parts and their `environment` |
+| `localReplica` | 189 | 35, 12 of them booleans | 27 | 32, 8 of them booleans |
+| `witnessChecks`, now the largest part | 1 | 4 | 22 | 13 |
+| `peerSet` | 10 | 4 | 20 | 6 |
+| `leaseManager` | | | 16 | 9 |
+| `pipeline` | 3 | 20 | 10 | 22, 17 of them parts |
+| Any other part | | | 11 at most | 16 at most |
+
+The median part uses five others. The drivers (`pipeline`, `dispatcher`, `reconciler`, `lifecycle`) use 14 to 17, so they are no easier to test alone than before.
+Four booleans of a replica were two state machines, `readyPhase` and `membership`. The rest are independent: six of them are memberships of work lists.
+What needs no replica became packages with unit tests: `flowcontrol`, `peerhealth`, `readview`, `localstate`, and `Check` and `Exclusions` in `witness`.
+
+**Checking that nothing changed.** The simulation is deterministic, so after each step I compared all its event counts over 100 to 150 seeds with those of the commit before. They were identical.
+The mutations match source text. The rewriter ran on each mutated file too, and took the new edit from the difference. One of them still matched and no longer compiled,
+which only building every mutation showed.
+
+**Speed.** `steady` at 600,000 reads a second with a retention of 5 s, on an 8-core virtual machine, with only these commits between the builds. Thousands of reads per CPU-second:
+
+| Runs first in each pair | Before | After |
+|---|---|---|
+| Before | 167, 168, 166 | 169, 164, 159 |
+| After | 169, 184, 180 | 183, 190, 183 |
+
+The first row looked like a loss of 2% to the extra pointers. The second shows that the build that runs first wins, so there is no difference that this rig can measure.
+
+An idle replica takes 1,588 bytes of heap with its view and its index entries; its struct grew from 888 to 896.
+
+## One Raft driver
+
+The system group had a second driver, with its own storage, node configuration, step-down, commit of a logged change and witness report. Two of those were built on different synthesized messages.
+
+Running it like a range would have been the smallest change. But a range has one Ready in progress, so a leader with a stalled disk sends nothing, and the system group's leader must
+keep sending heartbeats and then hand over. So `raftdriver.Group` has a fourth mode, with etcd/raft's asynchronous writes, and holds the rule of which messages may precede a sync.
+The system group keeps what is its own: the records of its log, its election timer and its chunked snapshots. It lost 116 lines and the driver gained 164, so this saved no code; it leaves one copy of each rule.
+
+It now commits a logged change with an empty append, as ranges do, not with a heartbeat. That changes messages, so event counts could not be compared; 6,000 seeds passed.
+
 ## One engine key per write
 
 Pebble runs without its own write-ahead log; the Raft log is replayed instead. The usual design also writes the applied index and a request record

@@ -9,30 +9,6 @@ type availability struct {
 	peers  *peerSet
 }
 
-// newUnavailableError says why a request cannot start or finish.
-func (av *availability) newUnavailableError(r *localReplica) *meta.Error {
-	reason := "replication is slow"
-	switch {
-	case av.health.isDiskStalled:
-		reason = "the node's disk is stalled"
-	case !av.peers.hasLiveQuorum(r.state.Descriptor):
-		reason = "a majority of its replicas is unreachable"
-	case av.now >= av.health.liveness.ValidUntil:
-		reason = "the node cannot reach the system group"
-	case !av.isServing(r):
-		reason = "its lease is changing hands"
-	case !r.state.Lease.IsSettled():
-		reason = "the previous leaseholder's epoch has not ended"
-	case av.clock.IsBeyondBound(r.state.GetWriteFloor()):
-		reason = "the clock has not reached the start of its lease or its last write"
-	case !av.isRedundantEnough(r):
-		reason = "it or the system group is still growing to three voters, and a write would not survive a lost disk"
-	}
-	requestErr := meta.NewError(meta.CodeUnavailable, "range %d is unavailable on node %d: %s", r.getRangeID(), av.config.NodeID, reason)
-	requestErr.Ranges = []meta.RangeInfo{r.state.GetInfo()}
-	return requestErr
-}
-
 // isServing reports whether this node may make promises for the range. A leader that has applied an
 // entry of its own term knows every entry that can ever commit before its next one.
 func (av *availability) isServing(r *localReplica) bool {
@@ -89,4 +65,28 @@ func (av *availability) mayBeReplaced(r *localReplica) bool {
 	leaderNodeID := r.search.Leader.NodeID
 	isLeaderSuspected := r.leader == nil && leaderNodeID != 0 && av.now >= av.peers.getSuspicionTime(leaderNodeID)
 	return isLeaderSuspected || av.health.isDiskStalled || !av.peers.hasLiveQuorum(r.state.Descriptor)
+}
+
+// newUnavailableError says why a request cannot start or finish.
+func (av *availability) newUnavailableError(r *localReplica) *meta.Error {
+	reason := "replication is slow"
+	switch {
+	case av.health.isDiskStalled:
+		reason = "the node's disk is stalled"
+	case !av.peers.hasLiveQuorum(r.state.Descriptor):
+		reason = "a majority of its replicas is unreachable"
+	case av.now >= av.health.liveness.ValidUntil:
+		reason = "the node cannot reach the system group"
+	case !av.isServing(r):
+		reason = "its lease is changing hands"
+	case !r.state.Lease.IsSettled():
+		reason = "the previous leaseholder's epoch has not ended"
+	case av.clock.IsBeyondBound(r.state.GetWriteFloor()):
+		reason = "the clock has not reached the start of its lease or its last write"
+	case !av.isRedundantEnough(r):
+		reason = "it or the system group is still growing to three voters, and a write would not survive a lost disk"
+	}
+	requestErr := meta.NewError(meta.CodeUnavailable, "range %d is unavailable on node %d: %s", r.getRangeID(), av.config.NodeID, reason)
+	requestErr.Ranges = []meta.RangeInfo{r.state.GetInfo()}
+	return requestErr
 }

@@ -16,5 +16,5 @@ var directReplicationMutations = []Mutation{
 		newEdit("kv/raftdriver/restore.go", "if follower.match > 0 {", "if !follower.isPaused {")),
 	newMutation("A restarted replica stays on the stream of its saved watermark", inPackage("kv/store", "TestRestartedReplicaLeavesItsSavedStream"),
 		newEdit("kv/store/saved_watermarks.go", "if !r.loggedWatermark.isChanged {",
-			"if !r.loggedWatermark.isChanged && !r.view.Load().closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {")),
+			"if !r.loggedWatermark.isChanged && !r.view.Load().Closed.Load().IsSavedAs(r.loggedWatermark.value, r.state.LastWrite) {")),
 }
