@@ -126,7 +126,7 @@ func (c *ClockChecker) ObserveAnswer(answer system.TimeAnswer, destination *Cloc
 	if answer.Term >= c.model.term {
 		c.recordAnswer(answer)
 	} else {
-		sent.leaderLag = c.GetMaxLag()
+		sent.leaderLag = c.getMaxLeaderLag()
 	}
 	if destination == nil {
 		return
@@ -159,21 +159,28 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 	m.answers = append(m.answers, pastAnswer{at: now, level: offset + m.totalFall})
 }
 
+// getMaxLeaderLag is GetMaxLag for a process that answers heartbeats.
+func (c *ClockChecker) getMaxLeaderLag() time.Duration {
+	m := c.model
+	if c.confirmed.stepCount == m.stepCount {
+		return c.GetMaxLag()
+	}
+	// It has had no time of its own to continue, and has taken one from the reports of the processes that have run beside it.
+	var reportedLag time.Duration
+	for _, other := range m.checkers {
+		if other.seenAt >= c.startedAt {
+			reportedLag = max(reportedLag, other.GetMaxLag(), m.offset-other.lowestWall+other.getStoppedDuration())
+		}
+	}
+	return c.GetMaxLag() + reportedLag + hlc.MaxSampleError
+}
+
 // checkFall checks a leader whose time is behind that of the previous answer.
 func (c *ClockChecker) checkFall(present hlc.Timestamp) {
-	m, maxFall := c.model, c.GetMaxLag()
-	if c.confirmed.stepCount != m.stepCount {
-		// It has no time of its own to continue, and takes one from the reports of the processes that have run beside it.
-		Require(present >= m.lastHeartbeat, "%s starts the cluster time at %d, below the heartbeat at %d", c.name, present, m.lastHeartbeat)
-		var reportedLag time.Duration
-		for _, other := range m.checkers {
-			if other.seenAt >= c.startedAt {
-				reportedLag = max(reportedLag, other.GetMaxLag(), m.offset-other.lowestWall+other.getStoppedDuration())
-			}
-		}
-		maxFall += reportedLag + hlc.MaxSampleError
-	}
-	fall := m.offset - m.getOffset(present)
+	m := c.model
+	Require(c.confirmed.stepCount == m.stepCount || present >= m.lastHeartbeat,
+		"%s starts the cluster time at %d, below the heartbeat at %d", c.name, present, m.lastHeartbeat)
+	fall, maxFall := m.offset-m.getOffset(present), c.getMaxLeaderLag()
 	Require(fall <= maxFall, "%s sets the cluster time back by %v, of which its clocks and samples explain %v", c.name, fall, maxFall)
 }
 
