@@ -26,8 +26,8 @@ const (
 // runConnection opens the stream and reads replies until the connection is closed.
 func (c *connection) runConnection() {
 	err := c.serveStream()
-	if refusal, isRefusal := err.(*Error); isRefusal { //nolint:errorlint // Refusals are returned unwrapped.
-		c.closeWithCause(refusal)
+	if requestErr, isRefusal := err.(*Error); isRefusal { //nolint:errorlint // Refusals are returned unwrapped.
+		c.closeWithCause(requestErr)
 	} else if c.node.client.lifetime.Err() != nil {
 		c.closeWithCause(errClientClosed)
 	} else {
@@ -79,11 +79,11 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 		return err
 	}
 	if frame.Kind != dataprotocol.KindPong {
-		refusal, err := dataprotocol.DecodeError(frame.Body)
+		requestErr, err := dataprotocol.DecodeError(frame.Body)
 		if err != nil {
 			return err
 		}
-		return refusal
+		return requestErr
 	}
 	pong, err := dataprotocol.DecodePong(frame.Body)
 	if err == nil {

@@ -79,8 +79,8 @@ func (c *connection) acceptHello() bool {
 	// The lock keeps a shutdown's KindGoAway from overtaking the answer.
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if refusal := c.checkHello(frame.Body); refusal != nil {
-		c.writeLocked(dataprotocol.AppendError(nil, 0, refusal))
+	if requestErr := c.checkHello(frame.Body); requestErr != nil {
+		c.writeLocked(dataprotocol.AppendError(nil, 0, requestErr))
 		return false
 	}
 	return c.writeLocked(c.appendPong(nil))
@@ -93,25 +93,25 @@ func (c *connection) checkHello(body []byte) *meta.Error {
 		return meta.NewError(meta.CodeInvalidArgument, "the client's protocol version is %d, expected %d", hello.Version, dataprotocol.Version)
 	}
 	c.token = hello.Token
-	if refusal := c.renewAuthorization(); refusal != nil {
-		return refusal
+	if requestErr := c.renewAuthorization(); requestErr != nil {
+		return requestErr
 	}
 	if hello.NodeID != config.NodeID || hello.ClusterID != config.ClusterID && hello.ClusterID != "" && config.ClusterID != "" {
 		return meta.NewError(meta.CodeUnavailable, "the address belongs to node %d of cluster %q, expected node %d of cluster %.64q",
 			config.NodeID, config.ClusterID, hello.NodeID, hello.ClusterID)
 	}
-	if refusal := c.client.ClaimSlot(); refusal != nil {
-		return refusal
+	if requestErr := c.client.ClaimSlot(); requestErr != nil {
+		return requestErr
 	}
 	return c.service.addConnection(c)
 }
 
-func (c *connection) renewAuthorization() (refusal *meta.Error) {
+func (c *connection) renewAuthorization() (requestErr *meta.Error) {
 	if now := c.service.config.Time.ReadMonotonic(); c.authorizedAt == 0 || now.Sub(c.authorizedAt) >= refreshInterval {
 		c.authorizedAt = now
-		c.canWrite, refusal = c.authorize(c.token)
+		c.canWrite, requestErr = c.authorize(c.token)
 	}
-	return refusal
+	return requestErr
 }
 
 func (c *connection) appendPong(buffer []byte) []byte {
@@ -171,7 +171,7 @@ func (c *connection) serveLargeFrame(frameBytes int) bool {
 	}
 	if !memory.Reserve(frameBytes) {
 		callID, err := c.reader.SkipFrame()
-		c.sendRefusal(callID, budget.ErrExhausted)
+		c.sendError(callID, budget.ErrExhausted)
 		return err == nil
 	}
 	frame, err := c.reader.ReadFrame()
@@ -202,9 +202,9 @@ func (c *connection) handleFrame(frame dataprotocol.Frame) bool {
 
 func (c *connection) handleRead(frame dataprotocol.Frame) {
 	if err := c.request.Decode(frame.Body); err != nil {
-		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
-	} else if refusal := c.request.Validate(); refusal != nil {
-		c.sendRefusal(frame.CallID, refusal)
+		c.sendError(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "read request: %v", err))
+	} else if requestErr := c.request.Validate(); requestErr != nil {
+		c.sendError(frame.CallID, requestErr)
 	} else if c.request.IsLarge() && c.request.Mode != meta.ReadStrong {
 		c.deferRead(frame, outcomeLarge)
 	} else if outcome := c.inline.tryRead(frame.CallID, &c.request); outcome != outcomeAnswered {
@@ -212,9 +212,9 @@ func (c *connection) handleRead(frame dataprotocol.Frame) {
 	}
 }
 
-// sendRefusal answers from the connection's goroutine.
-func (c *connection) sendRefusal(callID dataprotocol.CallID, refusal *meta.Error) {
-	c.inline.buffer = dataprotocol.AppendError(c.inline.buffer, callID, refusal)
+// sendError answers from the connection's goroutine.
+func (c *connection) sendError(callID dataprotocol.CallID, requestErr *meta.Error) {
+	c.inline.buffer = dataprotocol.AppendError(c.inline.buffer, callID, requestErr)
 }
 
 // flushReplies writes and resets replies, and reports whether the connection is still usable.

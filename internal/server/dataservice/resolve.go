@@ -22,9 +22,9 @@ func (c *connection) startResolve(frame dataprotocol.Frame) {
 	resolve := &deferredResolve{deferredRequest: deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}}
 	switch {
 	case err != nil:
-		c.sendRefusal(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "resolve request: %v", err))
+		c.sendError(frame.CallID, meta.NewError(meta.CodeInvalidArgument, "resolve request: %v", err))
 	case !resolve.memory.Reserve(size):
-		c.sendRefusal(frame.CallID, budget.ErrExhausted)
+		c.sendError(frame.CallID, budget.ErrExhausted)
 	default:
 		c.service.config.Store.ResolveTimestamp(&request, resolve.completeRequest)
 	}

@@ -36,14 +36,14 @@ func takeDeferredWrite() *deferredWrite {
 
 func (c *connection) startWrite(frame dataprotocol.Frame) {
 	if !c.canWrite {
-		c.sendRefusal(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
+		c.sendError(frame.CallID, meta.NewError(meta.CodePermissionDenied, "a write needs the writer role"))
 		return
 	}
 	write := takeDeferredWrite()
 	write.deferredRequest = deferredRequest{conn: c, callID: frame.CallID, memory: c.memory.NewWaitingReservation()}
 	if requestErr := write.decodeRequest(frame.Body); requestErr != nil {
 		write.releaseMemory()
-		c.sendRefusal(frame.CallID, requestErr)
+		c.sendError(frame.CallID, requestErr)
 		return
 	}
 	write.startedAt = c.service.config.Time.ReadMonotonic()
