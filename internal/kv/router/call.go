@@ -53,8 +53,8 @@ type call struct {
 	isWrite        bool
 	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
 	isRepeatable bool
-	// rowLimit is that of a scan, or zero.
-	rowLimit            int
+	// extraWeight is that of a read, from computeExtraWeight.
+	extraWeight         int
 	startedAt, deadline hlc.Instant
 	// hasValidTimestamp is true for a read at a timestamp that a leaseholder chose, or that is not ahead of the cluster's clock.
 	hasValidTimestamp bool
@@ -151,7 +151,7 @@ func (c *call) prefetchState() { prefetch.LoadObject(c) }
 
 func (c *call) canRepeat() bool { return c.isRepeatable }
 
-func (c *call) getWeight() int { return 1 + min(c.rowLimit, maxWeighedRows)/rowsPerRequest }
+func (c *call) getWeight() int { return 1 + c.extraWeight }
 
 func (c *call) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return c.operation.appendRequest(buffer, callID)

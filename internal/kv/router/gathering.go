@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // Each write to a node costs it a wake-up and three system calls, as much as 50 point reads. So a busy connection
@@ -18,6 +19,8 @@ const (
 	maxGatherRate = 400_000
 	// A scan counts as one more request per rowsPerRequest of its limit, up to maxWeighedRows.
 	rowsPerRequest, maxWeighedRows = 10, 100
+	// confirmationWeight is added for a strong read, whose confirmation also wakes a follower and then the node again.
+	confirmationWeight = 10
 
 	// rateWindow is the time over which a rate is measured.
 	rateWindow = 50 * time.Millisecond
@@ -30,6 +33,15 @@ const (
 	maxSuspension    = 16 * time.Second
 	suspensionFactor = 4
 )
+
+// computeExtraWeight returns as how many further requests a read counts. rowLimit is zero unless it is a scan.
+func (p *readPlan) computeExtraWeight(rowLimit int) int {
+	weight := min(rowLimit, maxWeighedRows) / rowsPerRequest
+	if p.mode == meta.ReadStrong && !p.trustsLease {
+		weight += confirmationWeight
+	}
+	return weight
+}
 
 // rateMeter measures requests per second.
 type rateMeter struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 // simulateWrites drives one connection for duration. It writes every period unless it gathers, and
@@ -71,15 +72,19 @@ func isClosed(signal <-chan struct{}) bool {
 	}
 }
 
-func TestOnlyFrequentScansOfManyRowsAreGathered(t *testing.T) {
+func TestCostlyReadsAreGatheredAtLowerRates(t *testing.T) {
 	const period, duration = 200 * time.Microsecond, 10 * time.Second
 	for _, test := range []struct {
-		rowLimit, scansPerSecond int
+		mode                     meta.ReadMode
+		rowLimit, readsPerSecond int
 		isExpected               bool
-	}{{100, 10_000, true}, {10, 10_000, false}, {10_000, 2500, false}} {
-		scan := call{rowLimit: test.rowLimit}
+	}{
+		{meta.ReadExact, 100, 10_000, true}, {meta.ReadExact, 10, 10_000, false}, {meta.ReadExact, 10_000, 2500, false},
+		{meta.ReadStrong, 0, 10_000, true}, {meta.ReadStrong, 0, 2500, false},
+	} {
+		read := call{extraWeight: (&readPlan{mode: test.mode}).computeExtraWeight(test.rowLimit)}
 		writeCount, _ := simulateWrites(&gatherer{}, new(hlc.Instant), duration, period, func(elapsed time.Duration) int {
-			return int(elapsed * time.Duration(test.scansPerSecond*scan.getWeight()) / time.Second)
+			return int(elapsed * time.Duration(test.readsPerSecond*read.getWeight()) / time.Second)
 		})
 		if isGathered := writeCount < int(duration/period)/2; isGathered != test.isExpected {
 			t.Errorf("%d writes in %v, expected %+v", writeCount, duration, test)

@@ -192,7 +192,7 @@ func (r *batchedGet) prefetchState() { prefetch.LoadObject(r) }
 
 func (r *batchedGet) canRepeat() bool { return true }
 
-func (r *batchedGet) getWeight() int { return 1 }
+func (r *batchedGet) getWeight() int { return 1 + r.batch.plan.computeExtraWeight(0) }
 
 func (r *batchedGet) resumeRead() *readCall { return &r.resumeAsCall().readCall }
 

@@ -68,7 +68,7 @@ func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instan
 	r.request.Mode, r.request.Timestamp, r.request.TrustsLease = plan.mode, plan.timestamp, plan.trustsLease
 	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
-	r.spanEnd, r.rowLimit = r.request.Span.End, r.request.RowLimit
+	r.spanEnd, r.extraWeight = r.request.Span.End, plan.computeExtraWeight(r.request.RowLimit)
 }
 
 func (r *readCall) prepareAttempt() *Error {
