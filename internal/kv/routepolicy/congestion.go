@@ -1,6 +1,7 @@
 package routepolicy
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -34,6 +35,10 @@ type Congestion struct {
 	standingDelay atomic.Int64
 	// detour is the round trip to the nearest other region, in nanoseconds, or zero before the first estimate.
 	detour atomic.Int64
+	// localRoundTrip is that to the nearest node of the client's region, or zero if another region is nearer still.
+	localRoundTrip atomic.Int64
+	// isClusterSlow is true while most nodes are slow, in the client's region and in each other that it uses.
+	isClusterSlow atomic.Bool
 	// minHedgeDelay is zero except in tests.
 	minHedgeDelay atomic.Int64
 
@@ -88,6 +93,9 @@ func (c *Congestion) GetWriteInterval() time.Duration {
 
 func isStanding(delay time.Duration) bool { return delay >= MinHedgeDelay/2 }
 
+// isDelayEverywhere reports whether no other region would be faster. Reads then stay in theirs and are not hedged.
+func (c *Congestion) isDelayEverywhere() bool { return c.isClusterSlow.Load() || c.GetOwnDelay() >= max(c.getDetour(), c.getMinHedgeDelay()) }
+
 // SetMinHedgeDelay raises MinHedgeDelay, for tests that assert which replica answers.
 func (c *Congestion) SetMinHedgeDelay(delay time.Duration) { c.minHedgeDelay.Store(int64(delay)) }
 
@@ -119,8 +127,25 @@ func (c *Congestion) RecordTimeout(isTotal bool, elapsed time.Duration) (needsWi
 // Region holds the nodes of one region that are up.
 type Region struct {
 	Nodes []*Node
-	// RoundTrip is that of its nearest node, or zero for the client's own region.
+	// RoundTrip is that of its nearest node, or zero if none is known.
 	RoundTrip time.Duration
+	IsLocal   bool
+}
+
+// countSlowNodes remembers other regions for longer, because they get no reads while the cluster is slow.
+func (r Region) countSlowNodes(now hlc.Instant) (slowCount, sampledCount int) {
+	lifetime := sampleLifetime
+	if r.IsLocal {
+		lifetime /= 6
+	}
+	for _, node := range r.Nodes {
+		if isRecent(&node.slowAt, lifetime, now) {
+			slowCount, sampledCount = slowCount+1, sampledCount+1
+		} else if isRecent(&node.updatedAt, sampleLifetime, now) {
+			sampledCount++
+		}
+	}
+	return slowCount, sampledCount
 }
 
 // Update estimates again, at most once per controlInterval. regions may reuse the slices that it yields.
@@ -130,16 +155,30 @@ func (c *Congestion) Update(regions iter.Seq[Region], now hlc.Instant) {
 		return
 	}
 	c.estimatedAt = now
-	// Without another region, the alternative to a node is as near as the node.
-	detour := time.Duration(1)
+	var detour, localRoundTrip time.Duration
 	delays := sharedDelays{worst: math.MaxInt64, standing: math.MaxInt64}
+	slowRegionCount, isAnyRegionFast := 0, false
 	for region := range regions {
-		if region.RoundTrip != 0 && (detour == 1 || region.RoundTrip < detour) {
-			detour = region.RoundTrip
+		switch slowCount, sampledCount := region.countSlowNodes(now); {
+		case 2*slowCount > sampledCount:
+			slowRegionCount++
+		case sampledCount > 0:
+			isAnyRegionFast = true
+		}
+		if region.IsLocal {
+			localRoundTrip = region.RoundTrip
+		} else if region.RoundTrip != 0 {
+			detour = min(cmp.Or(detour, region.RoundTrip), region.RoundTrip)
 		}
 		delays.addRegion(region.Nodes, now)
 	}
-	c.detour.Store(int64(detour))
+	c.isClusterSlow.Store(slowRegionCount > 1 && !isAnyRegionFast)
+	if detour != 0 && detour < localRoundTrip {
+		localRoundTrip = 0
+	}
+	// Without another region, the alternative to a node is as near as the node.
+	c.detour.Store(int64(max(detour, 1)))
+	c.localRoundTrip.Store(int64(localRoundTrip))
 	if delays.nodeCount < minSampledNodeCount {
 		delays.worst = 0
 	}

@@ -95,7 +95,7 @@ func (m *Meter) GetTimeToHedge(attempt Attempt, now hlc.Instant) time.Duration {
 }
 
 // Report passes the observations to the node for its next Update, and takes over its present thresholds.
-func (m *Meter) Report(node *Node, roundTrip time.Duration, shared *Congestion) {
-	m.hedgeAge, m.lateAge = node.exchangeReport(m.observed, roundTrip, shared)
+func (m *Meter) Report(node *Node, distance Distance, shared *Congestion) {
+	m.hedgeAge, m.lateAge = node.exchangeReport(m.observed, distance, shared)
 	m.observed = observation{}
 }

@@ -42,12 +42,14 @@ type Node struct {
 	coldUntil atomic.Int64
 	// latency is what a read should expect, in nanoseconds. It is valid until sampleLifetime after updatedAt.
 	latency, updatedAt atomic.Int64
+	// slowAt is when the window last had to shrink.
+	slowAt atomic.Int64
 
 	mutex sync.Mutex
 	// mean and deviation follow the worst latency of each Update, as in RFC 6298.
 	mean, deviation time.Duration
-	// unloadedLatency is the best latency while the window was last one. pathLatency is the round trip with the client's own delay.
-	unloadedLatency, pathLatency time.Duration
+	// unloadedLatency is the best latency while the window was last one. roundTrip is that of the last report.
+	unloadedLatency, roundTrip time.Duration
 	// sinceUpdate and sinceAdjustment cover the attempts since the last Update, and since adjustedAt.
 	sinceUpdate, sinceAdjustment observation
 	adjustedAt                   hlc.Instant
@@ -65,34 +67,46 @@ type Distance struct {
 // GetCost ranks the node for a read; the lowest is best. It calls countReads only if the node has a window.
 // Within its window, a node of the client's region precedes all others, so that noise moves no read out of the region.
 // Among full nodes the nearest wins: their latencies describe queues of the past, and would send all reads to and fro.
-func (n *Node) GetCost(distance Distance, countReads func() int, now hlc.Instant) time.Duration {
+func (n *Node) GetCost(distance Distance, countReads func() int, shared *Congestion, now hlc.Instant) time.Duration {
 	switch window := int(n.window.Load()); {
-	case window != 0 && countReads() >= window || n.IsCold(now):
+	case n.IsCold(now) || window != 0 && countReads() >= window && (distance.Bias == 0 || !shared.isDelayEverywhere()):
 		return fullCost + cmp.Or(distance.Bias, distance.RoundTrip)
 	case distance.Bias != 0:
 		return distance.Bias
-	case now.Sub(hlc.Instant(n.updatedAt.Load())) < sampleLifetime:
+	case isRecent(&n.updatedAt, sampleLifetime, now):
 		return max(distance.RoundTrip, time.Duration(n.latency.Load()))
 	}
 	return distance.RoundTrip
+}
+
+func isRecent(instant *atomic.Int64, lifetime time.Duration, now hlc.Instant) bool {
+	at := hlc.Instant(instant.Load())
+	return at != 0 && now.Sub(at) < lifetime
 }
 
 // HasCapacity reports whether a node of the given cost may receive a hedge.
 func HasCapacity(cost time.Duration) bool { return cost < fullCost }
 
 // exchangeReport takes a meter's observation, and returns the ages at which its attempts are hedged, and count as late.
-func (n *Node) exchangeReport(observed observation, roundTrip time.Duration, shared *Congestion) (hedgeAge, lateAge time.Duration) {
+func (n *Node) exchangeReport(observed observation, distance Distance, shared *Congestion) (hedgeAge, lateAge time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.sinceUpdate.addObservation(observed)
-	n.pathLatency = roundTrip + shared.GetOwnDelay()
-	margin := max(shared.getMinHedgeDelay(), 3*shared.GetOwnDelay()/2)
-	lateAge = roundTrip + max(shared.getMinHedgeDelay(), shared.getDetour()) + shared.GetTimeoutExtension()
-	if n.window.Load() == 0 {
-		return max(roundTrip+margin, n.mean+4*n.deviation), lateAge
+	roundTrip := distance.RoundTrip
+	if distance.Bias != 0 {
+		// The node may have been slow since before the first measurement.
+		roundTrip = min(roundTrip, time.Duration(shared.localRoundTrip.Load()))
 	}
-	// The node has not proved itself, so only the latency that it has without load postpones a hedge, and only if that beats the detour.
-	if hedgeAge = roundTrip + margin; n.unloadedLatency < lateAge {
+	n.roundTrip = roundTrip
+	margin := shared.getMinHedgeDelay()
+	lateAge = roundTrip + max(margin, shared.getDetour()) + shared.GetTimeoutExtension()
+	switch hedgeAge = roundTrip + margin; {
+	case shared.isDelayEverywhere():
+		return sampleLifetime, lateAge
+	case n.window.Load() == 0:
+		return max(hedgeAge, n.mean+4*n.deviation), lateAge
+	case n.unloadedLatency < lateAge:
+		// The node has not proved itself, so only the latency that it has without load postpones a hedge, and only if that beats the detour.
 		hedgeAge = max(hedgeAge, n.unloadedLatency+margin)
 	}
 	return hedgeAge, min(hedgeAge, lateAge)
@@ -135,7 +149,7 @@ func (n *Node) Update(readCount int, now hlc.Instant) {
 	if n.window.Load() == 1 && observed.bestLatency != 0 {
 		n.unloadedLatency = observed.bestLatency
 	}
-	n.adjustWindowLocked(readCount, now)
+	n.adjustWindowLocked(readCount, observed.bestLatency, now)
 	if observed.worstLatency != 0 {
 		n.smoothLatencyLocked(observed.worstLatency, now)
 		n.latency.Store(int64(n.mean + n.deviation))
@@ -155,17 +169,16 @@ func (n *Node) smoothLatencyLocked(sample time.Duration, now hlc.Instant) {
 	n.deviation += time.Duration(gain * float64(difference.Abs()-n.deviation))
 }
 
-func (n *Node) adjustWindowLocked(readCount int, now hlc.Instant) {
+func (n *Node) adjustWindowLocked(readCount int, recentBestLatency time.Duration, now hlc.Instant) {
 	window, observed, elapsed := float64(n.window.Load()), n.sinceAdjustment, now.Sub(n.adjustedAt)
 	isSlow := observed.lateCount*lateRatio > observed.onTimeCount
-	// Even the best read has waited, so twice as many would wait long enough for a hedge.
-	hasQueue := observed.bestLatency > max(n.unloadedLatency, n.pathLatency)+MinHedgeDelay/3
+	// Even the best recent read has waited, so twice as many would wait long enough for a hedge.
+	hasQueue := recentBestLatency > max(n.unloadedLatency, n.roundTrip)+MinHedgeDelay/3
 	switch {
-	case isSlow && window == 0:
-		n.setWindowLocked(max(min(float64(readCount), maxWindow)/2, 1), now)
+	case isSlow && (window == 0 || elapsed >= controlInterval):
+		n.slowAt.Store(int64(now))
+		n.setWindowLocked(max(min(float64(readCount), cmp.Or(window, maxWindow))/2, 1), now)
 	case elapsed < controlInterval:
-	case isSlow:
-		n.setWindowLocked(max(min(float64(readCount), window)/2, 1), now)
 	case window == 0 || observed.onTimeCount == 0:
 		n.setWindowLocked(window, now)
 	case hasQueue:

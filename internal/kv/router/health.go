@@ -85,7 +85,7 @@ func (c *connection) restartMeterLocked(now hlc.Instant) {
 }
 
 func (c *connection) reportMeterLocked() {
-	c.health.meter.Report(&c.node.policy, c.node.getRoundTrip(), &c.node.client.congestion)
+	c.health.meter.Report(&c.node.policy, c.node.getDistance(), &c.node.client.congestion)
 }
 
 // requestPing makes the node prove that it is up. On a connection that is opening, the hello does that.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -89,15 +90,15 @@ func (m *monitor) checkConnections(watched []*connection, current *check) []*con
 
 func (m *monitor) visitRegions(yield func(routepolicy.Region) bool) {
 	var region routepolicy.Region
-	for _, members := range m.client.nodes.getRegions() {
-		region = routepolicy.Region{Nodes: region.Nodes[:0]}
+	for name, members := range m.client.nodes.getRegions() {
+		region = routepolicy.Region{Nodes: region.Nodes[:0], IsLocal: name == m.client.config.Region}
 		for _, member := range members {
 			if member.outage.Load() != nil {
 				continue
 			}
 			region.Nodes = append(region.Nodes, &member.policy)
-			if roundTrip := member.getRoundTrip(); isRemote(member) && (region.RoundTrip == 0 || roundTrip < region.RoundTrip) {
-				region.RoundTrip = roundTrip
+			if roundTrip := member.getRoundTrip(); roundTrip != 0 {
+				region.RoundTrip = min(cmp.Or(region.RoundTrip, roundTrip), roundTrip)
 			}
 		}
 		if !yield(region) {

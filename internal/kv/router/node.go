@@ -79,15 +79,19 @@ func (n *node) getRoundTrip() time.Duration {
 	return roundTrip
 }
 
-// getCost ranks nodes: those with capacity first, and among them the gateway's own, the region's, and the others by latency.
-func (n *node) getCost(now hlc.Instant) time.Duration {
+func (n *node) getDistance() routepolicy.Distance {
 	distance := routepolicy.Distance{RoundTrip: n.getRoundTrip()}
 	if n.isInProcess {
 		distance.Bias = regionDistance - 1
 	} else if n.location.Load().isInRegion {
 		distance.Bias = regionDistance
 	}
-	return n.policy.GetCost(distance, n.countFollowerReads, now)
+	return distance
+}
+
+// getCost ranks nodes: those with capacity first, and among them the gateway's own, the region's, and the others by latency.
+func (n *node) getCost(now hlc.Instant) time.Duration {
+	return n.policy.GetCost(n.getDistance(), n.countFollowerReads, &n.client.congestion, now)
 }
 
 func (n *node) countFollowerReads() (count int) {

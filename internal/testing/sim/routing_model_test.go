@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,9 @@ type modelNode struct {
 	serviceTime, busyUntil, delay time.Duration
 	// stallPercent of the replies hold up the stream for retransmissionTimeout.
 	stallPercent float64
-	lastArrival  time.Duration
+	// measuredRoundTrip is zero if the client has measured the node while it was healthy.
+	measuredRoundTrip time.Duration
+	lastArrival       time.Duration
 
 	policy routepolicy.Node
 	meter  routepolicy.Meter
@@ -90,7 +93,7 @@ func newRoutingModel(seed Seed, nodesPerRegion int, serviceTime time.Duration) *
 	for region := range m.regions {
 		for range nodesPerRegion {
 			added := &modelNode{region: region, serviceTime: serviceTime}
-			added.meter.Report(&added.policy, modelRoundTrips[region], &m.congestion)
+			added.meter.Report(&added.policy, added.getDistance(), &m.congestion)
 			m.regions[region] = append(m.regions[region], added)
 		}
 	}
@@ -123,12 +126,16 @@ func (m *routingModel) getSecond(read *modelRead) *routingSecond {
 	return &m.seconds[read.startedAt/time.Second]
 }
 
-func (m *routingModel) getCost(node *modelNode) time.Duration {
-	distance := routepolicy.Distance{RoundTrip: modelRoundTrips[node.region]}
-	if node.region == 0 {
+func (n *modelNode) getDistance() routepolicy.Distance {
+	distance := routepolicy.Distance{RoundTrip: cmp.Or(n.measuredRoundTrip, modelRoundTrips[n.region])}
+	if n.region == 0 {
 		distance.Bias = 1
 	}
-	return node.policy.GetCost(distance, func() int { return node.readCount }, m.getInstant())
+	return distance
+}
+
+func (m *routingModel) getCost(node *modelNode) time.Duration {
+	return node.policy.GetCost(node.getDistance(), func() int { return node.readCount }, &m.congestion, m.getInstant())
 }
 
 // isOverloaded is the bound on a connection's queue, beyond which a read asks another replica or fails.
@@ -183,7 +190,7 @@ func (m *routingModel) receiveReply(source *modelNode) {
 	read := attempt.read
 	if read == nil {
 		source.isPinged = false
-		source.policy.RecordPingDelay(now.Sub(attempt.SentAt)-modelRoundTrips[source.region], attempt.isBehindReads, now)
+		source.policy.RecordPingDelay(now.Sub(attempt.SentAt)-source.getDistance().RoundTrip, attempt.isBehindReads, now)
 		return
 	}
 	source.readCount--
@@ -202,13 +209,12 @@ func (m *routingModel) checkConnections() {
 	regions := make([]routepolicy.Region, len(m.regions))
 	for _, node := range m.listNodes() {
 		interval = min(interval, m.hedgeLateReads(node))
-		roundTrip := modelRoundTrips[node.region]
+		roundTrip, region := node.getDistance().RoundTrip, &regions[node.region]
 		node.isDown = len(node.pending) > 0 && m.now-node.heardAt >= modelDownSilence+2*roundTrip+m.congestion.GetTimeoutExtension()
-		node.meter.Report(&node.policy, roundTrip, &m.congestion)
+		node.meter.Report(&node.policy, node.getDistance(), &m.congestion)
 		node.policy.Update(node.readCount, now)
-		if regions[node.region].Nodes = append(regions[node.region].Nodes, &node.policy); node.region != 0 {
-			regions[node.region].RoundTrip = roundTrip
-		}
+		region.Nodes, region.IsLocal = append(region.Nodes, &node.policy), node.region == 0
+		region.RoundTrip = min(cmp.Or(region.RoundTrip, roundTrip), roundTrip)
 	}
 	m.budget.RecordAnswers(m.answerCount, now)
 	m.answerCount = 0

@@ -78,12 +78,37 @@ func TestOneDegradedNodeCostsAReaderOneRoundTrip(t *testing.T) {
 
 func TestReadsLeaveAnUnresponsiveNodeWithinTheDetour(t *testing.T) {
 	t.Parallel()
-	const readsPerSecond = 10_000
+	const readsPerSecond = 2000
 	m := newRoutingModel(1, 1, fastServiceTime)
 	m.scheduleEvent(time.Second, func() { m.regions[0][0].busyUntil = 3 * time.Second })
 	m.runLoad(readsPerSecond, 2)
 	if hedgeCount := m.seconds[1].hedgeCount; hedgeCount > readsPerSecond/10 {
 		t.Errorf("%d reads were hedged, expected only those of the first 100 ms", hedgeCount)
+	}
+}
+
+func TestReadsLeaveANodeThatWasSlowFromTheStart(t *testing.T) {
+	t.Parallel()
+	const delay = 400 * time.Millisecond
+	for _, nodesPerRegion := range []int{1, 3} {
+		m := newRoutingModel(1, nodesPerRegion, fastServiceTime)
+		m.regions[0][0].delay, m.regions[0][0].measuredRoundTrip = delay, delay
+		m.runLoad(200, 3)
+		if total := m.sumSeconds(0, 3*time.Second); total.getLatency(1) > nextRegionRoundTrip+30*time.Millisecond {
+			t.Errorf("with %d nodes per region, the longest read took %s", nodesPerRegion, total.getLatency(1))
+		}
+	}
+}
+
+func TestSaturatedNodeGetsWhatItServesWithFewHedges(t *testing.T) {
+	t.Parallel()
+	const capacity = 2000
+	m := newRoutingModel(1, 1, fastServiceTime)
+	m.regions[0][0].serviceTime = time.Second / capacity
+	m.runLoad(3*capacity, 6)
+	total := m.sumSeconds(time.Second, 6*time.Second)
+	if total.localCount < 5*capacity*3/4 || total.hedgeCount > total.localCount/8 {
+		t.Errorf("in 5 s, the node served %d reads, and %d were hedged", total.localCount, total.hedgeCount)
 	}
 }
 
@@ -164,17 +189,38 @@ func TestCongestedClientStaysLocalWithoutHedges(t *testing.T) {
 	}
 }
 
-func TestCongestedClientStillLeavesAPausedNode(t *testing.T) {
+// A CPU quota stops every node for most of each period. Each seems slow for a moment, and fast for the next.
+func TestReadsStayLocalWhileAllNodesStall(t *testing.T) {
 	t.Parallel()
-	const delay = 150 * time.Millisecond
+	const secondCount, period = 10, 100 * time.Millisecond
+	for seed := range getRoutingSeedCount() {
+		m := newRoutingModel(seed, 3, fastServiceTime)
+		for index := range secondCount * time.Second / period {
+			// Some periods are lost altogether, as when the machine is busy.
+			stall := period*9/10 + drawElement(m.random, 0, 0, 0, period, 2*period)
+			for _, node := range m.listNodes() {
+				m.scheduleEvent(index*period, func() { node.busyUntil = max(node.busyUntil, m.now+stall) })
+			}
+		}
+		m.runLoad(sharedFaultReadsPerSecond, secondCount)
+		total := m.sumSeconds(time.Second, secondCount*time.Second)
+		if total.localCount < total.readCount*9/10 || total.hedgeCount > total.readCount/50 {
+			t.Errorf("seed %d: %d of %d reads were local, and %d hedged", seed, total.localCount, total.readCount, total.hedgeCount)
+		}
+	}
+}
+
+func TestClientOnASlowNetworkStillLeavesAPausedNode(t *testing.T) {
+	t.Parallel()
+	const delay = 40 * time.Millisecond
 	m := newRoutingModel(1, 3, fastServiceTime)
 	for _, node := range m.listNodes() {
 		node.delay = delay
 	}
 	m.scheduleEvent(4*time.Second, func() { m.regions[0][0].busyUntil = m.now + 2*time.Second })
 	m.runLoad(5000, 6)
-	if total := m.sumSeconds(4*time.Second, 6*time.Second); total.getLatency(1) > 4*delay {
-		t.Errorf("the longest read took %s, expected a hedge after %s", total.getLatency(1), 3*delay/2)
+	if total := m.sumSeconds(4*time.Second, 6*time.Second); total.getLatency(1) > 250*time.Millisecond {
+		t.Errorf("the longest read took %s", total.getLatency(1))
 	}
 }
 
