@@ -11,6 +11,8 @@ const (
 	TickInterval = 25 * time.Millisecond
 	// movesPerTick bounds the elections and transfers that a node starts without a request waiting.
 	movesPerTick = 512
+	// A transfer counts as several moves, which allows about 5,000 a second, or 32 per tick of a node that is short of CPU time.
+	movesPerTransfer, movesPerStarvedTransfer = 4, 16
 	// campaignDuration is a generous estimate of the thread time, on all replicas, from a campaign until the range serves.
 	campaignDuration = 500 * time.Microsecond
 	// maxBurstBacklog is the work on campaigns behind which a message is still answered before it is repeated.
@@ -30,10 +32,22 @@ func (p *Pace) StartTick() { p.requestCount = 0 }
 
 // RequestMove returns, if it refuses, the delay after which the requests before this one will have been granted.
 func (p *Pace) RequestMove(hasWaitingRequests bool) (delay time.Duration, isGranted bool) {
+	return p.requestMoves(1, hasWaitingRequests)
+}
+
+// RequestTransfer is RequestMove for a lease that is served meanwhile, and so can wait longer.
+func (p *Pace) RequestTransfer(hasWaitingRequests, isShortOfCPU bool) (delay time.Duration, isGranted bool) {
+	if isShortOfCPU {
+		return p.requestMoves(movesPerStarvedTransfer, false)
+	}
+	return p.requestMoves(movesPerTransfer, hasWaitingRequests)
+}
+
+func (p *Pace) requestMoves(count int, hasWaitingRequests bool) (delay time.Duration, isGranted bool) {
 	if hasWaitingRequests {
 		return 0, true
 	}
-	p.requestCount++
+	p.requestCount += count
 	return time.Duration(p.requestCount/movesPerTick-1) * TickInterval, p.requestCount <= movesPerTick
 }
 

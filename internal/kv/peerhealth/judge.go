@@ -49,6 +49,9 @@ type Judge struct {
 	// degradation is nil while the node is healthy. Its target is immutable.
 	degradation *Degradation
 	probation   time.Duration
+	isSuspect   bool
+	// lowDiskCount is the number of consecutive intervals with IsDiskLow.
+	lowDiskCount int
 	// unhealthyAt is the last interval with a measurement near its limit, and recoveredAt the end of the last probation.
 	unhealthyAt, recoveredAt hlc.Instant
 	durations                []time.Duration
@@ -59,6 +62,9 @@ func (j *Judge) GetDegradation() *Degradation { return j.degradation }
 
 // IsDegraded reports whether leases should leave the node.
 func (j *Judge) IsDegraded() bool { return j.degradation != nil }
+
+// IsSuspect reports whether the node is degraded, or will be if its last measurements last.
+func (j *Judge) IsSuspect() bool { return j.isSuspect || j.IsDegraded() }
 
 // GetService returns what peers compare themselves with. It rises at once, so a slowdown that they share is
 // known to them before it is sustained.
@@ -71,9 +77,10 @@ func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool)
 	sustained, recurrent := j.history.summarize()
 	var worst Degradation
 	isOutlier := false
+	j.isSuspect = false
 	for cause := range CauseSpace {
 		j.reported[cause] = max(recurrent[cause], j.Current[cause])
-		if 2*recurrent[cause] < causes[cause].threshold {
+		if 2*j.reported[cause] < causes[cause].threshold {
 			continue
 		}
 		peerMedian, isKnown := j.findPeerMedian(peers, cause)
@@ -81,11 +88,18 @@ func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool)
 		if 2*recurrent[cause] >= limit {
 			j.unhealthyAt = now
 		}
-		if isKnown && !j.IsStarting && !isOutlier && sustained[cause] >= limit {
+		if !isKnown || j.IsStarting {
+			continue
+		}
+		if j.isSuspect = j.isSuspect || j.reported[cause] >= limit; !isOutlier && sustained[cause] >= limit {
 			worst, isOutlier = Degradation{Cause: cause, Measured: sustained[cause], PeerMedian: peerMedian}, true
 		}
 	}
-	if j.Current = (Service{}); j.IsDiskLow {
+	// Peers whose disks fill at the same time say so within these intervals.
+	if j.lowDiskCount++; !j.IsDiskLow {
+		j.lowDiskCount = 0
+	}
+	if j.Current = (Service{}); j.lowDiskCount >= recurrentCount {
 		worst, isOutlier, j.unhealthyAt = Degradation{Cause: CauseSpace}, true, now
 	}
 	return j.updateVerdict(worst, isOutlier, peers, now)
@@ -113,11 +127,11 @@ func (j *Judge) startProbation(now hlc.Instant) {
 	}
 }
 
-// canSpareNode reports whether most of a node and its peers would be live and not degraded without it.
+// canSpareNode reports whether most of a node and its peers would be healthy without it.
 func canSpareNode(peers []*Peer) bool {
 	healthyCount := 0
 	for _, p := range peers {
-		if p.IsLive() && !p.Status.IsDegraded {
+		if p.IsLive() && !p.Status.IsDegraded && !p.Status.IsDiskLow {
 			healthyCount++
 		}
 	}

@@ -47,3 +47,16 @@ func TestOnlyAFailureAndAReturnAreTimed(t *testing.T) {
 		t.Errorf("LiveSince and FailedAt are those of steps %d and %d, expected 1 and 3", p.LiveSince-start, p.FailedAt-start)
 	}
 }
+
+func TestOnlyAReturnWithoutARestartHasAProbation(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		var p Peer
+		p.SetState(StateServing, start)
+		p.SetState(StateFailed, start+1)
+		p.SetState(StateServing, start+2)
+		p.RecordStatus(Status{IsStarting: hasRestarted}, start+3)
+		if p.IsOnProbation(start+4) == hasRestarted || p.IsOnProbation(p.LiveSince.Add(minProbation)) {
+			t.Errorf("with IsStarting %t, IsOnProbation is %t at the return", hasRestarted, p.IsOnProbation(start+4))
+		}
+	}
+}

@@ -47,6 +47,12 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 		return c.findNearest(now)
 	}
 	leaseholder := c.findCandidate(c.entry.Leaseholder, now)
+	if c.isWrite && c.round.triedCount == 0 && leaseholder != nil && leaseholder.isDegraded(now) {
+		if successor := c.findSuccessor(now); successor != nil {
+			leaseholder.startProbe(now)
+			return successor
+		}
+	}
 	if c.isLikelyClosed {
 		// The leaseholder is sure to answer, which is worth a small detour.
 		nearest := c.findNearest(now)
@@ -69,6 +75,19 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 		}
 	}
 	return nil
+}
+
+func (n *node) isDegraded(now hlc.Instant) bool { return n.policy.IsDegraded(n.getRoundTrip(), now) }
+
+// findSuccessor returns the nearest candidate that is not degraded, or nil. It holds the lease, or knows who does.
+func (c *call) findSuccessor(now hlc.Instant) (nearest *node) {
+	for _, nodeID := range c.entry.GetVoters() {
+		candidate := c.findCandidate(nodeID, now)
+		if candidate != nil && !candidate.isDegraded(now) && (nearest == nil || candidate.getRoundTrip() < nearest.getRoundTrip()) {
+			nearest = candidate
+		}
+	}
+	return nearest
 }
 
 // findNearest returns the candidate with the lowest cost.

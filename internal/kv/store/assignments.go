@@ -102,7 +102,7 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 	if successor == nil && isSurplus {
 		successor = mv.peers.chooseSuccessor(r, isTarget)
 	}
-	if successor != nil {
+	if successor != nil && mv.leases.admitTransfer(r) {
 		mv.passAssignment(r, successor.Replica)
 	}
 }

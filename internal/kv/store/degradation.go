@@ -64,10 +64,10 @@ func (fd *failureDetector) judgeNode() {
 			fd.judgedPeers = append(fd.judgedPeers, &p.Peer)
 		}
 	}
-	if !judge.FinishInterval(fd.judgedPeers, fd.now) {
+	hasChanged := judge.FinishInterval(fd.judgedPeers, fd.now)
+	if fd.health.isSuspect.Store(judge.IsSuspect()); !hasChanged {
 		return
 	}
-	fd.health.isShedding.Store(judge.IsDegraded())
 	if degradation := judge.GetDegradation(); degradation != nil {
 		fd.deps.Logger.Warn("this node is degraded; moving its leases away",
 			"cause", degradation.Cause.String(), "reason", degradation.String(), "probation", degradation.Probation)
@@ -125,12 +125,12 @@ func (ps *peerSet) isDiskLow(nodeID meta.NodeID) bool {
 }
 
 // newCapacityError turns overloaded, which ends a write, into an error after which it tries the next leaseholder,
-// if the lease is leaving this node. It is safe for concurrent use.
+// if the lease is likely to leave this node. It is safe for concurrent use.
 func (h *health) newCapacityError(overloaded *meta.Error) *meta.Error {
-	if !h.isShedding.Load() {
+	if !h.isSuspect.Load() {
 		return overloaded
 	}
-	return meta.NewError(meta.CodeUnavailable, "%s, and its leases are moving away", overloaded.Message)
+	return meta.NewError(meta.CodeUnavailable, "%s, and is much slower than its peers", overloaded.Message)
 }
 
 // SetStarting tells peers whether the node is still catching up or loading its cache, and so should get no lease that can wait.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -133,12 +134,18 @@ func (fd *failureDetector) setHealthFlag(flag *bool, value bool) {
 	}
 }
 
+// wakeLeaders starts with the ranges that were written last, so that their leases are the first to leave.
 func (fd *failureDetector) wakeLeaders() {
+	var leaders []*localReplica
 	fd.replicas.visitAll(func(r *localReplica) {
 		if r.leader != nil {
-			fd.scheduler.requestReconcile(r)
+			leaders = append(leaders, r)
 		}
 	})
+	slices.SortStableFunc(leaders, func(a, b *localReplica) int { return cmp.Compare(b.state.GetWriteFloor(), a.state.GetWriteFloor()) })
+	for _, r := range leaders {
+		fd.scheduler.requestReconcile(r)
+	}
 }
 
 func (fd *failureDetector) checkDiskStall() {

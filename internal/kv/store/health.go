@@ -46,8 +46,8 @@ type health struct {
 	probe applyProbe
 	// passDueAt is the deadline that the last pass returned.
 	passDueAt hlc.Instant
-	// isShedding is a copy of judge.IsDegraded for other goroutines.
-	isShedding atomic.Bool
+	// isSuspect is a copy of judge.IsSuspect for other goroutines.
+	isSuspect atomic.Bool
 }
 
 // isVerified reports whether the system group has accepted this disk as current.

@@ -164,6 +164,11 @@ func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e 
 		}
 		r.recordSender(sender)
 		r.commitLoggedChange(sender, &e.message)
+	case raftpb.MsgTimeoutNow:
+		// Without the lease's entry, the campaign would end the leader's term and then fail.
+		if r.group.GetLastIndex() < meta.LogIndex(e.message.Index) {
+			return
+		}
 	case raftpb.MsgVote:
 		r.recordSender(sender)
 	case raftpb.MsgPreVoteResp:

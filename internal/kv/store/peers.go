@@ -84,6 +84,13 @@ func (ps *peerSet) isLive(id meta.NodeID) bool {
 	return p != nil && p.IsLive()
 }
 
+// isReachable is isLive, but also true for a peer that is heard and has only just failed. A rise of the delay to it looks like that,
+// and repairing a gap in its log would then take three slow round trips.
+func (ps *peerSet) isReachable(id meta.NodeID) bool {
+	p := ps.getPeer(id)
+	return p != nil && (p.IsLive() || p.HasFailedRecently(ps.now) && ps.hasRecentUpdate(p))
+}
+
 func (ps *peerSet) areAllLive(descriptor *meta.Descriptor) bool {
 	return !slices.ContainsFunc(descriptor.Replicas, func(member meta.Replica) bool { return !ps.isLive(member.NodeID) })
 }

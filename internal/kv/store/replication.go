@@ -42,7 +42,7 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 	needsHeartbeat := false
 	for i := range r.leader.followers {
 		follower := &r.leader.followers[i]
-		if !rp.peers.isLive(follower.NodeID) {
+		if !rp.peers.isReachable(follower.NodeID) {
 			r.group.PauseReplication(follower.ID)
 			follower.WaitingSince = 0
 			continue
@@ -128,7 +128,7 @@ func (rp *replicator) prepareLeaderMessage(r *localReplica, message *raftpb.Mess
 		rp.sources.requestSnapshot(r, to)
 		return false
 	}
-	return rp.peers.isLive(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))
+	return rp.peers.isReachable(to.NodeID) && (message.Type == raftpb.MsgHeartbeat || r.group.PrepareAppend(message, follower))
 }
 
 // sendRaftMessage sends a message of a finished Ready, and reports whether it did.

@@ -26,7 +26,7 @@ type handover struct {
 	isTransfer bool
 	// isLeadershipOffered is true once Raft has been told to transfer leadership.
 	isLeadershipOffered bool
-	// isEager is true until the target has been sent the lease, and with it the request to campaign.
+	// isEager means that the request to campaign travels with the lease.
 	isEager bool
 }
 
@@ -116,8 +116,7 @@ func (ls *leaseManager) reclaimLease(r *localReplica) {
 func (rp *replicator) requestCampaign(r *localReplica, to meta.Replica, sent *raftpb.Message) {
 	handover := r.leader.handover
 	if handover.isEager && to == handover.target && meta.LogIndex(sent.Index)+meta.LogIndex(len(sent.Entries)) == r.leader.controlIndex {
-		handover.isEager = false
-		request := raftpb.Message{Type: raftpb.MsgTimeoutNow, From: sent.From, To: sent.To, Term: sent.Term}
+		request := raftpb.Message{Type: raftpb.MsgTimeoutNow, From: sent.From, To: sent.To, Term: sent.Term, Index: uint64(r.leader.controlIndex)}
 		rp.outboxes.sendToReplica(r, to, &envelope{kind: envelopeRaft, message: request})
 	}
 }
@@ -133,9 +132,18 @@ func (ls *leaseManager) shedLease(r *localReplica) {
 	}
 	if successor == nil {
 		ls.scheduler.wakeAfter(r, retransmitTimeout)
-	} else if delay, isGranted := ls.scheduler.pace.RequestMove(r.waiting != nil); !isGranted {
-		ls.scheduler.wakeAfter(r, delay)
-	} else {
+	} else if ls.admitTransfer(r) {
 		ls.startTransfer(r, successor.Replica, nil)
 	}
+}
+
+// admitTransfer reports whether a transfer that no caller waits for may start now, and otherwise sets a timer.
+// Writes would queue behind a burst of them, most of all on a node that is short of CPU time.
+func (ls *leaseManager) admitTransfer(r *localReplica) bool {
+	degradation := ls.health.judge.GetDegradation()
+	delay, isGranted := ls.scheduler.pace.RequestTransfer(r.waiting != nil, degradation != nil && degradation.Cause == peerhealth.CauseCPU)
+	if !isGranted {
+		ls.scheduler.wakeAfter(r, delay)
+	}
+	return isGranted
 }
