@@ -1,14 +1,17 @@
 package history
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/cputime"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/engine/pebbleengine"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
@@ -66,5 +69,39 @@ func BenchmarkWrite(b *testing.B) {
 			}
 			b.ReportMetric(float64(cputime.ReadTotal()-startedAt)/float64(now-firstTimestamp), "cpu-ns/write")
 		})
+	}
+}
+
+// BenchmarkLookup reads at random from generations that a bulk load has left, with the settings of a node of 128 MiB.
+func BenchmarkLookup(b *testing.B) {
+	const keyCount, keysPerRange, writerCount, batchLength, valueBytes = 1 << 20, 1024, 16, 128, 1024
+	storage, err := pebbleengine.Open(pebbleengine.Config{FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
+	testkit.RequireNoError(b, err)
+	defer storage.Close()
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "shipment/%010d", index) }
+	s, err := Open(storage, Config{BufferBytes: 4 << 20, MaxGenerationCount: 32, FindRangeEnd: func(key []byte) []byte {
+		index, _ := strconv.Atoi(string(key[len("shipment/"):]))
+		return formatKey((index/keysPerRange + 1) * keysPerRange)
+	}})
+	testkit.RequireNoError(b, err)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, valueBytes)
+	for sequence := range keyCount {
+		batch := sequence / batchLength
+		_, _ = random.Read(value)
+		s.AddVersion(formatKey(batch%writerCount*(keyCount/writerCount)+batch/writerCount*batchLength+sequence%batchLength), Version{Timestamp: 1, Value: value})
+		if s.NeedsFlush() {
+			testkit.RequireNoError(b, s.FlushNow())
+			if join := s.NewJoin(); join != nil {
+				join.MakeUrgent()
+				runMerge(b, join)
+			}
+		}
+	}
+	testkit.RequireNoError(b, s.FlushNow())
+	for b.Loop() {
+		c, err := s.OpenCursor(meta.Span{})
+		testkit.RequireNoError(b, err)
+		requireEqual(b, c.SeekVersion(formatKey(rand.N(keyCount)), 1), true)
+		testkit.RequireNoError(b, c.Close())
 	}
 }
