@@ -34,7 +34,7 @@ const (
 // heapLimiter keeps the Go runtime's memory within a budget. It is safe for concurrent use.
 //
 // After each collection it sets the runtime's soft limit, and lets requests in progress have a part of the headroom
-// that is left. When little is left, it also limits the rate of writes, whose records cannot be evicted.
+// that is left. When little is left, it holds writes for a moment, and then limits their rate, since their records cannot be evicted.
 // Nor can replicas and the directory. A limit below their size would make the collector run without pause,
 // until the node misses its heartbeats, so they may exceed the budget.
 type heapLimiter struct {
@@ -43,6 +43,7 @@ type heapLimiter struct {
 	isShort     atomic.Bool
 	// writeAllowance is the number of writes left for this second, while isShort.
 	writeAllowance atomic.Int64
+	held           heldWrites
 
 	mutex        sync.Mutex
 	requestPools []*budget.Pool
@@ -57,6 +58,7 @@ type heapLimiter struct {
 // startHeapLimiter adjusts the limits after every collection, until stopAdjusting. With GOMEMLIMIT it does nothing.
 func startHeapLimiter(budgetBytes int64, logger *slog.Logger) *heapLimiter {
 	limiter := &heapLimiter{budgetBytes: budgetBytes, logger: logger, isStopped: os.Getenv("GOMEMLIMIT") != ""}
+	limiter.held.collectGarbage = runtime.GC
 	limiter.handleCollection()
 	return limiter
 }
@@ -85,6 +87,7 @@ func (l *heapLimiter) handleCollection() {
 	}
 	l.neededBytes, l.adjustedAt = measureNeededBytes(), time.Now()
 	l.applyLimitsLocked()
+	l.held.setShort(l.isShort.Load())
 	// The next collection finds this object unreachable. A pointer keeps it out of the allocator's shared tiny blocks.
 	runtime.AddCleanup(new(*heapLimiter), (*heapLimiter).handleCollection, l)
 }
@@ -138,6 +141,9 @@ func (l *heapLimiter) wrapStore(store dataservice.Store) dataservice.Store {
 func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	if !s.limiter.isShort.Load() || write.Nonce == 0 {
 		s.Store.Write(rangeID, write, done)
+		return
+	}
+	if s.limiter.held.tryHold(func() { s.Write(rangeID, write, done) }) {
 		return
 	}
 	allowance := &s.limiter.writeAllowance

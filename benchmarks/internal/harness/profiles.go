@@ -15,7 +15,7 @@ type Profile struct {
 	Retention time.Duration
 	// ReadsPerSecond comes with one write per ReadsPerWrite reads.
 	ReadsPerSecond float64
-	// A zero WarmUp lasts until versions expire as fast as they arrive.
+	// A zero WarmUp lasts until versions expire as fast as they arrive, and the data load is merged and compacted.
 	WarmUp, Duration time.Duration
 }
 
@@ -43,7 +43,7 @@ func (p *Profile) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&p.KeyCount, "keys", p.KeyCount, "`number` of keys")
 	flags.StringVar(&p.Memory, "memory", p.Memory, "memory `budget` of each node")
 	flags.DurationVar(&p.Retention, "retention", p.Retention, "retention of the nodes")
-	flags.DurationVar(&p.WarmUp, "warm-up", p.WarmUp, "load before each measured period; 0 for two retention periods and 5s")
+	flags.DurationVar(&p.WarmUp, "warm-up", p.WarmUp, "load before each measured period; 0 for four retention periods and 5s")
 	flags.DurationVar(&p.Duration, "duration", p.Duration, "length of a measured period")
 }
 
@@ -59,4 +59,4 @@ func (p *Profile) ListNodeFlags() (flags []string) {
 }
 
 // GetWarmUp returns the duration of the load before each measured period.
-func (p *Profile) GetWarmUp() time.Duration { return cmp.Or(p.WarmUp, 2*p.Retention+5*time.Second) }
+func (p *Profile) GetWarmUp() time.Duration { return cmp.Or(p.WarmUp, 4*p.Retention+5*time.Second) }

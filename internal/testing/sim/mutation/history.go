@@ -47,6 +47,8 @@ var historyMutations = []Mutation{
 		newEdit("kv/replica/split_commits.go", "!isListed ||", "isListed || true ||")),
 	newMutation("Misses: a gRPC get that needs the disk goes through grpc-go", inPackage("server/dataservice", "TestDeferredGetAgreesWithTheKVServer"),
 		newEdit("server/dataservice/inline_get.go", "if !isMiss {", "if !isMiss || true {")),
+	newMutation("Memory: a passing shortage refuses writes", inPackage("server", "TestWritesWaitOnlyForAShortageThatPasses"),
+		newEdit("server/held_writes.go", "h.shortSince = time.Now()", "")),
 	newMutation("Engine: each writer of tables has a share of its own", inPackage("storage/engine/pebbleengine", "TestDeferrableWritersShareWhatUrgentOnesLeave"),
 		newEdit("storage/engine/pebbleengine/pacing.go", "p.paidAt = now.Add(pause)", "")),
 	newMutation("Engine: deletions wait for a compaction", inPackage("storage/engine/pebbleengine", "TestDeletionsFreeSpaceWithoutFurtherWrites"),

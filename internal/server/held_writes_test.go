@@ -1,0 +1,30 @@
+package server
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestWritesWaitOnlyForAShortageThatPasses(t *testing.T) {
+	for shortageDuration, expectedWait := range map[time.Duration]time.Duration{
+		shortageCheckInterval * 3 / 2: 2 * shortageCheckInterval, time.Hour: shortageGracePeriod,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var held heldWrites
+			start, resumed := time.Now(), make(chan struct{})
+			held.collectGarbage = func() { held.setShort(time.Since(start) < shortageDuration) }
+			resume := func() { close(resumed) }
+			if held.tryHold(resume) {
+				t.Fatal("a write is held although memory is not short")
+			}
+			if held.setShort(true); !held.tryHold(resume) {
+				t.Fatal("a write is not held at the start of a shortage")
+			}
+			if <-resumed; time.Since(start) != expectedWait || held.tryHold(resume) {
+				t.Errorf("in a shortage of %s, the write waited for %s or the next is held, expected %s", shortageDuration, time.Since(start), expectedWait)
+			}
+			time.Sleep(shortageGracePeriod) // The goroutines of held end.
+		})
+	}
+}
