@@ -33,6 +33,27 @@ that was shared with other work. `trust_lease` is the former read.
 
 The latency is the nearest follower's round trip, as expected. The CPU time is wake-ups: at this rate nearly every read sends its own four messages.
 
+## On a local network
+
+Between regions, strong reads share the store's [periods](wake-ups.md). Without delay there are none, and `benchmarks/inputs` found them 2.3 to 3.2 times as costly as in 8f6abe5.
+The profile was system calls and wake-ups: five per round instead of one. Three nodes on a shared 8-core virtual machine, CPU time of all nodes per read in µs, one or two runs each:
+
+| Change, each on top of the last | 1 key, 50,000/s | 100 keys, 1,000/s | Scan of 100 rows, 10,000/s |
+|---|---|---|---|
+| 8f6abe5 | 26, 27 | 795, 870 | 91, 142 |
+| Both followers are asked | 78 | 1,865 | 291 |
+| Only the nearer is asked, until it is 50 ms late | 63, 65 | 1,550 to 2,090 | |
+| A connection passes a batch's reads to the store together | 57 to 65 | 1,240 to 1,980 | 184 |
+| A confirmed resolve closes the present, so the reads after it need no hand-off | | 1,000 to 1,230 | |
+| The client counts a strong read as 11 requests, and so gathers asynchronous ones from about 5,000 a second per node | 26, 26 | | |
+
+The last step raises the median latency from 0.63 to 1.15 ms. A blocking get is never gathered, and a lone strong read keeps its two extra wake-ups.
+A follower that stops answering now delays the first reads by its round trip and 50 to 75 ms. My first version marked as late whichever follower was nearer at that moment;
+with equal round trips that was often not the one that had been asked, and the simulation's test saw two slow reads in a row.
+
+Not built: one round in flight per peer, which helps only rates that gathering now covers. And letting the client ask its own region's follower beside the leaseholder,
+which would save the second round trip, but moves a safety rule to code outside the simulation.
+
 ## Finding it in the simulation
 
 A suspension that stops the monotonic clock was not enough: 1,500 seeds passed with the confirmation removed. Sending strong reads at the instant of
