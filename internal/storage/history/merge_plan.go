@@ -60,7 +60,8 @@ func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 		start--
 	}
 	// Under light load a generation spans a whole retention period, and would otherwise stay for another.
-	if start > 0 && generations[start-1].oldest <= threshold {
+	// The part of it that has not expired is rewritten, so a small one waits.
+	if start > 0 && generations[start-1].oldest <= threshold && generations[start-1].sizeBytes >= sumSizes(generations[start:]) {
 		start--
 	}
 	if start == len(generations) {

@@ -163,6 +163,15 @@ func TestExpiryLeavesOneEntryPerLiveKey(t *testing.T) {
 	requireEqual(t, countEntries(t, storage, engine.PrefixHistory)+countEntries(t, storage, engine.PrefixSummary), 0)
 }
 
+func TestExpiryTakesAPartlyExpiredGenerationOnlyIfItIsLarge(t *testing.T) {
+	for partlyExpiredRowCount, expectedInputCount := range map[int]int{5: 1, 20: 2} {
+		s, _ := openCountedStore(t)
+		threshold := addGenerations(t, s, 10, 1) + 1
+		addGenerations(t, s, partlyExpiredRowCount, 1)
+		requireEqual(t, len(s.NewExpiry(threshold, nil).inputs), expectedInputCount)
+	}
+}
+
 func TestJoinsBoundTheGenerationsAndRewriteLittle(t *testing.T) {
 	const flushCount = 400
 	s, _ := openCountedStore(t)
