@@ -145,7 +145,7 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 		return nil, apiconvert.ToStatus(dataservice.ErrWriteCanceled)
 	}
 	response, err := handler(ctx, request)
-	if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+	if requestErr, isRequestErr := errors.AsType[*meta.Error](err); isRequestErr {
 		return nil, apiconvert.ToStatus(requestErr)
 	}
 	if sized, hasSize := response.(interface{ SizeVT() int }); hasSize && err == nil {

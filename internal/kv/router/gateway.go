@@ -67,16 +67,39 @@ func (c *Client) getEarlierCommitBound() Timestamp {
 	return 0
 }
 
-// PlanLocalRead returns the read with which a gateway's own replica can answer GetMany, or false unless all keys are in one
-// range with a voter on its node, or if the read needs the leaseholder or is invalid. Only Tidemark's server uses it.
-func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (read meta.Read, isLocal bool) {
-	plan, err := c.planRead(&options, c.time.ReadMonotonic(), 0)
+// Locality is where a gateway can expect the answer to a read without a leaseholder.
+type Locality uint8
+
+// The localities.
+const (
+	LocalityUnknown Locality = iota
+	// LocalityNode is the gateway's own replica.
+	LocalityNode
+	// LocalityRegion is another node of the gateway's region.
+	LocalityRegion
+)
+
+// PlanLocalRead returns the locality of GetMany, which is unknown unless keys are valid and in one range.
+// For LocalityNode it also returns the replica's read. Only Tidemark's server uses it.
+func (c *Client) PlanLocalRead(keys [][]byte, options ReadOptions) (meta.Read, Locality) {
+	now := c.time.ReadMonotonic()
+	plan, err := c.planRead(&options, now, 0)
 	if err != nil || !c.canReadLocally(&plan) || len(keys) == 0 || meta.ValidateKeys(keys) != nil {
-		return read, false
+		return meta.Read{}, LocalityUnknown
 	}
 	entry := c.findRange(keys[0], plan.route)
-	read = meta.Read{RangeID: entry.RangeID, Mode: plan.mode, Timestamp: plan.timestamp, Keys: keys}
-	return read, c.hasOwnReplica(entry) && !slices.ContainsFunc(keys[1:], func(key []byte) bool { return !entry.Span.ContainsKey(key) })
+	if entry.RangeID == 0 || slices.ContainsFunc(keys[1:], func(key []byte) bool { return !entry.Span.ContainsKey(key) }) {
+		return meta.Read{}, LocalityUnknown
+	}
+	if c.hasOwnReplica(entry) {
+		return meta.Read{RangeID: entry.RangeID, Mode: plan.mode, Timestamp: plan.timestamp, Keys: keys}, LocalityNode
+	}
+	probe := plan.newCall(c, nil, keys[0], now, nil)
+	probe.entry = entry
+	if target := probe.chooseTarget(now); target == nil || isRemote(target) || !probe.isLikelyClosed {
+		return meta.Read{}, LocalityUnknown
+	}
+	return meta.Read{}, LocalityRegion
 }
 
 // inProcessDirectory presents a gateway's own Directory service as a gRPC client.

@@ -180,7 +180,7 @@ func (r *batchedGet) chooseTarget() bool {
 	if router.target = router.chooseTarget(batch.startedAt); router.target == nil || router.isMisrouted(router.target) || router.target.isInProcess {
 		return false
 	}
-	// No refusal would tell a gateway that its node has gained the region's first replica.
+	// No error would tell a gateway that its node has gained the region's first replica.
 	if isRemote(router.target) && batch.client.correctEntry(router.entry, router.keys[0], batch.plan.route) != router.entry {
 		return false
 	}

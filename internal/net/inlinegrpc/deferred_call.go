@@ -9,8 +9,8 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// maxDeferral is the time after which grpc-go gets a deferred call instead. Its handler can ask another replica.
-const maxDeferral = 20 * time.Millisecond
+// MaxDeferral is the time after which grpc-go gets a deferred call instead. Its handler can ask another replica.
+const MaxDeferral = 20 * time.Millisecond
 
 // DeferFunc tries to start the work of a call on another goroutine. It runs right after the Handler, and must not wait.
 // That goroutine calls finish once, with a response or with nil. finish may wait for the client.
@@ -63,7 +63,7 @@ func (d *deferral) trySend(response []byte) {
 // deferCall keeps a call held, with its whole body, if start succeeds.
 func (c *conn) deferCall(call *heldCall, body []byte, start DeferFunc) bool {
 	d := &deferral{output: c.output, streamID: call.streamID}
-	timer := time.AfterFunc(maxDeferral, d.abandonCall)
+	timer := time.AfterFunc(MaxDeferral, d.abandonCall)
 	isStarted := start(func(response []byte) {
 		if timer.Stop(); response != nil {
 			d.trySend(response)

@@ -2,7 +2,10 @@ package dataservice
 
 import (
 	"bytes"
+	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -12,7 +15,10 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// InlineGetter answers the calls of KV.Get that this node's own replica can serve at once, from and to their
+// forwardingPause follows a forwarded get that the KV server has had to repeat, because the client's next gets are probably like it.
+const forwardingPause = 10 * time.Second
+
+// InlineGetter answers the small calls of KV.Get that a replica in this node's region can serve, from and to their
 // encodings. It serves one gRPC connection, and is not safe for concurrent use.
 type InlineGetter struct {
 	service *Service
@@ -21,6 +27,8 @@ type InlineGetter struct {
 	reply          []byte
 	maxReplyLength int
 	isTooLarge     bool
+	// forwardsFrom is the hlc.Instant at which the last forwardingPause ends.
+	forwardsFrom atomic.Int64
 }
 
 // NewInlineGetter returns a getter whose answers are those of the KV server of gateway.
@@ -28,48 +36,73 @@ func (s *Service) NewInlineGetter(gateway *router.Client) *InlineGetter {
 	return &InlineGetter{service: s, gateway: gateway}
 }
 
-// AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every refusal to the KV server.
+// AppendResponse is an inlinegrpc.Handler for an authorized call. It leaves every error to the KV server.
 func (g *InlineGetter) AppendResponse(reply, encodedRequest []byte) (extended []byte, start inlinegrpc.DeferFunc) {
-	extended, isMiss := g.readResponse(reply, encodedRequest, g.service.config.Store, true)
-	if !isMiss {
-		return extended, nil
-	}
-	return nil, func(finish func(response []byte)) bool { return g.startDiskRead(bytes.Clone(encodedRequest), finish) }
-}
-
-// startDiskRead takes one goroutine, where the way through grpc-go and the gateway takes four.
-func (g *InlineGetter) startDiskRead(encodedRequest []byte, finish func(response []byte)) bool {
-	s := g.service
-	if !s.deferredGetTokens.TryAcquire(1) {
-		return false
-	}
-	s.missWorkers.startTask(func() {
-		defer s.deferredGetTokens.Release(1)
-		response, _ := s.NewInlineGetter(g.gateway).readResponse(nil, encodedRequest, &s.backgroundReader, false)
-		finish(response)
-	})
-	return true
-}
-
-// readResponse returns nil unless it has answered. isMiss is true if only isCacheOnly has prevented that.
-func (g *InlineGetter) readResponse(reply, encodedRequest []byte, store reader, isCacheOnly bool) (extended []byte, isMiss bool) {
 	var request tidemarkv1.GetRequest
 	if (aliasingGet{&request}).UnmarshalVT(encodedRequest) != nil || len(request.GetKeys()) > dataprotocol.MaxSmallReadRows {
-		return nil, false
+		return nil, nil
 	}
 	options, err := decodeReadOptions(request.GetOptions())
 	if err != nil {
-		return nil, false
+		return nil, nil
 	}
-	read, isLocal := g.gateway.PlanLocalRead(request.GetKeys(), options)
-	if !isLocal {
-		return nil, false
+	switch read, locality := g.gateway.PlanLocalRead(request.GetKeys(), options); locality {
+	case router.LocalityNode:
+		extended, isMiss := g.readResponse(reply, &read, g.service.config.Store, true)
+		if !isMiss {
+			return extended, nil
+		}
+		return nil, g.deferGet(read.Keys, func() []byte {
+			response, _ := g.service.NewInlineGetter(g.gateway).readResponse(nil, &read, &g.service.backgroundReader, false)
+			return response
+		})
+	case router.LocalityRegion:
+		if int64(g.service.config.Time.ReadMonotonic()) >= g.forwardsFrom.Load() {
+			return nil, g.deferGet(request.GetKeys(), func() []byte { return g.forwardGet(&request) })
+		}
+	case router.LocalityUnknown:
 	}
+	return nil, nil
+}
+
+// deferGet runs getResponse on one worker, where the way through grpc-go takes three goroutines and two timers.
+// It first replaces keys with copies.
+func (g *InlineGetter) deferGet(keys [][]byte, getResponse func() []byte) inlinegrpc.DeferFunc {
+	for i, key := range keys {
+		keys[i] = bytes.Clone(key)
+	}
+	return func(finish func(response []byte)) bool {
+		s := g.service
+		if !s.deferredGetTokens.TryAcquire(1) {
+			return false
+		}
+		s.missWorkers.startTask(func() {
+			defer s.deferredGetTokens.Release(1)
+			finish(getResponse())
+		})
+		return true
+	}
+}
+
+// forwardGet returns the encoded response, or nil if it is late, too large or an error. It runs on any goroutine.
+func (g *InlineGetter) forwardGet(request *tidemarkv1.GetRequest) []byte {
+	server := kvServer{gateway: g.gateway}
+	response, err := server.Get(router.WithTimeout(context.Background(), inlinegrpc.MaxDeferral), request)
+	if err != nil || response.SizeVT() > inlinegrpc.MaxResponseBytes {
+		g.forwardsFrom.Store(int64(g.service.config.Time.ReadMonotonic().Add(forwardingPause)))
+		return nil
+	}
+	encoded, _ := response.MarshalVT() // It has no failure for this message.
+	return encoded
+}
+
+// readResponse returns nil unless it has answered. isMiss is true if only isCacheOnly has prevented that.
+func (g *InlineGetter) readResponse(reply []byte, read *meta.Read, store reader, isCacheOnly bool) (extended []byte, isMiss bool) {
 	read.IsCacheOnly = isCacheOnly
 	g.reply, g.maxReplyLength, g.isTooLarge = reply, len(reply)+inlinegrpc.MaxResponseBytes, false
-	result, refusal := store.Read(&read, g)
-	if refusal != nil {
-		return nil, refusal == meta.ErrNotCached
+	result, requestErr := store.Read(read, g)
+	if requestErr != nil {
+		return nil, requestErr == meta.ErrNotCached
 	}
 	readCount := g.service.metrics.followerReads
 	if result.IsLeaseholder {

@@ -33,6 +33,8 @@ type PipelineServer struct {
 	// draining is closed by StartDraining, and noticeEnded one drainNoticePeriod later.
 	draining, noticeEnded chan struct{}
 	streamCount           atomic.Int32
+	// unaryWorkers runs the calls other than point reads.
+	unaryWorkers workerPool
 }
 
 // AuthorizeCallFunc checks the caller of a stream for the role of a unary method.
@@ -40,7 +42,9 @@ type AuthorizeCallFunc func(ctx context.Context, method string) *meta.Error
 
 // NewPipelineServer returns a server that calls authorize before every call, so that a revoked token also stops an open stream.
 func NewPipelineServer(gateway *router.Client, authorize AuthorizeCallFunc) *PipelineServer {
-	return &PipelineServer{gateway: gateway, authorize: authorize, draining: make(chan struct{}), noticeEnded: make(chan struct{})}
+	s := &PipelineServer{gateway: gateway, authorize: authorize, draining: make(chan struct{}), noticeEnded: make(chan struct{})}
+	s.unaryWorkers.tasks, s.unaryWorkers.stopped = make(chan func()), s.draining
+	return s
 }
 
 // StartDraining announces the node's shutdown on every stream. It is called at most once.

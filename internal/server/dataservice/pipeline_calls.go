@@ -127,7 +127,7 @@ func (c *pipelineCall) dispatchRequest(ctx context.Context) error {
 	return startUnary(ctx, c, c.unary.Get, decodedKeyBytes)
 }
 
-// startUnary runs the handler of a unary method on a new goroutine.
+// startUnary runs the handler of a unary method on another goroutine.
 func startUnary[Request any, Pointer interface {
 	*Request
 	batchRequest
@@ -139,7 +139,9 @@ func startUnary[Request any, Pointer interface {
 	if !c.memory.Reserve(goroutineBytes) {
 		return budget.ErrExhausted
 	}
-	c.workers.Go(func() {
+	c.workers.Add(1)
+	c.unaryWorkers.startTask(func() {
+		defer c.workers.Done()
 		defer c.finishCall()
 		if c.isWrite() && inlinegrpc.IsCanceled(ctx) {
 			c.replies.addError(c.id, ErrWriteCanceled)

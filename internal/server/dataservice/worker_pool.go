@@ -5,7 +5,7 @@ import "sync/atomic"
 // maxIdleWorkerCount covers the misses of a node whose reads the page cache serves.
 const maxIdleWorkerCount = 8
 
-// workerPool reuses goroutines. A new one copies its stack several times on its way to the disk, which is a fifth of the cost of a miss.
+// workerPool reuses goroutines. A new one copies its stack several times on its way to the rows, which is a tenth to a fifth of the cost of a read.
 // It is safe for concurrent use.
 type workerPool struct {
 	// tasks is unbuffered, and its receivers are the idle workers.

@@ -1,5 +1,7 @@
 package mutation
 
+var forwardedInlineGets = inPackage("server/dataservice", "TestOnlyPromptSmallGetsOfTheRegionAreForwardedInline")
+
 // gatewayMutations breaks the paths by which clients reach a node.
 var gatewayMutations = []Mutation{
 	newMutation("A blocking call waits for the requests that its connection gathers", inPackage("kv/router", "TestBlockingCallEndsGathering"),
@@ -12,4 +14,8 @@ var gatewayMutations = []Mutation{
 		newEdit("server/huge_pages.go", "minJoinCores = 0.4", "minJoinCores = 0")),
 	newMutation("An HTTP get runs with the header of the previous one", inPackage("server/httpapi", "FuzzRepeatedHeaderIsParsedAsByItself"),
 		newEdit("server/httpapi/inline_request.go", " && bytes.Equal(text.suffix, p.suffix)", "")),
+	newMutation("A gRPC get from another region waits for its deferral to end", forwardedInlineGets,
+		newEdit("kv/router/gateway.go", "isRemote(target) || ", "")),
+	newMutation("Each large forwarded gRPC get is fetched twice", forwardedInlineGets,
+		newEdit("server/dataservice/inline_get.go", "forwardingPause = 10 * time.Second", "forwardingPause = 0 * time.Second")),
 }
