@@ -36,9 +36,9 @@ func (b *block) getNextHeaderOffset() int {
 func (b *block) appendRecord(record wire.Appender) int {
 	const reservedBytes = 2
 	start := len(b.pages)
-	// Doubling takes a fifth of the copies of append's own growth.
-	if start >= pageBytes && cap(b.pages)-start < start/8 {
-		b.pages = append(allocatePages(2 * start)[:0], b.pages...)
+	// Doubling takes a fifth of the copies of append's own growth. It stops where the buffer would not be reused.
+	if start >= pageBytes && cap(b.pages) < min(start+start/8, maxBufferBytes-pageBytes) {
+		b.pages = append(allocatePages(min(2*start, maxBufferBytes-pageBytes))[:0], b.pages...)
 	}
 	b.pages = record.AppendTo(append(b.pages, make([]byte, reservedBytes)...))
 	size := len(b.pages) - start - reservedBytes

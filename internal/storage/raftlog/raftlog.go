@@ -138,7 +138,7 @@ func (l *Log) runWriter() {
 		clear(work.blocks[1:])
 		// Large and small blocks alternate under load, so the buffer follows a slowly decaying peak.
 		first := &work.blocks[0]
-		if peakBytes = max(peakBytes-peakBytes/128, len(first.pages)); cap(first.pages) > min(4*peakBytes+minBufferBytes, maxBufferBytes) {
+		if peakBytes = max(peakBytes-peakBytes/32, len(first.pages)); cap(first.pages) > min(4*peakBytes+minBufferBytes, maxBufferBytes) {
 			first.pages = nil
 		}
 		work = group{work.blocks[:1], work.callbacks[:0]}
