@@ -18,6 +18,9 @@ const (
 	roundTripsPerPeriod = 16
 	// writeRateAtMaxPeriod is the rate of applied writes, per second, from which the period is the longest.
 	writeRateAtMaxPeriod = 20_000
+	// A period that only the rate justifies lasts at most for maxWritesPerPeriod. A larger batch saves little more,
+	// and callers that wait for their replies would be limited by the period, however many cores the nodes have.
+	maxWritesPerPeriod = 512
 	// maxPacedTasks bounds the pass at the end of a period. Further tasks take their turn in the executor's queue.
 	maxPacedTasks = 1024
 )
@@ -48,6 +51,7 @@ type pacer struct {
 func (pc *pacer) updatePeriod(roundTrip, interval time.Duration) {
 	writeRate := float64(pc.writeCount) / interval.Seconds()
 	periodForRate := time.Duration(float64(maxPacingPeriod) * writeRate / writeRateAtMaxPeriod)
+	periodForRate = min(periodForRate, interval*maxWritesPerPeriod/time.Duration(pc.writeCount+1))
 	pc.period, pc.writeCount = min(max(roundTrip/roundTripsPerPeriod, periodForRate), maxPacingPeriod), 0
 	if pc.period < minPacingPeriod {
 		pc.period = 0

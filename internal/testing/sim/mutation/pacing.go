@@ -18,6 +18,8 @@ var pacingMutations = []Mutation{
 		newEdit("base/processors/processors.go", "min(1+state.longTaskCount, state.fullCount)", "1")),
 	newMutation("A flush or merge ends the use of one processor", inPackage("server", "TestProcessorsFollowTheLoad"),
 		newEdit("server/processor_scaler.go", "(load.cpuTime-load.longTaskTime).Seconds()", "load.cpuTime.Seconds()")),
+	newMutation("The period limits the rate of a closed loop on a local network", inPackage("kv/store", "TestPeriodFollowsTheRoundTripAndTheRate"),
+		newEdit("kv/store/pacing.go", "maxWritesPerPeriod = 512", "maxWritesPerPeriod = 1 << 20")),
 	newMutation("A merge keeps an idle processor during its pauses", inPackage("base/processors", "TestLongTaskReturnsItsProcessorDuringALongPause"),
 		newEdit("base/processors/processors.go", "duration >= minPause", "false")),
 	newMutation("A busy node's store runs on the goroutine that polled the network", inPackage("base/eventloop", "TestLoopBorrowsTheCallerOnlyWithOneProcessor"),
