@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/directory"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
 // maxHoldTTL bounds how long an abandoned hold blocks garbage collection.
@@ -25,6 +26,8 @@ type NodeSummary struct {
 	Counts directory.NodeCounts
 	// Load is the node's last report, without HotRanges.
 	Load meta.NodeLoad
+	// Degradation is known only to the leader, and is nil for a healthy node.
+	Degradation *peerhealth.Degradation
 }
 
 // Summary describes the cluster, as one member knows it.
@@ -91,6 +94,11 @@ func (m *Member) GetSummary(done func(Summary, error)) {
 		}
 		summary := m.replica.state.buildSummary()
 		summary.Leader = m.GetLeader()
+		if l := m.replica.leader; l != nil {
+			for i, node := range summary.Nodes {
+				summary.Nodes[i].Degradation = l.getSession(node.Record.ID).hints.degradation
+			}
+		}
 		done(summary, nil)
 	})
 }

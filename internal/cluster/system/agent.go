@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
 // LocalStore is the part of store.Store that an Agent uses.
@@ -19,6 +20,7 @@ type LocalStore interface {
 	GetBootCounter() meta.DiskCounter
 	SyncDisk(done func(meta.DiskCounter))
 	GetLoad() meta.NodeLoad
+	GetDegradation() *peerhealth.Degradation
 }
 
 // AgentDependencies are an Agent's connections to time, network and the rest of the node.
@@ -167,7 +169,7 @@ func (a *Agent) createHeartbeat(counter meta.DiskCounter) {
 		isDraining: a.isDraining,
 		report:     nodeReport{load: a.store.GetLoad()},
 	}
-	a.hints = newPlacementHints(a.heartbeat.report.load)
+	a.hints = newPlacementHints(a.heartbeat.report.load, a.store.GetDegradation())
 	if a.heartbeat.heldEpoch == 0 {
 		a.heartbeat.address, a.heartbeat.httpAddress, a.heartbeat.firstEpoch = a.config.Address, a.config.HTTPAddress, a.firstEpoch
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
 // testStore implements LocalStore. If its cluster has ranges, it executes assignments and takeovers at once.
@@ -76,3 +77,5 @@ func (s *testStore) executeAssignment(assignment meta.Assignment) {
 	}
 	s.process.agent.PublishRange(*info)
 }
+
+func (*testStore) GetDegradation() *peerhealth.Degradation { return nil }

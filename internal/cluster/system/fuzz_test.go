@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
@@ -73,7 +74,7 @@ var fuzzHeartbeat = heartbeatCommand{
 func FuzzDecodeRequest(f *testing.F) {
 	fuzzCodec(f, (*request).encodeRequest, decodeRequest,
 		&request{origin: 2, viewVersion: 3, isHeartbeat: true, heartbeat: fuzzHeartbeat,
-			hints:     placementHints{hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, isDegraded: true},
+			hints:     placementHints{hotRanges: []meta.RangeLoad{{RangeID: 1, RequestsPerSecond: 2}}, degradation: &peerhealth.Degradation{Measured: 1}},
 			epochEnds: []epochEndRequest{{1, 2, true}}},
 		&request{origin: 2, batch: directoryBatch{id: 5, update: updateDirectoryCommand{listInitialRanges(f, newFuzzState(f)), true}, lookups: []meta.RangeID{1}}})
 }

@@ -5,26 +5,28 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
-// placementHints are the part of a node's meta.NodeLoad that only the leader's planner needs, so they are not logged.
+// placementHints are the part of a node's meta.NodeLoad that only the leader needs, so they are not logged.
 type placementHints struct {
-	hotRanges                []meta.RangeLoad
-	isDiskScarce, isDegraded bool
+	hotRanges    []meta.RangeLoad
+	isDiskScarce bool
+	degradation  *peerhealth.Degradation
 }
 
-func newPlacementHints(load meta.NodeLoad) placementHints {
-	return placementHints{hotRanges: slices.Clone(load.HotRanges), isDiskScarce: load.IsDiskScarce, isDegraded: load.IsDegraded}
+func newPlacementHints(load meta.NodeLoad, degradation *peerhealth.Degradation) placementHints {
+	return placementHints{hotRanges: slices.Clone(load.HotRanges), isDiskScarce: load.IsDiskScarce, degradation: degradation}
 }
 
 func (h *placementHints) addToLoad(load *meta.NodeLoad) {
-	load.HotRanges, load.IsDiskScarce, load.IsDegraded = h.hotRanges, h.isDiskScarce, h.isDegraded
+	load.HotRanges, load.IsDiskScarce, load.IsDegraded = h.hotRanges, h.isDiskScarce, h.degradation != nil
 }
 
 func (h *placementHints) appendTo(buffer []byte) []byte {
-	return wire.AppendBool(wire.AppendBool(appendList(buffer, h.hotRanges, appendRangeLoad), h.isDiskScarce), h.isDegraded)
+	return h.degradation.AppendTo(wire.AppendBool(appendList(buffer, h.hotRanges, appendRangeLoad), h.isDiskScarce))
 }
 
 func decodePlacementHints(decoder *wire.Decoder) placementHints {
-	return placementHints{hotRanges: decodeList(decoder, decodeRangeLoad), isDiskScarce: decoder.ReadBool(), isDegraded: decoder.ReadBool()}
+	return placementHints{hotRanges: decodeList(decoder, decodeRangeLoad), isDiskScarce: decoder.ReadBool(), degradation: peerhealth.DecodeDegradation(decoder)}
 }

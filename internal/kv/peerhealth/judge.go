@@ -1,7 +1,6 @@
 package peerhealth
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,22 +18,6 @@ const (
 	// relapseWindow is how long after a recovery a degradation is a relapse.
 	relapseWindow = 10 * time.Minute
 )
-
-// Degradation says why a node is degraded.
-type Degradation struct {
-	Cause Cause
-	// Measured is the node's duration when it was last above the limit, and PeerMedian that of its peers.
-	Measured, PeerMedian time.Duration
-	// Probation is how long the node must be healthy to recover.
-	Probation time.Duration
-}
-
-func (d *Degradation) String() string {
-	if d.Cause == CauseSpace {
-		return "its disk is nearly full"
-	}
-	return fmt.Sprintf("%s %v, against %v on its peers", causes[d.Cause].measurement, d.Measured.Round(time.Millisecond), d.PeerMedian.Round(time.Millisecond))
-}
 
 // Judge decides whether its own node is degraded, by comparing the node's service with that of its peers (journal/degraded-nodes.md).
 // A node judges only itself, so there is one verdict, which its Status carries. The zero value is a healthy node.

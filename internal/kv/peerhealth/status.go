@@ -15,6 +15,8 @@ type Status struct {
 	IsDiskLow     bool
 	// A sender that is degraded, or still starting, gets only the leases that no other node can take.
 	IsDegraded, IsStarting bool
+	// IsSuspect is Judge.IsSuspect. No election waits for such a sender.
+	IsSuspect bool
 	// SharesRanges asks for updates in return, even if the receiver has no replica yet.
 	SharesRanges bool
 	// NeedsFullUpdate reports a gap in the receiver's closed timestamp updates.
@@ -33,7 +35,7 @@ type Status struct {
 
 // AppendTo appends the status's encoding to buffer.
 func (s *Status) AppendTo(buffer []byte) []byte {
-	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDegraded, s.IsStarting, s.SharesRanges, s.NeedsFullUpdate} {
+	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDegraded, s.IsStarting, s.IsSuspect, s.SharesRanges, s.NeedsFullUpdate} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, s.SentAt), s.ClockLead)
@@ -52,6 +54,7 @@ func DecodeStatus(decoder *wire.Decoder) Status {
 		IsDiskLow:       decoder.ReadBool(),
 		IsDegraded:      decoder.ReadBool(),
 		IsStarting:      decoder.ReadBool(),
+		IsSuspect:       decoder.ReadBool(),
 		SharesRanges:    decoder.ReadBool(),
 		NeedsFullUpdate: decoder.ReadBool(),
 		SentAt:          wire.ReadInt[hlc.Instant](decoder),

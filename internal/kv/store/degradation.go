@@ -88,13 +88,13 @@ func (ps *peerSet) findRegionRoundTrip(p *peer) (shortest time.Duration) {
 	return shortest
 }
 
-// isDegraded reports whether a node, which may be this one, has judged itself degraded.
-func (ps *peerSet) isDegraded(nodeID meta.NodeID) bool {
+// isSuspect is peerhealth.Judge.IsSuspect for any node.
+func (ps *peerSet) isSuspect(nodeID meta.NodeID) bool {
 	if nodeID == ps.config.NodeID {
-		return ps.health.judge.IsDegraded()
+		return ps.health.judge.IsSuspect()
 	}
 	p := ps.getPeer(nodeID)
-	return p != nil && p.Status.IsDegraded
+	return p != nil && p.Status.IsSuspect
 }
 
 // isFit reports whether a peer may get a lease that could also stay where it is.
@@ -132,6 +132,9 @@ func (h *health) newCapacityError(overloaded *meta.Error) *meta.Error {
 	}
 	return meta.NewError(meta.CodeUnavailable, "%s, and is much slower than its peers", overloaded.Message)
 }
+
+// GetDegradation returns nil while the node is healthy.
+func (s *Store) GetDegradation() *peerhealth.Degradation { return s.health.judge.GetDegradation() }
 
 // SetStarting tells peers whether the node is still catching up or loading its cache, and so should get no lease that can wait.
 func (s *Store) SetStarting(isStarting bool) { s.health.judge.IsStarting = isStarting }

@@ -84,7 +84,6 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		HotRanges:         s.load.hotRanges,
 		IsDiskLow:         s.health.judge.IsDiskLow,
 		IsDiskScarce:      s.health.isDiskScarce,
-		IsDegraded:        s.health.judge.IsDegraded(),
 	}
 }
 

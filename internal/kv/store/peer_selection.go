@@ -65,8 +65,8 @@ func (ps *peerSet) findEligibleFollower(r *localReplica, nodeID meta.NodeID) *ra
 
 // hasPrecedence reports whether a node should lead r's range rather than other.
 func (ps *peerSet) hasPrecedence(r *localReplica, nodeID, other meta.NodeID) bool {
-	if isOtherDegraded := ps.isDegraded(other); isOtherDegraded != ps.isDegraded(nodeID) {
-		return isOtherDegraded
+	if isOtherSuspect := ps.isSuspect(other); isOtherSuspect != ps.isSuspect(nodeID) {
+		return isOtherSuspect
 	}
 	return r.getPriority(nodeID) > r.getPriority(other)
 }

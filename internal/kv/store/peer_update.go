@@ -34,6 +34,7 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		IsDiskLow:       cl.health.judge.IsDiskLow,
 		IsDegraded:      cl.health.judge.IsDegraded(),
 		IsStarting:      cl.health.judge.IsStarting,
+		IsSuspect:       cl.health.judge.IsSuspect(),
 		SharesRanges:    len(p.replicas) > 0,
 		NeedsFullUpdate: p.stream != nil && p.stream.HasGap(),
 		SentAt:          cl.deps.Time.ReadMonotonic(),

@@ -156,8 +156,8 @@ func (rp *replicator) sendRaftMessage(r *localReplica, message *raftpb.Message) 
 	}
 	e.message = *message
 	rp.outboxes.sendToReplica(r, to, &e)
-	if message.Type == raftpb.MsgApp && r.leader.handover != nil {
-		rp.requestCampaign(r, to, message)
+	if message.Type == raftpb.MsgApp && r.leader.handover.isEagerFor(to) {
+		rp.outboxes.requestCampaign(r)
 	}
 	return true
 }

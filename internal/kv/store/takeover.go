@@ -66,7 +66,7 @@ func (ls *leaseManager) acquireLease(r *localReplica) {
 // first reads all the messages that it has missed, and nothing would be closed meanwhile.
 func (ls *leaseManager) canResumeLease(r *localReplica, holder *peer) bool {
 	current := r.state.Lease
-	return !holder.Status.IsDegraded && holder.stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.HasFailedRecently(ls.now)
+	return !holder.Status.IsSuspect && holder.stream.GetEpoch() == current.Holder.Epoch && r.failedHandover != current.Sequence && !holder.HasFailedRecently(ls.now)
 }
 
 func (ls *leaseManager) proposeLease(r *localReplica, next lease.Lease, done func(*meta.Error)) {

@@ -51,7 +51,7 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 		done(meta.NewError(meta.CodeInvalidArgument, "node_id %d has no voting replica of range %d", target, r.getRangeID()))
 	case target == ls.config.NodeID:
 		done(nil)
-	case follower == nil || ls.peers.isDegraded(target):
+	case follower == nil || ls.peers.getPeer(target).Status.IsDegraded:
 		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is unreachable, draining, degraded or behind", target, r.getRangeID()))
 	default:
 		ls.startTransfer(r, follower.Replica, done)
@@ -63,14 +63,14 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 func (ls *leaseManager) startTransfer(r *localReplica, target meta.Replica, done func(*meta.Error)) {
 	// The target's campaign ends this term, and leaves the outcome of unanswered proposals unknown. Their clients
 	// learn it by a retry, which is sooner than a degraded node could tell them.
-	isSettled := r.leader.proposals.GetLength() == 0 && r.findFollower(target.ID).Applied == r.group.GetLastIndex()
+	isIdle := r.leader.proposals.GetLength() == 0
 	timeout, degradation := handoverTimeout, ls.health.judge.GetDegradation()
 	if degradation != nil {
 		timeout += handoverRoundTrips * degradation.Measured
 	}
 	r.leader.handover = &handover{
 		target: target, deadline: ls.now.Add(timeout), isTransfer: true,
-		isEager: done == nil && (isSettled || degradation != nil && degradation.Cause != peerhealth.CauseSpace),
+		isEager: done == nil && (isIdle || degradation != nil && degradation.Cause != peerhealth.CauseSpace),
 	}
 	successor := lease.Holder{NodeID: target.NodeID, Epoch: ls.peers.getPeer(target.NodeID).stream.GetEpoch()}
 	ls.counts.TransferCount++
@@ -100,6 +100,9 @@ func (ls *leaseManager) continueHandover(r *localReplica) {
 	if !handover.isLeadershipOffered {
 		handover.isLeadershipOffered = true
 		r.group.TransferLeadership(handover.target.ID)
+		if handover.isTransfer && !handover.isEager {
+			ls.outboxes.requestCampaign(r)
+		}
 	}
 }
 
@@ -112,13 +115,16 @@ func (ls *leaseManager) reclaimLease(r *localReplica) {
 	ls.scheduler.requestReconcile(r)
 }
 
-// requestCampaign follows an append to a replica. It spares an eager handover the round trip of the acknowledgement.
-func (rp *replicator) requestCampaign(r *localReplica, to meta.Replica, sent *raftpb.Message) {
-	handover := r.leader.handover
-	if handover.isEager && to == handover.target && meta.LogIndex(sent.Index)+meta.LogIndex(len(sent.Entries)) == r.leader.controlIndex {
-		request := raftpb.Message{Type: raftpb.MsgTimeoutNow, From: sent.From, To: sent.To, Term: sent.Term, Index: uint64(r.leader.controlIndex)}
-		rp.outboxes.sendToReplica(r, to, &envelope{kind: envelopeRaft, message: request})
-	}
+// requestCampaign asks the target of the handover to campaign if it has the whole log.
+// Raft would first wait a round trip for its acknowledgement.
+func (ob *outboxSet) requestCampaign(r *localReplica) {
+	request := raftpb.Message{Type: raftpb.MsgTimeoutNow, Term: uint64(r.leader.term), Index: uint64(r.group.GetLastIndex())}
+	ob.sendToReplica(r, r.leader.handover.target, &envelope{kind: envelopeRaft, message: request})
+}
+
+// isEagerFor reports whether the request to campaign should follow an append to a replica. h may be nil.
+func (h *handover) isEagerFor(to meta.Replica) bool {
+	return h != nil && h.isEager && to.ID == h.target.ID
 }
 
 // shedLease hands the lease of a draining node to any other replica, and that of a degraded node to a fit one.

@@ -60,6 +60,11 @@ func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
 			response.System = answer.GetSystem()
 		}
 	}
+	for _, status := range response.GetNodes() {
+		if status.GetError() != "" {
+			addDegradation(status, response.GetSystem().GetDegradedNodes()[status.GetNode().GetId()])
+		}
+	}
 	return response
 }
 

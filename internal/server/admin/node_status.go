@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
@@ -56,12 +57,7 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 		LagP99:               durationpb.New(getLagQuantile(lags, 0.99)),
 		LagMax:               durationpb.New(getLagQuantile(lags, 1)),
 	}
-	if degradation := status.Degradation; degradation != nil {
-		encoded.Degradation = &tidemarkv1.Degradation{
-			Cause: degradation.Cause.String(), Measured: durationpb.New(degradation.Measured),
-			PeerMedian: durationpb.New(degradation.PeerMedian), Probation: durationpb.New(degradation.Probation),
-		}
-	}
+	addDegradation(encoded, encodeDegradation(status.Degradation))
 	for _, nodeID := range awaited {
 		encoded.AwaitedNodeIds = append(encoded.AwaitedNodeIds, uint32(nodeID))
 	}
@@ -70,6 +66,23 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 	}
 	s.config.DescribeProcess(encoded)
 	return encoded
+}
+
+func encodeDegradation(degradation *peerhealth.Degradation) *tidemarkv1.Degradation {
+	if degradation == nil {
+		return nil
+	}
+	return &tidemarkv1.Degradation{
+		Cause: degradation.Cause.String(), Measured: durationpb.New(degradation.Measured),
+		PeerMedian: durationpb.New(degradation.PeerMedian), Probation: durationpb.New(degradation.Probation),
+		Explanation: fmt.Sprintf("The node is degraded: %v. Leases return once it has been healthy for %v.", degradation, degradation.Probation),
+	}
+}
+
+func addDegradation(status *tidemarkv1.NodeStatus, degradation *tidemarkv1.Degradation) {
+	if degradation != nil {
+		status.Degradation, status.Warnings = degradation, append(status.Warnings, degradation.GetExplanation())
+	}
 }
 
 // getLagQuantile takes samples in ascending order of lag, and returns zero if they cover no replica.
@@ -96,9 +109,6 @@ func listWarnings(status store.Status, isLive bool, awaited []meta.NodeID) (warn
 	warnIf(!isLive, "The system group is not acknowledging this node's heartbeats.")
 	warnIf(!status.IsVerified, "The node has not yet verified that its disk is current.")
 	warnIf(!status.IsClockHealthy, "The wall clock differs from the cluster time by %v.", status.WallClockOffset.Round(time.Millisecond))
-	if degradation := status.Degradation; degradation != nil {
-		warnings = append(warnings, fmt.Sprintf("The node is degraded: %v. Leases return once it has been healthy for %v.", degradation, degradation.Probation))
-	}
 	warnIf(status.IsDiskLow, "The disk is nearly full, so puts are refused in the ranges that have no majority without it.")
 	warnIf(status.IsDiskStalled, "A disk sync is stalled.")
 	warnIf(status.LivePeerCount < status.PeerCount, "%d of %d peers are silent.", status.PeerCount-status.LivePeerCount, status.PeerCount)
@@ -112,6 +122,12 @@ func encodeSystemStatus(summary system.Summary) *tidemarkv1.SystemStatus {
 		RangeCount:                uint64(summary.RangeCount),
 		UnderReplicatedRangeCount: uint64(summary.UnderReplicatedCount),
 		UnavailableRangeCount:     uint64(summary.UnavailableCount),
+		DegradedNodes:             map[uint32]*tidemarkv1.Degradation{},
+	}
+	for _, node := range summary.Nodes {
+		if node.Degradation != nil && node.Record.IsLive {
+			encoded.DegradedNodes[uint32(node.Record.ID)] = encodeDegradation(node.Degradation)
+		}
 	}
 	for _, preference := range summary.LeasePreferences {
 		encoded.LeasePreferences = append(encoded.LeasePreferences, &tidemarkv1.LeasePreference{Prefix: preference.Prefix, Region: string(preference.Region)})

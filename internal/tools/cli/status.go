@@ -23,7 +23,10 @@ const (
 	maxListedReplicas = 5
 )
 
-const stateServing = "serving"
+const (
+	stateServing     = "serving"
+	stateUnreachable = "unreachable"
+)
 
 var errNoSystemLeader = meta.NewError(meta.CodeUnavailable, "no leader of the system group answered")
 
@@ -161,7 +164,7 @@ func newNodeStatusOutput(status *tidemarkv1.NodeStatus) nodeStatusOutput {
 	case !document.IsLive:
 		document.State = "dead"
 	case document.Error != "":
-		document.State = "unreachable"
+		document.State = stateUnreachable
 	case status.GetNode().GetMembership() != tidemarkv1.Membership_MEMBERSHIP_ACTIVE:
 		document.State = document.Membership
 	case !status.GetIsReady():
@@ -231,7 +234,7 @@ func (p statusPrinter) printNodes(nodes []nodeStatusOutput) error {
 				}
 			}
 			state := node.State
-			if node.DegradedCause != "" && state == stateServing {
+			if node.DegradedCause != "" && (state == stateServing || state == stateUnreachable) {
 				state = fmt.Sprintf("degraded (%s)", node.DegradedCause)
 			}
 			rows.addRow(append([]string{formatNumber(node.ID), node.Region, node.Address, state}, measurements...)...)

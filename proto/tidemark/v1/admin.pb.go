@@ -254,8 +254,10 @@ type SystemStatus struct {
 	// Ranges without a live majority.
 	UnavailableRangeCount uint64             `protobuf:"varint,4,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
 	LeasePreferences      []*LeasePreference `protobuf:"bytes,5,rep,name=lease_preferences,json=leasePreferences,proto3" json:"lease_preferences,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// By node ID. It also covers nodes that are too slow to answer for themselves.
+	DegradedNodes map[uint32]*Degradation `protobuf:"bytes,6,rep,name=degraded_nodes,json=degradedNodes,proto3" json:"degraded_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SystemStatus) Reset() {
@@ -319,6 +321,13 @@ func (x *SystemStatus) GetUnavailableRangeCount() uint64 {
 func (x *SystemStatus) GetLeasePreferences() []*LeasePreference {
 	if x != nil {
 		return x.LeasePreferences
+	}
+	return nil
+}
+
+func (x *SystemStatus) GetDegradedNodes() map[uint32]*Degradation {
+	if x != nil {
+		return x.DegradedNodes
 	}
 	return nil
 }
@@ -467,7 +476,7 @@ func (x *GetNodeStatusResponse) GetSystem() *SystemStatus {
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Why the node's status is missing. If it is set, only node is.
+	// Why the node's status is missing. If it is set, only node is, and perhaps degradation and its warning.
 	Error   string               `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Version string               `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	Uptime  *durationpb.Duration `protobuf:"bytes,4,opt,name=uptime,proto3" json:"uptime,omitempty"`
@@ -713,7 +722,9 @@ type Degradation struct {
 	Measured   *durationpb.Duration `protobuf:"bytes,2,opt,name=measured,proto3" json:"measured,omitempty"`
 	PeerMedian *durationpb.Duration `protobuf:"bytes,3,opt,name=peer_median,json=peerMedian,proto3" json:"peer_median,omitempty"`
 	// How long the node must be healthy before leases return.
-	Probation     *durationpb.Duration `protobuf:"bytes,4,opt,name=probation,proto3" json:"probation,omitempty"`
+	Probation *durationpb.Duration `protobuf:"bytes,4,opt,name=probation,proto3" json:"probation,omitempty"`
+	// The same in a sentence.
+	Explanation   string `protobuf:"bytes,5,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +785,13 @@ func (x *Degradation) GetProbation() *durationpb.Duration {
 		return x.Probation
 	}
 	return nil
+}
+
+func (x *Degradation) GetExplanation() string {
+	if x != nil {
+		return x.Explanation
+	}
+	return ""
 }
 
 // Traffic describes the per-range requests that a node's replicas answered in about the last three seconds.
@@ -1699,14 +1717,18 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x121\n" +
 	"\x06system\x18\x03 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"\x8b\x02\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"\xbc\x03\n" +
 	"\fSystemStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
 	"rangeCount\x12?\n" +
 	"\x1cunder_replicated_range_count\x18\x03 \x01(\x04R\x19underReplicatedRangeCount\x126\n" +
 	"\x17unavailable_range_count\x18\x04 \x01(\x04R\x15unavailableRangeCount\x12I\n" +
-	"\x11lease_preferences\x18\x05 \x03(\v2\x1c.tidemark.v1.LeasePreferenceR\x10leasePreferences\"A\n" +
+	"\x11lease_preferences\x18\x05 \x03(\v2\x1c.tidemark.v1.LeasePreferenceR\x10leasePreferences\x12S\n" +
+	"\x0edegraded_nodes\x18\x06 \x03(\v2,.tidemark.v1.SystemStatus.DegradedNodesEntryR\rdegradedNodes\x1aZ\n" +
+	"\x12DegradedNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.tidemark.v1.DegradationR\x05value:\x028\x01\"A\n" +
 	"\x0fLeasePreference\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"\x16\n" +
@@ -1742,13 +1764,14 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\atraffic\x18\x15 \x01(\v2\x14.tidemark.v1.TrafficR\atraffic\x12.\n" +
 	"\x13has_fault_injection\x18\x16 \x01(\bR\x11hasFaultInjection\x12(\n" +
 	"\x10awaited_node_ids\x18\x17 \x03(\rR\x0eawaitedNodeIds\x12:\n" +
-	"\vdegradation\x18\x18 \x01(\v2\x18.tidemark.v1.DegradationR\vdegradation\"\xcf\x01\n" +
+	"\vdegradation\x18\x18 \x01(\v2\x18.tidemark.v1.DegradationR\vdegradation\"\xf1\x01\n" +
 	"\vDegradation\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x125\n" +
 	"\bmeasured\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bmeasured\x12:\n" +
 	"\vpeer_median\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"peerMedian\x127\n" +
-	"\tprobation\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tprobation\"\xfe\x02\n" +
+	"\tprobation\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tprobation\x12 \n" +
+	"\vexplanation\x18\x05 \x01(\tR\vexplanation\"\xfe\x02\n" +
 	"\aTraffic\x129\n" +
 	"\x19follower_reads_per_second\x18\x01 \x01(\x01R\x16followerReadsPerSecond\x12?\n" +
 	"\x1cleaseholder_reads_per_second\x18\x02 \x01(\x01R\x19leaseholderReadsPerSecond\x12?\n" +
@@ -1836,7 +1859,7 @@ func file_tidemark_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_admin_proto_rawDescData
 }
 
-var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tidemark_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*InitRequest)(nil),                // 0: tidemark.v1.InitRequest
 	(*InitResponse)(nil),               // 1: tidemark.v1.InitResponse
@@ -1863,62 +1886,65 @@ var file_tidemark_v1_admin_proto_goTypes = []any{
 	(*Progress)(nil),                   // 22: tidemark.v1.Progress
 	(*SetLeasePreferenceRequest)(nil),  // 23: tidemark.v1.SetLeasePreferenceRequest
 	(*SetLeasePreferenceResponse)(nil), // 24: tidemark.v1.SetLeasePreferenceResponse
-	(*Node)(nil),                       // 25: tidemark.v1.Node
-	(*durationpb.Duration)(nil),        // 26: google.protobuf.Duration
-	(*Range)(nil),                      // 27: tidemark.v1.Range
+	nil,                                // 25: tidemark.v1.SystemStatus.DegradedNodesEntry
+	(*Node)(nil),                       // 26: tidemark.v1.Node
+	(*durationpb.Duration)(nil),        // 27: google.protobuf.Duration
+	(*Range)(nil),                      // 28: tidemark.v1.Range
 }
 var file_tidemark_v1_admin_proto_depIdxs = []int32{
-	25, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
+	26, // 0: tidemark.v1.InitResponse.nodes:type_name -> tidemark.v1.Node
 	8,  // 1: tidemark.v1.GetClusterStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	4,  // 2: tidemark.v1.GetClusterStatusResponse.system:type_name -> tidemark.v1.SystemStatus
 	5,  // 3: tidemark.v1.SystemStatus.lease_preferences:type_name -> tidemark.v1.LeasePreference
-	8,  // 4: tidemark.v1.GetNodeStatusResponse.status:type_name -> tidemark.v1.NodeStatus
-	4,  // 5: tidemark.v1.GetNodeStatusResponse.system:type_name -> tidemark.v1.SystemStatus
-	25, // 6: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
-	26, // 7: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
-	26, // 8: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
-	26, // 9: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
-	26, // 10: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
-	11, // 11: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
-	10, // 12: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
-	9,  // 13: tidemark.v1.NodeStatus.degradation:type_name -> tidemark.v1.Degradation
-	26, // 14: tidemark.v1.Degradation.measured:type_name -> google.protobuf.Duration
-	26, // 15: tidemark.v1.Degradation.peer_median:type_name -> google.protobuf.Duration
-	26, // 16: tidemark.v1.Degradation.probation:type_name -> google.protobuf.Duration
-	26, // 17: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
-	26, // 18: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
-	27, // 19: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
-	26, // 20: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
-	27, // 21: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
-	11, // 22: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
-	27, // 23: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
-	27, // 24: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
-	22, // 25: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
-	22, // 26: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
-	25, // 27: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
-	0,  // 28: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
-	2,  // 29: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 30: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	12, // 31: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
-	14, // 32: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
-	16, // 33: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
-	18, // 34: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
-	20, // 35: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
-	23, // 36: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
-	1,  // 37: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
-	3,  // 38: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
-	7,  // 39: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
-	13, // 40: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
-	15, // 41: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
-	17, // 42: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
-	19, // 43: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
-	21, // 44: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
-	24, // 45: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
-	37, // [37:46] is the sub-list for method output_type
-	28, // [28:37] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 4: tidemark.v1.SystemStatus.degraded_nodes:type_name -> tidemark.v1.SystemStatus.DegradedNodesEntry
+	8,  // 5: tidemark.v1.GetNodeStatusResponse.status:type_name -> tidemark.v1.NodeStatus
+	4,  // 6: tidemark.v1.GetNodeStatusResponse.system:type_name -> tidemark.v1.SystemStatus
+	26, // 7: tidemark.v1.NodeStatus.node:type_name -> tidemark.v1.Node
+	27, // 8: tidemark.v1.NodeStatus.uptime:type_name -> google.protobuf.Duration
+	27, // 9: tidemark.v1.NodeStatus.lag_p50:type_name -> google.protobuf.Duration
+	27, // 10: tidemark.v1.NodeStatus.lag_p99:type_name -> google.protobuf.Duration
+	27, // 11: tidemark.v1.NodeStatus.lag_max:type_name -> google.protobuf.Duration
+	11, // 12: tidemark.v1.NodeStatus.lagging_replicas:type_name -> tidemark.v1.ReplicaStatus
+	10, // 13: tidemark.v1.NodeStatus.traffic:type_name -> tidemark.v1.Traffic
+	9,  // 14: tidemark.v1.NodeStatus.degradation:type_name -> tidemark.v1.Degradation
+	27, // 15: tidemark.v1.Degradation.measured:type_name -> google.protobuf.Duration
+	27, // 16: tidemark.v1.Degradation.peer_median:type_name -> google.protobuf.Duration
+	27, // 17: tidemark.v1.Degradation.probation:type_name -> google.protobuf.Duration
+	27, // 18: tidemark.v1.Traffic.read_latency_p99:type_name -> google.protobuf.Duration
+	27, // 19: tidemark.v1.Traffic.write_latency_p99:type_name -> google.protobuf.Duration
+	28, // 20: tidemark.v1.ReplicaStatus.range:type_name -> tidemark.v1.Range
+	27, // 21: tidemark.v1.ReplicaStatus.lag:type_name -> google.protobuf.Duration
+	28, // 22: tidemark.v1.DiagnoseKeyResponse.range:type_name -> tidemark.v1.Range
+	11, // 23: tidemark.v1.DiagnoseKeyResponse.replicas:type_name -> tidemark.v1.ReplicaStatus
+	28, // 24: tidemark.v1.SplitResponse.range:type_name -> tidemark.v1.Range
+	28, // 25: tidemark.v1.TransferLeaseResponse.range:type_name -> tidemark.v1.Range
+	22, // 26: tidemark.v1.DrainResponse.progress:type_name -> tidemark.v1.Progress
+	22, // 27: tidemark.v1.DecommissionResponse.progress:type_name -> tidemark.v1.Progress
+	26, // 28: tidemark.v1.Progress.node:type_name -> tidemark.v1.Node
+	9,  // 29: tidemark.v1.SystemStatus.DegradedNodesEntry.value:type_name -> tidemark.v1.Degradation
+	0,  // 30: tidemark.v1.Admin.Init:input_type -> tidemark.v1.InitRequest
+	2,  // 31: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 32: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	12, // 33: tidemark.v1.Admin.DiagnoseKey:input_type -> tidemark.v1.DiagnoseKeyRequest
+	14, // 34: tidemark.v1.Admin.Split:input_type -> tidemark.v1.SplitRequest
+	16, // 35: tidemark.v1.Admin.TransferLease:input_type -> tidemark.v1.TransferLeaseRequest
+	18, // 36: tidemark.v1.Admin.Drain:input_type -> tidemark.v1.DrainRequest
+	20, // 37: tidemark.v1.Admin.Decommission:input_type -> tidemark.v1.DecommissionRequest
+	23, // 38: tidemark.v1.Admin.SetLeasePreference:input_type -> tidemark.v1.SetLeasePreferenceRequest
+	1,  // 39: tidemark.v1.Admin.Init:output_type -> tidemark.v1.InitResponse
+	3,  // 40: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.GetClusterStatusResponse
+	7,  // 41: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.GetNodeStatusResponse
+	13, // 42: tidemark.v1.Admin.DiagnoseKey:output_type -> tidemark.v1.DiagnoseKeyResponse
+	15, // 43: tidemark.v1.Admin.Split:output_type -> tidemark.v1.SplitResponse
+	17, // 44: tidemark.v1.Admin.TransferLease:output_type -> tidemark.v1.TransferLeaseResponse
+	19, // 45: tidemark.v1.Admin.Drain:output_type -> tidemark.v1.DrainResponse
+	21, // 46: tidemark.v1.Admin.Decommission:output_type -> tidemark.v1.DecommissionResponse
+	24, // 47: tidemark.v1.Admin.SetLeasePreference:output_type -> tidemark.v1.SetLeasePreferenceResponse
+	39, // [39:48] is the sub-list for method output_type
+	30, // [30:39] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_admin_proto_init() }
@@ -1933,7 +1959,7 @@ func file_tidemark_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_admin_proto_rawDesc), len(file_tidemark_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
