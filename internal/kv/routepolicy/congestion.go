@@ -37,8 +37,6 @@ type Congestion struct {
 	detour atomic.Int64
 	// localRoundTrip is that to the nearest node of the client's region, or zero if another region is nearer still.
 	localRoundTrip atomic.Int64
-	// isClusterSlow is true while most nodes are slow, in the client's region and in each other that it uses.
-	isClusterSlow atomic.Bool
 	// minHedgeDelay is zero except in tests.
 	minHedgeDelay atomic.Int64
 
@@ -93,8 +91,10 @@ func (c *Congestion) GetWriteInterval() time.Duration {
 
 func isStanding(delay time.Duration) bool { return delay >= MinHedgeDelay/2 }
 
-// isDelayEverywhere reports whether no other region would be faster. Reads then stay in theirs and are not hedged.
-func (c *Congestion) isDelayEverywhere() bool { return c.isClusterSlow.Load() || c.GetOwnDelay() >= max(c.getDetour(), c.getMinHedgeDelay()) }
+// isDelayEverywhere reports whether the shared delay exceeds what another region costs. Reads then stay in theirs and are not hedged.
+func (c *Congestion) isDelayEverywhere() bool {
+	return c.GetOwnDelay() >= max(c.getDetour(), c.getMinHedgeDelay())
+}
 
 // SetMinHedgeDelay raises MinHedgeDelay, for tests that assert which replica answers.
 func (c *Congestion) SetMinHedgeDelay(delay time.Duration) { c.minHedgeDelay.Store(int64(delay)) }
@@ -132,22 +132,6 @@ type Region struct {
 	IsLocal   bool
 }
 
-// countSlowNodes remembers other regions for longer, because they get no reads while the cluster is slow.
-func (r Region) countSlowNodes(now hlc.Instant) (slowCount, sampledCount int) {
-	lifetime := sampleLifetime
-	if r.IsLocal {
-		lifetime /= 6
-	}
-	for _, node := range r.Nodes {
-		if isRecent(&node.slowAt, lifetime, now) {
-			slowCount, sampledCount = slowCount+1, sampledCount+1
-		} else if isRecent(&node.updatedAt, sampleLifetime, now) {
-			sampledCount++
-		}
-	}
-	return slowCount, sampledCount
-}
-
 // Update estimates again, at most once per controlInterval. regions may reuse the slices that it yields.
 func (c *Congestion) Update(regions iter.Seq[Region], now hlc.Instant) {
 	elapsed := now.Sub(c.estimatedAt)
@@ -157,14 +141,7 @@ func (c *Congestion) Update(regions iter.Seq[Region], now hlc.Instant) {
 	c.estimatedAt = now
 	var detour, localRoundTrip time.Duration
 	delays := sharedDelays{worst: math.MaxInt64, standing: math.MaxInt64}
-	slowRegionCount, isAnyRegionFast := 0, false
 	for region := range regions {
-		switch slowCount, sampledCount := region.countSlowNodes(now); {
-		case 2*slowCount > sampledCount:
-			slowRegionCount++
-		case sampledCount > 0:
-			isAnyRegionFast = true
-		}
 		if region.IsLocal {
 			localRoundTrip = region.RoundTrip
 		} else if region.RoundTrip != 0 {
@@ -172,7 +149,6 @@ func (c *Congestion) Update(regions iter.Seq[Region], now hlc.Instant) {
 		}
 		delays.addRegion(region.Nodes, now)
 	}
-	c.isClusterSlow.Store(slowRegionCount > 1 && !isAnyRegionFast)
 	if detour != 0 && detour < localRoundTrip {
 		localRoundTrip = 0
 	}

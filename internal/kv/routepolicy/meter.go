@@ -6,9 +6,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 )
 
-// maxDeferralCount defers a hedge for longer than any read waits.
-const maxDeferralCount = 16
-
 // Attempt is the timing of one request that a healthy node answers at once.
 type Attempt struct {
 	SentAt hlc.Instant
@@ -18,17 +15,9 @@ type Attempt struct {
 	deferralCount uint8
 }
 
-// NewAttempt returns an attempt on a node of the given cost. A node without capacity is asked only if no
-// replica has any. The hedge of such an attempt would displace other reads, so there is none.
-func NewAttempt(cost time.Duration, now hlc.Instant) Attempt {
-	if HasCapacity(cost) {
-		return Attempt{SentAt: now}
-	}
-	return Attempt{SentAt: now, deferralCount: maxDeferralCount}
-}
-
 // DeferHedge doubles the age at which the attempt is due for a hedge.
 func (a *Attempt) DeferHedge() {
+	const maxDeferralCount = 16
 	a.deferralCount = min(a.deferralCount+1, maxDeferralCount)
 }
 

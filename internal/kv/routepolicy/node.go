@@ -42,8 +42,6 @@ type Node struct {
 	coldUntil atomic.Int64
 	// latency is what a read should expect, in nanoseconds. It is valid until sampleLifetime after updatedAt.
 	latency, updatedAt atomic.Int64
-	// slowAt is when the window last had to shrink.
-	slowAt atomic.Int64
 
 	mutex sync.Mutex
 	// mean and deviation follow the worst latency of each Update, as in RFC 6298.
@@ -73,15 +71,10 @@ func (n *Node) GetCost(distance Distance, countReads func() int, shared *Congest
 		return fullCost + cmp.Or(distance.Bias, distance.RoundTrip)
 	case distance.Bias != 0:
 		return distance.Bias
-	case isRecent(&n.updatedAt, sampleLifetime, now):
+	case now.Sub(hlc.Instant(n.updatedAt.Load())) < sampleLifetime:
 		return max(distance.RoundTrip, time.Duration(n.latency.Load()))
 	}
 	return distance.RoundTrip
-}
-
-func isRecent(instant *atomic.Int64, lifetime time.Duration, now hlc.Instant) bool {
-	at := hlc.Instant(instant.Load())
-	return at != 0 && now.Sub(at) < lifetime
 }
 
 // HasCapacity reports whether a node of the given cost may receive a hedge.
@@ -176,7 +169,6 @@ func (n *Node) adjustWindowLocked(readCount int, recentBestLatency time.Duration
 	hasQueue := recentBestLatency > max(n.unloadedLatency, n.roundTrip)+MinHedgeDelay/3
 	switch {
 	case isSlow && (window == 0 || elapsed >= controlInterval):
-		n.slowAt.Store(int64(now))
 		n.setWindowLocked(max(min(float64(readCount), cmp.Or(window, maxWindow))/2, 1), now)
 	case elapsed < controlInterval:
 	case window == 0 || observed.onTimeCount == 0:

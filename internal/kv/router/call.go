@@ -64,10 +64,8 @@ type call struct {
 	// canceled is closed when the caller has stopped waiting. It may be nil.
 	canceled <-chan struct{}
 
-	entry  *rangecache.Entry
-	target *node
-	// targetCost is zero unless the target was chosen by its cost.
-	targetCost   time.Duration
+	entry        *rangecache.Entry
+	target       *node
 	attemptCount int
 	roundCount   int
 	round        round
@@ -139,7 +137,7 @@ func (c *call) newSlot(pending attempt, now hlc.Instant) slot {
 	case !c.isLikelyClosed || c.read.request.IsLarge():
 		kind = kindLongRead
 	}
-	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.NewAttempt(c.targetCost, now), kind: kind}
+	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind}
 }
 
 func (c *call) countAttempt() {

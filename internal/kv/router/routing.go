@@ -60,7 +60,7 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 			return nearest
 		}
 	}
-	if c.targetCost = 0; leaseholder != nil || c.round.hasAlternate {
+	if leaseholder != nil || c.round.hasAlternate {
 		return leaseholder
 	}
 	c.round.hasAlternate = true
@@ -110,7 +110,6 @@ func (c *call) findNearest(now hlc.Instant) *node {
 			index = 0
 		}
 	}
-	c.targetCost = lowestCost
 	return nearest
 }
 

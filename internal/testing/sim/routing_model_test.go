@@ -33,7 +33,9 @@ type modelNode struct {
 	stallPercent float64
 	// measuredRoundTrip is zero if the client has measured the node while it was healthy.
 	measuredRoundTrip time.Duration
-	lastArrival       time.Duration
+	// isDiskBound hides the queue from pings, which need no disk.
+	isDiskBound bool
+	lastArrival time.Duration
 
 	policy routepolicy.Node
 	meter  routepolicy.Meter
@@ -157,7 +159,7 @@ func (m *routingModel) sendAttempt(target *modelNode, read *modelRead) {
 	if len(target.pending) == 0 {
 		target.heardAt = m.now
 	}
-	attempt := &modelAttempt{Attempt: routepolicy.NewAttempt(m.getCost(target), m.getInstant()), read: read, isBehindReads: target.readCount >= modelBusyReadCount}
+	attempt := &modelAttempt{Attempt: routepolicy.Attempt{SentAt: m.getInstant()}, read: read, isBehindReads: target.readCount >= modelBusyReadCount}
 	target.pending = append(target.pending, attempt)
 	oneWay := modelRoundTrips[target.region] / 2
 	target.busyUntil = max(target.busyUntil, m.now+oneWay)
@@ -190,7 +192,11 @@ func (m *routingModel) receiveReply(source *modelNode) {
 	read := attempt.read
 	if read == nil {
 		source.isPinged = false
-		source.policy.RecordPingDelay(now.Sub(attempt.SentAt)-source.getDistance().RoundTrip, attempt.isBehindReads, now)
+		delay := now.Sub(attempt.SentAt) - source.getDistance().RoundTrip
+		if source.isDiskBound {
+			delay = 0
+		}
+		source.policy.RecordPingDelay(delay, attempt.isBehindReads, now)
 		return
 	}
 	source.readCount--

@@ -168,8 +168,9 @@ func runSharedFault(t *testing.T, seed Seed, isHedgingOff bool, degrade func(*mo
 func TestHedgesDoNotWorsenAnOverload(t *testing.T) {
 	t.Parallel()
 	// The nine nodes together serve three quarters of the reads.
-	overload := func(n *modelNode) { n.serviceTime = 9 * time.Second / (sharedFaultReadsPerSecond * 3 / 4) }
+	const serviceTime = 9 * time.Second / (sharedFaultReadsPerSecond * 3 / 4)
 	for seed := range getRoutingSeedCount() {
+		overload := func(n *modelNode) { n.serviceTime, n.isDiskBound = serviceTime, seed%2 == 1 }
 		reference := runSharedFault(t, seed, true, overload).sumSeconds(routingFaultStart+2*time.Second, routingFaultEnd)
 		hedged := runSharedFault(t, seed, false, overload).sumSeconds(routingFaultStart+2*time.Second, routingFaultEnd)
 		t.Logf("seed %d: %d of %d reads were answered, with %d hedges; %d without hedging", seed, len(hedged.latencies), hedged.readCount, hedged.hedgeCount, len(reference.latencies))
@@ -183,7 +184,7 @@ func TestCongestedClientStaysLocalWithoutHedges(t *testing.T) {
 	t.Parallel()
 	for seed := range getRoutingSeedCount() {
 		m := runSharedFault(t, seed, false, func(n *modelNode) { n.delay = 300 * time.Millisecond })
-		if lasting := m.sumSeconds(routingFaultStart+3*time.Second, routingFaultEnd); lasting.hedgeCount > 0 || lasting.localCount < lasting.readCount*99/100 {
+		if lasting := m.sumSeconds(routingFaultStart+3*time.Second, routingFaultEnd); lasting.hedgeCount > 0 || lasting.localCount < lasting.readCount {
 			t.Errorf("seed %d: %d of %d reads were local, and %d hedged", seed, lasting.localCount, lasting.readCount, lasting.hedgeCount)
 		}
 	}
