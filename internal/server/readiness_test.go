@@ -1,12 +1,16 @@
 package server
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 	"github.com/tidemark-db/tidemark/internal/storage/mvcc"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 func TestThirdNodeIsNotReadyWhileOneDiskCanEndTheCluster(t *testing.T) {
@@ -51,4 +55,30 @@ func TestUnreadinessIsExplained(t *testing.T) {
 			t.Errorf("%s: the reason is %q, expected %q", test.name, actual, test.expected)
 		}
 	}
+}
+
+func TestNodeThatCannotReachItsPeersIsNotReady(t *testing.T) {
+	nodes := startCluster(t, 9)
+	// The system group has a member in each region, which relays the heartbeats of a node that is not a member itself.
+	index := slices.IndexFunc(nodes, func(n *testNode) bool {
+		reply, err := n.getAdmin().GetNodeStatus(newContext(t), &tidemarkv1.GetNodeStatusRequest{})
+		return err == nil && !reply.GetStatus().GetNode().GetIsSystemMember() && reply.GetStatus().GetReplicaCount() > 0
+	})
+	if index < 0 {
+		t.Fatal("every node with a replica is a member of the system group")
+	}
+	isolated := nodes[index]
+	var blockedIDs []string
+	for _, n := range nodes {
+		if n.config.Region != isolated.config.Region {
+			blockedIDs = append(blockedIDs, fmt.Sprint(n.getID()))
+		}
+	}
+	isolated.expectHTTP("/v1/faults", `{"blocked_nodes": [`+strings.Join(blockedIDs, ",")+`]}`, http.StatusOK, "blocked_nodes")
+	isolated.waitForHTTP("/readyz", "", "cannot reach")
+	for _, n := range slices.Delete(slices.Clone(nodes), index, index+1) {
+		n.expectHTTP("/readyz", "", http.StatusOK, "ok")
+	}
+	isolated.expectHTTP("/v1/faults", `{}`, http.StatusOK, "{}")
+	waitUntilReady(isolated)
 }

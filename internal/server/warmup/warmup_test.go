@@ -32,6 +32,7 @@ type rowCounter int
 func (c *rowCounter) WriteRow(_, _ []byte, _ hlc.Timestamp) { *c++ }
 
 func storeRows(t *testing.T) *history.Store {
+	t.Helper()
 	versions, err := history.Open(memengine.New(), history.Config{BufferBytes: 1 << 20})
 	testkit.RequireNoError(t, err)
 	batch := mvcc.NewStore(versions).NewBatch()
@@ -44,6 +45,7 @@ func storeRows(t *testing.T) *history.Store {
 
 // startWarmer returns the warmer of a new cache, which it has loaded.
 func startWarmer(t *testing.T, versions *history.Store, cacheBytes int64, path string) *Warmer {
+	t.Helper()
 	data, err := mvcc.NewCachedStore(versions, cacheBytes, func(task func()) { task() })
 	testkit.RequireNoError(t, err)
 	warmer := &Warmer{Data: data, Path: path, HasCapacity: data.GetCache().HasCapacity}

@@ -40,6 +40,8 @@ type runLimits struct {
 	keyCount int
 	// stopsAtCachedRows ends the fill at a sampled key whose row is cached.
 	stopsAtCachedRows bool
+	// reloadsDiscardedRows loads again the rows that concurrent commits have kept out of the cache.
+	reloadsDiscardedRows bool
 }
 
 // loadedRun describes a run fill.
@@ -69,6 +71,9 @@ func (s *Store) fillRun(span meta.Span, at hlc.Timestamp, limits runLimits) (loa
 		rows = nil
 	}
 	s.cache.FinishRunFill(fill, rows, loaded.nextKey, loaded.validFrom)
+	if err == nil && limits.reloadsDiscardedRows {
+		err = s.loadMissingRows(rows.ListKeys(), at)
+	}
 	return loaded, err
 }
 

@@ -16,7 +16,7 @@ const warmUpTimestamp = hlc.MaxTimestamp - 1
 func (s *Store) LoadRun(span meta.Span) (rest meta.Span, hasRest bool, err error) {
 	next, isCached := s.cache.FindRunEnd(span.Start, warmUpTimestamp)
 	if !isCached {
-		loaded, err := s.fillRun(span, warmUpTimestamp, runLimits{keyCount: maxRunKeyCount})
+		loaded, err := s.fillRun(span, warmUpTimestamp, runLimits{keyCount: maxRunKeyCount, reloadsDiscardedRows: true})
 		if err != nil || !loaded.isStarted {
 			return span, err == nil, err
 		}
@@ -25,6 +25,17 @@ func (s *Store) LoadRun(span meta.Span) (rest meta.Span, hasRest bool, err error
 		}
 	}
 	return meta.Span{Start: next, End: span.End}, len(next) > 0 && span.EndsAfter(next), nil
+}
+
+// loadMissingRows loads those of keys that the cache lacks, without marking any row as read.
+func (s *Store) loadMissingRows(keys [][]byte, at hlc.Timestamp) error {
+	loader := rowLoader{store: s, at: at}
+	for _, key := range keys {
+		if loader.err == nil && !s.cache.HasVersion(key, at) && s.cache.HasCapacity() {
+			loader.loadVersion(key)
+		}
+	}
+	return loader.closeLoader()
 }
 
 // MaxRestoredKeyCount bounds the keys of RestoreRows. They are read from one view of storage, and a row

@@ -28,3 +28,18 @@ func TestSnapshotIsLoadedIntoTheCache(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	requireEqual(t, len(rows), keyCount)
 }
+
+func TestLoadCachesTheRowsThatACommitHasDiscarded(t *testing.T) {
+	const keyCount = 10
+	store, hooks := newHookedStore(t, 1<<20)
+	storeKeys(t, store, keyCount, 10, 1)
+	hooks.afterView = func() {
+		batch := store.NewBatch()
+		testkit.RequireNoError(t, batch.ClearSpan(meta.Span{Start: []byte("z")}))
+		batch.Commit()
+	}
+	_, _, err := store.LoadRun(meta.Span{End: []byte("t")})
+	testkit.RequireNoError(t, err)
+	requireEqual(t, hooks.afterView == nil, true)
+	requireEqual(t, store.GetCacheStats().RowCount, keyCount)
+}

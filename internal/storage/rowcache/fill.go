@@ -51,6 +51,9 @@ func (l *Rows) Release() {
 // GetSizeBytes returns the size of the keys and values.
 func (l *Rows) GetSizeBytes() int { return len(l.buffer) }
 
+// ListKeys returns the keys, which are valid until Clear or Release.
+func (l *Rows) ListKeys() [][]byte { return l.keys }
+
 // AddKey starts a row, which needs at least one version.
 func (l *Rows) AddKey(key []byte) {
 	l.keys, l.versionEnds = append(l.keys, l.copyBytes(key)), append(l.versionEnds, len(l.versions))

@@ -48,6 +48,7 @@ func ListGroups() []Group {
 		{"Liveness", livenessMutations},
 		{"Survivors of a lost majority", survivorMutations},
 		{"gRPC pipelines", pipelineMutations},
+		{"Warm returns", warmUpMutations},
 		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},
