@@ -110,9 +110,9 @@ func (c *Congestion) getDetour() time.Duration {
 	return AssumedRoundTrip
 }
 
-// RecordTimeout counts the time since the previous call if isTotal: nothing has arrived on any connection, although a ping is
+// RecordUnresponsiveTime counts the time since the previous call if isTotal: nothing has arrived on any connection, although a ping is
 // overdue. It reports whether the client should ping a further node of each region, whose answer would show that it is not cut off.
-func (c *Congestion) RecordTimeout(isTotal bool, elapsed time.Duration) (needsWitnesses bool) {
+func (c *Congestion) RecordUnresponsiveTime(isTotal bool, elapsed time.Duration) (needsWitnesses bool) {
 	if !isTotal {
 		c.totalIdleDuration = 0
 		return false

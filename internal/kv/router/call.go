@@ -303,7 +303,7 @@ func (c *call) endRound(now hlc.Instant) {
 func (c *call) pauseCall(now hlc.Instant) {
 	c.roundCount++
 	if backoff := min(now.Sub(c.startedAt)/4, maxBackoff); c.beginWait() {
-		c.client.waiting.pauseCall(c, min(backoff/2+rand.N(backoff/2+1), c.deadline.Sub(now)))
+		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.deadline))
 	}
 }
 

@@ -98,7 +98,7 @@ func (h *hedge) endLateAttempt(isDecisive bool) *readCall {
 func (h *hedge) handleSuccess(frame dataprotocol.Frame) error {
 	if original := h.endCopy(true); original != nil {
 		original.entry, original.target, original.round = h.entry, h.target, round{}
-		original.request.RangeID, original.request.Span.End = h.request.RangeID, h.request.Span.End
+		original.request.RangeID, original.request.Span = h.request.RangeID, h.request.Span
 		original.round.addNode(h.lateNode)
 		original.countAttempt()
 		original.handleReply(frame)
@@ -117,9 +117,8 @@ func (h *hedge) failCall(cause *Error) {
 type hedgedAttempt struct{ race *hedge }
 
 func (a hedgedAttempt) canRepeat() bool { return true }
-
-func (a hedgedAttempt) getWeight() int { return 1 }
-func (a hedgedAttempt) prefetchState() {}
+func (a hedgedAttempt) getWeight() int  { return 1 }
+func (a hedgedAttempt) prefetchState()  {}
 
 func (a hedgedAttempt) appendRequest(buffer []byte, callID dataprotocol.CallID) []byte {
 	return a.race.lateRequest.AppendTo(buffer, callID)

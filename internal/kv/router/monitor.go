@@ -82,7 +82,7 @@ func (m *monitor) checkConnections(watched []*connection, current *check) []*con
 	client := m.client
 	client.budget.RecordAnswers(current.answerCount, current.now)
 	client.congestion.Update(m.visitRegions, current.now)
-	if client.congestion.RecordTimeout(current.hasOverduePing && !current.hasReceived, current.interval) {
+	if client.congestion.RecordUnresponsiveTime(current.hasOverduePing && !current.hasReceived, current.interval) {
 		m.pingWitnesses()
 	}
 	return watched

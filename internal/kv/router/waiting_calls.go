@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// The pause between a call's rounds is a whole number of minCheckInterval, up to maxBackoff.
+	// maxBackoff bounds the pause between a call's rounds.
 	maxBackoff = 200 * time.Millisecond
 	// maxFetchCount bounds the concurrent requests to the directory for missing or doubtful entries.
 	maxFetchCount = 4
@@ -48,24 +48,28 @@ type waitingCalls struct {
 	client *Client
 
 	mutex sync.Mutex
-	// paused is a timing wheel, which runWheel advances to paused[tickCount%len(paused)]. It runs while a call waits anywhere.
+	// paused is a timing wheel with one bucket per minCheckInterval. runWheel runs while a call waits anywhere, and has emptied it up to tick.
 	paused      [maxBackoff/minCheckInterval + 1]callQueue
 	pausedCount int
-	tickCount   int
+	tick        int
 	isRunning   bool
+	// sweptAt is when the queues were last searched for expired calls.
+	sweptAt hlc.Instant
 	// forBudget holds the calls whose pause is over, and forDirectory those that wait for one of fetcherCount goroutines.
 	forBudget, forDirectory callQueue
 	fetcherCount            int
 }
 
-// pauseCall retries c after pause, once the budget permits it.
-func (w *waitingCalls) pauseCall(c *call, pause time.Duration) {
+func getTick(instant hlc.Instant) int { return int(instant.Sub(0) / minCheckInterval) }
+
+// pauseCall retries c from resumeAt on, once the budget permits it.
+func (w *waitingCalls) pauseCall(c *call, resumeAt hlc.Instant) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	bucket := &w.paused[(w.tickCount+int(min(max(pause, minCheckInterval), maxBackoff)/minCheckInterval))%len(w.paused)]
+	w.startWheelLocked()
+	bucket := &w.paused[min(max(getTick(resumeAt), w.tick)+1, w.tick+len(w.paused))%len(w.paused)]
 	*bucket = append(*bucket, waitingCall{c, c.deadline})
 	w.pausedCount++
-	w.startWheelLocked()
 }
 
 // fetchRange retries c after it has asked the directory about its key, or at expiresAt.
@@ -100,7 +104,7 @@ func (w *waitingCalls) runFetches() {
 
 func (w *waitingCalls) startWheelLocked() {
 	if !w.isRunning {
-		w.isRunning = true
+		w.isRunning, w.tick = true, getTick(w.client.time.ReadMonotonic())
 		go w.runWheel()
 	}
 }
@@ -121,15 +125,17 @@ func (w *waitingCalls) runWheel() {
 func (w *waitingCalls) advanceWheel(due []*call, now hlc.Instant) (_ []*call, isRunning bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.tickCount++
-	bucket := &w.paused[w.tickCount%len(w.paused)]
-	w.forBudget, w.pausedCount, *bucket = append(w.forBudget, *bucket...), w.pausedCount-len(*bucket), nil
+	for w.tick < getTick(now) {
+		w.tick++
+		bucket := &w.paused[w.tick%len(w.paused)]
+		w.forBudget, w.pausedCount, *bucket = append(w.forBudget, *bucket...), w.pausedCount-len(*bucket), nil
+	}
 	isClosed := w.client.lifetime.Err() != nil
 	for len(w.forBudget) > 0 && (isClosed || w.forBudget[0].expiresAt <= now || w.client.budget.TryRetry(now)) {
 		due = append(due, w.forBudget.takeFirst().call)
 	}
-	if w.tickCount%int(maxCheckInterval/minCheckInterval) == 0 {
-		due = w.forDirectory.takeExpired(w.forBudget.takeExpired(due, now), now)
+	if now.Sub(w.sweptAt) >= maxCheckInterval {
+		due, w.sweptAt = w.forDirectory.takeExpired(w.forBudget.takeExpired(due, now), now), now
 	}
 	w.isRunning = w.pausedCount+len(w.forBudget)+len(w.forDirectory) > 0
 	return due, w.isRunning
