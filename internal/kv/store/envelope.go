@@ -26,17 +26,14 @@ const (
 	envelopeNotFound
 	// envelopeRemoved tells a replica that its range has removed it.
 	envelopeRemoved
-	// envelopeFloorRequest asks a predecessor of the lease for an envelopeFloor.
-	envelopeFloorRequest
-	// envelopeFloor reports the highest timestamp that a predecessor closed before it ceased to serve.
-	envelopeFloor
 	// envelopeAssignment passes an assignment on to the next leaseholder.
 	envelopeAssignment
 	// envelopeSplitRequest suggests a split key to the leaseholder.
 	envelopeSplitRequest
-	// envelopeRelayedFloorRequest and envelopeRelayedFloor pass through a third node; see floor_relay.go.
-	envelopeRelayedFloorRequest
-	envelopeRelayedFloor
+	// envelopeFloorRequest asks a predecessor of the lease for an envelopeFloor, the highest timestamp that it has closed.
+	// Both may pass through a third node; see floor_relay.go.
+	envelopeFloorRequest
+	envelopeFloor
 	// envelopeTermRequest and envelopeTerm confirm a leadership for strong reads; see confirmation.go.
 	envelopeTermRequest
 	envelopeTerm
@@ -61,10 +58,10 @@ type envelope struct {
 	compactable meta.LogIndex // envelopeRaft
 
 	// leaseSequence is the committed lease that names a predecessor.
-	leaseSequence       meta.LeaseSequence // envelopeFloor and the relayed kinds
-	epoch               meta.Epoch         // envelopeFloor and the relayed kinds
-	floor               hlc.Timestamp      // envelopeFloor and the relayed kinds
-	origin, destination meta.NodeID        // the relayed kinds
+	leaseSequence       meta.LeaseSequence // envelopeFloorRequest and envelopeFloor
+	epoch               meta.Epoch         // envelopeFloorRequest and envelopeFloor
+	floor               hlc.Timestamp      // envelopeFloorRequest and envelopeFloor
+	origin, destination meta.NodeID        // envelopeFloorRequest and envelopeFloor
 
 	// term is the leader's, in the request and in its reply.
 	term          meta.Term                    // envelopeTermRequest and envelopeTerm
@@ -94,10 +91,8 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 	switch e.kind {
 	case envelopeRaft:
 		buffer = raftutil.AppendMessage(wire.AppendInt(buffer, e.compactable), &e.message)
-	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
+	case envelopeFloorRequest, envelopeFloor:
 		buffer = wire.AppendInt(wire.AppendInt(buffer, e.origin), e.destination)
-		fallthrough
-	case envelopeFloor:
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, e.leaseSequence), e.epoch), e.floor)
 	case envelopeAssignment:
 		buffer = wire.AppendInt(wire.AppendInt(buffer, e.assignment.Leaseholder), len(e.assignment.Replicas))
@@ -131,10 +126,8 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 		e.compactable, e.message.Entries = wire.ReadInt[meta.LogIndex](decoder), e.firstEntry[:0]
 		raftutil.DecodeMessage(decoder, &e.message)
 		e.message.From, e.message.To = uint64(e.from), uint64(e.to)
-	case envelopeRelayedFloorRequest, envelopeRelayedFloor:
+	case envelopeFloorRequest, envelopeFloor:
 		e.origin, e.destination = wire.ReadInt[meta.NodeID](decoder), wire.ReadInt[meta.NodeID](decoder)
-		fallthrough
-	case envelopeFloor:
 		e.leaseSequence, e.epoch = wire.ReadInt[meta.LeaseSequence](decoder), wire.ReadInt[meta.Epoch](decoder)
 		e.floor = wire.ReadInt[hlc.Timestamp](decoder)
 	case envelopeAssignment:

@@ -9,20 +9,28 @@ import (
 // whose epochs end anyway, and hundreds of nodes would connect to the system group's members during its own failover.
 const maxUnreachablePeers = 4
 
-// requestRelayedFloor asks an unreachable predecessor for its floor through the system group's members.
-// If it is alive, the lease then settles in two round trips, and that node keeps its epoch and its other leases.
-func (ls *leaseManager) requestRelayedFloor(r *localReplica, predecessor lease.Holder) {
+// requestFloor asks a predecessor for its floor: directly, or through the system group's members if it is unreachable.
+// If it is alive, the lease then settles in one or two round trips, and that node keeps its epoch and its other leases.
+func (ls *leaseManager) requestFloor(r *localReplica, predecessor lease.Holder) {
 	member, isMember := r.state.Descriptor.FindNode(predecessor.NodeID)
-	if !isMember || ls.peers.countUnreachable() > maxUnreachablePeers {
+	if !isMember || predecessor.NodeID == ls.config.NodeID {
 		return
 	}
 	request := envelope{
-		kind: envelopeRelayedFloorRequest, rangeID: r.getRangeID(), from: r.group.GetID(), to: member.ID,
+		kind: envelopeFloorRequest, rangeID: r.getRangeID(), from: r.group.GetID(), to: member.ID,
 		origin: ls.config.NodeID, destination: predecessor.NodeID, leaseSequence: r.state.Lease.Sequence,
 	}
+	if ls.peers.isLive(predecessor.NodeID) {
+		ls.outboxes.sendEnvelope(predecessor.NodeID, &request)
+	} else if ls.peers.countUnreachable() <= maxUnreachablePeers {
+		ls.sendToRelays(&request)
+	}
+}
+
+func (ls *leaseManager) sendToRelays(request *envelope) {
 	for _, relay := range ls.deps.Cluster.ListSystemMembers() {
 		if relay != request.origin && relay != request.destination {
-			ls.outboxes.sendEnvelope(relay, &request)
+			ls.outboxes.sendEnvelope(relay, request)
 		}
 	}
 }
@@ -34,22 +42,22 @@ func (ls *leaseManager) routeRelayedEnvelope(from meta.NodeID, r *localReplica, 
 		if record, _ := ls.deps.Cluster.GetNode(e.destination); from == e.origin && record.IsLive {
 			ls.outboxes.sendEnvelope(e.destination, e)
 		}
-	case e.kind == envelopeRelayedFloorRequest:
-		ls.reportRelayedFloor(from, r, e)
+	case e.kind == envelopeFloorRequest:
+		ls.reportFloor(from, r, e)
 	case r != nil && r.group.GetID() == e.to:
 		ls.handleFloor(r, meta.Replica{NodeID: e.origin, ID: e.from}, e)
 	}
 }
 
-// reportRelayedFloor answers for a committed lease that r may be unable to apply. Once it has
+// reportFloor answers for a committed lease that r may be unable, or slow, to apply. Once it has
 // stepped down, it serves again only after committing an entry of a new term, and so after applying that lease.
 // The same holds if r is nil because a split is unapplied: promises made after its append cover only the left half.
-func (ls *leaseManager) reportRelayedFloor(relay meta.NodeID, r *localReplica, request *envelope) {
+func (ls *leaseManager) reportFloor(relay meta.NodeID, r *localReplica, request *envelope) {
 	if r != nil && r.leader != nil && r.state.Lease.Sequence < request.leaseSequence {
 		ls.roles.stepDown(r)
 	}
 	ls.outboxes.sendEnvelope(relay, &envelope{
-		kind: envelopeRelayedFloor, rangeID: request.rangeID, from: request.to, to: request.from,
+		kind: envelopeFloor, rangeID: request.rangeID, from: request.to, to: request.from,
 		origin: ls.config.NodeID, destination: request.origin,
 		leaseSequence: request.leaseSequence, epoch: ls.health.getHolder().Epoch, floor: ls.clock.GetHighWater(),
 	})

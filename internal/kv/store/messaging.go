@@ -95,7 +95,7 @@ func (dp *dispatcher) routeEnvelope(from meta.NodeID, e *envelope) {
 		if r != nil {
 			dp.checks.handleWitnessReport(r, from, e)
 		}
-	case e.kind == envelopeRelayedFloorRequest || e.kind == envelopeRelayedFloor:
+	case e.kind == envelopeFloorRequest || e.kind == envelopeFloor:
 		dp.leases.routeRelayedEnvelope(from, r, e)
 	case r == nil:
 		if !isReply {
@@ -129,10 +129,6 @@ func (dp *dispatcher) handleEnvelope(r *localReplica, sender meta.Replica, e *en
 		dp.sources.handleMissingReplica(r, sender)
 	case envelopeRemoved:
 		dp.lifecycle.handleRemovalNotice(r, sender, e.splits)
-	case envelopeFloorRequest:
-		dp.leases.reportFloor(r)
-	case envelopeFloor:
-		dp.leases.handleFloor(r, sender, e)
 	case envelopeTermRequest:
 		dp.confirmer.reportTerm(r, sender, e)
 	case envelopeTerm:
@@ -141,7 +137,7 @@ func (dp *dispatcher) handleEnvelope(r *localReplica, sender meta.Replica, e *en
 		dp.mover.acceptAssignment(r, e.assignment)
 	case envelopeSplitRequest:
 		dp.splitter.splitForLoad(r, e.splitKey)
-	case envelopeRelayedFloorRequest, envelopeRelayedFloor, envelopeWitnessRequest, envelopeWitnessReport, envelopeKindCount:
+	case envelopeFloorRequest, envelopeFloor, envelopeWitnessRequest, envelopeWitnessReport, envelopeKindCount:
 	}
 }
 

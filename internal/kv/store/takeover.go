@@ -110,27 +110,14 @@ func (ls *leaseManager) settleLease(r *localReplica) {
 			timeout := predecessorTimeout
 			if ls.peers.isLive(predecessor.NodeID) {
 				timeout = livePredecessorTimeout
-				ls.outboxes.sendToNode(r, predecessor.NodeID, &envelope{kind: envelopeFloorRequest})
-			} else {
-				ls.requestRelayedFloor(r, predecessor)
 			}
+			ls.requestFloor(r, predecessor)
 			if ls.now.Sub(settlement.startedAt) > timeout && ls.peers.hasLiveQuorum(r.state.Descriptor) {
 				ls.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)
 			}
 		}
 	}
 	ls.scheduler.scheduleWake(r, settlement.requestAt)
-}
-
-// reportFloor lets the holder settle without waiting for this node's epoch to end. Having applied a
-// lease that replaces its own, this node can make no further promise under the old one.
-func (ls *leaseManager) reportFloor(r *localReplica) {
-	current := r.state.Lease
-	if slices.Contains(current.Predecessors, ls.health.getHolder()) {
-		ls.outboxes.sendToNode(r, current.Holder.NodeID, &envelope{
-			kind: envelopeFloor, leaseSequence: current.Sequence, epoch: ls.health.getHolder().Epoch, floor: ls.clock.GetHighWater(),
-		})
-	}
 }
 
 func (ls *leaseManager) handleFloor(r *localReplica, sender meta.Replica, e *envelope) {

@@ -165,10 +165,56 @@ func TestPutsNeedOnlyAMajorityWithSpace(t *testing.T) {
 
 		s.otherFollower.process.node.Store.SetDiskLow(true)
 		s.runFor(time.Second)
-		var requestErr *meta.Error
-		write := s.makePut(0)
-		s.holder.process.node.Store.Write(0, &write, func(_ hlc.Timestamp, result *meta.Error) { requestErr = result })
-		s.runFor(time.Second)
-		oracle.Require(requestErr != nil && requestErr.Code == meta.CodeOverloaded, "with two low disks the error is %v, expected overloaded", requestErr)
+		s.requirePutError(s.holder, meta.CodeOverloaded)
 	})
+}
+
+// The rise of the delay makes the holder look failed for a moment. Each further round trip of the handover would take a second.
+func TestHandoverFromASlowHolderTakesOneDelay(t *testing.T) {
+	t.Parallel()
+	const writeInterval, detectionDuration, delay, electionDuration = 40 * time.Millisecond, 3 * time.Second, time.Second, 300 * time.Millisecond
+	for offset := time.Duration(0); offset < 200*time.Millisecond; offset += 50 * time.Millisecond {
+		runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+			s.runFor(offset)
+			newNetworkSlowdown(delay).inject(s, s.holder)
+			for deadline := s.now + detectionDuration + delay + electionDuration; s.now < deadline; s.runFor(writeInterval) {
+				for key := range oracle.KeyIndex(degradedRangeCount) {
+					s.startPut(s.getLeaseholder(key), key)
+				}
+			}
+			writableCount := s.follower.getStoreStatus().WritableLeaseCount + s.otherFollower.getStoreStatus().WritableLeaseCount
+			oracle.Require(writableCount == degradedRangeCount, "the other nodes can write to %d ranges, expected %d", writableCount, degradedRangeCount)
+		})
+	}
+}
+
+func TestLeasesDoNotReturnToANodeThatKeepsPausing(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+		for range 4 {
+			injectPause(s.simulation, s.holder.process, 2500*time.Millisecond)
+			moves := s.runWithWrites(firstProbation, s.holder)
+			oracle.Require(moves.gainedCount == 0, "%d leases have returned to %v between its pauses", moves.gainedCount, s.holder)
+		}
+		moves := s.runWithWrites(firstProbation, s.holder)
+		oracle.Require(moves.gainedCount > 0, "no lease returns to %v after its last pause", s.holder)
+	})
+}
+
+// A client would not retry a write that is refused as overloaded, although the next leaseholder has capacity for it.
+func TestNodeThatAloneIsBehindRefusesWritesAsUnavailable(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.holder.disk.engine.SetOverloaded(true)
+		s.requirePutError(s.holder, meta.CodeUnavailable)
+		s.requireTakeover()
+	})
+}
+
+func (s *scenario) requirePutError(m *machine, expected meta.Code) {
+	var requestErr *meta.Error
+	write := s.makePut(0)
+	m.process.node.Store.Write(0, &write, func(_ hlc.Timestamp, result *meta.Error) { requestErr = result })
+	s.waitUntil(2*time.Second, func() bool { return requestErr != nil })
+	oracle.Require(requestErr != nil && requestErr.Code == expected, "the error of a put on %v is %v, expected %v", m, requestErr, expected)
 }

@@ -119,7 +119,7 @@ var stallMutations = []Mutation{
 	newMutation("The TTL of a stalled liveness leader starts only at its handover", inPackage("cluster/system", "TestEpochOfAStalledLeaderEndsATTLAfterItsLastHeartbeat"),
 		newEdit("cluster/system/leader.go", "min(r.logChangedAt, r.election.observeHeartbeat(previous, now))", "r.logChangedAt")),
 	newMutation("Writes wait for the epoch of a predecessor that a relay can reach", inPackage("testing/sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
-		newEdit("kv/store/takeover.go", "ls.requestRelayedFloor(r, predecessor)", "")),
+		newEdit("kv/store/floor_relay.go", "ls.sendToRelays(&request)", "")),
 	newMutation("A leaseholder that reaches only the system group keeps its leases", inPackage("testing/sim", "TestLeaseholderCutFromItsFollowersLosesItsLease"),
 		newEdit("kv/store/takeover.go", "ls.deps.Cluster.RequestEpochEnd(predecessor.NodeID, predecessor.Epoch)", "")),
 	newMutation("A lease moves to a replica that needs a snapshot", inPackage("testing/sim", "TestLeaseDoesNotMoveToAReplicaThatNeedsASnapshot"),

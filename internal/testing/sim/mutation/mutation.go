@@ -46,6 +46,7 @@ func ListGroups() []Group {
 		{"Request IDs and write order", requestMutations},
 		{"Clocks", clockMutations},
 		{"Liveness", livenessMutations},
+		{"Degraded nodes", degradedNodeMutations},
 		{"Survivors of a lost majority", survivorMutations},
 		{"gRPC pipelines", pipelineMutations},
 		{"Warm returns", warmUpMutations},

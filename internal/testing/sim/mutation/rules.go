@@ -100,7 +100,7 @@ var ruleMutations = []Mutation{
 	newMutation("A takeover forgets the unsettled predecessors of the previous lease", inPackage("kv/lease", "TestTakeOver"),
 		newEdit("kv/lease/lease.go", "formerHolders := l.Predecessors", "var formerHolders []Holder")),
 	newMutation("A predecessor reports less than it has closed", inPackage("testing/sim", "TestSuccessorWritesAboveTheReportedFloor"),
-		newEdit("kv/store/takeover.go", "floor: ls.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
+		newEdit("kv/store/floor_relay.go", "floor: ls.clock.GetHighWater(),", "floor: r.state.LastWrite,")),
 	newMutation("A predecessor goes on serving after its report through a relay", inPackage("testing/sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
 		newEdit("kv/store/floor_relay.go", "ls.roles.stepDown(r)", "")),
 	newMutation("A predecessor reports less than it has closed through a relay", inPackage("testing/sim", "TestLeaseSettlesThroughARelayWithoutEndingAnEpoch"),
