@@ -24,15 +24,25 @@ Three nodes, 200,000 keys, alternating runs of 3 s on an 8-core virtual machine 
 
 The middle column has the other changes since 8f6abe5. The last is a third less than 8f6abe5, and the target was half.
 
-## What is left
+## Less code per request
 
-| Part | Share |
-|---|---|
-| Scheduler and `epoll` | 25% |
-| `write` and `read` | 22% |
-| Router and store | 12% |
-| `http.ReadRequest` | 10% |
-| Two `ServeMux` lookups, the query and the timeout's context | 12% |
+The next profile was flat, and `http.ReadRequest` alone took an eighth of it. After each sleep the processor's caches have lost the code, so a request pays for every function and
+every allocation once more. A parser of our own would repeat the checks of framing, where a difference is a security fault. But a client's gets differ only in their queries,
+so the connection keeps its last parsed request, and reuses it while all other bytes are equal. The handler chain still runs, with its checks of origin and role.
 
-A parser of our own that bypasses the handler chain could save about a fifth. It was not built: it would repeat the checks of origin, role and framing, where a difference is a security fault.
+Three nodes, 1 M keys, 5,000 gets a second, **side by side** with 8f6abe5 on one 8-core virtual machine with a shared host. Each row includes those above it.
+
+| Change | 8f6abe5, µs | New, µs | Ratio |
+|---|---|---|---|
+| Start | 233 | 148 | 0.63 |
+| The parsed header is reused, the response's header is appended without sorting, and the query needs no map | 200, 232 | 114, 140 | 0.57, 0.60 |
+| The timeout needs no timer | 234, 237, 234 | 136, 134, 141 | 0.57 to 0.60 |
+| The gateway reads a local key without a call, one `ServeMux` instead of two, seven allocations fewer, [no huge pages](huge-pages.md#light-load) | 247, 253, 224 | 129, 134, 122 | 0.52 to 0.54 |
+| The body of a small response is pooled | 243, 241, 301 | 127, 121, 120 | 0.52, 0.50, 0.40 |
+
+The last figure is an outlier of 8f6abe5, so the result is half, within the noise. An [echo server in C](wake-ups.md#the-floor-at-the-design-density) takes 40 to 50 µs.
+The rest is the Go scheduler, about 20 µs for the router and the row, and about 30 µs for the handlers.
+
+Scans take the same path, and JSON is escaped eight bytes at a time, which had been a quarter of the cost of a value of 1 MiB. [Other inputs](unary-grpc.md#other-inputs) has the results.
+
 Serving only the reads of the node's own replicas inline, as for gRPC, was rejected because a forwarded get would be parsed twice, and in a large cluster most are forwarded.

@@ -17,3 +17,8 @@ I chose the second although it may gain less. With lasting advice, the kernel fi
 the process could hold its highest heap for good, above `--memory`. A collapse is a single event, and adds at most a 32nd to a page.
 
 The runtime does not export the heap's address. The node takes it from an early allocation, and probes each page with `mincore`, so a wrong guess costs only the gain.
+
+## Light load
+
+Joining up to 128 pages a second was 1.5% of a node's CPU time at the design density, and 5% under a light load of HTTP or gRPC. It also held the node's only processor.
+At that density it [gained nothing](wake-ups.md#the-floor-at-the-design-density). A node now joins only above 0.4 cores, for 20 ms per CPU-second, on a processor of its own.

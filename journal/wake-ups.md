@@ -152,3 +152,49 @@ What remains in traces is first touches of memory, which hold the address space'
 
 **The simulated delay** costs a timer per period and region: 280 wake-ups a second on a busy node, an estimated 2%. On a light node, timers of all kinds are 1.6% of the profile,
 and growing the stack of a new goroutine for each expiry was up to 2% more. One goroutine per region now sends.
+
+## Third round: who gathers, and the floor
+
+The host's speed moved by 30% between runs, so most comparisons below ran two clusters **side by side** on one 8-core virtual machine. Two such clusters agree within about 1%.
+
+### Gathering without its price
+
+Gathering from 10,000 requests a second had raised the median of a lightly loaded client from 0.3 to 0.9 ms. Now a blocking get or write flushes what has been gathered,
+and a node must get 50,000 requests a second, from which the median of 8f6abe5 has risen by itself. Three nodes without delay, the mix, a pacing interval of 100 µs, one run each, in turn.
+Cells are read p50 in ms, and µs of CPU per request:
+
+| Reads a second | 8f6abe5 | From 10,000 | From 50,000 |
+|---|---|---|---|
+| 50,000 | 0.38, 55 | 0.89, 29 | 0.33, 34 |
+| 120,000 | 0.32, 20 | 0.88, 10 | 0.36, 16 |
+| 200,000 | 0.72, 16 | 1.05, 9.7 | 0.74, 6.1 |
+| 400,000 | 1.21, 8.7 | 1.12, 5.2 | 1.18, 5.6 |
+
+The last two rows gather in both builds, so their differences are the host's. The price is a sixth to a half more CPU in the first two.
+
+### The floor at the design density
+
+An echo server in C, with `epoll_wait`, one `recv` and one `write` for each of 1,700 requests a second, takes **40 to 43 µs** per request beside two others, and 48 to 56 µs beside eleven.
+
+| Stage | Share | Cores, at 0.19 | Floor | Basis |
+|---|---|---|---|---|
+| Sleeping, waking and the clients' sockets | 48% | 0.091 | 0.073 | 1,620 batches of reads at 45 µs |
+| Peers' sockets and the simulated delay | 15% | 0.029 | 0.020 | 570 messages, each one write and one read with cold caches |
+| The store's thread | 14% | 0.027 | 0.015 | 800 applied writes in about 900 passes with cold caches; an estimate |
+| Log writer | 10% | 0.019 | 0.015 | 220 syncs, whose submission takes about 70 µs in the kernel |
+| Point reads | 5% | 0.010 | 0.006 | Six dependent cache and TLB misses each; an estimate |
+| Monitor thread, flushes, merges, collector | 8% | 0.014 | 0.007 | An estimate |
+
+The floors add up to 0.136 cores, so each stage is within about twice its floor, and the target of 0.15 needs fewer events, not cheaper ones.
+The profile is flat, and functions of a few instructions show in it: after each sleep, the code itself has to be fetched again.
+
+| Option, on six nodes at that density | Cores per node, against the same build without it | Decision |
+|---|---|---|
+| No huge pages for the heap | 1.1% less, 0.5% less, 1.7% less, 1.1% more; read p99 0.2 to 0.5 ms lower | Kept: [only a busy node joins pages](huge-pages.md#light-load) |
+| The program's text copied to huge pages | 5, 8 and 5% more | A wrong guess. Probably the nodes of one machine lose their shared copy in the processor's caches |
+| `TCP_QUICKACK` off before each read from a peer | 0.3, 3, 3 and 1% less | Not kept: late acknowledgements would slow the recovery from packet loss |
+| A period of 6 ms | 10, 10 and 10% less. Writes beyond the round trip: p50 9.8 instead of 7.5 ms, p99 16 to 19 instead of 12 to 15 ms | Not kept: it reaches about the target, but writes and strong reads become slower than in 8f6abe5 |
+| A period of 8 ms | 13, 15 and 15% less. p50 12.7 ms, p99 22 to 24 ms | Not kept: above the bound of 20 ms |
+
+Not built: periods whose phases are aligned, so that entries reach the near follower just before its sync. A write would wait for one period instead of two, which pays for 8 ms.
+It needs a phase that suits all of a node's peers in both directions, under jitter.
