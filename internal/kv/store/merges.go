@@ -132,7 +132,7 @@ func (mg *merger) startMerge(plan *expiryPlan) {
 		}
 	}
 	if !mg.isExpiryDue() {
-		mg.runJoin(mg.storage.versions.NewJoin(), func() { mg.running = nil })
+		mg.runJoin(mg.storage.versions.NewJoin(mg.getCollectableThreshold()), func() { mg.running = nil })
 	}
 }
 

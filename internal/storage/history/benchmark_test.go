@@ -91,7 +91,7 @@ func BenchmarkLookup(b *testing.B) {
 		s.AddVersion(formatKey(batch%writerCount*(keyCount/writerCount)+batch/writerCount*batchLength+sequence%batchLength), Version{Timestamp: 1, Value: value})
 		if s.NeedsFlush() {
 			testkit.RequireNoError(b, s.FlushNow())
-			if join := s.NewJoin(); join != nil {
+			if join := s.NewJoin(0); join != nil {
 				join.MakeUrgent()
 				runMerge(b, join)
 			}

@@ -58,7 +58,8 @@ func TestCrashAtEveryStepOfAMergeKeepsAllVersions(t *testing.T) {
 	const keyCount, generationCount, threshold = 60, 4, 180
 	config := Config{BufferBytes: rowValueBytes, MaxGenerationCount: 2}
 	newExpiry := func(s *Store) *Merge { return s.NewExpiry(threshold, []Limit{{Threshold: threshold}}) }
-	for name, newMerge := range map[string]func(*Store) *Merge{"join": (*Store).NewJoin, "expiry": newExpiry} {
+	newJoin := func(s *Store) *Merge { return s.NewJoin(0) }
+	for name, newMerge := range map[string]func(*Store) *Merge{"join": newJoin, "expiry": newExpiry} {
 		storage := &recordingEngine{Engine: memengine.New()}
 		s, err := Open(storage, config)
 		testkit.RequireNoError(t, err)

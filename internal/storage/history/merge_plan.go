@@ -51,14 +51,20 @@ func sumSizes(generations []*generation) (sizeBytes int64) {
 	return sizeBytes
 }
 
+// countUnexpired counts all generations but the oldest ones that have no version above threshold.
+func countUnexpired(generations []*generation, threshold hlc.Timestamp) int {
+	count := len(generations)
+	for count > 0 && generations[count-1].newest <= threshold {
+		count--
+	}
+	return count
+}
+
 // NewExpiry returns the merge of the generations that have expired at threshold, or nil.
 // limits is in key order. A key outside them is read only at or above its newest version.
 func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 	generations := s.layers.Load().generations
-	start := len(generations)
-	for start > 0 && generations[start-1].newest <= threshold {
-		start--
-	}
+	start := countUnexpired(generations, threshold)
 	// Under light load a generation spans a whole retention period, and would otherwise stay for another.
 	// The part of it that has not expired is rewritten, so a small one waits.
 	if start > 0 && generations[start-1].oldest <= threshold && generations[start-1].sizeBytes >= sumSizes(generations[start:]) {
@@ -82,9 +88,10 @@ func (s *Store) NewExpiry(threshold hlc.Timestamp, limits []Limit) *Merge {
 
 // NewJoin returns a merge that reduces the number of generations, or nil if that is within its limit.
 // Only a long retention, a history hold or a bulk load leaves so many.
-func (s *Store) NewJoin() *Merge {
+// Those that have expired at threshold count only in a backlog, because the next expiry removes them without a rewrite.
+func (s *Store) NewJoin(threshold hlc.Timestamp) *Merge {
 	generations := s.layers.Load().generations
-	if len(generations) <= s.config.MaxGenerationCount {
+	if !s.hasMergeBacklog() && countUnexpired(generations, threshold) <= s.config.MaxGenerationCount {
 		return nil
 	}
 	return s.newJoinOf(generations)

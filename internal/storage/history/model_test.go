@@ -172,7 +172,7 @@ func (m *storeMachine) ContinueMerge(t *rapid.T) {
 		m.mergeStep(t)
 		return
 	}
-	merge := m.store.NewJoin()
+	merge := m.store.NewJoin(0)
 	if merge == nil {
 		for i := range m.thresholds {
 			m.thresholds[i] += hlc.Timestamp(rapid.Int64Range(0, int64(m.now-m.thresholds[i])).Draw(t, "advance"))

@@ -48,7 +48,7 @@ func TestExpiryNeedsLittleScratchSpace(t *testing.T) {
 		s, err := Open(storage, Config{BufferBytes: keysPerBuffer * rowValueBytes, MaxGenerationCount: 2})
 		testkit.RequireNoError(t, err)
 		last := addGenerations(t, s, keyCount, test.generationCount)
-		requireEqual(t, s.NewJoin() == nil, storage.GetFreeBytes() == 0)
+		requireEqual(t, s.NewJoin(0) == nil, storage.GetFreeBytes() == 0)
 		for merge := s.NewExpiry(last, nil); merge != nil; {
 			countBefore := countEntries(t, storage, engine.PrefixBase)
 			runSlice(t, merge)

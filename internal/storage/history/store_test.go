@@ -172,6 +172,15 @@ func TestExpiryTakesAPartlyExpiredGenerationOnlyIfItIsLarge(t *testing.T) {
 	}
 }
 
+func TestExpiredGenerationsCauseAJoinOnlyInABacklog(t *testing.T) {
+	s, _ := openCountedStore(t)
+	maxCount := s.config.MaxGenerationCount
+	addGenerations(t, s, maxCount+2, maxCount+2)
+	requireEqual(t, s.NewJoin(1) != nil, true)
+	requireEqual(t, s.NewJoin(2) != nil, false)
+	requireEqual(t, s.NewJoin(addGenerations(t, s, 1, 1)) != nil, true)
+}
+
 func TestJoinsBoundTheGenerationsAndRewriteLittle(t *testing.T) {
 	const flushCount = 400
 	s, _ := openCountedStore(t)
@@ -179,7 +188,7 @@ func TestJoinsBoundTheGenerationsAndRewriteLittle(t *testing.T) {
 	for at := hlc.Timestamp(1); at <= flushCount; at++ {
 		s.AddVersion([]byte("a"), Version{Timestamp: at})
 		testkit.RequireNoError(t, s.FlushNow())
-		if merge := s.NewJoin(); merge != nil {
+		if merge := s.NewJoin(0); merge != nil {
 			rewrittenBytes += sumSizes(merge.inputs)
 			runMerge(t, merge)
 		}

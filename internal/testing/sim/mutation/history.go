@@ -39,6 +39,8 @@ var historyMutations = []Mutation{
 		newEdit("storage/history/merge.go", "m.fences.clipTo(meta.Span{End: m.end})", "m.fences")),
 	newMutation("History: an unfinished join has the rank of an input", inPackage("storage/history", "TestGenerationsKeepTheirOrderAfterAbandonedJoins"),
 		newEdit("storage/history/merge.go", "m.rank.makeNextRank(m.output.id)", "m.rank")),
+	newMutation("History: a join rewrites generations that have expired", inPackage("storage/history", "TestExpiredGenerationsCauseAJoinOnlyInABacklog"),
+		newEdit("storage/history/merge_plan.go", "countUnexpired(generations, threshold) <=", "len(generations) <=")),
 	newMutation("History: no join runs during a long merge", inPackage("storage/history", "TestFlushesDuringALongMergeCauseNoOverload"),
 		newEdit("storage/history/merge_plan.go", "!s.hasMergeBacklog() ||", "true ||")),
 	newMutation("Splits: a half drops the retry records of its own commits", randomSeeds,
