@@ -351,6 +351,11 @@ func TestImportDuringAFillDiscardsIt(t *testing.T) {
 		store, hooks := newHookedStore(t, 1<<20)
 		_, err := store.GetVersionTimestamp([]byte("b"), 1)
 		testkit.RequireNoError(t, err)
+		// Only the task that lifts the fence runs. The next would load the new rows, and leave the fill nothing to add.
+		store.startTask = func(liftFence func()) {
+			store.startTask = func(func()) {}
+			liftFence()
+		}
 		hooks.afterView = func() {
 			batch := store.NewBatch()
 			testkit.RequireNoError(t, batch.Import(meta.Span{}, slices.Concat(encodePut('b'), encodePut('c'))))

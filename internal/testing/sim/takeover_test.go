@@ -142,7 +142,8 @@ func TestIdleHolderLearnsThatItWasDeposed(t *testing.T) {
 			return successor != nil
 		})
 		oracle.Require(hasCommitted, "no entry of a new term has committed")
-		successor.restartAfter(isolationDuration)
+		// After a restart, the holder would repeat its heartbeats until the successor answered.
+		successor.crashProcess()
 		s.runFor(5 * isolationDuration)
 		after := s.holder.getReplicaStatus(0)
 		oracle.Require(after.Term > before.Term, "%v is still in term %d", s.holder, after.Term)
