@@ -134,7 +134,7 @@ func (c *call) newSlot(pending attempt, now hlc.Instant) slot {
 		kind = kindWrite
 	case c.read == nil || c.prefersLeaseholder || c.route == RouteLocal || c.largeReplyBytes > 0:
 		kind = kindPinnedRead
-	case !c.isLikelyClosed || c.read.request.IsLarge():
+	case !c.expectsClosed() || c.read.request.IsLarge():
 		kind = kindLongRead
 	}
 	return slot{call: pending, expiresAt: c.deadline, timing: routepolicy.Attempt{SentAt: now}, kind: kind}
@@ -250,7 +250,12 @@ func (c *call) handleError(requestErr *Error) {
 			c.operation.failCall(requestErr)
 			return
 		}
-	case meta.CodeNotClosed, meta.CodeNotLeaseholder, meta.CodeUnavailable, meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
+	case meta.CodeNotClosed:
+		if c.read != nil && c.expectsClosed() && c.client.findRange(c.key, c.route).Leaseholder == c.target.id {
+			// The leaseholder was not permitted to wait, and is asked again.
+			c.round.triedCount--
+		}
+	case meta.CodeNotLeaseholder, meta.CodeUnavailable, meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
 	default:
 		c.operation.failCall(requestErr)
 		return
@@ -266,6 +271,12 @@ func (c *call) handleError(requestErr *Error) {
 // isAwaitingFollower reports whether a replica has answered not_closed. It will serve the read, however busy the others are.
 func (c *call) isAwaitingFollower() bool {
 	return c.lastError != nil && c.lastError.Code == meta.CodeNotClosed
+}
+
+// expectsClosed reports whether the next attempt forbids a leaseholder to wait until it has closed the timestamp.
+// Its latency then measures the node: reads that wait for one range's slow write would drive the others away.
+func (c *call) expectsClosed() bool {
+	return c.isLikelyClosed && c.route == RouteNearest && !c.isAwaitingFollower()
 }
 
 // tryShed reports whether a read that was refused as overloaded may ask a further replica.

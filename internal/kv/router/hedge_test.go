@@ -153,6 +153,28 @@ func TestReadWaitsForAFollowerWhileTheLeaseholderIsOverloaded(t *testing.T) {
 	expectEqual(t, "the leaseholder has refused the read", cluster.GetNode(1).CountReads("overloaded") > 0, true)
 }
 
+func TestReadsThatWaitForTheirTimestampDriveNoOthersAway(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.MoveLease("", 3)
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetLag(time.Minute)
+	}
+	cluster.GetNode(3).SetClosingDelay(3 * slowReadDelay)
+	db, closed := dialNode(t, cluster, 3), router.ReadOptions{Staleness: 2 * time.Minute}
+	db.SetMinHedgeDelay(slowReadDelay)
+	getKey(t, db, "a", closed)
+	results := make(chan router.GetResult, 10)
+	for range cap(results) {
+		db.GetAsync([]byte("a"), stale, func(result router.GetResult, _ error) { results <- result })
+	}
+	time.Sleep(2 * slowReadDelay)
+	expectEqual(t, "node of a closed timestamp", getKey(t, db, "a", closed).ServedBy.NodeID, 3)
+	for range cap(results) {
+		expectEqual(t, "node of a waiting read", (<-results).ServedBy.NodeID, 3)
+	}
+	expectEqual(t, "reads of another region", cluster.GetNode(1).CountReads("not_closed")+cluster.GetNode(2).CountReads("not_closed"), 0)
+}
+
 // The test is not parallel, because it counts the process's goroutines.
 func TestOutageCostsBoundedRetriesAndNoGoroutines(t *testing.T) {
 	const callCount, outage = 10_000, time.Second

@@ -66,7 +66,6 @@ func (r *readCall) initializeCall(client *Client, plan *readPlan, now hlc.Instan
 	r.call = plan.newCall(client, r, r.request.GetFirstKey(), now, canceled)
 	r.read = r
 	r.request.Mode, r.request.Timestamp, r.request.TrustsLease = plan.mode, plan.timestamp, plan.trustsLease
-	r.request.CanClose = plan.route != RouteLocal || plan.isFresh
 	r.request.NeedsLeaseholder = plan.route == RouteLeaseholder
 	r.spanEnd, r.extraWeight = r.request.Span.End, plan.computeExtraWeight(r.request.RowLimit)
 }
@@ -81,6 +80,7 @@ func (r *readCall) prepareAttempt() *Error {
 		return errRangeSplit
 	}
 	request.RangeID, request.DefersLargeReply = entry.RangeID, r.client.gateway != nil && r.largeReplyBytes == 0
+	request.CanClose = r.prefersLeaseholder || r.route != RouteLocal && !r.expectsClosed()
 	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
 	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target)
 	request.Generation, request.LeaseSequence = entry.Generation, entry.LeaseSequence

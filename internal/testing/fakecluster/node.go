@@ -28,16 +28,17 @@ type WriteInterceptor func(write *meta.Write, apply func() (hlc.Timestamp, *meta
 
 // Node is one member of a Cluster. It is safe for concurrent use.
 type Node struct {
-	cluster     *Cluster
-	id          meta.NodeID
-	region      meta.Region
-	time        *clock
-	lag         atomic.Int64
-	readDelay   atomic.Int64
-	pageCount   atomic.Int64
-	isPaused    atomic.Bool
-	interceptor atomic.Pointer[WriteInterceptor]
-	process     atomic.Pointer[process]
+	cluster      *Cluster
+	id           meta.NodeID
+	region       meta.Region
+	time         *clock
+	lag          atomic.Int64
+	closingDelay atomic.Int64
+	readDelay    atomic.Int64
+	pageCount    atomic.Int64
+	isPaused     atomic.Bool
+	interceptor  atomic.Pointer[WriteInterceptor]
+	process      atomic.Pointer[process]
 
 	hasLostLiveness    atomic.Bool
 	isTokenRevoked     atomic.Bool
@@ -118,6 +119,9 @@ func (n *Node) RefuseClosing() { n.refusesClosing.Store(true) }
 
 // SetUncached makes every read of the node need its disk.
 func (n *Node) SetUncached(isUncached bool) { n.isUncached.Store(isUncached) }
+
+// SetClosingDelay makes the node take this long to close a timestamp on demand, as it does behind a slow write.
+func (n *Node) SetClosingDelay(delay time.Duration) { n.closingDelay.Store(int64(delay)) }
 
 // SetListed sets whether the topology has the node. One that it lacks stands for a node that has yet to join.
 func (n *Node) SetListed(isListed bool) { n.isUnlisted.Store(!isListed) }

@@ -152,7 +152,7 @@ func (c *Cluster) scanLocked(read *meta.Read, at hlc.Timestamp, rows meta.RowWri
 
 func (s store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.Error)) {
 	timestamp, requestErr := s.closeTimestamp(read)
-	go done(timestamp, requestErr)
+	time.AfterFunc(time.Duration(s.closingDelay.Load()), func() { done(timestamp, requestErr) })
 }
 
 func (s store) closeTimestamp(read *meta.Read) (hlc.Timestamp, *meta.Error) {

@@ -45,6 +45,8 @@ var routingMutations = []Mutation{
 		newEdit("kv/router/hedge.go", "a.race.endLateAttempt(frame.Kind != dataprotocol.KindError)", "a.race.endLateAttempt(false)")),
 	newMutation("Routing: an overloaded leaseholder fails a read that a follower will serve", inPackage("kv/router", "TestReadWaitsForAFollowerWhileTheLeaseholderIsOverloaded"),
 		newEdit("kv/router/call.go", "return c.lastError != nil && c.lastError.Code == meta.CodeNotClosed", "return false")),
+	newMutation("Routing: reads behind a slow write make their node seem slow", inPackage("kv/router", "TestReadsThatWaitForTheirTimestampDriveNoOthersAway"),
+		newEdit("kv/router/read_call.go", " && !r.expectsClosed()", "")),
 	newMutation("Routing: a cold node keeps its reads", inPackage("kv/router", "TestColdNodeIsAskedLast"),
 		newEdit("kv/router/node.go", "n.policy.RecordCold(now)", "")),
 	newMutation("Routing: a lagging replica is replaced by a distant leaseholder", inPackage("kv/router", "TestLaggingReplicaIsReplacedByTheNextNearest"),
