@@ -142,8 +142,10 @@ func (mg *merger) runJoin(join *history.Merge, done func()) {
 		done()
 		return
 	}
-	mg.counts.JoinCount++
-	mg.runMerge(join, done)
+	mg.runMerge(join, func() {
+		mg.counts.JoinCount++
+		done()
+	})
 }
 
 // runMerge calls done after the last slice. A lack of space instead abandons merge, and those that it has interrupted.

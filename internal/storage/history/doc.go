@@ -7,7 +7,7 @@
 //   - A Flush turns a buffer into a generation: sorted tables under a key prefix of their own, which the engine
 //     never rewrites. A summary in memory says which keys a generation may hold.
 //   - Once generations have expired, a Merge moves the newest version of each key into the base, which has one
-//     entry per key, and removes them whole.
+//     entry per key, and removes them, one slice of the key space at a time.
 //
 // Clearing a span sets a fence, which hides the span in all older layers.
 //
