@@ -57,49 +57,58 @@ func (j *Judge) GetService() Service { return j.reported }
 func (j *Judge) FinishInterval(peers []*Peer, now hlc.Instant) (hasChanged bool) {
 	j.Current[CauseNetwork] = j.findNetworkDelay(peers)
 	j.history.addInterval(j.Current)
-	sustained, recurrent := j.history.summarize()
-	var worst Degradation
-	isOutlier := false
-	j.isSuspect = false
-	for cause := range CauseSpace {
-		j.reported[cause] = max(recurrent[cause], j.Current[cause])
-		if 2*j.reported[cause] < causes[cause].threshold {
-			continue
-		}
-		peerMedian, isKnown := j.findPeerMedian(peers, cause)
-		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
-		if 2*recurrent[cause] >= limit {
-			j.unhealthyAt = now
-		}
-		if !isKnown || j.IsStarting {
-			continue
-		}
-		if j.isSuspect = j.isSuspect || j.reported[cause] >= limit; !isOutlier && sustained[cause] >= limit {
-			worst, isOutlier = Degradation{Cause: cause, Measured: sustained[cause], PeerMedian: peerMedian}, true
-		}
-	}
+	j.Current = Service{}
+	found := j.compareWithPeers(peers)
 	// Peers whose disks fill at the same time say so within these intervals.
 	if j.lowDiskCount++; !j.IsDiskLow {
 		j.lowDiskCount = 0
+	} else if j.lowDiskCount >= recurrentCount {
+		found = finding{isNearLimit: true, sustained: &Degradation{Cause: CauseSpace}}
 	}
-	if j.Current = (Service{}); j.lowDiskCount >= recurrentCount {
-		worst, isOutlier, j.unhealthyAt = Degradation{Cause: CauseSpace}, true, now
+	if found.isNearLimit {
+		j.unhealthyAt = now
 	}
-	return j.updateVerdict(worst, isOutlier, peers, now)
-}
-
-func (j *Judge) updateVerdict(worst Degradation, isOutlier bool, peers []*Peer, now hlc.Instant) (hasChanged bool) {
 	wasDegraded := j.IsDegraded()
+	j.isSuspect = found.isAboveLimit && canSpareNode(peers)
 	switch {
-	case isOutlier && (wasDegraded || canSpareNode(peers)):
+	case found.sustained != nil && (wasDegraded || canSpareNode(peers)):
 		if !wasDegraded {
 			j.startProbation(now)
 		}
-		j.degradation = &Degradation{Cause: worst.Cause, Measured: worst.Measured, PeerMedian: worst.PeerMedian, Probation: j.probation}
+		found.sustained.Probation = j.probation
+		j.degradation = found.sustained
 	case wasDegraded && now.Sub(j.unhealthyAt) >= j.probation:
 		j.degradation, j.recoveredAt = nil, now
 	}
 	return j.IsDegraded() != wasDegraded
+}
+
+// finding is what one interval shows.
+type finding struct {
+	// isNearLimit means that a measurement recurs above half of its limit, and isAboveLimit that one recurs, or is now, above it.
+	isNearLimit, isAboveLimit bool
+	// sustained is the first cause that stays above its limit, or nil.
+	sustained *Degradation
+}
+
+func (j *Judge) compareWithPeers(peers []*Peer) (found finding) {
+	sustained, recurrent := j.history.summarize()
+	for cause := range CauseSpace {
+		if j.reported[cause] = max(recurrent[cause], j.history[0][cause]); 2*j.reported[cause] < causes[cause].threshold {
+			continue
+		}
+		peerMedian, isKnown := j.findPeerMedian(peers, cause)
+		limit := max(causes[cause].threshold, outlierRatio*peerMedian)
+		found.isNearLimit = found.isNearLimit || 2*recurrent[cause] >= limit
+		if !isKnown || j.IsStarting {
+			continue
+		}
+		found.isAboveLimit = found.isAboveLimit || j.reported[cause] >= limit
+		if found.sustained == nil && sustained[cause] >= limit {
+			found.sustained = &Degradation{Cause: cause, Measured: sustained[cause], PeerMedian: peerMedian}
+		}
+	}
+	return found
 }
 
 func (j *Judge) startProbation(now hlc.Instant) {
@@ -111,10 +120,12 @@ func (j *Judge) startProbation(now hlc.Instant) {
 }
 
 // canSpareNode reports whether most of a node and its peers would be healthy without it.
+// While they are short of CPU time, queues delay some nodes far more than others, and moving leases would add to the load.
 func canSpareNode(peers []*Peer) bool {
 	healthyCount := 0
 	for _, p := range peers {
-		if p.IsLive() && !p.Status.IsDegraded && !p.Status.IsDiskLow {
+		status := &p.Status
+		if p.IsLive() && !status.IsDegraded && !status.IsDiskLow && status.Service[CauseCPU] < causes[CauseCPU].threshold {
 			healthyCount++
 		}
 	}

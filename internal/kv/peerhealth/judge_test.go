@@ -75,8 +75,12 @@ func TestOnlyAnOutlierIsDegraded(t *testing.T) {
 		"most links delayed":          {6, func(n *judgedNode) { n.delayLinks(4) }, "network"},
 		"links to one region delayed": {6, func(n *judgedNode) { n.delayLinks(3) }, ""},
 		"the whole region's delayed":  {6, func(n *judgedNode) { n.delayLinks(6); n.setStatuses(6, Status{RegionRoundTrip: slowDuration}) }, ""},
-		"below the threshold":         {6, func(n *judgedNode) { n.service[CauseSync] = 90 * time.Millisecond }, ""},
+		"below the threshold":         {6, func(n *judgedNode) { n.service[CauseSync] = causes[CauseSync].threshold - 1 }, ""},
 		"half of the peers as slow":   {6, func(n *judgedNode) { n.service = slowSync; n.setStatuses(3, Status{Service: slowSync}) }, ""},
+		"an overload of all nodes": {6, func(n *judgedNode) {
+			n.delayLinks(6)
+			n.setStatuses(6, Status{Service: Service{CauseCPU: 90 * time.Millisecond}})
+		}, ""},
 		"a single peer":               {1, func(n *judgedNode) { n.service = slowSync }, ""},
 		"starting":                    {6, func(n *judgedNode) { n.service, n.IsStarting = slowSync, true }, ""},
 		"two of seven nodes degraded": {6, func(n *judgedNode) { n.service = slowSync; n.setStatuses(2, Status{IsDegraded: true}) }, "sync"},

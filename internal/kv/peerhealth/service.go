@@ -12,7 +12,7 @@ type Cause uint8
 const (
 	// CauseCPU is measured by how late the store's thread runs its timers.
 	CauseCPU Cause = iota
-	// CauseSync is measured by the duration of the log's syncs.
+	// CauseSync is measured by the mean duration of the log's syncs.
 	CauseSync
 	// CauseApply is measured by the time from learning that an entry is committed to applying it.
 	CauseApply
@@ -30,7 +30,7 @@ var causes = [CauseCount]struct {
 	threshold time.Duration
 }{
 	CauseCPU:     {"cpu", "its timers are late by", 50 * time.Millisecond},
-	CauseSync:    {"sync", "its log syncs take", 100 * time.Millisecond},
+	CauseSync:    {"sync", "its log syncs take", 40 * time.Millisecond},
 	CauseApply:   {"apply", "its applies lag by", 250 * time.Millisecond},
 	CauseNetwork: {"network", "its round trips are delayed by", 75 * time.Millisecond},
 	CauseSpace:   {name: "space"},
@@ -38,7 +38,7 @@ var causes = [CauseCount]struct {
 
 func (c Cause) String() string { return causes[c].name }
 
-// Service holds the longest duration of each cause in one interval.
+// Service holds the measurement of each cause in one interval.
 type Service [CauseSpace]time.Duration
 
 // RecordDuration raises the measurement of cause to duration.

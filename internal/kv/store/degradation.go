@@ -43,17 +43,32 @@ func (h *health) measureLateness() {
 	}
 }
 
-// measureSync runs at the end of a sync, and of an interval.
-func (lw *logWriter) measureSync() {
-	if lw.syncStartedAt != 0 {
-		lw.health.judge.Current.RecordDuration(peerhealth.CauseSync, lw.deps.Time.ReadMonotonic().Sub(lw.syncStartedAt))
+// syncMeter finds the mean duration of an interval's syncs. The longest would make a healthy disk's outliers count.
+type syncMeter struct {
+	totalDuration time.Duration
+	count         int
+}
+
+func (m *syncMeter) recordSync(duration time.Duration) {
+	m.totalDuration += duration
+	m.count++
+}
+
+// takeMeanSync ends an interval. It counts a sync in progress if that raises the mean.
+func (lw *logWriter) takeMeanSync() time.Duration {
+	meter := lw.syncs
+	lw.syncs = syncMeter{}
+	mean := meter.totalDuration / time.Duration(max(meter.count, 1))
+	if lw.syncStartedAt == 0 {
+		return mean
 	}
+	return max(mean, (meter.totalDuration+lw.now.Sub(lw.syncStartedAt))/time.Duration(meter.count+1))
 }
 
 // judgeNode runs once per interval. A change wakes the leaders, which then shed their leases.
 func (fd *failureDetector) judgeNode() {
 	judge := &fd.health.judge
-	fd.log.measureSync()
+	judge.Current.RecordDuration(peerhealth.CauseSync, fd.log.takeMeanSync())
 	if r := fd.health.probe.replica; r != nil {
 		fd.health.measureApplyLag(r)
 	}

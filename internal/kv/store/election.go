@@ -149,6 +149,23 @@ func (r *localReplica) isTermSuperseded(preVote *raftpb.Message) bool {
 	return meta.Term(appliedTerm) > term
 }
 
+// mustReplaceCandidate reports whether a vote request deposes the leaseholder and cannot succeed, because an append of that
+// holder reached this replica after the pre-vote. A slow holder's late updates would keep the followers at rest for seconds.
+func (el *elector) mustReplaceCandidate(r *localReplica, candidate meta.Replica, request *raftpb.Message) bool {
+	term, _ := r.group.GetRole()
+	descriptor, leader := r.state.Descriptor, r.search.Leader.NodeID
+	isFollowingHolder := r.leader == nil && r.state.AppliedTerm == term && leader == r.state.Lease.Holder.NodeID && leader != candidate.NodeID
+	isBehind := meta.Term(request.Term) > term && meta.Term(request.LogTerm) == term && meta.LogIndex(request.Index) < r.group.GetLastIndex()
+	return isFollowingHolder && isBehind && descriptor.CountVoters() == 3 && !descriptor.IsJoint() && !r.isAdopting() && el.describeCandidacy(r).IsCandidate
+}
+
+// replaceCandidate needs no pre-vote, since the range has no leader to disturb.
+func (el *elector) replaceCandidate(r *localReplica) {
+	el.counts.ElectionCount++
+	r.group.ForceCampaign()
+	el.scheduler.enqueueReplica(r)
+}
+
 // handleOwnVote adjusts this replica's campaign delay to the answer that it gives a candidate.
 func (el *elector) handleOwnVote(r *localReplica, reply *raftpb.Message) {
 	switch {

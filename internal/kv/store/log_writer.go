@@ -20,6 +20,7 @@ type logWriter struct {
 	open, syncing, durable syncGroup
 	// syncStartedAt is zero while no sync is in progress.
 	syncStartedAt hlc.Instant
+	syncs         syncMeter
 	// sizeBytes is the size of the records since the last checkpoint began.
 	sizeBytes int64
 	// dirty lists the replicas whose saved state is behind their state or their records.
@@ -59,7 +60,7 @@ func (lw *logWriter) startSync() hlc.Instant {
 				lw.recordFatalError(fmt.Errorf("syncing the Raft log: %w", err))
 				return
 			}
-			lw.measureSync()
+			lw.syncs.recordSync(lw.deps.Time.ReadMonotonic().Sub(lw.syncStartedAt))
 			lw.health.diskCounter, lw.syncStartedAt = counter, 0
 			lw.syncing.moveTo(&lw.durable)
 		})

@@ -166,7 +166,11 @@ func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e 
 			return
 		}
 	case raftpb.MsgVote:
-		r.recordSender(sender)
+		if r.recordSender(sender); dp.elector.mustReplaceCandidate(r, sender, &e.message) {
+			dp.roles.stepMessage(r, &e.message)
+			dp.elector.replaceCandidate(r)
+			return
+		}
 	case raftpb.MsgPreVoteResp:
 		if e.message.Reject {
 			r.commitLoggedChange(sender, &e.message)

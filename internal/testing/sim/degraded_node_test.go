@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -184,6 +185,32 @@ func TestHandoverFromASlowHolderTakesOneDelay(t *testing.T) {
 			}
 			writableCount := s.follower.getStoreStatus().WritableLeaseCount + s.otherFollower.getStoreStatus().WritableLeaseCount
 			oracle.Require(writableCount == degradedRangeCount, "the other nodes can write to %d ranges, expected %d", writableCount, degradedRangeCount)
+		})
+	}
+}
+
+// A late append of the holder often reaches one follower between its pre-vote and its vote for the other.
+func TestElectionThatDeposesASlowHolderFindsALeaderAtOnce(t *testing.T) {
+	t.Parallel()
+	const writeInterval, electionTimeout = 40 * time.Millisecond, 500 * time.Millisecond
+	p := newManyRangeParameters(3)
+	p.regionLatency = 73 * time.Millisecond
+	for offset := time.Duration(0); offset < 200*time.Millisecond; offset += 30 * time.Millisecond {
+		runScenario(t, p, func(s *scenario) {
+			s.runFor(offset)
+			newNetworkSlowdown(time.Second).inject(s, s.holder)
+			var ledAt [degradedRangeCount]time.Duration
+			for deadline := s.now + 2500*time.Millisecond; s.now < deadline; s.runFor(writeInterval) {
+				for key := range oracle.KeyIndex(degradedRangeCount) {
+					if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getReplicaStatus(key).IsLeader }) {
+						ledAt[key] = s.now
+					}
+					oracle.Require(s.now-ledAt[key] < electionTimeout, "the range of key %v has had no leader for %v", key, electionTimeout)
+					if s.random.drawChance(50) {
+						s.startPut(s.getLeaseholder(key), key)
+					}
+				}
+			}
 		})
 	}
 }
