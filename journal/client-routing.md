@@ -5,6 +5,8 @@
 A client, and every node as a gateway, must find one of 250,000 ranges on one of 450 nodes for each of 1.5 M requests a second, leave a failed node quickly,
 come back to it, and never apply a write twice.
 
+The treatment of slow and returning nodes, and the retry budget, have since been [replaced](hedging.md).
+
 ## The range cache
 
 `go test ./internal/rangecache -run '^$' -bench Find`: 250,000 ranges, uniform keys, one run on a busy machine with slow memory.

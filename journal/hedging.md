@@ -1,0 +1,45 @@
+# Routing by latency, and hedged reads
+
+## Problem
+
+To the client a node was up or down. A slow one kept its reads: with 400 ms added to one node, 70 of 200 reads through a gateway took over 300 ms, although another region answers in 64 ms.
+An unresponsive one held them for 500 ms. And a call that could not be served had a timer and a goroutine for each round, with no limit on their rate:
+10,000 strong reads without a leaseholder made 99,000 attempts in a second.
+
+The floor for a read that meets a failure is the time to suspect it, plus the next region's round trip. With 20 ms for the first, and 4 ms by which packets to a distant node are spaced, that is 88 ms.
+
+## Design
+
+The decisions are in `kv/routepolicy`, which reads no clock.
+
+- **Hedge.** The monitor that already timed out calls now sleeps until the next read is due, and at most 20 ms, as before. A hedge is a copy of the call, so the retry logic
+  keeps one owner per call. The first attempt stays valid. The delay is the mean plus four deviations of each check's worst latency, and at least the round trip plus 20 ms.
+- **Window.** A ranking by latency alone would send a returning node everything at once, and learn nothing about a node that gets nothing. So a slow or returning node gets a limit on its reads in flight.
+  That limit also stops the traffic to an unresponsive node by itself, and its minimum of one is the probe.
+- **Budget.** A tenth of the answers, plus 1,000 a second. Avoiding a node is free, so moving one node's whole traffic costs only the hedges of the first 64 ms.
+  A successful retry earns four tokens; by my estimate, the writes that wait for a failover would otherwise drain too slowly for their timeout in a client without reads.
+- **Waiting calls** share one timing wheel and four goroutines for the directory. The same 10,000 calls stay within the budget's 13,500 attempts, and start no goroutine.
+
+It replaces the fixed warm-up of 128 reads for 5 s, the timeout of a fallback, the delay before a third replica, and the budget that applied only under congestion.
+The files that it touches had 38 literal durations, and have 29. They did not shrink: 2,316 lines became 2,710, and 583 more in `routepolicy`.
+The estimate of the client's own congestion stays, because only its spacing of packets raises the capacity of a [limited link](client-routing.md#when-the-clients-own-network-is-the-bottleneck). That reproduction was not run again.
+
+## What went wrong
+
+The simulation runs the policy against nodes that are queues. It found the first four of these in minutes; the last two needed real processes.
+
+| First version | Result | Change |
+|---|---|---|
+| A window shrank when reads took longer than the detour | It held a saturated node's queue between 20 and 64 ms, so nearly every read was hedged. With all nodes overloaded, 40,000 reads made 45,000 to 57,000 attempts | With a window, a read is late once it needs its hedge. At a standing queue the window grows by an eighth instead of doubling: 887 hedges for 10,000 reads of a saturated node, against 2,432 |
+| Among full nodes, the lowest latency won | The estimates describe the queue of a second ago, so all reads swung between regions | The nearest wins |
+| A window grew with the time since its last change | After a second without any answer, one fast read lifted the limit of a cold node: a p99 of 176 ms | The worst latency is subtracted from that time |
+| The client's own delay extended the thresholds | With all nodes stalling, local nodes had got their windows before that delay was known and the others never did, so up to 47% of the reads left the region | While that delay exceeds the detour, reads stay local and are not hedged: 95 to 98% local |
+| A node's shortest round trip was its baseline | A node that was slow at the first contact seemed merely distant, and the case above still failed | The region's nearest node sets the baseline: none of 200 slow reads, and a p99 of 85 ms |
+| Reads that waited for one range's held write counted as late | They filled the leaseholder's window, and follower hits fell from 99.8% to 92.5% | A first attempt forbids waiting. The attempt that permits it is not timed |
+
+Two further defences against overload were built and removed (2a2f5ea, b2c5d27): a count of slow nodes per region, and a ban on hedging a read that had found no capacity. The mutations showed that
+each was covered by the rule that a hedge needs a replica below its limit. Without that rule, 25,900 of 40,000 reads were answered; with it 30,000, the same as without hedging.
+
+A read that the leaseholder refuses as overloaded now keeps waiting if a follower has answered `not_closed`. With a delay of 1 s on one node, 3,850 such reads had failed.
+The price is that a collapsed cluster fails about half of its reads at their timeout, and not at once.
+
