@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 )
 
-// This file feeds the node's peerhealth.Judge.
+// This file feeds the node's peerhealth.Judge, and reads the verdicts of its peers.
 
 // applyProbe times one committed entry at a time, until it is applied.
 type applyProbe struct {
@@ -118,27 +118,6 @@ func (ps *peerSet) isFit(nodeID meta.NodeID) bool {
 	return p != nil && !p.Status.IsDegraded && !p.Status.IsStarting
 }
 
-// hasQuorumWithSpace reports whether a put can commit without the voters whose disk is low, or no disk is.
-func (ps *peerSet) hasQuorumWithSpace(descriptor *meta.Descriptor) bool {
-	return ps.findLowDisk(descriptor) == 0 ||
-		descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID) })
-}
-
-// findLowDisk returns a live node of descriptor whose disk is low, or zero.
-func (ps *peerSet) findLowDisk(descriptor *meta.Descriptor) meta.NodeID {
-	for _, member := range descriptor.Replicas {
-		if ps.isDiskLow(member.NodeID) {
-			return member.NodeID
-		}
-	}
-	return 0
-}
-
-func (ps *peerSet) isDiskLow(nodeID meta.NodeID) bool {
-	p := ps.getPeer(nodeID)
-	return p.IsLive() && p.Status.IsDiskLow || p == ps.self && ps.health.judge.IsDiskLow
-}
-
 // newCapacityError turns overloaded, which ends a write, into an error after which it tries the next leaseholder,
 // if the lease is likely to leave this node. It is safe for concurrent use.
 func (h *health) newCapacityError(overloaded *meta.Error) *meta.Error {
@@ -153,9 +132,3 @@ func (s *Store) GetDegradation() *peerhealth.Degradation { return s.health.judge
 
 // SetStarting tells peers whether the node is still catching up or loading its cache, and so should get no lease that can wait.
 func (s *Store) SetStarting(isStarting bool) { s.health.judge.IsStarting = isStarting }
-
-// SetDiskLow degrades the node. Puts are refused in the ranges that have no quorum without it.
-func (s *Store) SetDiskLow(isLow bool) { s.health.judge.IsDiskLow = isLow }
-
-// SetDiskScarce tells the planner to add no replicas to the node.
-func (s *Store) SetDiskScarce(isScarce bool) { s.health.isDiskScarce = isScarce }

@@ -52,7 +52,7 @@ var degradedNodeMutations = []Mutation{
 	newMutation("A node gets leases back between its pauses", inPackage("testing/sim", "TestLeasesDoNotReturnToANodeThatKeepsPausing"),
 		newEdit("kv/peerhealth/peer.go", "now.Sub(p.LiveSince) < minProbation", "false")),
 	newMutation("One low disk refuses the puts of its ranges", inPackage("testing/sim", "TestPutsNeedOnlyAMajorityWithSpace"),
-		newEdit("kv/store/degradation.go", "ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID)", "false")),
+		newEdit("kv/store/low_disk.go", "ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID)", "false")),
 	newMutation("Replicas stay on a low disk", lowDiskPlanning,
 		newEdit("cluster/placement/planner.go", "p.relieveFullNodes()", "")),
 	newMutation("Replicas refill a low disk as soon as it has some space", lowDiskPlanning,

@@ -1,0 +1,30 @@
+package store
+
+import "github.com/tidemark-db/tidemark/internal/base/meta"
+
+// SetDiskLow degrades the node. Puts are refused in the ranges that have no quorum without it.
+func (s *Store) SetDiskLow(isLow bool) { s.health.judge.IsDiskLow = isLow }
+
+// SetDiskScarce tells the planner to add no replicas to the node.
+func (s *Store) SetDiskScarce(isScarce bool) { s.health.isDiskScarce = isScarce }
+
+// hasQuorumWithSpace reports whether a put can commit without the voters whose disk is low, or no disk is.
+func (ps *peerSet) hasQuorumWithSpace(descriptor *meta.Descriptor) bool {
+	return ps.findLowDisk(descriptor) == 0 ||
+		descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) && !ps.isDiskLow(member.NodeID) })
+}
+
+// findLowDisk returns a live node of descriptor whose disk is low, or zero.
+func (ps *peerSet) findLowDisk(descriptor *meta.Descriptor) meta.NodeID {
+	for _, member := range descriptor.Replicas {
+		if ps.isDiskLow(member.NodeID) {
+			return member.NodeID
+		}
+	}
+	return 0
+}
+
+func (ps *peerSet) isDiskLow(nodeID meta.NodeID) bool {
+	p := ps.getPeer(nodeID)
+	return p.IsLive() && p.Status.IsDiskLow || p == ps.self && ps.health.judge.IsDiskLow
+}
