@@ -52,7 +52,8 @@ func (av *availability) expectsToServe(r *localReplica) bool {
 		return false
 	}
 	if r.leader != nil {
-		return r.leader.handover == nil || r.state.Lease.Holder.NodeID == av.config.NodeID
+		// A degraded node applies its transfer after the other replicas, which can therefore name the new holder sooner.
+		return r.leader.handover == nil || r.state.Lease.Holder.NodeID == av.config.NodeID && !av.health.judge.IsDegraded()
 	}
 	// After a restart the applied lease can name this node long after another has taken over.
 	_, announcedIndex := av.peers.findAnnouncer(r)

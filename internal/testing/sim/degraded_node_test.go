@@ -215,6 +215,15 @@ func TestElectionThatDeposesASlowHolderFindsALeaderAtOnce(t *testing.T) {
 	}
 }
 
+func TestDegradedHolderRedirectsAtOnceDuringItsHandover(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		slowdowns["150 ms of delay"].inject(s, s.holder)
+		s.requireEvent(availabilityTimeout, "the handover", func() bool { return !s.holder.getReplicaStatus(0).IsServing })
+		s.requireImmediateError(s.holder)
+	})
+}
+
 func TestLeasesDoNotReturnToANodeThatKeepsPausing(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newManyRangeParameters(3), func(s *scenario) {

@@ -41,6 +41,8 @@ var degradedNodeMutations = []Mutation{
 		newEdit("kv/store/peers.go", " || p.HasFailedRecently(ps.now) && ps.hasRecentUpdate(p)", "")),
 	newMutation("A degraded holder's late append leaves its range without a leader", inPackage("testing/sim", "TestElectionThatDeposesASlowHolderFindsALeaderAtOnce"),
 		newEdit("kv/store/messaging.go", "dp.elector.replaceCandidate(r)", "")),
+	newMutation("A degraded holder keeps requests waiting for its handover", inPackage("testing/sim", "TestDegradedHolderRedirectsAtOnceDuringItsHandover"),
+		newEdit("kv/store/availability.go", " && !av.health.judge.IsDegraded()", "")),
 	newMutation("A degraded node ends writes as overloaded", inPackage("testing/sim", "TestNodeThatAloneIsBehindRefusesWritesAsUnavailable"),
 		newEdit("kv/store/degradation.go", "!h.isSuspect.Load()", "true")),
 	newMutation("A degraded leaseholder is asked first for its former ranges", inPackage("kv/router", "TestWriteFindsAMovedLeaseWithoutAskingItsSlowFormerHolder"),
