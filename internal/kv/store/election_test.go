@@ -3,7 +3,11 @@ package store
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/election"
+	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
 func TestRetransmissionsWaitOnlyForABurstOfCampaigns(t *testing.T) {
@@ -21,6 +25,24 @@ func TestRetransmissionsWaitOnlyForABurstOfCampaigns(t *testing.T) {
 		r.waiting = test.waiting
 		if isWaiting := s.elector.waitForCampaignBurst(r); isWaiting != test.isExpectedWaiting {
 			t.Errorf("%+v: waitForCampaignBurst returns %t", test, isWaiting)
+		}
+	}
+}
+
+func TestReplicaBehindItsWitnessIgnoresARequestToCampaign(t *testing.T) {
+	const leaderTerm = 3
+	for lastTerm, expectedTerm := range map[uint64]meta.Term{leaderTerm - 1: leaderTerm, leaderTerm: leaderTerm + 1} {
+		s := openFollowerStore(t)
+		r := s.replicas.GetReplica(1)
+		if err := r.group.Append(raftpb.HardState{Term: leaderTerm}, []raftpb.Entry{{Index: 2, Term: lastTerm}}); err != nil {
+			t.Fatal(err)
+		}
+		r.check = &witnessCheck{Check: witness.NewCheck(meta.Replica{NodeID: 1, ID: 1}, leaderTerm, r.state.Descriptor), hasPassed: true}
+		r.check.AddReport(2, witness.Report{Term: leaderTerm, Last: witness.Position{Term: leaderTerm, Index: 2}}, &r.group)
+		request := raftpb.Message{Type: raftpb.MsgTimeoutNow, From: 2, To: 1, Term: leaderTerm, Index: 2}
+		s.dispatcher.handleRaftMessage(r, meta.Replica{NodeID: 2, ID: 2}, &envelope{kind: envelopeRaft, message: request})
+		if term, _ := r.group.GetRole(); term != expectedTerm {
+			t.Errorf("with a last entry of term %d, the replica is in term %d, expected %d", lastTerm, term, expectedTerm)
 		}
 	}
 }

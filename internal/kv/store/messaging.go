@@ -162,7 +162,8 @@ func (dp *dispatcher) handleRaftMessage(r *localReplica, sender meta.Replica, e 
 		r.commitLoggedChange(sender, &e.message)
 	case raftpb.MsgTimeoutNow:
 		// Without the lease's entry, the campaign would end the leader's term and then fail.
-		if r.group.GetLastIndex() < meta.LogIndex(e.message.Index) {
+		// A log from an old disk can reach that index with entries of an earlier term.
+		if r.group.GetLastIndex() < meta.LogIndex(e.message.Index) || r.isBehindWitness() {
 			return
 		}
 	case raftpb.MsgVote:

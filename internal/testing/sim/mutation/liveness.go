@@ -16,6 +16,8 @@ var livenessMutations = []Mutation{
 		newEdit("kv/store/merges.go", "if mg.now >= mg.health.liveness.ValidUntil {", "if false {")),
 	newMutation("A leader relies on what a restarted follower's earlier process has applied", inPackage("testing/sim", "TestOldDiskGetsAReplicaThatItsCopyLacks"),
 		newEdit("kv/store/replication.go", "follower.Applied = 0\n", "")),
+	newMutation("A replica that is behind its witness follows a request to campaign", inPackage("kv/store", "TestReplicaBehindItsWitnessIgnoresARequestToCampaign"),
+		newEdit("kv/store/messaging.go", " || r.isBehindWitness()", "")),
 	newMutation("A leader that receives nothing outlasts the other nodes' epochs", inPackage("cluster/system", "TestLeaderFailureInterruptsNoOtherNode"),
 		newEdit("cluster/system/election.go", "since := now.Add(-r.config.ElectionTimeout)", "since := now.Add(-2*r.config.ElectionTimeout)")),
 	newMutation("A recovery ignores the expirations that survivors have only logged", inPackage("cluster/system", "TestSurvivingMajorityKnowsEveryExpiration"),
