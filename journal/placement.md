@@ -91,6 +91,6 @@ whenever a node starts to serve it. An order that kept going to the dead leaseho
 
 - Load is balanced every 10 s, apart from the rest, because reports need time to reflect a move. A report lists only the hottest leases,
   so the cold side of an exchange is an estimate, and a node whose load is spread over hundreds of leases is relieved slowly.
-- A node with a low disk gets no replicas or leases, but sheds none. It reports a flag and not a size, so shedding would clear the flag and balancing would refill it.
+- A node with a low disk gets no replicas or leases, but sheds none. It reports a flag and not a size, so shedding would clear the flag and balancing would refill it. ([Degraded nodes](degraded-nodes.md#a-full-disk) changed that.)
 - When a whole region is dead, its ranges get a third replica in the other two, and move back when the region has nodes again.
 - A node of a small region must share ranges with many nodes of a large one, so its peer limit grows once the regions differ by more than four times.
