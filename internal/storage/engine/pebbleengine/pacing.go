@@ -5,10 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/processors"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	maxPause = time.Second
 	// urgentSublevelCount ends the pauses of compactions, well before the backlog is an overload.
 	urgentSublevelCount = 20
+	// So do urgentPinnedBytes of removed tables. A compaction keeps all tables that existed at its start.
+	urgentPinnedBytes = 16 * engine.MaxTableBytes
 )
 
 // pacer keeps the writers of tables from filling the disk's queue, or taking the processors, whatever their speed.
@@ -86,6 +90,11 @@ func (t *pacedTable) SyncTo(length int64) (isFullSync bool, err error) {
 func (t *pacedTable) Close() error {
 	defer t.pacer.chargeWork(t.resumedAt)
 	return t.File.Close()
+}
+
+func isCompactionUrgent(metrics *pebble.Metrics) bool {
+	isPinning := metrics.Compact.NumInProgress > 0 && metrics.Table.ZombieSize >= urgentPinnedBytes
+	return isPinning || metrics.Levels[0].Sublevels >= urgentSublevelCount
 }
 
 // pacingFS paces the tables that Pebble's compactions write, and makes Pebble's work on tables a long task.

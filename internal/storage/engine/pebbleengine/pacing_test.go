@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -62,5 +63,19 @@ func TestDeferrableWritersShareWhatUrgentOnesLeave(t *testing.T) {
 					name, deferrableShare, test.minShare, test.maxShare, urgentShare, test.urgentCount)
 			}
 		})
+	}
+}
+
+func TestCompactionThatKeepsRemovedTablesIsUrgent(t *testing.T) {
+	for _, test := range []struct {
+		compactionCount int64
+		pinnedBytes     uint64
+		isExpected      bool
+	}{{1, urgentPinnedBytes, true}, {1, urgentPinnedBytes - 1, false}, {0, urgentPinnedBytes, false}} {
+		var metrics pebble.Metrics
+		metrics.Compact.NumInProgress, metrics.Table.ZombieSize = test.compactionCount, test.pinnedBytes
+		if isUrgent := isCompactionUrgent(&metrics); isUrgent != test.isExpected {
+			t.Errorf("%+v: the compaction is urgent: %t", test, isUrgent)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// overloadCheckInterval is the period of load checks during an overload. No ingestion requests one then,
+// overloadCheckInterval is the period of load checks during an overload or urgent compactions. No ingestion requests one then,
 // and Pebble reports the end of its work before all metrics show it.
 const overloadCheckInterval = 50 * time.Millisecond
 
@@ -75,6 +75,7 @@ func Open(config Config) (*Engine, error) {
 
 // Excise implements engine.Engine.
 func (e *Engine) Excise(lower, upper []byte) error {
+	defer e.requestLoadCheck()
 	defer e.idleIterators.closeAll()
 	return e.checkError(cmp.Or(e.getFailure(), e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper})))
 }
@@ -107,7 +108,7 @@ func (e *Engine) Close() error {
 func (e *Engine) monitorLoad() {
 	for {
 		var nextCheck <-chan time.Time
-		if e.isOverloaded.Load() {
+		if e.isOverloaded.Load() || e.isCompactionUrgent.Load() {
 			nextCheck = time.After(overloadCheckInterval)
 		}
 		select {
@@ -118,7 +119,7 @@ func (e *Engine) monitorLoad() {
 		}
 		metrics := e.db.Metrics()
 		e.isOverloaded.Store(e.isBehind(metrics))
-		e.isCompactionUrgent.Store(metrics.Levels[0].Sublevels >= urgentSublevelCount)
+		e.isCompactionUrgent.Store(isCompactionUrgent(metrics))
 	}
 }
 

@@ -51,6 +51,8 @@ var historyMutations = []Mutation{
 		newEdit("server/dataservice/inline_get.go", "if !isMiss {", "if !isMiss || true {")),
 	newMutation("Memory: a passing shortage refuses writes", inPackage("server", "TestWritesWaitOnlyForAShortageThatPasses"),
 		newEdit("server/held_writes.go", "h.shortSince = time.Now()", "")),
+	newMutation("Engine: a paused compaction keeps a merge's input", inPackage("storage/engine/pebbleengine", "TestCompactionThatKeepsRemovedTablesIsUrgent"),
+		newEdit("storage/engine/pebbleengine/pacing.go", "isPinning ||", "isPinning && false ||")),
 	newMutation("Engine: each writer of tables has a share of its own", inPackage("storage/engine/pebbleengine", "TestDeferrableWritersShareWhatUrgentOnesLeave"),
 		newEdit("storage/engine/pebbleengine/pacing.go", "p.paidAt = now.Add(pause)", "")),
 	newMutation("Engine: deletions wait for a compaction", inPackage("storage/engine/pebbleengine", "TestDeletionsFreeSpaceWithoutFurtherWrites"),
