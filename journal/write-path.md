@@ -63,3 +63,47 @@ At 1.6 M reads a second, read p99 was 5.2 to 5.6 ms with 20 of 32 cores idle.
 | Each of four connections gathered for 1 ms | Each was below the rate at which gathering ends | The rate to the node decides |
 | The kernel wakes a thread on a busy core beside idle ones | `perf sched`: 1% of the wake-ups waited over 1 ms, four in five of them with a core idle. A read crosses about five | None |
 
+On a quiet 32-core machine, three runs each of bd438db and of 038edb2, which has only the first of these changes beside other work:
+
+| Reads/s | bd438db: read p99, ms | 038edb2 | A second, light client at 038edb2 |
+|---|---|---|---|
+| 1.6 M | 4.8 to 6.7 | 4.0 to 4.6 | 2.1 to 2.5 |
+| 3 M | 9.7, 15.5, 334 | 9.0, 10.9, 32 | 3.3 to 4.0 |
+
+So over half of the tail at 3 M was in the loaded client, which the next two changes address. With 1 M reads a second to one node they gave 3.2 and 2.2 ms against 3.1, which shows little.
+Without the borrowed goroutine, closed loops of 16 to 64 callers are as fast as with it, in three alternating runs each.
+
+## Writes alone
+
+A closed loop of 2,048 callers is bound by latency, not by cores: two periods and two syncs take about 10 ms. The period now shrinks once it holds enough writes.
+Three nodes and the generator on one 8-core machine, with the data on tmpfs:
+
+| Writes per period, at most | Writes/s | CPU µs per write |
+|---|---|---|
+| No limit | 164,000 | 25.4 |
+| **512** | 191,000 | 24.6 |
+| 256 (fe1f448, removed in 663f789) | 180,000 | 29.4 |
+
+On the disk, with up to 8% steal, the three gave 126,000 and 176,000; 144,000 and 161,000; and 119,000 and 129,000. So the evidence for 512 is weak.
+
+With 32,768 callers the machine was saturated at 224,000 writes a second, and refused 0.8%. Flushes and merges were 42% of a node's time and the store's thread 23%, or 1.6 µs per write.
+That thread would therefore stop at about 630,000 a second. **Shards were not built**, and three times the rate of two cores is not shown.
+
+## Total
+
+`steady` at 400,000 reads a second, alternating, with the other work on reads and storage. The host was slow: the same bd438db had done 274,161 before.
+
+| Reads per CPU-second | First pair | Second | Third |
+|---|---|---|---|
+| bd438db (steal) | 175,334 (6%) | 173,598 (2%) | 216,612 (0%) |
+| f6260f3 (steal) | 238,310 (3%) | 204,321 (6%) | 213,124 (2%) |
+
+By the scheduler's share, the profiled node was mostly on one processor only in the first pair. Per applied write there:
+
+| Stage | bd438db | f6260f3 | Floor |
+|---|---|---|---|
+| The store's thread | 7.0 µs | 5.4 µs | 2.1 µs |
+| Scheduler | 3.4 µs | 1.5 µs | 0.5 µs |
+| Log writer and peers' sockets | 2.5 µs | 2.1 µs | 1 µs |
+
+The floors are those of a host that was a third faster. As measured, **no stage is within twice its floor**. What remains is spread over dozens of cache misses per write and the system calls of each period.
