@@ -32,7 +32,7 @@ const (
 func main() {
 	config := record.Config{Progress: os.Stderr, FaultFilter: regexp.MustCompile("")}
 	flag.StringVar(&config.Binary, "binary", "tidemark", "`path` of the tidemark binary")
-	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults are repeated; the first round, of about 12 minutes, always completes")
+	flag.DurationVar(&config.Duration, "duration", 5*time.Minute, "time during which faults are repeated; the first round, of about 15 minutes, always completes")
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the faults and the load")
 	flag.IntVar(&config.NodeCount, "nodes", 6, "number of nodes")
 	flag.IntVar(&config.KeyCount, "keys", minKeyCount, "number of keys")

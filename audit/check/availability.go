@@ -28,11 +28,15 @@ func (m *model) isHealthyDuring(call history.Call) bool {
 // checkFollowerHits counts every miss of an interface as a violation if more than 1% of its reads are misses.
 func checkFollowerHits(m *model, result *Result) {
 	for _, api := range []history.Interface{history.InterfaceHTTP, history.InterfaceGRPC, history.InterfaceGo} {
-		hits := m.countFollowerHits(api)
-		result.ObservationCount += hits.ObservationCount
-		if hits.ViolationCount*100 > hits.ObservationCount {
-			result.ViolationCount, result.Examples = result.ViolationCount+hits.ViolationCount, hits.Examples
-		}
+		result.addAtP99(m.countFollowerHits(api))
+	}
+}
+
+// addAtP99 adds the observations of sample, and its violations if they are more than 1% of those.
+func (r *Result) addAtP99(sample Result) {
+	r.ObservationCount += sample.ObservationCount
+	if sample.ViolationCount*100 > sample.ObservationCount {
+		r.ViolationCount, r.Examples = r.ViolationCount+sample.ViolationCount, sample.Examples
 	}
 }
 
@@ -76,6 +80,25 @@ func checkReadAvailability(m *model, result *Result) {
 			result.addObservation(read.Code == history.CodeOK, phase, read)
 		}
 	}
+}
+
+// checkHedging observes the 3 s gets of one key in the region of a single failed node, at timestamps that were closed before it failed.
+// Its limit is below the 500 ms after which a client gives a node up, so only a hedge can meet it.
+func checkHedging(m *model, result *Result) {
+	const maxHedgedLatency, closedPeriod = 450 * time.Millisecond, 2 * time.Second
+	var sample Result
+	for i := range m.Reads {
+		read := &m.Reads[i]
+		phase, isPromised := m.findFailover(read.Call)
+		if !isPromised || len(phase.AffectedNodes) != 1 || phase.IsTolerated || read.Start > phase.Start.Add(closedPeriod) {
+			continue
+		}
+		isNearby := m.Nodes[read.Gateway].Region == m.Nodes[phase.AffectedNodes[0]].Region
+		if isNearby && isFollowerRead(read) && len(read.Keys) == 1 && read.Limit == 0 && !isThroughAffectedNode(read.Call, phase) {
+			sample.addObservation(read.End <= read.Start.Add(maxHedgedLatency), phase, read)
+		}
+	}
+	result.addAtP99(sample)
 }
 
 // observeResumption allows call to wait or fail until the phase's ResumeTime, and requires a prompt answer afterwards.

@@ -43,8 +43,7 @@ func checkCallerOrder(m *model, result *Result) {
 				highest[getCaller(next)] = next
 			}
 		}
-		// A max_timestamp at or below the previous commit asks for the opposite order.
-		if previous, hasPrevious := highest[getCaller(call)]; hasPrevious && (write.MaxTimestamp == 0 || write.MaxTimestamp > previous.Timestamp) {
+		if previous, hasPrevious := highest[getCaller(call)]; hasPrevious {
 			result.addObservation(call.Timestamp > previous.Timestamp, write, "after", previous)
 		}
 	}

@@ -77,6 +77,7 @@ const (
 	failoverRead
 	cutOffRead
 	heldRead
+	hedgedRead
 )
 
 // hideWrite makes the read during the failover, at 21 s, miss the put that was acknowledged at 6.1 s.
@@ -126,6 +127,7 @@ func createHistory() *history.History {
 			failoverRead:     createRead(createCall(21000, 18000), history.ModeStaleness, follower, "a", secondA),
 			cutOffRead:       createRead(createCall(31000, 29000), history.ModeMaxStaleness, follower, "a", secondA),
 			heldRead:         createRead(createCall(70000, 2000), history.ModeTimestamp, follower, "a", firstA),
+			hedgedRead:       createRead(createCall(21000, 18000), history.ModeStaleness, follower, "a", secondA),
 		},
 		Phases: []history.Phase{
 			{Expectation: history.Expectation{IsHealthy: true}, Start: newInstant(0), End: newInstant(15000)},
@@ -134,6 +136,7 @@ func createHistory() *history.History {
 		},
 	}
 	h.Reads[staleRead].Staleness, h.Reads[failoverRead].Staleness = followerStaleness, followerStaleness
+	h.Reads[hedgedRead].Staleness, h.Reads[hedgedRead].Gateway, h.Reads[hedgedRead].Interface = followerStaleness, 1, history.InterfaceGo
 	h.Reads[cutOffRead].Staleness = time.Minute
 	h.Reads[multiRangeRead].Keys, h.Reads[multiRangeRead].ServedBy = []string{"a", "c"}, []history.Server{follower, follower}
 	h.Reads[multiRangeRead].Bound, h.Reads[laterPage].Bound, h.Reads[laterPage].Limit = newTimestamp(7000), newTimestamp(7000), 1
@@ -261,6 +264,13 @@ var defects = []struct {
 	{"3 s reads continue", "failure through a node with a wrong clock", func(h *record) {
 		h.Phases[1].IsTolerated = true
 		failAtAffectedNode(h, history.InterfaceHTTP)
+	}},
+	{"99% of the reads", "waits for the failed node", func(h *record) { h.Reads[hedgedRead].End = newInstant(21500) }},
+	{"an exact staleness", "too recent after a step of the cluster time", func(h *record) {
+		h.TimeOfDayUntil, h.Reads[staleRead].Timestamp = newInstant(1), newTimestamp(4500)
+	}},
+	{"one caller's", "a max_timestamp below the previous commit", func(h *record) {
+		h.Writes[boundedPut].Calls[0].Timestamp, h.Writes[boundedPut].MaxTimestamp = firstA.Timestamp, firstA.Timestamp
 	}},
 	{"clients cannot", "above the limit", func(h *record) { h.MemorySamples[0].ResidentBytes++ }},
 	{"recover keeps", "old complete_through", func(h *record) { h.Recovery.CompleteThrough = newTimestamp(20000) }},

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,17 +17,12 @@ func (m *model) isTimeOfDay(call history.Call) bool {
 }
 
 // getStoppedTime returns for how long the monotonic clock that chose read's timestamp had not run, without a chance to learn of it.
-// A Go client has its own clock, which follows the nodes only if none of theirs ran.
+// A Go client has its own clock.
 func (m *model) getStoppedTime(read *history.Read) (total time.Duration) {
 	const heartbeatTimeout = time.Second
 	for _, stop := range m.ClockStops {
-		isEverywhere := len(stop.Nodes) == len(m.Nodes)
-		isAffected := isEverywhere || read.Interface != history.InterfaceGo && slices.Contains(stop.Nodes, read.Gateway)
-		until := stop.ReconnectAt.Add(heartbeatTimeout)
-		if isEverywhere {
-			until = until.Add(read.Staleness)
-		}
-		if isAffected && read.End >= stop.Start && read.Start <= until {
+		isAffected := read.Interface != history.InterfaceGo && slices.Contains(stop.Nodes, read.Gateway)
+		if isAffected && read.End >= stop.Start && read.Start <= stop.ReconnectAt.Add(heartbeatTimeout) {
 			total += time.Duration(stop.End - stop.Start)
 		}
 	}
@@ -56,6 +52,21 @@ func checkStaleness(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		if read.Mode == history.ModeStaleness || read.Mode == history.ModeMaxStaleness {
 			m.observeRecency(result, read, read.Staleness+read.Staleness/25+time.Second+m.getStoppedTime(read))
+		}
+	}
+}
+
+// checkMinimumAge requires that a read with a staleness is that far below the next commit, within the documented second.
+// Unlike checkReadModes, it needs no time of day.
+func checkMinimumAge(m *model, result *Result) {
+	commits := m.listCommits()
+	slices.SortFunc(commits, func(a, b *version) int { return cmp.Compare(a.Write.Calls[0].Start, b.Write.Calls[0].Start) })
+	for _, read := range m.successfulReads {
+		for len(commits) > 0 && commits[0].Write.Calls[0].Start <= read.End {
+			commits = commits[1:]
+		}
+		if read.Mode == history.ModeStaleness && len(commits) > 0 {
+			result.addObservation(time.Duration(commits[0].Timestamp-read.Timestamp) >= read.Staleness-time.Second, read, "before", commits[0])
 		}
 	}
 }

@@ -174,7 +174,7 @@ type ClockSample struct {
 	HasKeptEpoch   bool // It is live, in the epoch from before the step. Its leases depend on that epoch.
 }
 
-// ClockStop is a period in which the monotonic clocks of Nodes did not run, and their wall clocks did not measure it either.
+// ClockStop is a period in which the monotonic clocks of Nodes did not run.
 // Staleness assumes running monotonic clocks.
 type ClockStop struct {
 	Nodes       []NodeIndex

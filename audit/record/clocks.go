@@ -84,7 +84,7 @@ func (in *injection) stepClocksForGood() error {
 // restartWithWrongClocks restarts the affected nodes with one offset, which they keep.
 func (in *injection) restartWithWrongClocks() error {
 	in.leaveTimeOfDay()
-	killedAt, offset := in.getNow(), in.chooseClockOffset()
+	offset := in.chooseClockOffset()
 	if err := in.killNodes(); err != nil {
 		return err
 	}
@@ -92,19 +92,13 @@ func (in *injection) restartWithWrongClocks() error {
 		in.cluster.Nodes[index].setSimulatedOffset(offset)
 	}
 	sleepFor(in.ctx, chooseDuration(in.random, 0, 5*time.Second))
-	if err := in.healNodes(); err != nil {
-		return err
-	}
-	// The cluster time runs again only under a leader.
-	_, err := waitForSelection(in.ctx, in.chooseSystemLeader)
-	in.addClockStop(killedAt, 0)
-	return err
+	return in.healNodes()
 }
 
-// restartCutOffWithSlowClock restarts the affected node where it reaches no other, so that it has only its wall clock and its disk.
+// restartCutOffWithSlowClock restarts the affected node where it reaches no other, so that it has only its own clocks and its disk.
 func (in *injection) restartCutOffWithSlowClock() error {
 	const isolationDuration = 8 * time.Second
-	n, killedAt := in.cluster.Nodes[in.nodes[0]], in.getNow()
+	n := in.cluster.Nodes[in.nodes[0]]
 	command := n.Command
 	n.setSimulatedOffset("-1m")
 	isAffected := func(index history.NodeIndex) bool { return index == in.nodes[0] }
@@ -114,7 +108,6 @@ func (in *injection) restartCutOffWithSlowClock() error {
 	if err := runSteps(in.killNodes, isolate, in.startNodes); err != nil {
 		return err
 	}
-	in.addClockStop(killedAt, isolationDuration)
 	sleepFor(in.ctx, isolationDuration)
 	n.Command = command
 	return in.killNodes()

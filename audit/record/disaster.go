@@ -81,7 +81,7 @@ func (in *injection) runRecover(gateway history.NodeIndex) error {
 		in.getKeys(selectHTTP(gateway), history.Read{Keys: in.keys, Route: history.RouteNearest, Mode: history.ModeTimestamp, Bound: report.CompleteThrough})
 		snapshot := history.Read{Keys: in.keys, Route: history.RouteNearest, Mode: history.ModeStrong}
 		result := in.endpoints[selectHTTP(gateway)].getKeys(&snapshot)
-		snapshot.Call, snapshot.Items = result.Call, result.items
+		snapshot.Call, snapshot.Items = result.Call, abbreviateValues(result.items)
 		if snapshot.Code == history.CodeOK {
 			recovery.Snapshot = snapshot
 		}

@@ -95,7 +95,7 @@ func (r *recorder) completeCall(call history.Call, to target, start history.Inst
 
 // recordRead adds read to the history with its result, and returns it.
 func (r *recorder) recordRead(read history.Read, result page, to target, start history.Instant) history.Read {
-	read.Call, read.Items, read.ServedBy = r.completeCall(result.Call, to, start), result.items, result.servedBy
+	read.Call, read.Items, read.ServedBy = r.completeCall(result.Call, to, start), abbreviateValues(result.items), result.servedBy
 	r.addRead(read)
 	return read
 }
@@ -108,8 +108,14 @@ func (r *recorder) getKeys(to target, read history.Read) history.Read {
 
 // sendAttempts makes one call for each attempt, and does not record them.
 func (r *recorder) sendAttempts(to target, attempts ...attempt) []history.Call {
+	expanded := make([]attempt, len(attempts))
+	for i, request := range attempts {
+		write := *request.Write
+		write.Value = expandValue(write.Value)
+		expanded[i] = attempt{&write, request.requestID}
+	}
 	start := r.getNow()
-	calls := r.endpoints[to].sendWrites(attempts)
+	calls := r.endpoints[to].sendWrites(expanded)
 	for i := range calls {
 		calls[i] = r.completeCall(calls[i], to, start)
 	}

@@ -65,5 +65,5 @@ func parseExport(content []byte) (history.Timestamp, []history.Item, error) {
 	if lines[last].RowCount != len(items) || lines[last].SHA256 != hex.EncodeToString(checksum[:]) {
 		return 0, nil, fmt.Errorf("the end record %q does not match %d rows with the checksum %x", rawLines[last], len(items), checksum)
 	}
-	return lines[0].Timestamp, items, nil
+	return lines[0].Timestamp, abbreviateValues(items), nil
 }

@@ -55,7 +55,7 @@ func createFailure(
 
 func listFaults() []fault {
 	type in = injection
-	const long, short = 6500 * time.Millisecond, 3 * time.Second
+	const long, short, degradedDuration = 6500 * time.Millisecond, 3 * time.Second, 10 * time.Second
 	nodeFailure := history.Expectation{ResumeTime: nodeResumeTime}
 	regionFailure := history.Expectation{ResumeTime: regionResumeTime}
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
@@ -96,7 +96,7 @@ func listFaults() []fault {
 		{name: "pause a system majority", chooseNodes: (*in).chooseSystemMajority, inject: (*in).pauseNodes, duration: long, minNodeCount: spareNodeCount},
 		{name: "pause a node during a flood of writes", chooseNodes: (*in).chooseOneNode, inject: (*in).pauseDuringFlood},
 		{name: "block random links", chooseNodes: (*in).listAllNodes, inject: (*in).blockRandomLinks},
-		{name: "fill a disk", chooseNodes: (*in).chooseOneNode, inject: (*in).fillDisks, duration: short, keepsProbes: true},
+		{name: "fill a disk", chooseNodes: (*in).chooseOneNode, inject: (*in).fillDisks, duration: long, expectation: nodeFailure, keepsProbes: true},
 		{name: "delay applying", chooseNodes: (*in).chooseTwoRegions, inject: (*in).delayApplying, duration: short, keepsProbes: true},
 		{name: "hold a write", chooseNodes: (*in).listAllNodes, inject: (*in).holdWrite, keepsProbes: true},
 		{name: "restart on an empty disk", chooseNodes: (*in).chooseOneNode, inject: (*in).eraseDisk},
@@ -113,6 +113,14 @@ func listFaults() []fault {
 		{name: "restore an old disk during a power loss", chooseNodes: (*in).chooseReplicas, inject: (*in).restoreDiskDuringPowerLoss},
 		{name: "restart nodes while a disk is lost", chooseNodes: (*in).chooseReplicas, inject: (*in).restartWithLostDisk},
 		{name: "lose a disk after missed splits", chooseNodes: (*in).chooseReplicas, inject: (*in).loseDiskAfterMissedSplits},
+		createFailure("degrade a node by a delay", (*in).chooseOneNode, (*in).delayPackets, degradedDuration, nodeFailure),
+		createFailure("degrade the system leader by a delay", (*in).chooseSystemLeader, (*in).delayPackets, degradedDuration, nodeFailure),
+		createFailure("degrade a node by packet loss", (*in).chooseOneNode, (*in).losePackets, degradedDuration, nodeFailure),
+		createFailure("degrade a node by low bandwidth", (*in).chooseOneNode, (*in).limitBandwidth, degradedDuration, nodeFailure),
+		createFailure("degrade a node by a slow disk", (*in).chooseOneNode, (*in).slowDownDisks, degradedDuration, nodeFailure),
+		{name: "degrade a node beyond the timeout", chooseNodes: (*in).chooseOneNode, inject: (*in).delayBeyondTimeout},
+		{name: "degrade and restart random nodes", chooseNodes: (*in).listAllNodes, inject: (*in).degradeRandomNodes},
+		{name: "restart all nodes in turn", chooseNodes: (*in).listAllNodes, run: (*in).restartNodesInTurn, expectation: nodeFailure},
 		{name: "stall clients", chooseNodes: (*in).chooseOneNode, run: (*in).stallClients, expectation: tolerated},
 		{name: "send oversized requests", chooseNodes: (*in).chooseOneNode, run: (*in).sendOversizedRequests, expectation: tolerated},
 		{name: "send large batches", chooseNodes: (*in).chooseOneNode, run: (*in).sendLargeBatches},
@@ -120,6 +128,7 @@ func listFaults() []fault {
 		{name: "lose a disk of a new cluster", chooseNodes: (*in).listAllNodes, inject: (*in).loseDiskOfNewCluster, stage: stageOpening},
 		{name: "lose a disk of a growing cluster", chooseNodes: (*in).listAllNodes, inject: (*in).loseDiskOfGrowingCluster, stage: stageOpening},
 		{name: "restore a disk from before the cluster grew", chooseNodes: (*in).listAllNodes, inject: (*in).restoreDiskOfSingleNode, stage: stageOpening},
+		{name: "run a copy of the first node alone", chooseNodes: (*in).listAllNodes, inject: (*in).runCopyAlone, stage: stageOpening},
 		{name: "step all clocks for good", chooseNodes: (*in).listAllNodes, inject: (*in).stepClocksForGood, duration: outageDuration, stage: stageFinal},
 		{name: "restart all nodes with wrong clocks", chooseNodes: (*in).listAllNodes, inject: (*in).restartWithWrongClocks, duration: long, stage: stageFinal},
 		{name: "lose two regions", chooseNodes: (*in).chooseTwoRegions, inject: (*in).loseRegions, stage: stageDisaster},

@@ -112,7 +112,7 @@ func (e goEndpoint) sendWrites(attempts []attempt) (calls []history.Call) {
 func (r *recorder) runSession(random *rand.Rand, key string) {
 	to, write := selectGo(r.chooseNode(random)), r.createPut(key)
 	session, start := r.goClients[to.gateway].db.NewSession(), r.getNow()
-	call := r.completeCall(decodeGoResult(session.Put(context.Background(), []byte(key), []byte(write.Value), client.WriteOptions{})), to, start)
+	call := r.completeCall(decodeGoResult(session.Put(context.Background(), []byte(key), []byte(expandValue(write.Value)), client.WriteOptions{})), to, start)
 	write.Calls = []history.Call{call}
 	r.addWrite(write)
 	if call.Code != history.CodeOK {

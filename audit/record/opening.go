@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -117,4 +118,31 @@ func (in *injection) restoreDiskOfSingleNode() error {
 		in.waitForWrite, delay, first.backUpDisk, others.startNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
 		others.killNodes, first.restoreDisk, first.startNodes, in.createDelay(5*time.Second, 10*time.Second),
 	)
+}
+
+// runCopyAlone starts a copy from the time when the first node was alone, without --join, while the others are down. When they return,
+// the copy must exit, and they must keep every write. The copy gets no request: the manual counts it as a restore of every node.
+func (in *injection) runCopyAlone() error {
+	first, n := in.narrowTo(0), in.cluster.Nodes[0]
+	others, delay := first.selectOthers(), in.createDelay(0, 2*time.Second)
+	if err := in.createCluster(1); err != nil {
+		return err
+	}
+	if err := in.runWithWriters(
+		in.waitForWrite, delay, first.backUpDisk, others.startNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
+		others.killNodes, first.restoreDisk,
+	); err != nil {
+		return err
+	}
+	command := n.Command
+	for index := slices.Index(n.Command, "--join"); index >= 0; index = slices.Index(n.Command, "--join") {
+		n.Command = slices.Concat(n.Command[:index], n.Command[index+2:])
+	}
+	if err := runSteps(first.startNodes, in.createDelay(time.Second, 10*time.Second), others.startNodes, func() error {
+		return waitForExit(n.process, "the return of the other nodes")
+	}); err != nil {
+		return err
+	}
+	n.process, n.Command = nil, command
+	return os.RemoveAll(n.DataDirectory)
 }

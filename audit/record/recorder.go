@@ -111,9 +111,11 @@ func RunCluster(ctx context.Context, config Config) (histories []*history.Histor
 
 // newRecorder returns a recorder with only the HTTP endpoints.
 func newRecorder(config Config, c *cluster) *recorder {
+	// A node closes a connection that has been idle for two minutes, which would race with a request.
+	transport := &http.Transport{MaxIdleConnsPerHost: maxConcurrentOperationCount, IdleConnTimeout: 30 * time.Second}
 	r := &recorder{
 		config: config, cluster: c, startTime: time.Now(), endpoints: map[target]endpoint{},
-		httpClient: &http.Client{Timeout: responseTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: maxConcurrentOperationCount}},
+		httpClient: &http.Client{Timeout: responseTimeout, Transport: transport},
 		history:    history.History{Retention: config.Retention, Boundaries: map[string]history.Instant{}},
 	}
 	for _, index := range r.listAllNodes() {

@@ -37,11 +37,18 @@ func (r *recorder) listRangeKeys(gateway history.NodeIndex) (keys []string, err 
 	return keys, err
 }
 
+func (r *recorder) verifyNodeReady(index history.NodeIndex) error {
+	if status, content, err := r.exchangeHTTP(index, "/readyz", nil); status != http.StatusOK {
+		return errors.Join(fmt.Errorf("/readyz on the node at index %d returned %d %q", index, status, content), err)
+	}
+	return nil
+}
+
 func (r *recorder) verifyNodesReady() error {
 	hasSystemLeader := false
 	for _, index := range r.listAllNodes() {
-		if status, content, err := r.exchangeHTTP(index, "/readyz", nil); status != http.StatusOK {
-			return errors.Join(fmt.Errorf("/readyz on the node at index %d returned %d %q", index, status, content), err)
+		if err := r.verifyNodeReady(index); err != nil {
+			return err
 		}
 		reply, err := r.sendControl(index, "/v1/status/node", nil)
 		if err != nil {

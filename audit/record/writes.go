@@ -19,7 +19,12 @@ const (
 )
 
 func (r *recorder) createPut(key string) history.Write {
-	return history.Write{Key: key, Value: fmt.Sprintf("value-%d", r.writeCount.Add(1))}
+	number := r.writeCount.Add(1)
+	write := history.Write{Key: key, Value: fmt.Sprintf("value-%d", number)}
+	if number%largeValueInterval == 0 {
+		write.Value += largeValueSuffix
+	}
+	return write
 }
 
 // writeAfterRead reads one key ahead of the leaseholder's clock and then writes the next, which P3 must move above the read.

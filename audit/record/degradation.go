@@ -1,0 +1,86 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/tidemark-db/tidemark/audit/history"
+)
+
+func (in *injection) chooseDelayFault() jsonObject {
+	return jsonObject{"network_delay": chooseElement(in.random, "150ms", "400ms", "1s", "2s")}
+}
+
+func (in *injection) chooseLossFault() jsonObject {
+	return jsonObject{"network_loss_percent": chooseElement(in.random, 5, 30)}
+}
+
+func (in *injection) chooseBandwidthFault() jsonObject {
+	return jsonObject{"network_bytes_per_second": chooseElement(in.random, 50_000, 500_000)}
+}
+
+func (in *injection) chooseSlowDiskFault() jsonObject {
+	return jsonObject{"disk_operations_per_second": chooseElement(in.random, 1, 5, 100), "disk_bytes_per_second": 4 * mebibyte}
+}
+
+func (in *injection) degradeNodes(faults jsonObject) error {
+	fmt.Fprintf(in.config.Progress, "the nodes at %v get the faults %v\n", in.nodes, faults)
+	return in.setFaults(faults)
+}
+
+func (in *injection) delayPackets() error { return in.degradeNodes(in.chooseDelayFault()) }
+
+func (in *injection) losePackets() error { return in.degradeNodes(in.chooseLossFault()) }
+
+func (in *injection) limitBandwidth() error { return in.degradeNodes(in.chooseBandwidthFault()) }
+
+func (in *injection) slowDownDisks() error { return in.degradeNodes(in.chooseSlowDiskFault()) }
+
+// delayBeyondTimeout delivers the affected node's forwarded writes, votes and heartbeats after their senders have given up.
+func (in *injection) delayBeyondTimeout() error {
+	const delay = 9 * time.Second
+	setDelay := func() error { // The reply is delayed too, so the request times out.
+		_ = in.setFaults(jsonObject{"network_delay": delay.String()})
+		return nil
+	}
+	return runSteps(setDelay, in.createDelay(delay-responseTimeout+time.Second, delay))
+}
+
+// degradeRandomNodes changes each node's degradations and wall clock several times, and restarts one node each time.
+func (in *injection) degradeRandomNodes() error {
+	const changeCount = 3
+	choices := []func() jsonObject{
+		in.chooseDelayFault, in.chooseLossFault, in.chooseSlowDiskFault,
+		func() jsonObject { return jsonObject{"clock_offset": in.chooseClockOffset()} },
+	}
+	degradeNode := func(index history.NodeIndex, _ *node) error {
+		faults := jsonObject{}
+		for _, chooseFault := range choices {
+			if in.random.IntN(3) == 0 {
+				maps.Copy(faults, chooseFault())
+			}
+		}
+		return waitUntil(in.ctx, func() error { return in.narrowTo(index).setFaults(faults) })
+	}
+	for range changeCount {
+		restarted := in.narrowTo(in.chooseOneNode()...)
+		if err := runSteps(
+			func() error { return in.forEachNode(degradeNode) }, in.createDelay(time.Second, 4*time.Second),
+			chooseElement(in.random, restarted.killNodes, restarted.terminateNodes), restarted.startNodes,
+		); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restartNodesInTurn is the manual's rolling restart. Each node loads its read cache while the writes continue.
+func (in *injection) restartNodesInTurn() error {
+	return in.forEachNode(func(index history.NodeIndex, _ *node) error {
+		restarted := in.narrowTo(index)
+		return runSteps(restarted.terminateNodes, restarted.startNodes, func() error {
+			return waitUntil(in.ctx, func() error { return in.verifyNodeReady(index) })
+		})
+	})
+}
