@@ -1,8 +1,12 @@
 package router_test
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +69,73 @@ func TestEveryKindOfLateReadIsHedged(t *testing.T) {
 			expectEqual(t, "IsFirstAttempt", servedBy.IsFirstAttempt, false)
 		})
 	}
+}
+
+// The gateway's node first refuses inline, and then answers the hedge over its connection, whose buffer is reused.
+func TestRowsOfAHedgeOutliveTheirConnectionsBuffer(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a", "1")
+	cluster.Load("b", strings.Repeat("x", 1000))
+	own := cluster.GetNode(3)
+	testkit.RequireNoError(t, own.GetGateway().WarmCache(newContext(t)))
+	own.SetLag(time.Hour)
+	cluster.GetNode(1).SetPaused(true)
+	cluster.GetNode(2).SetPaused(true)
+	pages := make(chan router.ReadResult, 1)
+	go func() {
+		page, _ := own.GetGateway().ScanPage(newContext(t), router.ScanRequest{End: []byte("b"), Limit: 10}, stale)
+		pages <- page
+	}()
+	testkit.WaitUntil(t, testTimeout, "the node has refused the scan", func() bool { return own.CountReads("not_closed") > 0 })
+	cluster.MoveLease("", 3)
+	page := <-pages
+	for range 100 {
+		getKey(t, own.GetGateway(), "b", strong)
+	}
+	expectEqual(t, "items", formatItems(page.Items), "[a=1]")
+}
+
+func TestHedgedReadsReturnTheRightRows(t *testing.T) {
+	const keyCount, duration = 40, 1500 * time.Millisecond
+	runWithBothConnectors(t, fakecluster.Config{SplitKeys: formatKeys(10, keyCount)}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		var items []router.Item
+		var keys [][]byte
+		for index := range keyCount {
+			key := formatKey(index)
+			cluster.Load(key, key)
+			items, keys = append(items, router.Item{Key: []byte(key), Value: []byte(key)}), append(keys, []byte(key))
+		}
+		db, end := enableHedging(connect()), time.Now().Add(duration)
+		var hedgedCount atomic.Int64
+		isRunning := func() bool { return !t.Failed() && (time.Now().Before(end) || hedgedCount.Load() == 0) }
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() {
+				for isRunning() {
+					page, scanErr := db.ScanPage(newContext(t), router.ScanRequest{Limit: 100}, stale)
+					many, getErr := db.GetMany(newContext(t), keys, stale)
+					if expected := formatItems(items); scanErr != nil || getErr != nil || formatItems(page.Items) != expected || formatItems(many.Items) != expected {
+						t.Errorf("the scan returned %q (error %v), and the get %q (error %v)", formatItems(page.Items), scanErr, formatItems(many.Items), getErr)
+					}
+					if slices.ContainsFunc(slices.Concat(page.ServedBy, many.ServedBy), func(by router.ServedBy) bool { return by.IsHedged }) {
+						hedgedCount.Add(1)
+					}
+				}
+			})
+		}
+		drawNode := func() router.NodeID { return 1 + rand.N[router.NodeID](3) }
+		for isRunning() {
+			paused := cluster.GetNode(drawNode())
+			paused.SetPaused(true)
+			cluster.GetNode(drawNode()).SetLag(rand.N[time.Duration](2) * time.Hour)
+			time.Sleep(30 * time.Millisecond)
+			cluster.MoveLease(formatKey(rand.N(keyCount)), drawNode())
+			time.Sleep(30 * time.Millisecond)
+			paused.SetPaused(false)
+		}
+		group.Wait()
+	})
 }
 
 func TestHedgeKeepsTheTimestamp(t *testing.T) {

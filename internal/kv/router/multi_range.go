@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -187,11 +188,17 @@ func (p *readPart) receiveRows() error {
 		}
 	}
 	p.resumeKey = p.getResumeKey()
-	if !p.target.isInProcess || len(p.inlineBuffer) == 0 {
+	// Any other buffer belongs to a connection or to a hedge.
+	if !startsWithin(p.reply.Rows, p.inlineBuffer) {
 		p.reply.Rows = slices.Clone(p.reply.Rows)
 	}
 	p.batch.finishPart()
 	return nil
+}
+
+// startsWithin reports whether the first byte of part is in the memory of buffer.
+func startsWithin(part, buffer []byte) bool {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(part)))-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) < uintptr(len(buffer))
 }
 
 func (p *readPart) receiveError(cause *Error) {

@@ -47,6 +47,8 @@ var routingMutations = []Mutation{
 		newEdit("kv/router/call.go", "return c.lastError != nil && c.lastError.Code == meta.CodeNotClosed", "return false")),
 	newMutation("Routing: reads behind a slow write make their node seem slow", inPackage("kv/router", "TestReadsThatWaitForTheirTimestampDriveNoOthersAway"),
 		newEdit("kv/router/read_call.go", " && !r.expectsClosed()", "")),
+	newMutation("Routing: the rows of a hedge stay in their connection's buffer", inPackage("kv/router", "TestRowsOfAHedgeOutliveTheirConnectionsBuffer"),
+		newEdit("kv/router/multi_range.go", "!startsWithin(p.reply.Rows, p.inlineBuffer)", "!p.target.isInProcess || len(p.inlineBuffer) == 0")),
 	newMutation("Routing: a cold node keeps its reads", inPackage("kv/router", "TestColdNodeIsAskedLast"),
 		newEdit("kv/router/node.go", "n.policy.RecordCold(now)", "")),
 	newMutation("Routing: a lagging replica is replaced by a distant leaseholder", inPackage("kv/router", "TestLaggingReplicaIsReplacedByTheNextNearest"),
