@@ -45,6 +45,11 @@ etcd takes 200 to 400 µs, so the target of 15 times is 13 to 27 µs. It is out 
 |---|---|---|---|---|---|
 | bd438db, which gathered from 10,000 scans a second | 35,400 | 20.7 | 269 | 13.0 | 5% |
 | After | 18,700 | 30.6 | 268 | 8.7 | 18% |
+| After | 34,300 | 22.1 | 240 | 10.9 | 3% |
+
+**The target is missed, and at equal rates a scan is less than a tenth cheaper than in bd438db.** The searches' steps at 49,000 to 82,000 scans a second cost 18 to 21 µs, and the closed loop rose from 42,000 to about 80,000 a second.
+Of 23 µs, the write system call takes 9, as in the C program. Finding and copying the rows takes 9.5 against its 3, of which 2 are the B-tree of runs. The rest is the wake-up and the read.
+In one run at 54,000 a second, with 8% steal, the generator used all its cores and half of the scans failed. I did not find out why it did not recover within those 5 s.
 
 A scan is 5 µs in a microbenchmark, and about 9 in a node, whose caches the kernel's copies empty. These changed nothing beyond the noise, and were dropped:
 reply buffers of 512 KiB, groups of 8 or 16 rows, one copy for a row's key and value, and a B-tree of degree 64.

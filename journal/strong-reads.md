@@ -46,6 +46,7 @@ The profile was system calls and wake-ups: five per round instead of one. Three 
 | A connection passes a batch's reads to the store together | 57 to 65 | 1,240 to 1,980 | 184 |
 | A confirmed resolve closes the present, so the reads after it need no hand-off | | 1,000 to 1,230 | |
 | The client counts a strong read as 11 requests, and so gathers asynchronous ones from about 5,000 a second per node | 26, 26 | | |
+| `benchmarks/inputs` at the end, on a quiet host | 19 | 805 | 134 |
 
 The last step raises the median latency from 0.63 to 1.15 ms. A blocking get is never gathered, and a lone strong read keeps its two extra wake-ups.
 A follower that stops answering now delays the first reads by its round trip and 50 to 75 ms. My first version marked as late whichever follower was nearer at that moment;
