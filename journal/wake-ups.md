@@ -193,8 +193,12 @@ The profile is flat, and functions of a few instructions show in it: after each 
 | No huge pages for the heap | 1.1% less, 0.5% less, 1.7% less, 1.1% more; read p99 0.2 to 0.5 ms lower | Kept: [only a busy node joins pages](huge-pages.md#light-load) |
 | The program's text copied to huge pages | 5, 8 and 5% more | A wrong guess. Probably the nodes of one machine lose their shared copy in the processor's caches |
 | `TCP_QUICKACK` off before each read from a peer | 0.3, 3, 3 and 1% less | Not kept: late acknowledgements would slow the recovery from packet loss |
+| A period of 5.3 ms, a twelfth of the round trip | 5, 6, 6 and 5% less. Writes: p50 and p99 about 1.7 ms later | Not kept: on 15 nodes, with 3 to 6% steal, write p99 was 17.9 to 21 ms beyond the round trip, which leaves no margin to the bound of 20 |
 | A period of 6 ms | 10, 10 and 10% less. Writes beyond the round trip: p50 9.8 instead of 7.5 ms, p99 16 to 19 instead of 12 to 15 ms | Not kept: it reaches about the target, but writes and strong reads become slower than in 8f6abe5 |
 | A period of 8 ms | 13, 15 and 15% less. p50 12.7 ms, p99 22 to 24 ms | Not kept: above the bound of 20 ms |
 
 Not built: periods whose phases are aligned, so that entries reach the near follower just before its sync. A write would wait for one period instead of two, which pays for 8 ms.
 It needs a phase that suits all of a node's peers in both directions, under jitter.
+
+**The target is still missed.** Side by side, six nodes cost what they did before this round, within 2%. With 90 idle nodes and 50,000 ranges, the mean node used 0.016 cores,
+the busiest 0.056, and the largest 61 MiB. They sent 5,407 messages a second, which is 27,000 for 450 nodes.
