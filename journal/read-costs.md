@@ -13,11 +13,13 @@ So only a few walks overlapped. `prefetch.Batch` collects a step's addresses, an
 |---|---|---|---|
 | `prefetch.Batch` for buckets, rows, directories and views | Prefetch stalls, share of the benchmark | 28% | 10% |
 | | A read in the benchmark, ns | 255, 258 | 224, 185 |
-| | A read in `steady`, µs, one profile each | 0.57 | 0.43 |
 | A write prefetches the end of its segment and of its directory. Each atomic store waited for the copy before it | A write in the benchmark, ns | 417 to 518 | 319 to 365 |
 | One slow window no longer suspends the client's gathering | Writes of a simulated client whose rate dips every 730 ms | 82,100 | At most 60,000 |
 
-The last was found by counting a connection's packets in `steady`: 900 to 3,200 a second instead of 1,000. Callers that wait for replies slow down in the first window, so only that one is judged now.
+In a node, the gain for reads is within the noise. Single profiles of `steady` gave 0.57 µs before, and 0.43 and 0.65 after. So I ran bd438db and e7d02b2 at the same time on one machine, twice,
+each with 300,000 reads a second. A read took 0.69 and 0.28 µs before, and 0.56 and 0.34 after. A write's update of the cache took 0.63 and 0.42 µs before, and 0.46 and 0.31 after.
+
+The table's last change was found by counting a connection's packets in `steady`: 900 to 3,200 a second instead of 1,000. Callers that wait for replies slow down in the first window, so only that one is judged now.
 Sending the replies still costs about 0.4 µs per read. Nearly all of it is the system call of a batch and the wake-up of the client, not the bytes.
 
 Prefetching a whole row instead of its header was again no gain (234 against 222 ns). A table sized to the rows, 13 MiB instead of 170, would save about 10 ns by the C loop, and was not built.
