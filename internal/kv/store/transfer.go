@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -61,21 +62,27 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 
 // startTransfer first stops serving, so the high water mark covers every promise made for the range.
 func (ls *leaseManager) startTransfer(r *localReplica, target meta.Replica, done func(*meta.Error)) {
-	// The target's campaign ends this term, and leaves the outcome of unanswered proposals unknown. Their clients
-	// learn it by a retry, which is sooner than a degraded node could tell them.
-	isIdle := r.leader.proposals.GetLength() == 0
-	timeout, degradation := handoverTimeout, ls.health.judge.GetDegradation()
-	if degradation != nil {
-		timeout += handoverRoundTrips * degradation.Measured
+	timeout, isSlow := handoverTimeout, false
+	if degradation := ls.health.judge.GetDegradation(); degradation != nil && degradation.Cause != peerhealth.CauseSpace {
+		timeout, isSlow = timeout+handoverRoundTrips*degradation.Measured, true
 	}
-	r.leader.handover = &handover{
-		target: target, deadline: ls.now.Add(timeout), isTransfer: true,
-		isEager: done == nil && (isIdle || degradation != nil && degradation.Cause != peerhealth.CauseSpace),
+	if isSlow && !slices.ContainsFunc(r.leader.proposals.GetAll(), proposal.isUnrepeatable) {
+		ls.proposer.abandonProposals(r, "the node is degraded, and the next leaseholder knows the result sooner")
 	}
+	// The target's campaign ends this term, and would leave the outcome of unanswered proposals unknown.
+	isEager := done == nil && (isSlow || r.leader.proposals.GetLength() == 0)
+	r.leader.handover = &handover{target: target, deadline: ls.now.Add(timeout), isTransfer: true, isEager: isEager}
 	successor := lease.Holder{NodeID: target.NodeID, Epoch: ls.peers.getPeer(target.NodeID).stream.GetEpoch()}
 	ls.counts.TransferCount++
 	ls.proposeLease(r, r.state.Lease.Transfer(successor, ls.clock.GetHighWater()), done)
 	ls.scheduler.requestReconcile(r)
+}
+
+// isUnrepeatable reports whether the proposal has a caller that cannot learn its result by a retry.
+func (p proposal) isUnrepeatable() bool {
+	return p.done != nil || slices.ContainsFunc(p.writes, func(pending pendingWrite) bool {
+		return pending.write.Nonce == 0 && pending.write.RequestID == meta.RequestID{}
+	})
 }
 
 // continueHandover moves leadership after the lease, once all earlier writes are answered.

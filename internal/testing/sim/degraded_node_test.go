@@ -219,7 +219,13 @@ func TestDegradedHolderRedirectsAtOnceDuringItsHandover(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		slowdowns["150 ms of delay"].inject(s, s.holder)
-		s.requireEvent(availabilityTimeout, "the handover", func() bool { return !s.holder.getReplicaStatus(0).IsServing })
+		for deadline := s.now + availabilityTimeout; s.holder.getReplicaStatus(0).IsServing; s.runFor(10 * time.Millisecond) {
+			oracle.Require(s.now < deadline, "%v starts no handover", s.holder)
+			s.startPut(s.holder, 0)
+		}
+		s.runFor(20 * time.Millisecond)
+		pendingBytes := s.holder.getStoreStatus().PendingBytes
+		oracle.Require(pendingBytes == 0, "%v still holds %d bytes of writes that a retry would finish sooner", s.holder, pendingBytes)
 		s.requireImmediateError(s.holder)
 	})
 }

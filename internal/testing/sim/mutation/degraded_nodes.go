@@ -43,6 +43,8 @@ var degradedNodeMutations = []Mutation{
 		newEdit("kv/store/messaging.go", "dp.elector.replaceCandidate(r)", "")),
 	newMutation("A degraded holder keeps requests waiting for its handover", inPackage("testing/sim", "TestDegradedHolderRedirectsAtOnceDuringItsHandover"),
 		newEdit("kv/store/availability.go", " && !av.health.judge.IsDegraded()", "")),
+	newMutation("A degraded holder keeps its writes in flight during its handover", inPackage("testing/sim", "TestDegradedHolderRedirectsAtOnceDuringItsHandover"),
+		newEdit("kv/store/transfer.go", "if isSlow && !slices", "if false && !slices")),
 	newMutation("A degraded node ends writes as overloaded", inPackage("testing/sim", "TestNodeThatAloneIsBehindRefusesWritesAsUnavailable"),
 		newEdit("kv/store/degradation.go", "!h.isSuspect.Load()", "true")),
 	newMutation("A degraded leaseholder is asked first for its former ranges", inPackage("kv/router", "TestWriteFindsAMovedLeaseWithoutAskingItsSlowFormerHolder"),
