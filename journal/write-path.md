@@ -107,3 +107,13 @@ By the scheduler's share, the profiled node was mostly on one processor only in 
 | Log writer and peers' sockets | 2.5 µs | 2.1 µs | 1 µs |
 
 The floors are those of a host that was a third faster. As measured, **no stage is within twice its floor**. What remains is spread over dozens of cache misses per write and the system calls of each period.
+
+`benchmarks/peer` on that machine, with 2 cores per node and two runs per cell:
+
+| Build | CPU µs per write; etcd's | Ratio | Mix: the rate that the search found, and the ratio there |
+|---|---|---|---|
+| 3f36275 | 21.3 and 24.1; 175 and 215 | 8.2 | 109,000 reads/s, 20.9 |
+| f6260f3 | 20.9 and 21.3; 218 and 234 | 10.4 | 24,000 reads/s, 7.3 |
+
+Both mixes miss the target of 40. With steal, the search's trials exceed 5 ms and it ends at a low rate. Below 2,500 writes a second a local cluster has no period,
+so nearly every write has its own syncs and messages: 24,000 reads and 2,000 writes a second took 1.3 cores, about as much as 390,000 and 31,000 did in a short trial.
