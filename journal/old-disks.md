@@ -102,3 +102,5 @@ A copy that is newer than the node's last heartbeat keeps its ID. Two seeds of 1
 |---|---|
 | The first heartbeat of the process before the restore arrived late. Its counter was higher, so it ended the epoch on which the new process relied, and a read that trusts the lease could have been stale | The answer to the disk query names the epoch that the process may start, and a first heartbeat applies only to that one |
 | The copy lacked a replica that the node had just got. The range was idle, the restart took 50 ms, and nobody noticed the missing voter | Updates carry the process's first epoch. When it rises, leaders forget what that node has applied, and ask until it answers |
+
+A review found that a handover's early request to campaign checked only the length of the target's log, which an old disk can reach with entries of an earlier term. A replica that is behind a witness now ignores it.

@@ -54,3 +54,6 @@ and the last ones were only in the survivors' logs. The floor now counts those, 
 Strong reads that trust the lease were left out of every run with suspensions, and now only for one TTL on the suspended node. The clock bound had 10 ms of slack, and now has one nanosecond per write.
 
 Two tests lacked a precondition, and failed in a few percent of their seeds: the pacing test had no nearer follower, and the promotion of a system voter could overtake the previous entry.
+
+A later run of all 415 mutations found three more tests that a new mechanism had covered. A restart now makes leaders repeat their heartbeats, so the deposed holder's successor stays down.
+A first heartbeat names its epoch, so the mutation that keeps an epoch removes that too. An import now loads its rows, so the test of a stale fill stops before that load.

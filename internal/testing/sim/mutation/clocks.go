@@ -62,4 +62,10 @@ var clockMutations = []Mutation{
 		newEdit("kv/router/clock.go", "\t\treturn errClockCorrected\n", "\t\treturn nil\n")),
 	newMutation("A gateway measures staleness on its unconfirmed clock", inPackage("kv/router", "TestGatewayWithoutTheClusterTimeHidesNoWrite"),
 		newEdit("kv/router/clock.go", "\t\treturn errClockUnconfirmed\n", "\t\treturn nil\n")),
+	newMutation("A step that is being committed grows or is withdrawn", inPackage("cluster/liveness", "TestNoStepFollowsARenewedNotice"),
+		newEdit("cluster/liveness/timekeeper.go", "case k.dueStep != 0:", "case false:")),
+	newMutation("A late answer of the previous leader sets the leader's time back", inPackage("cluster/liveness", "TestLateAnswerOfThePreviousLeaderDoesNotSetTheTimeBack"),
+		newEdit("cluster/liveness/timekeeper.go", "clock.IgnorePendingSamples(now)", "")),
+	newMutation("A client keeps its notice through a restart of all nodes", inPackage("base/hlc", "TestRestartedNodeEndsAClientsNotice"),
+		newEdit("base/hlc/cluster_clock.go", "next.steadyUntil = min(next.steadyUntil, sample.SentAt)", "")),
 }

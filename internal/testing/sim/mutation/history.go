@@ -79,4 +79,6 @@ var historyMutations = []Mutation{
 		newEdit("kv/snapshot/stager.go", "VisitBlock(s.span, block, s.requests", "VisitBlock(s.span, block[:0], s.requests")),
 	newMutation("Snapshots: an incremental one omits a collected deletion", randomSeeds,
 		newEdit("kv/store/snapshot_receive.go", "state.CollectionThreshold > r.state.LastWrite || ", "")),
+	newMutation("A node collects history while it may have missed a hold", inPackage("testing/sim", "TestNodeThatMissesAHoldCollectsNothing"),
+		newEdit("kv/store/merges.go", "if mg.now >= mg.health.liveness.ValidUntil {", "if false {")),
 }

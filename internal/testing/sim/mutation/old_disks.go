@@ -66,4 +66,8 @@ var oldDiskMutations = []Mutation{
 	newMutation("A leader keeps counting what a system voter's old disk has lost", inPackage("cluster/system", "TestLeaderThatCountsALostAcknowledgementIsDeposed"),
 		newEdit("kv/witness/bounds.go", "report.isAcknowledgementLost(log)", "false"),
 		newEdit("cluster/system/replica.go", "witness.RevealsLostEntries(&message, &r.group)", "witness.RevealsLostEntries(&message, &r.group) && false")),
+	newMutation("A leader relies on what a restarted follower's earlier process has applied", inPackage("testing/sim", "TestOldDiskGetsAReplicaThatItsCopyLacks"),
+		newEdit("kv/store/replication.go", "follower.Applied = 0\n", "")),
+	newMutation("A replica that is behind its witness follows a request to campaign", inPackage("kv/store", "TestReplicaBehindItsWitnessIgnoresARequestToCampaign"),
+		newEdit("kv/store/messaging.go", " || r.isBehindWitness()", "")),
 }
