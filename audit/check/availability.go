@@ -11,6 +11,8 @@ const (
 	followerStaleness = 3 * time.Second
 	// maxLatency is what a request may take once its range is available: rounds between regions, and a lease transfer.
 	maxLatency = 2 * time.Second
+	// leaseDuration is how long a leaseholder relies on a heartbeat.
+	leaseDuration = 3 * time.Second
 )
 
 func isFollowerRead(read *history.Read) bool {
@@ -134,7 +136,9 @@ func checkCutOffRegion(m *model, result *Result) {
 			case read.Mode == history.ModeMaxStaleness && read.End.Add(-read.Staleness) < phase.Start.Add(-followerStaleness):
 				result.addObservation(read.Code == history.CodeOK, phase, read)
 			case read.Mode == history.ModeStrong:
-				result.addObservation(read.Code != history.CodeOK, phase, read)
+				mayTrustLease := read.TrustsLease && read.Start <= phase.Start.Add(leaseDuration)
+				isPrompt := read.End <= max(read.Start, phase.Start.Add(leaseDuration)).Add(maxLatency)
+				result.addObservation((read.Code != history.CodeOK || mayTrustLease) && isPrompt, phase, read)
 			}
 		}
 		for i := range m.Writes {

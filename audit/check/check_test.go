@@ -272,6 +272,15 @@ var defects = []struct {
 	{"one caller's", "a max_timestamp below the previous commit", func(h *record) {
 		h.Writes[boundedPut].Calls[0].Timestamp, h.Writes[boundedPut].MaxTimestamp = firstA.Timestamp, firstA.Timestamp
 	}},
+	{"P5 strong reads", "old snapshot under a trusted lease, long after a suspension", func(h *record) {
+		read := &h.Reads[strongRead]
+		read.Timestamp, read.Items[0], read.TrustsLease = newTimestamp(5000), firstA, true
+		h.ClockStops = []history.ClockStop{{Start: newInstant(1000), End: newInstant(4000)}}
+	}},
+	{"a cut-off region", "strong read that waits for its timeout", func(h *record) {
+		read := &h.Reads[cutOffRead]
+		read.Mode, read.Code, read.End = history.ModeStrong, history.CodeUnavailable, newInstant(36000)
+	}},
 	{"clients cannot", "above the limit", func(h *record) { h.MemorySamples[0].ResidentBytes++ }},
 	{"recover keeps", "old complete_through", func(h *record) { h.Recovery.CompleteThrough = newTimestamp(20000) }},
 	{"recover keeps", "old version", func(h *record) { h.Recovery.Snapshot.Items[0] = firstA }},

@@ -93,7 +93,7 @@ func (m *model) observeRecency(result *Result, read *history.Read, staleness tim
 
 func checkStrongReads(m *model, result *Result) {
 	for _, read := range m.successfulReads {
-		if read.Mode == history.ModeStrong {
+		if read.Mode == history.ModeStrong && !m.trustsStoppedClock(read) {
 			m.observeRecency(result, read, 0)
 		}
 	}

@@ -29,6 +29,13 @@ func (m *model) getStoppedTime(read *history.Read) (total time.Duration) {
 	return total
 }
 
+// trustsStoppedClock reports whether read has relied on a lease that its holder measured on a monotonic clock that had stopped.
+func (m *model) trustsStoppedClock(read *history.Read) bool {
+	return read.TrustsLease && slices.ContainsFunc(m.ClockStops, func(stop history.ClockStop) bool {
+		return read.End >= stop.Start && read.Start <= stop.End.Add(leaseDuration)
+	})
+}
+
 func checkReadModes(m *model, result *Result) {
 	for _, read := range m.successfulReads {
 		oldest := history.Timestamp(read.Start.Add(-read.Staleness - maxClockOffset - m.getStoppedTime(read)))

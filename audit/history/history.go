@@ -109,12 +109,13 @@ type Server struct {
 // Read is a get, one page of a scan, or an export.
 type Read struct {
 	Call
-	Mode      Mode
-	Route     Route
-	Staleness time.Duration `json:",omitempty"`
-	Bound     Timestamp     `json:",omitempty"` // The timestamp or min_timestamp; with ModeCursor, the first page's timestamp.
-	Limit     int           `json:",omitempty"` // Nonzero only in a scan.
-	IsHeld    bool          `json:",omitempty"` // HoldHistory protected Bound throughout the call.
+	Mode        Mode
+	Route       Route
+	Staleness   time.Duration `json:",omitempty"`
+	Bound       Timestamp     `json:",omitempty"` // The timestamp or min_timestamp; with ModeCursor, the first page's timestamp.
+	Limit       int           `json:",omitempty"` // Nonzero only in a scan.
+	IsHeld      bool          `json:",omitempty"` // HoldHistory protected Bound throughout the call.
+	TrustsLease bool          `json:",omitempty"` // Only with ModeStrong.
 	// BoundRequestedAt, if nonzero, is the start of the strong read whose timestamp Bound is. Bound's age then needs no wall clock.
 	BoundRequestedAt Instant  `json:",omitempty"`
 	Keys             []string // The keys that the reply covers, present or absent, in the order that it must have.

@@ -126,6 +126,9 @@ func encodeReadOptions(read *history.Read) url.Values {
 	case history.ModeTimestamp, history.ModeMinTimestamp:
 		query.Set(string(read.Mode), formatTimestamp(read.Bound))
 	}
+	if read.TrustsLease {
+		query.Set("trust_lease", "true")
+	}
 	return query
 }
 

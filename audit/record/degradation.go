@@ -1,6 +1,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -73,6 +74,15 @@ func (in *injection) degradeRandomNodes() error {
 		}
 	}
 	return nil
+}
+
+// degradeReplicas lets one replica apply just too late for 3 s reads, and delays the other two. Its gateway's reads
+// then go to another region, and their hedges come back to it.
+func (in *injection) degradeReplicas() error {
+	return errors.Join(
+		in.narrowTo(in.nodes[0]).degradeNodes(jsonObject{"apply_delay": chooseDuration(in.random, 3*time.Second, 3500*time.Millisecond).String()}),
+		in.narrowTo(in.nodes[1:]...).degradeNodes(jsonObject{"network_delay": "150ms", "network_loss_percent": 10}),
+	)
 }
 
 // restartNodesInTurn is the manual's rolling restart. Each node loads its read cache while the writes continue.

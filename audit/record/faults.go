@@ -119,6 +119,7 @@ func listFaults() []fault {
 		createFailure("degrade a node by low bandwidth", (*in).chooseOneNode, (*in).limitBandwidth, degradedDuration, nodeFailure),
 		createFailure("degrade a node by a slow disk", (*in).chooseOneNode, (*in).slowDownDisks, degradedDuration, nodeFailure),
 		{name: "degrade a node beyond the timeout", chooseNodes: (*in).chooseOneNode, inject: (*in).delayBeyondTimeout},
+		{name: "degrade all replicas", chooseNodes: (*in).chooseReplicas, inject: (*in).degradeReplicas, duration: degradedDuration},
 		{name: "degrade and restart random nodes", chooseNodes: (*in).listAllNodes, inject: (*in).degradeRandomNodes},
 		{name: "restart all nodes in turn", chooseNodes: (*in).listAllNodes, run: (*in).restartNodesInTurn, expectation: nodeFailure},
 		{name: "stall clients", chooseNodes: (*in).chooseOneNode, run: (*in).stallClients, expectation: tolerated},

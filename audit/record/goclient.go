@@ -53,7 +53,7 @@ func decodeGoGet(reply client.GetResult, err error) page {
 }
 
 func encodeGoReadOptions(read *history.Read) client.ReadOptions {
-	options := client.ReadOptions{Route: client.Route(read.Route)}
+	options := client.ReadOptions{Route: client.Route(read.Route), TrustLease: read.TrustsLease}
 	switch read.Mode {
 	case history.ModeStaleness:
 		options.Staleness = read.Staleness

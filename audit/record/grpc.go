@@ -80,6 +80,7 @@ func encodeGRPCReadOptions(read *history.Read) *pb.ReadOptions {
 	case history.ModeMinTimestamp:
 		options.Time = &pb.ReadOptions_MinTimestamp{MinTimestamp: int64(read.Bound)}
 	}
+	options.TrustLease = read.TrustsLease
 	return options
 }
 

@@ -32,7 +32,7 @@ func (r *recorder) chooseRead(random *rand.Rand, keys ...string) history.Read {
 	case 0, 1, 2:
 		read.Mode, read.Staleness = history.ModeStaleness, followerStaleness
 	case 3, 4:
-		read.Mode = history.ModeStrong
+		read.Mode, read.TrustsLease = history.ModeStrong, random.IntN(4) == 0
 	case 5, 6: // The newest closed timestamp, where a wrong promise shows first.
 		read.Mode, read.Staleness = history.ModeMaxStaleness, chooseElement(random, time.Second, 15*time.Second, 15*time.Second)
 	case 7:

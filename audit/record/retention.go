@@ -22,7 +22,7 @@ func startPeriodically(ctx context.Context, random *rand.Rand, interval time.Dur
 
 func (r *recorder) chooseReadAt(random *rand.Rand, timestamp history.Timestamp) history.Read {
 	read := r.chooseRead(random, r.keys[r.chooseKeyIndex(random)])
-	read.Mode, read.Staleness, read.Bound = history.ModeTimestamp, 0, timestamp
+	read.Mode, read.Staleness, read.TrustsLease, read.Bound = history.ModeTimestamp, 0, false, timestamp
 	return read
 }
 
