@@ -89,7 +89,7 @@ My first guess was the base's steady write amplification: the written tenth of a
 `LBaseMaxBytes` of 1 GiB gave 24,693 MiB of writes after ten merges, against 24,412, and 2 GiB was no better at the sixth. The load's own rows are the cost, and it is paid once.
 
 So the disk's queue is the problem, not the bytes. A compaction now waits for each 2 MiB that it writes, and pauses for 16 times the excess over 10 ms, unless level 0 is far behind.
-Merges and checkpoints are not paced, which is probably why writes still fail there.
+Writes still failed there; [slices and one pacer](background-pacing.md) replaced this rule.
 
 ## What it costs
 
