@@ -14,3 +14,8 @@ const minDegradedDelay = 75 * time.Millisecond
 func (n *Node) IsDegraded(roundTrip time.Duration, now hlc.Instant) bool {
 	return time.Duration(n.latency.Load()) > roundTrip+minDegradedDelay && now.Sub(hlc.Instant(n.updatedAt.Load())) < sampleLifetime
 }
+
+// CanFinishWrite reports whether a degraded node could answer a write within timeout. Its delay applies to the replication too.
+func (n *Node) CanFinishWrite(timeout time.Duration) bool {
+	return timeout >= 2*time.Duration(n.latency.Load())
+}

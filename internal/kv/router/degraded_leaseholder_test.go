@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 
@@ -19,18 +20,41 @@ func TestWriteFindsAMovedLeaseWithoutAskingItsSlowFormerHolder(t *testing.T) {
 		writeCount.Add(1)
 		return apply()
 	})
-	slow.SetReadDelay(slowReadDelay)
-	measureLatency := func() {
-		for range 3 {
-			getKey(t, db, "a", router.ReadOptions{Staleness: stale.Staleness, Route: router.RouteNearestOnly})
-		}
-	}
-
-	measureLatency()
+	slowDownNode(t, slow, db)
 	putKey(t, db, "a", "1")
 	expectEqual(t, "writes at the slow node while it has the lease", writeCount.Load(), 1)
 	cluster.MoveLease("a", 2)
-	measureLatency()
+	slowDownNode(t, slow, db)
 	putKey(t, db, "a", "2")
 	expectEqual(t, "writes at the slow node in all", writeCount.Load(), 1)
+}
+
+func TestAmbiguousWriteSkipsASlowLeaseholderNearItsDeadline(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.MoveLease("a", 3)
+	db := dialNode(t, cluster, 3)
+	var slowWriteCount atomic.Int32
+	for nodeID := meta.NodeID(1); nodeID <= 3; nodeID++ {
+		cluster.GetNode(nodeID).InterceptWrites(func(*meta.Write, func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error) {
+			if nodeID == 3 {
+				slowWriteCount.Add(1)
+			}
+			return 0, meta.NewError(meta.CodeOutcomeUnknown, "injected")
+		})
+	}
+	slowDownNode(t, cluster.GetNode(3), db)
+	ctx, cancel := context.WithTimeout(t.Context(), slowReadDelay/2)
+	defer cancel()
+	_, err := db.Put(ctx, []byte("a"), nil, router.WriteOptions{})
+	expectEqual(t, "the put fails", err != nil, true)
+	expectEqual(t, "writes at the slow node", slowWriteCount.Load(), 0)
+}
+
+// slowDownNode delays the node's reads, and lets db measure that.
+func slowDownNode(t *testing.T, node *fakecluster.Node, db *router.Client) {
+	t.Helper()
+	node.SetReadDelay(slowReadDelay)
+	for range 3 {
+		getKey(t, db, "a", router.ReadOptions{Staleness: stale.Staleness, Route: router.RouteNearestOnly})
+	}
 }

@@ -47,8 +47,10 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 		return c.findNearest(now)
 	}
 	leaseholder := c.findCandidate(c.entry.Leaseholder, now)
-	if c.isWrite && c.round.triedCount == 0 && leaseholder != nil && leaseholder.isDegraded(now) {
-		if successor := c.findSuccessor(now); successor != nil {
+	if c.isWrite && leaseholder != nil && leaseholder.isDegraded(now) {
+		// Near its deadline, a write that may have taken effect can learn its result only from a successor.
+		isTooLate := c.isAmbiguous && !leaseholder.policy.CanFinishWrite(c.deadline.Sub(now))
+		if successor := c.findSuccessor(now); c.round.triedCount == 0 && successor != nil || c.round.triedCount > 0 && isTooLate {
 			leaseholder.startProbe(now)
 			return successor
 		}

@@ -49,6 +49,8 @@ var degradedNodeMutations = []Mutation{
 		newEdit("kv/store/degradation.go", "!h.isSuspect.Load()", "true")),
 	newMutation("A degraded leaseholder is asked first for its former ranges", inPackage("kv/router", "TestWriteFindsAMovedLeaseWithoutAskingItsSlowFormerHolder"),
 		newEdit("kv/router/routing.go", "&& leaseholder.isDegraded(now)", "&& false")),
+	newMutation("A degraded leaseholder takes the last of an ambiguous write's time", inPackage("kv/router", "TestAmbiguousWriteSkipsASlowLeaseholderNearItsDeadline"),
+		newEdit("kv/router/routing.go", "c.round.triedCount > 0 && isTooLate", "false && isTooLate")),
 	newMutation("The planner assigns leases to a degraded node", inPackage("cluster/placement", "TestDegradedNodeGetsNoLeasesUntilItRecovers"),
 		newEdit("cluster/placement/assignments.go", " && !n.Load.IsDegraded", "")),
 	newMutation("A node gets leases while it is still starting", inPackage("testing/sim", "TestLeaseReturnsToARestartedNodeOnceItIsReady"),
