@@ -26,7 +26,7 @@ The estimate of the client's own congestion stays, because only its spacing of p
 
 ## What went wrong
 
-The simulation runs the policy against nodes that are queues. It found the first four of these in minutes; the last two needed real processes.
+The simulation runs the policy against nodes that are queues. It found the first four of these in minutes; the others needed real processes.
 
 | First version | Result | Change |
 |---|---|---|
@@ -36,6 +36,7 @@ The simulation runs the policy against nodes that are queues. It found the first
 | The client's own delay extended the thresholds | With all nodes stalling, local nodes had got their windows before that delay was known and the others never did, so up to 47% of the reads left the region | While that delay exceeds the detour, reads stay local and are not hedged: 95 to 98% local |
 | A node's shortest round trip was its baseline | A node that was slow at the first contact seemed merely distant, and the case above still failed | The region's nearest node sets the baseline: none of 200 slow reads, and a p99 of 85 ms |
 | Reads that waited for one range's held write counted as late | They filled the leaseholder's window, and follower hits fell from 99.8% to 92.5% | A first attempt forbids waiting. The attempt that permits it is not timed |
+| A gateway copied a part's rows unless its own node had answered and its inline buffer was in use | **Wrong rows**, in 2 of 63,328 reads of the audit. After an inline error, the node answered a hedge over its connection, whose buffer was reused. The tests of contents had hedging turned off | The rows' address decides. Two tests check contents with hedging on |
 
 Two further defences against overload were built and removed (2a2f5ea, b2c5d27): a count of slow nodes per region, and a ban on hedging a read that had found no capacity. The mutations showed that
 each was covered by the rule that a hedge needs a replica below its limit. Without that rule, 25,900 of 40,000 reads were answered; with it 30,000, the same as without hedging.
@@ -43,3 +44,26 @@ each was covered by the rule that a hedge needs a replica below its limit. Witho
 A read that the leaseholder refuses as overloaded now keeps waiting if a follower has answered `not_closed`. With a delay of 1 s on one node, 3,850 such reads had failed.
 The price is that a collapsed cluster fails about half of its reads at their timeout, and not at once.
 
+## Measurements
+
+All are from one 8-core virtual machine on a shared host, at a quarter of the `faults` profile. [Benchmarks](../docs/benchmarks.md#one-machines-faults) has each fault.
+"Before" is the same server with the earlier router.
+
+| Case | Before | After |
+|---|---|---|
+| 150 ms of delay on one node: longest read, worst p99 | 307, 320 ms | 101, 93 ms |
+| 5% packet loss | 711, 640 ms | 101, 90 ms |
+| A decommission | 193, 169 ms | 238, 127 ms; two other runs had 491 and 624 ms |
+| Healthy, three nodes at 600,000 reads/s, three alternating pairs: cores of the nodes | 3.05 to 3.24 | 3.13 to 3.22 |
+| The same: cores of the generator, with its clients | 2.63 to 2.68 | **2.67 to 2.75** |
+| Uniform reads from disk at 150,000/s on three nodes of one thread, two pairs: reads answered per second | 5,044 and 8,723 | 5,526 and 15,983 |
+| 150 ms on all nodes, as for a congested client: longest read; hedged | 317 and 354 ms | 328 to 422 ms; 0.5 to 0.9% |
+| The client paused for 2 s: longest read; hedged | 2,143 ms | 2,129 ms; 0.12% |
+| All nodes at a tenth of their CPU: failed writes, in three runs | 0, 101 and 11,115 | 402, 670 and 13,906 |
+| Power loss on all nodes, one run: failed reads, writes | 47,086 and 41,390 | 57,618 and 50,290 |
+
+The last four rows predate the rule that a congested client stays local, and some of their runs had 40% of CPU steal. The last two do not show that the new router is no worse; only the simulation does.
+The client's cost rose by about 0.1 µs per read. I did not find where, beyond a larger slot and the timing of each reply.
+
+The hedged share of a healthy cluster follows the machine: up to 0.05% with at most 8% of steal, and 0.5% with 30%. After a stall of its own network, a client does not hedge until its estimate of that delay has decayed below the detour, which can take 15 s.
+A hedge to a node without an open connection first pays for the handshakes. The step in which a bounded read of many ranges asks whole nodes for a timestamp is not hedged.
