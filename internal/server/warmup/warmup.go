@@ -1,5 +1,5 @@
-// Package warmup refills the read cache after a restart. A cache that has never been full gets all rows.
-// Any other saves the keys of the entries that are being read, and gets those.
+// Package warmup refills the read cache after a restart. If the cache has never been full, it loads all rows.
+// Otherwise it saves the keys of the entries that are being read, and loads those.
 // journal/warm-return.md has the measurements.
 package warmup
 
@@ -27,6 +27,8 @@ const (
 	batchBytes, keyOverheadBytes = 4 << 20, 32
 	// Save writes in chunks of writeChunkBytes.
 	writeChunkBytes = 64 << 10
+	// fillRetryInterval is the wait for a run fill while scans hold all that the cache allows.
+	fillRetryInterval = time.Millisecond
 )
 
 // Warmer loads and saves the working set of one store, which must have a cache.
@@ -73,7 +75,10 @@ func startWorker(workers *errgroup.Group, task func() error) {
 
 func (w *Warmer) loadSpan(ctx context.Context, span meta.Span) (err error) {
 	for hasRest := true; hasRest && ctx.Err() == nil && w.HasCapacity(); {
-		span, hasRest, err = w.Data.LoadRun(span)
+		start := span.Start
+		if span, hasRest, err = w.Data.LoadRun(span); hasRest && bytes.Equal(span.Start, start) {
+			time.Sleep(fillRetryInterval)
+		}
 	}
 	return errors.Join(err, ctx.Err())
 }
@@ -83,6 +88,9 @@ func (w *Warmer) loadSavedEntries(ctx context.Context, file io.Reader) error {
 	workers.SetLimit(workerCount)
 	next := &batch{}
 	for entry := range readEntries(file) {
+		if ctx.Err() != nil {
+			break
+		}
 		if entry.IsRun {
 			next.runStarts = append(next.runStarts, entry.Key)
 		} else {
@@ -122,9 +130,10 @@ func (w *Warmer) startBatch(ctx context.Context, workers *errgroup.Group, b *bat
 }
 
 // Save replaces the saved keys with those of the entries that are being read. It must follow Load.
-// It waits for pause after each chunk that it writes, and keeps the file incomplete if ctx ends.
+// It waits for pause after each chunk that it writes, and leaves the file incomplete if ctx ends meanwhile.
+// If ctx has already ended, it keeps the previous file.
 func (w *Warmer) Save(ctx context.Context, pause time.Duration) error {
-	if w.hasAllRows = w.hasAllRows && w.HasCapacity(); w.hasAllRows {
+	if w.hasAllRows = w.hasAllRows && w.HasCapacity(); w.hasAllRows || ctx.Err() != nil {
 		return nil
 	}
 	file, err := os.OpenFile(w.Path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

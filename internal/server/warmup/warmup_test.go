@@ -1,6 +1,7 @@
 package warmup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +19,9 @@ import (
 )
 
 const (
-	keyCount                 = 20_000
-	smallCache, largeCache   = 1 << 20, 64 << 20
-	writeTimestamp, readTime = hlc.Timestamp(1), hlc.Timestamp(2)
+	keyCount                         = 20_000
+	smallCacheBytes, largeCacheBytes = 1 << 20, 64 << 20
+	writeTimestamp, readTimestamp    = hlc.Timestamp(1), hlc.Timestamp(2)
 )
 
 var rangeStarts = [][]byte{{}, formatKey(100), formatKey(5000), formatKey(5001), formatKey(12_000)}
@@ -55,7 +56,7 @@ func startWarmer(t *testing.T, versions *history.Store, cacheBytes int64, path s
 
 func countCachedRows(w *Warmer, keys [][]byte) (count rowCounter) {
 	for _, key := range keys {
-		_ = w.Data.GetCached([][]byte{key}, readTime, &count) // A miss writes no row.
+		_ = w.Data.GetCached([][]byte{key}, readTimestamp, &count) // A miss writes no row.
 	}
 	return count
 }
@@ -70,9 +71,9 @@ func listScatteredKeys() (keys [][]byte) {
 
 func TestDataThatFitsIsLoadedWholeAndNeedsNoFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "working-set")
-	warmer := startWarmer(t, storeRows(t), largeCache, path)
+	warmer := startWarmer(t, storeRows(t), largeCacheBytes, path)
 	var count rowCounter
-	if _, err := warmer.Data.ScanCached(meta.Span{}, readTime, 2*keyCount, 0, &count); err != nil || count != keyCount {
+	if _, err := warmer.Data.ScanCached(meta.Span{}, readTimestamp, 2*keyCount, 0, &count); err != nil || count != keyCount {
 		t.Errorf("a cached scan returned %d rows and %v, expected %d rows", count, err, keyCount)
 	}
 	testkit.RequireNoError(t, warmer.Save(t.Context(), 0))
@@ -84,24 +85,24 @@ func TestDataThatFitsIsLoadedWholeAndNeedsNoFile(t *testing.T) {
 func TestFullCacheGetsTheRowsAndRunsThatWereRead(t *testing.T) {
 	versions, path, keys := storeRows(t), filepath.Join(t.TempDir(), "working-set"), listScatteredKeys()
 	scanned := meta.Span{Start: formatKey(9000), End: formatKey(9030)}
-	first := startWarmer(t, versions, smallCache, path)
+	first := startWarmer(t, versions, smallCacheBytes, path)
 	if count := countCachedRows(first, keys); count != 0 {
 		t.Fatalf("the first load has cached %d of the scattered keys, expected none", count)
 	}
 	for range 10 { // Only some scans fill a full cache.
-		testkit.RequireNoError(t, first.Data.Get(keys, readTime, new(rowCounter)))
-		_, err := first.Data.Scan(scanned, readTime, 100, 0, new(rowCounter))
+		testkit.RequireNoError(t, first.Data.Get(keys, readTimestamp, new(rowCounter)))
+		_, err := first.Data.Scan(scanned, readTimestamp, 100, 0, new(rowCounter))
 		testkit.RequireNoError(t, err)
 	}
 	testkit.RequireNoError(t, first.Save(t.Context(), 0))
 
 	// A restart without any read keeps the working set too.
-	testkit.RequireNoError(t, startWarmer(t, versions, smallCache, path).Save(t.Context(), 0))
-	second := startWarmer(t, versions, smallCache, path)
+	testkit.RequireNoError(t, startWarmer(t, versions, smallCacheBytes, path).Save(t.Context(), 0))
+	second := startWarmer(t, versions, smallCacheBytes, path)
 	if count := countCachedRows(second, keys); int(count) != len(keys) {
 		t.Errorf("%d of the %d keys that were read are cached", count, len(keys))
 	}
-	if _, err := second.Data.ScanCached(scanned, readTime, 100, 0, new(rowCounter)); err != nil {
+	if _, err := second.Data.ScanCached(scanned, readTimestamp, 100, 0, new(rowCounter)); err != nil {
 		t.Errorf("the span that was scanned is not cached: %v", err)
 	}
 }
@@ -114,14 +115,26 @@ func TestDamagedFileIsLoadedUpToTheDamage(t *testing.T) {
 	}
 	for name, damage := range map[string]string{"short key": "\x20abc", "long key": "\xff\xff\xff\x7f", "short header": "\xff"} {
 		testkit.RequireNoError(t, os.WriteFile(path, append(content, damage...), 0o600))
-		if count := countCachedRows(startWarmer(t, versions, smallCache, path), keys); int(count) != len(keys) {
+		if count := countCachedRows(startWarmer(t, versions, smallCacheBytes, path), keys); int(count) != len(keys) {
 			t.Errorf("%s: %d of the %d keys before it are cached", name, count, len(keys))
 		}
 	}
 }
 
+func TestSaveWithAnEndedContextKeepsThePreviousFile(t *testing.T) {
+	path, expected := filepath.Join(t.TempDir(), "working-set"), appendEntry(nil, rowcache.Entry{Key: formatKey(1)})
+	warmer := startWarmer(t, storeRows(t), smallCacheBytes, path)
+	testkit.RequireNoError(t, os.WriteFile(path, expected, 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	testkit.RequireNoError(t, warmer.Save(ctx, 0))
+	if content, err := os.ReadFile(path); err != nil || !bytes.Equal(content, expected) {
+		t.Errorf("the file has %d bytes (error %v), expected its previous %d", len(content), err, len(expected))
+	}
+}
+
 func TestLoadEndsWithItsContext(t *testing.T) {
-	data, err := mvcc.NewCachedStore(storeRows(t), largeCache, func(task func()) { task() })
+	data, err := mvcc.NewCachedStore(storeRows(t), largeCacheBytes, func(task func()) { task() })
 	testkit.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"cmp"
-
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache"
@@ -12,7 +10,8 @@ import (
 const warmUpTimestamp = hlc.MaxTimestamp - 1
 
 // LoadRun caches the rows and the list of the first few hundred keys of span, unless that list is cached.
-// It returns the part of span that is left, if there is one. It reads the disk, and the store must have a cache.
+// It returns the part of span that is left, if there is one: all of it while the cache is at its limit of concurrent run fills.
+// It reads the disk, and the store must have a cache.
 func (s *Store) LoadRun(span meta.Span) (rest meta.Span, hasRest bool, err error) {
 	next, isCached := s.cache.FindRunEnd(span.Start, warmUpTimestamp)
 	if !isCached {
@@ -45,8 +44,11 @@ const MaxRestoredKeyCount = 64
 // RestoreRows caches the rows of keys, which it loads fastest in ascending order. It then reads them, so that
 // they stay in the working set. The store must have a cache.
 func (s *Store) RestoreRows(keys [][]byte) error {
-	readRows := func() error { return s.getKeys(keys, warmUpTimestamp, &timestampWriter{}, 0) }
-	return cmp.Or(readRows(), readRows())
+	if err := s.getKeys(keys, warmUpTimestamp, &timestampWriter{}, 0); err != nil {
+		return err
+	}
+	// The first read was a miss, and only a hit marks a row as read.
+	return s.getKeys(keys, warmUpTimestamp, &timestampWriter{}, 0)
 }
 
 // RestoreRun is RestoreRows for the run that starts at start.

@@ -12,4 +12,6 @@ var warmUpMutations = []Mutation{
 		newEdit("storage/mvcc/warm_up.go", "reloadsDiscardedRows: true", "reloadsDiscardedRows: false")),
 	newMutation("A restart loads the cache in key order only", inPackage("server/warmup", "TestFullCacheGetsTheRowsAndRunsThatWereRead"),
 		newEdit("server/warmup/warmup.go", "w.hasAllRows = err == nil && w.HasCapacity()", "w.hasAllRows, w.HasCapacity = true, func() bool { return true }")),
+	newMutation("A save that has no time left truncates the saved keys", inPackage("server/warmup", "TestSaveWithAnEndedContextKeepsThePreviousFile"),
+		newEdit("server/warmup/warmup.go", "w.hasAllRows || ctx.Err() != nil", "w.hasAllRows")),
 }
