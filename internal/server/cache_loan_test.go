@@ -19,10 +19,15 @@ func TestCacheBorrowsOnlyWhatTheHeapDoesNotNeed(t *testing.T) {
 	const totalBytes, gibibyte = 16 << 30, 1 << 30
 	plan, cache := planMemory(totalBytes), &growingCache{}
 	loan := plan.newCacheLoan(cache)
+	// A heap that needs 4 GiB keeps a quarter more, and lends the rest of its budget.
+	sharedCacheBytes := loan.ownBytes + plan.goHeapBytes - 5*gibibyte
+	if maxBytes := int64(totalBytes - 5*gibibyte - textBytes - largeMarginBytes); sharedCacheBytes <= loan.ownBytes || sharedCacheBytes > maxBytes {
+		t.Fatalf("the plan leaves %d bytes to the cache, expected more than %d and at most %d", sharedCacheBytes, loan.ownBytes, maxBytes)
+	}
 	for _, step := range []struct{ dataBytes, neededBytes, minCacheBytes, maxCacheBytes int64 }{
 		{gibibyte, gibibyte, loan.ownBytes, loan.ownBytes},
 		{totalBytes, gibibyte, totalBytes * 8 / 10, totalBytes},
-		{totalBytes, 4 * gibibyte, loan.ownBytes + 1, totalBytes - 5*gibibyte - textBytes},
+		{totalBytes, 4 * gibibyte, sharedCacheBytes, sharedCacheBytes},
 		{totalBytes, totalBytes, loan.ownBytes, loan.ownBytes},
 	} {
 		cache.dataBytes = step.dataBytes
