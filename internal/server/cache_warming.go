@@ -17,7 +17,7 @@ import (
 const (
 	// workingSetSaveInterval bounds the age of the keys that a node loads after a crash.
 	workingSetSaveInterval = 10 * time.Minute
-	// workingSetSavePause limits a periodic save to about 30 MiB/s.
+	// workingSetSavePause follows each chunk of a periodic save, which limits it to about 30 MiB/s.
 	workingSetSavePause = 2 * time.Millisecond
 )
 
@@ -64,7 +64,7 @@ func (k *cacheKeeper) loadAndSave(ctx context.Context, r *runningNode) {
 	}
 }
 
-// saveWorkingSet keeps the previous file while it is being loaded.
+// saveWorkingSet does nothing until the load has ended, so a stop during the load keeps the previous file.
 func (k *cacheKeeper) saveWorkingSet(ctx context.Context, pause time.Duration) {
 	k.saveMutex.Lock()
 	defer k.saveMutex.Unlock()

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// startupTimeout is how long a live node waits for its last replicas to be served and to catch up. Their trouble may not be its own.
+	// startupTimeout is how long a live node waits for its last replicas to be served and to catch up. The cause may be on another node.
 	startupTimeout = 20 * time.Second
 	// cacheLoadTimeout is how long it waits for its read cache. After a restart of all nodes, slow reads are better than none.
 	cacheLoadTimeout = time.Minute

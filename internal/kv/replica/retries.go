@@ -175,4 +175,6 @@ func (r *RetryRecords) PrefetchEnd(batch *prefetch.Batch) {
 }
 
 // PrefetchRecords prefetches the oldest records.
-func (r *RetryRecords) PrefetchRecords(batch *prefetch.Batch) { prefetch.AddSlice(batch, r.getEncoded()) }
+func (r *RetryRecords) PrefetchRecords(batch *prefetch.Batch) {
+	prefetch.AddSlice(batch, r.getEncoded())
+}

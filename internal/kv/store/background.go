@@ -3,7 +3,7 @@ package store
 // maxBackgroundScans is the concurrency of one scanQueue.
 const maxBackgroundScans = 2
 
-// scanJob reads storage on another thread, and returns what to do with the result on the store'env.
+// scanJob reads storage on another thread, and returns what to do with the result on the store's thread.
 type scanJob func() (finish func())
 
 // scanQueue runs jobs in order, a few at a time. Each replica has at most one job in a queue.

@@ -122,7 +122,7 @@ func (s *Store) VisitReplicas(visit func(ReplicaStatus)) {
 	})
 }
 
-// VisitViews shows what a concurrent reader would find now, in key order. It is for simulations, which call it at every step.
+// VisitViews shows what a concurrent reader would find now, in key order.
 func (s *Store) VisitViews(visit func(info meta.RangeInfo, closed, threshold hlc.Timestamp)) {
 	s.replicas.visitAll(func(r *localReplica) {
 		if v, closed := r.view.LoadWithClosed(); v != nil {
