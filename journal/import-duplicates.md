@@ -63,4 +63,6 @@ The first fix took a version from the time of an ambiguous attempt for the impor
 | **One random request ID per batch** | Chosen. The record is per key, and holds the attempt's own result. The heuristic and its clock margin are gone |
 
 500,000 rows into one new node on a shared machine, three alternating runs: 3.9, 3.9, 3.9 s before, and 7.2, 6.3, 6.6 s after. Each row also leaves about 50 bytes and its key for a day.
+The first version kept each attempt's `MaxTimestamp` beside the ID. After a stall of 10 s the node recorded the refusal under that ID, and every retry got it again. The fake writer had hidden that, since it recorded no refusals. With an ID the bound is unnecessary.
+
 An import without the flag has no request IDs, as before.

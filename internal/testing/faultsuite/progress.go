@@ -50,7 +50,10 @@ func (s *session) waitForProgress() recovery {
 	var group errgroup.Group
 	for _, node := range slices.Concat(nodes, s.partlyConnected) {
 		group.Go(func() error {
-			err := node.WaitUntilReady(ctx)
+			var err error
+			if !slices.Contains(s.partlyConnected, node) { // One that is cut off from most of its peers must not be ready.
+				err = node.WaitUntilReady(ctx)
+			}
 			if err == nil {
 				err = pollCheck(ctx, func(ctx context.Context) error { return s.checkLocalReads(ctx, node) })
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 )
 
-// attemptTimeout bounds one attempt to write a batch, both on the client and in commit timestamps.
+// attemptTimeout bounds one attempt to write a batch on the client, and in overwriteRows also its commit timestamps.
 const attemptTimeout = 10 * time.Second
 
 // batch is consecutive rows of the input, with distinct keys.
@@ -41,17 +41,30 @@ func (b *batch) addRow(row Row) {
 }
 
 // writeRows writes the rows, and closes done.
-//
-// Each attempt has a MaxTimestamp, and after an attempt with an unknown outcome the next one commits above it.
-// So a delayed attempt can never overwrite a write that follows the import, and an unconditional write needs no request ID.
-// A conditional one does: only its recorded result tells an earlier attempt's version from that of another writer.
 func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions) {
 	defer close(b.done)
-	writeOptions := client.WriteOptions{SkipRequestID: true}
 	if options.SkipExisting {
-		writeOptions = client.WriteOptions{IfTimestamp: new(client.Timestamp), RequestID: rand.Text()}
+		b.err = b.insertRows(ctx, writer)
+	} else {
+		b.err = b.overwriteRows(ctx, writer)
 	}
-	b.err = retry.RepeatAttempt(ctx, isTransient, func() error {
+}
+
+// insertRows gives all attempts one request ID: only its recorded result tells an earlier attempt's version from that
+// of another writer. It sets no MaxTimestamp, since a refusal for that would be recorded too, and end every later attempt.
+func (b *batch) insertRows(ctx context.Context, writer BatchWriter) error {
+	writeOptions := client.WriteOptions{IfTimestamp: new(client.Timestamp), RequestID: rand.Text()}
+	return retry.RepeatAttempt(ctx, isTransient, func() error {
+		_, err := b.attemptWrites(ctx, writer, writeOptions)
+		return err
+	})
+}
+
+// overwriteRows needs no request ID. Each attempt has a MaxTimestamp, and after an attempt with an unknown outcome
+// the next one commits above it. So a delayed attempt can never overwrite a write that follows the import.
+func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter) error {
+	writeOptions := client.WriteOptions{SkipRequestID: true}
+	return retry.RepeatAttempt(ctx, isTransient, func() error {
 		if writeOptions.MinTimestamp != 0 {
 			if err := retry.SleepFor(ctx, writeOptions.MinTimestamp.Sub(writer.ReadClock())); err != nil {
 				return err

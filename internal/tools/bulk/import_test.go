@@ -56,14 +56,13 @@ func (w *fakeWriter) WriteBatch(_ context.Context, writes []client.Write) ([]cli
 func (w *fakeWriter) applyWrite(write client.Write) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if write.MaxTimestamp != 0 && w.ReadClock() > write.MaxTimestamp {
-		return client.ErrTimestampRefused
-	}
 	request := [2]string{string(write.Key), write.RequestID}
 	if result, isRepeat := w.results[request]; isRepeat && write.RequestID != "" {
 		return result
 	}
-	if _, exists := w.values[string(write.Key)]; exists && write.IfTimestamp != nil {
+	if _, exists := w.values[string(write.Key)]; write.MaxTimestamp != 0 && w.ReadClock() > write.MaxTimestamp {
+		w.results[request] = client.ErrTimestampRefused
+	} else if exists && write.IfTimestamp != nil {
 		w.results[request] = client.ErrConditionFailed
 	} else {
 		w.values[string(write.Key)], w.results[request] = string(write.Value), nil
@@ -195,4 +194,15 @@ func TestImportReportsWhereItStopped(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSkipExistingSurvivesAStalledAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stallOnce := sync.OnceFunc(func() { time.Sleep(attemptTimeout + time.Second) })
+		writer := newFakeWriter(func(client.Write) error { stallOnce(); return nil })
+		const input = "key,value\na,1\n"
+		if _, result, err := importText(t, writer, input, input, ImportOptions{SkipExisting: true}); err != nil || result.WrittenCount != 1 {
+			t.Errorf("result is %+v with error %v, expected one written row", result, err)
+		}
+	})
 }
