@@ -37,6 +37,9 @@ Slices were not enough. On the fast disk, an engine still grew from 5.0 to 7.5 G
 Pebble keeps all tables that existed when a compaction started, and beside an urgent merge the pacer gave that compaction 1 MiB a second.
 A compaction now stops pausing once 256 MiB of removed tables wait for it.
 
+The next run, of 160 s, refused nothing, and the largest engine had 5.8 GiB. But for 30 s the urgent merges and compactions raised the nodes to 4.8 to 5.3 cores, beside a generator of 2.4 on 8 cores,
+and **read p99 was 213 ms** against 8.9 before. Urgent work has the same claim to the processors as reads, which is not solved.
+
 ## Work that was not needed
 
 | Finding | Change | Gain |
