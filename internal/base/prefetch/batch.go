@@ -2,7 +2,7 @@ package prefetch
 
 import "unsafe"
 
-// Batch collects prefetches, and issues up to GroupSize together. A prefetch that misses the TLB holds its place
+// Batch collects prefetches, and issues up to GroupSize together. A prefetch that misses the TLB keeps its entry
 // in the processor's instruction window until the page walk ends, so only those that are close together overlap.
 // The zero value is empty.
 type Batch struct {

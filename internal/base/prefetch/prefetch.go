@@ -25,13 +25,6 @@ func LoadObject[T any](object *T) {
 	}
 }
 
-// LoadSlice prefetches the first elements of slice.
-func LoadSlice[T any](slice []T) {
-	if len(slice) > 0 {
-		loadRange(uintptr(unsafe.Pointer(&slice[0])), min(uintptr(len(slice))*unsafe.Sizeof(slice[0]), maxSliceBytes))
-	}
-}
-
 // LoadWholeSlice prefetches all of a slice that will be accessed out of order.
 func LoadWholeSlice[T any](slice []T) {
 	if len(slice) > 0 {

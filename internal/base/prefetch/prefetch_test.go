@@ -7,7 +7,7 @@ func TestLoadsAcceptAnyAddress(t *testing.T) {
 	allocationCount := testing.AllocsPerRun(1, func() {
 		LoadObject[object](nil)
 		LoadObject(&object{})
-		LoadSlice([]object(nil))
+		LoadWholeSlice([]object(nil))
 		var batch Batch
 		batch.Load()
 		for sizeBytes := range 2 * GroupSize {
