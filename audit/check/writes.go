@@ -84,7 +84,7 @@ func checkWriteOrder(m *model, result *Result) {
 
 // isRecordedResult reports whether call's result is one that every repeat of write must return too.
 func isRecordedResult(write *history.Write, call history.Call) bool {
-	// With min_timestamp, a refusal may come from the clock bound, which depends on the node and the time.
+	// With min_timestamp, an error may come from the clock bound, which depends on the node and the time.
 	isAboveMax := call.Code == history.CodeTimestampRefused && write.MinTimestamp == 0
 	return call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || isAboveMax
 }

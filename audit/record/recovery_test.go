@@ -10,11 +10,11 @@ import (
 	"github.com/tidemark-db/tidemark/audit/history"
 )
 
-// refusalFilter reports whether the node with id refuses the get with query.
-type refusalFilter func(id history.NodeID, query url.Values) bool
+// requestFilter reports whether the node with id refuses the get with query.
+type requestFilter func(id history.NodeID, query url.Values) bool
 
 // startMockCluster starts four ready nodes. A padding range and a history range each have the voters 1 to 3 and the learner 4.
-func startMockCluster(t *testing.T, isRefused refusalFilter) *recorder {
+func startMockCluster(t *testing.T, isRefused requestFilter) *recorder {
 	t.Helper()
 	const ranges = `{"ranges":[{"end":"padding/5","replicas":[1,2,3],"learners":[4]},{"start":"padding/5","replicas":[1,2,3],"learners":[4]}]}`
 	r := &recorder{
@@ -44,7 +44,7 @@ func startMockCluster(t *testing.T, isRefused refusalFilter) *recorder {
 func TestRecoveryRequiresEveryVoterOfEveryRange(t *testing.T) {
 	isPadding := func(query url.Values) bool { return query.Get("key") < "padding/5" }
 	for name, test := range map[string]struct {
-		isRefused   refusalFilter
+		isRefused   requestFilter
 		isRecovered bool
 	}{
 		"the learner lags":                     {func(id history.NodeID, _ url.Values) bool { return id == 4 }, true},

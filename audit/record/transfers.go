@@ -17,8 +17,8 @@ const (
 	transferLeadTime = 250 * time.Millisecond
 	transferLagTime  = 50 * time.Millisecond
 	// These enclose the 500 ms after which a source reverses a transfer, and the 1.2 s after which a new term resolves it.
-	minSilenceDuration = 300 * time.Millisecond
-	maxSilenceDuration = 1600 * time.Millisecond
+	minOutageDuration = 300 * time.Millisecond
+	maxOutageDuration = 1600 * time.Millisecond
 )
 
 // transfer is a lease that can move from source to target.
@@ -138,12 +138,12 @@ func (in *injection) interruptTransfers() error {
 		target, source := link[0], link[1]
 		silentNodes := chooseElement(in.random, link[:1], link[:1], link[1:], link)
 		offsets, err := in.narrowTo(target).skewClocks()
-		probeDuration := time.Second + time.Duration(len(silentNodes))*maxSilenceDuration
+		probeDuration := time.Second + time.Duration(len(silentNodes))*maxOutageDuration
 		if err := errors.Join(err, in.narrowTo(target, source).startTransfers(probeDuration)); err != nil {
 			return err
 		}
 		for _, index := range silentNodes {
-			if err := in.narrowTo(index).silenceNode(link, offsets[index]); err != nil {
+			if err := in.narrowTo(index).interruptNode(link, offsets[index]); err != nil {
 				return err
 			}
 		}
@@ -151,8 +151,8 @@ func (in *injection) interruptTransfers() error {
 	return nil
 }
 
-// silenceNode blocks, stalls or pauses the affected node, which is one end of link, and then heals it.
-func (in *injection) silenceNode(link []history.NodeIndex, clockOffset string) error {
+// interruptNode blocks, stalls or pauses the affected node, which is one end of link, and then heals it.
+func (in *injection) interruptNode(link []history.NodeIndex, clockOffset string) error {
 	isOtherEnd := func(index history.NodeIndex) bool { return index != in.nodes[0] && slices.Contains(link, index) }
 	blockedIDs := chooseElement(in.random, in.listUnaffectedNodeIDs(), in.listNodeIDs(isOtherEnd))
 	direction := chooseElement(in.random, "blocked_nodes", "blocked_outgoing", "blocked_incoming")
@@ -161,6 +161,6 @@ func (in *injection) silenceNode(link []history.NodeIndex, clockOffset string) e
 	if err := chooseElement(in.random, block, block, block, stall, in.pauseNodes)(); err != nil {
 		return err
 	}
-	sleepFor(in.ctx, chooseDuration(in.random, minSilenceDuration, maxSilenceDuration))
+	sleepFor(in.ctx, chooseDuration(in.random, minOutageDuration, maxOutageDuration))
 	return errors.Join(in.cluster.Nodes[in.nodes[0]].ensureRunning(), in.setFaults(jsonObject{"clock_offset": clockOffset}))
 }

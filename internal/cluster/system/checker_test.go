@@ -93,7 +93,7 @@ func requireErrorIs(t testing.TB, err, expected error) {
 
 func requireCode(t testing.TB, err error, expected meta.Code) {
 	t.Helper()
-	if requestErr, isRefusal := errors.AsType[*meta.Error](err); !isRefusal || requestErr.Code != expected {
+	if requestErr, isRequestError := errors.AsType[*meta.Error](err); !isRequestError || requestErr.Code != expected {
 		t.Fatalf("the error is %v, expected code %s", err, expected)
 	}
 }

@@ -92,7 +92,7 @@ type finding struct {
 }
 
 func (j *Judge) compareWithPeers(peers []*Peer) (found finding) {
-	sustained, recurrent := j.history.summarize()
+	sustained, recurrent := j.history.computeQuantiles()
 	for cause := range CauseSpace {
 		if j.reported[cause] = max(recurrent[cause], j.history[0][cause]); 2*j.reported[cause] < causes[cause].threshold {
 			continue

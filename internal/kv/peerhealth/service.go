@@ -63,8 +63,8 @@ func (h *serviceHistory) addInterval(service Service) {
 	h[0] = service
 }
 
-// summarize returns the highest durations that sustainedCount and recurrentCount intervals have reached.
-func (h *serviceHistory) summarize() (sustained, recurrent Service) {
+// computeQuantiles returns the highest durations that sustainedCount and recurrentCount intervals have reached.
+func (h *serviceHistory) computeQuantiles() (sustained, recurrent Service) {
 	for cause := range CauseSpace {
 		var durations [historyLength]time.Duration
 		for i := range h {

@@ -112,8 +112,8 @@ func (n *Node) RecordReturn(now hlc.Instant) {
 	n.setWindowLocked(1, now)
 }
 
-// RecordCold takes the node's own word that it is still starting. Its window then counts as full,
-// for a time in which pings renew that word.
+// RecordCold takes the node's report that it is still starting. Its window then counts as full,
+// for a time in which the next pong repeats the report.
 func (n *Node) RecordCold(now hlc.Instant) {
 	n.coldUntil.Store(int64(now.Add(3 * controlInterval)))
 	n.RecordReturn(now)

@@ -166,7 +166,7 @@ func (c *connection) admitLocked(isRead bool) *Error {
 		return c.failure
 	case !hasTooManyReads && c.countInFlightLocked() < maxRequestsInFlight && len(c.queue) <= maxQueuedBytes:
 		return nil
-	case c.health.silence >= pingInterval:
+	case c.health.idleDuration >= pingInterval:
 		// The queue is full because the node has stopped, so another replica may well have capacity.
 		return errNodeStalled
 	}

@@ -26,7 +26,7 @@ const (
 // runConnection opens the stream and reads replies until the connection is closed.
 func (c *connection) runConnection() {
 	err := c.serveStream()
-	if requestErr, isRefusal := err.(*Error); isRefusal { //nolint:errorlint // Refusals are returned unwrapped.
+	if requestErr, isRequestError := err.(*Error); isRequestError { //nolint:errorlint // Request errors are returned unwrapped.
 		c.closeWithCause(requestErr)
 	} else if c.node.client.lifetime.Err() != nil {
 		c.closeWithCause(errClientClosed)

@@ -33,8 +33,8 @@ type health struct {
 	hasReceived atomic.Bool
 	isMonitored bool
 	meter       routepolicy.Meter
-	// silence adds up the monitor's intervals rather than elapsed time, so that a pause of this process blames no node.
-	silence      time.Duration
+	// idleDuration is the time since the last receipt. It adds up the monitor's intervals, so that a pause of this process does not count.
+	idleDuration time.Duration
 	isMarkedDown bool
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
 	isPingInFlight, isPingQueued bool
@@ -69,12 +69,12 @@ func (c *connection) stopMonitoringIfIdle() (isStopped bool) {
 	defer c.mutex.Unlock()
 	state := &c.health
 	if c.failure != nil || c.countInFlightLocked() == 0 && !state.isPingInFlight {
-		state.isMonitored, state.silence, state.largestRequestBytes = false, 0, 0
+		state.isMonitored, state.idleDuration, state.largestRequestBytes = false, 0, 0
 	}
 	return !state.isMonitored
 }
 
-// restartMeterLocked excuses the node for the time so far, and for the handshakes that the connection still needs.
+// restartMeterLocked excludes from all ages the time so far, and that of the handshakes that the connection still needs.
 func (c *connection) restartMeterLocked(now hlc.Instant) {
 	const handshakeCount = 3
 	if !c.isEstablished.Load() {
@@ -153,11 +153,11 @@ func (c *connection) checkHealth(current *check) {
 	switch down := c.node.outage.Load(); {
 	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
 		state.isMarkedDown = true
-		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.silence.Round(time.Millisecond))
-		c.node.markDown(cause, now.Add(-state.silence))
+		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
+		c.node.markDown(cause, now.Add(-state.idleDuration))
 		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.call.canRepeat() })
 	case !c.isEstablished.Load() && down != nil:
-		// Another connection has found the node silent, so these calls need not wait for the dial to time out.
+		// Another connection has marked the node as down, so these calls need not wait for the dial to time out.
 		cause = down.cause
 		abandoned = c.abandonCallsLocked(func(*slot) bool { return true })
 	case now >= c.nextExpiry:
@@ -181,29 +181,29 @@ func (c *connection) checkHealth(current *check) {
 	}
 }
 
-// measureIdleDurationLocked pings a node that is busy or unresponsive, and returns the part of the silence that nothing else explains.
+// measureIdleDurationLocked pings a node that is busy or unresponsive, and returns the part of idleDuration that no known delay explains.
 func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
 	hasReceived := state.hasReceived.Swap(false)
 	if hasReceived || !c.isEstablished.Load() {
-		state.silence, state.isMarkedDown = 0, false
+		state.idleDuration, state.isMarkedDown = 0, false
 	} else {
-		state.silence += current.interval
+		state.idleDuration += current.interval
 	}
 	var pingDelay time.Duration
 	if state.isPingInFlight {
 		state.meter.RecordPending(&state.ping, current.now)
 		pingDelay = state.meter.GetAge(state.ping, current.now) - roundTrip
 	}
-	isUnresponsive := state.silence >= pingInterval
+	isUnresponsive := state.idleDuration >= pingInterval
 	state.isOverloaded = c.isBusy() && !isUnresponsive && pingDelay > maxQueueDelay+congestion.GetTimeoutExtension()
-	if c.isBusy() || state.silence >= pingInterval+roundTrip+congestion.GetOwnDelay() {
+	if c.isBusy() || state.idleDuration >= pingInterval+roundTrip+congestion.GetOwnDelay() {
 		c.sendPingLocked(current.now)
 	}
 	current.hasReceived = current.hasReceived || hasReceived
 	isPingOverdue := isUnresponsive && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
 	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
-	return state.silence - 2*roundTrip - congestion.GetTimeoutExtension() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
+	return state.idleDuration - 2*roundTrip - congestion.GetTimeoutExtension() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
 }
 
 // hedgeLateReadsLocked times the follower reads in flight, and returns hedges for the caller to dispatch.

@@ -17,7 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// slowReadDelay is far above the delay of a hedge, and below the silence after which a node is considered down.
+// slowReadDelay is far above the delay of a hedge, and below downTimeout.
 const slowReadDelay = 300 * time.Millisecond
 
 func TestEveryKindOfLateReadIsHedged(t *testing.T) {

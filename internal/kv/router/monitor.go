@@ -107,7 +107,7 @@ func (m *monitor) visitRegions(yield func(routepolicy.Region) bool) {
 	}
 }
 
-// pingWitnesses pings a random node of each region. Any answer shows that the silence of the others is not the client's.
+// pingWitnesses pings a random node of each region. Any answer shows that the client's network is not why the others are unresponsive.
 func (m *monitor) pingWitnesses() {
 	for _, members := range m.client.nodes.getRegions() {
 		first := rand.N(len(members))

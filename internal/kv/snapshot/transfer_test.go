@@ -219,7 +219,7 @@ func TestBrokenTransferFreesItsMemoryAtOnce(t *testing.T) {
 
 func FuzzMessage(f *testing.F) {
 	offer := Message{kind: kindOffer, transferID: 1 << 33, offer: Offer{From: 1, To: 2, LeaderTerm: 3, State: makeState(3, 0)}}
-	chunk := Message{kind: kindLastChunk, transferID: 1 << 33, sequence: 1, after: 7, chunk: []byte("piece")}
+	chunk := Message{kind: kindLastChunk, transferID: 1 << 33, sequence: 1, after: 7, chunk: []byte("chunk")}
 	testkit.FuzzRoundTrip(f, func(encoded []byte) ([]byte, error) {
 		m, err := DecodeMessage(encoded)
 		return m.encodeMessage(), err

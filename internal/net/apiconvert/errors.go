@@ -68,7 +68,7 @@ func ToStatus(err error) error {
 // FromStatus returns the meta.Error that a non-nil err wraps, or carries as the detail of a gRPC status.
 // Any other failure, such as a broken connection, becomes CodeUnavailable.
 func FromStatus(err error) *meta.Error {
-	if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal {
+	if requestErr, isRequestError := errors.AsType[*meta.Error](err); isRequestError {
 		return requestErr
 	}
 	failure := status.Convert(err)

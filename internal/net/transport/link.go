@@ -97,7 +97,7 @@ func (l *link) runConnection(delay time.Duration) {
 	l.peer.isPortClosed.Store(errors.Is(err, syscall.ECONNREFUSED))
 	var certificateErr *tls.CertificateVerificationError
 	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
-		l.peer.handleRefusal(dialled, l.transport.config.Logger, err)
+		l.peer.handleHandshakeError(dialled, l.transport.config.Logger, err)
 	}
 
 	l.mutex.Lock()

@@ -61,9 +61,9 @@ func (p *peer) closeConnections() {
 	p.closeTunnels()
 }
 
-// handleRefusal returns to the recorded endpoint, because a copy of the peer's data directory may have
+// handleHandshakeError returns to the recorded endpoint, because a copy of the peer's data directory may have
 // announced the dialled one. It logs err unless that repeats the previous error.
-func (p *peer) handleRefusal(dialled *endpoint, logger *slog.Logger, err error) {
+func (p *peer) handleHandshakeError(dialled *endpoint, logger *slog.Logger, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.recordedEndpoint.address != "" {

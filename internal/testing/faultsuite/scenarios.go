@@ -88,7 +88,7 @@ var Scenarios = []Scenario{
 	{Name: "split-by-load", Summary: "a hot range splits", scale: Scale{RangeCount: 10, WritesPerSecond: 5000}, run: runSplitByLoad},
 
 	{
-		Name: "overload", Summary: "at five times capacity, memory is bounded, refusals are quick and no epoch ends",
+		Name: "overload", Summary: "at five times capacity, memory is bounded, errors are quick and no epoch ends",
 		scale: Scale{NodeCount: 3}, nodeArguments: overloadArguments, run: runOverload,
 	},
 	{

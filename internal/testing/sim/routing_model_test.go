@@ -15,7 +15,7 @@ import (
 const (
 	routingTimeout      = 5 * time.Second
 	modelPingInterval   = 100 * time.Millisecond
-	modelDownSilence    = 500 * time.Millisecond
+	modelDownTimeout    = 500 * time.Millisecond
 	modelMaxQueueDelay  = 250 * time.Millisecond
 	modelBusyReadCount  = 512
 	nextRegionRoundTrip = 64 * time.Millisecond
@@ -216,7 +216,7 @@ func (m *routingModel) checkConnections() {
 	for _, node := range m.listNodes() {
 		interval = min(interval, m.hedgeLateReads(node))
 		roundTrip, region := node.getDistance().RoundTrip, &regions[node.region]
-		node.isDown = len(node.pending) > 0 && m.now-node.heardAt >= modelDownSilence+2*roundTrip+m.congestion.GetTimeoutExtension()
+		node.isDown = len(node.pending) > 0 && m.now-node.heardAt >= modelDownTimeout+2*roundTrip+m.congestion.GetTimeoutExtension()
 		node.meter.Report(&node.policy, node.getDistance(), &m.congestion)
 		node.policy.Update(node.readCount, now)
 		region.Nodes, region.IsLocal = append(region.Nodes, &node.policy), node.region == 0

@@ -159,7 +159,7 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 				attempt.CheckAcknowledgement(timestamp)
 				w.handleAcknowledgement(timestamp)
 			} else {
-				w.handleRefusal(requestErr)
+				w.handleRequestError(requestErr)
 			}
 			attempt.End()
 			onAnswer()
@@ -175,7 +175,7 @@ func (w *writer) handleAcknowledgement(timestamp hlc.Timestamp) {
 	}
 }
 
-func (w *writer) handleRefusal(requestErr *meta.Error) {
+func (w *writer) handleRequestError(requestErr *meta.Error) {
 	w.simulation.counts[getErrorCounter(requestErr.Code)]++
 	if s := w.simulation; requestErr.Code == meta.CodeRequestIDExpired {
 		issuedAt := w.write.RequestID.IssuedAt

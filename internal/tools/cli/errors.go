@@ -60,7 +60,7 @@ func reportError(command *cobra.Command, err error) int {
 	if failure, isConnectError := errors.AsType[*rpcclient.ConnectError](err); isConnectError {
 		command.PrintErrln(getConnectHint(failure))
 	}
-	if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal && exitCodes[requestErr.Code] != 0 {
+	if requestErr, isRequestError := errors.AsType[*meta.Error](err); isRequestError && exitCodes[requestErr.Code] != 0 {
 		return exitCodes[requestErr.Code]
 	}
 	if errors.Is(err, system.ErrDecommissioned) || errors.Is(err, system.ErrDiverged) {

@@ -62,7 +62,7 @@ func (c *Cluster) initializeCluster(ctx context.Context) error {
 		}
 		defer node.Close()
 		_, err = node.Init(ctx, request)
-		if requestErr, isRefusal := errors.AsType[*meta.Error](err); isRefusal && requestErr.Code == meta.CodeConditionFailed {
+		if requestErr, isRequestError := errors.AsType[*meta.Error](err); isRequestError && requestErr.Code == meta.CodeConditionFailed {
 			return true, nil // An earlier Start was interrupted after this step.
 		}
 		if _, isStarting := errors.AsType[*rpcclient.ConnectError](err); isStarting || ctx.Err() != nil {
