@@ -37,6 +37,7 @@ The verdict came after 2.5 s from the first version on. It was the handover that
 | A follower replaces a candidate that cannot win | 0, 13, 0 | 95, 100, 113 |
 | A degraded holder redirects at once during its handover | 0, 0, 0, with writes of 4.7 to 4.97 s | 102, 100, 108 |
 | It also gives up its writes in flight, which their retries finish | 0, 3 | 97, 131 |
+| An ambiguous write near its deadline asks only the other replicas (faults of 7 s) | 0, 0, 0, with writes of 4.2 s | 93, 105, 131 |
 
 - **A delay of 1 s looks like a failure of 200 ms.** The leader dropped appends for that long, and repairing the gap took a heartbeat, a rejection and a retransmission, a second each.
   Meanwhile the target campaigned without the lease's entry and lost.
@@ -54,7 +55,7 @@ The same benchmark, with faults of 12 s. "Before" is one run at scale 0.5, of th
 | Fault | Before: failed writes, longest | After: failed writes, longest | Normal after |
 |---|---|---|---|
 | 150 ms of delay | 0, 0.6 s | 0, 0.75 to 0.9 s | 3 to 6 s |
-| 1 s of delay | 1,521, the timeout | See above; 4.2 s to the timeout | 4 to 5 s |
+| 1 s of delay | 1,521, the timeout | 0, 4.2 s | 4 to 5 s |
 | A tenth of the CPU | 0, 1.3 s | 0, 1.0 to 1.8 s | 10 to 12 s |
 | A disk at 100 operations and 1.6 MiB a second, which is 4 MiB at full scale | Not run | 0, 0.5 s | 5 s |
 | Half of that disk | Not run | 0, 3.9 s | 4 s |
@@ -63,6 +64,10 @@ The same benchmark, with faults of 12 s. "Before" is one run at scale 0.5, of th
 | A graceful restart | 0, 0.85 s | 0, 0.46 to 0.69 s | |
 
 No node was degraded with 150 ms on all nodes, with all at a tenth of their CPU, or on three nodes beyond their limit, at 900,000 reads and 72,000 writes a second.
+
+**The price**, from the first commit (7dbb85d) against its parent. Nine idle nodes with 9,000 ranges, side by side and in both orders, took 1.67 to 1.78 CPU-seconds in 10 s instead of 1.51 to 1.67.
+That is about 6%, or 0.001 cores per node, and it was not profiled. At 500,000 reads a second, two alternating runs gave 248,000 and 220,000 reads per CPU-second against 253,000 and 209,000.
+Their read p99 was 14 and 13 ms against 9 and 6, with 2 to 4% of steal; two runs do not show whether that is noise.
 
 ## A full disk
 
