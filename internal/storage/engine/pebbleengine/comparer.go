@@ -9,7 +9,6 @@ import (
 )
 
 // comparer orders keys bytewise. Split lets the bloom filters hold user keys instead of versions.
-// An index key may end inside a version suffix, since the order does not depend on Split.
 var comparer = &pebble.Comparer{
 	Name:                 "tidemark.v1",
 	Compare:              pebble.DefaultComparer.Compare,
@@ -18,9 +17,18 @@ var comparer = &pebble.Comparer{
 	Split:                engine.GetPrefixLength,
 	ComparePointSuffixes: bytes.Compare,
 	CompareRangeSuffixes: bytes.Compare,
-	Separator:            pebble.DefaultComparer.Separator,
+	Separator:            appendSeparator,
 	Successor:            pebble.DefaultComparer.Successor,
 	ImmediateSuccessor:   appendNextPrefix,
+}
+
+// appendSeparator shortens lower only within its prefix. Split would take a key that ends inside a suffix for another prefix.
+func appendSeparator(buffer, lower, upper []byte) []byte {
+	extended := pebble.DefaultComparer.Separator(buffer, lower, upper)
+	if len(extended)-len(buffer) > engine.GetPrefixLength(lower) {
+		return append(buffer, lower...)
+	}
+	return extended
 }
 
 // appendNextPrefix appends a bound above all keys that have prefix and below all higher prefixes.
