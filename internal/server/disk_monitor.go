@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
 )
 
-// minReservedBytes leaves capacity for a checkpoint, a merge and the log that deletes append.
+// minReservedBytes is the disk space for a checkpoint, a merge and the log that deletes append.
 const minReservedBytes = 1 << 30
 
 // diskMonitor decides when the disk is low. It is safe for concurrent use.

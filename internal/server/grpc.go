@@ -38,7 +38,7 @@ const (
 	// streamWorkerCount goroutines keep their grown stacks between calls. Further concurrent calls each grow a new one.
 	streamWorkerCount = 256
 	minPingInterval   = 5 * time.Second
-	// maxDataMessageBytes adds capacity for the options of each write to the keys and values of a batch.
+	// maxDataMessageBytes adds the size of the options of each write to the keys and values of a batch.
 	maxDataMessageBytes = meta.MaxRequestBytes + 4<<20
 
 	kvService        = "/tidemark.v1.KV/"

@@ -85,7 +85,7 @@ func (s *Share) GetUsedBytes() int {
 	return int(s.usedBytes[classImmediate].Load() + s.usedBytes[classWaiting].Load() + s.oversizedBytes.Load())
 }
 
-// reserveBytes checks before it adds, so that a refused large request never causes the error of another.
+// reserveBytes checks before it adds, so that a refused large request never makes another fail.
 func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 	for total := &s.pool.usedBytes[c]; ; {
 		totalBytes, shareBytes := total.Load(), s.usedBytes[c].Load()+byteCount

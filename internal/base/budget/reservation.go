@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// ErrExhausted is the error of a request whose Reservation cannot grow.
+// ErrExhausted is returned for a request whose Reservation cannot grow.
 var ErrExhausted = meta.NewError(meta.CodeOverloaded, "the request or its reply exceeds this connection's share of the node's --memory")
 
 // Reservation is the memory of one request, from its first byte to the last byte of its reply.

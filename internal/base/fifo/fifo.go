@@ -71,7 +71,7 @@ func (q *Queue[T]) isTooLarge(length int) bool {
 	return cap(q.array) > max(maxSpareFactor*length, minShrunkLength)
 }
 
-// moveToStart makes capacity for length elements. Unless the array is the initial one, they fill at most
+// moveToStart ensures a capacity of length elements. Unless the array is the initial one, they fill at most
 // two thirds of it, so that moves are rare.
 func (q *Queue[T]) moveToStart(length int) {
 	old, next := q.array, q.array[:0]

@@ -233,7 +233,7 @@ func (c *testCluster) advanceAssignment(assignment meta.Assignment) {
 	c.setRange(info)
 }
 
-// runUntilStable runs rounds until Plan assigns nothing, which is a fixed point because Plan is pure.
+// runUntilStable runs rounds until Plan returns no assignment, which is a fixed point because Plan is pure.
 func (c *testCluster) runUntilStable() {
 	c.t.Helper()
 	const maxRoundCount = 1000

@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// maxCopysetSize leaves capacity for a range that has gained all its new voters and lost no old one.
+// maxCopysetSize is enough for a range that has gained all its new voters and lost no old one.
 const maxCopysetSize = 2 * ReplicationFactor
 
 // copyset is a comparable set of nodes: ascending IDs, followed by zeros.

@@ -43,7 +43,7 @@ func (p *planner) repairRanges() {
 	}
 }
 
-// repairBatch assigns the repair of some ranges of group, and reports whether it could.
+// repairBatch adds assignments that repair some ranges of group, and reports whether it could.
 func (p *planner) repairBatch(group *groupState) bool {
 	return p.canSendReplica(group) && p.completeBatch(group, p.chooseSurvivors(group))
 }

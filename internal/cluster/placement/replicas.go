@@ -37,7 +37,7 @@ func (h *moveHeap) Pop() any {
 	return last
 }
 
-// balanceReplicas assigns the moves with the highest scores, while some node is outside the tolerance.
+// balanceReplicas adds assignments for the moves with the highest scores, while some node is outside the tolerance.
 // Assignments lower the scores of other moves, so a move is scored again when it reaches the top of the heap.
 func (p *planner) balanceReplicas() {
 	if !p.hasReplicaImbalance() {
@@ -209,7 +209,7 @@ func (p *planner) findMovableGroup(source *copysetState, target []*nodeState) *g
 }
 
 // assignMove applies a move to a batch of ranges, while its score is at least minScore.
-// It reports whether it assigned any.
+// It reports whether it added any.
 func (p *planner) assignMove(best move, minScore float64) bool {
 	for i := range batchSize {
 		group := p.findMovableGroup(best.source, best.target)

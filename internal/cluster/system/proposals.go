@@ -31,7 +31,7 @@ type pendingCommand struct {
 	done      func(error)
 }
 
-// enqueueCommand calls done once: right after the command has applied, with its error, or with a failure.
+// enqueueCommand calls done once: right after the command has applied, with its rejection if any, or with a failure.
 func (p *proposals) enqueueCommand(c command, done func(error)) {
 	if p.pendingBytes > maxPendingBytes {
 		done(meta.NewError(meta.CodeOverloaded, "the system group has %d bytes of unapplied commands", p.pendingBytes))

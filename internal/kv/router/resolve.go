@@ -134,7 +134,7 @@ type resolveCall struct {
 	call
 	batch   *partBatch
 	request meta.Resolve
-	// pieces[i] stands for request.Ranges[i].
+	// parts[i] stands for request.Ranges[i].
 	parts  []spanPart
 	result meta.ResolveResult
 }

@@ -29,8 +29,8 @@ type activeAssignment struct {
 }
 
 // reducesRedundancy is true for a delayed assignment from when the cluster had fewer than three nodes.
-func (o *activeAssignment) reducesRedundancy(descriptor *meta.Descriptor) bool {
-	return len(o.Replicas) > 0 && len(o.Replicas) < min(descriptor.CountVoters(), meta.MinRedundantVoterCount)
+func (a *activeAssignment) reducesRedundancy(descriptor *meta.Descriptor) bool {
+	return len(a.Replicas) > 0 && len(a.Replicas) < min(descriptor.CountVoters(), meta.MinRedundantVoterCount)
 }
 
 // HandleAssignment starts moving a range, if this node is, or is about to be, its leaseholder.
@@ -41,7 +41,7 @@ func (s *Store) HandleAssignment(assignment meta.Assignment) {
 		return
 	}
 	if r.leader == nil && r.state.Lease.Holder.NodeID != s.config.NodeID {
-		// The assignment went by an outdated directory entry.
+		// The assignment is based on an outdated directory entry.
 		s.deps.Cluster.PublishRange(r.state.GetInfo())
 		return
 	}

@@ -17,18 +17,18 @@ type peerUpdate struct {
 	update closedts.Update
 }
 
-func (b *peerUpdate) encodeUpdate() []byte {
-	return b.update.AppendTo(wire.AppendInt(b.status.AppendTo(make([]byte, 0, 96+8*len(b.update.Indexes))), b.startEpoch))
+func (u *peerUpdate) encodeUpdate() []byte {
+	return u.update.AppendTo(wire.AppendInt(u.status.AppendTo(make([]byte, 0, 96+8*len(u.update.Indexes))), u.startEpoch))
 }
 
 func decodePeerUpdate(payload []byte) (peerUpdate, error) {
 	decoder := wire.NewDecoder(payload)
-	b := peerUpdate{status: peerhealth.DecodeStatus(decoder), startEpoch: wire.ReadInt[meta.Epoch](decoder), update: closedts.DecodeUpdate(decoder)}
-	return b, decoder.Finish()
+	u := peerUpdate{status: peerhealth.DecodeStatus(decoder), startEpoch: wire.ReadInt[meta.Epoch](decoder), update: closedts.DecodeUpdate(decoder)}
+	return u, decoder.Finish()
 }
 
 func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
-	b := peerUpdate{update: update, startEpoch: cl.health.startEpoch, status: peerhealth.Status{
+	u := peerUpdate{update: update, startEpoch: cl.health.startEpoch, status: peerhealth.Status{
 		IsAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.IsExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
 		AcceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
 		IsDiskLow:       cl.health.judge.IsDiskLow,
@@ -43,5 +43,5 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		RegionRoundTrip: cl.peers.findRegionRoundTrip(p),
 		Service:         cl.health.judge.GetService(),
 	}}
-	cl.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, b.encodeUpdate())
+	cl.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, u.encodeUpdate())
 }

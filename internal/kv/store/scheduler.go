@@ -23,7 +23,7 @@ func (sc *scheduler) markRemoved(r *localReplica) {
 	sc.enqueueReplica(r)
 }
 
-// requestReconcile makes the pipeline call reconcile.
+// requestReconcile makes the pipeline call reconcileState.
 func (sc *scheduler) requestReconcile(r *localReplica) {
 	r.needsReconcile = true
 	sc.enqueueReplica(r)

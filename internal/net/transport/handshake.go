@@ -13,7 +13,7 @@ import (
 )
 
 // Preamble starts every connection between nodes. A hello frame follows, and the acceptor
-// answers with a frame that is empty, or holds the reason for its error.
+// answers with a frame that is empty, or holds the reason for which it rejects the connection.
 const Preamble = "TDMKPEER"
 
 const (
@@ -30,7 +30,7 @@ var errRefused = errors.New("handshake refused")
 // generationErrorFormat is the format of the one error on which the dialling node acts.
 const generationErrorFormat = "the node is in cluster generation %d"
 
-// generationError is the error of a node of the same cluster, in another generation.
+// generationError is the handshake's rejection by a node of the same cluster, in another generation.
 type generationError struct{ generation meta.ClusterGeneration }
 
 func (e generationError) Error() string { return fmt.Sprintf(generationErrorFormat, e.generation) }

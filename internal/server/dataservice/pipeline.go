@@ -21,7 +21,7 @@ import (
 // It covers the calls that the client sent before it saw the announcement.
 const drainNoticePeriod = time.Second
 
-// ErrWriteCanceled is the error of a write whose caller has gone.
+// ErrWriteCanceled is returned for a write whose caller has gone.
 var ErrWriteCanceled = meta.NewError(meta.CodeUnavailable, "the call was canceled before the write began")
 
 var errPipelineDrained = meta.NewError(meta.CodeUnavailable, "the node is shutting down")

@@ -51,7 +51,7 @@ func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options Impor
 }
 
 // insertRows gives all attempts one request ID: only its recorded result tells an earlier attempt's version from that
-// of another writer. It sets no MaxTimestamp, since a refusal for that would be recorded too, and end every later attempt.
+// of another writer. It sets no MaxTimestamp, since a rejection for that would be recorded too, and end every later attempt.
 func (b *batch) insertRows(ctx context.Context, writer BatchWriter) error {
 	writeOptions := client.WriteOptions{IfTimestamp: new(client.Timestamp), RequestID: rand.Text()}
 	return retry.RepeatAttempt(ctx, isTransient, func() error {
