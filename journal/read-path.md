@@ -78,7 +78,7 @@ caches from 4 KiB, the same with commits forced into the middle of fills and the
 Removing each of 13 defences in turn, those tests caught 8. The other five (a snapshot during a run fill, both effects of collecting a
 tombstone, and both of clearing the whole cache) now have tests of their own, which catch them.
 
-## Scans, second round
+## Cheaper scans
 
 A warm 100-row scan cost a node 43 to 50 µs in a closed loop, about two thirds of it in this package, where a copy would take 3.
 

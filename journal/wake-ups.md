@@ -89,7 +89,7 @@ Four idle clusters of 30 nodes ran side by side, once. The mean node, and a foll
 
 The target of 0.25 cores is not reached. What is left is one wake-up for each batch of reads, message, sync and simulated delay, about 2,000 a second, with their TCP processing; the store is a fifth of the time.
 
-## Second round: periods, deferral, gathering and io_uring
+## Periods, deferral, gathering and io_uring
 
 With the new storage, sockets, futexes and the scheduler were 30% of `steady` and over half at the design density. Below, *light* is 15 nodes with 3,333 reads and 267 writes a second each,
 and *busy* is three nodes with 400,000 reads and 32,000 writes a second. Each figure is one run of 10 s on an 8-core VM with a shared host, at a pacing interval of 500 µs. Adjacent runs differ by about 5%, and the host's speed drifted by up to 40% within an hour.
@@ -153,7 +153,7 @@ What remains in traces is first touches of memory, which hold the address space'
 **The simulated delay** costs a timer per period and region: 280 wake-ups a second on a busy node, an estimated 2%. On a light node, timers of all kinds are 1.6% of the profile,
 and growing the stack of a new goroutine for each expiry was up to 2% more. One goroutine per region now sends.
 
-## Third round: who gathers, and the floor
+## Who gathers, and the floor
 
 The host's speed moved by 30% between runs, so most comparisons below ran two clusters **side by side** on one 8-core virtual machine. Two such clusters agree within about 1%.
 
@@ -200,5 +200,5 @@ The profile is flat, and functions of a few instructions show in it: after each 
 Not built: periods whose phases are aligned, so that entries reach the near follower just before its sync. A write would wait for one period instead of two, which pays for 8 ms.
 It needs a phase that suits all of a node's peers in both directions, under jitter.
 
-**The target is still missed.** Side by side, six nodes cost what they did before this round, within 2%. With 90 idle nodes and 50,000 ranges, the mean node used 0.016 cores,
+**The target is still missed.** Side by side, six nodes cost what they did before these changes, within 2%. With 90 idle nodes and 50,000 ranges, the mean node used 0.016 cores,
 the busiest 0.056, and the largest 61 MiB. They sent 5,407 messages a second, which is 27,000 for 450 nodes.
