@@ -46,7 +46,6 @@ func (t *nodeTable) getRegions() map[Region][]*node { return *t.byRegion.Load() 
 func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.topology.Store(topology)
 	roundTrips := apiconvert.DecodeRoundTrips(topology.GetSimulatedRoundTrips())
 	byID, byRegion := maps.Clone(*t.byID.Load()), map[Region][]*node{}
 	for _, record := range topology.GetNodes() {
@@ -66,6 +65,8 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	}
 	t.byID.Store(&byID)
 	t.byRegion.Store(&byRegion)
+	// A call that sees the topology must also find its nodes.
+	t.topology.Store(topology)
 }
 
 // GetTopology implements client.Client.GetTopology.
