@@ -44,6 +44,13 @@ each was covered by the rule that a hedge needs a replica below its limit. Witho
 A read that the leaseholder refuses as overloaded now keeps waiting if a follower has answered `not_closed`. With a delay of 1 s on one node, 3,850 such reads had failed.
 The price is that a collapsed cluster fails about half of its reads at their timeout, and not at once.
 
+## Testing the race
+
+The audit found scan rows that aliased a connection's buffer after a hedge had won. The router's tests had run with hedging off, and a reused buffer usually still holds the old reply.
+So test binaries now overwrite each buffer when it is released, and `TestRacingHedgesMatchTheLeaseholders` compares hedged reads with the leaseholders' answers at the same timestamp, during writes, splits, moves and pauses.
+A shorter hedge delay would not do: the monitor wakes at most every 2 ms, and a loopback read takes far less. The connection's writer therefore hedges each read as it sends it, which gives 5,000 to 10,000 races a second that either side wins.
+In 140 runs, half of them under the race detector, the test found no further wrong answer.
+
 ## Measurements
 
 All are from one 8-core virtual machine on a shared host, at a quarter of the `faults` profile. [Benchmarks](../docs/benchmarks.md#one-machines-faults) has each fault.

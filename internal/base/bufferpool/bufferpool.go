@@ -62,6 +62,7 @@ func GrowBuffer(buffer []byte, addedBytes int) []byte {
 // RecycleBuffer must follow the last use of buffer. It ignores one whose capacity is not that of a class.
 func RecycleBuffer(buffer []byte) {
 	if class := getClass(cap(buffer)); class <= maxClass && cap(buffer) == getCapacity(class) {
+		PoisonBuffer(buffer[:cap(buffer)])
 		pooled := buffer
 		pools[class].Put(&pooled)
 	}

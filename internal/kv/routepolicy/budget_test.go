@@ -37,3 +37,16 @@ func TestRetriesAreSlowDuringAnOutageAndAccelerateAfterIt(t *testing.T) {
 		t.Errorf("%d successful retries permit %d more, expected %d", retryCount/2, nextCount, 2*retryCount)
 	}
 }
+
+func TestExhaustedBudgetEarnsFromAnswersAndRefills(t *testing.T) {
+	var budget Budget
+	countTokens(budget.TryHedge, 1)
+	budget.RecordAnswers(500, 1)
+	if hedgeCount := countTokens(budget.TryHedge, 1); hedgeCount != 50 {
+		t.Errorf("500 answers permit %d hedges, expected 50", hedgeCount)
+	}
+	later := hlc.Instant(1).Add(2 * time.Minute)
+	if retryCount := countTokens(budget.TryRetry, later); retryCount != 2500 {
+		t.Errorf("2 minutes without a request permit %d retries, expected 2,500, as in a new budget", retryCount)
+	}
+}

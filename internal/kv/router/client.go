@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
@@ -59,6 +60,8 @@ type Client struct {
 	gatherer   gatherer
 	scans      scanLimiter
 	memory     *budget.Budget
+	// isHedgingForced is false except in tests.
+	isHedgingForced atomic.Bool
 	// clock follows the pongs of all nodes.
 	clock *hlc.ClusterClock
 	// lastCommit covers the acknowledged writes. Later writes commit above it.

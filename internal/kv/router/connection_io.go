@@ -146,6 +146,9 @@ func (c *connection) writeRequests(stream net.Conn) {
 		if batch, requestCount = c.takeQueue(batch[:0], now); len(batch) == 0 {
 			continue
 		}
+		if c.node.client.isHedgingForced.Load() {
+			c.hedgeAllReads(now)
+		}
 		writtenAt = now
 		if _, err := stream.Write(batch); err != nil {
 			// The reader delivers the replies that have arrived, and then sees the same failure.

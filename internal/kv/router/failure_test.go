@@ -26,7 +26,7 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 	for name, failure := range failures {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, fakecluster.Config{})
-			db := dialNode(t, cluster, 3)
+			db := disableHedging(dialNode(t, cluster, 3))
 			getKey(t, db, "a", stale)
 			failure.fail(cluster.GetNode(3))
 			expectEqual(t, "served elsewhere", getKey(t, db, "a", stale).ServedBy.NodeID != 3, true)
@@ -39,9 +39,27 @@ func TestReadsLeaveAFailedReplicaAndReturn(t *testing.T) {
 	}
 }
 
+func TestReadStaysLocalWhileEveryNodeIsPaused(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	db := disableHedging(dialNode(t, cluster, 3))
+	getKey(t, db, "a", stale)
+	setPaused := func(isPaused bool) {
+		for _, nodeID := range []router.NodeID{3, 2, 1} {
+			cluster.GetNode(nodeID).SetPaused(isPaused)
+		}
+	}
+	setPaused(true)
+	// One node alone would be considered down after 500 ms.
+	time.AfterFunc(1200*time.Millisecond, func() { setPaused(false) })
+	servedBy := getKey(t, db, "a", stale).ServedBy
+	expectEqual(t, "node", servedBy.NodeID, 3)
+	expectEqual(t, "IsFirstAttempt", servedBy.IsFirstAttempt, true)
+}
+
+// The read's hedges get no reply.
 func TestFirstAttemptOutlastsAPauseOfEveryNode(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db := enableHedging(dialNode(t, cluster, 3))
+	db := dialNode(t, cluster, 3)
 	getKey(t, db, "a", stale)
 	for nodeID := range router.NodeID(3) {
 		cluster.GetNode(nodeID + 1).SetPaused(true)
@@ -68,7 +86,7 @@ func TestRevokedTokenIsNotReportedAsAnOutage(t *testing.T) {
 
 func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"us-east", "us-west", "eu-west", "eu-west"}})
-	db := dialNode(t, cluster, 3)
+	db := disableHedging(dialNode(t, cluster, 3))
 	getKey(t, db, "a", stale)
 	cluster.FreezeDirectory(1, 2, 3)
 	cluster.GetNode(3).Kill()
@@ -79,7 +97,7 @@ func TestReadsFindTheReplacementOfADeadReplica(t *testing.T) {
 
 func TestCallsFindMovedReplicasAlthoughTheNearestDirectoryIsOutdated(t *testing.T) {
 	config := fakecluster.Config{Regions: slices.Concat(fakecluster.ThreeRegions, fakecluster.ThreeRegions)}
-	runOnBothClients(t, config, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+	runWithoutHedging(t, config, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		putKey(t, db, "a", "1")
 		cluster.FreezeDirectory(3)
@@ -107,7 +125,7 @@ func TestReadWaitsForItsFollowerWhileTheLeaseholderIsDown(t *testing.T) {
 	for name, failure := range failures {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, fakecluster.Config{})
-			db := dialNode(t, cluster, 3)
+			db := disableHedging(dialNode(t, cluster, 3))
 			getKey(t, db, "a", strong)
 			failure.fail(cluster.GetNode(1))
 			cluster.GetNode(2).SetLag(time.Hour)
@@ -161,7 +179,7 @@ func TestCutOffRegionFindsItsReplacedReplicas(t *testing.T) {
 		cluster.GetNode(5).SetListed(false)
 		cluster.GetNode(3).SetSystemMember(false)
 		cluster.GetNode(4).SetSystemMember(true)
-		db := connect()
+		db := disableHedging(connect())
 		expectEqual(t, "error of WarmCache", db.WarmCache(newContext(t)), nil)
 		cluster.GetNode(4).Kill()
 		cluster.GetNode(4).SetSystemMember(false)
@@ -209,7 +227,7 @@ func TestGatewayFindsAReplicaThatItsNodeHasGained(t *testing.T) {
 
 func TestReadOutlastsALeaseholderWithASlowClock(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db := dialNode(t, cluster, 3)
+	db := disableHedging(dialNode(t, cluster, 3))
 	timestamp := db.ReadClock().Add(-time.Second)
 	for nodeID := range router.NodeID(3) {
 		cluster.GetNode(nodeID + 1).SetLag(time.Minute)
@@ -261,7 +279,7 @@ func TestGracefulShutdownFailsNoRequest(t *testing.T) {
 
 func TestReadsAreRefusedWhileTheQueueIsSlow(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db := dialNode(t, cluster, 3)
+	db := disableHedging(dialNode(t, cluster, 3))
 	// Large replies are written often, so the node is slow but never silent.
 	cluster.Load("a", string(make([]byte, 16<<10)))
 	cluster.GetNode(3).SetReadDelay(time.Millisecond)
@@ -310,7 +328,7 @@ func TestOverloadedReadAsksEachReplicaOnce(t *testing.T) {
 	// A node with this budget has no capacity for a reply of 1 MiB.
 	cluster := startCluster(t, fakecluster.Config{MaxPendingBytes: 1 << 20})
 	cluster.Load("a", string(make([]byte, meta.MaxValueBytes)))
-	_, err := dialNode(t, cluster, 3).Get(newContext(t), []byte("a"), stale)
+	_, err := disableHedging(dialNode(t, cluster, 3)).Get(newContext(t), []byte("a"), stale)
 	expectError(t, err, router.ErrOverloaded)
 	for nodeID := range router.NodeID(3) {
 		expectEqual(t, "errors of a node", cluster.GetNode(nodeID+1).CountReads("overloaded"), 1)
@@ -319,7 +337,7 @@ func TestOverloadedReadAsksEachReplicaOnce(t *testing.T) {
 
 func TestRestartedNodeGetsOnlyTheReadsThatItKeepsUpWith(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db, restarted := dialNode(t, cluster, 3), cluster.GetNode(3)
+	db, restarted := disableHedging(dialNode(t, cluster, 3)), cluster.GetNode(3)
 	restarted.Kill()
 	getKey(t, db, "a", stale)
 	restarted.Start()
@@ -327,7 +345,10 @@ func TestRestartedNodeGetsOnlyTheReadsThatItKeepsUpWith(t *testing.T) {
 	restarted.SetPaused(true)
 	nodeIDs := make(chan router.NodeID, 1000)
 	for range cap(nodeIDs) {
-		db.GetAsync([]byte("a"), stale, func(result router.GetResult, _ error) {
+		db.GetAsync([]byte("a"), stale, func(result router.GetResult, err error) {
+			if err != nil {
+				t.Errorf("GetAsync: %v", err)
+			}
 			if !result.ServedBy.IsFirstAttempt {
 				result.ServedBy.NodeID = 3
 			}
@@ -339,8 +360,8 @@ func TestRestartedNodeGetsOnlyTheReadsThatItKeepsUpWith(t *testing.T) {
 	for range cap(nodeIDs) {
 		counts[<-nodeIDs]++
 	}
-	if counts[3] > 128 {
-		t.Errorf("%d reads went to node 3 first, expected at most 128", counts[3])
+	if counts[3] < 1 || counts[3] > 128 {
+		t.Errorf("%d reads went to node 3 first, expected 1 to 128", counts[3])
 	}
 }
 

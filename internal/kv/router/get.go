@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
@@ -132,6 +133,8 @@ func (g *getCall) releaseCall(client *Client) {
 		g.result, g.err = GetResult{}, nil
 	}
 	g.done, g.reply.Rows, g.callerMemory = nil, nil, nil
+	bufferpool.PoisonBuffer(g.inlineBuffer)
+	bufferpool.PoisonBuffer(g.keys[0])
 	if cap(g.inlineBuffer) > maxPooledBufferBytes {
 		g.inlineBuffer = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
@@ -157,6 +158,7 @@ func (b *getBatch) queueGroup() {
 func (b *getBatch) releaseReference() {
 	if b.referenceCount.Add(-1) == 0 && cap(b.keyStorage) <= maxPooledBatchKeyBytes {
 		b.done, b.canceled, b.callerMemory = nil, nil, nil
+		bufferpool.PoisonBuffer(b.keyStorage)
 		b.client.getBatches.Put(b)
 	}
 }

@@ -41,7 +41,7 @@ func runBatch(t *testing.T, db *router.Client, options router.ReadOptions, keys 
 }
 
 func TestBatchReportsEachKeySeparately(t *testing.T) {
-	runOnBothClients(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+	runWithoutHedging(t, fakecluster.Config{SplitKeys: []string{"m"}}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		cluster.Load("a", "1")
 		cluster.Load("z", "2")
@@ -85,16 +85,17 @@ func TestBatchRetriesAFailedFirstAttempt(t *testing.T) {
 
 func TestLargeBatchAnswersEachKeyFromItsOwnRange(t *testing.T) {
 	keys := formatKeys(1, 1000)
-	cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{keys[300], keys[700]}})
-	db := dialNode(t, cluster, 3)
-	for _, key := range keys {
-		cluster.Load(key, "value of "+key)
-	}
-	// The second batch finds its ranges cached, and queues its reads in groups.
-	for range 2 {
-		for index, outcome := range runBatch(t, db, stale, keys...) {
-			expectEqual(t, "error", outcome.err, nil)
-			expectEqual(t, "value", outcome.value, "value of "+keys[index])
+	runOnBothClients(t, fakecluster.Config{SplitKeys: []string{keys[300], keys[700]}}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+		t.Helper()
+		for _, key := range keys {
+			cluster.Load(key, "value of "+key)
 		}
-	}
+		// The second batch finds its ranges cached, and queues its reads in groups.
+		for range 2 {
+			for index, outcome := range runBatch(t, db, stale, keys...) {
+				expectEqual(t, "error", outcome.err, nil)
+				expectEqual(t, "value", outcome.value, "value of "+keys[index])
+			}
+		}
+	})
 }

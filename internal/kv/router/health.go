@@ -241,6 +241,8 @@ func (c *connection) hedgeLateReadsLocked(current *check) (hedges []*hedge) {
 func (c *connection) getTimeToHedgeLocked(waiting *slot, now hlc.Instant) time.Duration {
 	wait := c.health.meter.GetTimeToHedge(waiting.timing, now)
 	switch {
+	case c.node.client.isHedgingForced.Load():
+		return 0
 	case wait > 0 || waiting.kind == kindShortRead || !c.isEstablished.Load():
 		return wait
 	case c.health.isPingInFlight:

@@ -45,7 +45,7 @@ func (r *readCall) tryHedge(now hlc.Instant) *hedge {
 	for _, key := range r.request.Keys {
 		size += len(key)
 	}
-	if r.isAbandoned() || !r.hasAlternative(now) || !r.client.budget.TryHedge(now) || !r.client.memory.Reserve(size) {
+	if r.isAbandoned() || !r.hasAlternative(now) || !r.client.takeHedgeToken(now) || !r.client.memory.Reserve(size) {
 		return nil
 	}
 	h := &hedge{lateRequest: r.request.Clone(), lateNode: r.target.id, parent: r.hedge, reservedBytes: size}
@@ -55,6 +55,23 @@ func (r *readCall) tryHedge(now hlc.Instant) *hedge {
 	h.original.Store(r)
 	h.isLatePending.Store(true)
 	return h
+}
+
+func (c *Client) takeHedgeToken(now hlc.Instant) bool {
+	return c.isHedgingForced.Load() || c.budget.TryHedge(now)
+}
+
+// ForceHedging makes the client hedge each follower read as it is sent, without a budget. Only tests use it.
+func (c *Client) ForceHedging() { c.isHedgingForced.Store(true) }
+
+// hedgeAllReads implements ForceHedging.
+func (c *connection) hedgeAllReads(now hlc.Instant) {
+	c.mutex.Lock()
+	hedges := c.hedgeLateReadsLocked(&check{now: now})
+	c.mutex.Unlock()
+	for _, started := range hedges {
+		started.dispatchAttempt(now)
+	}
 }
 
 // hasAlternative reports whether the route has a further replica that is up and has capacity. It has no side effect.

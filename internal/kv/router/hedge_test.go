@@ -60,7 +60,7 @@ func TestEveryKindOfLateReadIsHedged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, fakecluster.Config{SplitKeys: []string{"m"}})
 			cluster.Load("a", "1")
-			db := enableHedging(dialNode(t, cluster, 3))
+			db := dialNode(t, cluster, 3)
 			read(t, db)
 			cluster.GetNode(3).SetPaused(true)
 			items, servedBy := read(t, db)
@@ -106,7 +106,7 @@ func TestHedgedReadsReturnTheRightRows(t *testing.T) {
 			cluster.Load(key, key)
 			items, keys = append(items, router.Item{Key: []byte(key), Value: []byte(key)}), append(keys, []byte(key))
 		}
-		db, end := enableHedging(connect()), time.Now().Add(duration)
+		db, end := connect(), time.Now().Add(duration)
 		var hedgedCount atomic.Int64
 		isRunning := func() bool { return !t.Failed() && (time.Now().Before(end) || hedgedCount.Load() == 0) }
 		var group sync.WaitGroup
@@ -140,7 +140,7 @@ func TestHedgedReadsReturnTheRightRows(t *testing.T) {
 
 func TestHedgeKeepsTheTimestamp(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db := enableHedging(dialNode(t, cluster, 3))
+	db := dialNode(t, cluster, 3)
 	getKey(t, db, "a", stale)
 	cluster.GetNode(3).SetPaused(true)
 	results := make(chan router.GetResult, 1)
@@ -158,7 +158,7 @@ func TestHedgeStaysWithinTheRoute(t *testing.T) {
 			cluster := startCluster(t, fakecluster.Config{})
 			cluster.MoveLease("", 3)
 			cluster.GetNode(3).SetReadDelay(slowReadDelay)
-			servedBy := getKey(t, enableHedging(dialNode(t, cluster, 3)), "a", router.ReadOptions{Staleness: 3 * time.Second, Route: route}).ServedBy
+			servedBy := getKey(t, dialNode(t, cluster, 3), "a", router.ReadOptions{Staleness: 3 * time.Second, Route: route}).ServedBy
 			expectEqual(t, "node", servedBy.NodeID, 3)
 			expectEqual(t, "IsHedged", servedBy.IsHedged, false)
 		})
@@ -171,7 +171,7 @@ func TestReadsLeaveASlowReplicaAndReturn(t *testing.T) {
 	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
 		t.Helper()
 		cluster.MoveReplicas("", 1, 2, 4)
-		db := enableHedging(connect())
+		db := connect()
 		getKey(t, db, "a", stale)
 		cluster.GetNode(4).SetReadDelay(slowReadDelay)
 		testkit.WaitUntil(t, testTimeout, "a read asks another region first", func() bool {
@@ -195,7 +195,7 @@ func TestReadsLeaveASlowReplicaAndReturn(t *testing.T) {
 
 func TestColdNodeIsAskedLast(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
-	db := dialNode(t, cluster, 3)
+	db := disableHedging(dialNode(t, cluster, 3))
 	cluster.GetNode(3).SetCold(true)
 	testkit.WaitUntil(t, testTimeout, "reads avoid the cold node", func() bool { return getKey(t, db, "a", stale).ServedBy.NodeID != 3 })
 	inRegion := router.ReadOptions{Staleness: time.Second, Route: router.RouteNearestOnly}
@@ -210,7 +210,7 @@ func TestLaggingReplicaIsReplacedByTheNextNearest(t *testing.T) {
 	}})
 	cluster.MoveLease("", 2)
 	cluster.GetNode(3).SetLag(time.Hour)
-	expectEqual(t, "node", getKey(t, dialNode(t, cluster, 3), "a", stale).ServedBy.NodeID, 1)
+	expectEqual(t, "node", getKey(t, disableHedging(dialNode(t, cluster, 3)), "a", stale).ServedBy.NodeID, 1)
 }
 
 func TestReadWaitsForAFollowerWhileTheLeaseholderIsOverloaded(t *testing.T) {
@@ -220,7 +220,7 @@ func TestReadWaitsForAFollowerWhileTheLeaseholderIsOverloaded(t *testing.T) {
 	}
 	cluster.GetNode(1).SetLag(time.Hour)
 	cluster.GetNode(1).RefuseClosing()
-	getKey(t, dialNode(t, cluster, 3), "a", stale)
+	getKey(t, disableHedging(dialNode(t, cluster, 3)), "a", stale)
 	expectEqual(t, "the leaseholder has refused the read", cluster.GetNode(1).CountReads("overloaded") > 0, true)
 }
 
@@ -251,7 +251,7 @@ func TestOutageCostsBoundedRetriesAndNoGoroutines(t *testing.T) {
 	const callCount, outage = 10_000, time.Second
 	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions})
 	defer cluster.Close()
-	db := enableHedging(dialNode(t, cluster, 3))
+	db := dialNode(t, cluster, 3)
 	// No node knows a leaseholder, so each round of a strong read is refused once.
 	cluster.MoveLease("", 0)
 	setPaused := func(isPaused bool) {

@@ -44,29 +44,49 @@ func dialNode(t *testing.T, cluster *fakecluster.Cluster, nodeID router.NodeID) 
 		t.Fatal(err)
 	}
 	t.Cleanup(db.Close)
-	return disableHedging(db)
+	return db
 }
 
+// disableHedging is only for tests that assert which replica answers.
 func disableHedging(db *router.Client) *router.Client {
 	db.SetMinHedgeDelay(testTimeout)
 	return db
 }
 
-func enableHedging(db *router.Client) *router.Client {
-	db.SetMinHedgeDelay(0)
-	return db
-}
+type clientTest func(*testing.T, *fakecluster.Cluster, *router.Client)
 
 // runOnBothClients runs a test in the region of node 3, through a remote client and through that node's gateway.
-func runOnBothClients(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, *router.Client)) {
+// It repeats the test with every follower read hedged, through a remote client and through a gateway that has no replica.
+func runOnBothClients(t *testing.T, config fakecluster.Config, test clientTest) {
 	t.Helper()
 	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
 		t.Helper()
 		test(t, cluster, connect())
 	})
+	t.Run("remote, forced hedging", func(t *testing.T) {
+		cluster := startCluster(t, config)
+		db := dialNode(t, cluster, 3)
+		db.ForceHedging()
+		test(t, cluster, db)
+	})
+	t.Run("gateway, forced hedging", func(t *testing.T) {
+		t.Parallel()
+		cluster, gatewayNode := fakecluster.StartWithHedgingGateway(config)
+		t.Cleanup(cluster.Close)
+		test(t, cluster, gatewayNode.GetGateway())
+	})
 }
 
-// runWithBothConnectors is runOnBothClients for a test that changes the topology before the client first sees it.
+// runWithoutHedging is runOnBothClients for a test that asserts which replica answers.
+func runWithoutHedging(t *testing.T, config fakecluster.Config, test clientTest) {
+	t.Helper()
+	runWithBothConnectors(t, config, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		test(t, cluster, disableHedging(connect()))
+	})
+}
+
+// runWithBothConnectors runs a test with a remote client and with the gateway of node 3. The test can change the topology before it connects.
 func runWithBothConnectors(t *testing.T, config fakecluster.Config, test func(*testing.T, *fakecluster.Cluster, func() *router.Client)) {
 	t.Helper()
 	t.Parallel()
@@ -76,7 +96,7 @@ func runWithBothConnectors(t *testing.T, config fakecluster.Config, test func(*t
 	})
 	t.Run("gateway", func(t *testing.T) {
 		cluster := startCluster(t, config)
-		test(t, cluster, func() *router.Client { return disableHedging(cluster.GetNode(3).GetGateway()) })
+		test(t, cluster, cluster.GetNode(3).GetGateway)
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 func TestReadsTakeTheirRoute(t *testing.T) {
-	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+	runWithoutHedging(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		cluster.Load("a", "1")
 		follower := router.ServedBy{RangeID: 1, NodeID: 3, Region: "eu-west", Role: router.RoleFollower, IsFirstAttempt: true}
@@ -47,7 +47,7 @@ func TestGetTellsAnEmptyValueFromAnAbsentKey(t *testing.T) {
 }
 
 func TestLaggingFollowerFallsBackOrRefuses(t *testing.T) {
-	runOnBothClients(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
+	runWithoutHedging(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, db *router.Client) {
 		t.Helper()
 		cluster.GetNode(1).SetLag(time.Minute)
 		cluster.GetNode(3).SetLag(time.Minute)
@@ -149,7 +149,7 @@ func TestBoundedReadTakesTheLowestClosedTimestamp(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"us-east", "us-west", "eu-west", "eu-west"}, SplitKeys: []string{"m"}})
 	cluster.MoveReplicas("m", 1, 2, 4)
 	cluster.GetNode(4).SetLag(time.Minute)
-	db := dialNode(t, cluster, 3)
+	db := disableHedging(dialNode(t, cluster, 3))
 	putKey(t, db, "a", "too new for node 4")
 	result, err := db.GetMany(newContext(t), convertToBytes("a", "z"), router.ReadOptions{MaxStaleness: time.Hour})
 	expectEqual(t, "error", err, nil)
@@ -187,7 +187,7 @@ func TestSplitsAreLearnedWithoutTheDirectory(t *testing.T) {
 
 func TestRangeThatLeftAllCachedNodesIsFound(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{Regions: []meta.Region{"a", "b", "c", "a", "b", "c"}})
-	db := dialNode(t, cluster, 3)
+	db := disableHedging(dialNode(t, cluster, 3))
 	getKey(t, db, "k", stale)
 	cluster.MoveReplicas("", 4, 5, 6)
 	cluster.MoveLease("", 4)
@@ -200,7 +200,7 @@ func TestFirstReadReachesANodeThatJoinedAfterDial(t *testing.T) {
 	cluster.GetNode(4).SetListed(false)
 	var clients []*router.Client
 	for range 30 {
-		clients = append(clients, dialNode(t, cluster, 3))
+		clients = append(clients, disableHedging(dialNode(t, cluster, 3)))
 	}
 	cluster.GetNode(4).SetListed(true)
 	cluster.MoveReplicas("", 1, 2, 4)
@@ -238,7 +238,7 @@ func TestSimulatedRoundTripApplies(t *testing.T) {
 func TestSessionReadsItsOwnWrites(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	cluster.GetNode(3).SetLag(time.Second)
-	session, ctx := dialNode(t, cluster, 3).NewSession(), newContext(t)
+	session, ctx := disableHedging(dialNode(t, cluster, 3)).NewSession(), newContext(t)
 	for i, options := range []router.ReadOptions{stale, {MaxStaleness: time.Minute}} {
 		_, err := session.Put(ctx, []byte("a"), []byte(formatKey(i)), router.WriteOptions{})
 		expectEqual(t, "Put", err, nil)

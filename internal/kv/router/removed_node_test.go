@@ -17,7 +17,7 @@ func replaceRegionalReplicas(t *testing.T, cluster *fakecluster.Cluster, connect
 	t.Helper()
 	cluster.MoveReplicas("a", 1, 2, 4)
 	cluster.MoveReplicas("z", 1, 2, 4)
-	db := connect()
+	db := disableHedging(connect())
 	expectEqual(t, "error of WarmCache", db.WarmCache(newContext(t)), nil)
 	cluster.GetNode(4).Remove()
 	// A page of the directory that starts at "z" leaves the entry of "a" outdated.

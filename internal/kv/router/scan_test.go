@@ -20,9 +20,12 @@ func TestScanMatchesASnapshot(t *testing.T) {
 	t.Parallel()
 	drawKey := rapid.StringMatching(`[a-d]{1,3}`)
 	rapid.Check(t, func(r *rapid.T) {
-		cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions})
+		cluster, hedgingNode := fakecluster.StartWithHedgingGateway(fakecluster.Config{})
 		defer cluster.Close()
 		db, ctx := cluster.GetNode(3).GetGateway(), newContext(t)
+		if rapid.Bool().Draw(r, "forced hedging") {
+			db = hedgingNode.GetGateway()
+		}
 		snapshot := rapid.MapOf(drawKey, rapid.Just(true)).Draw(r, "keys")
 		for key := range snapshot {
 			cluster.Load(key, "old")

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -92,9 +93,10 @@ type FrameReader struct {
 	maxFrameBytes  int
 	maxBufferBytes int
 	buffer         []byte
-	// unread is the received part of buffer that has not been taken.
-	unread      []byte
-	isSaturated bool
+	// unread is the part of buffer[:receivedBytes] that has not been taken.
+	receivedBytes int
+	unread        []byte
+	isSaturated   bool
 }
 
 // NewFrameReader returns a reader that refuses frames above maxFrameBytes.
@@ -133,6 +135,7 @@ func (r *FrameReader) Fill() error {
 	if frameBytes > r.maxFrameBytes {
 		return fmt.Errorf("frame has %d bytes, expected at most %d", frameBytes, r.maxFrameBytes)
 	}
+	bufferpool.PoisonBuffer(r.buffer[:r.receivedBytes-len(r.unread)])
 	bufferBytes := len(r.buffer)
 	if r.isSaturated {
 		bufferBytes *= 2
@@ -146,7 +149,7 @@ func (r *FrameReader) Fill() error {
 	}
 	readBytes, err := r.source.Read(r.buffer[keptBytes:])
 	r.unread = r.buffer[:keptBytes+readBytes]
-	r.isSaturated = len(r.unread) == len(r.buffer)
+	r.receivedBytes, r.isSaturated = len(r.unread), len(r.unread) == len(r.buffer)
 	if readBytes > 0 {
 		return nil
 	}
@@ -169,7 +172,7 @@ func (r *FrameReader) ReadFrame() (Frame, error) {
 func (r *FrameReader) SkipFrame() (CallID, error) {
 	callID := ParseFrame(r.unread).CallID
 	missingBytes := r.GetNextFrameBytes() - len(r.unread)
-	r.unread = nil
+	r.unread, r.receivedBytes = nil, 0
 	// io.Discard would read 8 KiB per system call.
 	if len(r.buffer) < r.maxBufferBytes {
 		r.buffer = make([]byte, r.maxBufferBytes)

@@ -24,10 +24,15 @@ func startKV(t *testing.T) (*fakecluster.Cluster, v1.KVClient) {
 	t.Helper()
 	cluster := fakecluster.Start(fakecluster.Config{Regions: fakecluster.ThreeRegions, SplitKeys: []string{"m"}})
 	t.Cleanup(cluster.Close)
-	conn, err := grpc.NewClient(cluster.GetNode(3).GetAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	return cluster, dialKV(t, cluster.GetNode(3))
+}
+
+func dialKV(t *testing.T, node *fakecluster.Node) v1.KVClient {
+	t.Helper()
+	conn, err := grpc.NewClient(node.GetAddress(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	return cluster, v1.NewKVClient(conn)
+	return v1.NewKVClient(conn)
 }
 
 func TestKVWritesAndReads(t *testing.T) {

@@ -6,6 +6,7 @@ package fakecluster
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ var ThreeRegions = []meta.Region{"us-east", "us-west", "eu-west"}
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
+	// id is unique, because a node of a parallel test can reuse the port of a killed one.
+	id     string
 	config Config
 	nodes  []*Node
 
@@ -53,7 +56,7 @@ type Cluster struct {
 // Start starts a cluster, which the caller must close. It panics if it cannot listen on loopback.
 func Start(config Config) *Cluster {
 	c := &Cluster{
-		config: config, floors: map[meta.RangeID]hlc.Timestamp{}, versions: map[string][]version{},
+		id: rand.Text(), config: config, floors: map[meta.RangeID]hlc.Timestamp{}, versions: map[string][]version{},
 		results: map[writeIdentity]writeResult{}, holds: map[uint64]hlc.Timestamp{}, startKeys: map[meta.RangeID][]byte{},
 	}
 	first := &meta.Descriptor{RangeID: 1, Generation: 1}
@@ -72,6 +75,19 @@ func Start(config Config) *Cluster {
 		node.Start()
 	}
 	return c
+}
+
+// StartWithHedgingGateway is Start with one more node, in the region of node 3. That node has no replica,
+// so its gateway forwards every read, and it hedges each follower read at once. Regions defaults to ThreeRegions.
+func StartWithHedgingGateway(config Config) (*Cluster, *Node) {
+	if config.Regions == nil {
+		config.Regions = ThreeRegions
+	}
+	config.Regions = append(slices.Clone(config.Regions), config.Regions[2])
+	c := Start(config)
+	added := c.nodes[len(c.nodes)-1]
+	added.GetGateway().ForceHedging()
+	return c, added
 }
 
 // Close stops all nodes.

@@ -9,8 +9,6 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-const clusterID = "fake"
-
 // directory is one node's Directory service.
 type directory struct {
 	tidemarkv1.UnimplementedDirectoryServer
@@ -19,7 +17,7 @@ type directory struct {
 
 func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
 	topology := &tidemarkv1.Topology{
-		ClusterId: clusterID, NodeId: uint32(d.node.id), Clock: int64(d.node.time.ReadWall()),
+		ClusterId: d.node.cluster.id, NodeId: uint32(d.node.id), Clock: int64(d.node.time.ReadWall()),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(d.node.cluster.config.RoundTrips),
 	}
 	for _, node := range d.node.cluster.nodes {

@@ -74,7 +74,7 @@ func (n *Node) Start() {
 	}
 	p := &process{address: listener.Addr().String(), registry: prometheus.NewRegistry(), grpcConns: make(chan net.Conn), listener: listener}
 	p.service = dataservice.New(dataservice.Config{
-		ClusterID: clusterID, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
+		ClusterID: n.cluster.id, NodeID: n.id, Store: store{n}, Time: n.time, Registerer: p.registry, MaxPendingBytes: n.cluster.config.MaxPendingBytes,
 		IsCold: n.isCold.Load,
 	})
 	var earlierCommitsEnd hlc.Instant

@@ -2,6 +2,7 @@ package mutation
 
 var (
 	oneDegradedNode = inPackage("testing/sim", "TestOneDegradedNodeCostsAReaderOneRoundTrip")
+	racingHedges    = inPackage("kv/router", "TestRacingHedgesMatchTheLeaseholders")
 	boundedOutage   = inPackage("kv/router", "TestOutageCostsBoundedRetriesAndNoGoroutines")
 )
 
@@ -49,6 +50,18 @@ var routingMutations = []Mutation{
 		newEdit("kv/router/read_call.go", " && !r.expectsClosed()", "")),
 	newMutation("Routing: the rows of a hedge stay in their connection's buffer", inPackage("kv/router", "TestRowsOfAHedgeOutliveTheirConnectionsBuffer"),
 		newEdit("kv/router/multi_range.go", "!startsWithin(p.reply.Rows, p.inlineBuffer)", "!p.target.isInProcess || len(p.inlineBuffer) == 0")),
+	newMutation("Routing: a hedge keeps its memory", racingHedges,
+		newEdit("kv/router/hedge.go", "h.client.memory.Release(h.reservedBytes)", "")),
+	newMutation("Routing: both attempts of a hedged read deliver their reply", racingHedges,
+		newEdit("kv/router/hedge.go", "!h.hasFailed {\n\t\treturn nil\n\t}\n\treturn h.original.Swap(nil)", "!h.hasFailed {\n\t\treturn nil\n\t}\n\treturn h.original.Load()")),
+	newMutation("Routing: a scan ignores the split that its hedge has found", racingHedges,
+		newEdit("kv/router/hedge.go", "= h.request.RangeID, h.request.Span", "= h.request.RangeID, original.request.Span")),
+	newMutation("Routing: a blocking get returns rows in its connection's buffer", racingHedges,
+		newEdit("kv/router/get.go", "bytes.Clone(g.reply.Rows)", "bytes.TrimPrefix(g.reply.Rows, nil)")),
+	newMutation("Routing: a pause of every node moves a read", inPackage("kv/router", "TestReadStaysLocalWhileEveryNodeIsPaused"),
+		newEdit("kv/router/monitor.go", "current.hasOverduePing && !current.hasReceived", "false")),
+	newMutation("Routing: a topology is published before its nodes", inPackage("kv/router", "TestTopologyIsPublishedAfterItsNodes"),
+		newEdit("kv/router/node_table.go", "byID, byRegion := maps.Clone(", "t.topology.Store(topology)\nbyID, byRegion := maps.Clone(")),
 	newMutation("Routing: a cold node keeps its reads", inPackage("kv/router", "TestColdNodeIsAskedLast"),
 		newEdit("kv/router/node.go", "n.policy.RecordCold(now)", "")),
 	newMutation("Routing: a lagging replica is replaced by a distant leaseholder", inPackage("kv/router", "TestLaggingReplicaIsReplacedByTheNextNearest"),
