@@ -58,9 +58,13 @@ func (s *simulation) checkTimePeriodically() {
 
 func (p *process) checkTime() {
 	s, reading := p.machine.simulation, p.readClock()
+	var totalStopped time.Duration
+	for _, m := range s.machines {
+		totalStopped += m.clock.getStoppedDuration()
+	}
 	for _, staleness := range []time.Duration{max(-reading.Notice, 0), followerReadAge, 3 * followerReadAge} {
 		if reading.CanMeasure(staleness) {
-			p.clockChecker.CheckStaleness(reading, staleness)
+			p.clockChecker.CheckStaleness(reading, staleness, totalStopped)
 			s.counts[counterStalenessChecked]++
 		}
 	}

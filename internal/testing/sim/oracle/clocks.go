@@ -10,6 +10,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 )
 
+// The documented bound on the error of a staleness is maxClockDifference and 1/stalenessErrorDivisor of it.
+const (
+	maxClockDifference    = time.Second
+	stalenessErrorDivisor = 25
+)
+
 // ClockConfig holds the assumptions of staleness.
 type ClockConfig struct {
 	// Origin is the true time at the start of the run. All real times are durations since then.
@@ -40,6 +46,8 @@ type ClockModel struct {
 	// totalRise and totalFall sum the changes of offset, other than the steps.
 	totalRise, totalFall time.Duration
 	stepCount            int
+	// unmeasuredLag sums the falls at restarts of the time, and the injected skews beyond the clock bound.
+	unmeasuredLag time.Duration
 	// answers is in ascending order of time.
 	answers []pastAnswer
 }
@@ -118,6 +126,9 @@ func (c *ClockChecker) GetMaxLag() time.Duration { return c.baseLag + c.getAccru
 // ObserveSkew notes a fault that moves the clock by offset, and holds it there for duration.
 func (c *ClockChecker) ObserveSkew(offset, duration time.Duration) {
 	c.baseLag, c.skewedUntil = c.baseLag+max(-offset, 0), c.model.getNow()+duration
+	if -offset > c.model.MaxOffset {
+		c.model.unmeasuredLag -= offset
+	}
 }
 
 // ObserveAnswer checks an answer that the process sends as leader. destination is nil if that node is down.
@@ -142,7 +153,9 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 		m.highestOffset = offset
 	} else if offset < m.offset {
 		c.checkFall(answer.Time)
-		m.totalFall += m.offset - offset
+		if m.totalFall += m.offset - offset; c.confirmed.stepCount != m.stepCount {
+			m.unmeasuredLag += m.offset - offset
+		}
 	} else {
 		// A leader may catch up with any running clock, of which it keeps reports for a TTL. Anything more is a step.
 		limit := m.highestOffset
@@ -241,8 +254,10 @@ func (c *ClockChecker) recordConfirmation(sample sentSample, now hlc.Instant) {
 }
 
 // CheckStaleness checks that a read with staleness, if the process would serve it now, is at or above the cluster time of that long ago.
-func (c *ClockChecker) CheckStaleness(reading hlc.Reading, staleness time.Duration) {
-	m, maxLag := c.model, c.GetMaxLag()
+// Whatever the samples, its lag must be within the documented bound and totalStopped, the time for which any monotonic clock has stood still.
+func (c *ClockChecker) CheckStaleness(reading hlc.Reading, staleness, totalStopped time.Duration) {
+	m := c.model
+	maxLag := min(c.GetMaxLag(), maxClockDifference+staleness/stalenessErrorDivisor+totalStopped+m.unmeasuredLag)
 	since := m.getNow() - staleness - maxLag
 	if count := sort.Search(len(m.answers), func(i int) bool { return m.answers[i].at > since }); count > 0 {
 		expected := m.Origin.Add(since + m.answers[count-1].level - m.totalFall)
