@@ -1,14 +1,23 @@
 package socket
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
+)
+
+// backlogChunkBytes is the unit in which a backlog grows and is released. One growing slice
+// would allocate several times its size, in spans that are too large to be reused.
+const backlogChunkBytes = 128 << 10
 
 // BacklogConn is a TCP connection whose Write never waits. Bytes that the kernel does not take at once
 // go to a backlog, which a temporary goroutine flushes. It sits below TLS, so encrypted writes do not wait either.
 type BacklogConn struct {
 	*Conn
 
-	mutex   sync.Mutex
-	backlog []byte
+	mutex sync.Mutex
+	// chunks holds the backlog in order, in buffers of bufferpool.
+	chunks [][]byte
 	// backlogBytes also counts the bytes being flushed. The flushing goroutine runs while it is nonzero.
 	backlogBytes int
 }
@@ -24,23 +33,35 @@ func (s *BacklogConn) Write(data []byte) (int, error) {
 		}
 		go s.flushBacklog()
 	}
-	s.backlog = append(s.backlog, data[writtenBytes:]...)
-	s.backlogBytes += len(data) - writtenBytes
+	s.appendBacklogLocked(data[writtenBytes:])
 	return len(data), nil
+}
+
+func (s *BacklogConn) appendBacklogLocked(data []byte) {
+	s.backlogBytes += len(data)
+	for len(data) > 0 {
+		if count := len(s.chunks); count == 0 || len(s.chunks[count-1]) == backlogChunkBytes {
+			s.chunks = append(s.chunks, nil)
+		}
+		last := &s.chunks[len(s.chunks)-1]
+		sizeBytes := min(len(data), backlogChunkBytes-len(*last))
+		*last, data = append(bufferpool.GrowBuffer(*last, sizeBytes), data[:sizeBytes]...), data[sizeBytes:]
+	}
 }
 
 func (s *BacklogConn) flushBacklog() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for s.backlogBytes > 0 {
-		data := s.backlog
-		s.backlog = nil
+		chunk := s.chunks[0]
+		s.chunks[0], s.chunks = nil, s.chunks[1:]
 		s.mutex.Unlock()
-		if _, err := s.Conn.Write(data); err != nil {
+		if _, err := s.Conn.Write(chunk); err != nil {
 			_ = s.Close()
 		}
+		bufferpool.RecycleBuffer(chunk)
 		s.mutex.Lock()
-		s.backlogBytes -= len(data)
+		s.backlogBytes -= len(chunk)
 	}
 }
 
