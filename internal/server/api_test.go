@@ -129,7 +129,9 @@ func TestFaults(t *testing.T) {
 	for _, n := range nodes {
 		n.expectHTTP("/v1/faults", `{"disk_full": true}`, http.StatusOK, "")
 	}
-	nodes[1].waitForHTTP("/v1/put?timeout=1s", `{"key": "a", "value": "refused"}`, "overloaded")
+	// Puts succeed until the leaseholder has learned of the full disks, so those go to another key of the range.
+	nodes[1].waitForHTTP("/v1/put?timeout=1s", `{"key": "a-probe", "value": "probe"}`, "overloaded")
+	nodes[1].expectHTTP("/v1/put?timeout=1s", `{"key": "a", "value": "refused"}`, http.StatusTooManyRequests, "overloaded")
 	for _, n := range nodes {
 		n.expectHTTP("/v1/faults", `{}`, http.StatusOK, "")
 	}
