@@ -1,0 +1,33 @@
+# Memory under disk and network faults
+
+## The problem
+
+In one run with three nodes of `--memory 9GiB`, 13 M keys and 40,000 writes a second, the shared disk went low, and the kernel later killed a node at 12.1 GB of anonymous memory.
+No heap profile survived. **The runs below did not reproduce that, so its cause is unknown.**
+
+## What was run
+
+Three nodes with simulated round trips and 20,000 reads a second, on an 8-core virtual machine that up to three clusters shared. One run each. The peak is the highest `VmHWM` of any node.
+
+| `--memory`, MiB | Keys | Ranges | Writes/s | Faults | Peak, MiB |
+|---|---|---|---|---|---|
+| 1,024 | 1.5 M | 3,000 | 20,000 | The real disk is low, then full | 845 |
+| 1,024 | 1.5 M | 3,000 | 20,000 | One node's disk is full, stalled and slow; then the node is cut off | 871 |
+| 1,024 | 1.5 M | 3,000 | 20,000 | All disks are full, then slow; then two stall | 830 |
+| 2,048 | 6 M, more than the cache holds | 20,000 | 30,000 | As in the second row | 1,904 |
+| 2,048 | 1 M | 83,000 | 30,000 | The real disk is full; then all disks stall | 1,694 |
+| 4,096 | 3.5 M | 83,000 | 40,000 | The real disk is low, then full | 3,424 |
+| 4,096 | 0.85 M of 4 KiB, more than the cache holds | 20,000 | 9,000 | One node stalls, receives nothing, and stalls again; the real disk goes low | 3,961 |
+| 8,192 | 13 M | 83,000 | 40,000 | One disk is full, then all; one node stalls, and is cut off | 7,452 |
+
+## The backlog's allocations
+
+In the last run, both other nodes grew by 1.3 GB within 5 s when the stalled one returned. The heap profiles were from before the burst, so they do not show its source.
+A returning follower is sent its missing entries at once, and a connection's backlog, which may reach a 64th of `--memory`, was one growing slice.
+In a test, a backlog of 63 MB allocated 330 MB. It is now a list of pooled chunks of 128 KiB, and the test requires at most twice its size.
+
+The run of 8 GiB was not repeated. The one before it was, and peaked at 3,943 MiB before its disk ran out during the third fault. That difference is within the noise.
+
+## What remains
+
+After the disks of all three nodes had stalled, the runs with 83,000 ranges took over 30 s to accept their write rate again. The machine was overloaded, and short CPU profiles showed no dominant function.
