@@ -82,7 +82,7 @@ A cluster that restarts while a node stays down starts up to 3 s later. History 
 
 ## The last failing seeds
 
-Six seeds of 150,000 failed at bd438db, and I assumed that the product was wrong in each. It was in four. A [stricter check](test-strictness.md#the-check-of-staleness) then found two further faults.
+Six seeds of 150,000 failed at bd438db, and I assumed that the product was wrong in each. It was in four. A [stricter check](test-strictness.md#the-check-of-staleness) then found three further faults.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -95,6 +95,7 @@ Six seeds of 150,000 failed at bd438db, and I assumed that the product was wrong
 | 71202305, 70602155 | Not the time; see [old disks](old-disks.md#a-recent-copy) | |
 | New | Wall clocks moved on while a step was being committed. The answer to the first heartbeat renewed the notice, and the next one stepped again by 3.2 s. A withdrawn step could do the same | A step is final once it is due |
 | New | A new leader had started the time, and then took a late answer of its predecessor, which set it back | A leader ignores the answers to its earlier requests |
+| New | A resumed node ignored its samples while a step was announced, because their notice was shorter than its own. It stayed live and 4.3 s behind | A sample that finds the clock stopped counts whatever its notice |
 
 A restarted leader had taken the time from one-way reports, whose delay it could not know, and waited a second if one looked late. Its replies now carry how long it has led,
 and a report returns that, which bounds its delay. A report that may be over 500 ms late is moved forward, and counts only after a TTL. The wait and its constant are gone.

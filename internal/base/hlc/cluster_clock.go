@@ -139,12 +139,13 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 			c.state.Store(&next)
 			return
 		}
-		if steadyUntil <= previous.steadyUntil || c.isFromStoppedClock(sample, latest, now) {
+		// A clock that is this far behind without a step has stood still. Its notice is void, and it starts over like a new one.
+		own := previous.origin.Add(now.Sub(0))
+		hasStoodStill := sample.Era == previous.era && earliest.Sub(own) > MaxSampleError
+		if steadyUntil <= previous.steadyUntil && !hasStoodStill || c.isFromStoppedClock(sample, latest, now) {
 			return
 		}
-		c.suspectUntil = 0
-		// A clock that is this far behind without a step has stood still, so it starts over like a new one.
-		if own := previous.origin.Add(now.Sub(0)); sample.Era != previous.era || earliest.Sub(own) <= MaxSampleError {
+		if c.suspectUntil = 0; !hasStoodStill {
 			next = previous.correctTo(min(max(own, earliest), latest), now)
 		}
 	} else if previous != nil && sample.Quality < previous.quality {

@@ -133,3 +133,14 @@ func TestRestartedNodeEndsAClientsNotice(t *testing.T) {
 		t.Errorf("the reading is %+v, expected the time %d and no notice", after, before.Time)
 	}
 }
+
+func TestResumedClockFollowsASampleWithAShorterNotice(t *testing.T) {
+	source := &manualSource{now: 1}
+	clock := NewClusterClock(source, testBound, 0)
+	expected, _ := exchangeSample(clock, 0, 0, 0)
+	expected.Time, expected.Notice = expected.Time.Add(4*time.Second), time.Second
+	clock.Synchronize(Sample{Reading: expected, SentAt: source.now}, source.now)
+	if actual := clock.GetReading(source.now); actual != expected {
+		t.Errorf("the reading is %+v, expected %+v", actual, expected)
+	}
+}
