@@ -1,6 +1,7 @@
 # A third of the CPU: the total
 
-The goal was three times the reads per CPU-second of 8f6abe5, once versions expire. **The median is 2.7, so it is missed.**
+The goal was three times the reads per CPU-second of 8f6abe5, once versions expire. After the first pass the median was 2.7, on 8-core machines.
+After the second it is **3.6 on a quiet 32-core machine**, at twice the rate. The two figures differ in machine and rate, so their quotient is not the second pass's gain.
 
 ## Steps
 
@@ -15,7 +16,44 @@ The goal was three times the reads per CPU-second of 8f6abe5, once versions expi
 | A client gathers its requests for 1 ms | 1.16 to 0.92 cores | [Wake-ups](wake-ups.md) |
 | Reused log files | 4.0 to 2.4 disk bytes per byte, with the other steps | [Raft log](raft-log.md) |
 
+The second pass, from bd438db. The host's speed moved by more than any of these gains, so they come from clusters that ran side by side, from shares of one profile, or from a microbenchmark.
+
+| Step | Its own gain | Entry |
+|---|---|---|
+| One processor, and another only during a long task | 243,457 to 263,715 reads per CPU-second. Read p99 rose from 3.0 to between 3.6 and 4.5 ms | [Write path](write-path.md#one-processor-for-the-main-job) |
+| Messages and log blocks grow through the pool | Their growth was 25 to 33% of all allocated bytes | [Write path](write-path.md#copies-are-not-the-cost) |
+| The store's prefetches in batches | Its thread 5.03 to 4.89 s | The same |
+| Entries in a queue that does not move them; a sparser heap profile | Their shares were 1.5 and 0.5%; not measured alone | The same |
+| The row cache's prefetches in batches | 255 and 258 ns per read to 224 and 185 in a microbenchmark; within the noise in a node | [Read costs](read-costs.md#prefetches) |
+| A write prefetches the end of its segment | 417 to 518 ns per write before, 319 to 365 after, in a microbenchmark | The same |
+| No compression that saves little, and a flush's prefetches in groups | A flush 1.20 to 0.93 µs per write | [Pacing](background-pacing.md#work-that-was-not-needed) |
+| A partly expired generation waits; with the row above | A merge 1.00 to 0.65 µs per write | The same |
+| A pass of the store leaves a thread to poll the network; with other work | Read p99 at 1.6 M a second: 4.8 to 6.7 ms before, 4.0 to 4.6 after | [Write path](write-path.md#read-latency-at-the-highest-mix) |
+| The store in parts | None that the rig can measure | [Store](store.md#parts) |
+| Hedged reads | A cost: 0.1 µs per read in the client | [Hedging](hedging.md#measurements) |
+| Judging degraded nodes | A cost: 0.001 cores per idle node; within the noise under load | [Degraded nodes](degraded-nodes.md#results) |
+
 ## Total
+
+8f6abe5 and 3a777a7 alternately on a quiet 32-core machine, at 800,000 reads and 64,000 writes a second, with a pacing interval of 500 µs. No request failed, and steal was at most 1%.
+
+| Pair | 8f6abe5: reads per CPU-second, cores, read p99 | 3a777a7 | Ratio |
+|---|---|---|---|
+| First | 82,244, 9.73, 6.09 ms | 311,164, 2.57, 3.56 ms | 3.78 |
+| Second | 91,249, 8.77, 4.93 ms | 319,939, 2.50, 3.45 ms | 3.51 |
+| Third | 86,762, 9.22, 5.63 ms | 309,957, 2.58, 3.62 ms | 3.57 |
+
+8f6abe5 ran first in each pair. bd438db was not run there at this rate, and 3a777a7 not at 400,000. The only alternating runs of the second pass alone are [three noisy pairs](write-path.md#total),
+with gains of 36%, 18% and -2%. **A ratio of 3 at 400,000 reads a second on 8 cores is therefore not shown.**
+
+With a retention of 8 s, 038edb2 held 1.6 M reads a second at 350,832, 375,611 and 350,347 per CPU-second. 8f6abe5 did 86,674 to 89,733 there, at 800,000 and with a p99 of 5.0 to 6.1 ms.
+**The target of 3 M reads a second is missed:** nothing failed at that rate, but p99 was 9.0, 10.9 and 32 ms.
+
+Beside etcd, 3a777a7 did 64.0, 75.8 and 73.1 times its reads per CPU-second in the mix, against 31 after the first pass. Part of that is etcd's: its 7,500 then came from a rate at which it failed requests,
+and at rates that it held it did 4,302 to 5,807. Against 7,500 the ratios would be 42 to 57.
+The other rows of [that comparison](../docs/benchmarks.md#beside-etcd) are from f120a8e (reads alone, scans) and 255db6b (the pipeline), and the writes by number of cores from 991360c.
+
+### After the first pass
 
 8f6abe5 and bd6d898 alternately, at 400,000 reads and 32,000 writes a second, on three machines. No request failed.
 
@@ -30,21 +68,23 @@ At 800,000 reads a second and a pacing interval of 500 µs, two pairs gave only 
 
 ## Stages and their floors
 
-One node of the first machine's first run: 0.50 cores for 133,000 reads and 32,000 applied writes a second. The floors are estimates.
+One node at 133,000 reads and 32,000 applied writes a second, on 8-core machines. The floors are estimates. The second column is one profile, of 0.50 cores. The third collects the entries' latest figures,
+which come from different runs. Those of the write path had a host that was a third slower, where the first pass's build cost what the brackets show.
 
-| Stage | Share | Cost | Floor | Basis |
-|---|---|---|---|---|
-| Point reads | 16% | 0.6 µs per read | 0.4 µs | [Its memory accesses](row-cache.md) |
-| The rest of client connections, mostly sending replies | 11% | 0.4 µs per read | 0.2 µs | Copying 300 bytes through a loopback socket |
-| The store's thread | 29% | 4.5 µs per write | 2.1 µs | [Cold memory and copies](direct-replication.md#floor) |
-| Flush | 7% | 1.1 µs per write | 0.5 µs | One cold read, a checksum, a copy to the page cache |
-| Merge | 5% | 0.7 µs per write | 0.3 µs | Reading that copy back |
-| Scheduler | 13% | 2.0 µs per write | 0.5 µs | One wake-up per sync and per batch of requests |
-| Log writer, peers' sockets, collector and the rest | 19% | 3.0 µs per write | 1 µs | 250 syncs a second of 90 µs, and two copies |
+| Stage | First pass | Second pass | Floor | Within twice the floor | Basis of the floor |
+|---|---|---|---|---|---|
+| Point reads, per read | 0.6 µs | 0.34 to 0.65 µs | 0.4 µs | Yes | [Its memory accesses](row-cache.md) |
+| The rest of client connections, per read | 0.4 µs | 0.4 µs | 0.2 µs | At the limit | Copying 300 bytes through a loopback socket |
+| The store's thread, per write | 4.5 µs | 5.4 (7.0) µs | 2.1 µs | **No** | [Cold memory and copies](direct-replication.md#floor) |
+| Flush, per write | 1.1 µs | 0.93 µs | 0.5 µs | Yes | One cold read, a checksum, a copy to the page cache |
+| Merge, per write | 0.7 µs | 0.65 µs | 0.3 µs | **No**, by a tenth | Reading that copy back |
+| Scheduler, per write | 2.0 µs | 1.5 (3.4) µs | 0.5 µs | **No** | One wake-up per sync and per batch of requests |
+| Log writer and peers' sockets, per write | 3.0 µs, with the collector and the rest | 2.1 (2.5) µs | 1 µs | **No**, by a twentieth | 250 syncs a second of 90 µs, and two copies |
 
-Only the reads are within twice their floor. The next steps are one encoding of an entry for the log, the peers and the rows, fewer hand-offs between threads, and shards.
+I had expected the next gains from one encoding per entry, fewer hand-offs and shards. [The copies were 1%](write-path.md#copies-are-not-the-cost), and shards were not built.
+What remains is dozens of cache misses per write, and the system calls of each period.
 
 ## The customer's whole load
 
-[History](history-storage.md#after-a-bulk-load) has the runs of the `dense` profile. 8f6abe5 has no figure there with 256-byte values: its data load took about 260 s instead of 85,
+[History](history-storage.md#after-a-bulk-load) and [pacing](background-pacing.md) have the runs of the `dense` profile. 8f6abe5 has no figure there with 256-byte values: its data load took about 260 s instead of 85,
 the load then kept 30 of the 32 cores busy, and my limit of 500 s ended the run before its report.
