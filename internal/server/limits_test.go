@@ -188,7 +188,7 @@ func checkPausedClients(n limitedNode) {
 	n.waitForMetric(`tidemark_dropped_connections_total{reason="stalled"} 0`)
 
 	n.pauseClient()
-	_, _ = io.WriteString(n.dialHTTP(), formatGet("/v1/get?key=large"+strings.Repeat("&key=large", 15)))
+	_, _ = io.WriteString(n.dialHTTP(), formatGet("/v1/get?max_staleness=1m"+strings.Repeat("&key=large", 16)))
 	_, _ = io.WriteString(n.dialHTTP(), "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1000000\r\n\r\n{")
 	n.waitForMetric(`tidemark_dropped_connections_total{reason="stalled"} 3`)
 	n.waitForMetric(noReservedBytes)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestWriteFindsAMovedLeaseWithoutAskingItsSlowFormerHolder(t *testing.T) {
@@ -50,11 +51,14 @@ func TestAmbiguousWriteSkipsASlowLeaseholderNearItsDeadline(t *testing.T) {
 	expectEqual(t, "writes at the slow node", slowWriteCount.Load(), 0)
 }
 
-// slowDownNode delays the node's reads, and lets db measure that.
+// slowDownNode delays the reads of node 3, and returns once db has measured that.
 func slowDownNode(t *testing.T, node *fakecluster.Node, db *router.Client) {
 	t.Helper()
 	node.SetReadDelay(slowReadDelay)
-	for range 3 {
-		getKey(t, db, "a", router.ReadOptions{Staleness: stale.Staleness, Route: router.RouteNearestOnly})
-	}
+	testkit.WaitUntil(t, testTimeout, "the client finds only node 3 degraded", func() bool {
+		for range 3 {
+			getKey(t, db, "a", router.ReadOptions{Staleness: stale.Staleness, Route: router.RouteNearestOnly})
+		}
+		return db.IsDegraded(3) && !db.IsDegraded(1) && !db.IsDegraded(2)
+	})
 }

@@ -7,3 +7,8 @@ func (c *Client) SetMinHedgeDelay(delay time.Duration) { c.congestion.SetMinHedg
 
 // GetPendingBytes returns the memory that the client's calls have reserved.
 func (c *Client) GetPendingBytes() int { return c.memory.GetUsedBytes() }
+
+// IsDegraded reports whether writes first ask another replica for the node's leases.
+func (c *Client) IsDegraded(nodeID NodeID) bool {
+	return c.nodes.findNode(nodeID).isDegraded(c.time.ReadMonotonic())
+}

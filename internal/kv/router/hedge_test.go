@@ -83,7 +83,10 @@ func TestRowsOfAHedgeOutliveTheirConnectionsBuffer(t *testing.T) {
 	cluster.GetNode(2).SetPaused(true)
 	pages := make(chan router.ReadResult, 1)
 	go func() {
-		page, _ := own.GetGateway().ScanPage(newContext(t), router.ScanRequest{End: []byte("b"), Limit: 10}, stale)
+		page, err := own.GetGateway().ScanPage(newContext(t), router.ScanRequest{End: []byte("b"), Limit: 10}, stale)
+		if err != nil {
+			t.Errorf("the scan has failed: %v", err)
+		}
 		pages <- page
 	}()
 	testkit.WaitUntil(t, testTimeout, "the node has refused the scan", func() bool { return own.CountReads("not_closed") > 0 })
