@@ -57,3 +57,14 @@ Two tests lacked a precondition, and failed in a few percent of their seeds: the
 
 A later run of all 415 mutations found three more tests that a new mechanism had covered. A restart now makes leaders repeat their heartbeats, so the deposed holder's successor stays down.
 A first heartbeat names its epoch, so the mutation that keeps an epoch removes that too. An import now loads its rows, so the test of a stale fill stops before that load.
+
+## Replaced tests, reviewed by the independent checker
+
+| Test | Verdict |
+|---|---|
+| The audit's checks after 29084f5 | Stricter, with three exceptions, all now removed. Once the cluster time had left the time of day, nothing bounded a `staleness` from above. Downtimes excused staleness. A low `max_timestamp` excused a caller's order |
+| A copy of a sole node stops | Stricter: the others must resume without a decommission, and both histories must be readable |
+| The import's fake writer | Weaker than the server, which records `timestamp_refused` under a request ID. That hid [finding 47](independent-check.md#seventh-check) |
+| The window's stuck entry | As strict in its two parts, and the maximum age is now tested |
+| The router's tests after hedging | The congestion tests moved unchanged, and the budget has new ones. But the helpers turned hedging off for every older test, which hid finding 46. The test of a restarted node's limit passed with no read at all |
+| The oracle of 85a12f0 | Stricter on a quiet cluster and for acknowledgements. Its allowed lag had no upper limit, so the documented second and 4% were no longer asserted. With that limit, 1,500 seeds pass |
