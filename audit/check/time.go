@@ -63,17 +63,19 @@ func checkStaleness(m *model, result *Result) {
 	}
 }
 
-// checkMinimumAge requires that a read with a staleness is that far below the next commit, within the documented second.
-// Unlike checkReadModes, it needs no time of day.
+// checkMinimumAge requires that a read with a staleness is that far below the cluster time, within the documented second and 4%.
+// Unlike checkReadModes, it takes that time from a commit. Nodes take a step up to a second apart, so the commit is at least that much later.
 func checkMinimumAge(m *model, result *Result) {
 	commits := m.listCommits()
 	slices.SortFunc(commits, func(a, b *version) int { return cmp.Compare(a.Write.Calls[0].Start, b.Write.Calls[0].Start) })
 	for _, read := range m.successfulReads {
-		for len(commits) > 0 && commits[0].Write.Calls[0].Start <= read.End {
+		for len(commits) > 0 && commits[0].Write.Calls[0].Start <= read.End.Add(time.Second) {
 			commits = commits[1:]
 		}
 		if read.Mode == history.ModeStaleness && len(commits) > 0 {
-			result.addObservation(time.Duration(commits[0].Timestamp-read.Timestamp) >= read.Staleness-time.Second, read, "before", commits[0])
+			elapsed := time.Duration(commits[0].Write.Calls[0].Start - read.End)
+			age := time.Duration(commits[0].Timestamp-read.Timestamp) - elapsed + elapsed/25
+			result.addObservation(age >= read.Staleness-time.Second, read, "before", commits[0])
 		}
 	}
 }
