@@ -368,3 +368,34 @@ restarts with clocks in and before 1970; and two old disks of three, which stop 
 
 One scenario was no longer valid. It took its copy of a disk by killing two of three nodes and restarting one, and then expected a write. That node cannot know that its disk is current, so it must wait:
 the setup is the fault. With the copy taken from the paused process, the same scenario passes.
+
+## Seventh check
+
+A separately instructed model checked hedged reads, the loaded cache, sliced merges, degraded nodes and measured downtimes. It read the product's source only to explain findings.
+
+**New faults:** delay, packet loss, low bandwidth and slow disks, also beyond the timeout and with restarts; a rolling restart; a copy of the first node that runs alone; values of 160 KiB.
+A degraded node must cost the others no more than a dead one. **New checks:** hedged reads within 450 ms at p99, `trust_lease`, prompt refusals in a cut-off region, and the age of an exact staleness after a step.
+**Exemptions removed:** downtimes with wrong wall clocks, and a `max_timestamp` below the caller's previous commit.
+
+| Commit | Seeds | Faults | Successful reads | Commits | Wrong answers | Runs with other violations: seed (finding) |
+|---|---|---|---|---|---|---|
+| fb3f47e | 301 to 303 | 68 | 1,128,096 | 133,174 | 0 | 302 (54), 303 (50, 51, and the machine's disk was full) |
+| 32bda7c | 304 to 306, and 205 with `-race` | 89 | 1,139,686 | 129,769 | 0 | 306 (51), 205 (49, 51) |
+| 72109ba | 308 to 311 | 69 | 1,114,014 | 133,078 | 0 | 310 (50, 51, 53) |
+
+Each row divides all faults among its runs, two at a time on 8 cores, the rest on a shared machine.
+
+| | Finding | State |
+|---|---|---|
+| 46 | **Three scans through a gateway returned other requests' bytes as rows.** A hedge's reply stayed in its connection's buffer, because an earlier inline attempt had left its own buffer non-empty. Seeds 202 and 205 | Fixed by ae504a4 |
+| 47 | `import --skip-existing` failed after a stall of 10 s: every retry got the recorded `timestamp_refused` | Fixed by 215ee58 |
+| 48 | A build with `-race` panicked in Pebble's check of the comparer, on an index key that ended inside a version suffix | Fixed by 3f68206 |
+| 49 | With 30% packet loss, one node kept its leases and its epoch. 350 to 700 writes and strong reads failed or were late in 10 s, in 3 of 4 faults | **Open** |
+| 50 | With a saturated link or a delay of 1 s on one node, up to 2,200 did, and some 3 s reads failed. The worst case was probably the system leader, which kept its leadership while degraded | **Open** |
+| 51 | For up to about a second after a node has recovered, Go clients send its reads to another region, above P4's 1% | **Open**. The audit samples P4 only in the 2 s after each recovery |
+| 52 | In 30 faults of stalled clients at 256 MiB, 2 requests of other callers got `overloaded`, one with a large value. No node exceeded 305 MiB | **Open** |
+| 53 | One gRPC connection got no reply for 27 s, while its node served HTTP. It began among random degradations, and matches the injected backoff of a packet that is lost eight times | Probably the fault itself; not proven |
+| 54 | The new check of a staleness's age failed 5 times: nodes took a step of 48 h some 30 ms apart | The check was wrong. It now compares with a commit at least a second later, and subtracts the time in between |
+
+`transfer-lease` to a node with a low disk times out without naming the cause. A copy of a sole node without `--join` exited within 0.25 s and answered nothing while its peers ran; finding 38 remains while they are down.
+The weaknesses in availability listed under the fourth check remain.
