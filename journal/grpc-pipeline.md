@@ -63,7 +63,7 @@ Counted on the nine nodes at 100,000 reads a second, each message causes 4.8 wri
 So the messages take 1.7 cores, and 1.25 at the floor. 15 times etcd's reads per CPU-second then needs about 600,000 reads a second on 2.5 of the three cores that the nodes share.
 They serve that, at 3.5 to 4.3 µs a read, but with a p99 of 9 to 50 ms. When the host withholds 3% of the CPU time, even 100,000 a second exceed 5 ms, and the search ends there.
 
-With twelve cores for the nine nodes, on a 32-core virtual machine, the p99 stayed at 2.5 to 3 ms up to 770,000 reads a second, with outliers of 7 ms. Three runs of `benchmarks/peer` at a624111:
+With twelve cores for the nine nodes, on a 32-core virtual machine, the p99 stayed at 2.5 to 3 ms up to 770,000 reads a second, with outliers of 7 ms. Three runs of `benchmarks/peer` at 255db6b:
 
 | Reads a second | Per CPU-second | etcd | Ratio | Remark |
 |---|---|---|---|---|
@@ -71,7 +71,7 @@ With twelve cores for the nine nodes, on a 32-core virtual machine, the p99 stay
 | 511,000 | 189,949 | About 12,700 | 15.0 | |
 | 284,000 | 123,775 | About 12,800 | 9.6 | 12% steal |
 
-So the target is just met on a quiet machine with enough cores, and missed on eight cores (3.4 times, and 15 in a closed loop).
+So the target is reached within the noise (14.97 times in the one clean pair) on a quiet machine with enough cores, and missed on eight cores (3.4 times, and 15 in a closed loop).
 
 | Change | Result |
 |---|---|

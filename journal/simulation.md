@@ -146,3 +146,15 @@ its changed timing had reached. The command therefore prints each failure, and f
 Which seeds catch a mutation changes with the protocol code. After fix 20, none of the 1,500 caught a new leader that serves before its first entry applies; it now has a scenario.
 So do five mutations whose first failing seed was between 75 and 520, since 1,500 seeds miss a defect that shows in one of 500 with a probability of 5%.
 The test of bug 27 replayed one seed. It now answers a candidate's requests itself, and measures the spread of its timeouts. On 28f0eea, all 119 mutations were caught.
+
+## Seeds that fail at 72109ba
+
+Six of 150,000 seeds failed. The first is fixed; the others are not diagnosed, and may be faults of the product or of the checks.
+
+| Seed | Failure | What precedes it |
+|---|---|---|
+| 94034500 | A nil pointer when a witness check passes | The sender of a deferred message was no longer a peer |
+| 94014406 | A node collects history younger than the retention | The cluster time steps forward by 2.8 hours, and some nodes learn of it later |
+| 94002588, 94032436 | A node collects history that is held | `recover`, from one survivor |
+| 91009887 | A node's time lags by 4.3 s more than is allowed | It has just resumed from a suspension of 4.7 s |
+| 90042950 | The same, by 0.5 s | A restart of all nodes, and a suspension |

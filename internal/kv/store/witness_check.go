@@ -157,7 +157,8 @@ func (wc *witnessChecks) passCheck(r *localReplica) {
 	if !c.isRecovered && r.search.Leader.ID != 0 {
 		wc.outboxes.sendToReplica(r, r.search.Leader, &envelope{kind: envelopeApplied})
 	}
-	if sender := c.deferredSender.NodeID; c.deferred != nil && !wc.exclusions.IsExcluded(sender) && wc.peers.getPeer(sender).startEpoch == c.deferredStartEpoch {
+	// A sender that shares no range with this node may have been forgotten meanwhile.
+	if sender := wc.peers.getPeer(c.deferredSender.NodeID); c.deferred != nil && sender != nil && !wc.exclusions.IsExcluded(sender.id) && sender.startEpoch == c.deferredStartEpoch {
 		wc.handleEnvelope(r, c.deferredSender, c.deferred)
 	}
 	c.deferred = nil

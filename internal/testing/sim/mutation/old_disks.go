@@ -48,7 +48,7 @@ var oldDiskMutations = []Mutation{
 	newMutation("A voter stays excluded although the third has lost its state", inPackage("cluster/system", "TestExcludedVoterReturnsAfterTheThirdHasLostItsState"),
 		newEdit("cluster/system/witness_report.go", "m.replica.endExclusionWithoutThirdVoter(from, probe)", "")),
 	newMutation("A waiting witness keeps an append of a process that has since restarted on an old disk", inPackage("testing/sim", "TestDeferredAppendOfALostProcessIsDropped"),
-		newEdit("kv/store/witness_check.go", " && wc.peers.getPeer(sender).startEpoch == c.deferredStartEpoch", "")),
+		newEdit("kv/store/witness_check.go", " && sender.startEpoch == c.deferredStartEpoch", "")),
 	newMutation("An old disk gives up its ID while other nodes wait for it", inPackage("testing/sim", "TestPowerLossOnAllNodesWithOneOldDisk"),
 		newEdit("cluster/system/write_off.go", "case r.outcome == outcomeWrittenOff:", "case r.outcome != outcomeDiskAccepted:")),
 	newMutation("A system voter on an old disk waits for only one of its witnesses", inPackage("cluster/system", "TestOldDiskWaitsForTheOnlyWitness"),
