@@ -149,12 +149,12 @@ The test of bug 27 replayed one seed. It now answers a candidate's requests itse
 
 ## Seeds that fail at 72109ba
 
-Six of 150,000 seeds failed. The first is fixed; the others are not diagnosed, and may be faults of the product or of the checks.
+Seven of 200,000 seeds failed. The first is fixed; the others are not diagnosed, and may be faults of the product or of the checks.
 
 | Seed | Failure | What precedes it |
 |---|---|---|
 | 94034500 | A nil pointer when a witness check passes | The sender of a deferred message was no longer a peer |
 | 94014406 | A node collects history younger than the retention | The cluster time steps forward by 2.8 hours, and some nodes learn of it later |
-| 94002588, 94032436 | A node collects history that is held | `recover`, from one survivor |
+| 94002588, 94032436, 97041048 | A node collects history that is held | `recover` |
 | 91009887 | A node's time lags by 4.3 s more than is allowed | It has just resumed from a suspension of 4.7 s |
 | 90042950 | The same, by 0.5 s | A restart of all nodes, and a suspension |
