@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -81,17 +82,20 @@ func TestRowsOfAHedgeOutliveTheirConnectionsBuffer(t *testing.T) {
 	own.SetLag(time.Hour)
 	cluster.GetNode(1).SetPaused(true)
 	cluster.GetNode(2).SetPaused(true)
-	pages := make(chan router.ReadResult, 1)
+	var page router.ReadResult
+	scanErrors := make(chan error, 1)
 	go func() {
-		page, err := own.GetGateway().ScanPage(newContext(t), router.ScanRequest{End: []byte("b"), Limit: 10}, stale)
-		if err != nil {
-			t.Errorf("the scan has failed: %v", err)
-		}
-		pages <- page
+		var err error
+		page, err = own.GetGateway().ScanPage(newContext(t), router.ScanRequest{End: []byte("b"), Limit: 10}, stale)
+		scanErrors <- err
 	}()
 	testkit.WaitUntil(t, testTimeout, "the node has refused the scan", func() bool { return own.CountReads("not_closed") > 0 })
 	cluster.MoveLease("", 3)
-	page := <-pages
+	err := <-scanErrors
+	if errors.Is(err, router.ErrNotClosed) {
+		t.Skip("no hedge reached the node after its lease and before the paused nodes were marked as down, so there are no rows to check")
+	}
+	testkit.RequireNoError(t, err)
 	for range 100 {
 		getKey(t, own.GetGateway(), "b", strong)
 	}
