@@ -162,16 +162,32 @@ func (c *Cache) HasVersion(key []byte, at hlc.Timestamp) bool {
 // HasRun reports whether the cache holds a list of keys around key that is not outdated at the timestamp at.
 func (c *Cache) HasRun(key []byte, at hlc.Timestamp) bool {
 	defer c.memory.Pin().Release()
-	found, isFound := c.runs.findRun(c.runs.published.Load(), key)
-	return isFound && at < found.getValidUntil()
+	_, isFound := c.findValidRun(key, at)
+	return isFound
+}
+
+// findValidRun returns the run that HasRun describes. The caller has pinned the memory.
+func (c *Cache) findValidRun(key []byte, at hlc.Timestamp) (found run, isFound bool) {
+	found, isFound = c.runs.findRun(c.runs.published.Load(), key)
+	return found, isFound && at < found.getValidUntil()
+}
+
+// FindRunEnd returns the end of the run that HasRun finds. It is empty for the end of the key space.
+func (c *Cache) FindRunEnd(key []byte, at hlc.Timestamp) (end []byte, isFound bool) {
+	defer c.memory.Pin().Release()
+	found, isFound := c.findValidRun(key, at)
+	if !isFound {
+		return nil, false
+	}
+	return append([]byte{}, found.getSpan().End...), true
 }
 
 // FindGap returns the first key from key on that HasRun denies, or nil if there is none within maxRunCount runs.
 func (c *Cache) FindGap(key []byte, at hlc.Timestamp, maxRunCount int) []byte {
 	defer c.memory.Pin().Release()
 	for range maxRunCount {
-		found, isFound := c.runs.findRun(c.runs.published.Load(), key)
-		if !isFound || at >= found.getValidUntil() {
+		found, isFound := c.findValidRun(key, at)
+		if !isFound {
 			return append([]byte{}, key...)
 		}
 		if key = found.getSpan().End; len(key) == 0 {

@@ -3,7 +3,6 @@ package rowcache
 import (
 	"iter"
 
-	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/storage/rowcache/arena"
 )
 
@@ -60,14 +59,4 @@ func (c *Cache) continueScan(scan *workingSetScan) {
 	if scan.visitedBytes == current.usedBytes {
 		scan.segmentIndex, scan.visitedBytes = scan.segmentIndex+1, 0
 	}
-}
-
-// FindRunEnd returns the end of the run that HasRun finds. It is empty for the end of the key space.
-func (c *Cache) FindRunEnd(key []byte, at hlc.Timestamp) (end []byte, isFound bool) {
-	defer c.memory.Pin().Release()
-	found, isFound := c.runs.findRun(c.runs.published.Load(), key)
-	if !isFound || at >= found.getValidUntil() {
-		return nil, false
-	}
-	return append([]byte{}, found.getSpan().End...), true
 }
