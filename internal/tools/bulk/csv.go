@@ -3,6 +3,7 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -10,14 +11,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 var (
 	// roundedNumber matches what a spreadsheet makes of a long numeric ID.
-	roundedNumber = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
+	roundedNumber = regexp.MustCompile(`^-?\d([.,]\d+)?E\+\d+$`)
 	totalLabel    = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?$`)
 )
 
@@ -34,7 +35,9 @@ type csvSource struct {
 	value       []byte
 	// repeatedHeaderCount counts the rows that were skipped because they equal the header.
 	repeatedHeaderCount int
-	// With LazyQuotes, unparsed is the text from unparsedOffset, where the next record starts.
+	// titleLine is the line of the latest row if that row has as few cells as a title, and otherwise zero.
+	titleLine int
+	// unparsed is the text from unparsedOffset, where the next record starts.
 	unparsed       bytes.Buffer
 	unparsedOffset int64
 }
@@ -48,12 +51,11 @@ func newCSVSource(text *bufio.Reader, start []byte, options InputOptions) (*csvS
 	if _, err := text.Discard(layout.byteOffset); err != nil {
 		return nil, err
 	}
-	s := &csvSource{options: options, layout: layout, limiter: &io.LimitedReader{R: text}}
-	if options.LazyQuotes {
-		s.limiter.R = io.TeeReader(text, &s.unparsed)
-	}
+	s := &csvSource{options: options, layout: layout, limiter: &io.LimitedReader{}}
+	s.limiter.R = io.TeeReader(text, &s.unparsed)
 	s.parser = csv.NewReader(s.limiter)
-	s.parser.Comma, s.parser.LazyQuotes, s.parser.TrimLeadingSpace = layout.delimiter, options.LazyQuotes, layout.hasPaddedCells()
+	s.parser.Comma, s.parser.LazyQuotes = layout.delimiter, options.LazyQuotes
+	s.parser.TrimLeadingSpace = len(options.Columns) == 0 && layout.hasPaddedCells()
 	s.parser.FieldsPerRecord, s.parser.ReuseRecord = -1, true
 	names := options.Columns
 	if len(names) == 0 {
@@ -110,21 +112,35 @@ func (s *csvSource) readRecord() (cells []string, line int, err error) {
 	if s.limiter.N == 0 {
 		return nil, 0, newLineError(line, fmt.Errorf("the row is longer than %d bytes", maxRecordBytes))
 	}
-	if s.options.LazyQuotes && !s.hasClosedQuotes(cells) {
-		return nil, 0, newLineError(line, errors.New("a cell starts with a quote that does not end, and would swallow the following rows; "+
-			"quote the cell, and double the quotes inside it"))
+	text := s.unparsed.Next(int(s.parser.InputOffset() - s.unparsedOffset))
+	s.unparsedOffset = s.parser.InputOffset()
+	if err := cmp.Or(s.options.checkCharacters(text), s.checkQuoting(text, cells)); err != nil {
+		return nil, 0, newLineError(line, err)
 	}
 	return cells, line, nil
 }
 
-// hasClosedQuotes consumes the text of the record, and reports whether each cell of several lines is quoted by the strict rules.
-func (s *csvSource) hasClosedQuotes(cells []string) bool {
-	text := s.unparsed.Next(int(s.parser.InputOffset() - s.unparsedOffset))
-	s.unparsedOffset = s.parser.InputOffset()
-	return !slices.ContainsFunc(cells, func(cell string) bool {
-		return strings.Contains(cell, "\n") &&
-			!strings.Contains(strings.ReplaceAll(string(text), "\r\n", "\n"), `"`+strings.ReplaceAll(cell, `"`, `""`)+`"`)
-	})
+// checkQuoting checks what the parser tolerates: a quoted cell must follow the strict rules, and no other cell may have a CR.
+func (s *csvSource) checkQuoting(text []byte, cells []string) error {
+	if !s.options.LazyQuotes && !bytes.Contains(bytes.TrimSuffix(text, []byte("\r\n")), []byte("\r")) {
+		return nil
+	}
+	rest := strings.TrimLeft(strings.ReplaceAll(string(text), "\r\n", "\n"), "\n")
+	for _, cell := range cells {
+		if s.parser.TrimLeadingSpace {
+			rest = strings.TrimLeftFunc(rest, unicode.IsSpace)
+		}
+		if strings.HasPrefix(rest, `"`) {
+			cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+		} else if strings.Contains(cell, "\r") {
+			return errors.New("an unquoted cell has a CR, as when lines end with CR CR LF; save the file with LF or CRLF")
+		}
+		if !strings.HasPrefix(rest, cell) {
+			return errors.New("a cell starts with a quote that does not end with the cell; quote the cell, and double the quotes inside it")
+		}
+		rest = strings.TrimPrefix(rest[len(cell):], string(s.layout.delimiter))
+	}
+	return nil
 }
 
 func (s *csvSource) readRow() (Row, error) {
@@ -138,13 +154,23 @@ func (s *csvSource) readRow() (Row, error) {
 				cells[i] = strings.TrimSpace(cells[i])
 			}
 		}
-		if countNonBlank(cells) == 0 {
+		cellCount := countNonBlank(cells)
+		if cellCount == 0 || isDelimiterDeclaration(cells) {
 			continue
 		}
 		// Files that were concatenated repeat their header.
-		if len(s.options.Columns) == 0 && slices.EqualFunc(cells, s.schema.names, isSameName) {
+		if s.isHeaderCopy(cells) {
+			if s.titleLine != 0 {
+				return Row{}, newLineError(line, fmt.Errorf("the header repeats after line %d, which looks like a title; import each file by itself", s.titleLine))
+			}
 			s.repeatedHeaderCount++
 			continue
+		}
+		if err := s.checkNoFileStarts(cells, line); err != nil {
+			return Row{}, newLineError(line, err)
+		}
+		if s.titleLine = 0; cellCount <= max(1, s.layout.titleCellCount) {
+			s.titleLine = line
 		}
 		row, err := s.buildRow(cells)
 		if err != nil {
@@ -153,10 +179,6 @@ func (s *csvSource) readRow() (Row, error) {
 		row.Line = line
 		return row, nil
 	}
-}
-
-func isSameName(cell, name string) bool {
-	return strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")) == name
 }
 
 func (s *csvSource) buildRow(cells []string) (Row, error) {
@@ -191,8 +213,6 @@ func (s *csvSource) checkCells(cells []string) error {
 			if isNamed {
 				return fmt.Errorf("the row has %d cells, and none for column %q", len(cells), names[i])
 			}
-		case !utf8.ValidString(cells[i]):
-			return errNotUTF8
 		case i >= len(names) && strings.TrimSpace(cells[i]) != "":
 			return fmt.Errorf("the row has %d cells, expected %d; quote the cells that contain %q", len(cells), len(names), s.layout.delimiter)
 		case !isNamed && strings.TrimSpace(cells[i]) != "" && s.options.ValueColumn == "":
@@ -211,7 +231,8 @@ func (s *csvSource) checkKeyCell(cells []string, index int) error {
 		return fmt.Errorf("key %.64q starts or ends with white space; pass --trim-spaces to remove it", key)
 	case strings.Contains(key, "E+") && roundedNumber.MatchString(key):
 		return fmt.Errorf("key %q is a number that a spreadsheet has rounded; format the column as text", key)
-	case s.schema.valueIndex == noColumn && index == s.schema.keyIndexes[0] && len(key) <= len("grand totals:") && totalLabel.MatchString(key):
+	case (s.schema.valueIndex == noColumn || s.options.ValueColumn != "") && index == s.schema.keyIndexes[0] &&
+		len(key) <= len("grand totals:") && totalLabel.MatchString(key):
 		return fmt.Errorf("key %q marks a summary row; remove the row", key)
 	}
 	return nil

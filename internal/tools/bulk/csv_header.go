@@ -19,6 +19,8 @@ type csvLayout struct {
 	delimiter              rune
 	// cells is the table's first line.
 	cells []string
+	// titleCellCount is the largest number of cells with content in a line above the header.
+	titleCellCount int
 }
 
 // findLayout finds the header: the first line that some delimiter splits into several cells, one of
@@ -49,7 +51,8 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 			}
 		}
 		if len(matches) == 1 {
-			return matches[0], matches[0].checkTitles(start)
+			err := matches[0].checkTitles(start, keyName)
+			return matches[0], err
 		}
 		if len(matches) > 1 {
 			return csvLayout{}, newLineError(position.lineOffset+1, fmt.Errorf("both %q and %q could be the delimiter; quote the cells that contain the other",
@@ -67,24 +70,44 @@ func findLayout(start []byte, options InputOptions) (csvLayout, error) {
 		"name the key's column with --key-column, or pass --columns if there is no header", keyName, widest.lineOffset+1, widest.cells)
 }
 
-// checkTitles refuses to skip a line that has the shape of a row, as in a file that was sorted with its header.
-func (l csvLayout) checkTitles(start []byte) error {
-	lineNumber := 0
+// checkTitles refuses to skip a line that could be a row, as in a file that was sorted with its header.
+// Such a line has content in most columns, or it has a key cell and a delimiter, and no empty line separates it from the header.
+func (l *csvLayout) checkTitles(start []byte, keyName string) error {
+	var lines [][]string
 	for line := range bytes.Lines(start[:l.byteOffset]) {
-		lineNumber++
-		if cells := splitLine(line, l.delimiter); len(cells) == len(l.cells) && 2*countNonBlank(cells) > countNonBlank(l.cells)+1 {
-			return newLineError(lineNumber, fmt.Errorf("%.40q looks like a row, but is above the header on line %d; "+
+		lines = append(lines, parseLineLazily(line, l.delimiter))
+	}
+	keyIndex := slices.IndexFunc(l.cells, func(cell string) bool { return normalizeName(cell) == normalizeName(keyName) })
+	for i, cells := range lines {
+		if countNonBlank(cells) == 0 || isDelimiterDeclaration(cells) {
+			continue
+		}
+		isSeparated := slices.ContainsFunc(lines[i:], func(later []string) bool { return countNonBlank(later) == 0 })
+		hasKeyCell := len(cells) > max(1, keyIndex) && strings.TrimSpace(cells[keyIndex]) != ""
+		if hasKeyCell && !isSeparated || len(cells) >= countNonBlank(l.cells) && 2*countNonBlank(cells) > countNonBlank(l.cells)+1 {
+			return newLineError(i+1, fmt.Errorf("%.40q looks like a row, but is above the header on line %d; "+
 				"move it below the header, remove it if it is a title, or pass --columns if there is no header", cells, l.lineOffset+1))
 		}
+		l.titleCellCount = max(l.titleCellCount, countNonBlank(cells))
 	}
 	return nil
 }
 
-func splitLine(line []byte, delimiter rune) []string {
+// isDelimiterDeclaration reports whether cells are those of a spreadsheet's line such as "sep=;".
+func isDelimiterDeclaration(cells []string) bool {
+	return len(cells) > 1 && strings.TrimPrefix(cells[0], byteOrderMark) == "sep=" && countNonBlank(cells) == 1
+}
+
+func parseLineLazily(line []byte, delimiter rune) []string {
 	parser := csv.NewReader(bytes.NewReader(line))
 	parser.Comma, parser.LazyQuotes = delimiter, true
 	// Lazy parsing of one line fails only if the line is empty.
 	cells, _ := parser.Read()
+	return cells
+}
+
+func splitLine(line []byte, delimiter rune) []string {
+	cells := parseLineLazily(line, delimiter)
 	// Lazy quotes can make a wrong delimiter split a quoted line.
 	if slices.ContainsFunc(cells, func(cell string) bool { return strings.Count(cell, `"`)%2 == 1 }) {
 		return nil

@@ -42,7 +42,6 @@ type importer struct {
 	options ImportOptions
 	result  ImportResult
 
-	filling *batch
 	// inFlight is in input order.
 	inFlight []*batch
 }
@@ -51,7 +50,7 @@ type importer struct {
 // An import can be repeated after a failure.
 func Import(ctx context.Context, writer BatchWriter, rows *Reader, plan *Plan, options ImportOptions) (ImportResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	m := &importer{writer: writer, options: options, filling: newBatch()}
+	m := &importer{writer: writer, options: options}
 	err := m.writeRows(ctx, plan.selectRows(rows))
 	cancel()
 	for _, pending := range m.inFlight {
@@ -60,23 +59,22 @@ func Import(ctx context.Context, writer BatchWriter, rows *Reader, plan *Plan, o
 	return m.result, err
 }
 
-func (m *importer) writeRows(ctx context.Context, rows iter.Seq2[Row, error]) error {
-	for row, err := range rows {
-		if err == nil && m.filling.isFull() {
-			err = m.sendBatch(ctx, maxBatchesInFlight-1)
-		}
+func (m *importer) writeRows(ctx context.Context, batches iter.Seq2[*batch, error]) error {
+	for next, err := range batches {
 		if err != nil {
 			return err
 		}
-		m.filling.addRow(row)
+		go next.writeRows(ctx, m.writer, m.options)
+		m.inFlight = append(m.inFlight, next)
+		if err := m.waitForBatches(maxBatchesInFlight - 1); err != nil {
+			return err
+		}
 	}
-	return m.sendBatch(ctx, 0)
+	return m.waitForBatches(0)
 }
 
-// sendBatch starts to write the filling batch, and waits until at most maxCount batches are in flight.
-func (m *importer) sendBatch(ctx context.Context, maxCount int) error {
-	go m.filling.writeRows(ctx, m.writer, m.options)
-	m.inFlight, m.filling = append(m.inFlight, m.filling), newBatch()
+// waitForBatches waits until at most maxCount batches are in flight.
+func (m *importer) waitForBatches(maxCount int) error {
 	for len(m.inFlight) > maxCount {
 		oldest := m.inFlight[0]
 		if <-oldest.done; oldest.err != nil {

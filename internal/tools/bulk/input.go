@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -19,6 +20,7 @@ const (
 	lookaheadBytes = 256 << 10
 	// maxRecordBytes holds the largest key and value with every byte escaped.
 	maxRecordBytes = 8 << 20
+	byteOrderMark  = "\ufeff"
 )
 
 var errNotUTF8 = errors.New("the text is not valid UTF-8; name its character set, for example with --charset windows-1252")
@@ -57,6 +59,19 @@ type InputOptions struct {
 	TrimSpaces bool
 	// LazyQuotes accepts a quote inside an unquoted CSV cell.
 	LazyQuotes bool
+
+	// isTranscoded says that the input is not UTF-8, so its decoder has replaced each invalid byte sequence with U+FFFD.
+	isTranscoded bool
+}
+
+func (o *InputOptions) checkCharacters(text []byte) error {
+	if !utf8.Valid(text) {
+		return errNotUTF8
+	}
+	if o.isTranscoded && bytes.Contains(text, []byte(string(utf8.RuneError))) {
+		return errors.New("the text has bytes that are invalid in its character set, or U+FFFD; check --charset, or convert the file to UTF-8")
+	}
+	return nil
 }
 
 func (o *InputOptions) listKeyColumns() []string {
@@ -90,11 +105,20 @@ func NewReader(input io.Reader, options InputOptions) (*Reader, error) {
 		}
 		// The decoder of UTF-8 would replace invalid bytes, which must be reported instead.
 		if charset != unicode.UTF8 {
-			decoder = charset.NewDecoder()
+			decoder, options.isTranscoded = charset.NewDecoder(), true
 		}
 	}
 	// A transform.Reader would read the input only 4 KiB at a time.
-	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(input, lookaheadBytes), unicode.BOMOverride(decoder)), lookaheadBytes)
+	encoded := bufio.NewReaderSize(input, lookaheadBytes)
+	switch mark, err := encoded.Peek(len(byteOrderMark)); {
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	case string(mark) == byteOrderMark:
+		options.isTranscoded = false
+	case bytes.HasPrefix(mark, []byte("\xff\xfe")), bytes.HasPrefix(mark, []byte("\xfe\xff")):
+		options.isTranscoded = true
+	}
+	text := bufio.NewReaderSize(transform.NewReader(encoded, unicode.BOMOverride(decoder)), lookaheadBytes)
 	start, err := text.Peek(lookaheadBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -76,7 +75,7 @@ func (s *jsonSource) parseLine(text []byte) (row Row, isRow bool, err error) {
 		if s.schema != nil || s.verifier != nil {
 			return Row{}, false, errors.New("an export starts in the middle of the input; import each file by itself")
 		}
-		// An export describes itself.
+		// An export describes itself, and its checksum covers the characters.
 		s.options = InputOptions{}
 		s.verifier, err = newExportVerifier(text)
 		return Row{}, false, err
@@ -99,8 +98,9 @@ func (s *jsonSource) splitObject(text []byte) error {
 		return errors.New("found a JSON array, expected one object per line; convert it with jq -c '.[]'")
 	case text[0] != '{':
 		return fmt.Errorf("found %.40q, expected one JSON object per line", text)
-	case !utf8.Valid(text):
-		return errNotUTF8
+	}
+	if err := s.options.checkCharacters(text); err != nil {
+		return err
 	}
 	err := s.readMembers(text)
 	if errors.Is(err, io.ErrUnexpectedEOF) {

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"io"
 	"iter"
+	"slices"
 )
 
 var errInputChanged = errors.New("the input has changed since it was checked")
@@ -26,8 +27,9 @@ type Plan struct {
 	RowCount, ReplacedCount int64
 	// replacedLines has their lines, without keys.
 	replacedLines keySorter
-	// digest covers the keys and lines of all rows.
-	digest maphash.Hash
+	// digests has one hash for each batch of the input.
+	digests []uint64
+	seed    maphash.Seed
 }
 
 // PlanImport reads all rows. It fails at an invalid row and, without KeepsLast, if two rows have one key.
@@ -35,7 +37,7 @@ type Plan struct {
 func PlanImport(ctx context.Context, rows *Reader, options PlanOptions) (*Plan, error) {
 	plan, keys := &Plan{replacedLines: keySorter{limitBytes: sorterBytes}}, keySorter{limitBytes: sorterBytes}
 	defer keys.closeFile()
-	plan.digest.SetSeed(maphash.MakeSeed())
+	plan.seed = maphash.MakeSeed()
 	err := plan.readKeys(rows, &keys, options.VisitRow)
 	if err == nil {
 		err = plan.findDuplicates(ctx, &keys, options.KeepsLast)
@@ -51,27 +53,43 @@ func PlanImport(ctx context.Context, rows *Reader, options PlanOptions) (*Plan, 
 func (p *Plan) Close() { p.replacedLines.closeFile() }
 
 func (p *Plan) readKeys(rows *Reader, keys *keySorter, visitRow func(Row) error) error {
-	for ; ; p.RowCount++ {
-		row, err := rows.ReadRow()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			addToDigest(&p.digest, row)
-			err = keys.addEntry(row.Key, row.Line)
-		}
-		if err == nil && visitRow != nil {
-			err = visitRow(row)
-		}
+	for {
+		next, digest, err := p.readBatch(rows)
 		if err != nil {
 			return err
+		}
+		p.digests, p.RowCount = append(p.digests, digest), p.RowCount+int64(len(next.rows))
+		for _, row := range next.rows {
+			if err = keys.addEntry(row.Key, row.Line); err == nil && visitRow != nil {
+				err = visitRow(row)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if !next.isFull() {
+			return nil
 		}
 	}
 }
 
-func addToDigest(digest *maphash.Hash, row Row) {
-	maphash.WriteComparable(digest, [...]int{row.Line, len(row.Key)})
-	_, _ = digest.Write(row.Key) // It never fails.
+// readBatch returns the next rows, and the hash of their lines, keys and values. Only the input's last batch is not full.
+func (p *Plan) readBatch(rows *Reader) (*batch, uint64, error) {
+	var digest maphash.Hash
+	digest.SetSeed(p.seed)
+	next := newBatch()
+	for !next.isFull() {
+		row, err := rows.ReadRow()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		maphash.WriteComparable(&digest, [...]uint64{uint64(row.Line), maphash.Bytes(p.seed, row.Key), maphash.Bytes(p.seed, row.Value)})
+		next.addRow(row)
+	}
+	return next, digest.Sum64(), nil
 }
 
 func (p *Plan) findDuplicates(ctx context.Context, keys *keySorter, keepsLast bool) error {
@@ -110,29 +128,32 @@ func (e duplicateKeyError) Error() string {
 		"repeat --key-column for a key of several columns, or pass --keep-last to keep the last row of each key", e.line, e.key, e.previousLine, e.rowCount)
 }
 
-// selectRows yields the rows to write, from a second pass over the input. It ends after an error.
-func (p *Plan) selectRows(rows *Reader) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
+// selectRows yields the rows to write from a second pass over the input, in batches that equal those of the first pass.
+// It ends after an error.
+func (p *Plan) selectRows(rows *Reader) iter.Seq2[*batch, error] {
+	return func(yield func(*batch, error) bool) {
 		getReplaced, stop := iter.Pull2(p.replacedLines.iterateSorted())
 		defer stop()
-		var digest maphash.Hash
-		digest.SetSeed(p.digest.Seed())
-		replaced, err, _ := getReplaced()
-		for err == nil {
-			var row Row
-			if row, err = rows.ReadRow(); err != nil {
-				break
+		replaced, replacedErr, _ := getReplaced()
+		isReplaced := func(row Row) bool {
+			if row.Line != replaced.line {
+				return false
 			}
-			if addToDigest(&digest, row); row.Line == replaced.line {
-				replaced, err, _ = getReplaced()
-			} else if !yield(row, nil) {
+			replaced, replacedErr, _ = getReplaced()
+			return true
+		}
+		for _, expectedDigest := range p.digests {
+			next, digest, err := p.readBatch(rows)
+			if err == nil && digest != expectedDigest {
+				err = errInputChanged
+			}
+			if err == nil {
+				next.rows = slices.DeleteFunc(next.rows, isReplaced)
+				err = replacedErr
+			}
+			if !yield(next, err) || err != nil {
 				return
 			}
-		}
-		if !errors.Is(err, io.EOF) {
-			yield(Row{}, err)
-		} else if digest.Sum64() != p.digest.Sum64() {
-			yield(Row{}, errInputChanged)
 		}
 	}
 }

@@ -100,7 +100,7 @@ func (s *schema) chooseValueColumn(options InputOptions) error {
 		}
 	}
 	switch {
-	case valueIndex != noColumn && len(otherNames) == 0:
+	case valueIndex != noColumn && (len(otherNames) == 0 || normalizeName(options.ValueColumn) == columnValue):
 		s.valueIndex = valueIndex
 		if s.encodingIndex, err = findColumn(s.names, columnEncoding); slices.Contains(s.keyIndexes, s.encodingIndex) {
 			s.encodingIndex = noColumn

@@ -17,6 +17,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/tools/bulk"
 )
 
+// minExportTimestamp is in 2001. A lower number is a time in another unit, at which a cluster that has collected nothing yet is empty.
+const minExportTimestamp client.Timestamp = 1e18
+
 // exportRun is one run of the export command.
 type exportRun struct {
 	connection   connectionFlags
@@ -137,8 +140,9 @@ func (r *exportRun) checkArguments(path string) error {
 		return newUsageError("--max-staleness %s must be positive", r.maxStaleness)
 	case r.staleness < 0:
 		return newUsageError("--staleness %s must not be negative", r.staleness)
-	case r.timestamp.isSet && r.timestamp.timestamp == 0:
-		return newUsageError("--timestamp is 0, expected a time within the retention period")
+	case r.timestamp.isSet && r.timestamp.timestamp < minExportTimestamp:
+		return newUsageError("--timestamp %s is in the year %d, expected Unix nanoseconds or an RFC 3339 time within the retention period",
+			r.timestamp.timestamp, r.timestamp.timestamp.Time().Year())
 	case path == "-":
 		return nil
 	}

@@ -55,6 +55,7 @@ func TestUsageErrors(t *testing.T) {
 		"put a b c":                          `unexpected argument "c"`,
 		"put a b --max-timestamp 0":          "--max-timestamp 0",
 		"scan --limit -1":                    "--limit",
+		"export - --timestamp 1799218732":    "in the year 1970",
 		"drain east":                         `node ID "east"`,
 		"init --split-keys -":                "no keys",
 		"start --memory lots":                "512MiB",

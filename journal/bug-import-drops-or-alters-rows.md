@@ -1,0 +1,22 @@
+# `import` dropped or altered rows, and exited with 0
+
+**Found by** an independent tester (a model), at 697212c.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A file that was sorted with its header lost 20 or 40 of 40 rows | A line above the header counted as a title if half of its cells were empty, or if it had one cell more | A line with a key cell and a delimiter is refused, unless an empty line separates it from the header |
+| A second file's columns were swapped, and its header or `sep=;` stored as a row | Only an identical header was recognized | A copy in another letter case is skipped. Any other line that looks like a header, a title above a copy, and a byte order mark in a row are refused |
+| The title `Sorted by:,id` became the header | The first line that named the key column won | The real header below it now looks like a header, and is refused |
+| A file that was rewritten during the import gave a mix of both versions | One digest of all keys was compared at the end | Each batch has a digest of its lines, keys and values, which is compared before it is written |
+| CR CR LF left a CR in each value; `--lazy-quotes` dropped a quote | Only cells of several lines were compared with their text | Every cell is, if the record has a CR or quotes are lazy |
+| Invalid bytes became U+FFFD | The decoders of `x/text` report no error | U+FFFD is refused in any input that was decoded, also from UTF-16 |
+| `--columns` dropped leading spaces; `--value-column value` ignored `encoding`; `4E+11` and a `Total` row passed | A condition was too wide or too narrow | Each is corrected |
+
+`export --timestamp` with seconds instead of nanoseconds wrote a valid, empty backup of a new cluster. It now refuses any time before 2001.
+
+**Cost.** Some valid files are refused as ambiguous, each with its line and a remedy: a title with delimiters directly above the header, a row that names the key column, and a real U+FFFD in UTF-16.
+The plan keeps 8 bytes per batch, and the first pass copies each row once more.
+
+**Rejected.** Telling a title from a row by the rows below the header: the only row with empty cells may be the one that sorts first.
+
+**Tests.** `TestInputsThatWouldDropOrAlterRowsAreRefused`, `TestUnambiguousInputsKeepTheirCells` and `TestImportWritesNoValueThatWasNotChecked` in `internal/tools/bulk`; 28 of their cases failed before the fix.
