@@ -81,12 +81,11 @@ func (i *ingestion) Commit() error {
 	}
 	e := i.engine
 	defer e.handleTableChange()
-	defer e.idleIterators.closeAll()
 	e.commitMutex.RLock()
 	defer e.commitMutex.RUnlock()
 	// Pebble links the files into its directory, and removes these paths.
-	if err := e.db.Ingest(context.Background(), i.paths); err != nil {
-		return e.checkError(err)
+	if err := e.applyChange(func() error { return e.db.Ingest(context.Background(), i.paths) }); err != nil {
+		return err
 	}
 	i.paths = nil
 	return nil

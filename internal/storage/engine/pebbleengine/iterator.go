@@ -22,7 +22,7 @@ func (e *Engine) NewIterator(lower, upper []byte) (engine.Iterator, error) {
 		}
 		i.generation, upper = generation, bytes.Clone(upper)
 	}
-	return i.openInner(lower, upper, e.db.NewIter)
+	return i.openInner(lower, upper, e.openVisibleState)
 }
 
 func (i *iterator) openInner(lower, upper []byte, open func(*pebble.IterOptions) (*pebble.Iterator, error)) (_ engine.Iterator, err error) {

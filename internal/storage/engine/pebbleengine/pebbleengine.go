@@ -2,7 +2,6 @@
 package pebbleengine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,8 +27,9 @@ type Engine struct {
 	// lastTableNumber names the tables of ingestions.
 	lastTableNumber atomic.Uint64
 	idleIterators   idleIterators
+	visibility      visibility
 
-	// commitMutex keeps ingestions out of the slice that is being rewritten.
+	// commitMutex keeps ingestions and excises out of the slice that is being rewritten.
 	commitMutex  sync.RWMutex
 	tableChanges chan struct{}
 	rewriteCount atomic.Uint64
@@ -76,8 +76,9 @@ func Open(config Config) (*Engine, error) {
 // Excise implements engine.Engine.
 func (e *Engine) Excise(lower, upper []byte) error {
 	defer e.requestLoadCheck()
-	defer e.idleIterators.closeAll()
-	return e.checkError(cmp.Or(e.getFailure(), e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper})))
+	e.commitMutex.RLock()
+	defer e.commitMutex.RUnlock()
+	return e.applyChange(func() error { return e.db.Excise(context.Background(), pebble.KeyRange{Start: lower, End: upper}) })
 }
 
 // IsOverloaded implements engine.Engine.

@@ -204,11 +204,13 @@ func (e *Engine) rewriteSlice(slice pebble.KeyRange) error {
 		return err
 	}
 	e.rewriteCount.Add(1)
-	if len(output.paths) == 0 {
-		return e.db.Excise(context.Background(), slice)
-	}
-	_, err = e.db.IngestAndExcise(context.Background(), output.paths, nil, nil, slice)
-	return err
+	return e.applyChange(func() error {
+		if len(output.paths) == 0 {
+			return e.db.Excise(context.Background(), slice)
+		}
+		_, err := e.db.IngestAndExcise(context.Background(), output.paths, nil, nil, slice)
+		return err
+	})
 }
 
 // GetRewriteCount returns the number of slices that have been rewritten since Open.
