@@ -131,10 +131,16 @@ type ProbeResponse struct {
 	// Empty if the node belongs to no cluster.
 	ClusterId string     `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Candidate *Candidate `protobuf:"bytes,2,opt,name=candidate,proto3" json:"candidate,omitempty"`
-	// The node's --join addresses, and those of nodes that have recently asked it to join.
+	// The addresses of the nodes that have recently called Join or Announce on it.
 	NeighborAddresses []string `protobuf:"bytes,3,rep,name=neighbor_addresses,json=neighborAddresses,proto3" json:"neighbor_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's --join addresses.
+	SeedAddresses []string `protobuf:"bytes,4,rep,name=seed_addresses,json=seedAddresses,proto3" json:"seed_addresses,omitempty"`
+	// Random. It tells the process from another that runs on a copy of its data directory, or advertises its address.
+	ProcessId uint64 `protobuf:"fixed64,5,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The version of the protocol between nodes that the node uses.
+	ProtocolVersion uint32 `protobuf:"varint,6,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -186,6 +192,27 @@ func (x *ProbeResponse) GetNeighborAddresses() []string {
 		return x.NeighborAddresses
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetSeedAddresses() []string {
+	if x != nil {
+		return x.SeedAddresses
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type ReserveRequest struct {
@@ -273,9 +300,11 @@ type JoinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Candidate *Candidate             `protobuf:"bytes,1,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// If set, the only cluster that the candidate may join.
-	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The version of the protocol between nodes that the candidate uses.
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -320,6 +349,13 @@ func (x *JoinRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *JoinRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -421,8 +457,10 @@ type AnnounceRequest struct {
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The caller, if it has stopped for good because its data directory has diverged from the cluster.
 	DivergedNodeId uint32 `protobuf:"varint,5,opt,name=diverged_node_id,json=divergedNodeId,proto3" json:"diverged_node_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller's advertised address.
+	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
@@ -490,6 +528,13 @@ func (x *AnnounceRequest) GetDivergedNodeId() uint32 {
 	return 0
 }
 
+func (x *AnnounceRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the node belongs to no cluster. The records are set only if it and the generation match the caller's.
@@ -499,7 +544,9 @@ type AnnounceResponse struct {
 	// Nodes that have recently announced a new address.
 	MovedNodes []*Node `protobuf:"bytes,3,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
 	// The node's cluster generation.
-	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The node's advertised address.
+	Address       string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +609,13 @@ func (x *AnnounceResponse) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *AnnounceResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_tidemark_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_cluster_proto_rawDesc = "" +
@@ -572,19 +626,24 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\"\x0e\n" +
-	"\fProbeRequest\"\x93\x01\n" +
+	"\fProbeRequest\"\x84\x02\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x124\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x16.tidemark.v1.CandidateR\tcandidate\x12-\n" +
-	"\x12neighbor_addresses\x18\x03 \x03(\tR\x11neighborAddresses\"A\n" +
+	"\x12neighbor_addresses\x18\x03 \x03(\tR\x11neighborAddresses\x12%\n" +
+	"\x0eseed_addresses\x18\x04 \x03(\tR\rseedAddresses\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x05 \x01(\x06R\tprocessId\x12)\n" +
+	"\x10protocol_version\x18\x06 \x01(\rR\x0fprotocolVersion\"A\n" +
 	"\x0eReserveRequest\x12/\n" +
 	"\x13coordinator_address\x18\x01 \x01(\tR\x12coordinatorAddress\"\x11\n" +
-	"\x0fReserveResponse\"b\n" +
+	"\x0fReserveResponse\"\x8d\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\tcandidate\x18\x01 \x01(\v2\x16.tidemark.v1.CandidateR\tcandidate\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xb8\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\"\xb8\x01\n" +
 	"\fJoinResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -594,7 +653,7 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\x0eis_store_stale\x18\x05 \x01(\bR\fisStoreStale\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\rR\n" +
-	"generation\"\xcf\x01\n" +
+	"generation\"\xe9\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
@@ -604,7 +663,8 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12(\n" +
-	"\x10diverged_node_id\x18\x05 \x01(\rR\x0edivergedNodeId\"\x99\x01\n" +
+	"\x10diverged_node_id\x18\x05 \x01(\rR\x0edivergedNodeId\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\"\xb3\x01\n" +
 	"\x10AnnounceResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -613,7 +673,8 @@ const file_tidemark_v1_cluster_proto_rawDesc = "" +
 	"movedNodes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation2\x95\x02\n" +
+	"generation\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress2\x95\x02\n" +
 	"\aCluster\x12>\n" +
 	"\x05Probe\x12\x19.tidemark.v1.ProbeRequest\x1a\x1a.tidemark.v1.ProbeResponse\x12D\n" +
 	"\aReserve\x12\x1b.tidemark.v1.ReserveRequest\x1a\x1c.tidemark.v1.ReserveResponse\x12;\n" +
