@@ -249,13 +249,16 @@ type SystemStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Leader     uint32                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	RangeCount uint64                 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	// Ranges with fewer live voters than the cluster could give them.
+	// Ranges that are not known to have three live voters that have caught up and reach each other; in a cluster of
+	// one or two nodes, one on each. It is at least 1 while the system group lacks a voter.
 	UnderReplicatedRangeCount uint64 `protobuf:"varint,3,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
-	// Ranges without a live majority.
+	// Ranges that cannot commit a write. They are also under-replicated.
 	UnavailableRangeCount uint64             `protobuf:"varint,4,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
 	LeasePreferences      []*LeasePreference `protobuf:"bytes,5,rep,name=lease_preferences,json=leasePreferences,proto3" json:"lease_preferences,omitempty"`
 	// By node ID. It also covers nodes that are too slow to answer for themselves.
 	DegradedNodes map[uint32]*Degradation `protobuf:"bytes,6,rep,name=degraded_nodes,json=degradedNodes,proto3" json:"degraded_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Why ranges are unavailable or under-replicated, one sentence each.
+	Warnings      []string `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +335,13 @@ func (x *SystemStatus) GetDegradedNodes() map[uint32]*Degradation {
 	return nil
 }
 
+func (x *SystemStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type LeasePreference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -385,9 +395,11 @@ func (x *LeasePreference) GetRegion() string {
 }
 
 type GetNodeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Live nodes that have not answered the caller. SystemStatus counts their ranges as under-replicated.
+	UnreachableNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=unreachable_node_ids,json=unreachableNodeIds,proto3" json:"unreachable_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -418,6 +430,13 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_tidemark_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetNodeStatusRequest) GetUnreachableNodeIds() []uint32 {
+	if x != nil {
+		return x.UnreachableNodeIds
+	}
+	return nil
 }
 
 type GetNodeStatusResponse struct {
@@ -1717,7 +1736,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x121\n" +
 	"\x06system\x18\x03 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\x12\x17\n" +
-	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"\xbc\x03\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\"\xd8\x03\n" +
 	"\fSystemStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\rR\x06leader\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\x04R\n" +
@@ -1725,14 +1744,16 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\x1cunder_replicated_range_count\x18\x03 \x01(\x04R\x19underReplicatedRangeCount\x126\n" +
 	"\x17unavailable_range_count\x18\x04 \x01(\x04R\x15unavailableRangeCount\x12I\n" +
 	"\x11lease_preferences\x18\x05 \x03(\v2\x1c.tidemark.v1.LeasePreferenceR\x10leasePreferences\x12S\n" +
-	"\x0edegraded_nodes\x18\x06 \x03(\v2,.tidemark.v1.SystemStatus.DegradedNodesEntryR\rdegradedNodes\x1aZ\n" +
+	"\x0edegraded_nodes\x18\x06 \x03(\v2,.tidemark.v1.SystemStatus.DegradedNodesEntryR\rdegradedNodes\x12\x1a\n" +
+	"\bwarnings\x18\a \x03(\tR\bwarnings\x1aZ\n" +
 	"\x12DegradedNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidemark.v1.DegradationR\x05value:\x028\x01\"A\n" +
 	"\x0fLeasePreference\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"\x16\n" +
-	"\x14GetNodeStatusRequest\"{\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\"H\n" +
+	"\x14GetNodeStatusRequest\x120\n" +
+	"\x14unreachable_node_ids\x18\x01 \x03(\rR\x12unreachableNodeIds\"{\n" +
 	"\x15GetNodeStatusResponse\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.tidemark.v1.NodeStatusR\x06status\x121\n" +
 	"\x06system\x18\x02 \x01(\v2\x19.tidemark.v1.SystemStatusR\x06system\"\x8f\b\n" +
