@@ -37,7 +37,7 @@ func (c *nodeCondition) findStartupWork() string {
 	isWaiting := c.liveDuration <= startupTimeout
 	switch {
 	case c.needsRedundancy:
-		return "is waiting for the system group and all ranges to have three voters, and for its copies"
+		return "is waiting for the system group and all ranges to have three voters, which takes three running nodes, and for its copies"
 	case !c.isLive || !c.status.IsVerified || isWaiting && (c.status.UnservedCount > 0 || !c.hasClusterFormed):
 		return "is starting"
 	case isWaiting && slices.ContainsFunc(c.status.FollowerLags, func(sample store.LagSample) bool { return sample.Lag > c.maxLag }):

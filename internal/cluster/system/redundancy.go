@@ -34,10 +34,10 @@ type growth struct {
 	isAdmitting bool
 }
 
-// listCountedNodes returns the nodes that make up the cluster's size. A dead node counts while it has replicas.
+// listCountedNodes returns the nodes that make up the cluster's size. A dead node counts, because it may return, unless it has been replaced.
 func (s *state) listCountedNodes() []*nodeState {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(node *nodeState) bool {
-		return node.membership == meta.MembershipRemoved || node.isReplaced() || node.isDead && s.counts.GetNodeCounts(node.id).ReplicaCount == 0
+		return node.membership == meta.MembershipRemoved || node.isReplaced() && !node.liveness.IsLive
 	})
 }
 
@@ -120,7 +120,7 @@ func (l *leader) checkAdmission(request JoinRequest) error {
 		return meta.NewError(meta.CodeUnavailable, "another node is joining the cluster")
 	}
 	nodes := l.state.listCountedNodes()
-	// The copy may itself wait for a dead node that does not count, and the decommission of that node for this join.
+	// The copy may itself wait for a dead node, and the decommission of that node for this join.
 	cannotCopy := slices.ContainsFunc(l.state.nodes, func(node *nodeState) bool {
 		return node.membership != meta.MembershipRemoved && (node.isDead || node.report.load.IsDiskLow || node.identity.Address == request.Address)
 	})
@@ -158,9 +158,16 @@ func (l *leader) admitNode(request JoinRequest, done func(error)) {
 // GetRedundancy implements store.Cluster. It is safe for concurrent use.
 func (a *Agent) GetRedundancy() meta.Redundancy { return meta.Redundancy(a.redundancyLevel.Load()) }
 
-// CompleteCopyset implements store.Cluster.
+// CompleteCopyset implements store.Cluster. While writes wait for the system group, it returns no copyset with a node that is not live:
+// if another node joins in its place, such a range would take writes and stop at the loss of one disk.
 func (a *Agent) CompleteCopyset(descriptor *meta.Descriptor) []meta.NodeID {
-	return placement.CompleteCopyset(a.GetView().Nodes, descriptor)
+	copyset := placement.CompleteCopyset(a.GetView().Nodes, descriptor)
+	for _, nodeID := range copyset {
+		if record, _ := a.GetNode(nodeID); !record.IsLive && a.redundancy.level == meta.RedundancyPending {
+			return nil
+		}
+	}
+	return copyset
 }
 
 // updateRedundancy ignores a report that a later one has overtaken. It confirms the end of a waiver with a heartbeat at once.

@@ -72,5 +72,13 @@ func TestThirdNodeIsNotPostponedWhileANodeIsDead(t *testing.T) {
 	c.joinNode("us-west", "second:7400")
 	// The stores execute no assignments, so the second node never gets its copy.
 	c.joinNode("eu-west", "third:7400")
-	requireEqual(t, "the number of counted nodes", len(c.getState().listCountedNodes()), 3)
+	requireEqual(t, "the number of counted nodes", len(c.getState().listCountedNodes()), 4)
+}
+
+func TestReplacedNodeCountsTowardThreeNodesWhileItIsLive(t *testing.T) {
+	c := startTestCluster(t, 2, 1, nil)
+	c.joinNode("eu-west", c.getState().getNode(2).identity.Address).killProcess()
+	requireEqual(t, "the redundancy", c.getNode(2).process.agent.GetRedundancy(), meta.RedundancyPending)
+	c.getNode(2).killProcess()
+	c.waitUntil("two nodes waive redundancy", time.Minute, func() bool { return c.findLeader().growth.report.level == meta.RedundancyWaived })
 }

@@ -85,7 +85,7 @@ func (av *availability) newUnavailableError(r *localReplica) *meta.Error {
 	case av.clock.IsBeyondBound(r.state.GetWriteFloor()):
 		reason = "the clock has not reached the start of its lease or its last write"
 	case !av.isRedundantEnough(r):
-		reason = "it or the system group is still growing to three voters, and a write would not survive a lost disk"
+		reason = "it or the system group is still growing to three voters, which takes three running nodes, and a write would not survive a lost disk"
 	}
 	requestErr := meta.NewError(meta.CodeUnavailable, "range %d is unavailable on node %d: %s", r.getRangeID(), av.config.NodeID, reason)
 	requestErr.Ranges = []meta.RangeInfo{r.state.GetInfo()}

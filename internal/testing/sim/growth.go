@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/placement"
-	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -26,8 +25,6 @@ type growth struct {
 	isComplete bool
 	// probes are writes that began while the cluster had three nodes. The range of an acknowledged one must survive.
 	probes []*writer
-	// hasDeadNode voids the unacknowledged probes, because a dead node without replicas does not count toward the three.
-	hasDeadNode bool
 	// lostNodeID is the node that lost its disk before isComplete, or zero.
 	lostNodeID meta.NodeID
 }
@@ -71,17 +68,10 @@ func (s *simulation) startGrowth() {
 func (s *simulation) updateGrowth() {
 	g := &s.growth
 	g.isComplete = g.isComplete || slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return p.node.GetRedundancy() == meta.RedundancyComplete })
-	if first := s.machines[0].process; first != nil && !g.isComplete {
-		first.node.Member.GetSummary(func(summary system.Summary, _ error) {
-			if !g.hasDeadNode && slices.ContainsFunc(summary.Nodes, func(node system.NodeSummary) bool { return node.IsDead }) {
-				g.hasDeadNode, g.probes = true, slices.DeleteFunc(g.probes, func(w *writer) bool { return w.acknowledgedAt == 0 })
-			}
-		})
-	}
 }
 
 func (s *simulation) startProbe() {
-	if key := s.drawKey(); len(s.machinesByNode) >= placement.ReplicationFactor && !s.growth.hasDeadNode && s.random.drawChance(30) {
+	if key := s.drawKey(); len(s.machinesByNode) >= placement.ReplicationFactor && s.random.drawChance(30) {
 		s.growth.probes = append(s.growth.probes, s.startPut(s.getLeaseholder(key), key))
 	}
 }

@@ -147,3 +147,36 @@ func TestDelayedAssignmentDoesNotRemoveTheThirdVoter(t *testing.T) {
 		oracle.Require(!isReduced, "the range has the replicas %v", s.model.GetRange(0).Descriptor.Replicas)
 	})
 }
+
+func TestDeadNodeWithoutReplicasCountsTowardThreeNodes(t *testing.T) {
+	t.Parallel()
+	p := newParameters(1)
+	p.node.System.DeadNodeTimeout = 5 * time.Second
+	for name, addRunningNode := range map[string]func(s *scenario){
+		"the dead node returns": func(s *scenario) { s.machines[1].startProcess() },
+		"a node joins at its address": func(s *scenario) {
+			s.machines[1].disk = newDisk()
+			s.machines[1].startProcess()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, p, func(s *scenario) {
+				second := s.addMachine()
+				second.startProcess()
+				s.requireEvent(progressTimeout, "the start of the second node", func() bool { return second.process != nil })
+				second.crashProcess()
+				s.runFor(2 * p.node.System.DeadNodeTimeout)
+				s.growToThreeNodes()
+				for range 20 {
+					w := s.startPut(s.getLeaseholder(0), 0)
+					s.runFor(time.Second)
+					oracle.Require(w.acknowledgedAt == 0, "a write is acknowledged with the replicas %v", s.model.GetRange(0).Descriptor.Replicas)
+					oracle.Require(!s.machines[2].process.node.GetRedundancy().IsSettled(), "the third node is ready while the system group has one voter")
+				}
+				addRunningNode(s)
+				s.requireFirstWrite(availabilityTimeout)
+				s.requireRecoveryFromLostDisk(s.machines[0])
+			})
+		})
+	}
+}

@@ -37,5 +37,11 @@ var redundancyMutations = []Mutation{
 	newMutation("A third node is ready before it has its replicas", inPackage("testing/sim", "TestWriteWaitsNeitherForThePlannerNorForTheThirdCopy"),
 		newEdit("cluster/system/leader.go", "l.getReportFor(answer.destination)", "l.growth.report")),
 	newMutation("A third node waits for a copy that waits for a dead node", inPackage("cluster/system", "TestThirdNodeIsNotPostponedWhileANodeIsDead"),
-		newEdit("cluster/system/redundancy.go", "cannotCopy := slices.ContainsFunc(l.state.nodes,", "cannotCopy := slices.ContainsFunc(nodes,")),
+		newEdit("cluster/system/redundancy.go", "(node.isDead || node.report", "(node.report")),
+	newMutation("Three nodes waive redundancy while one of them is dead", inPackage("testing/sim", "TestDeadNodeWithoutReplicasCountsTowardThreeNodes"),
+		newEdit("cluster/system/redundancy.go", "node.isReplaced() && !node.liveness.IsLive", "node.isDead")),
+	newMutation("A range makes a dead node its third voter while the system group waits for a running one", inPackage("testing/sim", "TestDeadNodeWithoutReplicasCountsTowardThreeNodes"),
+		newEdit("cluster/system/redundancy.go", "!record.IsLive && ", "!record.IsLive && false && ")),
+	newMutation("Three running nodes waive redundancy while two have one address", inPackage("cluster/system", "TestReplacedNodeCountsTowardThreeNodesWhileItIsLive"),
+		newEdit("cluster/system/redundancy.go", " && !node.liveness.IsLive", "")),
 }
