@@ -15,11 +15,16 @@ var (
 	// ErrDiverged means that the data directory is a copy from before the cluster grew, which has since run as a cluster of its own.
 	// It may hold writes that no other node has, so the node stops instead of setting it aside.
 	ErrDiverged = fmt.Errorf("%w, and has run as a separate cluster", ErrStaleDisk)
+	// ErrDuplicateNode means that another process runs, or has since run, as this node on another copy of the data directory.
+	// This process stops, and changes neither its data nor the node's record.
+	ErrDuplicateNode = errors.New("the node has run on another copy of this data directory")
 	// ErrNodeReplaced means that another node has joined at this node's address and the ID has been
 	// removed. The node sets its data aside and joins under a new ID.
 	ErrNodeReplaced = errors.New("this node has been replaced and removed from the cluster")
 	// ErrDecommissioned means that an operator has removed the node. It does not join again by itself.
 	ErrDecommissioned = errors.New("this node has been decommissioned")
+	// errUnknownMember means that the log continues another history than that of the state.
+	errUnknownMember = errors.New("a member of the group has no node record")
 )
 
 // NotLeaderError is the result of a command on a member that is not the leader, or that lost

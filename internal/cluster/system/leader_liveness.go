@@ -30,6 +30,10 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	if isRegistered {
 		l.handleEpochEndRequests(r.epochEnds)
 		l.growth.recordReport(node.id, r.redundancy)
+		// A heartbeat with the current view was sent after the join at the node's address, so that join has not replaced the node.
+		if r.viewVersion == l.state.viewVersion && node.liveness.IsLive && r.heartbeat.heldEpoch == node.liveness.Epoch {
+			received.command.heldEpoch = max(r.heartbeat.heldEpoch, node.returnEpoch)
+		}
 	}
 	switch {
 	case heartbeat.Counter == 0 && node.membership != meta.MembershipRemoved:

@@ -72,6 +72,8 @@ type Member struct {
 	// divergedNode has stopped with ErrDiverged and is not written off yet, or is zero. The members are next told at nextDivergenceNotice.
 	divergedNode         meta.NodeID
 	nextDivergenceNotice hlc.Instant
+	// isDivergenceReporter is true if divergedNode has told this node itself. Notices that others relayed could circulate forever.
+	isDivergenceReporter bool
 }
 
 // OpenMember recovers a member from its log.
@@ -117,6 +119,9 @@ func (m *Member) Process() (hlc.Instant, error) {
 	if m.replica != nil && m.replica.isRemoved() {
 		m.Logger.Info("left the system group")
 		m.replaceReplica(m.replica.id, false)
+	} else if m.replica != nil && m.replica.isAbandoned(now) {
+		// The view may only lag, so the ID stays usable.
+		m.replaceReplica(newMemberID(m.config.NodeID, m.replica.id.getVersion()-1), false)
 	}
 	next = min(next, m.writeOffDivergedNode(now))
 	if r := m.replica; r != nil {
@@ -178,6 +183,9 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 	}
 	if m.err != nil || !m.recordSender(from, message) {
 		return
+	}
+	if from == m.divergedNode {
+		m.divergedNode, m.isDivergenceReporter = 0, false // The copy has stopped, so the sender runs on another disk.
 	}
 	switch message.kind {
 	case messageProbe:

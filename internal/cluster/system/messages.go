@@ -56,6 +56,7 @@ const (
 	outcomeDiskAccepted
 	outcomeStaleDisk
 	outcomeWrittenOff
+	outcomeDuplicate
 	outcomeReplaced
 	outcomeDecommissioned
 )

@@ -2,6 +2,7 @@ package system
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -105,6 +106,17 @@ func (r *replica) isRemoved() bool {
 	record, _ := view.GetNode(r.config.NodeID)
 	return r.state.getNode(r.config.NodeID).memberID != r.id || view.Version > r.state.viewVersion && !record.IsSystemMember
 }
+
+// isAbandoned reports whether the replica has no state yet, and a view from after the proposal of its addition lacks it.
+// Such a replica has neither voted nor acknowledged an entry, so it can be dropped even if it has not been removed.
+func (r *replica) isAbandoned(now hlc.Instant) bool {
+	view := r.GetView()
+	record, _ := view.GetNode(r.config.NodeID)
+	return r.state == nil && !record.IsSystemMember && view.Version > r.id.getVersion() && now.Sub(r.logChangedAt) >= r.config.LivenessTTL
+}
+
+// getVersion returns the view version at which the replica's addition was proposed.
+func (id memberID) getVersion() ViewVersion { return ViewVersion(id >> 32) }
 
 func (r *replica) handleMessage(message *memberMessage) {
 	now := r.Time.ReadMonotonic()
@@ -296,6 +308,11 @@ func (r *replica) applyMemberChange(entry *raftpb.Entry) error {
 		return err
 	}
 	config := r.group.ApplyConfigChange(change)
+	for _, id := range slices.Concat(config.Voters, config.Learners) {
+		if nodeID := memberID(id).getNodeID(); r.state.getNode(nodeID) == nil {
+			return fmt.Errorf("%w: node %d", errUnknownMember, nodeID)
+		}
+	}
 	r.state.setMembers(config)
 	r.voters, r.lastIndexAtChange = newVoterConfig(config), r.getLastIndex()
 	return nil

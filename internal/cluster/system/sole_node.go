@@ -68,7 +68,7 @@ func (m *Member) recordJoiningNode(request JoinRequest) {
 // ReportDivergence has the ID of a node that has stopped with ErrDiverged written off. That is no override: the node's current
 // disk is gone, and the copy has witnessed nothing that an answer could report. It is safe for concurrent use.
 func (m *Member) ReportDivergence(nodeID meta.NodeID) {
-	m.Executor.Post(func() { m.divergedNode = nodeID })
+	m.Executor.Post(func() { m.divergedNode, m.isDivergenceReporter = nodeID, true })
 }
 
 // writeOffDivergedNode returns its next deadline. It repeats the notice until the write-off has committed, for members that start later.
@@ -81,14 +81,15 @@ func (m *Member) writeOffDivergedNode(now hlc.Instant) hlc.Instant {
 	}
 	view := m.GetView()
 	if record, _ := view.GetNode(m.divergedNode); record.IsWrittenOff() {
-		m.divergedNode = 0
+		m.divergedNode, m.isDivergenceReporter = 0, false
 		return hlc.Never
 	}
 	for _, nodeID := range view.ListMembers() {
-		if nodeID != m.config.NodeID && nodeID != m.divergedNode {
+		if m.isDivergenceReporter && nodeID != m.config.NodeID && nodeID != m.divergedNode {
 			m.sendToMember(nodeID, &memberMessage{kind: messageDiverged, nonce: uint64(m.divergedNode)})
 		}
 	}
+	m.sendProbe(m.divergedNode) // A reply ends the report.
 	m.handleOverride(m.divergedNode)
 	if r := m.replica; r != nil && r.leader != nil {
 		if node := r.state.getNode(m.divergedNode); node != nil && !node.liveness.IsLive {

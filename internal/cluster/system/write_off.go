@@ -16,6 +16,7 @@ import (
 //
 // A node on such a disk gives up its ID, and will never again answer as a witness. It therefore first has the ID
 // written off, which ends every wait for it, and stays in the system group while the group needs its vote.
+// That holds only at the node's recorded address. A copy on another machine is no evidence that the current disk is lost.
 
 // errEpochTaken refuses a first heartbeat whose epoch has begun or ended since the disk query.
 var errEpochTaken = errors.New("the epoch of the disk query is no longer the next")
@@ -30,6 +31,8 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 	switch {
 	case !isDiskOld && !node.hasGivenUpID() && record.ApplyHeartbeat(query.command.heartbeat):
 		outcome = outcomeDiskAccepted
+	case query.command.address != node.identity.Address && !node.getRecord().IsWrittenOff():
+		outcome = outcomeDuplicate
 	case !isDiskOld || record.IsLive:
 	case !node.getRecord().IsWrittenOff():
 		l.changeNode(node, writeOffCommand{nodeID: node.id, lastCounter: record.Counter})
@@ -80,9 +83,13 @@ const (
 	diskOld
 )
 
-// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk or outcomeWrittenOff.
+// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff or outcomeDuplicate.
 func (a *Agent) handleDiskOutcome(r *reply) {
 	switch {
+	case r.outcome == outcomeDuplicate:
+		a.err = fmt.Errorf("%w: this copy had disk counter %d at start, and node %d has reached %d at another address; "+
+			"if that disk is lost, start this machine on an empty data directory and run 'tidemark decommission %[3]d'",
+			ErrDuplicateNode, a.store.GetBootCounter(), a.config.NodeID, r.record.Counter)
 	case r.outcome == outcomeWrittenOff:
 		a.err = fmt.Errorf("%w: it had disk counter %d at start, and the system group has seen %d", ErrStaleDisk, a.store.GetBootCounter(), r.record.Counter)
 	case r.outcome == outcomeDiskAccepted && a.disk != diskOld && r.record.GetNextEpoch() > a.firstEpoch:

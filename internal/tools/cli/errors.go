@@ -63,7 +63,7 @@ func reportError(command *cobra.Command, err error) int {
 	if requestErr, isRequestError := errors.AsType[*meta.Error](err); isRequestError && exitCodes[requestErr.Code] != 0 {
 		return exitCodes[requestErr.Code]
 	}
-	if errors.Is(err, system.ErrDecommissioned) || errors.Is(err, system.ErrDiverged) {
+	if errors.Is(err, system.ErrDecommissioned) || errors.Is(err, system.ErrDiverged) || errors.Is(err, system.ErrDuplicateNode) {
 		return exitDecommissioned
 	}
 	if errors.Is(err, context.Canceled) {

@@ -54,6 +54,7 @@ func ListGroups() []Group {
 		{"Recovery from a minority", recoveryMutations},
 		{"One lost disk", redundancyMutations},
 		{"Old disks", oldDiskMutations},
+		{"Node and cluster identity", identityMutations},
 		{"Durability and storage", durabilityMutations},
 		{"Checkpoints and merges", historyMutations},
 		{"Reads and the row cache", readPathMutations},
