@@ -56,6 +56,7 @@ func TestUnambiguousInputsKeepTheirCells(t *testing.T) {
 		{"key,value\na,1\nKey,Value,\nb,2\n", InputOptions{}, []string{"a=1", "b=2"}},
 		{"sep=;\nkey;value\na;1\n\ufeffsep=;\nkey;value\nb;2\n", InputOptions{}, []string{"a=1", "b=2"}},
 		{"Shipments of May\nkey,value\ntotal,1\n", InputOptions{}, []string{"total=1"}},
+		{"Sorted by:,\nkey,value\na,1\n", InputOptions{}, []string{"a=1"}},
 		{"Shipments,\nvalue,key\n1,a\n", InputOptions{}, []string{"a=1"}},
 		{"a, 95\nb,100\nkey,  7\n", InputOptions{Columns: []string{"key", "value"}}, []string{"a= 95", "b=100", "key=  7"}},
 		{"key, value\r\n\r\na, \"1\r\"\r\nb, \"2\r\r\n\"\r", InputOptions{}, []string{"a=1\r", "b=2\r\n"}},

@@ -5,12 +5,16 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // maxHeaderLine bounds the title lines that may precede the header.
 const maxHeaderLine = 50
+
+// titleLabel matches several words and a colon, such as "Sorted by:".
+var titleLabel = regexp.MustCompile(`^\pL+( \pL+)+:$`)
 
 // csvLayout is where a table starts, and how its cells are separated.
 type csvLayout struct {
@@ -83,7 +87,7 @@ func (l *csvLayout) checkTitles(start []byte, keyName string) error {
 			continue
 		}
 		isSeparated := slices.ContainsFunc(lines[i:], func(later []string) bool { return countNonBlank(later) == 0 })
-		hasKeyCell := len(cells) > max(1, keyIndex) && strings.TrimSpace(cells[keyIndex]) != ""
+		hasKeyCell := len(cells) > max(1, keyIndex) && strings.TrimSpace(cells[keyIndex]) != "" && !titleLabel.MatchString(cells[keyIndex])
 		if hasKeyCell && !isSeparated || len(cells) >= countNonBlank(l.cells) && 2*countNonBlank(cells) > countNonBlank(l.cells)+1 {
 			return newLineError(i+1, fmt.Errorf("%.40q looks like a row, but is above the header on line %d; "+
 				"move it below the header, remove it if it is a title, or pass --columns if there is no header", cells, l.lineOffset+1))
