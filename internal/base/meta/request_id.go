@@ -3,6 +3,7 @@ package meta
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -57,7 +58,8 @@ type RequestID struct {
 func NewRequestID(key []byte, text string) RequestID {
 	digest := sha256.Sum256(append(wire.AppendBytes(nil, key), text...))
 	id := RequestID{Digest: RequestDigest(digest[:])}
-	if parsed, err := uuid.Parse(text); err == nil && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122 {
+	// uuid.Parse also accepts 32 digits without hyphens, and one in 64 hexadecimal digests has the bits of a UUIDv7.
+	if parsed, err := uuid.Parse(text); err == nil && strings.Contains(text, "-") && parsed.Version() == 7 && parsed.Variant() == uuid.RFC4122 {
 		const maxMilliseconds = uint64(hlc.MaxTimestamp) / uint64(time.Millisecond)
 		milliseconds := min(binary.BigEndian.Uint64(parsed[:])>>16, maxMilliseconds)
 		id.IssuedAt = max(hlc.FromTime(time.UnixMilli(int64(milliseconds))), 1)
