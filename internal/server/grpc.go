@@ -141,8 +141,17 @@ func (f *frontend) interceptUnary(ctx context.Context, request any, info *grpc.U
 	if err := f.checkRunning(info.FullMethod); err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) && inlinegrpc.IsCanceled(ctx) {
-		return nil, apiconvert.ToStatus(dataservice.ErrWriteCanceled)
+	running := f.running.Load()
+	if running != nil {
+		if err := apiconvert.CheckClusterID(ctx, running.clusterID); err != nil {
+			return nil, err
+		}
+	}
+	if strings.HasPrefix(info.FullMethod, kvService) && !isRead(info.FullMethod) {
+		var requestErr *meta.Error
+		if ctx, requestErr = dataservice.AdmitWrite(ctx, running.gateway, time.Now()); requestErr != nil {
+			return nil, apiconvert.ToStatus(requestErr)
+		}
 	}
 	response, err := handler(ctx, request)
 	if requestErr, isRequestErr := errors.AsType[*meta.Error](err); isRequestErr {

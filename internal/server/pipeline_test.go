@@ -276,3 +276,12 @@ func checkPipelineMessages(n limitedNode) {
 	}
 	n.waitForMetric(noReservedBytes)
 }
+
+func TestPipelineMergesRepeatedOccurrencesOfAField(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	n.putValue("a", "booked")
+	call := &v1.Call{Id: 1, Request: &v1.Call_Put{Put: &v1.PutRequest{Options: &v1.WriteOptions{IfTimestamp: new(int64)}}}}
+	// Unknown fields are encoded after the known ones.
+	call.ProtoReflect().SetUnknown(requireValue(newPutCall(1, "a", "overwritten", nil).MarshalVT()))
+	expectPrefix(t, openPipeline(newContext(t), t, n.dialNode()).runCall(call), "condition_failed")
+}

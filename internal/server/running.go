@@ -28,6 +28,7 @@ const peerIdleTimeout = time.Minute
 // runningNode is an opened node and the services around it. Its fields are constant.
 type runningNode struct {
 	id                    meta.NodeID
+	clusterID             string
 	node                  *node.Node
 	storeLoop, systemLoop *eventloop.Loop
 	transport             *transport.Transport

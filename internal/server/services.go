@@ -16,6 +16,7 @@ import (
 
 func (p *process) createServices(r *runningNode, front *frontend) {
 	clusterID := p.directory.GetIdentity().ClusterID
+	r.clusterID = clusterID
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 	})

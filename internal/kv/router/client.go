@@ -138,13 +138,18 @@ func WithTimeout(ctx context.Context, timeout time.Duration) context.Context {
 
 // getDeadline returns the instant at which a blocking call ends.
 func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
-	// The bound keeps the sum from overflowing.
+	return now.Add(c.GetTimeout(ctx, 0))
+}
+
+// GetTimeout returns how long a blocking call may take in all, if it has already taken elapsed.
+func (c *Client) GetTimeout(ctx context.Context, elapsed time.Duration) time.Duration {
+	// The bound keeps a deadline from overflowing.
 	const maxTimeout = 365 * 24 * time.Hour
 	timeout, hasTimeout := ctx.Value(timeoutKey{}).(time.Duration)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && (!hasTimeout || time.Until(deadline) < timeout) {
-		timeout = time.Until(deadline)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && (!hasTimeout || elapsed+min(time.Until(deadline), maxTimeout) < timeout) {
+		timeout = elapsed + min(time.Until(deadline), maxTimeout)
 	} else if !hasTimeout {
 		timeout = c.config.Timeout
 	}
-	return now.Add(min(timeout, maxTimeout))
+	return min(timeout, maxTimeout)
 }

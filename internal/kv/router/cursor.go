@@ -9,20 +9,22 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
+const cursorVersion = 2
+
 // scanCursor is the rest of a scan. Its encoding ends with a checksum, so that a truncated or
 // mistyped cursor is refused instead of skipping rows.
 type scanCursor struct {
 	timestamp Timestamp
 	span      meta.Span
-	// generation is that of the nodes that served the scan so far. The encoding omits zero.
+	// generation is that of the nodes that served the scan so far.
 	generation meta.ClusterGeneration
+	clusterID  string
 }
 
 func (c scanCursor) encodeCursor() string {
-	encoded := wire.AppendBytes(wire.AppendBytes(wire.AppendInt(nil, c.timestamp), c.span.Start), c.span.End)
-	if c.generation != 0 {
-		encoded = wire.AppendInt(encoded, c.generation)
-	}
+	encoded := wire.AppendInt(wire.AppendInt(nil, cursorVersion), c.timestamp)
+	encoded = wire.AppendBytes(wire.AppendBytes(encoded, c.span.Start), c.span.End)
+	encoded = wire.AppendBytes(wire.AppendInt(encoded, c.generation), c.clusterID)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }
 
@@ -30,11 +32,10 @@ func decodeCursor(text string) (scanCursor, *Error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	if size := len(encoded) - crc32.Size; err == nil && size > 0 && crc32.ChecksumIEEE(encoded[:size]) == binary.BigEndian.Uint32(encoded[size:]) {
 		decoder := wire.NewDecoder(encoded[:size])
+		version := wire.ReadInt[int64](decoder)
 		cursor := scanCursor{timestamp: wire.ReadInt[Timestamp](decoder), span: meta.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}}
-		if decoder.HasMore() {
-			cursor.generation = wire.ReadInt[meta.ClusterGeneration](decoder)
-		}
-		if decoder.Finish() == nil && cursor.timestamp > 0 && cursor.span.Validate() == nil {
+		cursor.generation, cursor.clusterID = wire.ReadInt[meta.ClusterGeneration](decoder), decoder.ReadString()
+		if decoder.Finish() == nil && version == cursorVersion && cursor.timestamp > 0 && cursor.span.Validate() == nil {
 			return cursor, nil
 		}
 	}

@@ -102,9 +102,6 @@ func (d *directory) fetchTopology(ctx context.Context) (*tidemarkv1.Topology, *E
 	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
 		response, err := service.GetTopology(ctx, request)
 		topology = response.GetTopology()
-		if known := d.client.GetTopology(); err == nil && known != nil && known.GetClusterId() != topology.GetClusterId() {
-			return meta.NewError(meta.CodeUnavailable, "the node is in cluster %q, expected %q", topology.GetClusterId(), known.GetClusterId())
-		}
 		return err
 	})
 	return topology, err
@@ -168,7 +165,7 @@ func (d *directory) callTarget(ctx context.Context, target directoryTarget, requ
 	if err != nil {
 		return err
 	}
-	return request(ctx, tidemarkv1.NewDirectoryClient(conn))
+	return request(apiconvert.WithClusterID(ctx, d.client.GetTopology().GetClusterId()), tidemarkv1.NewDirectoryClient(conn))
 }
 
 // listTargets returns the system members, nearest first, and then the configured addresses. Those in the client's region

@@ -122,6 +122,12 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 	if err != nil {
 		return nil, err
 	}
+	// A cursor names the cluster, and a gateway has no topology before its first call.
+	if c.GetTopology() == nil {
+		if err := c.directory.loadTopology(ctx); err != nil {
+			return nil, err
+		}
+	}
 	multi, err := c.beginMultiRead(ctx, options)
 	if err != nil {
 		return nil, err
@@ -133,6 +139,8 @@ func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *R
 		switch {
 		case err != nil:
 			return nil, err
+		case cursor.clusterID != c.GetTopology().GetClusterId():
+			return nil, meta.NewError(meta.CodeHistoryCollected, "the scan began in another cluster, %.64q; start the scan again", cursor.clusterID)
 		case !span.ContainsSpan(cursor.span):
 			return nil, meta.NewError(meta.CodeInvalidArgument, "cursor belongs to a scan of other keys")
 		case options.Timestamp != 0 && options.Timestamp != cursor.timestamp:
@@ -281,5 +289,5 @@ func (p *pageRead) collectItems(part *readPart) *Error {
 // endBefore completes the page, with a cursor that continues at key.
 func (p *pageRead) endBefore(key []byte) {
 	p.isComplete = true
-	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}, p.generation}.encodeCursor()
+	p.result.Cursor = scanCursor{p.plan.timestamp, meta.Span{Start: key, End: p.span.End}, p.generation, p.client.GetTopology().GetClusterId()}.encodeCursor()
 }

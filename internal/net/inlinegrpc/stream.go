@@ -2,6 +2,7 @@ package inlinegrpc
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -24,6 +25,8 @@ type Stream struct {
 type message struct {
 	memory          budget.Reservation
 	unreservedBytes int
+	// receivedAt is when the latest part of the message arrived.
+	receivedAt time.Time
 }
 
 // GetStream returns the stream of a handler of Config.StreamMethod, or nil if the call has ended before the handler began.
@@ -46,11 +49,33 @@ func (s *Stream) admitData(data []byte, check CheckFunc) bool {
 	if s.requestErr != nil {
 		return false
 	}
+	if s.call.missingBytes > 0 {
+		s.recordContinuation()
+	}
 	if s.requestErr = s.call.admitData(data, check); s.requestErr != nil {
 		s.call.setPending(&s.call.isReceiving, &s.call.table.client.Receiving, false)
 		close(s.refused)
 	}
 	return s.requestErr == nil
+}
+
+// recordContinuation notes that another part of the newest message has arrived.
+func (s *Stream) recordContinuation() {
+	s.call.table.mutex.Lock()
+	defer s.call.table.mutex.Unlock()
+	if len(s.messages) > 0 {
+		s.messages[len(s.messages)-1].receivedAt = time.Now()
+	}
+}
+
+// GetReceiveTime returns when the oldest message that is not released arrived, or zero if the call has ended.
+func (s *Stream) GetReceiveTime() time.Time {
+	s.call.table.mutex.Lock()
+	defer s.call.table.mutex.Unlock()
+	if len(s.messages) == 0 {
+		return time.Time{}
+	}
+	return s.messages[0].receivedAt
 }
 
 // reserveMessage falls back to the connection's unreserved buffer, because a refused message ends the stream.
@@ -62,7 +87,7 @@ func (s *Stream) reserveMessage(sizeBytes int) bool {
 	if s.call.isEnded {
 		return false
 	}
-	added := &message{memory: table.share.NewReservation()}
+	added := &message{memory: table.share.NewReservation(), receivedAt: time.Now()}
 	if sizeBytes += messageOverheadBytes; !added.memory.Reserve(sizeBytes) {
 		if table.unreservedBytes+sizeBytes > table.client.GetBufferBytes() {
 			return false

@@ -21,9 +21,6 @@ import (
 // It covers the calls that the client sent before it saw the announcement.
 const drainNoticePeriod = time.Second
 
-// ErrWriteCanceled is returned for a write whose caller has gone.
-var ErrWriteCanceled = meta.NewError(meta.CodeUnavailable, "the call was canceled before the write began")
-
 var errPipelineDrained = meta.NewError(meta.CodeUnavailable, "the node is shutting down")
 
 // PipelineServer serves KV.Pipeline, which must be the StreamMethod of inlinegrpc. journal/grpc-pipeline.md has the design.
@@ -117,11 +114,12 @@ func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
 		p.admission.ReleaseMessage()
 		return requestErr
 	}
+	receivedAt := p.admission.GetReceiveTime()
 	_ = visitFields(encoded, func(number protowire.Number, encodedCall []byte) { // countElements has validated it.
 		if number != batchField || requestErr != nil {
 			return
 		}
-		call := &pipelineCall{pipeline: p}
+		call := &pipelineCall{pipeline: p, receivedAt: receivedAt}
 		if requestErr = call.decodeHeader(encodedCall); requestErr != nil {
 			return
 		}

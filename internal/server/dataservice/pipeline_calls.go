@@ -2,7 +2,9 @@ package dataservice
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	fastdurationpb "github.com/planetscale/vtprotobuf/types/known/durationpb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -11,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
-	"github.com/tidemark-db/tidemark/internal/net/inlinegrpc"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -43,6 +44,7 @@ const (
 type pipelineCall struct {
 	*pipeline
 	id           uint64
+	receivedAt   time.Time
 	requestField protowire.Number
 	// encodedTimeout and encodedRequest are valid until startCall returns.
 	encodedTimeout, encodedRequest []byte
@@ -57,11 +59,21 @@ func (c *pipelineCall) decodeHeader(encoded []byte) *meta.Error {
 		case number == idField:
 			c.id, _ = protowire.ConsumeVarint(value)
 		case number == timeoutField:
-			c.encodedTimeout = value
+			c.encodedTimeout = mergeMessages(c.encodedTimeout, value)
+		case number == c.requestField:
+			c.encodedRequest = mergeMessages(c.encodedRequest, value)
 		case unaryMethods[number] != "":
-			c.requestField, c.encodedRequest = number, value
+			c.requestField, c.encodedRequest = number, mergeMessages(nil, value)
 		}
 	})
+}
+
+// mergeMessages adds an occurrence of a message field to the earlier ones, which protobuf merges. It never writes to the buffer of next.
+func mergeMessages(merged, next []byte) []byte {
+	if merged == nil {
+		return slices.Clip(next)
+	}
+	return append(merged, next...)
 }
 
 // startCall leads to exactly one call of finishCall.
@@ -143,9 +155,12 @@ func startUnary[Request any, Pointer interface {
 	c.unaryWorkers.startTask(func() {
 		defer c.workers.Done()
 		defer c.finishCall()
-		if c.isWrite() && inlinegrpc.IsCanceled(ctx) {
-			c.replies.addError(c.id, ErrWriteCanceled)
-			return
+		if c.isWrite() {
+			var requestErr *meta.Error
+			if ctx, requestErr = AdmitWrite(ctx, c.gateway, c.receivedAt); requestErr != nil {
+				c.replies.addError(c.id, requestErr)
+				return
+			}
 		}
 		response, err := handle(ctx, request)
 		c.memory.Close()

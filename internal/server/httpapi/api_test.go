@@ -159,6 +159,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"/v1/put", `{"value": "a"}`, `"key" is missing`},
 		{"/v1/put", `{"key": "a", "value": 1}`, `"value" is a JSON number`},
 		{"/v1/put", `{"key": "a", "value": "", "if": "0"}`, `unknown field "if"`},
+		{"/v1/put", `{"key": "a", "value": "", "if_timestamp": "5", "IF_TIMESTAMP": null}`, `unknown field "IF_TIMESTAMP"`},
 		{"/v1/put", `{"key": "a", "value": ""} {}`, "after its JSON object"},
 		{"/v1/put", "{\"key\": \"a\", \"value\": \"\xff\"}", "UTF-8"},
 		{"/v1/put", `{"key": "a", "value": "\ud83d"}`, "UTF-8"},

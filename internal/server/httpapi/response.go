@@ -8,7 +8,9 @@ import (
 	"io"
 	"net/http"
 
+	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -68,6 +70,9 @@ func writeStatusAndJSON(w http.ResponseWriter, status int, body any) {
 // maxBodyBytes admits the largest key and value with every byte escaped as \u00XX.
 const maxBodyBytes = 6*(meta.MaxKeyBytes+meta.MaxValueBytes) + 64<<10
 
+// decodeOptions are those of encoding/json, except that a name must match exactly. Otherwise "IF_TIMESTAMP" would override "if_timestamp".
+var decodeOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv2.MatchCaseInsensitiveNames(false), jsonv2.RejectUnknownMembers(true))
+
 // DecodeBody reads one JSON object into target. It refuses unknown fields, trailing data,
 // oversized bodies and text that is not UTF-8, with a *meta.Error.
 func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
@@ -95,10 +100,9 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 			return newArgumentError("request body is not valid UTF-8; send binary data with encoding=base64")
 		}
 	}
-	decoder := json.NewDecoder(&body)
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(target)
-	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch {
+	decoder := jsontext.NewDecoder(&body, decodeOptions)
+	err = jsonv2.UnmarshalDecode(decoder, target)
+	if mismatch, isMismatch := errors.AsType[*jsonv1.UnmarshalTypeError](err); isMismatch {
 		if mismatch.Field == "" {
 			return newArgumentError("request body is a JSON %s, expected an object", mismatch.Value)
 		}
@@ -110,7 +114,7 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 	if err != nil {
 		return newArgumentError("request body: %.200s", err)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return newArgumentError("request body has data after its JSON object")
 	}
 	return nil

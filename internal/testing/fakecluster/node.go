@@ -89,7 +89,13 @@ func (n *Node) Start() {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
 	})
-	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes))
+	server := grpc.NewServer(grpc.ForceServerCodecV2(apiconvert.Codec{}), grpc.MaxRecvMsgSize(dataprotocol.MaxRequestFrameBytes),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			if err := apiconvert.CheckClusterID(ctx, n.cluster.id); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		}))
 	tidemarkv1.RegisterDirectoryServer(server, directory{node: n})
 	dataservice.RegisterKVServer(server, dataservice.NewKVServer(p.gateway))
 	var cancel context.CancelFunc

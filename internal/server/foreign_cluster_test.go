@@ -1,0 +1,39 @@
+package server
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+func TestClientTrustsNoOtherClusterAtItsAddress(t *testing.T) {
+	original, ctx := startCluster(t, 1)[0], newContext(t)
+	dialClient := func() *router.Client {
+		client := requireValue(router.Dial(ctx, router.Config{Addresses: []string{original.config.ListenAddress}}))
+		t.Cleanup(client.Close)
+		return client
+	}
+	original.putValue("a", "booked")
+	original.putValue("b", "booked")
+	client := dialClient()
+	page := requireValue(client.ScanPage(ctx, router.ScanRequest{Limit: 1}, router.ReadOptions{}))
+	original.expectHTTP("/v1/scan?cursor="+page.Cursor, "", 200, `"key":"b"`)
+
+	stopNodes(original)
+	replacement := newTestNode(t, func(config *Config) { config.ListenAddress = original.config.ListenAddress }).startNode()
+	requireValue(replacement.getAdmin().Init(ctx, &v1.InitRequest{ExpectedNodeCount: 1}))
+	waitUntilReady(replacement)
+
+	if _, err := dialClient().ScanPage(ctx, router.ScanRequest{Cursor: page.Cursor}, router.ReadOptions{}); !errors.Is(err, router.ErrHistoryCollected) {
+		t.Errorf("the cursor of the original cluster gives %v, expected history_collected", err)
+	}
+	if _, err := client.HoldHistory(ctx, client.ReadClock()); !errors.Is(err, router.ErrUnavailable) {
+		t.Errorf("HoldHistory returned %v, expected unavailable", err)
+	}
+	if err := client.WarmCache(ctx); !errors.Is(err, router.ErrUnavailable) {
+		t.Errorf("WarmCache returned %v, expected unavailable", err)
+	}
+	replacement.expectHTTP("/v1/scan?route=local&cursor="+page.Cursor, "", 410, "another cluster")
+}

@@ -1,0 +1,13 @@
+# A gRPC write started long after its timeout
+
+**Found by** an independent tester (a model), at 697212c. A Pipeline put with a timeout of 1 s committed after 20.5 s, and reverted a newer value. A unary put without a deadline did the same.
+
+**Cause.** After 16 KiB of input, a write waits for the client to acknowledge a ping, in case a cancellation is queued behind it. That wait had no bound, and the timeout began only after it.
+The same mistake had a second form: a Pipeline write waited behind replies that the client did not read, also before its timeout began.
+
+**Fix.** `dataservice.AdmitWrite` counts the timeout from the arrival of the write's whole message, bounds the ping by it, and passes only the rest to the router. A write that has no time left fails with `unavailable`.
+The upload does not count, because a 1 MiB value at the slowest legal rate would then never succeed. The node cannot see how long a message waited in the client.
+
+**Cost.** One timer per gRPC write, and one clock reading per Pipeline frame.
+
+**Tests.** `TestWriteTimeoutCoversTheWaitForThePingAcknowledgement` and `TestWriteTimeoutCoversTheWaitBehindUnreadReplies` in `internal/server`. All four of their writes committed before the fix.
