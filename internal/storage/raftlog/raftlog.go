@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/storage/syncmarker"
 )
 
 // The buffer of a group is always reused up to minBufferBytes, and never above maxBufferBytes.
@@ -61,6 +62,9 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 	err := cmp.Or(fs.MkdirAll(directory, 0o700), syncDirectory(fs, fs.PathDir(directory)))
 	if err == nil {
 		l.segmentsAtOpen, err = l.listSegments()
+	}
+	if err == nil {
+		l.writer.syncMarker, err = syncmarker.Load(fs, directory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open Raft log in %s: %w", directory, err)
@@ -176,6 +180,10 @@ func (l *Log) writeGroup(work *group) error {
 		if err := l.writer.writeSlot(); err != nil {
 			return err
 		}
+	}
+	// This does I/O only after a write that has created or extended a segment.
+	if err := l.writer.syncMarker.MoveTo(syncmarker.Position{FileName: l.writer.fileName, SizeBytes: l.writer.fileBytes}); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

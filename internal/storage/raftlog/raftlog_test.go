@@ -179,6 +179,9 @@ func TestDamageToSyncedDataIsReported(t *testing.T) {
 	}{
 		"missing first segment":    {segment: 0},
 		"missing middle segment":   {segment: 1},
+		"missing newest segment":   {segment: 2},
+		"truncated newest segment": {segment: 2, damage: truncateAt(firstBlockStart)},
+		"truncated last block":     {segment: 2, damage: func(data []byte) []byte { return data[:bytes.Index(data, []byte("second 2"))] }},
 		"truncated sealed segment": {segment: 1, damage: truncateAt(firstBlockStart)},
 		"last block of sealed":     {segment: 1, damage: flipByteOf("second 1")},
 		"segment header":           {segment: 2, damage: flipByteOf(segmentMagic)},

@@ -39,6 +39,9 @@ func (l *Log) GetOldestSegment() uint64 {
 // It must succeed once before the log is written. A record is valid only during its visit.
 // A torn last write is dropped; any other damage returns ErrCorrupt. Later records go to a new segment.
 func (l *Log) Replay(firstSegment uint64, visit func(record []byte) error) error {
+	if err := l.checkSyncMarker(firstSegment); err != nil {
+		return err
+	}
 	segmentEnd := firstSegment
 	if len(l.segmentsAtOpen) > 0 || firstSegment > 0 {
 		lastSegment := firstSegment
@@ -46,8 +49,8 @@ func (l *Log) Replay(firstSegment uint64, visit func(record []byte) error) error
 			lastSegment = max(lastSegment, number)
 		}
 		for number := firstSegment; number <= lastSegment; number++ {
-			if _, exists := slices.BinarySearch(l.segmentsAtOpen, number); !exists {
-				return fmt.Errorf("%w: segment %s is missing", ErrCorrupt, l.getSegmentPath(number))
+			if err := l.checkSegmentExists(number); err != nil {
+				return err
 			}
 		}
 		if err := l.replaySegments(firstSegment, lastSegment, visit); err != nil {
@@ -59,6 +62,36 @@ func (l *Log) Replay(firstSegment uint64, visit func(record []byte) error) error
 	defer l.mutex.Unlock()
 	l.counter, l.segmentEnd, l.appendSegment = l.writer.counter, segmentEnd, segmentEnd
 	l.isWritable = true
+	return nil
+}
+
+func (l *Log) checkSegmentExists(number uint64) error {
+	if _, exists := slices.BinarySearch(l.segmentsAtOpen, number); !exists {
+		return fmt.Errorf("%w: segment %s is missing", ErrCorrupt, l.getSegmentPath(number))
+	}
+	return nil
+}
+
+// checkSyncMarker detects the removal or truncation of the newest segment, which no later segment describes.
+func (l *Log) checkSyncMarker(firstSegment uint64) error {
+	for _, synced := range l.writer.syncMarker.ListPositions() {
+		number, isSegment := parseSegmentName(synced.FileName)
+		if !isSegment || number < firstSegment {
+			continue
+		}
+		if err := l.checkSegmentExists(number); err != nil {
+			return err
+		}
+		err := l.readSegment(number, func(reader *segmentReader) error {
+			if reader.fileBytes < synced.SizeBytes {
+				return fmt.Errorf("%w: the file is truncated to %d of %d synced bytes", ErrCorrupt, reader.fileBytes, synced.SizeBytes)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -46,8 +46,8 @@ func TestBusyLogWritesNoZerosAndQuietLogReturnsItsSpace(t *testing.T) {
 	segment := fillSegment(t, log, 1)
 	names, err := fs.List(testDirectory)
 	testkit.RequireNoError(t, err)
-	if size := len(readFile(t, fs, log.getSegmentPath(segment))); len(names) != 1 || size != firstBlockStart {
-		t.Errorf("a quiet log has the files %v and a segment of %d bytes, expected one empty segment", names, size)
+	if size := len(readFile(t, fs, log.getSegmentPath(segment))); len(names) != 2 || size != firstBlockStart {
+		t.Errorf("a quiet log has the files %v and a segment of %d bytes, expected one empty segment and the sync marker", names, size)
 	}
 }
 

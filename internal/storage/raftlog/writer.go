@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/syncmarker"
 )
 
 const (
@@ -30,9 +31,10 @@ type syncGate interface {
 // segmentWriter appends to the newest segment. It writes only whole aligned pages, as direct I/O requires,
 // so it rewrites the synced bytes of the last partial page with the same content.
 type segmentWriter struct {
-	fs        vfs.FS
-	directory string
-	spare     *spareSegment
+	fs         vfs.FS
+	directory  string
+	spare      *spareSegment
+	syncMarker *syncmarker.Marker
 
 	counter meta.DiskCounter // of the last synced write
 	end     int64            // of the newest segment's blocks
@@ -40,6 +42,7 @@ type segmentWriter struct {
 	file      vfs.File     // nil until createSegment
 	async     *asyncWriter // nil where every write needs an fdatasync
 	marker    uint64
+	fileName  string
 	fileBytes int64
 	nextSlot  int64
 	tail      []byte // the bytes between the last page boundary and end
@@ -66,7 +69,8 @@ func (w *segmentWriter) createSegment(number uint64) error {
 	if err := w.writeSynced(pages, 0, 0); err != nil {
 		return err
 	}
-	if err := w.fs.Rename(temporaryPath, w.fs.PathJoin(w.directory, formatSegmentName(number))); err != nil {
+	w.fileName = formatSegmentName(number)
+	if err := w.fs.Rename(temporaryPath, w.fs.PathJoin(w.directory, w.fileName)); err != nil {
 		return err
 	}
 	return syncDirectory(w.fs, w.directory)

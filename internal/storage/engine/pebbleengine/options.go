@@ -52,7 +52,7 @@ type Config struct {
 
 func (e *Engine) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                         bufferingFS{pacingFS{e.config.FS, e}},
+		FS:                         bufferingFS{pacingFS{checkingFS{e.config.FS, e}, e}},
 		BytesPerSync:               chunkBytes,
 		Comparer:                   comparer,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
@@ -74,7 +74,7 @@ func (e *Engine) newOptions() *pebble.Options {
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				e.recordFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
+				e.recordFailure(newCorruptionError(info.Path, info.Details))
 			},
 			CompactionBegin: func(pebble.CompactionInfo) { e.requestLoadCheck() },
 			CompactionEnd:   func(pebble.CompactionInfo) { e.handleTableChange() },

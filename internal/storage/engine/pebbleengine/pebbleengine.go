@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark-db/tidemark/internal/storage/syncmarker"
 )
 
 // overloadCheckInterval is the period of load checks during an overload or urgent compactions. No ingestion requests one then,
@@ -22,6 +24,8 @@ type Engine struct {
 	config  Config
 	options *pebble.Options
 	db      *pebble.DB
+	// manifestMarker belongs to the holder of Pebble's manifest lock.
+	manifestMarker *syncmarker.Marker
 
 	failure atomic.Pointer[error]
 	// lastTableNumber names the tables of ingestions.
@@ -59,6 +63,9 @@ func Open(config Config) (*Engine, error) {
 	// Pebble needs space to open, which these files may hold.
 	staging := config.FS.PathJoin(config.Directory, stagingName)
 	err := config.FS.RemoveAll(staging)
+	if err == nil {
+		err = e.checkManifest()
+	}
 	if err == nil {
 		e.db, err = pebble.Open(config.Directory, e.options)
 	}
