@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -44,6 +45,7 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 		MaxOpenFiles: p.descriptors.engineFileCount,
 		Logger:       p.config.Logger,
 		OnFatalError: onFatalError,
+		ExitProcess:  p.exitAfterEngineFailure,
 	})
 	if err != nil {
 		return nil, err
@@ -55,6 +57,15 @@ func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 		return nil, errors.Join(err, opened.engine.Close(), opened.storeLog.Close())
 	}
 	return &opened, nil
+}
+
+// exitAfterEngineFailure exits with status 0 if the shutdown has ended a wait for space, which loses nothing.
+func (p *process) exitAfterEngineFailure(err error) {
+	p.config.Logger.Error("exiting without closing the storage engine", "error", err)
+	if p.guardedFS.IsStopping() && diskspace.IsNoSpace(err) {
+		os.Exit(0)
+	}
+	os.Exit(1)
 }
 
 func (s *storage) closeFiles() error {

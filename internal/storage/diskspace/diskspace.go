@@ -72,6 +72,9 @@ func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 // StopWaiting makes the writes that lack space fail from now on, so that the process can exit.
 func (fs *FS) StopWaiting() { fs.isStopping.Store(true) }
 
+// IsStopping reports whether StopWaiting has been called.
+func (fs *FS) IsStopping() bool { return fs.isStopping.Load() }
+
 // RestoreBallast creates the ballast if there is none and space is ample. Call it periodically.
 func (fs *FS) RestoreBallast() error {
 	fs.mutex.Lock()

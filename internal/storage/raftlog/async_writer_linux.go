@@ -3,6 +3,7 @@ package raftlog
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"syscall"
@@ -95,7 +96,7 @@ func (w *asyncWriter) writeSynced(pages []byte, offset int64) error {
 	case result < 0:
 		return os.NewSyscallError("asynchronous write", syscall.Errno(-result))
 	case result != int64(len(pages)):
-		return fmt.Errorf("asynchronous write: %d of %d bytes were written", result, len(pages))
+		return fmt.Errorf("asynchronous write: %w of %d of %d bytes", io.ErrShortWrite, result, len(pages))
 	}
 	return nil
 }

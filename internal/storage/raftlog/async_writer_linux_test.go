@@ -93,3 +93,27 @@ func TestOtherFileSystemGetsAnExplicitSyncPerWrite(t *testing.T) {
 		}
 	}
 }
+
+// failingQueue completes each write with its value as the result, and writes nothing.
+type failingQueue int64
+
+func (failingQueue) submitWrite(int, []byte, int64) error { return nil }
+func (q failingQueue) takeResult() (int64, bool)          { return int64(q), true }
+func (failingQueue) closeQueue()                          {}
+
+func TestAsyncWriteWithoutSpaceIsRepeatedThroughTheFileSystem(t *testing.T) {
+	for name, queue := range map[string]failingQueue{"ENOSPC": -failingQueue(unix.ENOSPC), "short write": 512} {
+		fs := vfs.NewCrashableMem()
+		log := openLog(t, fs)
+		testkit.RequireNoError(t, syncRecords(log, "first"))
+		var descriptors [2]int
+		testkit.RequireNoError(t, unix.Pipe2(descriptors[:], unix.O_NONBLOCK|unix.O_CLOEXEC))
+		writer := &asyncWriter{descriptor: descriptors[1], queue: queue, completions: os.NewFile(uintptr(descriptors[0]), name)}
+		writer.poller, _ = writer.completions.SyscallConn()
+		log.writer.async = writer
+		testkit.RequireNoError(t, syncRecords(log, "second"))
+		if _, records, err := replayLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), testDirectory, 0); len(records) != 2 || err != nil {
+			t.Errorf("%s: replayed %q with the error %v, expected 2 records", name, records, err)
+		}
+	}
+}

@@ -181,7 +181,7 @@ func TestDamageToSyncedDataIsReported(t *testing.T) {
 		"missing middle segment":   {segment: 1},
 		"missing newest segment":   {segment: 2},
 		"truncated newest segment": {segment: 2, damage: truncateAt(firstBlockStart)},
-		"truncated last block":     {segment: 2, damage: func(data []byte) []byte { return data[:bytes.Index(data, []byte("second 2"))] }},
+		"truncated last block":     {segment: 2, damage: truncateAt(firstBlockStart + 2*blockHeaderBytes)},
 		"truncated sealed segment": {segment: 1, damage: truncateAt(firstBlockStart)},
 		"last block of sealed":     {segment: 1, damage: flipByteOf("second 1")},
 		"segment header":           {segment: 2, damage: flipByteOf(segmentMagic)},

@@ -2,12 +2,15 @@ package raftlog
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
 	"github.com/tidemark-db/tidemark/internal/storage/syncmarker"
 )
 
@@ -121,7 +124,10 @@ func (w *segmentWriter) writeSynced(pages []byte, offset, zeroFillBytes int64) e
 		if gate, isGated := w.fs.(syncGate); isGated {
 			gate.WaitForSync(int64(len(pages)))
 		}
-		return w.async.writeSynced(pages, offset)
+		// An overwrite needs space if a reflink copy shares the extents. The file's own write waits for that space.
+		if err := w.async.writeSynced(pages, offset); !diskspace.IsNoSpace(err) && !errors.Is(err, io.ErrShortWrite) {
+			return err
+		}
 	}
 	w.fileBytes = max(w.fileBytes, end+zeroFillBytes)
 	_, err := w.file.WriteAt(pages, offset)

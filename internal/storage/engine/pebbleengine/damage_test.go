@@ -2,12 +2,14 @@ package pebbleengine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -128,4 +130,26 @@ func TestFlippedBitInTableFooterIsNamedOrHarmless(t *testing.T) {
 			t.Errorf("bit %d of %d gives %d keys and the error %v, expected the corruption of %s", bitIndex, 8*len(content), count, err, path)
 		}
 	}
+}
+
+func TestFailedManifestWriteExitsWithoutPanic(t *testing.T) {
+	var isFull atomic.Bool
+	fs, exitErrors := vfs.NewCrashableMem(), make(chan error)
+	e, _ := openEngine(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	e.config.ExitProcess = func(err error) {
+		exitErrors <- err
+		select {} // The goroutine holds Pebble's locks, so the engine is never closed.
+	}
+	testkit.RequireNoError(t, writeKeys(e, 0, 3))
+	isFull.Store(true)
+	go func() { exitErrors <- fmt.Errorf("Commit returned, with an error: %t", writeKeys(e, 3, 6) != nil) }()
+	if err := <-exitErrors; !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("got %v, expected an exit with ENOSPC", err)
+	}
+	checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), 3)
 }

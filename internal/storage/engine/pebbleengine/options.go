@@ -48,6 +48,9 @@ type Config struct {
 	// OnFatalError is called at most once, from any goroutine, for corruption or a read, ingestion or compaction
 	// that fails for another reason than a full disk. It must not block or call the engine. Afterwards every operation fails.
 	OnFatalError func(error)
+	// ExitProcess is called for a failure, such as that of a manifest write, after which Pebble can neither continue nor close.
+	// The files are then as after a crash. The engine panics if it is nil or returns.
+	ExitProcess func(error)
 }
 
 func (e *Engine) newOptions() *pebble.Options {
@@ -120,6 +123,12 @@ func (l logger) Errorf(format string, arguments ...any) {
 
 // Fatalf reports a state, such as a failed manifest write, from which Pebble must not continue.
 func (l logger) Fatalf(format string, arguments ...any) {
+	if format == "%s" {
+		format = "%w" // Pebble passes the error of a manifest write this way.
+	}
 	l.engine.recordFailure(fmt.Errorf(format, arguments...))
+	if exitProcess := l.engine.config.ExitProcess; exitProcess != nil {
+		exitProcess(l.engine.getFailure())
+	}
 	panic(l.engine.getFailure())
 }
