@@ -121,6 +121,9 @@ func (c *diskCheck) isExclusionConfirmed(excluded meta.NodeID, witnesses []meta.
 // anything since, its report would have ended the exclusion. A learner matters only if it has applied what a sole voter has lost.
 func (c *diskCheck) updateBounds(witnesses map[meta.NodeID]memberID) {
 	r := c.replica
+	if !c.hasPassed {
+		c.bounds.RemoveReports(func(meta.NodeID) bool { return true }) // The term of the leader that bypasses the replica must count.
+	}
 	for _, nodeID := range slices.Sorted(maps.Keys(witnesses)) {
 		if report := c.reports[nodeID]; report != nil {
 			c.bounds.AddReport(nodeID, report.Report, &r.group)

@@ -93,8 +93,11 @@ func NewBounds(term meta.Term) Bounds { return Bounds{term: term} }
 func (b *Bounds) GetTerm() meta.Term { return b.term }
 
 // AddReport replaces the witness's previous report, whose last entries may not have been durable.
+// Only the first raises the term. The replica has forgotten no vote in a later one, and must be able to give it.
 func (b *Bounds) AddReport(nodeID meta.NodeID, report Report, log Log) {
-	b.term = max(b.term, report.Term)
+	if !b.HasReport(nodeID) {
+		b.term = max(b.term, report.Term)
+	}
 	if report.isAcknowledgementLost(log) {
 		// Only a new term makes a Raft leader forget an acknowledgement.
 		b.term = max(b.term, report.Term+1)
