@@ -40,6 +40,8 @@ const (
 	// envelopeWitnessRequest and envelopeWitnessReport bring a replica that may have lost state up to date; see witness_check.go.
 	envelopeWitnessRequest
 	envelopeWitnessReport
+	// envelopeWaiting answers a Raft message to a replica that waits for a witness; see witness_wait.go.
+	envelopeWaiting
 	envelopeKindCount
 )
 
@@ -68,7 +70,8 @@ type envelope struct {
 	round         raftdriver.ConfirmationRound // envelopeTermRequest and envelopeTerm
 	hasHigherTerm bool                         // envelopeTerm
 
-	witness *witnessMessage // the witness kinds
+	witness     *witnessMessage // the witness kinds
+	waitVersion waitVersion     // envelopeWaiting
 
 	assignment meta.Assignment   // envelopeAssignment
 	splitKey   []byte            // envelopeSplitRequest
@@ -103,6 +106,8 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 		buffer = wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, e.term), e.round), e.hasHigherTerm)
 	case envelopeWitnessRequest, envelopeWitnessReport:
 		buffer = e.witness.appendTo(buffer)
+	case envelopeWaiting:
+		buffer = wire.AppendInt(buffer, e.waitVersion)
 	case envelopeSplitRequest:
 		buffer = wire.AppendBytes(buffer, e.splitKey)
 	case envelopeRemoved:
@@ -139,6 +144,8 @@ func (e *envelope) decodeFrom(decoder *wire.Decoder) {
 		e.term, e.round, e.hasHigherTerm = wire.ReadInt[meta.Term](decoder), wire.ReadInt[raftdriver.ConfirmationRound](decoder), decoder.ReadBool()
 	case envelopeWitnessRequest, envelopeWitnessReport:
 		e.witness = decodeWitnessMessage(decoder)
+	case envelopeWaiting:
+		e.waitVersion = wire.ReadInt[waitVersion](decoder)
 	case envelopeSplitRequest:
 		e.splitKey = bytes.Clone(decoder.ReadBytes())
 	case envelopeRemoved:

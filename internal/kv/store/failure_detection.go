@@ -89,7 +89,9 @@ func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
 		return err
 	}
 	p.RecordStatus(b.status, fd.now)
-	fd.replicator.recordStartEpoch(p, b.startEpoch)
+	if fd.replicator.recordStartEpoch(p, b.startEpoch); b.startEpoch == p.startEpoch {
+		fd.replicator.recordWaitVersion(p, b.waitVersion)
+	}
 	if b.status.NeedsFullUpdate {
 		p.sender.RequestFull()
 	}

@@ -26,6 +26,7 @@ type health struct {
 	startEpoch meta.Epoch
 	// hasOverdueCheck means that a voter has been waiting for its witnesses for longer than PeerTimeout.
 	hasOverdueCheck bool
+	waitVersion     waitVersion
 	// openedAt is when the store opened, and verifiedAt when it got its first epoch.
 	openedAt, verifiedAt     hlc.Instant
 	bootCounter, diskCounter meta.DiskCounter

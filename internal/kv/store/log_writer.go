@@ -36,7 +36,7 @@ func (lw *logWriter) markDirty(r *localReplica) {
 }
 
 func (lw *logWriter) logExclusions() {
-	lw.appendNodeRecord(&logRecord{kind: recordExclusions, exclusions: lw.exclusions.GetLogged()})
+	lw.appendNodeRecord(&logRecord{kind: recordExclusions, exclusions: lw.exclusions.GetLogged(), uncovered: lw.exclusions.GetUncovered()})
 }
 
 // afterSync calls done once everything appended so far is durable, and applied unless it waits for its applyInputs.

@@ -133,6 +133,8 @@ func (dp *dispatcher) handleEnvelope(r *localReplica, sender meta.Replica, e *en
 		dp.confirmer.reportTerm(r, sender, e)
 	case envelopeTerm:
 		dp.roles.handleTermReport(r, sender, e)
+	case envelopeWaiting:
+		dp.replicator.handleWaitReport(r, sender.NodeID, e.waitVersion)
 	case envelopeAssignment:
 		dp.mover.acceptAssignment(r, e.assignment)
 	case envelopeSplitRequest:

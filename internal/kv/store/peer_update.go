@@ -12,23 +12,26 @@ import (
 type peerUpdate struct {
 	status peerhealth.Status
 	// startEpoch is health.startEpoch.
-	startEpoch meta.Epoch
+	startEpoch  meta.Epoch
+	waitVersion waitVersion
 	// update has epoch zero until the sender has an epoch.
 	update closedts.Update
 }
 
 func (u *peerUpdate) encodeUpdate() []byte {
-	return u.update.AppendTo(wire.AppendInt(u.status.AppendTo(make([]byte, 0, 96+8*len(u.update.Indexes))), u.startEpoch))
+	buffer := u.status.AppendTo(make([]byte, 0, 96+8*len(u.update.Indexes)))
+	return u.update.AppendTo(wire.AppendInt(wire.AppendInt(buffer, u.startEpoch), u.waitVersion))
 }
 
 func decodePeerUpdate(payload []byte) (peerUpdate, error) {
 	decoder := wire.NewDecoder(payload)
-	u := peerUpdate{status: peerhealth.DecodeStatus(decoder), startEpoch: wire.ReadInt[meta.Epoch](decoder), update: closedts.DecodeUpdate(decoder)}
+	u := peerUpdate{status: peerhealth.DecodeStatus(decoder), startEpoch: wire.ReadInt[meta.Epoch](decoder)}
+	u.waitVersion, u.update = wire.ReadInt[waitVersion](decoder), closedts.DecodeUpdate(decoder)
 	return u, decoder.Finish()
 }
 
 func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
-	u := peerUpdate{update: update, startEpoch: cl.health.startEpoch, status: peerhealth.Status{
+	u := peerUpdate{update: update, startEpoch: cl.health.startEpoch, waitVersion: cl.health.waitVersion, status: peerhealth.Status{
 		IsAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.IsExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
 		AcceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
 		IsDiskLow:       cl.health.judge.IsDiskLow,

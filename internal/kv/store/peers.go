@@ -23,6 +23,7 @@ type peer struct {
 	peerhealth.Peer
 	// startEpoch is the highest health.startEpoch that the peer has reported.
 	startEpoch meta.Epoch
+	waits      peerWaits
 
 	sender closedts.Sender
 	// stream is nil until the peer has sent an update.
@@ -153,5 +154,5 @@ func (ps *peerSet) isAcceptingLeases(nodeID meta.NodeID) bool {
 
 // hasLiveQuorum reports whether a quorum of the descriptor's voters is live, this node included.
 func (ps *peerSet) hasLiveQuorum(descriptor *meta.Descriptor) bool {
-	return descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isLive(member.NodeID) })
+	return descriptor.HasQuorum(func(member meta.Replica) bool { return ps.isReplicaLive(member.NodeID, descriptor.RangeID) })
 }

@@ -23,8 +23,9 @@ const (
 	recordDestroy
 	// recordWatermarks saves closed timestamps. It belongs to no replica.
 	recordWatermarks
-	// recordExclusions replaces the excluded nodes. It belongs to no replica.
+	// recordExclusions replaces the excluded nodes and the spans that they do not cover, to which recordUncovered adds. Both belong to no replica.
 	recordExclusions
+	recordUncovered
 )
 
 // logRecord is one record of the node's shared log. Replaying the records in order, and applying
@@ -34,11 +35,12 @@ type logRecord struct {
 	rangeID   meta.RangeID
 	replicaID meta.ReplicaID
 
-	hardState  raftpb.HardState // recordAppend
-	entries    []raftpb.Entry   // recordAppend
-	snapshot   []byte           // recordSnapshot
-	watermarks closedts.Record  // recordWatermarks
-	exclusions witness.Absences // recordExclusions
+	hardState  raftpb.HardState        // recordAppend
+	entries    []raftpb.Entry          // recordAppend
+	snapshot   []byte                  // recordSnapshot
+	watermarks closedts.Record         // recordWatermarks
+	exclusions witness.Absences        // recordExclusions
+	uncovered  []witness.UncoveredSpan // recordExclusions and recordUncovered
 	// These are the fields of snapshot.Snapshot. A recordSnapshot of format 1 ends before them.
 	snapshotAfter hlc.Timestamp
 	isStaged      bool
@@ -57,7 +59,9 @@ func (l *logRecord) AppendTo(buffer []byte) []byte {
 	case recordWatermarks:
 		buffer = l.watermarks.AppendTo(buffer)
 	case recordExclusions:
-		buffer = l.exclusions.AppendTo(buffer)
+		buffer = witness.AppendUncoveredSpans(l.exclusions.AppendTo(buffer), l.uncovered)
+	case recordUncovered:
+		buffer = witness.AppendUncoveredSpans(buffer, l.uncovered)
 	case recordDestroy:
 	}
 	return buffer
@@ -81,7 +85,9 @@ func decodeLogRecord(encoded []byte) (logRecord, error) {
 	case recordWatermarks:
 		l.watermarks = closedts.DecodeRecord(decoder)
 	case recordExclusions:
-		l.exclusions = witness.DecodeAbsences(decoder)
+		l.exclusions, l.uncovered = witness.DecodeAbsences(decoder), witness.DecodeUncoveredSpans(decoder)
+	case recordUncovered:
+		l.uncovered = witness.DecodeUncoveredSpans(decoder)
 	case recordDestroy:
 	default:
 		decoder.Fail()

@@ -88,7 +88,11 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		rv.storage.commitBatch()
 	}
 	if record.kind == recordExclusions {
-		rv.exclusions.Recover(record.exclusions)
+		rv.exclusions.Recover(record.exclusions, record.uncovered)
+		return rv.err
+	}
+	if record.kind == recordUncovered {
+		rv.exclusions.AddUncovered(record.uncovered)
 		return rv.err
 	}
 	if record.kind == recordWatermarks {
@@ -116,7 +120,7 @@ func (rv *recovery) replayRecord(encoded []byte) error {
 		rv.recordFatalError(rv.replaySnapshot(r, &record))
 	case recordDestroy:
 		rv.lifecycle.destroyReplica(r)
-	case recordWatermarks, recordExclusions:
+	case recordWatermarks, recordExclusions, recordUncovered:
 	}
 	return rv.err
 }

@@ -37,12 +37,12 @@ func (r *localReplica) findFollower(id meta.ReplicaID) *raftdriver.Follower {
 	return r.leader.followers.Find(id)
 }
 
-// superviseFollowers keeps a timer while a live follower is behind, and none for a dead one.
+// superviseFollowers keeps a timer while a live follower is behind, and none for a dead or waiting one.
 func (rp *replicator) superviseFollowers(r *localReplica) {
 	needsHeartbeat := false
 	for i := range r.leader.followers {
 		follower := &r.leader.followers[i]
-		if !rp.peers.isReachable(follower.NodeID) {
+		if !rp.peers.isReachable(follower.NodeID) || rp.peers.isWaiting(follower.NodeID, r.getRangeID()) {
 			r.group.PauseReplication(follower.ID)
 			follower.WaitingSince = 0
 			continue
@@ -81,6 +81,7 @@ func (rp *replicator) recordStartEpoch(p *peer, startEpoch meta.Epoch) {
 		}
 	}
 	p.startEpoch = startEpoch
+	rp.resetWaits(p, 0)
 }
 
 // contactFollower makes the leader send a heartbeat to a replica that has no contact with it.

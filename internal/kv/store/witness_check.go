@@ -32,6 +32,8 @@ type witnessChecks struct {
 	checked map[meta.RangeID]*localReplica
 	// newSpans were split off in splits that this process has missed, so no earlier one had their replicas.
 	newSpans []newSpan
+	// hasCoverageGrown means that the log has an exception to its exclusions that no longer holds.
+	hasCoverageGrown bool
 }
 
 type newSpan struct {
@@ -44,6 +46,10 @@ type witnessCheck struct {
 	witness.Check
 	// isRecovered means that the replica, or the one that it was split from, was on the disk at the start.
 	isRecovered bool
+	// recoveredUncovered are the nodes whose exclusion did not cover the replica at the start, and loggedUncovered those in the log now.
+	recoveredUncovered, loggedUncovered []meta.NodeID
+	// isWaitReported is true from the first envelopeWaiting to the end of the wait.
+	isWaitReported bool
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed bool
 	startedAt hlc.Instant
@@ -58,22 +64,28 @@ type witnessCheck struct {
 func (wc *witnessChecks) startWitnessChecks() {
 	wc.health.startEpoch, wc.checked = wc.health.liveness.Epoch, map[meta.RangeID]*localReplica{}
 	wc.exclusions.ExcludeAllAbsent(wc.config.NodeID, wc.deps.Cluster.GetNode)
-	wc.replicas.visitAll(func(r *localReplica) { wc.startCheck(r, true) })
+	recovered := *wc.exclusions // Each check may add to the exceptions.
+	wc.hasCoverageGrown = len(recovered.GetUncovered()) > 0
+	wc.replicas.visitAll(func(r *localReplica) { wc.startCheck(r, true, recovered.ListUncoveredNodes(r.state.Descriptor.Span)) })
 }
 
-func (wc *witnessChecks) startCheck(r *localReplica, isRecovered bool) {
+func (wc *witnessChecks) startCheck(r *localReplica, isRecovered bool, uncovered []meta.NodeID) {
 	if wc.health.startEpoch <= 1 {
 		return // No earlier process had an epoch, so none took part in Raft.
 	}
 	term, _ := r.group.GetRole()
 	self := meta.Replica{NodeID: wc.config.NodeID, ID: r.group.GetID()}
-	r.check = &witnessCheck{Check: witness.NewCheck(self, term, r.state.Descriptor), isRecovered: isRecovered, startedAt: wc.now}
+	r.check = &witnessCheck{Check: witness.NewCheck(self, term, r.state.Descriptor), isRecovered: isRecovered, recoveredUncovered: uncovered, startedAt: wc.now}
 	wc.checked[r.getRangeID()] = r
 	wc.addCheckedDescriptors(r, r.state.Descriptor, r.group.ListLoggedDescriptors())
 	wc.scheduler.requestReconcile(r)
 }
 
 func (wc *witnessChecks) endCheck(r *localReplica) {
+	if c := r.check; c != nil {
+		wc.endReportedWait(c)
+		wc.hasCoverageGrown = wc.hasCoverageGrown || len(c.loggedUncovered) > 0
+	}
 	r.check = nil
 	delete(wc.checked, r.getRangeID())
 }
@@ -81,7 +93,7 @@ func (wc *witnessChecks) endCheck(r *localReplica) {
 // checkRightHalf takes the replica that a split of r has just created.
 func (wc *witnessChecks) checkRightHalf(r, right *localReplica) {
 	if r.check != nil {
-		wc.startCheck(right, r.check.isRecovered)
+		wc.startCheck(right, r.check.isRecovered, r.check.recoveredUncovered)
 	}
 }
 
@@ -99,7 +111,7 @@ func (wc *witnessChecks) checkCreatedReplica(r *localReplica) {
 		return split.replicaID == r.group.GetID() && split.span.ContainsKey(r.state.Descriptor.Span.Start)
 	})
 	if !isNew {
-		wc.startCheck(r, false)
+		wc.startCheck(r, false, nil)
 	}
 }
 
@@ -112,14 +124,13 @@ func (r *localReplica) isBehindWitness() bool {
 }
 
 func (wc *witnessChecks) addCheckedDescriptors(r *localReplica, applied *meta.Descriptor, logged []*meta.Descriptor) {
-	if r.check.AddDescriptors(applied, logged); !r.check.isRecovered && r.check.MayVote() {
-		wc.withdrawExclusions()
-	}
+	r.check.AddDescriptors(applied, logged)
+	wc.logUncoveredReplica(r)
 }
 
 func (wc *witnessChecks) listWitnesses(r *localReplica) []meta.Replica {
 	return r.check.ListWitnesses(wc.deps.Cluster.GetNode, func(nodeID meta.NodeID) bool {
-		return r.check.isRecovered && wc.exclusions.WasExcluded(nodeID)
+		return wc.isExcludedWitness(r.check, nodeID)
 	})
 }
 
@@ -153,6 +164,7 @@ func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 func (wc *witnessChecks) passCheck(r *localReplica) {
 	c := r.check
 	c.hasPassed = true
+	wc.endReportedWait(c)
 	r.group.EnterTerm(c.GetTerm())
 	if !c.isRecovered && r.search.Leader.ID != 0 {
 		wc.outboxes.sendToReplica(r, r.search.Leader, &envelope{kind: envelopeApplied})
@@ -202,6 +214,7 @@ func (wc *witnessChecks) admitEnvelope(r *localReplica, sender meta.Replica, e *
 		wc.requestReport(r, sender) // It may be the only one left that knows the newer voters.
 	}
 	if e.kind == envelopeRaft {
+		wc.reportWait(r, sender)
 		deferred := *e
 		deferred.message.Entries = slices.Clone(e.message.Entries)
 		c.deferred, c.deferredSender, c.deferredStartEpoch = &deferred, sender, wc.peers.getPeer(sender.NodeID).startEpoch
@@ -221,7 +234,7 @@ func (wc *witnessChecks) hasVoterCheck(isMatch func(*witnessCheck) bool) bool {
 
 // updateWitnessChecks runs once per interval.
 func (wc *witnessChecks) updateWitnessChecks() {
-	wc.health.hasOverdueCheck = wc.hasVoterCheck(func(c *witnessCheck) bool { return !c.hasPassed && wc.now.Sub(c.startedAt) > wc.config.PeerTimeout })
+	wc.health.hasOverdueCheck = wc.hasVoterCheck(wc.isOverdue)
 	wc.updateExclusions()
 }
 
@@ -237,29 +250,4 @@ func (wc *witnessChecks) listAwaitedNodes() (nodeIDs []meta.NodeID) {
 	}
 	slices.Sort(nodeIDs)
 	return slices.Compact(nodeIDs)
-}
-
-// updateExclusions excludes the unreachable peers whose epoch has ended. The record must wait for the checks of all voters,
-// because it claims that the log holds whatever the excluded nodes have witnessed.
-func (wc *witnessChecks) updateExclusions() {
-	if !wc.health.isVerified() {
-		return
-	}
-	for _, p := range wc.peers.all {
-		if record, isKnown := wc.deps.Cluster.GetNode(p.id); isKnown && len(p.replicas) > 0 && !wc.peers.hasRecentUpdate(p) {
-			wc.exclusions.ExcludeIfAbsent(record)
-		}
-	}
-	if !wc.exclusions.IsLogged() && !wc.hasVoterCheck(func(*witnessCheck) bool { return true }) {
-		wc.exclusions.LogCurrent()
-		wc.log.logExclusions()
-	}
-}
-
-// withdrawExclusions precedes the record of a voter that the logged exclusions say nothing about.
-func (wc *witnessChecks) withdrawExclusions() {
-	if len(wc.exclusions.GetLogged()) > 0 {
-		wc.exclusions.ClearLogged()
-		wc.log.logExclusions()
-	}
 }

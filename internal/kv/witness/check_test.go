@@ -59,7 +59,7 @@ func TestExclusionCountsOnlyIfTheNodeHasNotBeenLiveSinceItWasLogged(t *testing.T
 	const absentID, loggedEpoch = 2, 3
 	for epoch, expected := range map[meta.Epoch]bool{loggedEpoch: true, loggedEpoch + 1: false} {
 		var e Exclusions
-		e.Recover(Absences{absentID: loggedEpoch})
+		e.Recover(Absences{absentID: loggedEpoch}, nil)
 		e.ExcludeAllAbsent(1, func(nodeID meta.NodeID) (meta.NodeRecord, bool) {
 			return meta.NodeRecord{ID: nodeID, Epoch: epoch, EndedExpiration: 1}, nodeID <= absentID
 		})

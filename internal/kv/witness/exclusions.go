@@ -16,6 +16,9 @@ import (
 type Exclusions struct {
 	// current is in force, recovered was in the log at the start, and logged is in the log now.
 	current, recovered, logged Absences
+	// uncovered has the exceptions to logged, whose estimated size is uncoveredBytes.
+	uncovered      []UncoveredSpan
+	uncoveredBytes int
 }
 
 // Absences maps nodes to the epoch that they had not started.
@@ -41,7 +44,10 @@ func DecodeAbsences(decoder *wire.Decoder) Absences {
 }
 
 // Recover takes a record of the log.
-func (e *Exclusions) Recover(logged Absences) { e.recovered, e.logged = logged, logged }
+func (e *Exclusions) Recover(logged Absences, uncovered []UncoveredSpan) {
+	*e = Exclusions{recovered: logged, logged: logged}
+	e.AddUncovered(uncovered)
+}
 
 // IsExcluded reports whether the store must exchange no Raft message with the node.
 func (e *Exclusions) IsExcluded(nodeID meta.NodeID) bool { return e.current[nodeID] != 0 }
@@ -81,8 +87,35 @@ func (e *Exclusions) GetLogged() Absences { return e.logged }
 // IsLogged reports whether GetLogged returns the exclusions that are in force.
 func (e *Exclusions) IsLogged() bool { return maps.Equal(e.current, e.logged) }
 
-// LogCurrent makes GetLogged return the exclusions that are in force.
-func (e *Exclusions) LogCurrent() { e.logged = maps.Clone(e.current) }
+// GetCurrent returns the exclusions that are in force.
+func (e *Exclusions) GetCurrent() Absences { return e.current }
 
-// ClearLogged makes GetLogged return none.
-func (e *Exclusions) ClearLogged() { e.logged = nil }
+// LogCurrent makes GetLogged return the exclusions that are in force, and GetUncovered their exceptions.
+func (e *Exclusions) LogCurrent(uncovered []UncoveredSpan) {
+	e.logged, e.uncovered, e.uncoveredBytes = maps.Clone(e.current), nil, 0
+	e.AddUncovered(uncovered)
+}
+
+// AddUncovered adds exceptions to the logged exclusions. Beyond MaxUncoveredBytes, one for all keys replaces them.
+func (e *Exclusions) AddUncovered(spans []UncoveredSpan) {
+	for _, span := range spans {
+		e.uncovered, e.uncoveredBytes = append(e.uncovered, span), e.uncoveredBytes+span.EstimateSize()
+	}
+	if e.uncoveredBytes > MaxUncoveredBytes {
+		e.uncovered = []UncoveredSpan{{Nodes: slices.Sorted(maps.Keys(e.logged))}}
+	}
+}
+
+// GetUncovered returns the exceptions that the log must record.
+func (e *Exclusions) GetUncovered() []UncoveredSpan { return e.uncovered }
+
+// ListUncoveredNodes returns the nodes whose logged exclusion is no evidence for the replica of span, in ascending order.
+func (e *Exclusions) ListUncoveredNodes(span meta.Span) (nodeIDs []meta.NodeID) {
+	for _, uncovered := range e.uncovered {
+		if uncovered.Span.Overlaps(span) {
+			nodeIDs = append(nodeIDs, uncovered.Nodes...)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}

@@ -2,9 +2,11 @@ package datadir
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -58,8 +60,8 @@ func TestOpenRefusesDamagedDirectory(t *testing.T) {
 		"log of node 7 is missing or empty":    func(path string) error { return os.RemoveAll(path + "/store/log") },
 		"engine of node 7 is missing or empty": func(path string) error { return os.Remove(path + "/store/engine/data") },
 		`no "identity" file`:                   func(path string) error { return os.Remove(path + "/identity") },
-		"format version 3": func(path string) error {
-			return writeChecksummed(path+"/identity", []byte(`{"format_version": 3, "node_id": "changed type"}`))
+		"format version 4": func(path string) error {
+			return writeChecksummed(path+"/identity", []byte(`{"format_version": 4, "node_id": "changed type"}`))
 		},
 		`region "west"`: func(path string) error { return writeIdentity(path+"/identity", Identity{NodeID: 7, Region: "west"}) },
 		"identity is corrupt": func(path string) error {
@@ -100,5 +102,17 @@ func TestInterruptedJoinStartsOverWithSameStoreID(t *testing.T) {
 	}
 	if _, err := os.Stat(directory.GetEnginePath()); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the partial engine is still in use (error %v)", err)
+	}
+}
+
+func TestOpenRaisesFormatVersion2(t *testing.T) {
+	path := createJoinedDirectory(t)
+	expected, _, err := readIdentity(path + "/identity")
+	requireSuccess(t, err)
+	content, err := json.Marshal(identityFile{2, expected})
+	requireSuccess(t, err, writeChecksummed(path+"/identity", content))
+	requireSuccess(t, openDirectory(t, path).Close())
+	if actual, version, err := readIdentity(path + "/identity"); err != nil || version != 3 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the identity is %+v in version %d, with error %v; expected %+v in version 3", actual, version, err, expected)
 	}
 }

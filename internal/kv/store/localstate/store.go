@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion covers the keys of this package, the store's log records and the commands in them.
-const formatVersion = 2
+const formatVersion = 3
 
 // Store holds the keys under engine.PrefixLocal. A change is durable with the next flush. It is not safe for concurrent use.
 type Store struct {

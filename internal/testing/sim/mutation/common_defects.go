@@ -105,7 +105,7 @@ var stallMutations = []Mutation{
 	newMutation("A range goes idle while a follower is behind", randomSeeds,
 		newEdit("kv/store/replication.go", "needsHeartbeat && rp.now >= r.heldUntil", "needsHeartbeat && false")),
 	newMutation("One dead node keeps its ranges awake", inPackage("testing/sim", "TestDeadNodeKeepsNoRangeAwake"),
-		newEdit("kv/store/replication.go", "if !rp.peers.isReachable(follower.NodeID) {", "if false {")),
+		newEdit("kv/store/replication.go", "if !rp.peers.isReachable(follower.NodeID) ||", "if")),
 	newMutation("Heartbeats go only to a liveness leader that cannot be reached", inPackage("cluster/system", "TestHeartbeatsTakeARelayAroundABrokenLink"),
 		newEdit("cluster/system/agent.go", "[]meta.NodeID{a.route.leader, a.route.relay}", "[]meta.NodeID{a.route.getTarget()}"),
 		newEdit("cluster/system/agent_route.go", "cmp.Or(r.relay, r.leader)", "cmp.Or(r.leader, r.relay)")),

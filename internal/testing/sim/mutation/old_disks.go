@@ -12,7 +12,7 @@ var (
 // oldDiskMutations removes what keeps a node on an old copy of its disk from voting, and what keeps that cheap.
 var oldDiskMutations = []Mutation{
 	newMutation("A replica on an old disk takes part in Raft without a check", randomSeeds,
-		newEdit("kv/store/witness_check.go", "wc.startCheck(r, true)", "_ = r")),
+		newEdit("kv/store/witness_check.go", "wc.startCheck(r, true, recovered.ListUncoveredNodes(r.state.Descriptor.Span))", "_ = r")),
 	newMutation("A replica on an old disk waits for only one of its witnesses", onlyWitness,
 		newEdit("kv/store/witness_check.go", "len(r.listAwaited(witnesses)) > 0", "len(r.listAwaited(witnesses)) > 1")),
 	newMutation("A replica on an old disk votes for a shorter log than its witness's", witnessLog,
@@ -30,7 +30,13 @@ var oldDiskMutations = []Mutation{
 	newMutation("An old disk relies on the exclusion of a node that has returned", inPackage("testing/sim", "TestOldExclusionIsNoEvidence"),
 		newEdit("kv/witness/exclusions.go", "e.recovered[nodeID] == e.current[nodeID]", "e.recovered[nodeID] != 0")),
 	newMutation("A restarted replica waits for a node that was down before, as if it had an old disk", restartWithOneOut,
-		newEdit("kv/store/witness_check.go", "r.check.isRecovered && wc.exclusions.WasExcluded(nodeID)", "false")),
+		newEdit("kv/store/witness_check.go", "wc.isExcludedWitness(r.check, nodeID)", "false")),
+	newMutation("A restart ends the wait of an old disk, through the exclusion of its witness", inPackage("testing/sim", "TestExclusionDoesNotCoverAWaitingReplica"),
+		newEdit("kv/store/witness_exclusions.go", " && !slices.Contains(c.recoveredUncovered, nodeID)", "")),
+	newMutation("A node with a stalled disk is awaited, as if it could expose an old disk", inPackage("testing/sim", "TestRestartBesideAStalledDisk"),
+		newEdit("kv/store/witness_exclusions.go", "!p.IsLive()", "!wc.peers.hasRecentUpdate(p)")),
+	newMutation("A replica that may have an old disk counts toward its leader's quorum", inPackage("testing/sim", "TestRangeThatWaitsForAWitnessRefusesWritesAndIsIdle"),
+		newEdit("kv/store/witness_check.go", "wc.reportWait(r, sender)", "")),
 	newMutation("A checkpoint drops the exclusions, so that a restart looks like an old disk", restartWithOneOut,
 		newEdit("kv/store/checkpoint.go", "cp.log.logExclusions()", "")),
 	newMutation("An old disk that knows no other node starts without its join addresses", inPackage("server", "TestCopyOfASoleNodeWaitsForItsJoinAddresses"),
