@@ -139,7 +139,7 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 	var requestErr *meta.Error
 	switch result.Outcome {
 	case replica.OutcomeCommitted:
-		pr.results.finishWrite(pending, result.Timestamp, nil)
+		pr.results.acknowledgeWrite(pending, result.Timestamp)
 		return
 	case replica.OutcomeConditionFailed:
 		requestErr = meta.NewError(meta.CodeConditionFailed, "the key's version is %d, not if_timestamp %d", result.Timestamp, pending.write.IfTimestamp)

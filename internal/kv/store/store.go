@@ -99,11 +99,12 @@ func (s *Store) Process() (hlc.Instant, error) {
 	}
 	nextFlushAt := s.outboxes.flushMessages(&s.deps, s.now, isCloseDue)
 	nextChunkAt := s.outgoing.AdvanceTransfers()
+	nextCommitAt := s.results.finishCommitWaits()
 	nextLoadAt := s.applier.loader.startWorkers(s.deps.Executor, s.now)
 	if len(s.scheduler.queue) > 0 || len(s.log.durable.readies) > 0 {
 		s.postTask(func() {})
 	}
-	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt)
+	deadline := min(s.scheduler.getNext(s.closing.nextAt), nextLoadAt, nextSyncAt, s.pacer.getDeadline(s.now), nextFlushAt, nextChunkAt, nextCommitAt)
 	s.health.passDueAt = max(deadline, s.now)
 	return deadline, s.err
 }

@@ -16,6 +16,8 @@ type writeResults struct {
 
 	pending  []writeResult
 	admitted flowcontrol.Reservations
+
+	waitingCommits commitHeap
 }
 
 type writeResult struct {

@@ -168,8 +168,9 @@ func TestWriteFollowsACommitBeyondTheClockBound(t *testing.T) {
 		// The commit stands for one at a leaseholder whose clock is ahead by the bound.
 		s.highestClusterOffset += s.parameters.node.Store.MaxClockOffset
 		write.PreviousCommit = s.readClusterTime().Add(s.parameters.node.Store.MaxClockOffset * 19 / 10)
-		start := s.now
-		s.requireAcknowledgement(s.newWriter(0, write))
-		oracle.Require(s.now-start < 200*time.Millisecond, "the write has waited %v", s.now-start)
+		w, lead := s.newWriter(0, write), write.PreviousCommit.Sub(s.holder.process.readClock().Time)
+		w.sendAttempt(s.holder, 0, func() {})
+		s.requireEvent(200*time.Millisecond, "the commit", func() bool { return s.model.GetVersionTimestamp(0) > write.PreviousCommit })
+		s.requireEvent(lead, "the acknowledgement", func() bool { return w.acknowledgedAt != 0 })
 	})
 }

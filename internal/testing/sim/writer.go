@@ -157,6 +157,8 @@ func (w *writer) sendAttempt(m *machine, delay time.Duration, onAnswer func()) {
 			if requestErr == nil {
 				p.checkViews()
 				attempt.CheckAcknowledgement(timestamp)
+				present := p.readClock().Time
+				oracle.Require(timestamp <= present, "%v acknowledges a write that is %v ahead of its cluster time", m, timestamp.Sub(present))
 				w.handleAcknowledgement(timestamp)
 			} else {
 				w.handleRequestError(requestErr)

@@ -70,4 +70,6 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "clock.IgnorePendingSamples(now)", "")),
 	newMutation("A client keeps its notice through a restart of all nodes", inPackage("base/hlc", "TestRestartedNodeEndsAClientsNotice"),
 		newEdit("base/hlc/cluster_clock.go", "next.steadyUntil = min(next.steadyUntil, sample.SentAt)", "")),
+	newMutation("A write is acknowledged ahead of the cluster time", inPackage("testing/sim", "TestStalenessReadSeesAWriteThatWasStampedAhead"),
+		newEdit("kv/store/commit_wait.go", "if timestamp > wr.deps.Time.GetReading(wr.now).Time {", "if false {")),
 }

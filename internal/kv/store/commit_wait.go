@@ -1,0 +1,56 @@
+package store
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// A write is stamped ahead of the cluster time after a read in the future, at the start of a lease, or for its min_timestamp.
+// A read with a staleness would miss it for that much longer, so it is acknowledged only once the cluster time has reached it.
+
+// minCommitWait keeps the thread from spinning while the cluster time stands still for a correction.
+const minCommitWait = time.Millisecond
+
+// waitingCommit is a committed write whose acknowledgement waits for the cluster time. It keeps its admission.
+type waitingCommit struct {
+	writeResult
+	sizeBytes int64
+}
+
+// commitHeap implements heap.Interface, with the lowest timestamp first.
+type commitHeap []waitingCommit
+
+func (h *commitHeap) Len() int           { return len(*h) }
+func (h *commitHeap) Less(i, j int) bool { return (*h)[i].timestamp < (*h)[j].timestamp }
+func (h *commitHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *commitHeap) Push(commit any)    { *h = append(*h, commit.(waitingCommit)) }
+
+func (h *commitHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	(*h)[lastIndex] = waitingCommit{}
+	*h = (*h)[:lastIndex]
+	return nil // The caller has read the first element, which saves an allocation.
+}
+
+// acknowledgeWrite answers a write that has committed at timestamp.
+func (wr *writeResults) acknowledgeWrite(w *pendingWrite, timestamp hlc.Timestamp) {
+	if timestamp > wr.deps.Time.GetReading(wr.now).Time {
+		heap.Push(&wr.waitingCommits, waitingCommit{writeResult{done: w.done, timestamp: timestamp}, w.sizeBytes})
+	} else {
+		wr.finishWrite(w, timestamp, nil)
+	}
+}
+
+// finishCommitWaits answers the writes that the cluster time has reached, and returns when it reaches the next.
+func (wr *writeResults) finishCommitWaits() hlc.Instant {
+	for ; len(wr.waitingCommits) > 0; heap.Pop(&wr.waitingCommits) {
+		first := wr.waitingCommits[0]
+		if lead := first.timestamp.Sub(wr.deps.Time.GetReading(wr.now).Time); lead > 0 {
+			return wr.now.Add(max(lead, minCommitWait))
+		}
+		wr.addResult(first.writeResult, first.sizeBytes)
+	}
+	return hlc.Never
+}

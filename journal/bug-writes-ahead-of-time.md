@@ -1,0 +1,30 @@
+# A write was acknowledged ahead of the cluster time
+
+Found by an independent tester (a model), on real processes with correct clocks.
+
+## How it showed
+
+With `--max-clock-offset 2s`, `staleness=3s` missed a write that had been acknowledged 4.9 s earlier. With the default bound it was 3.47 s.
+The trigger was a restart of the leaseholder, or any caller's read at a future timestamp.
+
+## The cause
+
+Both move the node's hybrid clock up to the clock bound ahead, as do `min_timestamp` and a sender's previous commit. Writes were stamped there and acknowledged at once.
+The simulation compared a reader's clock with the cluster time, and never a write's timestamp.
+
+## The fix
+
+The leaseholder acknowledges a write once its cluster time has reached the timestamp. The write commits as early as before, and nothing else waits behind it.
+The simulation checks this at every acknowledgement.
+
+A delay of the future read would have left the other three triggers, and was not built.
+
+## The cost
+
+After such a read or write, all writes of that leaseholder take at least as long as it was ahead: at most the clock bound. A caller that keeps reading 100 ms ahead keeps them at 100 ms.
+After a quick restart or a takeover, the first acknowledgement can come up to the clock bound later. Any other write costs one more reading of the cluster clock, without a system call.
+
+## Tests
+
+`TestStalenessReadSeesAWriteThatWasStampedAhead`, with a mutation. The tester's script now measures 2.99 to 3.00 s with both triggers.
+`TestWriteFollowsACommitBeyondTheClockBound` demanded such an early acknowledgement. It now demands the commit within the same limit, and the acknowledgement on time.
