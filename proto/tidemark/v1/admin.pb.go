@@ -1454,7 +1454,7 @@ func (x *DrainResponse) GetProgress() *Progress {
 type DecommissionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Return a node that is draining, or not yet removed, to service.
+	// Return a node that is draining or being decommissioned to service. It fails with condition_failed once the node is written off or removed.
 	IsCancelled bool `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
 	// Report the progress and change nothing. It fails with condition_failed if the node is not being decommissioned.
 	IsCheckOnly   bool `protobuf:"varint,3,opt,name=is_check_only,json=isCheckOnly,proto3" json:"is_check_only,omitempty"`
@@ -1559,13 +1559,15 @@ func (x *DecommissionResponse) GetProgress() *Progress {
 
 // Progress is what a node has left to hand over.
 type Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	LeaseCount    uint64                 `protobuf:"varint,2,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
-	ReplicaCount  uint64                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	IsComplete    bool                   `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Node         *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	LeaseCount   uint64                 `protobuf:"varint,2,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	ReplicaCount uint64                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	IsComplete   bool                   `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Other nodes that the system group waits for. Nothing moves until each has returned or is decommissioned too.
+	AwaitedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1624,6 +1626,13 @@ func (x *Progress) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *Progress) GetAwaitedNodeIds() []uint32 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
 }
 
 type SetLeasePreferenceRequest struct {
@@ -1845,14 +1854,15 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\"\n" +
 	"\ris_check_only\x18\x03 \x01(\bR\visCheckOnly\"I\n" +
 	"\x14DecommissionResponse\x121\n" +
-	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\x98\x01\n" +
+	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\xc2\x01\n" +
 	"\bProgress\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x1f\n" +
 	"\vlease_count\x18\x02 \x01(\x04R\n" +
 	"leaseCount\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\x04R\freplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"K\n" +
+	"isComplete\x12(\n" +
+	"\x10awaited_node_ids\x18\x05 \x03(\rR\x0eawaitedNodeIds\"K\n" +
 	"\x19SetLeasePreferenceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"\x1c\n" +

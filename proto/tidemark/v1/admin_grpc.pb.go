@@ -36,7 +36,7 @@ const (
 //
 // Admin inspects and changes a cluster. Any node answers, and forwards the call where it must.
 // Status and diagnosis need the reader role, and the rest the administrator role.
-// Every method except Init may be repeated safely.
+// Every method except Init may be repeated safely. Drain, Decommission and its cancellation each set a state, so the last one decides.
 type AdminClient interface {
 	// Init forms a cluster from all started nodes that this node can find through --join.
 	// It fails with condition_failed if one of them already belongs to a cluster.
@@ -163,7 +163,7 @@ func (c *adminClient) SetLeasePreference(ctx context.Context, in *SetLeasePrefer
 //
 // Admin inspects and changes a cluster. Any node answers, and forwards the call where it must.
 // Status and diagnosis need the reader role, and the rest the administrator role.
-// Every method except Init may be repeated safely.
+// Every method except Init may be repeated safely. Drain, Decommission and its cancellation each set a state, so the last one decides.
 type AdminServer interface {
 	// Init forms a cluster from all started nodes that this node can find through --join.
 	// It fails with condition_failed if one of them already belongs to a cluster.
