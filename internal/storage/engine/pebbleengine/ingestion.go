@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,6 +110,8 @@ type tableWriter struct {
 	maxKeyBytes int
 	// deletedEnd is the end of the last deleted range. A table cannot end before it.
 	deletedEnd []byte
+	// baseRows is nil until the table's first deletion in the base.
+	baseRows engine.Iterator
 }
 
 func (w *tableWriter) Set(key, value []byte) {
@@ -117,9 +121,29 @@ func (w *tableWriter) Set(key, value []byte) {
 }
 
 func (w *tableWriter) Delete(key []byte) {
-	if w.prepareTable(key, 0) {
+	switch {
+	case !w.prepareTable(key, 0):
+	case key[0] == engine.PrefixBase:
+		w.ingestion.err = w.deleteRow(key)
+	default:
 		w.ingestion.err = w.table.Delete(key)
 	}
+}
+
+// deleteRow records the size of the deleted value, which can be 10,000 times the mean. It affects only when space is freed.
+func (w *tableWriter) deleteRow(key []byte) (err error) {
+	if w.baseRows == nil {
+		if w.baseRows, err = w.ingestion.engine.NewIterator([]byte{engine.PrefixBase}, []byte{engine.PrefixBase + 1}); err != nil {
+			return err
+		}
+		w.baseRows.SetExpectsAbsence(true)
+	}
+	rowBytes := len(key)
+	if w.baseRows.SeekPrefixGE(key) {
+		rowBytes += len(w.baseRows.Value())
+	}
+	deletion := pebble.MakeInternalKey(key, 0, pebble.InternalKeyKindDeleteSized)
+	return cmp.Or(w.baseRows.Err(), w.table.Raw().Add(deletion, binary.AppendUvarint(nil, uint64(rowBytes)), false))
 }
 
 func (w *tableWriter) DeleteRange(lower, upper []byte) {
@@ -171,5 +195,9 @@ func (w *tableWriter) closeTable() {
 	if w.table != nil {
 		w.ingestion.err = cmp.Or(w.ingestion.err, w.table.Close())
 		w.table = nil
+	}
+	if w.baseRows != nil {
+		w.ingestion.err = cmp.Or(w.ingestion.err, w.baseRows.Close())
+		w.baseRows = nil
 	}
 }

@@ -37,6 +37,9 @@ type Engine struct {
 	commitMutex  sync.RWMutex
 	tableChanges chan struct{}
 	rewriteCount atomic.Uint64
+	isDiskLow    atomic.Bool
+	// deletedRawSizes caches, for the rewrites' goroutine, the uncompressed bytes that each table's sized deletions cover.
+	deletedRawSizes map[pebble.TableNum]uint64
 
 	isOverloaded, isCompactionUrgent atomic.Bool
 	pacer                            pacer

@@ -18,8 +18,8 @@ import (
 // size for keys of any length. So the engine itself rewrites the spans that waste space, one slice at a time.
 
 const (
-	// A span is rewritten if deletions cover minDeletedBytes and minDeletedShare of it. minUrgentDeletedShare is
-	// enough if they are worth 1/urgentFreeDivisor of the free space.
+	// A span is rewritten if deletions cover minDeletedShare of it, and minDeletedBytes of all such spans.
+	// minUrgentDeletedShare is enough if they are worth 1/urgentFreeDivisor of the free space.
 	minDeletedBytes                        = 1 << 20
 	minDeletedShare, minUrgentDeletedShare = 1.0 / 8, 1.0 / 256
 	urgentFreeDivisor                      = 16
@@ -40,10 +40,12 @@ var rewritableSpan = pebble.KeyRange{Start: []byte{engine.PrefixRequest}, End: [
 type tableSpan struct {
 	pebble.KeyRange
 	info *pebble.SSTableInfo
+	// sizedDeletionBytes is the space of the rows that the table deletes, and excisedBytes its share of the unused part of its file.
+	sizedDeletionBytes, excisedBytes uint64
 }
 
 func (t tableSpan) getDeletedBytes() uint64 {
-	return t.info.TableStats.PointDeletionsBytesEstimate + t.info.TableStats.RangeDeletionsBytesEstimate
+	return max(t.info.TableStats.PointDeletionsBytesEstimate, t.sizedDeletionBytes) + t.info.TableStats.RangeDeletionsBytesEstimate + t.excisedBytes
 }
 
 // runRewrites sleeps while no table changes and no deletion is left.
@@ -80,6 +82,14 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 	if span.Start == nil && err == nil {
 		span, err = e.findOversizedIndex(tables)
 	}
+	if span.Start == nil && err == nil {
+		span, err = e.findSmallTables(tables)
+	}
+	if span.Start == nil && e.isDiskLow.Load() {
+		if span = findAnyDeletions(tables); span.Start != nil {
+			span.End = listSliceEnds(span, tables)[0] // It may free little, and must not delay a span that frees more.
+		}
+	}
 	switch {
 	case err != nil:
 		return 0, err
@@ -97,7 +107,10 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 
 // listTables returns the tables of all levels, by their first key.
 func (e *Engine) listTables() (tables []tableSpan, err error) {
-	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(rewritableSpan.Start, rewritableSpan.End))
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
 	for _, level := range levels {
 		for index := range level {
 			info := &level[index]
@@ -105,42 +118,48 @@ func (e *Engine) listTables() (tables []tableSpan, err error) {
 			if !info.Largest.IsExclusiveSentinel() {
 				end = append(bytes.Clone(end), 0)
 			}
-			tables = append(tables, tableSpan{pebble.KeyRange{
+			span := pebble.KeyRange{
 				Start: slices.MaxFunc([][]byte{info.Smallest.UserKey, rewritableSpan.Start}, bytes.Compare),
 				End:   slices.MinFunc([][]byte{end, rewritableSpan.End}, bytes.Compare),
-			}, info})
+			}
+			if bytes.Compare(span.Start, span.End) < 0 {
+				tables = append(tables, tableSpan{KeyRange: span, info: info})
+			}
 		}
 	}
 	slices.SortFunc(tables, func(a, b tableSpan) int { return bytes.Compare(a.Start, b.Start) })
-	return tables, err
+	return tables, cmp.Or(e.measureSizedDeletions(tables), e.measureExcisedBytes(tables, levels))
 }
 
 // findDeletedSpan assumes that a table's deletions are spread evenly over its span. It returns the zero span if none has enough.
 func (e *Engine) findDeletedSpan(tables []tableSpan) (span pebble.KeyRange, hasDeletions bool, err error) {
 	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool { return t.getDeletedBytes() == 0 })
-	shares := make([]float64, len(tables))
+	spanSizes := make([]float64, len(tables))
 	for index, table := range tables {
 		sizeBytes, err := e.db.EstimateDiskUsage(table.Start, table.End)
 		if err != nil {
 			return span, false, err
 		}
-		shares[index] = float64(table.getDeletedBytes()) / float64(sizeBytes+1)
+		spanSizes[index] = float64(sizeBytes + 1)
 	}
-	freeBytes := e.GetFreeBytes()
-	for _, table := range tables {
-		var deletedBytes int64
-		var share float64
-		for index, other := range tables {
+	urgentBytes := float64(e.GetFreeBytes() / urgentFreeDivisor)
+	var totalBytes, highestBytes uint64
+	for index, table := range tables {
+		var deletedBytes float64
+		for otherIndex, other := range tables {
 			if table.OverlapsKeyRange(bytes.Compare, other.KeyRange) {
-				deletedBytes, share = deletedBytes+int64(other.getDeletedBytes()), share+shares[index]
+				deletedBytes += float64(other.getDeletedBytes()) * min(spanSizes[index]/spanSizes[otherIndex], 1)
 			}
 		}
-		if deletedBytes < minDeletedBytes {
-			continue
+		hasDeletions = hasDeletions || deletedBytes >= minDeletedBytes
+		if share := deletedBytes / spanSizes[index]; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= urgentBytes {
+			if totalBytes += table.getDeletedBytes(); table.getDeletedBytes() > highestBytes {
+				span, highestBytes = table.KeyRange, table.getDeletedBytes()
+			}
 		}
-		if hasDeletions = true; share >= minDeletedShare || share >= minUrgentDeletedShare && deletedBytes >= freeBytes/urgentFreeDivisor {
-			return table.KeyRange, true, nil
-		}
+	}
+	if totalBytes < minDeletedBytes {
+		span = pebble.KeyRange{}
 	}
 	return span, hasDeletions, nil
 }
@@ -161,9 +180,8 @@ func (e *Engine) findOversizedIndex(tables []tableSpan) (pebble.KeyRange, error)
 	return pebble.KeyRange{}, nil
 }
 
-// rewriteSpan cuts span where tables start, so that each slice frees the files before it.
-// It pauses only between slices, because a checkpoint waits for the one in progress.
-func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
+// listSliceEnds cuts span where tables start, so that each slice frees the files before it.
+func listSliceEnds(span pebble.KeyRange, tables []tableSpan) [][]byte {
 	var ends [][]byte
 	var sliceBytes uint64
 	for _, table := range tables {
@@ -175,8 +193,13 @@ func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 		}
 		sliceBytes += table.info.Size
 	}
+	return slices.CompactFunc(append(ends, span.End), bytes.Equal)
+}
+
+// rewriteSpan pauses only between slices, because a checkpoint waits for the one in progress.
+func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 	start := span.Start
-	for _, end := range slices.CompactFunc(append(ends, span.End), bytes.Equal) {
+	for _, end := range listSliceEnds(span, tables) {
 		startTime := time.Now()
 		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil || !e.pacer.sleepFor(e.pacer.chargeWork(startTime)) {
 			return err

@@ -1,0 +1,128 @@
+package pebbleengine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// This file measures the space that a rewrite would free. Pebble's own estimate misses most of it in common cases:
+// it scales a table's deletions by that table's compression, and ignores the files that excises have left partly unused.
+
+const (
+	// smallTableCount neighbouring tables are joined if each has at most maxSmallTableBytes of keys and values.
+	smallTableCount    = 64
+	maxSmallTableBytes = 64 << 10
+)
+
+// SetDiskLow makes the engine rewrite every span with deletions, whatever space they are known to free.
+func (e *Engine) SetDiskLow(isLow bool) {
+	e.isDiskLow.Store(isLow)
+	sendSignal(e.tableChanges)
+}
+
+func (t tableSpan) getRawBytes() uint64 {
+	return t.info.TableStats.RawKeySize + t.info.TableStats.RawValueSize
+}
+
+// measureSizedDeletions sets sizedDeletionBytes, at the compression of the tables that each one overlaps.
+func (e *Engine) measureSizedDeletions(tables []tableSpan) error {
+	rawSizes := map[pebble.TableNum]uint64{}
+	for index, table := range tables {
+		if table.info.TableStats.NumDeletions == 0 {
+			continue
+		}
+		deletedRawBytes, isCached := e.deletedRawSizes[table.info.FileNum]
+		if !isCached {
+			levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(table.Start, append(bytes.Clone(table.Start), 0)), pebble.WithProperties())
+			if err != nil {
+				return err
+			}
+			for _, info := range slices.Concat(levels...) {
+				if info.FileNum == table.info.FileNum {
+					deletedRawBytes = info.Properties.RawPointTombstoneValueSize
+				}
+			}
+		}
+		if rawSizes[table.info.FileNum] = deletedRawBytes; deletedRawBytes > 0 {
+			tables[index].sizedDeletionBytes = uint64(float64(deletedRawBytes) * getCompressionRatio(table.KeyRange, tables))
+		}
+	}
+	e.deletedRawSizes = rawSizes
+	return nil
+}
+
+func getCompressionRatio(span pebble.KeyRange, tables []tableSpan) float64 {
+	var fileBytes, rawBytes uint64
+	for _, table := range tables {
+		if table.OverlapsKeyRange(bytes.Compare, span) {
+			fileBytes, rawBytes = fileBytes+table.info.Size, rawBytes+table.getRawBytes()
+		}
+	}
+	return min(float64(fileBytes)/float64(rawBytes+1), 1)
+}
+
+// measureExcisedBytes sets excisedBytes. A file stays until the last virtual table in it is gone, so they share its unused part.
+// levels has the tables of all keys.
+func (e *Engine) measureExcisedBytes(tables []tableSpan, levels [][]pebble.SSTableInfo) error {
+	usedSizes := map[uint64]uint64{}
+	for _, level := range levels {
+		for index := range level {
+			if info := &level[index]; info.Virtual {
+				usedSizes[uint64(info.BackingSSTNum)] += info.Size
+			}
+		}
+	}
+	minShare := minDeletedShare
+	if e.isDiskLow.Load() {
+		minShare = minUrgentDeletedShare
+	}
+	for index, table := range tables {
+		usedBytes := float64(usedSizes[uint64(table.info.BackingSSTNum)])
+		if usedBytes == 0 {
+			continue
+		}
+		file, err := e.config.FS.Stat(e.config.FS.PathJoin(e.config.Directory, fmt.Sprintf("%s.sst", table.info.BackingSSTNum)))
+		if errors.Is(err, os.ErrNotExist) {
+			continue // A compaction has removed it since.
+		} else if err != nil {
+			return err
+		}
+		if fileBytes := float64(file.Size()); fileBytes-usedBytes >= minShare*fileBytes {
+			tables[index].excisedBytes = uint64((fileBytes - usedBytes) * float64(table.info.Size) / usedBytes)
+		}
+	}
+	return nil
+}
+
+// findAnyDeletions returns the span of the table with the most deleted bytes, or the zero span. A deletion knows
+// only the size of its key's newest value, and a deleted range only what it covers outside level 0.
+func findAnyDeletions(tables []tableSpan) (span pebble.KeyRange) {
+	var highestBytes uint64
+	for _, table := range tables {
+		if deletedBytes := max(table.getDeletedBytes(), table.info.TableStats.NumDeletions); deletedBytes > highestBytes {
+			span, highestBytes = table.KeyRange, deletedBytes
+		}
+	}
+	return span
+}
+
+// findSmallTables returns a span of at most one slice with smallTableCount small tables, or the zero span.
+// Pebble never joins the tables that it ingests below level 0, such as those of summaries or of ascending keys.
+func (e *Engine) findSmallTables(tables []tableSpan) (pebble.KeyRange, error) {
+	tables = slices.DeleteFunc(slices.Clone(tables), func(t tableSpan) bool {
+		return t.info.TableStats.NumEntries == 0 || t.getRawBytes() > maxSmallTableBytes
+	})
+	for ; len(tables) >= smallTableCount; tables = tables[smallTableCount/4:] {
+		last := slices.MaxFunc(tables[:smallTableCount], func(a, b tableSpan) int { return bytes.Compare(a.End, b.End) })
+		span := pebble.KeyRange{Start: tables[0].Start, End: last.End}
+		if sizeBytes, err := e.db.EstimateDiskUsage(span.Start, span.End); err != nil || sizeBytes <= rewriteSliceBytes {
+			return span, err
+		}
+	}
+	return pebble.KeyRange{}, nil
+}
