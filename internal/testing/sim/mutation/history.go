@@ -56,7 +56,7 @@ var historyMutations = []Mutation{
 	newMutation("Engine: each writer of tables has a share of its own", inPackage("storage/engine/pebbleengine", "TestDeferrableWritersShareWhatUrgentOnesLeave"),
 		newEdit("storage/engine/pebbleengine/pacing.go", "p.paidAt = now.Add(pause)", "")),
 	newMutation("Engine: deletions wait for a compaction", inPackage("storage/engine/pebbleengine", "TestDeletionsFreeSpaceWithoutFurtherWrites"),
-		newEdit("storage/engine/pebbleengine/rewrite.go", "deletedBytes < minDeletedBytes", "true")),
+		newEdit("storage/engine/pebbleengine/rewrite.go", "totalBytes < minDeletedBytes", "true")),
 	newMutation("Engine: the index keeps long keys whole", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
 		newEdit("storage/engine/pebbleengine/comparer.go", "pebble.DefaultComparer.Separator", "func(buffer, key, _ []byte) []byte { return append(buffer, key...) }")),
 	newMutation("Engine: a compaction's small blocks of long keys stay", inPackage("storage/engine/pebbleengine", "TestLongKeysKeepTheIndexSmall"),
