@@ -98,23 +98,29 @@ func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
 // listAwaited returns the witnesses that have not answered, or none if the others suffice.
 func (c *diskCheck) listAwaited(witnesses []meta.NodeID) []meta.NodeID {
 	awaited := slices.DeleteFunc(slices.Clone(witnesses), func(nodeID meta.NodeID) bool { return c.reports[nodeID] != nil })
-	if c.isBypassed || len(awaited) == 1 && c.isExclusionConfirmed(awaited[0], witnesses) {
+	if c.isBypassed || c.areExclusionsConfirmed(witnesses) {
 		return nil
 	}
 	return awaited
 }
 
-// isExclusionConfirmed reports whether the other witnesses know that the node has been excluded since before the disk
-// was last written. One of them must have passed its own check, because two old disks would confirm each other.
-func (c *diskCheck) isExclusionConfirmed(excluded meta.NodeID, witnesses []meta.NodeID) (isConfirmed bool) {
-	for _, nodeID := range witnesses {
-		if report := c.reports[nodeID]; report != nil && report.standing != standingConfirmed {
+// areExclusionsConfirmed reports whether all other voters know that the excluded ones have been so since before the disk was
+// last written. Those that have not passed their own check must be no quorum, because old disks would confirm each other.
+func (c *diskCheck) areExclusionsConfirmed(witnesses []meta.NodeID) bool {
+	r, others := c.replica, slices.Clone(witnesses)
+	for _, id := range c.newest.voters.listAll() {
+		others = append(others, id.getNodeID())
+	}
+	for _, nodeID := range others {
+		report := c.reports[nodeID]
+		if nodeID != r.config.NodeID && !r.exclusion.isExcluded(nodeID) && (report == nil || !report.confirmsExclusions()) {
 			return false
-		} else if report != nil && report.hasPassedCheck {
-			isConfirmed = true
 		}
 	}
-	return isConfirmed && c.replica.exclusion.wasExcluded(excluded)
+	return !c.newest.voters.hasQuorum(func(id memberID) bool {
+		nodeID := id.getNodeID()
+		return nodeID == r.config.NodeID || !r.exclusion.isExcluded(nodeID) && !c.reports[nodeID].hasPassedCheck
+	})
 }
 
 // updateBounds omits the logs of the nodes that this replica could not vote for. Had an excluded node committed
@@ -211,8 +217,8 @@ func (m *Member) handleOverride(nodeID meta.NodeID) {
 		return
 	}
 	m.Logger.Warn("no longer waiting for a node, because it is being decommissioned", "node", nodeID)
-	if m.replica.findReadmitter(m.Time.ReadMonotonic()) == nodeID {
-		m.exclusion.current = absence{}
+	if slices.Contains(m.replica.listReadmitters(m.Time.ReadMonotonic()), nodeID) {
+		m.exclusion.current = nil
 	}
 	if c := m.replica.diskCheck; c != nil {
 		c.overridden = append(c.overridden, nodeID)
@@ -223,11 +229,10 @@ func (m *Member) handleOverride(nodeID meta.NodeID) {
 func (r *replica) publishAwaited(now hlc.Instant) {
 	var awaited []meta.NodeID
 	if c := r.diskCheck; c != nil && now.Sub(c.startedAt) >= r.config.ElectionTimeout {
-		awaited = slices.DeleteFunc(slices.Clone(c.awaited), func(nodeID meta.NodeID) bool { return !r.isUnresponsive(nodeID, now) })
+		awaited = c.awaited
 	}
-	if readmitter := r.findReadmitter(now); readmitter != 0 && !slices.Contains(awaited, readmitter) {
-		awaited = append(awaited, readmitter)
-	}
+	awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(awaited, r.listReadmitters(now)))))
+	awaited = slices.DeleteFunc(awaited, func(nodeID meta.NodeID) bool { return !r.isUnresponsive(nodeID, now) })
 	if !slices.Equal(awaited, r.ListAwaitedNodes()) {
 		published := slices.Clone(awaited)
 		r.publishedAwaited.Store(&published)

@@ -40,9 +40,9 @@ func (c *testCluster) requireWait(waiting, awaited *testNode) {
 }
 
 // commitWithout commits a history hold while lagging is cut off, and returns a check that a leader still has it.
-func (c *testCluster) commitWithout(lagging *testNode) (requireKept func()) {
+func (c *testCluster) commitWithout(lagging ...*testNode) (requireKept func()) {
 	c.t.Helper()
-	c.isolateNodes(lagging)
+	c.isolateNodes(lagging...)
 	_, err := callLeader(c, func(m *Member, done func(bool, error)) {
 		m.SetHistoryHold(HoldID{1}, 7, time.Hour, func(err error) { done(true, err) })
 	})

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,24 +11,33 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
-// exclusion lets a group of three voters survive a restart while one voter is down. A larger group
-// goes on without the restarted voter, which then relies on that; see diskCheck.isBypassed.
+// exclusion lets a group survive a restart while a minority of its voters is down. Where the others
+// can go on without the restarted voter, it also relies on that; see diskCheck.isBypassed.
 //
-// A member exchanges no Raft message with the excluded voter until a heartbeat of that node has committed, which needs
-// the third voter. So if the disk records an exclusion, and the third voter's log has no such heartbeat, then
+// A member exchanges no Raft message with an excluded voter until a heartbeat of that node has committed, which needs
+// a further voter. So if the disk records an exclusion, and no further voter's log has such a heartbeat, then
 // the excluded voter has witnessed nothing that the disk lacks, however old the disk is.
 //
-// The price is that the excluded voter cannot return while the third is down. A restarted one could not anyway, because of
+// The price is that an excluded voter cannot return while the others lack a quorum. A restarted one could not anyway, because of
 // its own disk check. So a voter is excluded once its process has ended, and one that may be only cut off once it is dead.
 type exclusion struct {
-	// current is in force, and recovered was in the log at the start.
-	current, recovered absence
-	// suspected is the absence that began at suspectedAt.
-	suspected              absence
-	suspectedAt, nextProbe hlc.Instant
+	// current is in force. During a disk check it holds only what was in the log at the start.
+	current absences
+	// suspectedAt has the start of each absence, without its version, that is not in current.
+	suspectedAt map[absence]hlc.Instant
+	nextProbe   hlc.Instant
 }
 
-// absence says that a node had not started epoch as of version. The zero value is none.
+// absences has at most one element per node.
+type absences []absence
+
+func (a absences) containsNode(nodeID meta.NodeID) bool {
+	return slices.ContainsFunc(a, func(element absence) bool { return element.nodeID == nodeID })
+}
+
+func (a absences) containsAbsence(other absence) bool { return slices.ContainsFunc(a, other.isSame) }
+
+// absence says that a node had not started epoch as of version.
 type absence struct {
 	nodeID  meta.NodeID
 	epoch   meta.Epoch
@@ -65,69 +75,76 @@ func (a absence) isSame(other absence) bool {
 	return a.nodeID != 0 && a.nodeID == other.nodeID && a.epoch == other.epoch
 }
 
-func (e *exclusion) isExcluded(nodeID meta.NodeID) bool { return e.current.nodeID == nodeID }
+func (e *exclusion) isExcluded(nodeID meta.NodeID) bool { return e.current.containsNode(nodeID) }
 
-// wasExcluded reports whether the node has been excluded since before the disk was last written.
-func (e *exclusion) wasExcluded(nodeID meta.NodeID) bool {
-	return e.isExcluded(nodeID) && e.current == e.recovered
-}
-
-// findAbsence returns the one of three voters whose epoch has ended. Requiring the others to be live keeps
-// the members from excluding each other in a circle: the latest exclusion ends those of the other two voters.
-func (r *replica) findAbsence() (found absence) {
-	if len(r.voters.current) != minVoterCount || r.voters.isJoint() {
-		return absence{}
-	}
+// listAbsences returns the voters whose epoch has ended, if they are a minority. Requiring the others to be live keeps
+// the members from excluding each other in a circle: the latest exclusion ends those of a majority.
+func (r *replica) listAbsences() (found absences) {
 	for _, id := range r.voters.current {
-		switch node := r.state.getNode(id.getNodeID()); {
-		case node.liveness.IsLive:
-		case found.nodeID != 0 || id == r.id:
-			return absence{}
-		default:
-			found = absence{nodeID: node.id, epoch: node.liveness.Epoch, version: r.state.viewVersion}
+		if node := r.state.getNode(id.getNodeID()); !node.liveness.IsLive {
+			found = append(found, absence{nodeID: node.id, epoch: node.liveness.Epoch, version: r.state.viewVersion})
 		}
+	}
+	if r.voters.isJoint() || 2*len(found) >= len(r.voters.current) || found.containsNode(r.config.NodeID) {
+		return nil
 	}
 	return found
 }
 
-// updateExclusion excludes an absent voter that does not answer probes either, and returns its next deadline. It waits for the
-// end of the disk check, because the record claims that the log holds whatever that voter has witnessed.
+// updateExclusion excludes the absent voters that do not answer probes either, and returns its next deadline. It waits for the
+// end of the disk check, because the record claims that the log holds whatever those voters have witnessed.
 func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 	e, view := &r.exclusion, r.GetView()
-	if record, _ := view.GetNode(e.current.nodeID); e.current.isEndedBy(record, view.Version) || r.state != nil && e.current.isEndedIn(r.state) {
-		e.current = absence{}
+	isEnded := func(a absence) bool {
+		record, _ := view.GetNode(a.nodeID)
+		return a.isEndedBy(record, view.Version) || r.state != nil && a.isEndedIn(r.state)
 	}
-	found := r.findAbsence()
-	if record, _ := view.GetNode(found.nodeID); found.nodeID == 0 || found.isEndedBy(record, view.Version) || e.current.nodeID != 0 || r.diskCheck != nil {
-		e.suspected = absence{}
-		return hlc.Never
+	e.current = slices.DeleteFunc(e.current, isEnded)
+	probed, suspectedAt := r.listReadmitters(now), map[absence]hlc.Instant{}
+	for _, found := range r.listAbsences() {
+		if isEnded(found) || e.isExcluded(found.nodeID) || r.diskCheck != nil {
+			continue
+		}
+		key := absence{nodeID: found.nodeID, epoch: found.epoch}
+		since := cmp.Or(e.suspectedAt[key], now)
+		isUnresponsive := now.Sub(since) >= r.config.ElectionTimeout && r.isUnresponsive(found.nodeID, now)
+		if isUnresponsive && (r.IsPortClosed(found.nodeID) || r.state.getNode(found.nodeID).isDead) {
+			e.current, r.writer.isDirty = append(e.current, found), true
+		} else {
+			probed, suspectedAt[key] = append(probed, found.nodeID), since
+		}
 	}
-	if !found.isSame(e.suspected) {
-		e.suspected, e.suspectedAt = found, now
-	}
-	isUnresponsive := now.Sub(e.suspectedAt) >= r.config.ElectionTimeout && r.isUnresponsive(found.nodeID, now)
-	if isUnresponsive && (r.IsPortClosed(found.nodeID) || r.state.getNode(found.nodeID).isDead) {
-		e.current, r.writer.isDirty = found, true
+	if e.suspectedAt = suspectedAt; len(probed) == 0 {
 		return hlc.Never
 	}
 	if now >= e.nextProbe {
 		e.nextProbe = now.Add(r.config.TickInterval)
-		r.sendProbe(found.nodeID)
+		for _, nodeID := range probed {
+			r.sendProbe(nodeID)
+		}
 	}
 	return e.nextProbe
 }
 
-// findReadmitter returns the third voter if it is unresponsive while the excluded one is back, or else zero.
-// The group then has no quorum until that voter returns or is decommissioned.
-func (r *replica) findReadmitter(now hlc.Instant) meta.NodeID {
-	excluded := r.exclusion.current.nodeID
-	if excluded == 0 || len(r.voters.current) != minVoterCount || now.Sub(r.getContact(excluded).receivedAt) > r.config.LivenessTTL {
-		return 0
+// listReadmitters returns the other voters if an excluded one is back and the group has no leader.
+// While those that answer are no quorum, the group waits until the rest return or are decommissioned.
+func (r *replica) listReadmitters(now hlc.Instant) (nodeIDs []meta.NodeID) {
+	isBack := func(a absence) bool { return now.Sub(r.getContact(a.nodeID).receivedAt) <= r.config.LivenessTTL }
+	if !slices.ContainsFunc(r.exclusion.current, isBack) || r.findResponsiveLeader(now) != 0 {
+		return nil
 	}
 	for _, id := range r.voters.current {
-		if nodeID := id.getNodeID(); id != r.id && nodeID != excluded && r.isUnresponsive(nodeID, now) {
-			return nodeID
+		if id != r.id && !r.exclusion.isExcluded(id.getNodeID()) {
+			nodeIDs = append(nodeIDs, id.getNodeID())
 		}
+	}
+	return nodeIDs
+}
+
+// findResponsiveLeader returns the node that leads, as far as this replica has heard lately, or zero.
+func (r *replica) findResponsiveLeader(now hlc.Instant) meta.NodeID {
+	if id := memberID(r.group.GetStatus().Lead); r.isResponsive(id, now) {
+		return id.getNodeID()
 	}
 	return 0
 }
@@ -136,21 +153,35 @@ func (r *replica) findReadmitter(now hlc.Instant) meta.NodeID {
 // That one can neither confirm the exclusion, nor vote for the leader whose commit would end it.
 func (r *replica) endExclusionWithoutThirdVoter(from meta.NodeID, probe *memberMessage) {
 	if probe.report.Applied.Index == 0 && r.voters.getRole(memberID(probe.raft.From)) != roleNonVoter && !r.exclusion.isExcluded(from) {
-		r.exclusion.current = absence{}
+		r.exclusion.current = nil
 	}
 }
 
-// judgeExclusion says what this replica knows of the exclusion in a probe.
-func (r *replica) judgeExclusion(from meta.NodeID, probe *memberMessage) standing {
-	claimed, found, contact := probe.absence, r.findAbsence(), r.getContact(from)
-	if probe.raft.From != 0 && found.nodeID != 0 && !found.isSame(claimed) {
-		// That process may go on to commit with the absent voter, and then be replaced by a copy that has the record.
-		contact.unrecorded = found
+// judgeExclusions says what this replica knows of each exclusion in a probe.
+func (r *replica) judgeExclusions(from meta.NodeID, probe *memberMessage) (standings []standing) {
+	found, contact := r.listAbsences(), r.getContact(from)
+	for _, a := range found {
+		if probe.raft.From != 0 && !probe.absences.containsAbsence(a) {
+			// That process may go on to commit with the absent voter, and then be replaced by a copy that has the record.
+			contact.unrecorded = append(slices.DeleteFunc(contact.unrecorded, func(other absence) bool { return other.nodeID == a.nodeID }), a)
+		}
 	}
+	found = slices.DeleteFunc(found, contact.unrecorded.containsAbsence)
+	for _, claimed := range probe.absences {
+		standings = append(standings, r.judgeExclusion(claimed, found))
+	}
+	return standings
+}
+
+func (r *replica) judgeExclusion(claimed absence, found absences) standing {
 	switch {
 	case claimed.isEndedIn(r.state):
 		return standingEnded
-	case !found.isSame(claimed) || found.isSame(contact.unrecorded) || r.hasUnappliedReturn(claimed.nodeID):
+	case !found.containsAbsence(claimed) || r.hasUnappliedReturn(claimed.nodeID):
+		return standingUnknown
+	case r.isAwaitingWitnesses() && !r.exclusion.current.containsAbsence(claimed):
+		return standingUnknown // This replica may have forgotten that it led both nodes.
+	case r.diskCheck != nil && slices.Contains(r.diskCheck.bounds.ListAhead(r.group.GetLastPosition()), claimed.nodeID):
 		return standingUnknown
 	default:
 		return standingConfirmed

@@ -91,8 +91,8 @@ func FuzzDecodeReply(f *testing.F) {
 func FuzzDecodeMemberMessage(f *testing.F) {
 	fuzzCodec(f, (*memberMessage).encodeMessage, decodeMemberMessage,
 		&memberMessage{
-			kind: messageChunk, incarnation: 3, nonce: 4, chunkIndex: 5, chunk: []byte("chunk"), absence: absence{1, 2, 3},
-			report: memberReport{voters: voterConfig{current: []memberID{6}, previous: []memberID{1}}, promotions: []promotion{{7, 8}}, standing: standingEnded},
+			kind: messageChunk, incarnation: 3, nonce: 4, chunkIndex: 5, chunk: []byte("chunk"), absences: absences{{1, 2, 3}},
+			report: memberReport{voters: voterConfig{current: []memberID{6}, previous: []memberID{1}}, promotions: []promotion{{7, 8}}, standings: []standing{standingEnded}},
 		},
 		&memberMessage{raft: raftpb.Message{Type: raftpb.MsgApp, From: 1, To: 2, Term: 3, Entries: []raftpb.Entry{{Index: 4, Data: []byte("data")}}}})
 }

@@ -30,8 +30,10 @@ const (
 	recordRaft
 	// recordChunk has a chunk's index in its snapshot, and the chunk.
 	recordChunk
-	// recordExclusion has the absence of the excluded voter, or a zero one. One precedes each sync.
+	// recordExclusion has the absence of the excluded voter, or a zero one. It is only in logs of version 2.
 	recordExclusion
+	// recordExclusions has the absences of the excluded voters. One precedes each sync.
+	recordExclusions
 )
 
 // snapshotUse says what a raft record does with the snapshot whose chunks precede it.
@@ -49,8 +51,8 @@ func encodeMemberRecord(id memberID, isPresent bool) []byte {
 	return wire.AppendBool(wire.AppendInt([]byte{byte(recordMember)}, id), isPresent)
 }
 
-func encodeExclusionRecord(excluded absence) []byte {
-	return excluded.appendTo([]byte{byte(recordExclusion)})
+func encodeExclusionRecord(excluded absences) []byte {
+	return appendList([]byte{byte(recordExclusions)}, excluded, absence.appendTo)
 }
 
 func encodeRaftRecord(use snapshotUse, hardState raftpb.HardState, entries []raftpb.Entry) []byte {

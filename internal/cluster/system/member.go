@@ -91,7 +91,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 		config:             config,
 		random:             newRandom(config, dependencies.Time),
 		contacts:           map[meta.NodeID]*memberContact{},
-		exclusion:          exclusion{current: recovered.absence, recovered: recovered.absence},
+		exclusion:          exclusion{current: recovered.absences},
 	}
 	h.writer, h.incarnation = &logWriter{host: h}, liveness.Incarnation(h.random.Uint64()|1)
 	m := &Member{host: h, lastMemberID: recovered.memberID}

@@ -17,7 +17,7 @@ const (
 	messageChunk
 	// messageChunkAck has the nonce and the chunkIndex of a chunk that is durable.
 	messageChunkAck
-	// messageProbe has the sender's exclusion as absence. messageProbeReply repeats that, and has a report and the prober's incarnation as nonce.
+	// messageProbe has the sender's exclusions as absences. messageProbeReply repeats that, and has a report and the prober's incarnation as nonce.
 	messageProbe
 	messageProbeReply
 	// messageOverride has a node that nothing should wait for as nonce.
@@ -37,7 +37,7 @@ type memberMessage struct {
 	nonce      uint64
 	chunkIndex int
 	chunk      []byte
-	absence    absence
+	absences   absences
 	report     memberReport
 }
 
@@ -52,7 +52,7 @@ func (m *memberMessage) encodeMessage() []byte {
 	buffer = wire.AppendInt(buffer, m.nonce)
 	buffer = wire.AppendInt(buffer, m.chunkIndex)
 	buffer = wire.AppendBytes(buffer, m.chunk)
-	return m.report.appendTo(m.absence.appendTo(buffer))
+	return m.report.appendTo(appendList(buffer, m.absences, absence.appendTo))
 }
 
 func decodeMemberMessage(payload []byte) (*memberMessage, error) {
@@ -69,7 +69,7 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 		m.nonce = wire.ReadInt[uint64](decoder)
 		m.chunkIndex = wire.ReadInt[int](decoder)
 		m.chunk = decoder.ReadBytes()
-		m.absence, m.report = decodeAbsence(decoder), decodeMemberReport(decoder)
+		m.absences, m.report = decodeList(decoder, decodeAbsence), decodeMemberReport(decoder)
 	}
 	m.raft.From, m.raft.To = from, to
 	return m, decoder.Finish()

@@ -2,6 +2,7 @@ package system
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,7 +15,7 @@ import (
 type recovery struct {
 	memberID  memberID
 	isPresent bool
-	absence   absence
+	absences  absences
 	hardState raftpb.HardState
 	state     *state // nil before the first snapshot
 	entries   []raftpb.Entry
@@ -26,7 +27,7 @@ type recovery struct {
 func (r *recovery) replayRecord(record []byte) error {
 	decoder := wire.NewDecoder(record)
 	r.logBytes += len(record)
-	switch decodeEnum(decoder, recordExclusion) {
+	switch decodeEnum(decoder, recordExclusions) {
 	case recordMember:
 		if id, isPresent := wire.ReadInt[memberID](decoder), decoder.ReadBool(); id != r.memberID || isPresent != r.isPresent {
 			*r = recovery{memberID: id, isPresent: isPresent}
@@ -34,7 +35,9 @@ func (r *recovery) replayRecord(record []byte) error {
 	case recordCounters:
 		decoder.ReadRest()
 	case recordExclusion:
-		r.absence = decodeAbsence(decoder)
+		r.absences = slices.DeleteFunc(absences{decodeAbsence(decoder)}, func(a absence) bool { return a.nodeID == 0 })
+	case recordExclusions:
+		r.absences = decodeList(decoder, decodeAbsence)
 	case recordRaft:
 		use, hardState := decodeEnum(decoder, snapshotInstall), raftutil.DecodeHardState(decoder)
 		entries := raftutil.DecodeEntries(decoder)

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -19,8 +21,12 @@ type memberReport struct {
 	promotions []promotion
 
 	isLeader, hasPassedCheck bool
-	// standing is that of the exclusion in the probe.
-	standing standing
+	// standings are those of the exclusions in the probe.
+	standings []standing
+}
+
+func (m *memberReport) confirmsExclusions() bool {
+	return len(m.standings) > 0 && !slices.ContainsFunc(m.standings, func(s standing) bool { return s != standingConfirmed })
 }
 
 // promotion is a log entry that makes a learner a voter.
@@ -32,7 +38,7 @@ type promotion struct {
 func (m *memberReport) appendTo(buffer []byte) []byte {
 	buffer = m.voters.appendTo(m.AppendTo(buffer))
 	buffer = appendList(buffer, m.promotions, func(p promotion, buffer []byte) []byte { return wire.AppendInt(wire.AppendInt(buffer, p.index), p.id) })
-	return wire.AppendInt(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standing)
+	return appendList(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standings, appendInt)
 }
 
 func decodeMemberReport(decoder *wire.Decoder) memberReport {
@@ -44,7 +50,7 @@ func decodeMemberReport(decoder *wire.Decoder) memberReport {
 		}),
 		isLeader:       decoder.ReadBool(),
 		hasPassedCheck: decoder.ReadBool(),
-		standing:       decodeEnum(decoder, standingEnded),
+		standings:      decodeList(decoder, func(decoder *wire.Decoder) standing { return decodeEnum(decoder, standingEnded) }),
 	}
 }
 
@@ -53,8 +59,8 @@ type memberContact struct {
 	// incarnation is that of the last probe or reply, or zero.
 	incarnation liveness.Incarnation
 	receivedAt  hlc.Instant
-	// unrecorded is the last absence during which that node ran on a disk without its record.
-	unrecorded absence
+	// unrecorded has each voter's last absence during which that node ran on a disk without its record.
+	unrecorded absences
 }
 
 func (h *host) getContact(nodeID meta.NodeID) *memberContact {
@@ -70,7 +76,7 @@ func (h *host) sendProbe(to meta.NodeID) { h.sendToMember(to, &memberMessage{kin
 // requestReport takes a zero ID for a replica that is unknown or does not exist.
 func (r *replica) requestReport(to meta.NodeID, toID memberID) {
 	r.sendToMember(to, &memberMessage{
-		kind: messageProbe, raft: raftpb.Message{From: uint64(r.id), To: uint64(toID)}, absence: r.exclusion.current,
+		kind: messageProbe, raft: raftpb.Message{From: uint64(r.id), To: uint64(toID)}, absences: r.exclusion.current,
 		report: memberReport{Report: witness.Report{Applied: r.GetAppliedPosition()}},
 	})
 }
@@ -109,20 +115,20 @@ func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
 		m.replica.handleReady()
 		reply.raft.From = uint64(m.replica.id)
 		reply.report = *m.replica.buildReport(memberID(probe.raft.From))
-		reply.report.standing = m.replica.judgeExclusion(from, probe)
+		reply.report.standings = m.replica.judgeExclusions(from, probe)
 	} else if to != 0 && (to < m.lastMemberID || to == m.lastMemberID && m.replica == nil) {
 		return // That replica's log is gone. The sender must learn which voters have succeeded it.
 	}
-	reply.absence = probe.absence
+	reply.absences = probe.absences
 	m.sendToMember(from, &reply)
 }
 
 func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
-	if reply.nonce != uint64(m.incarnation) || reply.absence != m.exclusion.current {
+	if reply.nonce != uint64(m.incarnation) || !slices.Equal(reply.absences, m.exclusion.current) {
 		return
 	}
-	if reply.report.standing == standingEnded {
-		m.exclusion.current = absence{}
+	if i := slices.Index(reply.report.standings, standingEnded); i >= 0 && i < len(m.exclusion.current) {
+		m.exclusion.current = slices.Delete(m.exclusion.current, i, i+1) // The next probe ends any other.
 	}
 	if m.replica != nil && m.replica.diskCheck != nil {
 		m.replica.diskCheck.addReport(from, &reply.report)

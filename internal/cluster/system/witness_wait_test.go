@@ -1,6 +1,8 @@
 package system
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -17,4 +19,61 @@ func TestRestartedVotersElectTheLongestLogOnASlowDisk(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.startAll()
 	c.waitUntil("the group has a leader", 10*time.Second, func() bool { return c.findLeader() != nil })
+}
+
+func TestRestartsWithAMinorityOfFiveVotersDown(t *testing.T) {
+	for lostCount, restartedCount := range map[int]int{1: 2, 2: 1} {
+		t.Run(fmt.Sprintf("%d lost and %d restarted", lostCount, restartedCount), func(t *testing.T) {
+			c := startTestCluster(t, 5, 10, nil)
+			for _, node := range c.nodes[:lostCount] {
+				node.killProcess()
+			}
+			c.runFor(6 * time.Second)
+			for restarted := range slices.Chunk(slices.Repeat(c.nodes[lostCount:], 2), restartedCount) {
+				for _, node := range restarted {
+					node.restartProcess()
+				}
+				for _, node := range restarted {
+					c.waitUntil("the check has ended", 5*time.Second, func() bool { return node.getReplica().diskCheck == nil && node.process.agent.IsLive() })
+				}
+			}
+			c.startAll()
+			c.waitUntilHealthy()
+		})
+	}
+}
+
+// The copies record the exclusion of two voters, which have since returned and committed an entry with the first restored one alone.
+func TestOldExclusionOfTwoVotersIsNoEvidence(t *testing.T) {
+	for oldDiskCount := 1; oldDiskCount <= 3; oldDiskCount++ {
+		t.Run(fmt.Sprintf("%d old disks", oldDiskCount), func(t *testing.T) {
+			c := startTestCluster(t, 5, 10, nil)
+			followers := c.listFollowers()
+			witnesses, lagging := followers[:2], followers[2:]
+			restored := append([]*testNode{c.getLeaderNode()}, lagging...)[:oldDiskCount]
+			for _, node := range witnesses {
+				node.killProcess()
+			}
+			c.runFor(6 * time.Second)
+			var backups []testDisk
+			for _, node := range restored {
+				backups = append(backups, node.copyDisk())
+			}
+			c.startAll()
+			c.waitUntilHealthy()
+			requireKept := c.commitWithout(lagging...)
+			for _, node := range witnesses {
+				node.killProcess()
+			}
+			for i, node := range restored {
+				node.restartOn(backups[i])
+			}
+			c.runFor(time.Second)
+			c.isBlocked = nil
+			c.runFor(15 * time.Second)
+			requireEqual(t, "whether the group has a leader", c.findLeader() != nil, false)
+			c.startAll()
+			requireKept()
+		})
+	}
 }
