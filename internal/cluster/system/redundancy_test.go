@@ -79,6 +79,11 @@ func TestReplacedNodeCountsTowardThreeNodesWhileItIsLive(t *testing.T) {
 	c := startTestCluster(t, 2, 1, nil)
 	c.joinNode("eu-west", c.getState().getNode(2).identity.Address).killProcess()
 	requireEqual(t, "the redundancy", c.getNode(2).process.agent.GetRedundancy(), meta.RedundancyPending)
+}
+
+func TestTwoNodesWaiveRedundancyAfterOneIsReplaced(t *testing.T) {
+	c := startTestCluster(t, 2, 1, nil)
 	c.getNode(2).killProcess()
+	c.joinNode("eu-west", c.getState().getNode(2).identity.Address)
 	c.waitUntil("two nodes waive redundancy", time.Minute, func() bool { return c.findLeader().growth.report.level == meta.RedundancyWaived })
 }
