@@ -31,8 +31,8 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} ranges have no live majority."
-          description: Restart the nodes that tidemark status lists as dead.
+          summary: "{{ $value }} ranges cannot commit a write."
+          description: tidemark status gives the cause. Restart the nodes that it lists as dead.
 
       - alert: TidemarkRangesUnderReplicated
         expr: max(tidemark_under_replicated_ranges) > 0

@@ -66,8 +66,8 @@ func (c *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if summary, err := eventloop.Await(ctx, running.node.Member.GetSummary); err == nil {
 		output.addGauge("tidemark_ranges", "Ranges in the cluster. From the system leader only.", int64(summary.RangeCount))
-		output.addGauge("tidemark_under_replicated_ranges", "Ranges that lack a live voter. From the system leader only.", int64(summary.UnderReplicatedCount))
-		output.addGauge("tidemark_unavailable_ranges", "Ranges without a live majority. From the system leader only.", int64(summary.UnavailableCount))
+		output.addGauge("tidemark_under_replicated_ranges", "Ranges that lack a live voter that has caught up; at least 1 if the system group does. From the system leader only.", int64(summary.UnderReplicatedCount))
+		output.addGauge("tidemark_unavailable_ranges", "Ranges that cannot commit a write. From the system leader only.", int64(summary.UnavailableCount))
 	}
 }
 

@@ -72,6 +72,7 @@ type NodeLoad struct {
 	IsDiskLow, IsDiskScarce bool
 	// IsDegraded keeps leases off the node.
 	IsDegraded bool
+	Health     HealthReport
 }
 
 // Assignment tells a range's leaseholder where the range belongs. It is idempotent, and is repeated

@@ -2,28 +2,13 @@ package directory
 
 import (
 	"hash/maphash"
-	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// maxVoterCount is more than a range has while all its replicas are being replaced.
-const maxVoterCount = 8
-
-// voterSet holds ascending node IDs, followed by zeros.
-type voterSet [maxVoterCount]meta.NodeID
-
 // NodeCounts is what the directory assigns to one node. ReplicaCount includes learners.
 type NodeCounts struct {
 	ReplicaCount, LeaseCount int
-}
-
-// HealthCounts classifies ranges by their live voters.
-type HealthCounts struct {
-	// UnderReplicatedCount is the number of ranges with fewer live voters than expected.
-	UnderReplicatedCount int
-	// UnavailableCount is the number of ranges without a live majority.
-	UnavailableCount int
 }
 
 // RedundancyCounts classifies ranges by their number of voters, live or not.
@@ -37,7 +22,7 @@ type RedundancyCounts struct {
 type Counts struct {
 	byNode      map[meta.NodeID]NodeCounts
 	voterCounts map[meta.NodeID]int
-	byVoters    map[voterSet]int
+	byVoters    map[meta.VoterSet]int
 	redundancy  RedundancyCounts
 	// boundarySum adds the hash of each range's start key, and subtracts that of its end key.
 	boundarySum uint64
@@ -48,7 +33,7 @@ type Counts struct {
 func NewCounts() *Counts {
 	return &Counts{
 		byNode: make(map[meta.NodeID]NodeCounts), voterCounts: make(map[meta.NodeID]int),
-		byVoters: make(map[voterSet]int), hashSeed: maphash.MakeSeed(),
+		byVoters: make(map[meta.VoterSet]int), hashSeed: maphash.MakeSeed(),
 	}
 }
 
@@ -74,15 +59,11 @@ func (c *Counts) addLease(nodeID meta.NodeID, delta int) {
 }
 
 func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
-	var voters voterSet
-	voterCount := 0
 	for _, replica := range descriptor.Replicas {
 		counts := c.byNode[replica.NodeID]
 		counts.ReplicaCount += delta
 		c.byNode[replica.NodeID] = counts
-		if !replica.IsLearner && voterCount < maxVoterCount {
-			voters[voterCount] = replica.NodeID
-			voterCount++
+		if !replica.IsLearner {
 			c.voterCounts[replica.NodeID] += delta
 		}
 	}
@@ -90,10 +71,10 @@ func (c *Counts) addReplicas(descriptor *meta.Descriptor, delta int) {
 	if !descriptor.ToleratesVoterLoss() {
 		c.redundancy.NonRedundantCount += delta
 	}
-	if voterCount == 1 {
+	if descriptor.CountVoters() == 1 {
 		c.redundancy.SoleVoterCount += delta
 	}
-	slices.Sort(voters[:voterCount])
+	voters := descriptor.GetVoterSet()
 	if c.byVoters[voters] += delta; c.byVoters[voters] == 0 {
 		delete(c.byVoters, voters)
 	}
@@ -111,23 +92,3 @@ func (c *Counts) GetRedundancyCounts() RedundancyCounts { return c.redundancy }
 // IsContiguous reports whether each range ends where another starts, which is false while only one half of a split is listed.
 // It costs O(1), and errs with a probability of 2^-64.
 func (c *Counts) IsContiguous() bool { return c.boundarySum == 0 }
-
-// CountUnhealthy costs O(distinct voter sets).
-func (c *Counts) CountUnhealthy(expectedVoterCount int, isLive func(meta.NodeID) bool) HealthCounts {
-	var health HealthCounts
-	for voters, rangeCount := range c.byVoters {
-		voterCount, liveCount := 0, 0
-		for ; voterCount < maxVoterCount && voters[voterCount] != 0; voterCount++ {
-			if isLive(voters[voterCount]) {
-				liveCount++
-			}
-		}
-		if liveCount < expectedVoterCount {
-			health.UnderReplicatedCount += rangeCount
-		}
-		if liveCount <= voterCount/2 {
-			health.UnavailableCount += rangeCount
-		}
-	}
-	return health
-}

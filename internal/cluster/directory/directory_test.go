@@ -145,6 +145,7 @@ func requireCounts(t *testing.T, counts *Counts, ranges []meta.RangeInfo) {
 		}
 		if 2*liveCount <= info.Descriptor.CountVoters() {
 			expectedHealth.UnavailableCount++
+			expectedHealth.UnavailableByFault[meta.FaultNone]++
 		}
 	}
 	for nodeID, expected := range expectedNodes {
@@ -152,7 +153,7 @@ func requireCounts(t *testing.T, counts *Counts, ranges []meta.RangeInfo) {
 			t.Fatalf("node %d has counts %+v, expected %+v", nodeID, actual, expected)
 		}
 	}
-	if actual := counts.CountUnhealthy(3, func(nodeID meta.NodeID) bool { return nodeID != 1 }); actual != expectedHealth {
+	if actual := counts.CountUnhealthy(3, map[meta.NodeID]NodeHealth{2: {}, 3: {}, 4: {}, 5: {}, 6: {}}); actual != expectedHealth {
 		t.Fatalf("the health counts are %+v, expected %+v", actual, expectedHealth)
 	}
 }

@@ -35,7 +35,8 @@ type Summary struct {
 	// Leader is zero if no leader is known.
 	Leader     meta.NodeID
 	RangeCount int
-	directory.HealthCounts
+	// Health is known only to the leader. Any other member counts all ranges as under-replicated.
+	Health
 	// Nodes[i].Record.ID is i+1.
 	Nodes            []NodeSummary
 	LeasePreferences []placement.LeasePreference
@@ -86,7 +87,10 @@ func (m *Member) SetHistoryHold(id HoldID, timestamp hlc.Timestamp, ttl time.Dur
 
 // GetSummary answers from local state, with no quorum. It fails if this node holds no replica of the group.
 // It follows the calling convention of SetMembership.
-func (m *Member) GetSummary(done func(Summary, error)) {
+func (m *Member) GetSummary(done func(Summary, error)) { m.GetSummaryWithout(nil, done) }
+
+// GetSummaryWithout is GetSummary for a caller that got no answer from unreachableNodes. Their ranges count as under-replicated.
+func (m *Member) GetSummaryWithout(unreachableNodes []meta.NodeID, done func(Summary, error)) {
 	m.Executor.Post(func() {
 		if !m.hasState() {
 			done(Summary{}, &NotLeaderError{})
@@ -95,6 +99,7 @@ func (m *Member) GetSummary(done func(Summary, error)) {
 		summary := m.replica.state.buildSummary()
 		summary.Leader = m.GetLeader()
 		if l := m.replica.leader; l != nil {
+			summary.Health = l.assessHealth(unreachableNodes)
 			for i, node := range summary.Nodes {
 				summary.Nodes[i].Degradation = l.getSession(node.Record.ID).hints.degradation
 			}
@@ -148,17 +153,10 @@ func (m *Member) proposeCommand(c command, done func(*state, error)) {
 
 func (s *state) buildSummary() Summary {
 	summary := Summary{RangeCount: s.directory.CountRanges(), LeasePreferences: s.preferences}
-	remainingCount := 0
+	summary.UnderReplicatedCount = summary.RangeCount
 	for _, node := range s.nodes {
 		summary.Nodes = append(summary.Nodes, s.summarizeNode(node))
-		if node.membership <= meta.MembershipDraining && !node.isReplaced() {
-			remainingCount++
-		}
 	}
-	summary.HealthCounts = s.counts.CountUnhealthy(min(placement.ReplicationFactor, remainingCount), func(nodeID meta.NodeID) bool {
-		node := s.getNode(nodeID)
-		return node != nil && node.liveness.IsLive
-	})
 	return summary
 }
 

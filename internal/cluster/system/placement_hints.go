@@ -13,10 +13,13 @@ type placementHints struct {
 	hotRanges    []meta.RangeLoad
 	isDiskScarce bool
 	degradation  *peerhealth.Degradation
+	health       meta.HealthReport
+	// isReceived is false until the leader has had a heartbeat of the node.
+	isReceived bool
 }
 
 func newPlacementHints(load meta.NodeLoad, degradation *peerhealth.Degradation) placementHints {
-	return placementHints{hotRanges: slices.Clone(load.HotRanges), isDiskScarce: load.IsDiskScarce, degradation: degradation}
+	return placementHints{hotRanges: slices.Clone(load.HotRanges), isDiskScarce: load.IsDiskScarce, degradation: degradation, health: load.Health}
 }
 
 func (h *placementHints) addToLoad(load *meta.NodeLoad) {
@@ -24,9 +27,12 @@ func (h *placementHints) addToLoad(load *meta.NodeLoad) {
 }
 
 func (h *placementHints) appendTo(buffer []byte) []byte {
-	return h.degradation.AppendTo(wire.AppendBool(appendList(buffer, h.hotRanges, appendRangeLoad), h.isDiskScarce))
+	return appendHealthReport(h.health, h.degradation.AppendTo(wire.AppendBool(appendList(buffer, h.hotRanges, appendRangeLoad), h.isDiskScarce)))
 }
 
 func decodePlacementHints(decoder *wire.Decoder) placementHints {
-	return placementHints{hotRanges: decodeList(decoder, decodeRangeLoad), isDiskScarce: decoder.ReadBool(), degradation: peerhealth.DecodeDegradation(decoder)}
+	return placementHints{
+		hotRanges: decodeList(decoder, decodeRangeLoad), isDiskScarce: decoder.ReadBool(), degradation: peerhealth.DecodeDegradation(decoder),
+		health: decodeHealthReport(decoder), isReceived: true,
+	}
 }

@@ -45,6 +45,7 @@ type leadership struct {
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.
 	measureAt, loadSplitAt hlc.Instant
+	startedAt              hlc.Instant
 }
 
 // observeRole must follow every call into Raft that can change the role.
@@ -56,7 +57,7 @@ func (rt *roleTracker) observeRole(r *localReplica) {
 		rt.scheduler.requestReconcile(r)
 	}
 	if r.leader == nil && isLeader {
-		r.leader = &leadership{term: term}
+		r.leader = &leadership{term: term, startedAt: rt.now}
 		r.leader.proposals.Reset(r.leader.proposalArray[:])
 		r.updateFollowers()
 		for i := range r.leader.followers {

@@ -84,6 +84,7 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		HotRanges:         s.load.hotRanges,
 		IsDiskLow:         s.health.judge.IsDiskLow,
 		IsDiskScarce:      s.health.isDiskScarce,
+		Health:            s.diagnostics.buildHealthReport(),
 	}
 }
 

@@ -46,15 +46,25 @@ func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
 	var group sync.WaitGroup
 	for i, record := range records {
 		if record.Membership != meta.MembershipRemoved {
-			group.Go(func() { answers[i] = s.fetchNodeStatus(record) })
+			group.Go(func() { answers[i] = s.fetchNodeStatus(record, nil) })
 		}
 	}
 	group.Wait()
 	response := &tidemarkv1.GetClusterStatusResponse{ClusterId: s.config.ClusterID, NodeId: uint32(s.config.NodeID)}
-	for _, answer := range answers {
+	var unreachableIDs []uint32
+	for i, answer := range answers {
+		if records[i].IsLive && answer.GetStatus().GetError() != "" {
+			unreachableIDs = append(unreachableIDs, uint32(records[i].ID))
+		}
+	}
+	for i, answer := range answers {
 		if status := answer.GetStatus(); status != nil {
 			status.LaggingReplicas = status.GetLaggingReplicas()[:min(len(status.GetLaggingReplicas()), maxLaggingReplicas)]
 			response.Nodes = append(response.Nodes, status)
+		}
+		// A node stays live for seconds after its process has ended, in which its disk can be replaced.
+		if answer.GetSystem() != nil && len(unreachableIDs) > 0 {
+			answer = s.fetchNodeStatus(records[i], unreachableIDs)
 		}
 		if answer.GetSystem() != nil {
 			response.System = answer.GetSystem()
@@ -68,14 +78,14 @@ func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
 	return response
 }
 
-func (s *Service) fetchNodeStatus(record meta.NodeRecord) *tidemarkv1.GetNodeStatusResponse {
+func (s *Service) fetchNodeStatus(record meta.NodeRecord, unreachableIDs []uint32) *tidemarkv1.GetNodeStatusResponse {
 	timeout := statusTimeout
 	if !record.IsLive {
 		timeout = deadNodeStatusTimeout
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	request := &tidemarkv1.GetNodeStatusRequest{}
+	request := &tidemarkv1.GetNodeStatusRequest{UnreachableNodeIds: unreachableIDs}
 	answer, err := newCall(s, tidemarkv1.Admin_GetNodeStatus_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.GetNodeStatusResponse, error) {
 		return s.GetNodeStatus(ctx, request)
 	}).RunOnNode(ctx, record.ID)

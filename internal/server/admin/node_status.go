@@ -22,7 +22,7 @@ import (
 const statusTimeout = 2 * time.Second
 
 // GetNodeStatus implements tidemarkv1.AdminServer.
-func (s *Service) GetNodeStatus(ctx context.Context, _ *tidemarkv1.GetNodeStatusRequest) (*tidemarkv1.GetNodeStatusResponse, error) {
+func (s *Service) GetNodeStatus(ctx context.Context, request *tidemarkv1.GetNodeStatusRequest) (*tidemarkv1.GetNodeStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := eventloop.Query(ctx, s.config.StoreExecutor, s.config.Node.Store.GetStatus)
@@ -31,7 +31,12 @@ func (s *Service) GetNodeStatus(ctx context.Context, _ *tidemarkv1.GetNodeStatus
 	}
 	response := &tidemarkv1.GetNodeStatusResponse{Status: s.encodeNodeStatus(status)}
 	if s.config.Node.Member.GetLeader() == s.config.NodeID {
-		if summary, err := eventloop.Await(ctx, s.config.Node.Member.GetSummary); err == nil {
+		var unreachableNodes []meta.NodeID
+		for _, nodeID := range request.GetUnreachableNodeIds() {
+			unreachableNodes = append(unreachableNodes, meta.NodeID(nodeID))
+		}
+		getSummary := func(done func(system.Summary, error)) { s.config.Node.Member.GetSummaryWithout(unreachableNodes, done) }
+		if summary, err := eventloop.Await(ctx, getSummary); err == nil {
 			response.System = encodeSystemStatus(summary)
 		}
 	}
@@ -123,6 +128,7 @@ func encodeSystemStatus(summary system.Summary) *tidemarkv1.SystemStatus {
 		UnderReplicatedRangeCount: uint64(summary.UnderReplicatedCount),
 		UnavailableRangeCount:     uint64(summary.UnavailableCount),
 		DegradedNodes:             map[uint32]*tidemarkv1.Degradation{},
+		Warnings:                  listHealthWarnings(summary.Health),
 	}
 	for _, node := range summary.Nodes {
 		if node.Degradation != nil && node.Record.IsLive {

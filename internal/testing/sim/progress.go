@@ -92,6 +92,18 @@ func (s *simulation) checkRecovery() error {
 			return err
 		}
 	}
+	return s.checkHealthCounts()
+}
+
+// checkHealthCounts checks that tidemark status reports no defect.
+func (s *simulation) checkHealthCounts() error {
+	leader := s.findSystemLeader()
+	if leader == nil {
+		return errNoSystemLeader
+	}
+	if health := leader.getSummary().Health; health.UnderReplicatedCount > 0 || health.UnavailableCount > 0 {
+		return fmt.Errorf("the system group reports %+v", health)
+	}
 	return nil
 }
 
@@ -202,15 +214,19 @@ func (s *simulation) requireWritable(timeout time.Duration, ranges []rangeState)
 // listSystemVoters returns the voters of the system group, as a member knows them. It runs that member's thread.
 func (s *simulation) listSystemVoters(member *process) []meta.NodeID {
 	var voters []meta.NodeID
-	member.node.Member.GetSummary(func(summary system.Summary, _ error) {
-		for _, node := range summary.Nodes {
-			if node.IsSystemVoter {
-				voters = append(voters, node.Record.ID)
-			}
+	for _, node := range member.getSummary().Nodes {
+		if node.IsSystemVoter {
+			voters = append(voters, node.Record.ID)
 		}
-	})
-	member.systemThread.runIteration()
+	}
 	return voters
+}
+
+// getSummary runs the thread of the process's member.
+func (p *process) getSummary() (summary system.Summary) {
+	p.node.Member.GetSummary(func(result system.Summary, _ error) { summary = result })
+	p.systemThread.runIteration()
+	return summary
 }
 
 // getReplicaStatus returns the zero status unless the running machine has a replica of key.

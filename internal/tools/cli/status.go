@@ -45,6 +45,7 @@ type systemOutput struct {
 	RangeCount                uint64      `json:"range_count"`
 	UnderReplicatedRangeCount uint64      `json:"under_replicated_range_count"`
 	UnavailableRangeCount     uint64      `json:"unavailable_range_count"`
+	Warnings                  []string    `json:"warnings,omitempty"`
 }
 
 type regionOutput struct {
@@ -121,6 +122,7 @@ func newClusterOutput(response *tidemarkv1.GetClusterStatusResponse) clusterOutp
 		document.System = &systemOutput{
 			Leader: meta.NodeID(system.GetLeader()), RangeCount: system.GetRangeCount(),
 			UnderReplicatedRangeCount: system.GetUnderReplicatedRangeCount(), UnavailableRangeCount: system.GetUnavailableRangeCount(),
+			Warnings: system.GetWarnings(),
 		}
 	}
 	regions := map[string]regionOutput{}
@@ -198,6 +200,9 @@ func (p statusPrinter) printCluster(document clusterOutput) error {
 		return err
 	}
 	var warnings, lags []string
+	if document.System != nil {
+		warnings = slices.Clone(document.System.Warnings)
+	}
 	for _, node := range document.Nodes {
 		for _, warning := range node.Warnings {
 			warnings = append(warnings, fmt.Sprintf("node %d: %s", node.ID, warning))

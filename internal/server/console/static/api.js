@@ -17,7 +17,7 @@
  *   replica_count: string, lease_count: string, lag_p99?: string, lagging_replicas: ReplicaStatus[],
  *   disk_available_bytes: string, traffic?: Traffic, has_fault_injection: boolean,
  * }} NodeStatus
- * @typedef {{leader: number, range_count: string, under_replicated_range_count: string, unavailable_range_count: string}} SystemStatus
+ * @typedef {{leader: number, range_count: string, under_replicated_range_count: string, unavailable_range_count: string, warnings: string[]}} SystemStatus
  * @typedef {{cluster_id: string, node_id: number, nodes: NodeStatus[], system?: SystemStatus}} ClusterStatus
  * @typedef {{range: KeyRange, replicas: ReplicaStatus[]}} Diagnosis
  * @typedef {{node_id: number, region: string, role: string, is_first_attempt: boolean}} ServedBy

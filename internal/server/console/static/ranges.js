@@ -69,7 +69,8 @@ export class RangeSearch {
       this.#hasResult = false;
       updateContent('unhealthy', createNote('Every range has all its replicas on live nodes.'));
     } else if (!this.#hasResult) {
-      updateContent('unhealthy', createNote(`${cluster.system ? 'Some ranges lack' : 'It is unknown whether ranges lack'} a live replica. List searches the directory for them.`));
+      updateContent('unhealthy', ...(cluster.system?.warnings ?? ['It is unknown whether ranges lack a live replica.']).map((warning) => createNote(warning)),
+        createNote('List searches the directory for ranges that lack a live replica.'));
     }
   }
 
@@ -91,13 +92,26 @@ export class RangeSearch {
 }
 
 /**
- * Finds the next ranges that are unavailable or, if the cluster has none of those, under-replicated.
+ * Finds the next ranges without a live majority or, if there are none of those, without all their replicas on live nodes.
  * @param {Cluster} cluster
  * @param {string} cursor
  */
-async function findUnhealthyRanges({nodes, system}, cursor) {
+async function findUnhealthyRanges(cluster, cursor) {
+  if (Number(cluster.system?.unavailable_range_count) > 0) {
+    const result = await searchDirectory(cluster, cursor, true);
+    if (result.found.length > 0 || result.nextCursor) return result;
+  }
+  return searchDirectory(cluster, cursor, false);
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {string} cursor
+ * @param {boolean} hasUnavailable Whether to list only the ranges without a live majority.
+ */
+async function searchDirectory({nodes}, cursor, hasUnavailable) {
   const liveIds = new Set(nodes.filter(({record}) => record.is_live).map(({record}) => record.id));
-  const expectedCount = Math.min(replicationFactor, nodes.length), hasUnavailable = Number(system?.unavailable_range_count) > 0;
+  const expectedCount = Math.min(replicationFactor, nodes.length);
   /** @type {UnhealthyRange[]} */
   const found = [];
   let searchedCount = 0;

@@ -52,6 +52,7 @@ func ListGroups() []Group {
 		{"Warm returns", warmUpMutations},
 		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
+		{"Status", statusMutations},
 		{"One lost disk", redundancyMutations},
 		{"Old disks", oldDiskMutations},
 		{"Node and cluster identity", identityMutations},

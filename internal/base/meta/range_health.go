@@ -1,0 +1,77 @@
+package meta
+
+import "slices"
+
+// MaxVoterCount is more than a range has while all its replicas are being replaced.
+const MaxVoterCount = 8
+
+// VoterSet holds ascending node IDs, followed by zeros.
+type VoterSet [MaxVoterCount]NodeID
+
+// GetVoterSet returns the nodes of the replicas that are not learners.
+func (d *Descriptor) GetVoterSet() (voters VoterSet) {
+	nodeIDs := voters[:0]
+	for _, replica := range d.Replicas {
+		if !replica.IsLearner && len(nodeIDs) < MaxVoterCount {
+			nodeIDs = append(nodeIDs, replica.NodeID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return voters
+}
+
+// ListNodes returns the nonzero IDs.
+func (s *VoterSet) ListNodes() []NodeID {
+	if count := slices.Index(s[:], 0); count >= 0 {
+		return s[:count]
+	}
+	return s[:]
+}
+
+// RangeFault is a defect of a range that a replica can see, and node liveness does not show.
+type RangeFault uint8
+
+// A range with any fault is under-replicated. From FaultMajorityBehind on, it is also unavailable.
+const (
+	FaultNone RangeFault = iota
+	// FaultVoterBehind means that a voter is missing, or has not told the leader that it has caught up.
+	FaultVoterBehind
+	// FaultUnconfirmedFollower means that a follower has restarted, and has not caught up with its witnesses.
+	FaultUnconfirmedFollower
+	// FaultMajorityBehind means that the voters that can take the leader's next entry are no quorum.
+	FaultMajorityBehind
+	// FaultUnusableLease means that the leader may not write under a lease.
+	FaultUnusableLease
+	// FaultTooFewVoters means that writes are waiting for more voters.
+	FaultTooFewVoters
+	// FaultNoLeaseholder means that a follower knows of no node that serves the range.
+	FaultNoLeaseholder
+	// FaultAwaitedWitness is FaultNoLeaseholder on a replica that must not vote or campaign without a witness.
+	FaultAwaitedWitness
+
+	// RangeFaultCount is above every RangeFault.
+	RangeFaultCount
+)
+
+// IsUnavailable reports whether the range cannot commit a write.
+func (f RangeFault) IsUnavailable() bool { return f >= FaultMajorityBehind }
+
+// IsReportedByFollowers reports whether several nodes can report the fault for one range.
+func (f RangeFault) IsReportedByFollowers() bool {
+	return f == FaultUnconfirmedFollower || f == FaultNoLeaseholder || f == FaultAwaitedWitness
+}
+
+// FaultyRanges counts the ranges that have the same voters and the same fault.
+type FaultyRanges struct {
+	Voters     VoterSet
+	Fault      RangeFault
+	RangeCount int
+}
+
+// HealthReport is what one node knows to be wrong with its ranges. Its size does not depend on their number.
+type HealthReport struct {
+	// SilentPeers lists the nodes that share a range with this one, and exchange no Raft messages with it.
+	SilentPeers []NodeID
+	// Faults may omit a range whose only defect is a silent peer.
+	Faults []FaultyRanges
+}

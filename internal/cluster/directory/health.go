@@ -1,0 +1,131 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// HealthCounts classifies ranges by what their voters hold.
+type HealthCounts struct {
+	// UnderReplicatedCount is the number of ranges that are not known to have the expected number of
+	// live voters that have caught up and reach each other. It includes the unavailable ones.
+	UnderReplicatedCount int
+	// UnavailableCount is the number of ranges that cannot commit a write.
+	UnavailableCount int
+	// UnavailableByFault divides UnavailableCount. At meta.FaultNone it has the ranges without a live and connected majority.
+	UnavailableByFault [meta.RangeFaultCount]int
+}
+
+// NodeHealth is what is known of a live node.
+type NodeHealth struct {
+	meta.HealthReport
+	// IsUnconfirmed means that the node may have lost its replicas.
+	IsUnconfirmed bool
+}
+
+// faultCounts has the number of ranges for each meta.RangeFault.
+type faultCounts [meta.RangeFaultCount]int
+
+// CountUnhealthy costs O(distinct voter sets + reported faults).
+func (c *Counts) CountUnhealthy(expectedVoterCount int, liveNodes map[meta.NodeID]NodeHealth) HealthCounts {
+	var health HealthCounts
+	reported := map[meta.VoterSet]map[meta.NodeID]faultCounts{}
+	for nodeID, node := range liveNodes {
+		for _, faulty := range node.Faults {
+			if c.byVoters[faulty.Voters] == 0 && !faulty.Fault.IsReportedByFollowers() {
+				health.UnderReplicatedCount += faulty.RangeCount // The directory is ahead of the report, or behind it.
+			}
+			if reported[faulty.Voters] == nil {
+				reported[faulty.Voters] = map[meta.NodeID]faultCounts{}
+			}
+			counts := reported[faulty.Voters][nodeID]
+			counts[faulty.Fault] += faulty.RangeCount
+			reported[faulty.Voters][nodeID] = counts
+		}
+	}
+	totalCount := 0
+	for voters, rangeCount := range c.byVoters {
+		totalCount += rangeCount
+		links := inspectLinks(voters.ListNodes(), liveNodes)
+		faults := faultCounts{meta.FaultNone: rangeCount}
+		if links.hasMajority {
+			faults = mergeFaults(links.bestConnected, reported[voters])
+		}
+		faultyCount := health.addUnavailable(faults, rangeCount)
+		if links.confirmedCount < expectedVoterCount {
+			faultyCount = rangeCount
+		}
+		health.UnderReplicatedCount += faultyCount
+	}
+	health.UnderReplicatedCount = min(health.UnderReplicatedCount, totalCount)
+	return health
+}
+
+// addUnavailable counts at most rangeCount of faults, and returns how many ranges have any.
+func (h *HealthCounts) addUnavailable(faults faultCounts, rangeCount int) (faultyCount int) {
+	for index, count := range slices.Backward(faults[:]) {
+		count = min(count, rangeCount-faultyCount)
+		faultyCount += count
+		if fault := meta.RangeFault(index); fault == meta.FaultNone || fault.IsUnavailable() {
+			h.UnavailableCount += count
+			h.UnavailableByFault[fault] += count
+		}
+	}
+	return faultyCount
+}
+
+// voterLinks describes how the live voters of a range reach each other.
+type voterLinks struct {
+	// bestConnected lists those that reach the most others. Any other may be cut off from a working majority.
+	bestConnected []meta.NodeID
+	// hasMajority means that they reach a majority of all voters.
+	hasMajority bool
+	// confirmedCount is the number that reach all live voters, and are not NodeHealth.IsUnconfirmed.
+	confirmedCount int
+}
+
+func inspectLinks(voters []meta.NodeID, liveNodes map[meta.NodeID]NodeHealth) (links voterLinks) {
+	liveVoters := slices.DeleteFunc(slices.Clone(voters), func(nodeID meta.NodeID) bool {
+		_, isLive := liveNodes[nodeID]
+		return !isLive
+	})
+	maxReachedCount := 0
+	for _, nodeID := range liveVoters {
+		reachedCount := 0
+		for _, otherID := range liveVoters {
+			if !slices.Contains(liveNodes[nodeID].SilentPeers, otherID) && !slices.Contains(liveNodes[otherID].SilentPeers, nodeID) {
+				reachedCount++
+			}
+		}
+		if reachedCount == len(liveVoters) && !liveNodes[nodeID].IsUnconfirmed {
+			links.confirmedCount++
+		}
+		if reachedCount > maxReachedCount {
+			maxReachedCount, links.bestConnected = reachedCount, nil
+		}
+		if reachedCount == maxReachedCount {
+			links.bestConnected = append(links.bestConnected, nodeID)
+		}
+	}
+	links.hasMajority = 2*maxReachedCount > len(voters)
+	return links
+}
+
+// mergeFaults combines the reports on one voter set. Leaders report different ranges, and followers may report the same ones.
+func mergeFaults(reporters []meta.NodeID, reported map[meta.NodeID]faultCounts) (merged faultCounts) {
+	unservedCount := 0
+	for _, nodeID := range reporters {
+		counts := reported[nodeID]
+		for fault, count := range counts {
+			if meta.RangeFault(fault).IsReportedByFollowers() {
+				merged[fault] = max(merged[fault], count)
+			} else {
+				merged[fault] += count
+			}
+		}
+		unservedCount = max(unservedCount, counts[meta.FaultNoLeaseholder]+counts[meta.FaultAwaitedWitness])
+	}
+	merged[meta.FaultNoLeaseholder] = unservedCount - merged[meta.FaultAwaitedWitness]
+	return merged
+}

@@ -1,0 +1,67 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/directory"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+// Health says whether the cluster would survive the loss of one more disk.
+type Health struct {
+	// UnderReplicatedCount is at least 1 while IsGroupUnderReplicated, so that one number decides whether a disk may be replaced.
+	directory.HealthCounts
+	// IsGroupUnderReplicated is true if the system group has too few voters, or has LackingSystemVoters.
+	IsGroupUnderReplicated bool
+	// LackingSystemVoters lists the voters of the system group that are absent or behind.
+	LackingSystemVoters []meta.NodeID
+	// AbsentVoters lists the nodes that vote in a range, and are not live, are replaced or do not answer.
+	AbsentVoters []meta.NodeID
+}
+
+// assessHealth counts a node as a voter only while there is no sign that its disk is gone. Liveness alone outlasts a process by the TTL.
+func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
+	now, liveNodes, nodeCount := l.Time.ReadMonotonic(), map[meta.NodeID]directory.NodeHealth{}, 0
+	for _, node := range l.state.nodes {
+		if node.membership != meta.MembershipRemoved {
+			nodeCount++
+		}
+		hints := &l.getSession(node.id).hints
+		isLive := node.liveness.IsLive && !node.isReplaced()
+		isConfirmed := isLive && hints.isReceived && !slices.Contains(unreachableNodes, node.id)
+		if isLive {
+			liveNodes[node.id] = directory.NodeHealth{HealthReport: hints.health, IsUnconfirmed: !isConfirmed}
+		}
+		if !isConfirmed && l.state.counts.GetVoterCount(node.id) > 0 {
+			health.AbsentVoters = append(health.AbsentVoters, node.id)
+		}
+		if node.isVoter() && (!isConfirmed || !l.isCaughtUp(node.memberID, now)) {
+			health.LackingSystemVoters = append(health.LackingSystemVoters, node.id)
+		}
+	}
+	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.ReplicationFactor, nodeCount), liveNodes)
+	health.IsGroupUnderReplicated = len(health.LackingSystemVoters) > 0 || nodeCount >= minVoterCount && !l.voters.toleratesVoterLoss()
+	if health.IsGroupUnderReplicated {
+		health.UnderReplicatedCount = max(health.UnderReplicatedCount, 1)
+	}
+	return health
+}
+
+func appendHealthReport(report meta.HealthReport, buffer []byte) []byte {
+	return appendList(appendList(buffer, report.SilentPeers, appendInt), report.Faults, func(faulty meta.FaultyRanges, buffer []byte) []byte {
+		return wire.AppendInt(wire.AppendInt(appendList(buffer, faulty.Voters.ListNodes(), appendInt), faulty.Fault), faulty.RangeCount)
+	})
+}
+
+func decodeHealthReport(decoder *wire.Decoder) meta.HealthReport {
+	return meta.HealthReport{
+		SilentPeers: decodeList(decoder, decodeNodeID),
+		Faults: decodeList(decoder, func(decoder *wire.Decoder) (faulty meta.FaultyRanges) {
+			copy(faulty.Voters[:], decodeList(decoder, decodeNodeID))
+			faulty.Fault, faulty.RangeCount = decodeEnum(decoder, meta.RangeFaultCount-1), int(wire.ReadInt[uint32](decoder))
+			return faulty
+		}),
+	}
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
+)
+
+// listSuspectReplicas returns the replicas that can have a fault other than a silent peer: those with a timer or a waiting follower.
+func (dg *diagnostics) listSuspectReplicas() []*localReplica {
+	idle := map[meta.RangeID]*localReplica{}
+	for _, p := range dg.peers.all {
+		for rangeID := range p.waits.ranges {
+			if r := p.replicas[rangeID]; r != nil && r.wakeTick == 0 && !r.isQueued {
+				idle[rangeID] = r
+			}
+		}
+	}
+	replicas := dg.listActiveReplicas()
+	for _, rangeID := range slices.Sorted(maps.Keys(idle)) {
+		replicas = append(replicas, idle[rangeID])
+	}
+	return replicas
+}
+
+// buildHealthReport costs O(peers + suspect replicas).
+func (dg *diagnostics) buildHealthReport() (report meta.HealthReport) {
+	for _, p := range dg.peers.all {
+		if len(p.replicas) > 0 && (!p.IsLive() || !dg.health.isVerified()) {
+			report.SilentPeers = append(report.SilentPeers, p.id)
+		}
+	}
+	indexes := map[meta.FaultyRanges]int{}
+	for r := range visitReplicasPrefetched(dg.listSuspectReplicas(), partDescriptor|partLeadership|partView) {
+		fault := dg.findFault(r)
+		if fault == meta.FaultNone {
+			continue
+		}
+		key := meta.FaultyRanges{Voters: r.state.Descriptor.GetVoterSet(), Fault: fault}
+		if _, isListed := indexes[key]; !isListed {
+			indexes[key], report.Faults = len(report.Faults), append(report.Faults, key)
+		}
+		report.Faults[indexes[key]].RangeCount++
+	}
+	return report
+}
+
+// findFault takes a range for under-replicated until each voter has confirmed the opposite.
+// It does not take it for unavailable during an ordinary split or change of its leaseholder.
+func (dg *diagnostics) findFault(r *localReplica) meta.RangeFault {
+	if self, isMember := r.state.Descriptor.FindReplica(r.group.GetID()); !isMember || self.IsLearner || r.isRemoved() {
+		return meta.FaultNone
+	}
+	isLagging := dg.health.measureLag(r.getClosed()) > healthyLag+dg.config.CloseInterval
+	if r.leader != nil {
+		return dg.findLeaderFault(r, isLagging)
+	}
+	announcer, _ := dg.peers.findAnnouncer(r)
+	switch isUnserved := announcer == nil && isLagging; {
+	case isUnserved && (r.isAwaitingWitnesses() || r.isBehindWitness()):
+		return meta.FaultAwaitedWitness
+	case isUnserved:
+		return meta.FaultNoLeaseholder
+	case r.check != nil:
+		return meta.FaultUnconfirmedFollower
+	}
+	return meta.FaultNone
+}
+
+func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.RangeFault {
+	leader := r.leader
+	canAppend := func(member meta.Replica) bool {
+		follower := r.findFollower(member.ID)
+		return follower == nil || dg.peers.isReplicaLive(member.NodeID, r.getRangeID()) && follower.Applied >= max(r.group.Log.GetCompactedIndex(), 1)
+	}
+	isBehind := func(follower raftdriver.Follower) bool {
+		return !follower.IsLearner && (!canAppend(follower.Replica) || !dg.peers.isCaughtUp(r, &follower))
+	}
+	isEstablished := isLagging || leader.handover == nil && dg.now.Sub(leader.startedAt) > healthyLag
+	isWritable, isRedundant := dg.availability.isWritable(r), dg.availability.isRedundantEnough(r)
+	switch {
+	case isEstablished && !r.state.Descriptor.HasQuorum(canAppend):
+		return meta.FaultMajorityBehind
+	case isEstablished && !isWritable:
+		return meta.FaultUnusableLease
+	case !isRedundant && r.waiting != nil:
+		return meta.FaultTooFewVoters
+	case !isRedundant || slices.ContainsFunc(leader.followers, isBehind):
+		return meta.FaultVoterBehind
+	}
+	return meta.FaultNone
+}

@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
+)
+
+// unavailabilityCauses completes a sentence for each index of directory.HealthCounts.UnavailableByFault.
+var unavailabilityCauses = [meta.RangeFaultCount]string{
+	meta.FaultNone:           "no majority of their voters is live and connected",
+	meta.FaultMajorityBehind: "a majority of their voters is down, lacks the data, or waits for a witness",
+	meta.FaultUnusableLease:  "their leader has no usable lease",
+	meta.FaultTooFewVoters:   "their writes wait until they have been copied to more nodes",
+	meta.FaultNoLeaseholder:  "their live voters have elected no leaseholder",
+	meta.FaultAwaitedWitness: "a restarted replica waits for a witness to confirm that its disk is current",
+}
+
+func listHealthWarnings(health system.Health) (warnings []string) {
+	for fault, rangeCount := range health.UnavailableByFault {
+		if rangeCount > 0 {
+			warnings = append(warnings, fmt.Sprintf("%d ranges are unavailable, because %s.", rangeCount, unavailabilityCauses[fault]))
+		}
+	}
+	if len(health.LackingSystemVoters) > 0 {
+		warnings = append(warnings, fmt.Sprintf("The system group is under-replicated: its voters on %s are absent or behind.", describeNodes(health.LackingSystemVoters)))
+	} else if health.IsGroupUnderReplicated {
+		warnings = append(warnings, "The system group is under-replicated: it has fewer than three voters.")
+	}
+	if len(health.AbsentVoters) > 0 {
+		warnings = append(warnings, fmt.Sprintf("Ranges have voters on %s, which are not live, have been replaced or do not answer.", describeNodes(health.AbsentVoters)))
+	} else if health.UnderReplicatedCount > 0 && len(warnings) == 0 {
+		warnings = append(warnings, "Some ranges lack a voter, or have one that has not caught up or does not reach the others.")
+	}
+	return warnings
+}
+
+// describeNodes keeps a warning short if a whole region fails.
+func describeNodes(nodeIDs []meta.NodeID) string {
+	const maxListedCount = 10
+	if omittedCount := len(nodeIDs) - maxListedCount; omittedCount > 0 {
+		return fmt.Sprintf("nodes %v and %d more", nodeIDs[:maxListedCount], omittedCount)
+	}
+	return fmt.Sprintf("nodes %v", nodeIDs)
+}
