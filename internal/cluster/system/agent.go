@@ -146,8 +146,11 @@ func (a *Agent) Process() (hlc.Instant, error) {
 		next = now.Add(a.config.HeartbeatInterval) // The end of the sync wakes the thread.
 	}
 	if a.route.deadline != 0 && now >= a.route.deadline {
+		// After the first relay, the timeout is halved, so that all members are tried within the liveness TTL.
+		if a.route.deadline = 0; a.route.relay != 0 {
+			a.route.deadline = now.Add(a.config.RequestTimeout / 2)
+		}
 		a.route.chooseRelay(a.GetView(), a.random)
-		a.route.deadline = 0
 		a.sendHeartbeat(now)
 	}
 	a.processBatch(now)

@@ -38,6 +38,8 @@ func (r *route) recordAnswer(from meta.NodeID) {
 	r.deadline = 0
 	if from == r.leader {
 		r.relay, r.untriedRelays = 0, nil
+	} else if r.relay != 0 {
+		r.relay = from // Its answer may have taken longer than its timeout.
 	}
 }
 
