@@ -193,7 +193,27 @@ func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *g
 	if err := f.checkRunning(info.FullMethod); err != nil {
 		return err
 	}
-	return handler(server, stream)
+	if info.FullMethod == tidemarkv1.KV_Pipeline_FullMethodName {
+		return handler(server, stream) // It authorizes each of its calls.
+	}
+	return handler(server, reauthorizedStream{stream, f.guard, info.FullMethod})
+}
+
+// reauthorizedStream checks the caller's role at each message, so that a revoked token ends an open stream.
+type reauthorizedStream struct {
+	grpc.ServerStream
+	guard  *security.Guard
+	method string
+}
+
+func (s reauthorizedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	if requestErr := s.guard.AuthorizeContext(s.Context(), grpcPolicy, s.method); requestErr != nil {
+		return apiconvert.ToStatus(requestErr)
+	}
+	return nil
 }
 
 // newInlineGetHandler returns the handler of one connection. It repeats the checks of the interceptors.

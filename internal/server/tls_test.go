@@ -11,11 +11,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/security"
 	"github.com/tidemark-db/tidemark/internal/net/transport"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -115,4 +117,25 @@ func checkInlineGetsNeedARole(t *testing.T, address string, readerTLS *tls.Confi
 		expectCode(t, getKey(ctx, anonymousTLS, key), meta.CodeUnauthenticated, "")
 		expectCode(t, getKey(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer unknown"), readerTLS, key), meta.CodeUnauthenticated, "token")
 	}
+}
+
+func TestRevokedTokenEndsAReflectionStream(t *testing.T) {
+	t.Parallel()
+	options := security.IssueOptions{Directory: t.TempDir(), Lifetime: time.Hour}
+	authority := requireValue(security.CreateAuthority(options))
+	options.Lifetime /= 2
+	testkit.RequireNoError(t, authority.IssueNode([]string{"127.0.0.1"}, options))
+	token := requireValue(security.CreateToken(options.Directory, "dashboard", security.RoleReader))
+	n := limitedNode{newTestNode(t, func(c *Config) { c.CertsDirectory = options.Directory }).startNode(), requireValue(security.LoadClientTLS(options.Directory, ""))}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+token)
+	stream := requireValue(reflectionv1.NewServerReflectionClient(n.dialGRPC()).ServerReflectionInfo(ctx))
+	listServices := func() error {
+		_ = stream.Send(&reflectionv1.ServerReflectionRequest{MessageRequest: &reflectionv1.ServerReflectionRequest_ListServices{}})
+		_, err := stream.Recv()
+		return err
+	}
+	testkit.RequireNoError(t, errors.Join(listServices(), security.RevokeToken(options.Directory, "dashboard")))
+	var err error
+	testkit.WaitUntil(t, testTimeout, "the stream fails", func() bool { err = listServices(); return err != nil })
+	expectCode(t, err, meta.CodeUnauthenticated, "token")
 }

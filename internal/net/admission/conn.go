@@ -122,6 +122,7 @@ func (c *Conn) getHeldBytes() int {
 func (c *Conn) sampleProgress(isContended func(*budget.Pool) bool) (isStalled bool) {
 	share := c.share.Load()
 	blocksOthers := share != nil && isContended(share.GetPool()) && share.GetUsedBytes() > minContendedBytes
-	isReceivingStalled, isSendingStalled := c.Receiving.sampleProgress(blocksOthers), c.Sending.sampleProgress(blocksOthers)
+	isReceivingStalled := c.Receiving.sampleProgress(0, blocksOthers)
+	isSendingStalled := c.Sending.sampleProgress(c.Sending.sampleAcknowledged(c.Conn), blocksOthers)
 	return isReceivingStalled || isSendingStalled
 }

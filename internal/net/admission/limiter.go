@@ -180,9 +180,21 @@ func (l *Limiter) findIdleLocked() (idle *Conn) {
 }
 
 // RunSweeps sweeps until ctx ends. Timeouts count sweeps, so a pause of the node itself disconnects no client.
+// It then closes every socket but those of peers, because nothing else would end a write that waits for a stalled client.
 func (l *Limiter) RunSweeps(ctx context.Context) {
+	defer l.closeClients()
 	for retry.SleepFor(ctx, sweepInterval) == nil {
 		l.closeStalled()
+	}
+}
+
+func (l *Limiter) closeClients() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, conns := range []*list.List{&l.unclassified, &l.clients} {
+		for element := conns.Front(); element != nil; element = element.Next() {
+			_ = element.Value.(*Conn).Conn.Close()
+		}
 	}
 }
 

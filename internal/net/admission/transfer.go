@@ -1,6 +1,11 @@
 package admission
 
-import "sync/atomic"
+import (
+	"net"
+	"sync/atomic"
+
+	"github.com/tidemark-db/tidemark/internal/net/socket"
+)
 
 const (
 	// A transfer is stalled if it moves less than minProgressBytes in stallSweepCount sweeps.
@@ -19,8 +24,8 @@ type Transfer struct {
 	hasFinished atomic.Bool
 
 	// The limiter's mutex guards these fields.
-	sampledBytes       int64
-	regular, contended progressWindow
+	sampledBytes, sampledAcknowledgedBytes int64
+	regular, contended                     progressWindow
 }
 
 // Begin marks that the node holds memory until the client sends or takes more bytes. Calls may overlap.
@@ -33,13 +38,25 @@ func (t *Transfer) End() {
 	}
 }
 
-func (t *Transfer) sampleProgress(blocksOthers bool) (isStalled bool) {
+// sampleAcknowledged returns the bytes that the client's TCP has acknowledged since the last sample, or zero if nothing is pending.
+// A write shows no progress until much of the kernel's send buffer, which can hold megabytes, is free again.
+func (t *Transfer) sampleAcknowledged(conn net.Conn) int64 {
+	if t.pendingCount.Load() == 0 {
+		return 0
+	}
+	previousBytes := t.sampledAcknowledgedBytes
+	t.sampledAcknowledgedBytes = socket.GetAcknowledgedBytes(conn)
+	return t.sampledAcknowledgedBytes - previousBytes
+}
+
+func (t *Transfer) sampleProgress(acknowledgedBytes int64, blocksOthers bool) (isStalled bool) {
 	movedBytes := t.byteCount.Load() - t.sampledBytes
 	t.sampledBytes += movedBytes
 	if t.hasFinished.Swap(false) || t.pendingCount.Load() == 0 {
 		t.regular, t.contended = progressWindow{}, progressWindow{}
 		return false
 	}
+	movedBytes = max(movedBytes, acknowledgedBytes)
 	t.regular.addSweep(movedBytes, minProgressBytes)
 	t.contended.addSweep(movedBytes, minContendedBytes)
 	return t.regular.sweepCount >= stallSweepCount || blocksOthers && t.contended.sweepCount >= contendedSweepCount

@@ -189,6 +189,9 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 			break
 		}
 		c.prefixLength, c.missingBytes = 0, int(binary.BigEndian.Uint32(c.prefix[1:]))
+		if c.stream != nil && c.prefix[0] != 0 {
+			return meta.NewError(meta.CodeInvalidArgument, "the gRPC message has the flags %d, expected no compression", c.prefix[0])
+		}
 		isWaiting, requestErr := check(c.method, c.authorization, c.missingBytes)
 		if requestErr != nil {
 			return requestErr
@@ -198,7 +201,7 @@ func (c *Call) admitData(data []byte, check CheckFunc) *meta.Error {
 		}
 		c.hasMessage = true
 	}
-	if isIncomplete := c.missingBytes > 0; isIncomplete != wasIncomplete {
+	if isIncomplete := c.missingBytes > 0; isIncomplete != wasIncomplete && c.stream == nil {
 		c.setPending(&c.isReceiving, &c.table.client.Receiving, isIncomplete)
 	}
 	return nil
@@ -227,7 +230,7 @@ func (c *conn) inspectFrame(header http2.FrameHeader, payload []byte) (isDropped
 		if header.Flags.Has(http2.FlagDataPadded) && len(payload) > 0 {
 			payload = payload[1:max(len(payload)-int(payload[0]), 1)]
 		}
-		if isDropped = c.inspectData(header.StreamID, payload); isDropped {
+		if isDropped = c.inspectData(header.StreamID, payload, header.Flags.Has(http2.FlagDataEndStream)); isDropped {
 			c.consumedBytes += int(header.Length)
 		}
 	case http2.FrameRSTStream:
@@ -240,13 +243,13 @@ func (c *conn) inspectFrame(header http2.FrameHeader, payload []byte) (isDropped
 
 // inspectData ends the call if data starts a message that is refused. Only grpc-go can add trailers to a response that
 // it may have begun, so a Stream leaves that to its handler, and drops all further input.
-func (c *conn) inspectData(streamID uint32, data []byte) (isDropped bool) {
+func (c *conn) inspectData(streamID uint32, data []byte, endsStream bool) (isDropped bool) {
 	call := c.calls.findCall(streamID)
 	if call == nil {
 		return false
 	}
 	if call.stream != nil {
-		return !call.stream.admitData(data, c.config.CheckMessage)
+		return !call.stream.admitData(data, endsStream, c.config.CheckMessage)
 	}
 	if requestErr := call.admitData(data, c.config.CheckMessage); requestErr != nil && c.calls.endCall(streamID) {
 		if call.hasMessage {

@@ -40,20 +40,21 @@ type heldCall struct {
 	deferral *deferral
 }
 
-func (c *conn) handleHeaders(headers *http2.MetaHeadersFrame) {
-	isNewStream := headers.StreamID > c.lastStreamID && headers.StreamID%2 == 1
-	c.lastStreamID = max(c.lastStreamID, headers.StreamID)
+func (c *conn) handleHeaders(headers *http2.MetaHeadersFrame) error {
+	// grpc-go cannot make this check, because it has not seen the IDs of inline calls.
+	if headers.StreamID <= c.lastStreamID || headers.StreamID%2 == 0 {
+		_ = c.replyFrames.WriteGoAway(c.lastStreamID, http2.ErrCodeProtocol, nil)
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	c.lastStreamID = headers.StreamID
 	authorization, isMatch := c.matchHeaders(headers.Fields)
-	if !isMatch || !isNewStream || headers.StreamEnded() || c.isDisabled || len(c.heldCalls) == maxHeldCallCount {
+	if !isMatch || headers.StreamEnded() || c.isDisabled || len(c.heldCalls) == maxHeldCallCount {
 		c.releaseCalls(headers.StreamID)
-		if isNewStream {
-			c.forwardCall(headers.StreamID, headers.Fields, headers.StreamEnded())
-		} else {
-			c.forwarded.writeHeaders(headers.StreamID, headers.Fields, headers.StreamEnded()) // grpc-go ends the connection.
-		}
-		return
+		c.forwardCall(headers.StreamID, headers.Fields, headers.StreamEnded())
+		return nil
 	}
 	c.heldCalls = append(c.heldCalls, heldCall{streamID: headers.StreamID, fields: headers.Fields, authorization: authorization})
+	return nil
 }
 
 // matchHeaders reports whether fields start a call of the method, and returns the first authorization.
@@ -142,7 +143,7 @@ func (c *conn) releaseCalls(lastStreamID uint32) {
 			_ = c.forwarded.frames.WriteWindowUpdate(call.streamID, call.windowIncrement)
 		}
 		if len(call.body) > 0 {
-			c.inspectData(call.streamID, call.body)
+			c.inspectData(call.streamID, call.body, call.deferral != nil)
 			_ = c.forwarded.frames.WriteData(call.streamID, call.deferral != nil, call.body)
 		}
 	}

@@ -189,7 +189,7 @@ func (c *conn) readHeaders(header http2.FrameHeader) error {
 	} else if headers := frame.(*http2.MetaHeadersFrame); headers.Truncated {
 		c.resetStream(header.StreamID, http2.ErrCodeFrameSize)
 	} else {
-		c.handleHeaders(headers)
+		return c.handleHeaders(headers)
 	}
 	return nil
 }

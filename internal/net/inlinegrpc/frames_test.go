@@ -244,3 +244,27 @@ func TestErrorAfterAResponseHasValidTrailers(t *testing.T) {
 		c.server.waitForRelease(t)
 	}
 }
+
+func TestDescendingStreamIDEndsTheConnection(t *testing.T) {
+	c := newFrameClient(t)
+	c.writeCallHeaders(3)
+	c.writeCallHeaders(1)
+	for {
+		frame, err := c.input.ReadFrame()
+		testkit.RequireNoError(t, err)
+		if goAway, isGoAway := frame.(*http2.GoAwayFrame); isGoAway && goAway.ErrCode == http2.ErrCodeProtocol {
+			break
+		}
+	}
+	c.server.waitForRelease(t)
+}
+
+// grpc-go would end the stream by itself, before the handler has sent the replies of earlier messages.
+func TestHandlerEndsAStreamWithBadFraming(t *testing.T) {
+	for _, data := range []string{"\x01\x00\x00\x00\x01a", "\x00\x00\x00\x00\x02a", "\x00\x00"} {
+		c := newFrameClient(t)
+		c.writeMethodHeaders(1, v1.KV_Pipeline_FullMethodName)
+		_ = c.WriteData(1, true, []byte(data))
+		c.expectOutcome(1, strconv.Itoa(int(codes.InvalidArgument)))
+	}
+}

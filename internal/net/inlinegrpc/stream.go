@@ -17,6 +17,8 @@ type Stream struct {
 	call *Call
 	// messages are those that have begun to arrive and are not released, oldest first. The table's mutex guards it.
 	messages []*message
+	// isIncomplete is true if a part of the newest message is missing. The table's mutex guards it.
+	isIncomplete bool
 	// refused is closed after the reading goroutine has set requestErr.
 	refused    chan struct{}
 	requestErr *meta.Error
@@ -45,18 +47,31 @@ func (s *Stream) GetRefusedSignal() <-chan struct{} { return s.refused }
 func (s *Stream) GetRequestError() *meta.Error { return s.requestErr }
 
 // admitData returns false from the first refused message on.
-func (s *Stream) admitData(data []byte, check CheckFunc) bool {
+func (s *Stream) admitData(data []byte, endsStream bool, check CheckFunc) bool {
 	if s.requestErr != nil {
 		return false
 	}
 	if s.call.missingBytes > 0 {
 		s.recordContinuation()
 	}
-	if s.requestErr = s.call.admitData(data, check); s.requestErr != nil {
-		s.call.setPending(&s.call.isReceiving, &s.call.table.client.Receiving, false)
+	s.requestErr = s.call.admitData(data, check)
+	// grpc-go would end the stream at once, without the replies of earlier messages.
+	if s.requestErr == nil && endsStream && s.call.missingBytes+s.call.prefixLength > 0 {
+		s.requestErr = meta.NewError(meta.CodeInvalidArgument, "the stream ends within a gRPC message")
+	}
+	s.call.table.mutex.Lock()
+	defer s.call.table.mutex.Unlock()
+	s.isIncomplete = s.call.missingBytes > 0 && s.requestErr == nil
+	s.updateReceivingLocked()
+	if s.requestErr != nil {
 		close(s.refused)
 	}
 	return s.requestErr == nil
+}
+
+// updateReceivingLocked expects the rest of a message only after the handler has taken all earlier ones, which occupy the stream's window.
+func (s *Stream) updateReceivingLocked() {
+	setPendingLocked(&s.call.isReceiving, &s.call.table.client.Receiving, s.isIncomplete && len(s.messages) == 1 && !s.call.isEnded)
 }
 
 // recordContinuation notes that another part of the newest message has arrived.
@@ -113,4 +128,5 @@ func (s *Stream) releaseMessageLocked() {
 	oldest.memory.Close()
 	s.call.table.unreservedBytes -= oldest.unreservedBytes
 	s.messages[0], s.messages = nil, s.messages[1:]
+	s.updateReceivingLocked()
 }

@@ -154,6 +154,14 @@ func FindConn(conn net.Conn) *Conn {
 	return found
 }
 
+// GetAcknowledgedBytes returns how many bytes the peer's TCP has acknowledged, or zero if that is unknown.
+func GetAcknowledgedBytes(conn net.Conn) (byteCount int64) {
+	if s := FindConn(conn); s != nil {
+		_ = s.raw.Control(func(descriptor uintptr) { byteCount = readAcknowledgedBytes(descriptor) }) // It fails only after Close.
+	}
+	return byteCount
+}
+
 // AbortConnection closes the connection and discards the bytes that the kernel still holds.
 func (s *Conn) AbortConnection() {
 	_ = s.Conn.(*net.TCPConn).SetLinger(0)

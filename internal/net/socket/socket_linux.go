@@ -42,3 +42,11 @@ func isInputClosed(descriptor uintptr) bool {
 		}
 	}
 }
+
+func readAcknowledgedBytes(descriptor uintptr) int64 {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int64(info.Bytes_acked)
+}

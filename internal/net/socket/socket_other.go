@@ -24,3 +24,6 @@ func isInputClosed(descriptor uintptr) bool {
 	size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	return size == 0 && err == nil
 }
+
+// readAcknowledgedBytes returns zero, since only Linux has this counter. Progress then shows only when a write returns.
+func readAcknowledgedBytes(uintptr) int64 { return 0 }

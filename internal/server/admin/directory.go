@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
@@ -18,6 +19,8 @@ const (
 	maxPageRanges     = 20_000
 	// maxPageKeyBytes keeps a page below gRPC's default message limit of 4 MiB.
 	maxPageKeyBytes = 2 << 20
+	// listedRangeBytes is what a range takes while its page is built and encoded.
+	listedRangeBytes = 1 << 10
 )
 
 // GetTopology implements tidemarkv1.DirectoryServer.
@@ -41,9 +44,19 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 
 // ListRanges implements tidemarkv1.DirectoryServer.
 func (s *Service) ListRanges(ctx context.Context, request *tidemarkv1.ListRangesRequest) (*tidemarkv1.ListRangesResponse, error) {
+	request = &tidemarkv1.ListRangesRequest{StartKey: request.GetStartKey(), Limit: reservePage(ctx, request.GetLimit())}
 	return newCall(s, tidemarkv1.Directory_ListRanges_FullMethodName, request, func(context.Context) (*tidemarkv1.ListRangesResponse, error) {
 		return s.listLocalRanges(request)
 	}).RunOnMember(ctx)
+}
+
+// reservePage returns the size of a page of at most limit ranges. A page above the default size shrinks until the caller has the memory to build it.
+func reservePage(ctx context.Context, limit uint32) uint32 {
+	limit = min(cmp.Or(limit, defaultPageRanges), maxPageRanges)
+	for memory := budget.GetReservation(ctx); memory != nil && limit > defaultPageRanges && !memory.Reserve(int(limit)*listedRangeBytes); {
+		limit = max(limit/2, defaultPageRanges)
+	}
+	return limit
 }
 
 func (s *Service) listLocalRanges(request *tidemarkv1.ListRangesRequest) (*tidemarkv1.ListRangesResponse, error) {
@@ -51,11 +64,7 @@ func (s *Service) listLocalRanges(request *tidemarkv1.ListRangesRequest) (*tidem
 	if !isMember {
 		return nil, meta.NewError(meta.CodeUnavailable, "node %d does not hold the range directory", s.config.NodeID)
 	}
-	limit := min(int(request.GetLimit()), maxPageRanges)
-	if limit == 0 {
-		limit = defaultPageRanges
-	}
-	page, _ := snapshot.ListPage(request.GetStartKey(), limit)
+	page, _ := snapshot.ListPage(request.GetStartKey(), int(request.GetLimit()))
 	response := &tidemarkv1.ListRangesResponse{
 		Ranges: make([]*tidemarkv1.Range, 0, len(page)), IsOutdated: s.config.Node.Member.IsDirectoryOutdated(),
 	}

@@ -66,6 +66,21 @@ func (e Encoding) appendString(buffer, data []byte) ([]byte, bool) {
 	return append(append(buffer, rest...), '"'), utf8.Valid(data)
 }
 
+// countExcessBytes returns by how much the JSON string of data exceeds 4/3 of its size, which is that of base64.
+func (e Encoding) countExcessBytes(data []byte) int {
+	if e == EncodingBase64 {
+		return 0
+	}
+	addedBytes, rest := 0, data
+	for index := findEscape(rest); index < len(rest); index = findEscape(rest) {
+		if addedBytes++; rest[index] < ' ' {
+			addedBytes += len("0000")
+		}
+		rest = rest[index+1:]
+	}
+	return max(addedBytes-len(data)/3, 0)
+}
+
 // findEscape returns the index of the first byte that a JSON string must escape, or len(data). It tests eight bytes at a time.
 func findEscape(data []byte) int {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080

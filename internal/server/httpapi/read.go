@@ -53,6 +53,13 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	isLarge := size > maxUngatedBytes
 	if isLarge {
 		h.encodingGate.Enter()
+		for _, item := range result.Items {
+			size += encoding.countExcessBytes(item.Key) + encoding.countExcessBytes(item.Value)
+		}
+		if !reserveResponse(w, size) {
+			h.encodingGate.Leave()
+			return budget.ErrExhausted
+		}
 	}
 	buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(size))
 	defer bufferpool.RecycleBuffer(buffer)
@@ -63,7 +70,7 @@ func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResu
 	if err != nil {
 		return err
 	}
-	// Escapes can make the body several times its estimate.
+	// Escapes can make a small body several times its estimate.
 	if !reserveResponse(w, max(size, len(body))) {
 		return budget.ErrExhausted
 	}

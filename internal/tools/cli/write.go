@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +45,9 @@ func (f *writeFlags) buildOptions() (*tidemarkv1.WriteOptions, error) {
 	return options, nil
 }
 
+// ignoreOutputSignals precedes a write. The exit code of a process that a closed pipe or terminal has killed would say that the write had no effect.
+func ignoreOutputSignals() { signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP) }
+
 // printCommit fails with outcome_unknown, because any other exit code says that the write had no effect.
 func (f *writeFlags) printCommit(command *cobra.Command, timestamp int64) (err error) {
 	if f.isJSON {
@@ -76,6 +81,7 @@ func newPutCommand() *cobra.Command {
 		if err := errors.Join(keyErr, valueErr, optionsErr); err != nil {
 			return err
 		}
+		ignoreOutputSignals()
 		response, err := node.Put(command.Context(), &tidemarkv1.PutRequest{Key: key, Value: value, Options: options})
 		if err != nil {
 			return err
@@ -115,6 +121,7 @@ func newDeleteCommand() *cobra.Command {
 		if err := errors.Join(keyErr, optionsErr); err != nil {
 			return err
 		}
+		ignoreOutputSignals()
 		response, err := node.Delete(command.Context(), &tidemarkv1.DeleteRequest{Key: key, Options: options})
 		if err != nil {
 			return err

@@ -1,0 +1,25 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+)
+
+func TestEscapesAreAdmittedBeforeTheyAreAllocated(t *testing.T) {
+	const poolBytes = 96 << 20
+	result := router.ReadResult{Items: slices.Repeat([]router.Item{{Key: []byte("k"), Value: make([]byte, 1<<20)}}, 20)}
+	writer := &admittedWriter{ResponseWriter: httptest.NewRecorder(), conn: &clientConn{memory: budget.NewPool(poolBytes).NewShare().NewReservation()}}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := (&handler{encodingGate: budget.NewGate()}).writeReadResult(writer, &result, EncodingText)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, budget.ErrExhausted) || allocatedBytes > poolBytes {
+		t.Errorf("error is %v after %d allocated bytes, expected overloaded within %d", err, allocatedBytes, poolBytes)
+	}
+}
