@@ -57,11 +57,10 @@ func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 }
 
 // startSession runs TLS, if it is configured, and the handshake over socket. It closes socket on failure.
-func (t *Transport) startSession(ctx context.Context, socket net.Conn, to *peer, channel meta.Channel) (net.Conn, error) {
+func (t *Transport) startSession(ctx context.Context, socket net.Conn, to meta.NodeID, address string, channel meta.Channel) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	cancelClose := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	address := to.endpoint.Load().address
 	conn := socket
 	if t.config.TLS != nil {
 		tlsConfig := t.config.TLS.Clone()
@@ -74,9 +73,10 @@ func (t *Transport) startSession(ctx context.Context, socket net.Conn, to *peer,
 		clusterID:  t.config.ClusterID,
 		generation: t.config.Generation,
 		from:       t.config.NodeID,
-		to:         to.id,
+		to:         to,
 		channel:    channel,
 		endpoint:   endpoint{address: t.config.Address, region: t.config.Region},
+		processID:  t.processID,
 	})
 	if other, isOther := errors.AsType[generationError](err); isOther && other.generation > t.config.Generation && t.config.OnNewerGeneration != nil {
 		t.config.OnNewerGeneration(other.generation)
@@ -86,7 +86,7 @@ func (t *Transport) startSession(ctx context.Context, socket net.Conn, to *peer,
 	}
 	if err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("connect to node %d at %s: %w", to.id, address, err)
+		return nil, fmt.Errorf("connect to node %d at %s: %w", to, address, err)
 	}
 	return conn, nil
 }

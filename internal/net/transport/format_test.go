@@ -36,7 +36,7 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(hello{"cluster", 3, 1, 2, tunnelChannel, endpoint{"127.0.0.1:7400", "east"}}.encodeHello())
+	f.Add(hello{"cluster", 3, 1, 2, tunnelChannel, endpoint{"127.0.0.1:7400", "east"}, 1}.encodeHello())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		expected, err := decodeHello(input)
 		if err != nil {

@@ -23,7 +23,12 @@ const (
 	handshakeTimeout  = 5 * time.Second
 	// tunnelChannel marks a connection that carries a client protocol instead of frames.
 	tunnelChannel = meta.ChannelCount
+	// probeChannel marks a connection on which the acceptor sends only a frame with its processID.
+	probeChannel = tunnelChannel + 1
 )
+
+// ProtocolVersion is the version of the protocol between nodes.
+const ProtocolVersion = formatVersion
 
 var errRefused = errors.New("handshake refused")
 
@@ -43,6 +48,7 @@ type hello struct {
 	from, to   meta.NodeID
 	channel    meta.Channel
 	endpoint   endpoint
+	processID  processID
 }
 
 func (h hello) encodeHello() []byte {
@@ -53,7 +59,8 @@ func (h hello) encodeHello() []byte {
 	buffer = wire.AppendInt(buffer, h.to)
 	buffer = wire.AppendInt(buffer, h.channel)
 	buffer = wire.AppendBytes(buffer, h.endpoint.address)
-	return wire.AppendBytes(buffer, h.endpoint.region)
+	buffer = wire.AppendBytes(buffer, h.endpoint.region)
+	return wire.AppendInt(buffer, h.processID)
 }
 
 func decodeHello(payload []byte) (hello, error) {
@@ -68,8 +75,9 @@ func decodeHello(payload []byte) (hello, error) {
 		to:         wire.ReadInt[meta.NodeID](decoder),
 		channel:    wire.ReadInt[meta.Channel](decoder),
 		endpoint:   endpoint{address: decoder.ReadString(), region: meta.Region(decoder.ReadString())},
+		processID:  wire.ReadInt[processID](decoder),
 	}
-	if h.from == 0 || h.channel > tunnelChannel {
+	if h.from == 0 || h.processID == 0 || h.channel > probeChannel {
 		decoder.Fail()
 	}
 	return h, decoder.Finish()
@@ -109,7 +117,7 @@ func sendHello(conn io.ReadWriter, h hello) error {
 }
 
 // receiveHello runs the accepting side of the handshake.
-func receiveHello(conn net.Conn, local *Config) (hello, error) {
+func receiveHello(conn net.Conn, local *Config, admit func(hello, net.Conn) error) (hello, error) {
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	preamble := make([]byte, len(Preamble))
 	if _, err := io.ReadFull(conn, preamble); err != nil || string(preamble) != Preamble {
@@ -123,8 +131,13 @@ func receiveHello(conn net.Conn, local *Config) (hello, error) {
 	if err == nil {
 		err = h.checkRecipient(local)
 	}
+	if err == nil {
+		err = admit(h, conn)
+	}
 	if err != nil {
 		return hello{}, errors.Join(err, writeFrame(conn, []byte(err.Error())))
 	}
-	return h, errors.Join(writeFrame(conn, nil), conn.SetDeadline(time.Time{}))
+	// The connection is registered, so a failure is left to its next read.
+	_, _ = writeFrame(conn, nil), conn.SetDeadline(time.Time{})
+	return h, nil
 }

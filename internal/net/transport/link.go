@@ -93,15 +93,19 @@ func (l *link) runConnection(delay time.Duration) {
 	conn, socket, err := l.dialPeer(dialled.address)
 	if err != nil {
 		l.transport.failedDialCount.Add(1)
+		l.peer.switchEndpoint(dialled)
 	}
 	l.peer.isPortClosed.Store(errors.Is(err, syscall.ECONNREFUSED))
 	var certificateErr *tls.CertificateVerificationError
 	if errors.Is(err, errRefused) || errors.As(err, &certificateErr) {
-		l.peer.handleHandshakeError(dialled, l.transport.config.Logger, err)
+		l.peer.handleHandshakeError(l.transport.config.Logger, err)
 	}
 
 	l.mutex.Lock()
 	l.conn, l.socket = conn, socket
+	if l.peer.endpoint.Load().address != dialled.address {
+		l.resetLocked()
+	}
 	for _, payload := range l.waiting {
 		if l.conn == nil || !l.writeLocked(payload) {
 			break
@@ -123,7 +127,7 @@ func (l *link) dialPeer(address string) (net.Conn, *socket.BacklogConn, error) {
 		return nil, nil, err
 	}
 	backlogConn := &socket.BacklogConn{Conn: socket.NewImpaired(tcpConn, l.transport.config.Impairment)}
-	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer, l.channel)
+	conn, err := l.transport.startSession(l.transport.ctx, backlogConn, l.peer.id, address, l.channel)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -25,20 +25,62 @@ type peer struct {
 	isPortClosed atomic.Bool
 	links        [meta.ChannelCount]link
 
-	mutex            sync.Mutex
-	recordedEndpoint endpoint
-	// incoming holds the newest accepted connection of each channel.
+	// admissionMutex serializes admitProcess.
+	admissionMutex sync.Mutex
+
+	mutex sync.Mutex
+	// announcedEndpoint is that of the last hello or suggestion since the record changed. Both may be zero.
+	recordedEndpoint, announcedEndpoint endpoint
+	// processID is that of the admitted process, which has advertised processAddress, or zero.
+	processID      processID
+	processAddress string
+	// incoming holds the open connections of that process.
 	incoming      [meta.ChannelCount]net.Conn
 	tunnels       map[*tunnel]struct{}
 	lastErrorText string
 }
 
+// setRecordedEndpoint disconnects a process at another address than a new record's.
 func (p *peer) setRecordedEndpoint(recorded endpoint) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	hasMoved := false
 	if recorded != p.recordedEndpoint {
-		p.recordedEndpoint = recorded
-		p.endpoint.Store(&recorded)
+		p.recordedEndpoint, p.announcedEndpoint = recorded, endpoint{}
+		if previous := p.endpoint.Swap(&recorded); previous != nil && previous.address != recorded.address {
+			hasMoved, p.processID = true, 0
+		}
+	}
+	p.mutex.Unlock()
+	if hasMoved {
+		p.closeConnections()
+	}
+}
+
+// setAnnouncedEndpoint returns the endpoint that was in use, or nil.
+func (p *peer) setAnnouncedEndpoint(announced endpoint) *endpoint {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.announcedEndpoint = announced
+	return p.endpoint.Swap(&announced)
+}
+
+// switchEndpoint follows a failed dial. It alternates between the recorded and the announced endpoint,
+// because the latter may be that of a moved node that is starting, or of a copy that has exited.
+func (p *peer) switchEndpoint(dialled *endpoint) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, other := range []endpoint{p.recordedEndpoint, p.announcedEndpoint} {
+		if other.address != "" && other.address != dialled.address {
+			p.endpoint.CompareAndSwap(dialled, &other)
+		}
+	}
+}
+
+func (p *peer) removeIncoming(channel meta.Channel, conn net.Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.incoming[channel] == conn {
+		p.incoming[channel] = nil
 	}
 }
 
@@ -61,14 +103,10 @@ func (p *peer) closeConnections() {
 	p.closeTunnels()
 }
 
-// handleHandshakeError returns to the recorded endpoint, because a copy of the peer's data directory may have
-// announced the dialled one. It logs err unless that repeats the previous error.
-func (p *peer) handleHandshakeError(dialled *endpoint, logger *slog.Logger, err error) {
+// handleHandshakeError logs err unless that repeats the previous error.
+func (p *peer) handleHandshakeError(logger *slog.Logger, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.recordedEndpoint.address != "" {
-		p.endpoint.CompareAndSwap(dialled, new(p.recordedEndpoint))
-	}
 	if err.Error() != p.lastErrorText {
 		p.lastErrorText = err.Error()
 		logger.Warn("cannot connect to peer", "peer", p.id, "error", err)

@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
@@ -35,18 +36,22 @@ type Receiver struct {
 // its stream, for the caller to serve. Otherwise ServeConnection blocks until the connection ends, and returns nil.
 func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 	defer t.closeOnShutdown(conn)()
-	h, err := receiveHello(conn, &t.config)
+	h, err := receiveHello(conn, &t.config, t.admitProcess)
 	if err != nil {
 		t.config.Logger.Debug("refused peer connection", "remote_address", conn.RemoteAddr(), "error", err)
 		_ = conn.Close()
 		return nil
 	}
+	if h.channel == probeChannel {
+		_ = writeFrame(conn, wire.AppendInt(nil, t.processID))
+		_ = conn.Close()
+		return nil
+	}
 	from := t.getOrAddPeer(h.from)
-	from.endpoint.Store(&h.endpoint)
 	if h.channel == tunnelChannel {
 		return from.addTunnel(conn, t.metrics)
 	}
-	from.replaceIncoming(h.channel, conn)
+	defer from.removeIncoming(h.channel, conn)
 	if err := t.receiveFrames(conn, from, h.channel); errors.Is(err, errCorruptFrame) {
 		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", h.channel.String(), "error", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,7 @@ type Config struct {
 // Transport implements meta.Network. It is safe for concurrent use.
 type Transport struct {
 	config    Config
+	processID processID
 	ctx       context.Context
 	cancel    context.CancelFunc
 	metrics   *metrics
@@ -63,6 +65,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	t := &Transport{
 		config:      config,
+		processID:   processID(rand.Uint64() | 1),
 		metrics:     newMetrics(config.Registerer),
 		delayQueues: make(map[meta.Region]*delayQueue),
 		peers:       make(map[meta.NodeID]*peer),
@@ -93,7 +96,7 @@ func (t *Transport) UpdateNode(record meta.NodeRecord) {
 // SuggestAddress overrides a node's address until its record changes or the node itself connects.
 func (t *Transport) SuggestAddress(record meta.NodeRecord) {
 	if record.ID != t.config.NodeID {
-		t.getOrAddPeer(record.ID).endpoint.Store(&endpoint{address: record.Address, region: record.Region})
+		t.getOrAddPeer(record.ID).setAnnouncedEndpoint(endpoint{address: record.Address, region: record.Region})
 	}
 }
 

@@ -28,11 +28,12 @@ func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Con
 	if to == nil {
 		return nil, fmt.Errorf("the address of node %d is unknown", nodeID)
 	}
-	tcpConn, err := connectTCP(ctx, to.endpoint.Load().address)
+	address := to.endpoint.Load().address
+	tcpConn, err := connectTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), to, tunnelChannel)
+	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), nodeID, address, tunnelChannel)
 	if err != nil {
 		return nil, err
 	}
