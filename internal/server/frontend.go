@@ -90,6 +90,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 	var ctx context.Context
 	ctx, f.stopDispatcher = context.WithCancel(context.Background())
 	f.servers.Go(func() { f.connections.RunSweeps(ctx) })
+	f.servers.Go(func() { f.discovery.AnnounceToAbsentSeeds(ctx) })
 	f.servers.Go(func() { sharedPort.serveConnections(ctx) })
 	f.servers.Go(func() { _ = f.grpcServer.Serve(sharedPort) })
 	f.servers.Go(func() { f.serveHTTP(httpListener) })
@@ -142,6 +143,7 @@ func (f *frontend) setRunning(running *runningNode) {
 	f.discovery.SetRunning(&discovery.RunningNode{
 		GetView: running.node.GetView, GetRedundancy: running.node.GetRedundancy, Admit: running.node.Member.Join, Forwarder: running.forwarder,
 		ReportDivergence: running.node.Member.ReportDivergence,
+		NodeID:           running.id, GetLeader: running.node.Member.GetLeader, IsConnected: running.transport.IsConnected,
 	})
 }
 

@@ -33,14 +33,25 @@ type AnnounceResult struct {
 }
 
 // AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
-// have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation.
+// have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation,
+// or with system.ErrDuplicateNode.
 //
 // Before the start of a node that knows of no other that has run, it waits until all seeds have answered or one names such a node.
 // The data directory may be a copy from before the cluster grew, and only the seeds can be its witnesses.
 func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
 	_, running := s.getState()
+	stored, _ := view.GetNode(nodeID)
+	// A copy that knows neither a seed nor a node contacts nobody.
+	if len(view.Nodes) > 1 && stored.Address != s.config.Self.Address || running == nil && len(s.listSeeds()) > 0 {
+		if err := s.checkDuplicate(ctx, stored.Address); err != nil {
+			return AnnounceResult{View: view}, err
+		}
+	}
 	for attemptCount := 0; ; attemptCount++ {
 		result, failures, err := s.announceOnce(ctx, nodeID, view)
+		if newest, _ := result.View.GetNode(nodeID); err == nil && newest.Address != stored.Address {
+			err = s.checkDuplicate(ctx, newest.Address)
+		}
 		hasOtherStarted := slices.ContainsFunc(result.View.Nodes, func(record meta.NodeRecord) bool {
 			return record.ID != nodeID && (record.IsLive || record.EndedExpiration != 0)
 		})
@@ -60,7 +71,7 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 // announceOnce also returns the failures of the seeds that have not answered.
 func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *system.View) (_ AnnounceResult, failures []error, _ error) {
 	clusterID, _ := s.getState()
-	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version)}
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version), Address: s.config.Self.Address}
 	if view.IsSoleNode(nodeID) {
 		request.ViewVersion = 0 // A copy that has run alone has versions of its own.
 	}
@@ -77,13 +88,15 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 	var mismatch error
 	isConfirmed := false
 	for address, response := range responses {
+		// At the address of one of the cluster's nodes, it is the other process that is foreign.
+		isRecorded := slices.ContainsFunc(view.Nodes, func(record meta.NodeRecord) bool { return record.Address == response.GetAddress() })
 		if response.GetClusterId() == clusterID {
 			if response.GetGeneration() > request.GetGeneration() {
 				return result, failures, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
 			}
 			isConfirmed = true
 			result.addResponse(response)
-		} else if response.GetClusterId() != "" {
+		} else if response.GetClusterId() != "" && !isRecorded {
 			mismatch = fmt.Errorf("the data directory belongs to cluster %s, but the --join address %s belongs to another cluster, %s",
 				clusterID, address, response.GetClusterId())
 		}
@@ -110,7 +123,7 @@ func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
 // AnnounceDivergence tells the seeds and the nodes at peerAddresses that nodeID has stopped with system.ErrDiverged.
 func (s *Service) AnnounceDivergence(ctx context.Context, nodeID meta.NodeID, peerAddresses []string) {
 	clusterID, _ := s.getState()
-	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), DivergedNodeId: uint32(nodeID)}
+	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), DivergedNodeId: uint32(nodeID), Address: s.config.Self.Address}
 	addresses := slices.DeleteFunc(slices.Concat(s.listSeeds(), peerAddresses), func(address string) bool { return address == s.config.Self.Address })
 	ctx, cancel := context.WithTimeout(ctx, divergenceTimeout)
 	defer cancel()
@@ -123,7 +136,10 @@ func (s *Service) AnnounceDivergence(ctx context.Context, nodeID meta.NodeID, pe
 func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceRequest) (*tidemarkv1.AnnounceResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID, Generation: uint32(s.generation)}
+	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID, Generation: uint32(s.generation), Address: s.config.Self.Address}
+	if s.clusterID == "" && request.GetAddress() != "" {
+		s.announcements.addValue(request.GetAddress(), request)
+	}
 	if request.GetClusterId() != s.clusterID || request.GetGeneration() != response.GetGeneration() {
 		return response, nil
 	}
@@ -134,7 +150,9 @@ func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceReques
 	view := s.config.StoredView
 	if s.running != nil {
 		view = s.running.GetView()
-		if nodeID := meta.NodeID(request.GetDivergedNodeId()); nodeID != 0 {
+		// A copy at another address is no evidence that the node's current disk is lost.
+		nodeID := meta.NodeID(request.GetDivergedNodeId())
+		if record, isKnown := view.GetNode(nodeID); isKnown && record.Address == request.GetAddress() {
 			s.running.ReportDivergence(nodeID)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	// reservationDuration covers the time from reserving a node until the coordinator's cluster exists.
 	reservationDuration = 30 * time.Second
-	// formationTimeout bounds the wait for all nodes to join. The cluster exists whether or not they do.
+	// formationTimeout bounds the wait for all nodes to join, in a call without a deadline. The cluster exists whether or not they do.
 	formationTimeout = time.Minute
 	clusterIDLength  = 16
 )
@@ -44,8 +44,17 @@ func (s *Service) Init(ctx context.Context, request *tidemarkv1.InitRequest) (*t
 		return nil, err
 	}
 	response := &tidemarkv1.InitResponse{ClusterId: created.ClusterID, RangeCount: uint64(len(created.SplitKeys) + 1)}
-	for _, record := range s.waitUntilFormed(ctx) {
+	records, isFormed := s.waitUntilFormed(ctx)
+	var absentAddresses []string
+	for _, record := range records {
+		if !record.IsLive && !record.IsWrittenOff() {
+			absentAddresses = append(absentAddresses, record.Address)
+		}
 		response.Nodes = append(response.Nodes, apiconvert.EncodeNode(record))
+	}
+	if !isFormed {
+		return nil, meta.NewError(meta.CodeOutcomeUnknown, "cluster %s was created, but has not formed before the timeout; nodes that are not live: %v; "+
+			"it needs no further init, and forms once they run", created.ClusterID, absentAddresses)
 	}
 	return response, nil
 }
@@ -112,11 +121,19 @@ func (s *Service) reserveNodes(ctx context.Context, nodes []system.JoinRequest) 
 }
 
 // Reserve implements tidemarkv1.ClusterServer.
-func (s *Service) Reserve(_ context.Context, request *tidemarkv1.ReserveRequest) (*tidemarkv1.ReserveResponse, error) {
+func (s *Service) Reserve(ctx context.Context, request *tidemarkv1.ReserveRequest) (*tidemarkv1.ReserveResponse, error) {
+	if len(s.config.SeedAddresses) > 0 {
+		if err := retry.SleepFor(ctx, time.Until(s.startTime.Add(initDelay))); err != nil {
+			return nil, err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.clusterID != "" {
 		return nil, newInitializedError(s.config.Self.Address, s.clusterID)
+	}
+	if err := s.checkAnnouncementsLocked(request.GetCoordinatorAddress()); err != nil {
+		return nil, err
 	}
 	if request.GetCoordinatorAddress() != s.coordinatorAddress && time.Now().Before(s.reservedUntil) {
 		return nil, newReservedError(s.coordinatorAddress)
@@ -135,9 +152,12 @@ func newReservedError(coordinatorAddress string) error {
 
 // waitUntilFormed returns the node records once all nodes are live, the system group has
 // grown to its full size and the cluster takes writes, or at a timeout.
-func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecord) {
-	ctx, cancel := context.WithTimeout(ctx, formationTimeout)
-	defer cancel()
+func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecord, isFormed bool) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, formationTimeout)
+		defer cancel()
+	}
 	for retry.SleepFor(ctx, minJoinInterval) == nil {
 		_, running := s.getState()
 		if running == nil {
@@ -149,11 +169,11 @@ func (s *Service) waitUntilFormed(ctx context.Context) (records []meta.NodeRecor
 		isAllLive := true
 		for i, record := range records {
 			nodes[i].Record = record
-			isAllLive = isAllLive && record.IsLive
+			isAllLive = isAllLive && (record.IsLive || record.IsWrittenOff())
 		}
 		if members := view.ListMembers(); isAllLive && running.GetRedundancy().IsSettled() && slices.Equal(members, placement.ChooseSystemMembers(nodes, members)) {
-			break
+			return records, true
 		}
 	}
-	return records
+	return records, false
 }

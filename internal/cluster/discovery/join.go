@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
 	"github.com/tidemark-db/tidemark/internal/server/forward"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -28,9 +30,12 @@ const (
 // JoinCluster blocks until a cluster admits the node, or until Init is called on it, in which case
 // initialize creates the system group. The error is system.ErrStaleDisk if the store ID has been used.
 func (s *Service) JoinCluster(ctx context.Context, initialize func(system.InitRequest) (system.JoinResult, error)) (system.JoinResult, error) {
-	lastLogTime := time.Now()
+	if err := s.checkAdvertisedAddress(ctx); err != nil {
+		return system.JoinResult{}, err
+	}
+	lastLogTime, isCompatible := time.Now(), map[string]bool{}
 	for interval := minJoinInterval; ; interval = min(2*interval, maxJoinInterval) {
-		result, err := s.requestJoinFromContacts(ctx)
+		result, err := s.requestJoinFromContacts(ctx, isCompatible)
 		if isFinalJoinResult(err) {
 			s.setClusterID(result.ClusterID)
 			return result, err
@@ -87,10 +92,19 @@ func (s *Service) listContacts() []string {
 }
 
 // requestJoinFromContacts asks one contact at a time, so that the node registers with at most one cluster.
-func (s *Service) requestJoinFromContacts(ctx context.Context) (system.JoinResult, error) {
-	request := &tidemarkv1.JoinRequest{Candidate: encodeCandidate(s.config.Self), ClusterId: s.config.ClusterID}
+// isCompatible has the contacts that are known to use this node's protocol version.
+func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[string]bool) (system.JoinResult, error) {
+	request := &tidemarkv1.JoinRequest{Candidate: encodeCandidate(s.config.Self), ClusterId: s.config.ClusterID, ProtocolVersion: transport.ProtocolVersion}
 	var failures []error
 	for _, address := range s.listContacts() {
+		if !isCompatible[address] {
+			probed, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
+			if err = cmp.Or(err, checkProtocolVersion(address, probed.GetProtocolVersion())); err != nil {
+				failures = append(failures, err)
+				continue
+			}
+			isCompatible[address] = true
+		}
 		response, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Join, request)
 		if err == nil {
 			s.setGeneration(meta.ClusterGeneration(response.GetGeneration()))
@@ -110,15 +124,15 @@ func (s *Service) requestJoinFromContacts(ctx context.Context) (system.JoinResul
 // Join implements tidemarkv1.ClusterServer.
 func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*tidemarkv1.JoinResponse, error) {
 	candidate, err := decodeCandidate(request.GetCandidate())
-	if err != nil {
+	if err = cmp.Or(err, checkProtocolVersion(candidate.Address, request.GetProtocolVersion())); err != nil {
 		return nil, err
 	}
 	s.waitWhileInitializing(ctx)
 	clusterID, running := s.getState()
 	if running == nil {
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.neighbors.addValue(candidate.Address, candidate.Address)
+		s.mutex.Unlock()
 		return nil, s.NewNotRunningError()
 	}
 	if !slices.Contains([]string{"", clusterID}, request.GetClusterId()) {
@@ -151,6 +165,11 @@ func (s *Service) waitWhileInitializing(ctx context.Context) {
 func (s *Service) NewNotRunningError() *meta.Error {
 	if s.config.ClusterID != "" {
 		return meta.NewError(meta.CodeUnavailable, "the node at %s is starting", s.config.Self.Address)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if announcements := s.announcements.listValues(); len(announcements) > 0 {
+		return meta.NewError(meta.CodeUnavailable, "the node at %s has not joined a cluster yet; %s", s.config.Self.Address, s.describeAnnouncement(announcements[0]))
 	}
 	return meta.NewError(meta.CodeUnavailable, `the node at %s has not joined a cluster yet; a new cluster needs "tidemark init"`, s.config.Self.Address)
 }

@@ -11,11 +11,14 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
+	"github.com/tidemark-db/tidemark/internal/net/transport"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 const (
 	searchInterval = 100 * time.Millisecond
+	// seedTimeout is how long an Init without a node count waits for a seed to start.
+	seedTimeout = 5 * time.Second
 	// replyMargin is the part of a call's deadline that is kept for the reply.
 	replyMargin = 500 * time.Millisecond
 )
@@ -24,14 +27,22 @@ const (
 func (s *Service) Probe(context.Context, *tidemarkv1.ProbeRequest) (*tidemarkv1.ProbeResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	neighbors := s.neighbors.listValues()
+	for _, request := range s.announcements.listValues() {
+		neighbors = append(neighbors, request.GetAddress())
+	}
 	return &tidemarkv1.ProbeResponse{
 		ClusterId:         s.clusterID,
 		Candidate:         encodeCandidate(s.config.Self),
-		NeighborAddresses: append(s.listSeeds(), s.neighbors.listValues()...),
+		NeighborAddresses: neighbors,
+		SeedAddresses:     s.config.SeedAddresses,
+		ProcessId:         s.processID,
+		ProtocolVersion:   transport.ProtocolVersion,
 	}, nil
 }
 
-// findNodes returns the waiting nodes in address order, once there are expectedCount of them.
+// findNodes returns the waiting nodes in address order, once there are expectedCount of them and all their seeds have answered.
+// A seed that has not may belong to a cluster.
 func (s *Service) findNodes(ctx context.Context, expectedCount int) ([]system.JoinRequest, error) {
 	if expectedCount == 0 {
 		// Nodes that started before this one have each asked to join again by then.
@@ -40,13 +51,20 @@ func (s *Service) findNodes(ctx context.Context, expectedCount int) ([]system.Jo
 		}
 	}
 	foundCount := 0
-	for {
-		nodes, unreachable, err := s.walkNeighbors(ctx)
-		if err != nil || ctx.Err() == nil && len(nodes) >= expectedCount {
+	var silentSeeds []string
+	for seedDeadline := time.Now().Add(seedTimeout); ; {
+		nodes, seeds, unreachable, err := s.walkNeighbors(ctx)
+		if err != nil || ctx.Err() == nil && len(nodes) >= expectedCount && len(seeds) == 0 {
 			return nodes, err
 		}
-		foundCount = max(foundCount, len(nodes))
-		if retry.SleepFor(ctx, searchInterval+time.Duration(foundCount)*time.Millisecond) != nil {
+		if len(nodes) >= foundCount {
+			foundCount, silentSeeds = len(nodes), seeds
+		}
+		hasTimedOut := retry.SleepFor(ctx, searchInterval+time.Duration(foundCount)*time.Millisecond) != nil
+		if foundCount >= expectedCount && len(silentSeeds) > 0 && (hasTimedOut || expectedCount == 0 && time.Now().After(seedDeadline)) {
+			return nil, meta.NewError(meta.CodeUnavailable,
+				"the --join addresses %v do not answer, and may belong to an initialized cluster; start those nodes, or remove them from --join", silentSeeds)
+		} else if hasTimedOut {
 			return nil, meta.NewError(meta.CodeUnavailable, "found %d of %d expected nodes before the timeout; failures: %v",
 				foundCount, expectedCount, unreachable[:min(len(unreachable), 5)])
 		}
@@ -54,22 +72,30 @@ func (s *Service) findNodes(ctx context.Context, expectedCount int) ([]system.Jo
 }
 
 // walkNeighbors searches breadth first from this node. It fails if any node belongs to a cluster.
-func (s *Service) walkNeighbors(ctx context.Context) (nodes []system.JoinRequest, unreachable []error, err error) {
+func (s *Service) walkNeighbors(ctx context.Context) (nodes []system.JoinRequest, silentSeeds []string, unreachable []error, err error) {
+	isSeed, hasAnswered := map[string]bool{}, map[string]bool{}
 	found := make(map[system.StoreID]system.JoinRequest)
 	isVisited := map[string]bool{s.config.Self.Address: true}
 	for frontier := []string{s.config.Self.Address}; len(frontier) > 0; {
 		responses, failures := callAddresses(ctx, s, frontier, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
 		unreachable, frontier = append(unreachable, failures...), nil
-		for _, response := range responses {
+		for probed, response := range responses {
+			hasAnswered[probed] = true
 			candidate, err := decodeCandidate(response.GetCandidate())
 			if err != nil {
-				return nil, nil, err
+				return nil, nil, nil, err
 			}
 			if response.GetClusterId() != "" {
-				return nil, nil, newInitializedError(candidate.Address, response.GetClusterId())
+				return nil, nil, nil, newInitializedError(candidate.Address, response.GetClusterId())
+			}
+			if err := checkProtocolVersion(candidate.Address, response.GetProtocolVersion()); err != nil {
+				return nil, nil, nil, err
 			}
 			found[candidate.StoreID] = candidate
-			for _, address := range response.GetNeighborAddresses() {
+			for _, address := range response.GetSeedAddresses() {
+				isSeed[address] = true
+			}
+			for _, address := range slices.Concat(response.GetSeedAddresses(), response.GetNeighborAddresses()) {
 				if !isVisited[address] {
 					isVisited[address] = true
 					frontier = append(frontier, address)
@@ -77,7 +103,8 @@ func (s *Service) walkNeighbors(ctx context.Context) (nodes []system.JoinRequest
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(found), compareAddresses), unreachable, nil
+	maps.DeleteFunc(isSeed, func(address string, _ bool) bool { return hasAnswered[address] })
+	return slices.SortedFunc(maps.Values(found), compareAddresses), slices.Sorted(maps.Keys(isSeed)), unreachable, nil
 }
 
 // compareAddresses orders IP addresses and ports numerically, after host names, which it orders as text.
@@ -89,4 +116,13 @@ func compareAddresses(a, b system.JoinRequest) int {
 
 func newInitializedError(address, clusterID string) error {
 	return meta.NewError(meta.CodeConditionFailed, "the cluster is already initialized: the node at %s belongs to cluster %s", address, clusterID)
+}
+
+// checkProtocolVersion keeps a node that could exchange no message from counting as a member.
+func checkProtocolVersion(address string, version uint32) error {
+	if version != transport.ProtocolVersion {
+		return meta.NewError(meta.CodeInvalidArgument, "the node at %s does not use version %d of the protocol between nodes; run the same release on all nodes",
+			address, transport.ProtocolVersion)
+	}
+	return nil
 }

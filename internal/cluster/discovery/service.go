@@ -9,6 +9,7 @@ package discovery
 import (
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,9 @@ type Config struct {
 
 // RunningNode is the local node, once it has started.
 type RunningNode struct {
+	NodeID           meta.NodeID
+	GetLeader        func() meta.NodeID
+	IsConnected      func(meta.NodeID) bool
 	GetView          func() *system.View
 	GetRedundancy    func() meta.Redundancy
 	Admit            func(request system.JoinRequest, done func(system.JoinResult, error))
@@ -48,6 +52,7 @@ type Service struct {
 	tidemarkv1.UnimplementedClusterServer
 	config    Config
 	startTime time.Time
+	processID uint64
 	// initCommands and reserved are received by JoinCluster.
 	initCommands chan initCommand
 	reserved     chan struct{}
@@ -65,6 +70,8 @@ type Service struct {
 	reservedUntil      time.Time
 	neighbors          recentSet[string, string]
 	movedNodes         recentSet[meta.NodeID, *tidemarkv1.Node]
+	// announcements holds, by address, the callers of Announce while this node belongs to no cluster.
+	announcements recentSet[string, *tidemarkv1.AnnounceRequest]
 }
 
 // NewService returns the service of a node that has not started yet.
@@ -72,6 +79,7 @@ func NewService(config Config) *Service {
 	return &Service{
 		config:       config,
 		startTime:    time.Now(),
+		processID:    rand.Uint64() | 1,
 		initCommands: make(chan initCommand),
 		reserved:     make(chan struct{}, 1),
 		started:      make(chan struct{}),
