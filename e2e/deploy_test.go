@@ -62,7 +62,7 @@ func TestMonitoringUsesExistingMetrics(t *testing.T) {
 // TestSystemdSettings starts a node with the unit's environment file, and loopback addresses.
 func TestSystemdSettings(t *testing.T) {
 	t.Parallel()
-	manifest := clustertest.Start(t, localcluster.Config{NodeCount: 1, HasTLS: true}).GetManifest()
+	manifest := clustertest.Start(t, localcluster.Config{NodeCount: 2, HasTLS: true}).GetManifest()
 	variables := regexp.MustCompile(`(?m)^TIDEMARK_(\w+)=.*`).FindAllStringSubmatch(readFile(t, clustertest.GetModuleRoot(t), "deploy/tidemark.env"), -1)
 	requireMatches(t, "variable in tidemark.env", len(variables))
 	launcher := newProgram(t, clustertest.BuildBinary(t))

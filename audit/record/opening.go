@@ -15,6 +15,7 @@ import (
 )
 
 // createCluster erases the demo's nodes, and initializes an empty cluster on the first nodeCount of them. It does not wait for `init` to return.
+// A single node runs without --join until admitNodes.
 func (in *injection) createCluster(nodeCount int) error {
 	var addresses, splitKeys []string
 	for _, n := range in.cluster.Nodes {
@@ -27,7 +28,11 @@ func (in *injection) createCluster(nodeCount int) error {
 		splitKeys = append(splitKeys, in.keys[i*len(in.keys)/in.config.RangeCount])
 	}
 	splitKeysPath := filepath.Join(in.config.OutputDirectory, "split-keys.txt")
-	if err := runSteps(in.eraseDisk, in.narrowTo(in.nodes[:nodeCount]...).startNodes, func() error {
+	startNodes := in.narrowTo(in.nodes[:nodeCount]...).startNodes
+	if nodeCount == 1 {
+		startNodes = func() error { return in.startFirstNode() }
+	}
+	if err := runSteps(in.eraseDisk, startNodes, func() error {
 		return os.WriteFile(splitKeysPath, []byte(strings.Join(splitKeys, "\n")), 0o600)
 	}); err != nil {
 		return err
@@ -50,6 +55,24 @@ func (in *injection) startNodes() error {
 			return err
 		})
 	})
+}
+
+// startFirstNode starts it with a --join that names only seeds, for this run.
+func (in *injection) startFirstNode(seeds ...history.NodeIndex) error {
+	n := in.cluster.Nodes[0]
+	defer func(command []string) { n.Command = command }(n.Command)
+	for index := slices.Index(n.Command, "--join"); index >= 0; index = slices.Index(n.Command, "--join") {
+		n.Command = slices.Concat(n.Command[:index], n.Command[index+2:])
+	}
+	for _, seed := range seeds {
+		n.Command = append(n.Command, "--join", in.cluster.Nodes[seed].Address)
+	}
+	return in.narrowTo(0).startNodes()
+}
+
+// admitNodes restarts a single node with a --join that names the second.
+func (in *injection) admitNodes() error {
+	return runSteps(in.narrowTo(0).terminateNodes, func() error { return in.startFirstNode(1) })
 }
 
 // putKey records one put over HTTP, and returns an error unless it is acknowledged.
@@ -102,7 +125,7 @@ func (in *injection) loseDiskOfGrowingCluster() error {
 	}
 	delay := in.createDelay(0, 2*time.Second)
 	return in.runWithWriters(
-		in.waitForWrite, delay, in.narrowTo(1).startNodes, delay, in.narrowTo(2).startNodes, waitForThirdNode,
+		in.waitForWrite, delay, in.narrowTo(1).startNodes, in.admitNodes, in.waitForWrite, delay, in.narrowTo(2).startNodes, waitForThirdNode,
 		in.waitForWrite, lost.eraseDisk, lost.healNodes,
 	)
 }
@@ -115,7 +138,7 @@ func (in *injection) restoreDiskOfSingleNode() error {
 		return err
 	}
 	return in.runWithWriters(
-		in.waitForWrite, delay, first.backUpDisk, others.startNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
+		in.waitForWrite, delay, first.backUpDisk, others.startNodes, in.admitNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
 		others.killNodes, first.restoreDisk, first.startNodes, in.createDelay(5*time.Second, 10*time.Second),
 	)
 }
@@ -129,20 +152,16 @@ func (in *injection) runCopyAlone() error {
 		return err
 	}
 	if err := in.runWithWriters(
-		in.waitForWrite, delay, first.backUpDisk, others.startNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
+		in.waitForWrite, delay, first.backUpDisk, others.startNodes, in.admitNodes, func() error { return waitUntil(in.ctx, in.verifyNodesReady) }, delay,
 		others.killNodes, first.restoreDisk,
 	); err != nil {
 		return err
 	}
-	command := n.Command
-	for index := slices.Index(n.Command, "--join"); index >= 0; index = slices.Index(n.Command, "--join") {
-		n.Command = slices.Concat(n.Command[:index], n.Command[index+2:])
-	}
-	if err := runSteps(first.startNodes, in.createDelay(time.Second, 10*time.Second), others.startNodes, func() error {
+	if err := runSteps(func() error { return in.startFirstNode() }, in.createDelay(time.Second, 10*time.Second), others.startNodes, func() error {
 		return waitForExit(n.process, "the return of the other nodes")
 	}); err != nil {
 		return err
 	}
-	n.process, n.Command = nil, command
+	n.process = nil
 	return os.RemoveAll(n.DataDirectory)
 }

@@ -98,16 +98,16 @@ func stopNodes(nodes ...*testNode) {
 	}
 }
 
-// startNodes starts nodes that all name the first one as their seed, which itself names none.
+// startNodes starts nodes that all name the first one as their seed. A single node has none.
 func startNodes(t *testing.T, count int, options ...func(*Config)) (nodes []*testNode) {
 	t.Helper()
 	for i := range count {
 		n := newTestNode(t, options...)
 		n.config.Region = testRegions[i%len(testRegions)]
-		if i > 0 {
+		if nodes = append(nodes, n); count > 1 {
 			n.config.JoinAddresses = []string{nodes[0].config.ListenAddress}
 		}
-		nodes = append(nodes, n.startNode())
+		n.startNode()
 	}
 	t.Cleanup(func() {
 		for _, n := range nodes {

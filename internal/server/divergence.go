@@ -21,6 +21,9 @@ const divergenceAdvice = "its data is intact: to export it, start it without --j
 
 // announceRestart returns the view with which a node that has an ID starts.
 func (p *process) announceRestart(ctx context.Context, service *discovery.Service, stored *system.View) (*system.View, error) {
+	if err := p.checkJoinAddresses(ctx, service, stored); err != nil {
+		return nil, err
+	}
 	identity := p.directory.GetIdentity()
 	announced, err := service.AnnounceSelf(ctx, identity.NodeID, stored)
 	switch lastNodeID := meta.NodeID(len(announced.View.Nodes)); {

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -55,8 +56,11 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		return nil, err
 	}
 	storedView, err := p.readView()
+	if err == nil {
+		err = p.directory.BindStoreID(p.config.AdvertiseAddress)
+	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, listener.Close(), httpListener.Close())
 	}
 	identity := p.directory.GetIdentity()
 	f := &frontend{guard: p.guard, impairment: p.getImpairment(), registry: newRegistry(p.config.Version, p.guard)}
@@ -69,6 +73,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		ClusterID:     identity.ClusterID,
 		Generation:    identity.Generation,
 		StoredView:    storedView,
+		IsRecovered:   p.isRecovered,
 		SeedAddresses: seedAddresses,
 		TLS:           p.guard.NewPeerTLSConfig(),
 		Logger:        p.config.Logger,

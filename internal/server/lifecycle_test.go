@@ -77,8 +77,11 @@ func TestSingleNodeRestartsAndGrows(t *testing.T) {
 	stopNodes(first)
 	waitUntilReady(first.startNode())
 	first.expectValue("a", "loaded")
-	for _, region := range testRegions[1:] {
+	for i, region := range testRegions[1:] {
 		added := newTestNode(t, func(c *Config) { c.Region, c.JoinAddresses = region, []string{first.config.ListenAddress} }).startNode()
+		if i == 0 {
+			first.restartWithSeeds(added)
+		}
 		waitUntilReady(added)
 		added.expectValue("a", "loaded")
 		defer added.waitForLocalValue("a", "loaded")

@@ -248,6 +248,10 @@ func checkOversizedInput(n limitedNode) {
 
 func checkConnectionLimit(n limitedNode) {
 	t := n.t
+	// A single node admits another only if its --join names one. This seed has no --join, so it never joins.
+	seed := newTestNode(t, func(c *Config) { c.CertsDirectory = n.config.CertsDirectory }).startNode()
+	n.restartWithSeeds(seed)
+	n.waitForMetric("tidemark_live 1\n")
 	// Each of these connections has a request in progress, for as long as it sends its body.
 	ctx, cancel := context.WithCancel(t.Context())
 	var senders sync.WaitGroup

@@ -71,10 +71,10 @@ func growFromACopy(t *testing.T) []*testNode {
 	first.putValue("a", "in transit")
 	stopNodes(first)
 	testkit.RequireNoError(t, os.CopyFS(oldCopy, os.DirFS(first.config.DataDirectory)))
-	first.startNode()
 	for _, region := range testRegions[1:] {
 		nodes = append(nodes, newTestNode(t, func(c *Config) { c.Region, c.JoinAddresses = region, []string{first.config.ListenAddress} }).startNode())
 	}
+	startWithSeeds(nodes, first)
 	waitUntilReady(nodes...)
 	first.putValue("a", "delivered")
 	for _, n := range nodes {
@@ -88,7 +88,6 @@ func growFromACopy(t *testing.T) []*testNode {
 func TestCopyOfASoleNodeWaitsForItsJoinAddresses(t *testing.T) {
 	nodes := growFromACopy(t)
 	restored := nodes[0]
-	restored.config.JoinAddresses = []string{nodes[1].config.ListenAddress, nodes[2].config.ListenAddress}
 	restored.startNode()
 	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		if status, reply := restored.callHTTP("/v1/get?key=a&timeout=1s", ""); status == http.StatusOK {
@@ -104,6 +103,7 @@ func TestCopyOfASoleNodeWaitsForItsJoinAddresses(t *testing.T) {
 
 // runCopyAlone leaves the node running, after writes that no other node has. Each start raises its terms, until they are the highest.
 func runCopyAlone(restored *testNode) {
+	restored.config.JoinAddresses = nil
 	for range 6 {
 		waitUntilReady(restored.startNode())
 		restored.putValue("a", "diverged")

@@ -39,6 +39,8 @@ type process struct {
 	unknownNodeID meta.NodeID
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
 	isSuspended bool
+	// isRecovered is true for the start that follows that rebuild.
+	isRecovered bool
 	// earlierCommitsEnd is as in router.GatewayConfig. A commit can be ahead of the cluster time by the clock bound.
 	earlierCommitsEnd hlc.Instant
 	// fs is guardedFS, behind disk if fault injection is on.
@@ -64,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return nil
 		}
-		if p.isSuspended = errors.Is(err, errSuspended); p.isSuspended || errors.Is(err, errRecovered) {
+		if p.isSuspended, p.isRecovered = errors.Is(err, errSuspended), errors.Is(err, errRecovered); p.isSuspended || p.isRecovered {
 			continue
 		}
 		if !node.NeedsNewIdentity(err) || errors.Is(err, system.ErrDiverged) {
@@ -153,9 +155,13 @@ func (p *process) readView() (*system.View, error) {
 }
 
 // listSeeds returns --join, and for a node that has given up its ID also the system group's last known members.
+// A copy on a machine that the cluster does not know joins it only through --join.
 func (p *process) listSeeds(view *system.View) []string {
 	seeds := slices.Clone(p.config.JoinAddresses)
-	if identity := p.directory.GetIdentity(); view != nil && identity.NodeID == 0 && identity.ClusterID != "" {
+	isOwn := func(record meta.NodeRecord) bool {
+		return record.Address == cmp.Or(p.config.AdvertiseAddress, p.config.ListenAddress)
+	}
+	if identity := p.directory.GetIdentity(); view != nil && identity.NodeID == 0 && identity.ClusterID != "" && slices.ContainsFunc(view.Nodes, isOwn) {
 		for _, record := range view.Nodes {
 			if record.IsSystemMember && !slices.Contains(seeds, record.Address) {
 				seeds = append(seeds, record.Address)

@@ -88,6 +88,9 @@ func (p *process) joinCluster(ctx context.Context, service *discovery.Service) (
 	if err := p.directory.SetGeneration(service.GetGeneration()); err != nil {
 		return nil, err
 	}
+	if err := p.directory.SetHasAlwaysHadPeers(len(result.View.Nodes) > 1); err != nil {
+		return nil, err
+	}
 	return result.View, p.directory.CommitJoin(result.ClusterID, result.NodeID, p.config.Region)
 }
 

@@ -36,7 +36,7 @@ type AnnounceResult struct {
 // have changed. It fails if a seed belongs to another cluster and none to the node's own, or if one is in a later generation,
 // or with system.ErrDuplicateNode.
 //
-// Before the start of a node that knows of no other that has run, it waits until all seeds have answered or one names such a node.
+// Before the start of a node that knows of no witness, it waits until all seeds have answered or one names a witness.
 // The data directory may be a copy from before the cluster grew, and only the seeds can be its witnesses.
 func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *system.View) (AnnounceResult, error) {
 	_, running := s.getState()
@@ -52,15 +52,13 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 		if newest, _ := result.View.GetNode(nodeID); err == nil && newest.Address != stored.Address {
 			err = s.checkDuplicate(ctx, newest.Address)
 		}
-		hasOtherStarted := slices.ContainsFunc(result.View.Nodes, func(record meta.NodeRecord) bool {
-			return record.ID != nodeID && (record.IsLive || record.EndedExpiration != 0)
-		})
-		if err != nil || running != nil || hasOtherStarted || len(failures) == 0 {
+		if err != nil || running != nil || s.config.IsRecovered || !result.View.IsSoleNode(nodeID) || len(failures) == 0 {
 			return result, err
 		}
-		if attemptCount%attemptsPerWarning == 0 {
-			s.config.Logger.Warn("waiting for the --join addresses, because the data directory knows no other node and may be an old copy; "+
-				"if this is the only node, start it without --join", "error", errors.Join(failures...))
+		const reason = "waiting for the --join addresses, because the data directory knows no other node and may be an old copy; " +
+			"if this is the only node, start it without --join"
+		if s.waitReason.Store(new(reason)); attemptCount%attemptsPerWarning == 0 {
+			s.config.Logger.Warn(reason, "error", errors.Join(failures...))
 		}
 		if err := retry.SleepFor(ctx, announceInterval); err != nil {
 			return result, err

@@ -73,8 +73,11 @@ func isFinalJoinResult(err error) bool {
 }
 
 // listContacts returns the node that is running Init, or else the seeds and one neighbor.
-// The neighbor is how a node without --join finds a cluster that has formed around it.
+// The neighbor is how the only seed finds a cluster that has formed around it. A node without --join joins no cluster.
 func (s *Service) listContacts() []string {
+	if len(s.config.SeedAddresses) == 0 {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	contacts := s.listSeeds()
@@ -99,8 +102,12 @@ func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[
 	for _, address := range s.listContacts() {
 		if !isCompatible[address] {
 			probed, err := callAddress(ctx, s, address, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
-			if err = cmp.Or(err, checkProtocolVersion(address, probed.GetProtocolVersion())); err != nil {
+			if err != nil {
 				failures = append(failures, err)
+				continue
+			}
+			if err := checkProtocolVersion(address, probed.GetProtocolVersion()); err != nil {
+				failures = append(failures, s.recordRefusal(err))
 				continue
 			}
 			isCompatible[address] = true
@@ -113,12 +120,24 @@ func (s *Service) requestJoinFromContacts(ctx context.Context, isCompatible map[
 		if isFinalJoinResult(err) {
 			return system.JoinResult{}, err
 		}
+		if apiconvert.FromStatus(err).Code == meta.CodeConditionFailed {
+			err = s.recordRefusal(err)
+		}
 		failures = append(failures, err)
 	}
 	if len(failures) == 0 {
 		return system.JoinResult{}, errors.New("--join names no other node")
 	}
 	return system.JoinResult{}, errors.Join(failures...)
+}
+
+// recordRefusal shows a failure that an operator can end at the contact, and returns it as one that is not final.
+func (s *Service) recordRefusal(err error) error {
+	reason := apiconvert.FromStatus(err).Message
+	if s.waitReason.Swap(&reason) == nil {
+		s.config.Logger.Warn("cannot join the cluster yet", "reason", reason)
+	}
+	return meta.NewError(meta.CodeUnavailable, "%s", reason)
 }
 
 // Join implements tidemarkv1.ClusterServer.
@@ -141,6 +160,9 @@ func (s *Service) Join(ctx context.Context, request *tidemarkv1.JoinRequest) (*t
 	return forward.Call[tidemarkv1.JoinResponse]{
 		Forwarder: running.Forwarder, Method: tidemarkv1.Cluster_Join_FullMethodName, Request: request,
 		RunLocally: func(ctx context.Context) (*tidemarkv1.JoinResponse, error) {
+			if err := s.checkGrowth(ctx, running, candidate.Address); err != nil {
+				return nil, err
+			}
 			return s.encodeJoinResponse(eventloop.Await(ctx, func(done func(system.JoinResult, error)) { running.Admit(candidate, done) }))
 		},
 	}.RunOnLeader(ctx)
@@ -163,6 +185,9 @@ func (s *Service) waitWhileInitializing(ctx context.Context) {
 
 // NewNotRunningError returns the answer to requests that arrive before the node has started.
 func (s *Service) NewNotRunningError() *meta.Error {
+	if reason := s.waitReason.Load(); reason != nil {
+		return meta.NewError(meta.CodeUnavailable, "the node at %s is starting: %s", s.config.Self.Address, *reason)
+	}
 	if s.config.ClusterID != "" {
 		return meta.NewError(meta.CodeUnavailable, "the node at %s is starting", s.config.Self.Address)
 	}

@@ -74,6 +74,7 @@ func (s *Service) findNodes(ctx context.Context, expectedCount int) ([]system.Jo
 // walkNeighbors searches breadth first from this node. It fails if any node belongs to a cluster.
 func (s *Service) walkNeighbors(ctx context.Context) (nodes []system.JoinRequest, silentSeeds []string, unreachable []error, err error) {
 	isSeed, hasAnswered := map[string]bool{}, map[string]bool{}
+	var addressWithoutSeeds string
 	found := make(map[system.StoreID]system.JoinRequest)
 	isVisited := map[string]bool{s.config.Self.Address: true}
 	for frontier := []string{s.config.Self.Address}; len(frontier) > 0; {
@@ -92,6 +93,9 @@ func (s *Service) walkNeighbors(ctx context.Context) (nodes []system.JoinRequest
 				return nil, nil, nil, err
 			}
 			found[candidate.StoreID] = candidate
+			if len(response.GetSeedAddresses()) == 0 {
+				addressWithoutSeeds = candidate.Address
+			}
 			for _, address := range response.GetSeedAddresses() {
 				isSeed[address] = true
 			}
@@ -102,6 +106,10 @@ func (s *Service) walkNeighbors(ctx context.Context) (nodes []system.JoinRequest
 				}
 			}
 		}
+	}
+	if len(found) > 1 && addressWithoutSeeds != "" {
+		return nil, nil, nil, meta.NewError(meta.CodeInvalidArgument,
+			"the node at %s has no --join, which each node of a larger cluster needs; restart it with that of the others", addressWithoutSeeds)
 	}
 	maps.DeleteFunc(isSeed, func(address string, _ bool) bool { return hasAnswered[address] })
 	return slices.SortedFunc(maps.Values(found), compareAddresses), slices.Sorted(maps.Keys(isSeed)), unreachable, nil

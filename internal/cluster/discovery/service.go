@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -28,6 +29,8 @@ type Config struct {
 	Generation meta.ClusterGeneration
 	// StoredView is that of the data directory, or nil.
 	StoredView *system.View
+	// IsRecovered is true right after a recover command, which has taken the data directory as current.
+	IsRecovered bool
 	// SeedAddresses are where the node asks to join, and announces itself.
 	SeedAddresses []string
 	// TLS is used for dialling. Nil means plain TCP.
@@ -60,6 +63,8 @@ type Service struct {
 	started chan struct{}
 	// initMutex serializes calls of Init.
 	initMutex sync.Mutex
+	// waitReason is nil, or says what an operator must do before the node can start.
+	waitReason atomic.Pointer[string]
 
 	mutex      sync.Mutex
 	clusterID  string

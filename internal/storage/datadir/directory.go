@@ -149,7 +149,30 @@ func (d *Directory) CommitJoin(clusterID string, nodeID meta.NodeID, region meta
 	if err := atomicfile.SyncDirectory(filepath.Join(d.path, storeName)); err != nil {
 		return err
 	}
-	return d.setIdentity(Identity{ClusterID: clusterID, Generation: d.identity.Generation, NodeID: nodeID, StoreID: d.identity.StoreID, Region: region})
+	next := d.identity
+	next.ClusterID, next.NodeID, next.Region, next.CandidateAddress = clusterID, nodeID, region, ""
+	return d.setIdentity(next)
+}
+
+// BindStoreID draws a new store ID for a directory that has not joined, unless it has one for address.
+// So the copies of such a directory on several machines join as several nodes.
+func (d *Directory) BindStoreID(address string) error {
+	next := d.identity
+	if next.NodeID != 0 || next.CandidateAddress == address {
+		return nil
+	}
+	next.CandidateAddress = address
+	_, _ = rand.Read(next.StoreID[:])
+	return d.setIdentity(next)
+}
+
+// SetHasAlwaysHadPeers durably changes Identity.HasAlwaysHadPeers.
+func (d *Directory) SetHasAlwaysHadPeers(hasAlwaysHadPeers bool) error {
+	next := d.identity
+	if next.HasAlwaysHadPeers = hasAlwaysHadPeers; next == d.identity {
+		return nil
+	}
+	return d.setIdentity(next)
 }
 
 // MarkRestartedAlone durably sets Identity.HasRestartedAlone.

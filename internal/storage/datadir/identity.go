@@ -19,8 +19,12 @@ type Identity struct {
 	// NodeID is zero until the node has joined, and again after its data was set aside.
 	NodeID meta.NodeID `json:"node_id"`
 	// StoreID is random. It makes joining idempotent.
-	StoreID [16]byte    `json:"store_id"`
-	Region  meta.Region `json:"region"`
+	StoreID [16]byte `json:"store_id"`
+	// CandidateAddress is the address for which StoreID was drawn. It is empty once the node has joined.
+	CandidateAddress string      `json:"candidate_address,omitempty"`
+	Region           meta.Region `json:"region"`
+	// HasAlwaysHadPeers is true if the node has joined a cluster with other nodes, and has never started as the only one.
+	HasAlwaysHadPeers bool `json:"has_always_had_peers,omitempty"`
 	// HasRestartedAlone is true once the node has restarted without knowing of a witness, so that nothing proved its data current.
 	HasRestartedAlone bool `json:"has_restarted_alone,omitempty"`
 	// DivergedAddress is empty, or the address at which the node has found that its data has diverged from the cluster.

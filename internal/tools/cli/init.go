@@ -39,6 +39,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Initialize a started cluster, once",
 		Long: `Form a cluster from the started nodes that --host finds through --join, and create its ranges.
+Every --join address must answer.
 
 The --split-keys file has one key per line, in any order. Blank lines, duplicates, surrounding spaces and
 a spreadsheet's quotes are dropped. It may be UTF-8, or UTF-16 with a byte order mark, with any line ends.

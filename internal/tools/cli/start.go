@@ -17,6 +17,7 @@ func newStartCommand() *cobra.Command {
 		Long: `Run a node until SIGINT or SIGTERM, which first hands its leases to other nodes.
 
 A new node waits for 'tidemark init', or joins the cluster that it finds through --join.
+Each node of a cluster of several needs --join at every start.
 It listens on loopback by default. Any other address needs --certs-dir or --insecure.`,
 		Example: `  tidemark start --data-dir node-1
   tidemark start --data-dir /var/lib/tidemark --region eu-west --certs-dir /etc/tidemark/certs \

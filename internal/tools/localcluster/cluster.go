@@ -100,11 +100,15 @@ func (c *Cluster) startProcesses() (err error) {
 	return nil
 }
 
-func (c *Cluster) startProcessLocked(index int) error {
+func (c *Cluster) formatSeedsLocked() string {
 	var seeds []string
 	for _, seed := range c.layout.Nodes[:min(seedCount, len(c.layout.Nodes))] {
 		seeds = append(seeds, seed.Port.getAddress())
 	}
+	return strings.Join(seeds, ",")
+}
+
+func (c *Cluster) startProcessLocked(index int) error {
 	node := Node{
 		Region:        c.layout.Nodes[index].Region,
 		Address:       c.layout.Nodes[index].Port.getAddress(),
@@ -113,7 +117,7 @@ func (c *Cluster) startProcessLocked(index int) error {
 	}
 	node.Command = []string{
 		c.config.Executable, "start", "--data-dir", node.DataDirectory, "--region", string(node.Region),
-		"--listen", node.Address, "--http", node.HTTPAddress, "--join", strings.Join(seeds, ","),
+		"--listen", node.Address, "--http", node.HTTPAddress, "--join", c.formatSeedsLocked(),
 	}
 	if c.config.HasTLS {
 		node.Command = append(node.Command, "--certs-dir", c.credentials.directory)
@@ -127,13 +131,33 @@ func (c *Cluster) startProcessLocked(index int) error {
 	return nil
 }
 
-// AddNode starts one more node, and waits until it has joined the cluster.
+// AddNode starts one more node, and waits until it has joined the cluster. To add a second node, it restarts the first.
 func (c *Cluster) AddNode(ctx context.Context, region meta.Region) (*Process, error) {
 	process, err := c.startAdditionalProcess(region)
 	if err != nil {
 		return nil, err
 	}
+	if processes := c.ListProcesses(); processes[1] == process {
+		if err := c.restartWithSeeds(ctx, processes[0]); err != nil {
+			return nil, err
+		}
+	}
 	return process, process.WaitUntilReady(ctx)
+}
+
+// restartWithSeeds brings the --join of a process up to date, because a single node admits no other until that names one.
+func (c *Cluster) restartWithSeeds(ctx context.Context, process *Process) error {
+	if err := process.Stop(ctx); err != nil {
+		return err
+	}
+	command := slices.Clone(process.GetNode().Command)
+	c.mutex.Lock()
+	command[slices.Index(command, "--join")+1] = c.formatSeedsLocked()
+	c.mutex.Unlock()
+	process.mutex.Lock()
+	process.node.Command = command
+	process.mutex.Unlock()
+	return process.Restart()
 }
 
 func (c *Cluster) startAdditionalProcess(region meta.Region) (*Process, error) {
