@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -96,5 +97,23 @@ func TestCopiesOfAnUnjoinedDirectoryGetTheirOwnIDs(t *testing.T) {
 	}
 	if slices.Sort(nodeIDs); !slices.Equal(nodeIDs, []uint32{1, 2, 3, 4}) {
 		t.Errorf("the node IDs are %v, expected 1 to 4", nodeIDs)
+	}
+}
+
+func TestDivergedCopyAtAnotherAddressDoesNotWriteOffItsNode(t *testing.T) {
+	first := startCluster(t, 1)[0]
+	first.restartWithSeeds()
+	waitUntilReady(first)
+	stopNodes(first)
+	nodes, copied := []*testNode{first, newTestNode(t), newTestNode(t)}, first.copyNode()
+	startWithSeeds(nodes, nodes...)
+	waitUntilReady(nodes...)
+	stopNodes(first)
+	startWithSeeds(nodes, copied)
+	copied.requireDivergence()
+	time.Sleep(2 * system.NewConfig(0).LivenessTTL) // A write-off would follow the end of the epoch.
+	waitUntilReady(first.startNode())
+	if nodeID := first.getID(); nodeID != 1 {
+		t.Errorf("the current disk has node ID %d, expected 1", nodeID)
 	}
 }
