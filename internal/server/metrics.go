@@ -26,7 +26,7 @@ func newRegistry(version string, guard *security.Guard) *prometheus.Registry {
 	}).Set(1)
 	if !guard.GetExpiration().IsZero() {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "tidemark_certificate_expiration_timestamp_seconds", Help: "When the node's certificate expires.",
+			Name: "tidemark_certificate_expiration_timestamp_seconds", Help: "When the node's certificate or its CA expires.",
 		}, func() float64 { return float64(guard.GetExpiration().Unix()) })
 	}
 	return registry

@@ -25,7 +25,7 @@ type Config struct {
 	ListenAddresses []string
 	// AdvertiseAddress names a host that HTTP requests may use besides localhost and IP addresses.
 	AdvertiseAddress string
-	// Logger receives reload failures. Nil discards them.
+	// Logger receives reload failures and the expiration. Nil discards them.
 	Logger *slog.Logger
 }
 
@@ -111,17 +111,18 @@ func (g *Guard) NewPeerTLSConfig() *tls.Config {
 		},
 		InsecureSkipVerify: true, // RootCAs cannot be reloaded, so VerifyConnection checks the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyNodeChain(state.PeerCertificates, g.credentials.getCurrent().authorities)
+			_, err := verifyNodeChain(state.PeerCertificates, g.credentials.getCurrent().authorities)
+			return err
 		},
 	}
 }
 
-// GetExpiration returns when the node's certificate expires. It is zero without TLS.
+// GetExpiration returns when the node's certificate or its CA expires. It is zero without TLS.
 func (g *Guard) GetExpiration() time.Time {
 	if g.credentials == nil {
 		return time.Time{}
 	}
-	return g.credentials.getCurrent().certificate.Leaf.NotAfter
+	return g.credentials.getCurrent().expiration
 }
 
 // AuthorizePeer returns nil if an accepted connection may use the peer protocol. It is for connections
@@ -169,17 +170,23 @@ func getCertificateRole(certificate *x509.Certificate) Role {
 	return role
 }
 
-// verifyNodeChain checks that chain, which is not empty, starts with a valid node certificate.
-func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) error {
+// verifyNodeChain checks that chain, which is not empty, starts with a valid node certificate, and returns when that ends.
+func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) (expiration time.Time, err error) {
 	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
 	if role := getCertificateRole(chain[0]); role != RoleNode {
-		return fmt.Errorf("certificate %q has the %s role, expected node", chain[0].Subject.CommonName, role)
+		return expiration, fmt.Errorf("certificate %q has the %s role, expected node", chain[0].Subject.CommonName, role)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	verifiedChains, err := chain[0].Verify(options)
+	for _, verified := range verifiedChains {
+		first := slices.MinFunc(verified, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiration) {
+			expiration = first.NotAfter
+		}
+	}
+	return expiration, err
 }
 
 func newUnlistedError(endpoint string) *meta.Error {

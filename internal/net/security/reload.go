@@ -19,8 +19,10 @@ const reloadInterval = time.Second
 type nodeCredentials struct {
 	authorities *x509.CertPool
 	certificate tls.Certificate
-	tokenRoles  map[tokenHash]Role
-	reloadAt    time.Time
+	// expiration is when certificate or its CA expires.
+	expiration time.Time
+	tokenRoles map[tokenHash]Role
+	reloadAt   time.Time
 }
 
 // reloader rereads a certificates directory on use, so an idle node does no work for it.
@@ -31,7 +33,8 @@ type reloader struct {
 
 	mutex sync.Mutex
 	// fileVersions identifies the files at the last load, successful or not.
-	fileVersions string
+	fileVersions     string
+	loggedExpiration time.Time
 }
 
 func newReloader(directory string, logger *slog.Logger) (*reloader, error) {
@@ -69,6 +72,10 @@ func (r *reloader) getCurrent() *nodeCredentials {
 			r.logger.Warn("keeping the previous tokens", "error", err)
 		}
 	}
+	if time.Now().After(next.expiration) && !next.expiration.Equal(r.loggedExpiration) {
+		r.loggedExpiration = next.expiration
+		r.logger.Error("the certificate in node.crt or ca.crt has expired, so new connections fail", "directory", r.directory, "expiration", next.expiration)
+	}
 	next.reloadAt = time.Now().Add(reloadInterval)
 	r.current.Store(&next)
 	return &next
@@ -100,10 +107,11 @@ func (c *nodeCredentials) loadCertificates(directory string) error {
 			return fmt.Errorf("parse node.crt in %s: %w", directory, err)
 		}
 	}
-	if err := verifyNodeChain(chain, authorities); err != nil {
+	expiration, err := verifyNodeChain(chain, authorities)
+	if err != nil {
 		return fmt.Errorf("verify node.crt against ca.crt in %s: %w", directory, err)
 	}
-	c.authorities, c.certificate = authorities, certificate
+	c.authorities, c.certificate, c.expiration = authorities, certificate, expiration
 	return nil
 }
 
