@@ -15,13 +15,14 @@ const minReservedBytes = 1 << 30
 type diskMonitor struct {
 	measureSpace    func() (datadir.Space, error)
 	isFullSimulated func() bool
-	// setLow and setScarce are called on every change, and must not block.
-	setLow, setScarce func(bool)
-	logger            *slog.Logger
+	ballastBytes    uint64
+	// setLow, setScarce and setFull are called on every change, and must not block.
+	setLow, setScarce, setFull func(bool)
+	logger                     *slog.Logger
 
-	mutex sync.Mutex
-	space datadir.Space
-	isLow bool
+	mutex         sync.Mutex
+	space         datadir.Space
+	isLow, isFull bool
 	// A disk that has been low is scarce below twice the reserve, so that the replicas that have left it do not fill it again.
 	hasBeenLow, isScarce bool
 }
@@ -41,6 +42,7 @@ func (m *diskMonitor) checkSpace() {
 		m.logger.Warn("cannot measure free disk space", "error", err)
 		return
 	}
+	defer m.checkFull(space) // A simulated full disk still takes writes.
 	if m.isFullSimulated() {
 		space.AvailableBytes = 0
 	}
@@ -61,6 +63,22 @@ func (m *diskMonitor) checkSpace() {
 			m.logger.Warn("the disk is nearly full", "available_bytes", space.AvailableBytes, "reserved_bytes", requiredBytes)
 		} else {
 			m.logger.Info("the disk has space again", "available_bytes", space.AvailableBytes)
+		}
+	}
+}
+
+// checkFull takes a low disk for full at half of the reserve. The release of the ballast alone does not end that state.
+func (m *diskMonitor) checkFull(space datadir.Space) {
+	requiredBytes := max(getReservedBytes(space.TotalBytes)/2, m.ballastBytes*3/2)
+	if m.isFull {
+		requiredBytes += requiredBytes / 4
+	}
+	if isFull := m.isLow && space.AvailableBytes < requiredBytes; isFull != m.isFull {
+		m.isFull = isFull
+		if m.setFull(isFull); isFull {
+			m.logger.Warn("the disk has no space for replicated puts; replicas that a majority can do without fall behind", "available_bytes", space.AvailableBytes)
+		} else {
+			m.logger.Info("the disk has space for replicated puts again", "available_bytes", space.AvailableBytes)
 		}
 	}
 }

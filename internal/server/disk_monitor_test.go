@@ -29,3 +29,24 @@ func TestDiskMonitorHasHysteresis(t *testing.T) {
 		t.Errorf("the disk became and ceased to be scarce at %v MiB, expected %v", scarceChanges, expected)
 	}
 }
+
+func TestReleasedBallastDoesNotEndTheFullState(t *testing.T) {
+	space := datadir.Space{TotalBytes: 256 << 20}
+	var changes []uint64
+	monitor := diskMonitor{
+		measureSpace:    func() (datadir.Space, error) { return space, nil },
+		isFullSimulated: func() bool { return false },
+		ballastBytes:    32 << 20,
+		setLow:          func(bool) {},
+		setScarce:       func(bool) {},
+		setFull:         func(bool) { changes = append(changes, space.AvailableBytes>>20) },
+		logger:          slog.New(slog.DiscardHandler),
+	}
+	for _, availableMiB := range []uint64{100, 60, 47, 8, 40, 50, 61} {
+		space.AvailableBytes = availableMiB << 20
+		monitor.checkSpace()
+	}
+	if expected := []uint64{47, 61}; !slices.Equal(changes, expected) {
+		t.Errorf("the disk became and ceased to be full at %v MiB, expected %v", changes, expected)
+	}
+}

@@ -60,6 +60,8 @@ func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServin
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
 	}}
 	m.disk.setScarce = func(isScarce bool) { running.storeLoop.Post(func() { running.node.Store.SetDiskScarce(isScarce) }) }
+	m.disk.setFull = func(isFull bool) { running.storeLoop.Post(func() { running.node.Store.SetDiskFull(isFull) }) }
+	m.disk.ballastBytes = uint64(p.guardedFS.GetBallastBytes())
 	running.node.Store.SetStarting(true) // The store's thread does not run yet.
 	m.files, m.limiter = p.guardedFS, p.limiter
 	m.trimmer = heapTrimmer{readUsage: readHeapUsage, trimHeap: func() {

@@ -13,6 +13,8 @@ type Status struct {
 	IsAvailable   bool
 	AcceptsLeases bool
 	IsDiskLow     bool
+	// IsDiskFull asks leaders to send no puts that can commit without the sender.
+	IsDiskFull bool
 	// A sender that is degraded, or still starting, gets only the leases that no other node can take.
 	IsDegraded, IsStarting bool
 	// IsSuspect is Judge.IsSuspect. No election waits for such a sender.
@@ -35,7 +37,7 @@ type Status struct {
 
 // AppendTo appends the status's encoding to buffer.
 func (s *Status) AppendTo(buffer []byte) []byte {
-	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDegraded, s.IsStarting, s.IsSuspect, s.SharesRanges, s.NeedsFullUpdate} {
+	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDiskFull, s.IsDegraded, s.IsStarting, s.IsSuspect, s.SharesRanges, s.NeedsFullUpdate} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
 	buffer = wire.AppendInt(wire.AppendInt(buffer, s.SentAt), s.ClockLead)
@@ -52,6 +54,7 @@ func DecodeStatus(decoder *wire.Decoder) Status {
 		IsAvailable:     decoder.ReadBool(),
 		AcceptsLeases:   decoder.ReadBool(),
 		IsDiskLow:       decoder.ReadBool(),
+		IsDiskFull:      decoder.ReadBool(),
 		IsDegraded:      decoder.ReadBool(),
 		IsStarting:      decoder.ReadBool(),
 		IsSuspect:       decoder.ReadBool(),

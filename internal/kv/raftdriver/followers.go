@@ -19,6 +19,8 @@ type Follower struct {
 	WaitingSince hlc.Instant
 	// CatchUpIndex is the leader's applied index at the end of the last snapshot transfer to the follower, or zero.
 	CatchUpIndex meta.LogIndex
+	// WithheldIndex is an entry that the follower was not sent because its disk was full, or zero.
+	WithheldIndex meta.LogIndex
 	// ConfirmedRound is the last round in which the follower had seen no term above the leader's.
 	ConfirmedRound ConfirmationRound
 	// sentCommit is the highest commit index that the appends sent so far let the follower reach.

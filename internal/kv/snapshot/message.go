@@ -57,6 +57,8 @@ type Offer struct {
 	State      replica.State
 	// Closed is a promise for the applied index of State.
 	Closed hlc.Timestamp
+	// IsNeededForQuorum tells a receiver with a full disk that the range cannot commit without it.
+	IsNeededForQuorum bool
 }
 
 // IsReply reports whether the message is for a Sender, and not for a Receiver.
@@ -66,7 +68,7 @@ func (m *Message) encodeMessage() []byte {
 	buffer := wire.AppendInt(wire.AppendInt(make([]byte, 0, 48+len(m.chunk)), m.kind), m.transferID)
 	if buffer = wire.AppendInt(wire.AppendInt(buffer, m.sequence), m.after); m.kind == kindOffer {
 		buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.offer.From), m.offer.To), m.offer.LeaderTerm)
-		buffer = wire.AppendInt(m.offer.State.AppendTo(buffer), m.offer.Closed)
+		buffer = wire.AppendBool(wire.AppendInt(m.offer.State.AppendTo(buffer), m.offer.Closed), m.offer.IsNeededForQuorum)
 	}
 	return wire.AppendBytes(buffer, m.chunk)
 }
@@ -88,6 +90,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 			State:      replica.DecodeState(decoder),
 			Closed:     wire.ReadInt[hlc.Timestamp](decoder),
 		}
+		m.offer.IsNeededForQuorum = decoder.ReadBool()
 	} else if m.kind > kindRefuse {
 		decoder.Fail()
 	}

@@ -30,6 +30,9 @@ func (el *elector) reconcileFollower(r *localReplica) {
 		return
 	}
 	r.search.Reset()
+	if index > r.state.AppliedIndex && el.health.isDiskFull {
+		return // The leader may be withholding entries, and keeps the timer.
+	}
 	// An announcer that stays behind its follower has been deposed, and learns that from the answer to its heartbeat.
 	if index != r.state.AppliedIndex {
 		if el.now.Sub(r.search.LeaderContactAt) >= retransmitTimeout {

@@ -88,6 +88,7 @@ func (fd *failureDetector) handlePeerUpdate(p *peer, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	fd.replicator.recordFullDisk(p, b.status.IsDiskFull)
 	p.RecordStatus(b.status, fd.now)
 	if fd.replicator.recordStartEpoch(p, b.startEpoch); b.startEpoch == p.startEpoch {
 		fd.replicator.recordWaitVersion(p, b.waitVersion)

@@ -197,6 +197,9 @@ func (mg *merger) updateSizes(p *expiryPlan) {
 		} else {
 			r.unmeasuredBytes += limit.DroppedBytes
 		}
+		if limit.HasDeletions {
+			r.sizeAccuracy = sizeEstimated
+		}
 		if r.unmeasuredBytes > mg.config.SplitBytes {
 			mg.splitter.measureSize(r, func([]byte, bool) {})
 		}

@@ -35,6 +35,7 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		IsAvailable:     cl.peers.hasRecentUpdate(p) && !cl.exclusions.IsExcluded(p.id) && cl.health.isVerified() && !cl.health.isDiskStalled,
 		AcceptsLeases:   cl.health.acceptsLeases() && !cl.health.hasOverdueCheck,
 		IsDiskLow:       cl.health.judge.IsDiskLow,
+		IsDiskFull:      cl.health.isDiskFull,
 		IsDegraded:      cl.health.judge.IsDegraded(),
 		IsStarting:      cl.health.judge.IsStarting,
 		IsSuspect:       cl.health.judge.IsSuspect(),

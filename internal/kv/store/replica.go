@@ -49,6 +49,8 @@ type localReplica struct {
 	isSplitOff bool
 	phase      readyPhase
 	membership membership
+	// sizeAccuracy matters only beside a full disk.
+	sizeAccuracy sizeAccuracy
 
 	state *replica.State // &machine.State
 	// leader is not nil while the replica leads its group.

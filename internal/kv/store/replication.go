@@ -47,6 +47,9 @@ func (rp *replicator) superviseFollowers(r *localReplica) {
 			follower.WaitingSince = 0
 			continue
 		}
+		if rp.superviseFullFollower(r, follower) {
+			continue
+		}
 		// With early commit a follower applies first, and its acknowledgement may be lost.
 		if min(follower.Applied, r.state.AppliedIndex) >= r.group.GetLastIndex() && follower.WaitingSince != 0 {
 			continue
@@ -123,6 +126,9 @@ func (rp *replicator) resumeReplication(r *localReplica, sender meta.Replica, ap
 func (rp *replicator) prepareLeaderMessage(r *localReplica, message *raftpb.Message, to meta.Replica) bool {
 	follower := r.findFollower(to.ID)
 	if follower == nil || r.leader.term != meta.Term(message.Term) {
+		return false
+	}
+	if rp.withholdMessage(r, follower, message) {
 		return false
 	}
 	if message.Type == raftpb.MsgSnap {

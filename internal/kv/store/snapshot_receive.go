@@ -31,6 +31,9 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 		sd.splitter.applySplitOf(header.State.Descriptor, header.From)
 		return 0, false
 	}
+	if sd.health.isDiskFull {
+		return sd.reviewOfferOnFullDisk(header)
+	}
 	return sd.replicas.GetReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true
 }
 
@@ -84,6 +87,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 		return snapshot.VerdictRefused
 	}
 	r.search.RecordLeader(sender, sd.now)
+	r.sizeAccuracy = sizeEstimated
 	if r.phase = phasePersisting; sn.IsStaged {
 		sd.checkpoints.addAdoption(adoption{replica: r, snapshot: sn, ready: ready})
 	} else {

@@ -21,6 +21,9 @@ func (ss *snapshotSource) handleMissingReplica(r *localReplica, missing meta.Rep
 }
 
 func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) {
+	if ss.peers.isDiskFull(target.NodeID) {
+		ss.splitter.refreshSize(r)
+	}
 	request := snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
 	ss.outgoing.AddRequest(request, r.state.SizeBytes+int64(r.machine.Retries.GetSizeBytes()))
 }
@@ -59,6 +62,7 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	}
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
+	offer.IsNeededForQuorum = ss.peers.isDiskFull(request.Target.NodeID) && !ss.peers.canWithholdPuts(r.state.Descriptor, request.Target.NodeID)
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); r.leader != nil {
 		offer.LeaderTerm = r.leader.term

@@ -66,6 +66,9 @@ func Wrap(inner vfs.FS, config Config) *FS {
 // GetReleases returns a channel that signals each release of the ballast, whose space must not go to new data.
 func (fs *FS) GetReleases() <-chan struct{} { return fs.releases }
 
+// GetBallastBytes returns Config.BallastBytes.
+func (fs *FS) GetBallastBytes() int64 { return fs.config.BallastBytes }
+
 // Unwrap implements vfs.FS.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 

@@ -18,6 +18,7 @@ type Limit struct {
 	Threshold hlc.Timestamp
 	// The merge sets these. Each version that it has moved to the base may have replaced another, which it did not read.
 	DroppedBytes, MovedBytes int64
+	HasDeletions             bool
 }
 
 // Merge replaces consecutive generations by at most one. If they are the oldest and have expired, it moves each key's
@@ -141,6 +142,7 @@ func (m *Merge) addVersion(c *Cursor) {
 	}
 	if limit != nil && !m.isShadowed {
 		limit.MovedBytes += GetVersionSize(c.Key, c.Value)
+		limit.HasDeletions = limit.HasDeletions || c.IsTombstone
 	}
 	if !m.isShadowed {
 		m.isShadowed = true

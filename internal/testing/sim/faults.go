@@ -216,11 +216,16 @@ func injectSyncFailure(s *simulation, p *process, _ time.Duration) {
 func injectResourceShortage(s *simulation, p *process, duration time.Duration) {
 	setShortage := p.machine.disk.engine.SetOverloaded
 	if s.random.drawChance(50) {
-		setShortage = p.node.Store.SetDiskLow
+		setShortage = drawElement(s.random, p.node.Store.SetDiskLow, p.setDiskFull)
 	}
 	s.tracef("%v: is short of disk space or compactions for %v", p.machine, duration)
 	p.storeThread.Post(func() { setShortage(true) })
 	s.scheduleEvent(duration, func() { p.storeThread.Post(func() { setShortage(false) }) })
+}
+
+func (p *process) setDiskFull(isFull bool) {
+	p.node.Store.SetDiskLow(isFull)
+	p.node.Store.SetDiskFull(isFull)
 }
 
 func injectSlowStore(s *simulation, p *process, duration time.Duration) {
