@@ -83,6 +83,11 @@ func (d *Directory) loadIdentity(region meta.Region) error {
 	if err := d.checkComplete(); err != nil || version == formatVersion {
 		return err
 	}
+	if version == 1 {
+		if err := d.checkMigrationSpace(); err != nil {
+			return err
+		}
+	}
 	// Rewriting the identity raises its format version, before anything that an earlier release would misread is stored.
 	return d.setIdentity(d.identity)
 }

@@ -68,6 +68,8 @@ type Ingestion interface {
 	// SetDeferrable makes the writers pause, so that more urgent work gets the disk and the processors,
 	// except while isUrgent returns true. It precedes their first change.
 	SetDeferrable(isUrgent func() bool)
+	// UseFullCompression compresses versions like other keys, at the cost of CPU time. It precedes the first change.
+	UseFullCompression()
 	// NewTableWriter returns a writer whose keys must all be below, or all above, those of each other writer.
 	NewTableWriter() TableWriter
 	// Err returns the first error of any writer so far.

@@ -187,6 +187,8 @@ func (m *Merge) cutInputs(summaries engine.TableWriter) {
 		if rest := input.cutBefore(m.end, remainingShare); rest != nil {
 			m.remainders = append(m.remainders, rest)
 			summaries.Set(input.id.getSummaryKey(), rest.encodeSummary())
+		} else if input.format == firstFormat {
+			m.ingestion.NewTableWriter().DeleteRange(firstFormat.encodeSpan(meta.Span{End: m.end})) // It has no summary.
 		} else {
 			summaries.Delete(input.id.getSummaryKey())
 		}

@@ -12,8 +12,11 @@ import (
 // firstFormat is where version 1 of the data directory kept all versions.
 const firstFormat = versionFormat(rune(engine.PrefixFirstFormat))
 
+// minMigrationSliceBytes applies while the space of the previous slice is not free yet.
+const minMigrationSliceBytes = 1 << 20
+
 // Migrate moves the versions of format 1, if the engine has any, into the layers. It blocks, and must precede all writes.
-// It is one slice of a merge, so after a crash either everything has moved or nothing has.
+// Each slice atomically moves the lowest remaining keys and then frees their space, so after a crash it continues.
 //
 // An engine of that format can be ahead of the replica states that it holds. For each span, savedStates has the
 // timestamp of that state's last write as its Threshold. Newer versions are dropped, and the log adds them again.
@@ -29,18 +32,33 @@ func (s *Store) Migrate(listLimits func() (limits, savedStates []Limit)) error {
 	}
 	limits, savedStates := listLimits()
 	input := &generation{tableLayer: tableLayer{firstFormat}, rank: generationID(0).makeRank()}
-	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, generations: []*generation{input}})
 	merge := s.newMerge([]*generation{input}, unlimitedScratchSpace)
 	merge.isExpiry, merge.isUrgent, merge.limits = true, true, limits
-	if err := merge.startSlice([]layer{firstFormatLayer{input.tableLayer, savedStates}}); err != nil {
+	for isFirst := true; isFirst || merge.end != nil; isFirst = false {
+		if err := merge.migrateSlice(firstFormatLayer{input.tableLayer, savedStates}); err != nil {
+			return cmp.Or(err, merge.Discard())
+		}
+	}
+	generations, err := s.loadGenerations()
+	s.layers.Store(&layerSet{buffers: []*bufferPair{s.active}, generations: generations})
+	return err
+}
+
+// migrateSlice waits if the disk is full, because no release can serve a partly migrated engine.
+func (m *Merge) migrateSlice(input firstFormatLayer) error {
+	m.space.sliceBytes = max(m.store.storage.GetFreeBytes()/4, minMigrationSliceBytes)
+	if err := m.startSlice([]layer{input}); err != nil {
 		return err
 	}
-	merge.ingestion.NewTableWriter().DeleteRange(lower, upper)
-	if _, err := merge.WriteNext(math.MaxInt64); err != nil {
-		return cmp.Or(err, merge.Discard())
+	// Tables that overlap each other are freed only by the last slice, so the output must be as small as the input.
+	m.ingestion.UseFullCompression()
+	if err := m.ingestion.MakeRequired(); err != nil {
+		return err
 	}
-	merge.Publish()
-	return merge.RemoveInputs()
+	if _, err := m.WriteNext(math.MaxInt64); err != nil {
+		return err
+	}
+	return m.RemoveInputs()
 }
 
 type firstFormatLayer struct {

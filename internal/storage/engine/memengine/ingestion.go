@@ -83,6 +83,8 @@ func (w *tableWriter) applyTo(next *tree) {
 
 func (*ingestion) SetDeferrable(func() bool) {}
 
+func (*ingestion) UseFullCompression() {}
+
 func (i *ingestion) Err() error { return i.err }
 
 func (i *ingestion) MakeRequired() error { return i.err }

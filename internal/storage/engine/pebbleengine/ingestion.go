@@ -31,10 +31,11 @@ type ingestion struct {
 	engine   *Engine
 	category vfs.DiskWriteCategory
 	// isUrgent is nil if the caller paces the writes.
-	isUrgent func() bool
-	writers  []*tableWriter
-	paths    []string
-	err      error
+	isUrgent           func() bool
+	hasFullCompression bool
+	writers            []*tableWriter
+	paths              []string
+	err                error
 }
 
 // NewIngestion implements engine.Engine.
@@ -48,6 +49,8 @@ func (e *Engine) NewOptionalIngestion() engine.Ingestion {
 }
 
 func (i *ingestion) SetDeferrable(isUrgent func() bool) { i.isUrgent = isUrgent }
+
+func (i *ingestion) UseFullCompression() { i.hasFullCompression = true }
 
 func (i *ingestion) NewTableWriter() engine.TableWriter {
 	i.writers = append(i.writers, &tableWriter{ingestion: i})
@@ -179,7 +182,10 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
 	if w.freeBytes = engine.MaxTableBytes; hasVersions {
-		options.BlockSize, options.Compression = versionBlockBytes, newCompressionProfile(minSavedVersionPercent)
+		options.BlockSize = versionBlockBytes
+	}
+	if hasVersions && !i.hasFullCompression {
+		options.Compression = newCompressionProfile(minSavedVersionPercent)
 	}
 	options.BlockSize = max(options.BlockSize, minKeysPerBlock*w.maxKeyBytes)
 	options.IndexBlockSize = max(options.IndexBlockSize, 2*minKeysPerBlock*w.maxKeyBytes)

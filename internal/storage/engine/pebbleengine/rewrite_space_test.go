@@ -144,3 +144,19 @@ func TestCompactionOfSizedDeletionsRestoresNoRow(t *testing.T) {
 	testkit.RequireNoError(t, f.db.Compact(t.Context(), rewritableSpan.Start, rewritableSpan.End, false))
 	f.checkSpace(1 << 20)
 }
+
+// Snappy saves a fifth of these values, which is too little for ordinary versions.
+func TestFullCompressionAppliesToVersions(t *testing.T) {
+	const rowCount, valueBytes = 4000, 1000
+	f := newSpaceFixture(t)
+	ingestion := f.NewIngestion()
+	ingestion.UseFullCompression()
+	writer, random := ingestion.NewTableWriter(), rand.NewChaCha8([32]byte{})
+	for index := range rowCount {
+		value := make([]byte, valueBytes)
+		_, _ = random.Read(value[:valueBytes*78/100])
+		writer.Set(append([]byte{engine.PrefixHistory}, formatKey(index)...), value)
+	}
+	testkit.RequireNoError(t, ingestion.Commit())
+	f.checkSpace(rowCount * valueBytes * 9 / 10)
+}
