@@ -25,18 +25,26 @@ func TestPrometheusFiles(t *testing.T) {
 	dashboard := decodeJSON[struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}](t, readFile(t, directory, "grafana-dashboard.json"))
-	var rules []string
+	var rules, leaderlessCases []string
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			query, err := json.Marshal(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 			testkit.RequireNoError(t, err)
 			rules = append(rules, `{"record": "query", "expr": `+string(query)+"}")
+			if strings.Contains(target.Expr, "_unavailable_ranges") || strings.Contains(target.Expr, "_under_replicated_ranges") {
+				leaderlessCases = append(leaderlessCases, `{"expr": `+string(query)+`, "exp_samples": [{"value": -1}]}`)
+			}
 		}
 	}
 	path := filepath.Join(t.TempDir(), "queries.yml")
 	testkit.RequireNoError(t, os.WriteFile(path, []byte(`{"groups": [{"name": "dashboard", "rules": [`+strings.Join(rules, ",")+"]}]}"), 0o600))
 	requireMatches(t, "query in the dashboard", len(rules))
 	promtool.requireSuccess("check", "rules", "--lint", "none", path)
+
+	// Only the system leader exports the counts of unhealthy ranges. Without one, their panels must not look healthy.
+	requireMatches(t, "count of unhealthy ranges in the dashboard", len(leaderlessCases))
+	testkit.RequireNoError(t, os.WriteFile(path, []byte(`{"tests": [{"promql_expr_test": [`+strings.Join(leaderlessCases, ",")+"]}]}"), 0o600))
+	promtool.requireSuccess("test", "rules", path)
 }
 
 func TestMonitoringUsesExistingMetrics(t *testing.T) {

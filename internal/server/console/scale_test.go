@@ -3,15 +3,11 @@ package console_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/tidemark-db/tidemark/internal/server/console"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -48,16 +44,7 @@ func newSyntheticStatus() *tidemarkv1.GetClusterStatusResponse {
 func TestLargeCluster(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
-	mux := http.NewServeMux()
-	console.Register(mux)
-	mux.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
-		encoded, _ := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(newSyntheticStatus())
-		_, _ = writer.Write(encoded)
-	})
-	server := httptest.NewServer(mux)
-	defer server.Close()
-
-	page.openPage(server.URL)
+	page.openPage(serveSyntheticCluster(t, newSyntheticStatus))
 	page.waitForText("#summary", "450 of 450 .* of 250,000 ranges .* 2.45 s .* 100% .* 1.5M and 120K writes")
 	testkit.RequireNoError(t, page.checkText("#lagging tbody tr:first-child", "^range 45000 node 450, eu-west 2.45 s unapplied index"))
 	testkit.RequireNoError(t, page.checkText("#nodes", "Warnings 3 eu-west .* 420 more nodes are not listed"))

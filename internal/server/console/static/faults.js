@@ -13,6 +13,8 @@ export class FaultControl {
   isBusy = false;
   /** Why the last change failed, or empty. */
   errorMessage = '';
+  /** @type {number[]} The nodes on which the last change failed while they did not answer. Their return ends errorMessage. */
+  #failedNodeIds = [];
   /** @type {Set<string>} The regions that refreshState is asking. */
   #pendingRegions = new Set();
   /** Counts the changes, so that an answer from before one is discarded. */
@@ -20,6 +22,7 @@ export class FaultControl {
 
   /** @param {Cluster} cluster */
   refreshState(cluster) {
+    if (this.#failedNodeIds.length > 0 && !cluster.nodes.some(({record, status}) => status.error && this.#failedNodeIds.includes(record.id))) this.errorMessage = '';
     if (!cluster.hasFaultInjection || this.isDenied || this.isBusy) return;
     for (const region of cluster.regions.filter(({name}) => !this.#pendingRegions.has(name))) {
       this.#pendingRegions.add(region.name);
@@ -84,6 +87,7 @@ export class FaultControl {
     const failures = outcomes.filter((outcome) => outcome.status === 'rejected');
     this.errorMessage = failures.length === 0 ? '' :
       `Could not ${isCutOff ? 'cut off' : 'heal'} ${failures.length} of ${outcomes.length} nodes in ${region.name}. ${getErrorMessage(failures[0].reason)}`;
+    this.#failedNodeIds = region.nodes.filter(({status}, index) => status.error && outcomes[index].status === 'rejected').map(({record}) => record.id);
     this.#changeCount++;
     await this.#refreshRegion(cluster, region);
     this.isBusy = false;

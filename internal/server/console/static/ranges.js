@@ -49,11 +49,26 @@ const unhealthyColumns = [
 /** @param {UnhealthyRange} found */
 const isUnavailable = ({range, liveCount}) => 2 * liveCount <= range.replicas.length;
 
+/**
+ * Without the system group's leader the liveness records are outdated, so a node counts as live if it answers.
+ * @param {Cluster} cluster
+ */
+const listLiveIds = ({nodes, system}) => nodes.filter(({record, status}) => (system ? record.is_live : !status.error)).map(({record}) => record.id);
+
+/**
+ * Returns a text that changes with the states that a search finds.
+ * @param {Cluster} cluster
+ */
+const getHealthSignature = (cluster) =>
+  JSON.stringify([listLiveIds(cluster), cluster.system?.under_replicated_range_count, cluster.system?.unavailable_range_count]);
+
 /** Searches the range directory, on request only: the status has just the numbers of unhealthy ranges. */
 export class RangeSearch {
   /** @type {Cluster | undefined} */
   #cluster;
   #hasResult = false;
+  /** @type {string | undefined} The health signature at the start of the search whose result is shown, until that is outdated. */
+  #resultSignature;
 
   constructor() {
     getElement('search-ranges').addEventListener('click', () => this.#searchRanges(''));
@@ -71,6 +86,9 @@ export class RangeSearch {
     } else if (!this.#hasResult) {
       updateContent('unhealthy', ...(cluster.system?.warnings ?? ['It is unknown whether ranges lack a live replica.']).map((warning) => createNote(warning)),
         createNote('List searches the directory for ranges that lack a live replica.'));
+    } else if (this.#resultSignature && this.#resultSignature !== getHealthSignature(cluster)) {
+      this.#resultSignature = undefined;
+      getElement('unhealthy').prepend(createNotice('warning', 'This list is outdated, because the cluster has changed. Press List again.'));
     }
   }
 
@@ -78,6 +96,8 @@ export class RangeSearch {
   async #searchRanges(cursor) {
     if (!this.#cluster) return;
     this.#hasResult = true;
+    this.#resultSignature = undefined;
+    const signature = getHealthSignature(this.#cluster);
     updateContent('unhealthy', createNote('Searching…'));
     try {
       const {found, nextCursor, searchedCount} = await findUnhealthyRanges(this.#cluster, cursor);
@@ -88,6 +108,7 @@ export class RangeSearch {
     } catch (error) {
       updateContent('unhealthy', createNotice('bad', getErrorMessage(error)));
     }
+    this.#resultSignature = signature;
   }
 }
 
@@ -97,7 +118,7 @@ export class RangeSearch {
  * @param {string} cursor
  */
 async function findUnhealthyRanges(cluster, cursor) {
-  if (Number(cluster.system?.unavailable_range_count) > 0) {
+  if (!cluster.system || Number(cluster.system.unavailable_range_count) > 0) {
     const result = await searchDirectory(cluster, cursor, true);
     if (result.found.length > 0 || result.nextCursor) return result;
   }
@@ -109,9 +130,9 @@ async function findUnhealthyRanges(cluster, cursor) {
  * @param {string} cursor
  * @param {boolean} hasUnavailable Whether to list only the ranges without a live majority.
  */
-async function searchDirectory({nodes}, cursor, hasUnavailable) {
-  const liveIds = new Set(nodes.filter(({record}) => record.is_live).map(({record}) => record.id));
-  const expectedCount = Math.min(replicationFactor, nodes.length);
+async function searchDirectory(cluster, cursor, hasUnavailable) {
+  const liveIds = new Set(listLiveIds(cluster));
+  const expectedCount = Math.min(replicationFactor, cluster.nodes.length);
   /** @type {UnhealthyRange[]} */
   const found = [];
   let searchedCount = 0;
