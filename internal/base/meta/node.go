@@ -32,11 +32,13 @@ type NodeRecord struct {
 	EndedExpiration hlc.Timestamp
 	// IsSystemMember is true if the node holds a replica of the system group.
 	IsSystemMember bool
+	// IsRevoked is true once the system group refuses all further heartbeats of the node. Nothing but a recovery undoes that.
+	IsRevoked bool
 }
 
-// IsWrittenOff reports whether the node is removed, or down and being decommissioned, so that nothing waits for it.
+// IsWrittenOff reports whether the node is removed, or down for good, so that nothing waits for it.
 func (r NodeRecord) IsWrittenOff() bool {
-	return r.Membership == MembershipRemoved || r.Membership == MembershipDecommissioning && !r.IsLive
+	return r.Membership == MembershipRemoved || r.IsRevoked && !r.IsLive
 }
 
 // CanBeWitness reports whether the node has ever had an epoch, without which its ranges take no part in Raft, and is not written off.
@@ -72,7 +74,9 @@ type NodeLoad struct {
 	IsDiskLow, IsDiskScarce bool
 	// IsDegraded keeps leases off the node.
 	IsDegraded bool
-	Health     HealthReport
+	// AwaitedNodes are the witnesses that are not live, and without which some replica cannot vote or campaign.
+	AwaitedNodes []NodeID
+	Health       HealthReport
 }
 
 // Assignment tells a range's leaseholder where the range belongs. It is idempotent, and is repeated

@@ -127,7 +127,7 @@ func (p *planner) planView(former *system.View, reports map[meta.NodeID]*Report)
 	for i := range view.Nodes {
 		record := &view.Nodes[i]
 		record.Epoch, record.IsLive, record.EndedExpiration = meta.Epoch(p.firstSequence), false, p.WriteFloor
-		record.IsSystemMember = record.ID == p.reports[0].NodeID
+		record.IsSystemMember, record.IsRevoked = record.ID == p.reports[0].NodeID, false
 		if report := reports[record.ID]; report != nil {
 			record.Membership, record.Address, record.HTTPAddress = meta.MembershipActive, report.Self.Address, report.Self.HTTPAddress
 		} else if record.Membership != meta.MembershipRemoved {

@@ -28,6 +28,8 @@ type NodeSummary struct {
 	Load meta.NodeLoad
 	// Degradation is known only to the leader, and is nil for a healthy node.
 	Degradation *peerhealth.Degradation
+	// AwaitedNodes is set only by SetMembership, to the other nodes whose absence prevents a leader.
+	AwaitedNodes []meta.NodeID
 }
 
 // Summary describes the cluster, as one member knows it.
@@ -42,7 +44,8 @@ type Summary struct {
 	LeasePreferences []placement.LeasePreference
 }
 
-// SetMembership drains a node, decommissions it, or returns it to service.
+// SetMembership drains a node, decommissions it, or returns it to service. Only the decommission of a node
+// whose absence prevents a leader works without one; see override.go.
 //
 // It is safe for concurrent use. done is called at most once, from any goroutine, and must not block;
 // it is not called after the system thread has stopped. Its error is a *NotLeaderError or a *meta.Error.
@@ -51,11 +54,20 @@ func (m *Member) SetMembership(nodeID meta.NodeID, membership meta.Membership, d
 		done(NodeSummary{}, meta.NewError(meta.CodeInvalidArgument, "cannot set membership %d on node %d", membership, nodeID))
 		return
 	}
-	refuse := func(err error) { done(NodeSummary{}, err) }
-	m.runOnLeader(refuse, func(l *leader) {
-		l.proposals.enqueueUrgently(l.state.chooseMembershipCommand(nodeID, membership), func(err error) {
+	m.Executor.Post(func() {
+		if m.replica == nil || m.replica.leader == nil {
+			if err := m.setMembershipWithoutLeader(nodeID, membership); err != nil {
+				done(NodeSummary{}, err)
+				return
+			}
+			summary := m.summarizeOverride(nodeID)
+			m.writer.runWhenDurable(func() { done(summary, nil) })
+			return
+		}
+		l := m.replica.leader
+		l.setMembership(nodeID, membership, func(err error) {
 			if err != nil {
-				refuse(err)
+				done(NodeSummary{}, err)
 				return
 			}
 			done(l.state.summarizeNode(l.state.getNode(nodeID)), nil)
@@ -103,6 +115,9 @@ func (m *Member) GetSummaryWithout(unreachableNodes []meta.NodeID, done func(Sum
 			for i, node := range summary.Nodes {
 				summary.Nodes[i].Degradation = l.getSession(node.Record.ID).hints.degradation
 			}
+		}
+		for i, node := range summary.Nodes {
+			summary.Nodes[i] = m.summarizeMembership(node)
 		}
 		done(summary, nil)
 	})

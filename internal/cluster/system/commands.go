@@ -40,10 +40,13 @@ const (
 	kindSetHold
 	kindWriteOff
 	kindFirstHeartbeat
+	kindRevocation
+	kindDecommission
+	kindLostNode
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindFirstHeartbeat) {
+	switch decodeEnum(decoder, kindLostNode) {
 	case kindHeartbeat:
 		return decodeHeartbeatFields(decoder)
 	case kindFirstHeartbeat:
@@ -60,7 +63,13 @@ func decodeCommand(decoder *wire.Decoder) command {
 		return joinCommand{decodeJoinRequest(decoder)}
 	case kindSetMembership:
 		return setMembershipCommand{decodeNodeID(decoder), decodeEnum(decoder, meta.MembershipDecommissioning)}
+	case kindDecommission:
+		return decommissionCommand{decodeNodeID(decoder)}
+	case kindLostNode:
+		return lostNodeCommand{decodeNodeID(decoder), decoder.ReadBool()}
 	case kindWriteOff:
+		return reversibleWriteOffCommand{decodeNodeID(decoder), wire.ReadInt[meta.DiskCounter](decoder)}
+	case kindRevocation:
 		return writeOffCommand{decodeNodeID(decoder), wire.ReadInt[meta.DiskCounter](decoder)}
 	case kindSetPreference:
 		return setPreferenceCommand{decodePreference(decoder)}
@@ -103,11 +112,8 @@ type heartbeatCommand struct {
 
 func (c heartbeatCommand) applyTo(s *state) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
-		if node.membership == meta.MembershipRemoved {
-			if node.isReplaced() {
-				return ErrNodeReplaced
-			}
-			return ErrDecommissioned
+		if err := node.checkRevocation(); err != nil {
+			return err
 		}
 		previous := node.liveness
 		if !node.liveness.ApplyHeartbeat(c.heartbeat) {
@@ -134,7 +140,7 @@ func (c heartbeatCommand) applyTo(s *state) error {
 		if c.isDraining && node.membership == meta.MembershipActive {
 			node.membership = meta.MembershipDraining
 		}
-		node.isDead, node.report = false, c.report
+		node.isDead, node.writeOff, node.report = false, writeOffNone, c.report
 		return nil
 	})
 }
@@ -297,15 +303,17 @@ func (c setMembershipCommand) applyTo(s *state) error {
 		switch {
 		case node.membership == meta.MembershipRemoved && c.membership == meta.MembershipActive:
 			return meta.NewError(meta.CodeConditionFailed, "node %d has been removed and cannot return", node.id)
+		case node.isRevoked() && c.membership == meta.MembershipActive:
+			return newRevokedError(node.id)
 		case c.membership != meta.MembershipActive && c.membership <= node.membership:
 			return nil // The node has already gone at least as far.
 		case c.membership == meta.MembershipDecommissioning:
-			// Checking at apply makes concurrent decommissions see each other.
-			if err := placement.CheckDecommission(s.listPlacementNodes(), node.id); err != nil {
-				return meta.NewError(meta.CodeConditionFailed, "%v", err)
+			// Only logs of version 2 have this in place of a decommissionCommand.
+			if err := checkRemainingNodes(s.listPlacementNodes(), node.id); err != nil {
+				return err
 			}
 		}
-		node.membership = c.membership
+		node.membership, node.writeOff = c.membership, writeOffNone
 		return nil
 	})
 }

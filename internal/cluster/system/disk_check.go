@@ -26,7 +26,7 @@ type diskCheck struct {
 	isBypassed bool
 	// awaited are the witnesses that have not answered, or once the check has passed those whose log is ahead.
 	awaited []meta.NodeID
-	// overridden are the nodes that an operator has declared lost, or that have yet to join.
+	// overridden are the nodes that have yet to join.
 	overridden []meta.NodeID
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed            bool
@@ -90,7 +90,7 @@ func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
 	}
 	maps.DeleteFunc(witnesses, func(nodeID meta.NodeID, _ memberID) bool {
 		record, _ := view.GetNode(nodeID)
-		return nodeID == r.config.NodeID || record.IsWrittenOff() || slices.Contains(c.overridden, nodeID)
+		return nodeID == r.config.NodeID || record.IsWrittenOff() || record.IsRevoked || r.isLost(nodeID) || slices.Contains(c.overridden, nodeID)
 	})
 	return witnesses
 }
@@ -198,31 +198,6 @@ func (r *replica) admitMessage(from meta.NodeID, message *memberMessage) bool {
 		r.requestReport(from, memberID(message.raft.From))
 	}
 	return false
-}
-
-// OverrideWait ends every member's present wait for a node, at the risk of losing what only that node holds.
-// It needs no leader, because that wait may be what prevents one. It is safe for concurrent use.
-func (m *Member) OverrideWait(nodeID meta.NodeID) {
-	m.Executor.Post(func() {
-		for _, record := range m.GetView().Nodes {
-			if record.IsSystemMember || record.ID == m.config.NodeID {
-				m.sendToMember(record.ID, &memberMessage{kind: messageOverride, nonce: uint64(nodeID)})
-			}
-		}
-	})
-}
-
-func (m *Member) handleOverride(nodeID meta.NodeID) {
-	if !slices.Contains(m.ListAwaitedNodes(), nodeID) {
-		return
-	}
-	m.Logger.Warn("no longer waiting for a node, because it is being decommissioned", "node", nodeID)
-	if slices.Contains(m.replica.listReadmitters(m.Time.ReadMonotonic()), nodeID) {
-		m.exclusion.current = nil
-	}
-	if c := m.replica.diskCheck; c != nil {
-		c.overridden = append(c.overridden, nodeID)
-	}
 }
 
 // publishAwaited omits a check that ends within a round trip, and a replica that is only catching up.

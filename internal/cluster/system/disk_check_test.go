@@ -22,12 +22,17 @@ func (n *testNode) restartProcess() {
 	n.startProcess()
 }
 
-// overrideWaits does what decommissioning the lost nodes does first, once the members have begun to wait.
+// overrideWaits starts a replacement and decommissions the lost nodes, if the wait for them prevents a leader.
 func (c *testCluster) overrideWaits(lost ...*testNode) {
-	c.runFor(2 * time.Second)
-	operator := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.process != nil })]
+	c.t.Helper()
+	if c.runFor(2 * time.Second); c.findLeader() != nil {
+		return
+	}
 	for _, node := range lost {
-		operator.process.member.OverrideWait(node.id)
+		c.requestJoin(node.identity.Region)
+		if _, err := c.requestMembership(node, meta.MembershipDecommissioning); !isNotLeader(err) {
+			testkit.RequireNoError(c.t, err)
+		}
 	}
 }
 

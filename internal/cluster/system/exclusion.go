@@ -99,7 +99,9 @@ func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 		record, _ := view.GetNode(a.nodeID)
 		return a.isEndedBy(record, view.Version) || r.state != nil && a.isEndedIn(r.state)
 	}
-	e.current = slices.DeleteFunc(e.current, isEnded)
+	if e.current = slices.DeleteFunc(e.current, isEnded); slices.ContainsFunc(r.listReadmitters(now), r.isLost) {
+		e.current = nil
+	}
 	probed, suspectedAt := r.listReadmitters(now), map[absence]hlc.Instant{}
 	for _, found := range r.listAbsences() {
 		if isEnded(found) || e.isExcluded(found.nodeID) || r.diskCheck != nil {

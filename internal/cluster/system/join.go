@@ -127,7 +127,10 @@ func (m *Member) Join(request JoinRequest, done func(JoinResult, error)) {
 		done(JoinResult{}, meta.NewError(meta.CodeInvalidArgument, "%v", err))
 		return
 	}
-	m.Executor.Post(func() { m.recordJoiningNode(request) })
+	m.Executor.Post(func() {
+		m.overrides.recordJoin(request, m.Time.ReadMonotonic())
+		m.recordJoiningNode(request)
+	})
 	m.runOnLeader(func(err error) { done(JoinResult{}, err) }, func(l *leader) {
 		l.admitNode(request, func(err error) {
 			if err != nil {

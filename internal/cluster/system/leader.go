@@ -57,6 +57,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
 	l.timekeeper = newTimekeeper(r, term)
 	l.startGrowth(now)
+	l.proposeOverrides()
 	l.Logger.Info("leading the system group", "term", term)
 	for _, node := range r.state.nodes {
 		if node.membership != meta.MembershipRemoved {
@@ -86,6 +87,7 @@ func (l *leader) getSession(nodeID meta.NodeID) *session {
 // handleTick runs every TickInterval, and costs O(nodes).
 func (l *leader) handleTick(now hlc.Instant) {
 	l.updateClusterTime(now)
+	l.proposeOverrides()
 	l.checkNodes(now)
 	l.expireHolds(now)
 	for _, session := range l.sessions {

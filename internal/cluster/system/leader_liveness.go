@@ -29,6 +29,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	isRegistered := heartbeat.Incarnation == node.liveness.Incarnation
 	if isRegistered {
 		l.handleEpochEndRequests(r.epochEnds)
+		l.writeOffAwaitedNodes(r.hints.awaitedNodes)
 		l.growth.recordReport(node.id, r.redundancy)
 		// A heartbeat with the current view was sent after the join at the node's address, so that join has not replaced the node.
 		if r.viewVersion == l.state.viewVersion && node.liveness.IsLive && r.heartbeat.heldEpoch == node.liveness.Epoch {
@@ -36,7 +37,7 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 		}
 	}
 	switch {
-	case heartbeat.Counter == 0 && node.membership != meta.MembershipRemoved:
+	case heartbeat.Counter == 0 && node.membership != meta.MembershipRemoved && node.writeOff != writeOffLost:
 		l.handleDiskQuery(node, received, r.isDiskOld)
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
 		l.answerHeartbeat(received, outcomeEpochEnding)

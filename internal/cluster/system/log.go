@@ -3,6 +3,7 @@ package system
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
@@ -32,7 +33,7 @@ const (
 	recordChunk
 	// recordExclusion has the absence of the excluded voter, or a zero one. It is only in logs of version 2.
 	recordExclusion
-	// recordExclusions has the absences of the excluded voters. One precedes each sync.
+	// recordExclusions has the absences of the excluded voters, and the overridden nodes. One precedes each sync.
 	recordExclusions
 )
 
@@ -51,8 +52,8 @@ func encodeMemberRecord(id memberID, isPresent bool) []byte {
 	return wire.AppendBool(wire.AppendInt([]byte{byte(recordMember)}, id), isPresent)
 }
 
-func encodeExclusionRecord(excluded absences) []byte {
-	return appendList([]byte{byte(recordExclusions)}, excluded, absence.appendTo)
+func encodeExclusionRecord(excluded absences, overridden []meta.NodeID) []byte {
+	return appendList(appendList([]byte{byte(recordExclusions)}, excluded, absence.appendTo), overridden, appendInt)
 }
 
 func encodeRaftRecord(use snapshotUse, hardState raftpb.HardState, entries []raftpb.Entry) []byte {

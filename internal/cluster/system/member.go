@@ -47,6 +47,7 @@ type host struct {
 	incarnation liveness.Incarnation
 	contacts    map[meta.NodeID]*memberContact
 	exclusion   exclusion
+	overrides   overrides
 	isDraining  bool
 	// err is the first fatal error. After it, the member sends nothing.
 	err error
@@ -92,6 +93,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 		random:             newRandom(config, dependencies.Time),
 		contacts:           map[meta.NodeID]*memberContact{},
 		exclusion:          exclusion{current: recovered.absences},
+		overrides:          overrides{nodeIDs: recovered.overridden, agents: map[meta.NodeID]agentContact{}},
 	}
 	h.writer, h.incarnation = &logWriter{host: h}, liveness.Incarnation(h.random.Uint64()|1)
 	m := &Member{host: h, lastMemberID: recovered.memberID}
@@ -123,7 +125,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 		// The view may only lag, so the ID stays usable.
 		m.replaceReplica(newMemberID(m.config.NodeID, m.replica.id.getVersion()-1), false)
 	}
-	next = min(next, m.writeOffDivergedNode(now))
+	next = min(next, m.writeOffDivergedNode(now), m.processOverrides(now))
 	if r := m.replica; r != nil {
 		if next = min(next, r.updateExclusion(now), r.advanceCheck(now)); !r.isAwaitingWitnesses() {
 			next = min(next, r.processEvents(now))
@@ -132,7 +134,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 	}
 	m.checkUnknownSender()
 	if m.writer.needsSync() {
-		m.Log.Append(encodeExclusionRecord(m.exclusion.current))
+		m.Log.Append(encodeExclusionRecord(m.exclusion.current, m.overrides.nodeIDs))
 		m.writer.startSync(now)
 	}
 	return next, m.err
@@ -158,6 +160,7 @@ func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
 	if from != request.origin {
 		return
 	}
+	m.overrides.agents[from] = agentContact{request.viewVersion, m.Time.ReadMonotonic()}
 	// The agent may be unable to reach the leader itself, so its request is passed on.
 	redirect := reply{destination: from, leader: m.GetLeader()}
 	if redirect.leader != 0 {
@@ -181,8 +184,11 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
 		return
 	}
-	if m.err != nil || !m.recordSender(from, message) {
+	if m.err != nil || m.isLost(from) || !m.recordSender(from, message) {
 		return
+	}
+	for _, nodeID := range message.overridden {
+		m.addOverride(nodeID)
 	}
 	if from == m.divergedNode {
 		m.divergedNode, m.isDivergenceReporter = 0, false // The copy has stopped, so the sender runs on another disk.
@@ -193,7 +199,6 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 	case messageProbeReply:
 		m.handleProbeReply(from, message)
 	case messageOverride:
-		m.handleOverride(meta.NodeID(message.nonce))
 	case messageDiverged:
 		m.divergedNode = meta.NodeID(message.nonce)
 	case messageRaft, messageChunk, messageChunkAck:
@@ -241,7 +246,7 @@ func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
 	if h.err != nil {
 		return
 	}
-	message.incarnation = h.incarnation
+	message.incarnation, message.overridden = h.incarnation, h.overrides.nodeIDs
 	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
 }
 

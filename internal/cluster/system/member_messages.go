@@ -3,6 +3,7 @@ package system
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
@@ -20,7 +21,7 @@ const (
 	// messageProbe has the sender's exclusions as absences. messageProbeReply repeats that, and has a report and the prober's incarnation as nonce.
 	messageProbe
 	messageProbeReply
-	// messageOverride has a node that nothing should wait for as nonce.
+	// messageOverride only delivers overridden.
 	messageOverride
 	// messageDiverged has a node that has stopped with ErrDiverged as nonce.
 	messageDiverged
@@ -31,6 +32,8 @@ type memberMessage struct {
 	kind memberMessageKind
 	// incarnation is that of the sender.
 	incarnation liveness.Incarnation
+	// overridden is the sender's overrides.nodeIDs.
+	overridden []meta.NodeID
 
 	// raft has only From, To and Term, unless kind is messageRaft.
 	raft       raftpb.Message
@@ -43,7 +46,7 @@ type memberMessage struct {
 
 func (m *memberMessage) encodeMessage() []byte {
 	buffer := wire.AppendInt(make([]byte, 0, 128+m.raft.Size()+len(m.chunk)), m.kind)
-	buffer = wire.AppendInt(buffer, m.incarnation)
+	buffer = appendList(wire.AppendInt(buffer, m.incarnation), m.overridden, appendInt)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, m.raft.From), m.raft.To)
 	if m.kind == messageRaft {
 		return raftutil.AppendMessage(buffer, &m.raft)
@@ -60,6 +63,7 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 	m := &memberMessage{
 		kind:        decodeEnum(decoder, messageDiverged),
 		incarnation: wire.ReadInt[liveness.Incarnation](decoder),
+		overridden:  decodeList(decoder, decodeNodeID),
 	}
 	from, to := wire.ReadInt[uint64](decoder), wire.ReadInt[uint64](decoder)
 	if m.kind == messageRaft {

@@ -12,6 +12,7 @@ import (
 type placementHints struct {
 	hotRanges    []meta.RangeLoad
 	isDiskScarce bool
+	awaitedNodes []meta.NodeID
 	degradation  *peerhealth.Degradation
 	health       meta.HealthReport
 	// isReceived is false until the leader has had a heartbeat of the node.
@@ -19,20 +20,22 @@ type placementHints struct {
 }
 
 func newPlacementHints(load meta.NodeLoad, degradation *peerhealth.Degradation) placementHints {
-	return placementHints{hotRanges: slices.Clone(load.HotRanges), isDiskScarce: load.IsDiskScarce, degradation: degradation, health: load.Health}
+	return placementHints{hotRanges: slices.Clone(load.HotRanges), awaitedNodes: load.AwaitedNodes, isDiskScarce: load.IsDiskScarce, degradation: degradation, health: load.Health}
 }
 
 func (h *placementHints) addToLoad(load *meta.NodeLoad) {
+	load.AwaitedNodes = h.awaitedNodes
 	load.HotRanges, load.IsDiskScarce, load.IsDegraded = h.hotRanges, h.isDiskScarce, h.degradation != nil
 }
 
 func (h *placementHints) appendTo(buffer []byte) []byte {
+	buffer = appendList(buffer, h.awaitedNodes, appendInt)
 	return appendHealthReport(h.health, h.degradation.AppendTo(wire.AppendBool(appendList(buffer, h.hotRanges, appendRangeLoad), h.isDiskScarce)))
 }
 
 func decodePlacementHints(decoder *wire.Decoder) placementHints {
 	return placementHints{
-		hotRanges: decodeList(decoder, decodeRangeLoad), isDiskScarce: decoder.ReadBool(), degradation: peerhealth.DecodeDegradation(decoder),
+		awaitedNodes: decodeList(decoder, decodeNodeID), hotRanges: decodeList(decoder, decodeRangeLoad), isDiskScarce: decoder.ReadBool(), degradation: peerhealth.DecodeDegradation(decoder),
 		health: decodeHealthReport(decoder), isReceived: true,
 	}
 }

@@ -13,13 +13,14 @@ import (
 
 // recovery accumulates the records of the system log. Its zero value is an empty log.
 type recovery struct {
-	memberID  memberID
-	isPresent bool
-	absences  absences
-	hardState raftpb.HardState
-	state     *state // nil before the first snapshot
-	entries   []raftpb.Entry
-	snapshot  snapshotDecoder
+	memberID   memberID
+	isPresent  bool
+	absences   absences
+	overridden []meta.NodeID
+	hardState  raftpb.HardState
+	state      *state // nil before the first snapshot
+	entries    []raftpb.Entry
+	snapshot   snapshotDecoder
 	// logBytes is the size of the records after the last snapshot, and snapshotBytes is the size of its chunks.
 	logBytes, snapshotBytes int
 }
@@ -37,7 +38,7 @@ func (r *recovery) replayRecord(record []byte) error {
 	case recordExclusion:
 		r.absences = slices.DeleteFunc(absences{decodeAbsence(decoder)}, func(a absence) bool { return a.nodeID == 0 })
 	case recordExclusions:
-		r.absences = decodeList(decoder, decodeAbsence)
+		r.absences, r.overridden = decodeList(decoder, decodeAbsence), decodeList(decoder, decodeNodeID)
 	case recordRaft:
 		use, hardState := decodeEnum(decoder, snapshotInstall), raftutil.DecodeHardState(decoder)
 		entries := raftutil.DecodeEntries(decoder)

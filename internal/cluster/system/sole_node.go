@@ -90,7 +90,7 @@ func (m *Member) writeOffDivergedNode(now hlc.Instant) hlc.Instant {
 		}
 	}
 	m.sendProbe(m.divergedNode) // A reply ends the report.
-	m.handleOverride(m.divergedNode)
+	m.overrideWait(m.divergedNode)
 	if r := m.replica; r != nil && r.leader != nil {
 		if node := r.state.getNode(m.divergedNode); node != nil && !node.liveness.IsLive {
 			r.leader.changeNode(node, writeOffCommand{nodeID: node.id, lastCounter: node.liveness.Counter})

@@ -46,6 +46,7 @@ type nodeState struct {
 	id         meta.NodeID
 	identity   JoinRequest
 	membership meta.Membership
+	writeOff   writeOffState
 	liveness   liveness.Record
 	// isDead means that the node's replicas are replaced. A heartbeat clears it.
 	isDead bool
@@ -221,5 +222,6 @@ func (n *nodeState) getRecord() meta.NodeRecord {
 		IsLive:          n.liveness.IsLive,
 		EndedExpiration: n.liveness.EndedExpiration,
 		IsSystemMember:  n.memberID != 0,
+		IsRevoked:       n.isRevoked(),
 	}
 }

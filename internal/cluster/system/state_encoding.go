@@ -41,7 +41,7 @@ func decodeCore(decoder *wire.Decoder) *state {
 
 func (n *nodeState) appendTo(buffer []byte) []byte {
 	buffer = n.identity.appendTo(buffer)
-	buffer = wire.AppendInt(buffer, n.membership)
+	buffer = appendMembership(buffer, n.membership, n.writeOff)
 	buffer = n.liveness.AppendTo(buffer)
 	buffer = wire.AppendBool(buffer, n.isDead)
 	buffer = wire.AppendInt(buffer, n.returnEpoch)
@@ -51,9 +51,12 @@ func (n *nodeState) appendTo(buffer []byte) []byte {
 }
 
 func decodeNodeState(decoder *wire.Decoder) *nodeState {
+	identity := decodeJoinRequest(decoder)
+	membership, writeOff := decodeMembership(decoder)
 	return &nodeState{
-		identity:    decodeJoinRequest(decoder),
-		membership:  decodeEnum(decoder, meta.MembershipRemoved),
+		identity:    identity,
+		membership:  membership,
+		writeOff:    writeOff,
 		liveness:    liveness.DecodeRecord(decoder),
 		isDead:      decoder.ReadBool(),
 		returnEpoch: wire.ReadInt[meta.Epoch](decoder),

@@ -93,7 +93,7 @@ func (v *View) applyUpdate(update viewUpdate) (*View, bool) {
 // hasSameTopology reports whether the views agree on everything that a restarting node needs to find the system group.
 func (v *View) hasSameTopology(other *View) bool {
 	return slices.EqualFunc(v.Nodes, other.Nodes, func(a, b meta.NodeRecord) bool {
-		return a.Address == b.Address && a.HTTPAddress == b.HTTPAddress && a.IsSystemMember == b.IsSystemMember &&
+		return a.Address == b.Address && a.HTTPAddress == b.HTTPAddress && a.IsSystemMember == b.IsSystemMember && a.IsRevoked == b.IsRevoked &&
 			(a.Membership == meta.MembershipRemoved) == (b.Membership == meta.MembershipRemoved)
 	})
 }
@@ -128,7 +128,11 @@ func appendNodeRecord(record meta.NodeRecord, buffer []byte) []byte {
 	buffer = wire.AppendBytes(buffer, record.Region)
 	buffer = wire.AppendBytes(buffer, record.Address)
 	buffer = wire.AppendBytes(buffer, record.HTTPAddress)
-	buffer = wire.AppendInt(buffer, record.Membership)
+	writeOff := writeOffNone
+	if record.IsRevoked {
+		writeOff = writeOffLost
+	}
+	buffer = appendMembership(buffer, record.Membership, writeOff)
 	buffer = wire.AppendInt(buffer, record.Epoch)
 	buffer = wire.AppendBool(buffer, record.IsLive)
 	buffer = wire.AppendInt(buffer, record.EndedExpiration)
@@ -136,12 +140,15 @@ func appendNodeRecord(record meta.NodeRecord, buffer []byte) []byte {
 }
 
 func decodeNodeRecord(decoder *wire.Decoder) meta.NodeRecord {
+	id, region, address, httpAddress := decodeNodeID(decoder), decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
+	membership, writeOff := decodeMembership(decoder)
 	return meta.NodeRecord{
-		ID:              decodeNodeID(decoder),
-		Region:          meta.Region(decoder.ReadString()),
-		Address:         decoder.ReadString(),
-		HTTPAddress:     decoder.ReadString(),
-		Membership:      decodeEnum(decoder, meta.MembershipRemoved),
+		ID:              id,
+		Region:          meta.Region(region),
+		Address:         address,
+		HTTPAddress:     httpAddress,
+		Membership:      membership,
+		IsRevoked:       writeOff != writeOffNone,
 		Epoch:           wire.ReadInt[meta.Epoch](decoder),
 		IsLive:          decoder.ReadBool(),
 		EndedExpiration: wire.ReadInt[hlc.Timestamp](decoder),

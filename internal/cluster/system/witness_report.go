@@ -20,6 +20,10 @@ type memberReport struct {
 	voters     voterConfig
 	promotions []promotion
 
+	// leader is the result of findResponsiveLeader. Unless isLeader, loggedVersion is the view version of buildLoggedState.
+	leader        meta.NodeID
+	loggedVersion ViewVersion
+
 	isLeader, hasPassedCheck bool
 	// standings are those of the exclusions in the probe.
 	standings []standing
@@ -38,6 +42,7 @@ type promotion struct {
 func (m *memberReport) appendTo(buffer []byte) []byte {
 	buffer = m.voters.appendTo(m.AppendTo(buffer))
 	buffer = appendList(buffer, m.promotions, func(p promotion, buffer []byte) []byte { return wire.AppendInt(wire.AppendInt(buffer, p.index), p.id) })
+	buffer = wire.AppendInt(wire.AppendInt(buffer, m.leader), m.loggedVersion)
 	return appendList(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standings, appendInt)
 }
 
@@ -48,6 +53,8 @@ func decodeMemberReport(decoder *wire.Decoder) memberReport {
 		promotions: decodeList(decoder, func(decoder *wire.Decoder) promotion {
 			return promotion{index: wire.ReadInt[meta.LogIndex](decoder), id: wire.ReadInt[memberID](decoder)}
 		}),
+		leader:         wire.ReadInt[meta.NodeID](decoder),
+		loggedVersion:  wire.ReadInt[ViewVersion](decoder),
 		isLeader:       decoder.ReadBool(),
 		hasPassedCheck: decoder.ReadBool(),
 		standings:      decodeList(decoder, func(decoder *wire.Decoder) standing { return decodeEnum(decoder, standingEnded) }),
@@ -116,6 +123,9 @@ func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
 		reply.raft.From = uint64(m.replica.id)
 		reply.report = *m.replica.buildReport(memberID(probe.raft.From))
 		reply.report.standings = m.replica.judgeExclusions(from, probe)
+		if reply.report.leader = m.replica.findResponsiveLeader(m.Time.ReadMonotonic()); m.replica.leader == nil && probe.raft.From != 0 {
+			reply.report.loggedVersion = m.replica.buildLoggedState().viewVersion
+		}
 	} else if to != 0 && (to < m.lastMemberID || to == m.lastMemberID && m.replica == nil) {
 		return // That replica's log is gone. The sender must learn which voters have succeeded it.
 	}

@@ -29,7 +29,7 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 		return l.voters.hasQuorum(func(id memberID) bool { return id != node.memberID && l.isResponsive(id, query.receivedAt) })
 	}
 	switch {
-	case !isDiskOld && !node.hasGivenUpID() && record.ApplyHeartbeat(query.command.heartbeat):
+	case !isDiskOld && !node.isRevoked() && record.ApplyHeartbeat(query.command.heartbeat):
 		outcome = outcomeDiskAccepted
 	case query.command.address != node.identity.Address && !node.getRecord().IsWrittenOff():
 		outcome = outcomeDuplicate
@@ -42,27 +42,20 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 	l.answerHeartbeat(query, outcome)
 }
 
-// hasGivenUpID reports whether the node is written off in favour of a new ID at its address.
-func (n *nodeState) hasGivenUpID() bool { return n.isReplaced() && n.getRecord().IsWrittenOff() }
-
-// chooseMembershipCommand writes off a node that another has replaced. That needs no check of the
-// remaining nodes, because its replicas are being moved anyway.
-func (s *state) chooseMembershipCommand(nodeID meta.NodeID, membership meta.Membership) command {
-	if node := s.getNode(nodeID); membership == meta.MembershipDecommissioning && node != nil && node.isReplaced() && !node.liveness.IsLive {
-		return writeOffCommand{nodeID: nodeID, lastCounter: node.liveness.Counter}
-	}
-	return setMembershipCommand{nodeID: nodeID, membership: membership}
-}
-
-// writeOffCommand decommissions a node whose machine goes on under a new ID, unless a later heartbeat than lastCounter has applied.
+// writeOffCommand revokes the ID of a node whose machine goes on under a new one, unless a later heartbeat than lastCounter has applied.
 type writeOffCommand struct {
 	nodeID      meta.NodeID
 	lastCounter meta.DiskCounter
 }
 
-func (c writeOffCommand) applyTo(s *state) error {
+func (c writeOffCommand) applyTo(s *state) error { return c.applyAs(s, writeOffOldDisk) }
+
+func (c writeOffCommand) applyAs(s *state, writeOff writeOffState) error {
 	return s.updateNode(c.nodeID, func(node *nodeState) error {
-		if node.liveness.Counter == c.lastCounter && node.membership < meta.MembershipDecommissioning {
+		if node.liveness.Counter != c.lastCounter {
+			return nil
+		}
+		if node.writeOff = max(node.writeOff, writeOff); node.membership < meta.MembershipDecommissioning {
 			node.membership = meta.MembershipDecommissioning
 			node.markReplaced()
 		}
@@ -70,8 +63,21 @@ func (c writeOffCommand) applyTo(s *state) error {
 	})
 }
 
-func (c writeOffCommand) appendTo(buffer []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, kindWriteOff), c.nodeID), c.lastCounter)
+func (c writeOffCommand) appendTo(buffer []byte) []byte { return c.appendAs(buffer, kindRevocation) }
+
+func (c writeOffCommand) appendAs(buffer []byte, kind commandKind) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, kind), c.nodeID), c.lastCounter)
+}
+
+// reversibleWriteOffCommand is the writeOffCommand in logs of version 2, which only starts a decommission.
+type reversibleWriteOffCommand writeOffCommand
+
+func (c reversibleWriteOffCommand) applyTo(s *state) error {
+	return writeOffCommand(c).applyAs(s, writeOffNone)
+}
+
+func (c reversibleWriteOffCommand) appendTo(buffer []byte) []byte {
+	return writeOffCommand(c).appendAs(buffer, kindWriteOff)
 }
 
 // diskVerdict is what the system group has said of the disk with which a process started.

@@ -81,6 +81,7 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		ReplicaCount:      s.replicas.GetCount(),
 		LeaseCount:        s.counts.LeaseCount,
 		RequestsPerSecond: s.load.requestsPerSecond,
+		AwaitedNodes:      s.checks.absentWitnesses,
 		HotRanges:         s.load.hotRanges,
 		IsDiskLow:         s.health.judge.IsDiskLow,
 		IsDiskScarce:      s.health.isDiskScarce,

@@ -34,6 +34,8 @@ type witnessChecks struct {
 	newSpans []newSpan
 	// hasCoverageGrown means that the log has an exception to its exclusions that no longer holds.
 	hasCoverageGrown bool
+	// absentWitnesses is meta.NodeLoad.AwaitedNodes as of the last interval. It is replaced, never modified.
+	absentWitnesses []meta.NodeID
 }
 
 type newSpan struct {
@@ -235,6 +237,10 @@ func (wc *witnessChecks) hasVoterCheck(isMatch func(*witnessCheck) bool) bool {
 // updateWitnessChecks runs once per interval.
 func (wc *witnessChecks) updateWitnessChecks() {
 	wc.health.hasOverdueCheck = wc.hasVoterCheck(wc.isOverdue)
+	wc.absentWitnesses = slices.DeleteFunc(wc.listAwaitedNodes(), func(nodeID meta.NodeID) bool {
+		record, _ := wc.deps.Cluster.GetNode(nodeID)
+		return record.IsLive
+	})
 	wc.updateExclusions()
 }
 

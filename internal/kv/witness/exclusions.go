@@ -67,16 +67,22 @@ func (e *Exclusions) ExcludeAllAbsent(self meta.NodeID, getNode GetNodeFunc) {
 	})
 }
 
-// ExcludeIfAbsent excludes another node if its epoch has ended.
+// ExcludeIfAbsent excludes another node if its epoch has ended. That includes a revoked one, whose logs may diverge from now on.
 func (e *Exclusions) ExcludeIfAbsent(record meta.NodeRecord) {
-	if !record.IsLive && record.CanBeWitness() {
+	if isAbsent(record) {
 		e.current[record.ID] = record.Epoch
 	}
 }
 
-// Readmit ends the node's exclusion if its record has moved on.
+func isAbsent(record meta.NodeRecord) bool {
+	return !record.IsLive && (record.CanBeWitness() || record.IsRevoked && record.Membership != meta.MembershipRemoved)
+}
+
+// Readmit ends the node's exclusion if its record has moved on, unless to a revocation.
 func (e *Exclusions) Readmit(nodeID meta.NodeID, record meta.NodeRecord) {
-	if record.IsLive || record.Epoch != e.current[nodeID] || !record.CanBeWitness() {
+	if record.IsRevoked && isAbsent(record) && e.current != nil {
+		e.ExcludeIfAbsent(record)
+	} else if !isAbsent(record) || record.Epoch != e.current[nodeID] {
 		delete(e.current, nodeID)
 	}
 }

@@ -28,8 +28,6 @@ func (s *Service) Decommission(ctx context.Context, request *tidemarkv1.Decommis
 			return nil, meta.NewError(meta.CodeInvalidArgument, "is_cancelled and is_check_only exclude each other")
 		}
 		membership = meta.MembershipActive
-	} else if !request.GetIsCheckOnly() {
-		s.config.Node.Member.OverrideWait(meta.NodeID(request.GetNodeId()))
 	}
 	return newCall(s, tidemarkv1.Admin_Decommission_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DecommissionResponse, error) {
 		progress, err := s.runHandover(ctx, request, membership)
@@ -53,13 +51,17 @@ func (s *Service) runHandover(ctx context.Context, request handoverRequest, memb
 	if err != nil {
 		return nil, err
 	}
-	return &tidemarkv1.Progress{
+	progress := &tidemarkv1.Progress{
 		Node:         apiconvert.EncodeNode(summary.Record),
 		LeaseCount:   uint64(summary.Counts.LeaseCount),
 		ReplicaCount: uint64(summary.Counts.ReplicaCount),
 		IsComplete: membership == meta.MembershipActive || summary.Record.Membership == meta.MembershipRemoved ||
 			membership == meta.MembershipDraining && summary.Counts.LeaseCount == 0,
-	}, nil
+	}
+	for _, nodeID := range summary.AwaitedNodes {
+		progress.AwaitedNodeIds = append(progress.AwaitedNodeIds, uint32(nodeID))
+	}
+	return progress, nil
 }
 
 func (s *Service) setMembership(ctx context.Context, nodeID meta.NodeID, membership meta.Membership) (system.NodeSummary, error) {

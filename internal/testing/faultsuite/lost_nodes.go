@@ -49,7 +49,7 @@ func (s *session) decommissionAwaitedBy(ctx context.Context, node *process) erro
 	status := response.GetStatus()
 	for _, lost := range s.lostDisks {
 		if slices.Contains(status.GetAwaitedNodeIds(), uint32(lost.nodeID)) && lost.isGone() {
-			// This fails until the system group has a leader and the replacement has joined.
+			// This fails until the replacement has asked to join.
 			_, err := callNode(ctx, node, (*rpcclient.Client).Decommission, &tidemarkv1.DecommissionRequest{NodeId: uint32(lost.nodeID)})
 			s.logger.Printf("%s waits for the lost node %d; decommission it: error %v", formatNodes(node), lost.nodeID, err)
 		}

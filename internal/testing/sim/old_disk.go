@@ -115,8 +115,9 @@ func (s *simulation) decommissionAwaitedNodes() {
 func (s *simulation) decommissionLostNode(p *process, nodeID meta.NodeID) {
 	s.tracef("%v: waits for the lost node n%d, which is decommissioned", p.machine, nodeID)
 	s.counts[CounterOverride]++
-	p.node.Member.OverrideWait(nodeID)
-	if leader := s.findSystemLeader(); leader != nil {
-		leader.node.Member.SetMembership(nodeID, meta.MembershipDecommissioning, func(system.NodeSummary, error) {})
+	for _, member := range s.listProcesses() {
+		member.node.Member.SetMembership(nodeID, meta.MembershipDecommissioning, func(_ system.NodeSummary, err error) {
+			s.tracef("%v: decommission of n%d: error %v", member.machine, nodeID, err)
+		})
 	}
 }

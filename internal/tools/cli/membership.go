@@ -22,10 +22,11 @@ const (
 )
 
 type handoverOutput struct {
-	Node         nodeOutput `json:"node"`
-	LeaseCount   uint64     `json:"lease_count"`
-	ReplicaCount uint64     `json:"replica_count"`
-	IsComplete   bool       `json:"is_complete"`
+	Node           nodeOutput `json:"node"`
+	LeaseCount     uint64     `json:"lease_count"`
+	ReplicaCount   uint64     `json:"replica_count"`
+	IsComplete     bool       `json:"is_complete"`
+	AwaitedNodeIDs []uint32   `json:"awaited_node_ids,omitempty"`
 }
 
 // handover is a drain or a decommission, as the command follows it.
@@ -62,7 +63,8 @@ func newDecommissionCommand() *cobra.Command {
 		Use:   "decommission NODE_ID",
 		Short: "Move all replicas off a node and remove it from the cluster",
 		Long: `Move all replicas off a node, live or dead, and remove it for good. The command is refused if too few
-nodes would remain. Interrupting it does not stop the decommission; run it again to follow the progress.`,
+nodes would remain. Interrupting it does not stop the decommission; run it again to follow the progress.
+If the node is down and a restarted node waits for it, it is written off: it cannot return, and --cancel is refused.`,
 		Example: "  tidemark decommission 4\n  tidemark decommission 4 --cancel",
 		Args:    requireArguments("NODE_ID"),
 	}, &handover{
@@ -108,7 +110,7 @@ func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, n
 		return response.GetProgress(), err
 	}
 	progress, err := h.requestProgress(ctx, node, nodeID, false)
-	if err != nil || h.isDetached {
+	if err != nil || h.isDetached || len(progress.GetAwaitedNodeIds()) > 0 {
 		return progress, err
 	}
 	line := newProgressLine(command.ErrOrStderr())
@@ -149,13 +151,15 @@ func (h *handover) describeRemainder(progress *tidemarkv1.Progress) string {
 func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Progress) error {
 	document := handoverOutput{
 		Node: newNodeOutput(progress.GetNode()), LeaseCount: progress.GetLeaseCount(),
-		ReplicaCount: progress.GetReplicaCount(), IsComplete: progress.GetIsComplete(),
+		ReplicaCount: progress.GetReplicaCount(), IsComplete: progress.GetIsComplete(), AwaitedNodeIDs: progress.GetAwaitedNodeIds(),
 	}
 	switch output := command.OutOrStdout(); {
 	case h.isJSON:
 		return printJSON(output, document)
 	case h.isCancelled:
 		return printLine(output, "Node %d is in service.", document.Node.ID)
+	case len(document.AwaitedNodeIDs) > 0:
+		return printLine(output, "Node %d is written off. The cluster also waits for nodes %v: start or decommission them.", document.Node.ID, document.AwaitedNodeIDs)
 	case document.IsComplete:
 		return printLine(output, "Node %d %s.", document.Node.ID, h.conclusion)
 	default:

@@ -1,0 +1,145 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
+)
+
+// A replica that has stopped waiting for a witness may replace entries that the witness has applied. So the wait ends only
+// after a write-off, which neither a cancellation nor the node's return undoes. A decommission by itself ends no wait.
+
+// rangeIDGap exceeds the range IDs that the lost end of a system log can have allocated: 10,000 blocks.
+const rangeIDGap = 10_000 * rangeIDBlockSize
+
+// writeOffState is a node's progress toward meta.NodeRecord.IsRevoked.
+type writeOffState uint8
+
+const (
+	writeOffNone writeOffState = iota
+	// writeOffPermitted means that no heartbeat has applied since the last request to decommission the node.
+	writeOffPermitted
+	// writeOffOldDisk revokes the ID of a node that votes in the system group until the group can do without it.
+	writeOffOldDisk
+	// writeOffLost revokes the ID of a node whose logs may have diverged, so members drop its messages.
+	writeOffLost
+)
+
+func (n *nodeState) isRevoked() bool { return n.writeOff >= writeOffOldDisk }
+
+// checkRevocation returns the error that stops a process of the node, or nil if its ID is valid.
+func (n *nodeState) checkRevocation() error {
+	switch isGone := n.membership == meta.MembershipRemoved || n.writeOff == writeOffLost; {
+	case isGone && n.isReplaced():
+		return ErrNodeReplaced
+	case isGone:
+		return ErrDecommissioned
+	case n.isRevoked():
+		return ErrStaleDisk
+	}
+	return nil
+}
+
+func newRevokedError(nodeID meta.NodeID) error {
+	return meta.NewError(meta.CodeConditionFailed,
+		"node %d has been written off, so other nodes no longer wait for its data, and it cannot return; start it on an empty data directory", nodeID)
+}
+
+// decommissionCommand starts a decommission, or repeats the request for one. Checking at apply makes concurrent decommissions see each other.
+type decommissionCommand struct{ nodeID meta.NodeID }
+
+func (c decommissionCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		// The replicas of a replaced node are being moved anyway.
+		if isDown := !node.liveness.IsLive; node.membership < meta.MembershipDecommissioning && (!isDown || !node.isReplaced()) {
+			nodes := s.listPlacementNodes()
+			nodes[node.id-1].IsDead = isDown // The last node of a lost region needs no successor there.
+			if err := checkRemainingNodes(nodes, node.id); err != nil {
+				return err
+			}
+		}
+		node.membership, node.writeOff = max(node.membership, meta.MembershipDecommissioning), max(node.writeOff, writeOffPermitted)
+		return nil
+	})
+}
+
+func (c decommissionCommand) appendTo(buffer []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(buffer, kindDecommission), c.nodeID)
+}
+
+func checkRemainingNodes(nodes []placement.Node, leaving meta.NodeID) error {
+	if err := placement.CheckDecommission(nodes, leaving); err != nil {
+		return meta.NewError(meta.CodeConditionFailed, "%v", err)
+	}
+	return nil
+}
+
+// lostNodeCommand writes off a node that a restarted one waits for.
+type lostNodeCommand struct {
+	nodeID meta.NodeID
+	// isOverride means that members have already stopped waiting; see override.go. Otherwise the command needs writeOffPermitted.
+	isOverride bool
+}
+
+func (c lostNodeCommand) applyTo(s *state) error {
+	return s.updateNode(c.nodeID, func(node *nodeState) error {
+		if c.isOverride {
+			s.nextRangeID += rangeIDGap
+		}
+		if c.isOverride || node.writeOff == writeOffPermitted {
+			node.membership, node.writeOff = max(node.membership, meta.MembershipDecommissioning), writeOffLost
+		}
+		return nil
+	})
+}
+
+func (c lostNodeCommand) appendTo(buffer []byte) []byte {
+	return wire.AppendBool(wire.AppendInt(wire.AppendInt(buffer, kindLostNode), c.nodeID), c.isOverride)
+}
+
+// writeOffAwaitedNodes takes the nodes that the replicas of one node wait for.
+func (l *leader) writeOffAwaitedNodes(nodeIDs []meta.NodeID) {
+	for _, nodeID := range nodeIDs {
+		if node := l.state.getNode(nodeID); node != nil && node.writeOff == writeOffPermitted && !node.liveness.IsLive {
+			l.changeNode(node, lostNodeCommand{nodeID: nodeID})
+		}
+	}
+}
+
+// setMembership passes done the result of the command.
+func (l *leader) setMembership(nodeID meta.NodeID, membership meta.Membership, done func(error)) {
+	l.proposeOverrides()
+	if membership != meta.MembershipDecommissioning {
+		l.proposals.enqueueUrgently(setMembershipCommand{nodeID: nodeID, membership: membership}, done)
+		return
+	}
+	l.proposals.enqueueUrgently(decommissionCommand{nodeID}, func(err error) {
+		// After a power loss a lost node has a live record for one more TTL, and its replacement has yet to join.
+		if node := l.state.getNode(nodeID); err != nil && l.isCurrent() && node != nil && node.liveness.IsLive && l.getSession(nodeID).sentVersion == 0 {
+			err = meta.NewError(meta.CodeUnavailable, "the system group's new leader has yet to learn whether node %d is live", nodeID)
+		}
+		done(err)
+	})
+}
+
+// summarizeMembership shows a decommission that this member has accepted and not yet applied.
+func (h *host) summarizeMembership(summary NodeSummary) NodeSummary {
+	if slices.Contains(h.overrides.nodeIDs, summary.Record.ID) {
+		summary.Record.Membership = max(summary.Record.Membership, meta.MembershipDecommissioning)
+	}
+	return summary
+}
+
+// The stored forms of a node have its writeOffState, or IsRevoked, above these bits of its membership. Version 2 has zero there.
+const membershipBitCount = 2
+
+func appendMembership(buffer []byte, membership meta.Membership, writeOff writeOffState) []byte {
+	return wire.AppendInt(buffer, uint8(writeOff)<<membershipBitCount|uint8(membership))
+}
+
+func decodeMembership(decoder *wire.Decoder) (meta.Membership, writeOffState) {
+	encoded := decodeEnum(decoder, uint8(writeOffLost)<<membershipBitCount|uint8(meta.MembershipRemoved))
+	return meta.Membership(encoded & (1<<membershipBitCount - 1)), writeOffState(encoded >> membershipBitCount)
+}

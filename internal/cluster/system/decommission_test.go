@@ -1,0 +1,229 @@
+package system
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// requestMembership asks each running node in turn, as the admin service does, and needs no leader.
+func (c *testCluster) requestMembership(node *testNode, membership meta.Membership) (summary NodeSummary, err error) {
+	c.t.Helper()
+	for _, asked := range c.nodes {
+		if asked.process == nil {
+			continue
+		}
+		isDone := false
+		asked.process.member.SetMembership(node.id, membership, func(result NodeSummary, failure error) { summary, err, isDone = result, failure, true })
+		if c.waitUntil("the command completes", time.Minute, func() bool { return isDone }); !isNotLeader(err) {
+			break
+		}
+	}
+	return summary, err
+}
+
+// requestJoin makes one attempt to join, in a group without a leader.
+func (c *testCluster) requestJoin(region meta.Region) {
+	identity := c.newIdentity(region, "replacement:7400")
+	for _, node := range c.nodes {
+		if node.process != nil {
+			node.process.member.Join(identity, func(JoinResult, error) {})
+		}
+	}
+}
+
+// loseWitness runs commit, and restarts a voter on a copy from before it, while the leader is down.
+func (c *testCluster) loseWitness(commit func(lagging *testNode)) (witness, restored *testNode) {
+	c.t.Helper()
+	witness, restored = c.getLeaderNode(), c.listFollowers()[0]
+	backup := restored.copyDisk()
+	commit(c.listFollowers()[1])
+	witness.killProcess()
+	restored.restartOn(backup)
+	c.runFor(time.Second)
+	c.isBlocked = nil
+	c.requireWait(restored, witness)
+	return witness, restored
+}
+
+func TestRefusedDecommissionEndsNoWait(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	var requireKept func()
+	witness, restored := c.loseWitness(func(lagging *testNode) { requireKept = c.commitWithout(lagging) })
+	_, err := c.requestMembership(witness, meta.MembershipDecommissioning)
+	requireCode(t, err, meta.CodeConditionFailed)
+	c.requireWait(restored, witness)
+	witness.startProcess()
+	requireKept()
+}
+
+func TestOverrideCannotBeUndone(t *testing.T) {
+	for _, hasPowerLoss := range []bool{false, true} {
+		t.Run(fmt.Sprintf("power loss %t", hasPowerLoss), func(t *testing.T) {
+			c := startTestCluster(t, 3, 10, nil)
+			lost, restarted := c.nodes[0], c.nodes[1]
+			lost.killProcess()
+			restarted.restartProcess()
+			c.requireWait(restarted, lost)
+			c.requestJoin(lost.identity.Region)
+			_, err := c.requestMembership(lost, meta.MembershipDecommissioning)
+			testkit.RequireNoError(t, err)
+			if hasPowerLoss {
+				restarted.killProcess()
+				c.nodes[2].killProcess()
+				c.runFor(time.Second)
+			}
+			c.startAll()
+			for range 2 {
+				_, err = c.requestMembership(lost, meta.MembershipActive)
+				requireCode(t, err, meta.CodeConditionFailed)
+				c.runFor(10 * time.Second)
+			}
+			requireErrorIs(t, lost.exitError, ErrDecommissioned)
+		})
+	}
+}
+
+func TestDecommissionWritesOffOnlyAnAwaitedNodeThatIsDown(t *testing.T) {
+	c := startTestCluster(t, 9, 90, nil)
+	leaving, waiting := c.listNonMembers()[0], c.listNonMembers()[1]
+	requestMembership := func(membership meta.Membership) {
+		t.Helper()
+		_, err := c.setMembership(leaving, membership)
+		testkit.RequireNoError(t, err)
+	}
+	requireWriteOff := func(expected bool) {
+		t.Helper()
+		c.runFor(5 * time.Second)
+		record, _ := waiting.process.agent.GetNode(leaving.id)
+		requireEqual(t, "IsWrittenOff", record.IsWrittenOff(), expected)
+	}
+	leaving.killProcess()
+	requestMembership(meta.MembershipDecommissioning)
+	requireWriteOff(false)
+	requestMembership(meta.MembershipActive)
+	waiting.process.store.load.AwaitedNodes = []meta.NodeID{leaving.id}
+	requireWriteOff(false)
+
+	// A node that fails during its decommission has not been declared lost.
+	leaving.startProcess()
+	c.waitUntilHealthy()
+	requestMembership(meta.MembershipDecommissioning)
+	requireWriteOff(false)
+	leaving.killProcess()
+	requireWriteOff(false)
+
+	requestMembership(meta.MembershipDecommissioning)
+	requireWriteOff(true)
+	_, err := c.setMembership(leaving, meta.MembershipActive)
+	requireCode(t, err, meta.CodeConditionFailed)
+	leaving.startProcess()
+	requireWriteOff(true)
+	requireErrorIs(t, leaving.exitError, ErrDecommissioned)
+}
+
+func TestWriteOffOfAnOldDiskCannotBeCancelled(t *testing.T) {
+	c := startTestCluster(t, 9, 90, nil)
+	node := c.listNonMembers()[0]
+	backup := node.copyDisk()
+	c.runFor(2 * time.Second)
+	node.restartOn(backup)
+	c.runFor(10 * time.Second)
+	requireErrorIs(t, node.exitError, ErrStaleDisk)
+	_, err := c.setMembership(node, meta.MembershipActive)
+	requireCode(t, err, meta.CodeConditionFailed)
+}
+
+func TestCutOffMemberAcceptsNoDecommission(t *testing.T) {
+	for _, reachesFollower := range []bool{false, true} {
+		t.Run(fmt.Sprintf("reaches a follower %t", reachesFollower), func(t *testing.T) {
+			c := startTestCluster(t, 4, 10, nil)
+			leader, restarted := c.getLeaderNode(), c.listFollowers()[0]
+			c.isBlocked = func(from, to meta.NodeID) bool {
+				return to == restarted.id && (from == leader.id || !reachesFollower)
+			}
+			restarted.restartProcess()
+			c.runFor(2 * time.Second)
+			requireEqual(t, "whether the leader is awaited", slices.Contains(restarted.process.member.ListAwaitedNodes(), leader.id), true)
+			var err error
+			restarted.process.member.SetMembership(leader.id, meta.MembershipDecommissioning, func(_ NodeSummary, failure error) { err = failure })
+			c.runFor(time.Second)
+			requireEqual(t, "whether the request is left to the leader", isNotLeader(err), true)
+		})
+	}
+}
+
+func TestOverrideAssignsNoRangeIDTwice(t *testing.T) {
+	c := startTestCluster(t, 4, 10, nil)
+	c.checker = nil // The override gives up committed entries.
+	var lostRangeID meta.RangeID
+	witness, _ := c.loseWitness(func(lagging *testNode) {
+		c.isolateNodes(lagging)
+		for range 5 {
+			c.getLeaderNode().process.member.proposeCommand(updateDirectoryCommand{allocatesRangeIDs: true}, func(*state, error) {})
+		}
+		c.runFor(300 * time.Millisecond)
+		lostRangeID = c.getState().nextRangeID
+	})
+	_, err := c.requestMembership(witness, meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+	firstRangeID, err := callLeader(c, func(m *Member, done func(meta.RangeID, error)) {
+		m.proposeCommand(updateDirectoryCommand{allocatesRangeIDs: true}, func(s *state, err error) { done(s.nextRangeID-rangeIDBlockSize, err) })
+	})
+	if err != nil || firstRangeID < lostRangeID {
+		t.Fatalf("the next block starts at range %d, with error %v; expected at least %d", firstRangeID, err, lostRangeID)
+	}
+}
+
+func TestOverrideThatWouldAssignANodeIDTwiceIsRefused(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	var joined *testNode
+	witness, restored := c.loseWitness(func(lagging *testNode) {
+		c.isolateNodes(lagging)
+		joined = c.joinNode(testRegions[0], "joined:7400")
+	})
+	c.requestJoin(witness.identity.Region)
+	_, err := c.requestMembership(witness, meta.MembershipDecommissioning)
+	requireCode(t, err, meta.CodeConditionFailed)
+	c.requireWait(restored, witness)
+	witness.startProcess()
+	c.waitUntil("the joined node is live", 10*time.Second, joined.process.agent.IsLive)
+}
+
+func TestRegionIsDecommissionedAfterAPowerLoss(t *testing.T) {
+	c := startTestCluster(t, 9, 90, nil)
+	lost := c.listNodes(func(node *nodeState) bool { return node.identity.Region == testRegions[0] })
+	for _, node := range c.nodes {
+		if node.killProcess(); !slices.Contains(lost, node) {
+			node.startProcess()
+		}
+	}
+	c.runFor(2 * time.Second)
+	summary, err := c.requestMembership(lost[0], meta.MembershipDecommissioning)
+	testkit.RequireNoError(t, err)
+	requireEqual(t, "the other awaited nodes", fmt.Sprint(summary.AwaitedNodes), fmt.Sprint([]meta.NodeID{lost[1].id}))
+	for _, node := range lost[1:] {
+		c.waitUntil("the decommission is accepted", 10*time.Second, func() bool {
+			_, err := c.requestMembership(node, meta.MembershipDecommissioning)
+			if err != nil && !isNotLeader(err) {
+				requireCode(t, err, meta.CodeUnavailable)
+			}
+			return err == nil
+		})
+	}
+}
+
+// Members replay different parts of such a log, so it must have the effect that it had in their snapshots.
+func TestCommandsOfVersion2RevokeNoNode(t *testing.T) {
+	for _, encoded := range [][]byte{{6, 4, 2}, {9, 4, 0}} {
+		s := newTestCluster(t, 1, 4, 10, nil).getState()
+		testkit.RequireNoError(t, decodeCommand(wire.NewDecoder(encoded)).applyTo(s))
+		requireEqual(t, "the membership", s.getNode(4).membership, meta.MembershipDecommissioning)
+		requireEqual(t, "the write-off", s.getNode(4).writeOff, writeOffNone)
+	}
+}
