@@ -19,12 +19,13 @@ The same tester restarted both seeds between their reservation and their join. `
 - A seed of another cluster stops a start only if its address is not in the node's own records.
 
 The called seed does not join by itself. Its address may have been given to a new cluster on purpose, so it reports the call in `/readyz` instead.
+At first it was also called if its node had only moved. That refused a new cluster at the former address, which two of a tester's scripts create.
 Counting the peers' own connection attempts was not enough: they end once the dead seed's replicas have been rebuilt.
 
 ## Cost
 
 `init` returns no earlier than 1.5 s after the start of the last node that has `--join`, and no longer works while a seed is down.
-A seed that `--join` names otherwise than its `--advertise` counts as absent, and gets two connections per second from the leader.
+A seed that `--join` names otherwise than its `--advertise` gets two connections per second from the leader while any node is absent.
 
 If all seeds have lost their disks and no member reaches them within 1.5 s, they have the same files, flags and messages as a new cluster, and `init` succeeds.
 

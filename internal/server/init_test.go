@@ -98,3 +98,23 @@ func TestNodeWithAnotherProtocolVersionGetsNoID(t *testing.T) {
 	})
 	expectCode(t, coordinator.requestInit(2), meta.CodeInvalidArgument, "the same release")
 }
+
+func TestNodeExitsIfAnotherClusterHasReplacedItsOwn(t *testing.T) {
+	nodes := startCluster(t, 3)
+	stopNodes(nodes...)
+	nodes[0].config.DataDirectory, nodes[1].config.DataDirectory = t.TempDir(), t.TempDir()
+	startWithSeeds(nodes[:1], nodes[:2]...)
+	testkit.RequireNoError(t, nodes[0].requestInit(2))
+	nodes[2].startNode().requireExit("belongs to another cluster")
+}
+
+func TestInitSucceedsAtTheFormerAddressOfAMovedSeed(t *testing.T) {
+	nodes := startCluster(t, 3)
+	former := nodes[0]
+	stopNodes(former)
+	nodes[0] = former.copyNode()
+	startWithSeeds(nodes, nodes[0])
+	waitUntilReady(nodes...)
+	former.config.DataDirectory = t.TempDir()
+	testkit.RequireNoError(t, former.startNode().requestInit(1))
+}

@@ -38,7 +38,12 @@ func (s *Service) AnnounceToAbsentSeeds(ctx context.Context) {
 			continue
 		}
 		for _, address := range s.listSeeds() {
-			if !slices.ContainsFunc(view.Nodes, func(record meta.NodeRecord) bool { return record.Address == address && isPresent(record) }) {
+			isPresentSeed := func(record meta.NodeRecord) bool { return record.Address == address && isPresent(record) }
+			// --join may name an absent node otherwise than its record does.
+			mayBeAbsentSeed := func(record meta.NodeRecord) bool {
+				return record.ID != own.ID && !isPresent(record) && (record.Address == address || !record.IsWrittenOff())
+			}
+			if !slices.ContainsFunc(view.Nodes, isPresentSeed) && slices.ContainsFunc(view.Nodes, mayBeAbsentSeed) {
 				calls.Go(func() { s.announceToSeed(ctx, address, view) })
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -80,29 +81,46 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 	local, _ := s.Announce(ctx, request)
 	result.addResponse(local)
 
-	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	announceCtx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	responses, failures := callAddresses(ctx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
+	responses, failures := callAddresses(announceCtx, s, s.listSeeds(), tidemarkv1.ClusterClient.Announce, request)
 	var mismatch error
-	isConfirmed := false
+	isConfirmed, hasUnknownSeed := false, false
 	for address, response := range responses {
-		// At the address of one of the cluster's nodes, it is the other process that is foreign.
-		isRecorded := slices.ContainsFunc(view.Nodes, func(record meta.NodeRecord) bool { return record.Address == response.GetAddress() })
 		if response.GetClusterId() == clusterID {
 			if response.GetGeneration() > request.GetGeneration() {
 				return result, failures, system.NewLostNodeError(meta.ClusterGeneration(response.GetGeneration()))
 			}
 			isConfirmed = true
 			result.addResponse(response)
-		} else if response.GetClusterId() != "" && !isRecorded {
+		} else if response.GetClusterId() != "" {
+			isFormerPeer := func(record meta.NodeRecord) bool { return record.CanBeWitness() && record.Address == response.GetAddress() }
+			hasUnknownSeed = hasUnknownSeed || !slices.ContainsFunc(view.Nodes, isFormerPeer)
 			mismatch = fmt.Errorf("the data directory belongs to cluster %s, but the --join address %s belongs to another cluster, %s",
 				clusterID, address, response.GetClusterId())
 		}
 	}
-	if isConfirmed {
+	// One peer's machine in another cluster is that machine's fault, and must not stop this node.
+	if isConfirmed || mismatch == nil || !hasUnknownSeed && !s.isClusterReplaced(ctx, view) {
 		return result, failures, nil
 	}
 	return result, failures, mismatch
+}
+
+// isClusterReplaced reports whether other clusters run at the addresses of most of the system group's members.
+func (s *Service) isClusterReplaced(ctx context.Context, view *system.View) bool {
+	var addresses []string
+	for _, nodeID := range view.ListMembers() {
+		addresses = append(addresses, view.Nodes[nodeID-1].Address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	clusterID, _ := s.getState()
+	responses, _ := callAddresses(ctx, s, addresses, tidemarkv1.ClusterClient.Probe, &tidemarkv1.ProbeRequest{})
+	maps.DeleteFunc(responses, func(_ string, response *tidemarkv1.ProbeResponse) bool {
+		return response.GetClusterId() == "" || response.GetClusterId() == clusterID
+	})
+	return 2*len(responses) > len(addresses)
 }
 
 func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
