@@ -52,6 +52,12 @@ func (p *process) resumeClusterTime() {
 	}
 }
 
+// loadEra returns zero if the anchor is unreadable, which resumeClusterTime logs.
+func (p *process) loadEra() hlc.Era {
+	saved, _ := p.directory.ReadTimeAnchor()
+	return saved.Era
+}
+
 // maintainTimeAnchor saves an anchor once clock is synchronized, and again whenever it has stepped or drifted from that.
 func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSource) {
 	var savedOrigin hlc.Timestamp
@@ -59,12 +65,12 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 		now := clock.ReadMonotonic()
 		reading := clock.GetReading(now)
 		origin := reading.Time.Add(-now.Sub(0))
-		if reading.Quality != hlc.QualitySynchronized || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
+		if reading.Era == 0 || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
 			continue
 		}
 		p.time.ClearWallFloor()
 		anchor := p.readMachineClocks()
-		anchor.ClusterTime, savedOrigin, interval = reading.Time, origin, timeAnchorCheckInterval
+		anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
 		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
 			p.config.Logger.Warn("cannot persist the time anchor", "error", err)
 		}

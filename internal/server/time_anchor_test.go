@@ -2,11 +2,14 @@ package server
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/storage/datadir"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestEstimateClusterTime(t *testing.T) {
@@ -53,4 +56,21 @@ func TestDowntimeOfANodeWithoutAMajorityCountsDespiteASlowClock(t *testing.T) {
 	n.config.ClockOffset = -time.Hour
 	n.startNode().waitForHTTP("/v1/get?key=a&max_staleness=1m&route=local", "", "read_timestamp")
 	n.expectHTTP("/v1/get?key=a&max_staleness=9s&route=local", "", http.StatusConflict, "not_closed")
+}
+
+func TestStalenessAcrossARebootWithASlowClockIsRefused(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	n.putValue("a", "delivered")
+	stopNodes(n)
+	// Without the anchor, as after a reboot, only the wall clock measures the downtime.
+	testkit.RequireNoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, "store", "time-anchor")))
+	n.config.ClockOffset = -time.Hour
+	for range 2 {
+		waitUntilReady(n.startNode())
+		n.waitForHTTP("/v1/get?key=a&staleness=4s", "", "delivered")
+		n.expectHTTP("/v1/get?key=a&staleness=9m", "", http.StatusServiceUnavailable, "downtime")
+		n.expectHTTP("/v1/scan?staleness=9m", "", http.StatusServiceUnavailable, "downtime")
+		n.expectHTTP("/v1/get?key=a&max_staleness=9m", "", http.StatusOK, "delivered")
+		stopNodes(n)
+	}
 }

@@ -17,23 +17,29 @@ const (
 
 // ClusterClock is one process's copy of the cluster time, from which all timestamps come. It advances with the
 // monotonic clock. The system group's leader sets it, and every other process follows through round trips.
-// The local wall clock matters only until the first of those. It is safe for concurrent use.
+// The local wall clock gives the time only until the first of those. It is safe for concurrent use.
 type ClusterClock struct {
 	source    Source
 	maxOffset time.Duration
 	startedAt Instant
 	// savedTime is a cluster time from before startedAt, or zero.
 	savedTime Timestamp
+	// savedEra is the last one that an earlier process knew, or zero.
+	savedEra Era
 	// mayRunAhead is true if no other clock follows this one.
 	mayRunAhead bool
 	// state is nil until the first sample. Readers take no lock.
 	state atomic.Pointer[clockState]
+	// lastWall is replaced under mutex, at each sample.
+	lastWall atomic.Pointer[wallMark]
 
 	// mutex serializes changes of state, and guards the fields below.
 	mutex             sync.Mutex
 	shortestRoundTrip time.Duration
 	// ignoredUntil is the instant from which a request must date for its sample to count.
 	ignoredUntil Instant
+	// resumedAt is the instant of the last sign of a suspension, or zero.
+	resumedAt Instant
 	// suspectUntil is the end of the notice of the first sample that isFromStoppedClock has refused since the last accepted one, or zero.
 	suspectUntil Instant
 }
@@ -49,6 +55,7 @@ type clockState struct {
 	era         Era
 	// steadyUntil is the instant before which the cluster time is known not to step.
 	steadyUntil Instant
+	mayLag      bool
 }
 
 func (s *clockState) getTime(now Instant) Timestamp {
@@ -62,7 +69,9 @@ func (s *clockState) getTime(now Instant) Timestamp {
 // NewClusterClock returns a clock that is not synchronized. maxOffset is the clock bound.
 // savedTime is the last cluster time that an earlier process has saved, or zero.
 func NewClusterClock(source Source, maxOffset time.Duration, savedTime Timestamp) *ClusterClock {
-	return &ClusterClock{source: source, maxOffset: maxOffset, startedAt: source.ReadMonotonic(), savedTime: savedTime, shortestRoundTrip: MaxSampleError}
+	c := &ClusterClock{source: source, maxOffset: maxOffset, startedAt: source.ReadMonotonic(), savedTime: savedTime, shortestRoundTrip: MaxSampleError}
+	c.lastWall.Store(readWallMark(source))
+	return c
 }
 
 // NewClientClock returns the clock of a process that only reads the cluster time. Where a round trip is too slow
@@ -76,6 +85,17 @@ func NewClientClock(source Source) *ClusterClock {
 // RaiseSavedTime takes another cluster time from before the start. It must be called before the clock is shared.
 func (c *ClusterClock) RaiseSavedTime(savedTime Timestamp) { c.savedTime = max(c.savedTime, savedTime) }
 
+// SetSavedEra takes the last era of an earlier process. It must be called before the clock is shared.
+func (c *ClusterClock) SetSavedEra(era Era) { c.savedEra = era }
+
+// GetLastEra returns the present era, or else the saved one.
+func (c *ClusterClock) GetLastEra() Era {
+	if state := c.state.Load(); state != nil && state.era != 0 {
+		return state.era
+	}
+	return c.savedEra
+}
+
 // ReadMonotonic implements ClusterSource.
 func (c *ClusterClock) ReadMonotonic() Instant { return c.source.ReadMonotonic() }
 
@@ -87,15 +107,17 @@ func (c *ClusterClock) GetReading(now Instant) Reading {
 	}
 	reading := Reading{Time: state.getTime(now), Quality: state.quality}
 	if state.quality == QualitySynchronized {
-		reading.Era, reading.Notice = state.era, state.steadyUntil.Sub(now)
+		reading.Era, reading.Notice, reading.MayLag = state.era, state.steadyUntil.Sub(now), state.mayLag
 	}
 	return reading
 }
 
 func (c *ClusterClock) getEstimate(now Instant) Reading {
 	present := c.source.ReadMonotonic()
-	reading := Reading{Time: max(c.source.ReadWall().Add(now.Sub(present)), c.savedTime.Add(now.Sub(c.startedAt)))}
-	if present.Sub(c.startedAt) >= estimateDelay {
+	wall, uptime := c.source.ReadWall().Add(now.Sub(present)), present.Sub(c.startedAt)
+	reading := Reading{Time: max(wall, c.savedTime.Add(now.Sub(c.startedAt)))}
+	// A wall clock that is behind the saved time says nothing about the downtime. Each may be off by the clock bound.
+	if uptime >= estimateDelay && reading.Time.Sub(wall) <= 2*c.maxOffset {
 		reading.Quality = QualityEstimated
 	}
 	return reading
@@ -125,6 +147,10 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 	if sample.SentAt < c.ignoredUntil {
 		return
 	}
+	if c.spansSuspensionLocked(sample, now) {
+		c.takeLowerBoundLocked(sample, now)
+		return
+	}
 	roundTrip := max(now.Sub(sample.SentAt)-sample.Held, 0)
 	c.shortestRoundTrip = min(c.shortestRoundTrip, roundTrip)
 	earliest, latest := sample.Time.Add(c.shortestRoundTrip/2), sample.Time.Add(roundTrip-c.getOneWayDelayLocked())
@@ -139,25 +165,23 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 			c.state.Store(&next)
 			return
 		}
-		// A clock that is this far behind without a step has stood still. Its notice is void, and it starts over like a new one.
+		// An announced step shortens the notice of a newer sample.
 		own := previous.origin.Add(now.Sub(0))
-		hasStoodStill := sample.Era == previous.era && earliest.Sub(own) > MaxSampleError
-		if steadyUntil <= previous.steadyUntil && !hasStoodStill || c.isFromStoppedClock(sample, latest, now) {
+		isNewer := steadyUntil > previous.steadyUntil || previous.isFarBehind(sample, now) || previous.mayLag && sample.Era >= previous.era && sample.Notice > 0
+		if !isNewer || c.isFromStoppedClock(sample, latest, now) {
 			return
 		}
-		if c.suspectUntil = 0; !hasStoodStill {
-			next = previous.correctTo(min(max(own, earliest), latest), now)
-		}
+		c.suspectUntil, next = 0, previous.correctTo(min(max(own, earliest), latest), now)
 	} else if previous != nil && sample.Quality < previous.quality {
 		return
 	}
 	// A step can hide in a long round trip, unless the sample says that there was none.
-	isAccurate := sample.Era == next.era || latest.Sub(next.getTime(now)) <= MaxSampleError
+	isAccurate := !next.mayLag && sample.Era == next.era || latest.Sub(next.getTime(now)) <= MaxSampleError
 	if !isAccurate && c.mayRunAhead {
 		next.origin, isAccurate = latest.Add(-now.Sub(0)), true
 	}
 	if isAccurate {
-		next.era, next.steadyUntil = sample.Era, steadyUntil
+		next.era, next.steadyUntil, next.mayLag = sample.Era, steadyUntil, false
 	}
 	c.state.Store(&next)
 }
@@ -180,7 +204,9 @@ func (c *ClusterClock) isFromStoppedClock(sample Sample, latest Timestamp, now I
 func (c *ClusterClock) Confirm(sample Sample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.checkWallLocked()
 	next := *c.state.Load()
+	next.mayLag = next.mayLag && sample.SentAt <= c.resumedAt
 	next.steadyUntil = max(next.steadyUntil, sample.SentAt.Add(sample.Notice))
 	c.state.Store(&next)
 }
@@ -195,13 +221,18 @@ func (c *ClusterClock) IgnorePendingSamples(now Instant) {
 
 // SetTime makes target the cluster time at now. Only the system group's leader calls it.
 func (c *ClusterClock) SetTime(target Timestamp, now Instant) {
+	c.SetTimeInEra(target, NewEra(target), now)
+}
+
+// SetTimeInEra is SetTime with the era that begins if target starts or steps the time.
+func (c *ClusterClock) SetTimeInEra(target Timestamp, era Era, now Instant) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	next := clockState{origin: target.Add(-now.Sub(0)), quality: QualitySynchronized, era: Era(target), steadyUntil: -Never / 2}
+	next := clockState{origin: target.Add(-now.Sub(0)), quality: QualitySynchronized, era: era, steadyUntil: -Never / 2}
 	if previous := c.state.Load(); previous != nil && previous.era != 0 && target.Sub(previous.getTime(now)).Abs() <= c.maxOffset {
 		next = previous.correctTo(target, now)
 	} else if previous != nil {
-		next.steadyUntil = previous.steadyUntil
+		next.steadyUntil, next.mayLag = previous.steadyUntil, previous.mayLag
 	}
 	c.state.Store(&next)
 }

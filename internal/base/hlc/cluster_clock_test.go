@@ -28,13 +28,17 @@ func exchangeSample(c *ClusterClock, offset, outbound, inbound time.Duration) (r
 
 func TestClockEstimatesUntilItIsSynchronized(t *testing.T) {
 	source := &manualSource{now: 1}
-	clock := NewClusterClock(source, testBound, testStartTime)
-	if reading := clock.GetReading(1); reading != (Reading{Time: testStartTime}) {
+	savedTime := source.ReadWall().Add(testBound)
+	clock, slowClock := NewClusterClock(source, testBound, savedTime), NewClusterClock(source, testBound, testStartTime)
+	if reading := clock.GetReading(1); reading != (Reading{Time: savedTime}) {
 		t.Errorf("the first reading is %+v, expected the saved time and an unknown quality", reading)
 	}
 	source.now = source.now.Add(estimateDelay)
 	if reading := clock.GetReading(source.now); reading.Quality != QualityEstimated || reading.CanMeasure(time.Hour) {
 		t.Errorf("the reading is %+v, expected an estimate that measures no staleness", reading)
+	}
+	if reading := slowClock.GetReading(source.now); reading != (Reading{Time: testStartTime.Add(estimateDelay)}) {
+		t.Errorf("with a wall clock that is an hour behind the saved time the reading is %+v, expected that time and an unknown quality", reading)
 	}
 }
 
@@ -140,7 +144,31 @@ func TestResumedClockFollowsASampleWithAShorterNotice(t *testing.T) {
 	expected, _ := exchangeSample(clock, 0, 0, 0)
 	expected.Time, expected.Notice = expected.Time.Add(4*time.Second), time.Second
 	clock.Synchronize(Sample{Reading: expected, SentAt: source.now}, source.now)
+	if actual := clock.GetReading(source.now); actual.Time != expected.Time || actual.CanMeasure(time.Hour) {
+		t.Errorf("the reading is %+v, expected the unconfirmed time %d", actual, expected.Time)
+	}
+	source.now, expected.Time = source.now+1, expected.Time+1
+	clock.Synchronize(Sample{Reading: expected, SentAt: source.now}, source.now)
 	if actual := clock.GetReading(source.now); actual != expected {
 		t.Errorf("the reading is %+v, expected %+v", actual, expected)
+	}
+}
+
+// A restarted node is suspended while a leader with a stalled disk holds its first heartbeat, and the answer takes a second.
+func TestSampleThatWasHeldLongerThanItsRoundTripConfirmsNoClock(t *testing.T) {
+	source := &manualSource{now: 1}
+	clock := NewClusterClock(source, testBound, 0)
+	reading := Reading{Time: testStartTime, Quality: QualitySynchronized, Era: Era(testStartTime), Notice: 3 * time.Second}
+	sample := Sample{Reading: reading, SentAt: source.now, Held: 5784 * time.Millisecond}
+	source.now = source.now.Add(3416 * time.Millisecond)
+	clock.Synchronize(sample, source.now)
+	if actual := clock.GetReading(source.now); actual.Time != reading.Time || actual.CanMeasure(time.Hour) {
+		t.Errorf("the reading is %+v, expected the unconfirmed time %d", actual, reading.Time)
+	}
+	// The answer to a later heartbeat is as slow.
+	sample.Time, sample.SentAt, sample.Held = sample.Time.Add(time.Second), source.now+1, 0
+	source.now = source.now.Add(1009 * time.Millisecond)
+	if clock.Synchronize(sample, source.now); clock.GetReading(source.now).CanMeasure(time.Hour) {
+		t.Error("a slow sample of the same era confirms the clock")
 	}
 }

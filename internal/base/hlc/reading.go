@@ -6,7 +6,7 @@ import "time"
 type Quality uint8
 
 const (
-	// QualityUnknown is a wall clock on a node that has just started, and expects to be synchronized soon.
+	// QualityUnknown is a wall clock on a node that has just started and expects to be synchronized soon, or one that is known to be slow.
 	QualityUnknown Quality = iota
 	// QualityEstimated is a wall clock on a node that has not reached the system group since it started.
 	QualityEstimated
@@ -14,8 +14,36 @@ const (
 	QualitySynchronized
 )
 
-// Era identifies a period in which the cluster time did not step. It is the time at which that period began.
+// Era identifies a period in which the cluster time did not step. A later period has a higher value.
+//
+// An even value is the time at which the period began. An odd value marks a period after a downtime of unknown length,
+// and is above the timestamps of all writes from before that downtime.
 type Era Timestamp
+
+// NewEra returns the era that begins at start.
+func NewEra(start Timestamp) Era { return Era(start &^ 1) }
+
+// NewUnmeasuredEra returns an era after a downtime of unknown length. No earlier write or era is above highestTimestamp.
+func NewUnmeasuredEra(highestTimestamp Timestamp) Era { return Era((highestTimestamp + 1) | 1) }
+
+// GetStalenessFloor returns the timestamp below which a write may be older than its distance from the cluster time, or zero.
+func (e Era) GetStalenessFloor() Timestamp {
+	if e&1 == 0 {
+		return 0
+	}
+	return Timestamp(e)
+}
+
+// GetSuccessor returns the era of a time that continues at start, with no more knowledge of a downtime than e has.
+func (e Era) GetSuccessor(start Timestamp) Era {
+	if floor := e.GetStalenessFloor(); floor != 0 {
+		return NewUnmeasuredEra(floor)
+	}
+	return NewEra(start)
+}
+
+// NoNotice is the Notice of a reading that measures no staleness.
+const NoNotice = time.Duration(-Never / 2)
 
 // Reading is the cluster time at one instant, with what is known about its accuracy.
 type Reading struct {
@@ -25,12 +53,14 @@ type Reading struct {
 	// of the reading. A negative Notice means that it may have stepped during that long, unknown to the reader.
 	Era    Era
 	Notice time.Duration
+	// MayLag is true from any sign that the monotonic clock has stood still, until a prompt answer to a later request. It is not encoded.
+	MayLag bool
 }
 
 // CanMeasure reports whether every write that is older than staleness has a timestamp below Time minus staleness.
-// A step that the reader has missed affects only the writes that follow it.
+// A step that the reader has missed affects only the writes that follow it. The caller also checks Era.GetStalenessFloor.
 func (r Reading) CanMeasure(staleness time.Duration) bool {
-	return r.Quality == QualitySynchronized && staleness >= -r.Notice
+	return r.Quality == QualitySynchronized && !r.MayLag && staleness >= -r.Notice
 }
 
 // Sample is the answer to a request for the cluster time.
@@ -48,6 +78,8 @@ type ClusterSource interface {
 	ReadMonotonic() Instant
 	// GetReading returns the cluster time at now, a present or earlier value of the monotonic clock.
 	GetReading(now Instant) Reading
+	// DetectSuspension sets Reading.MayLag if the wall clock has advanced further than the monotonic clock. now is a recent value of the latter.
+	DetectSuspension(now Instant)
 }
 
 // ReadTime returns the present cluster time of source.

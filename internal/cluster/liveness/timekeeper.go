@@ -14,8 +14,11 @@ const slewDivisor = 50
 
 // ClockReport is what a heartbeat says of its node's clocks.
 type ClockReport struct {
-	// Wall comes from a WallFilter.
-	Wall hlc.Timestamp
+	// Wall comes from a WallFilter once the process is synchronized. An unfiltered one can start the cluster time, but not move it.
+	Wall             hlc.Timestamp
+	IsWallUnfiltered bool
+	// Era is the last one that the node knows, also from an earlier process, or zero.
+	Era hlc.Era
 	// ClusterTime is zero unless the process has been synchronized. It can have missed a step only after SteadyUntil.
 	ClusterTime, SteadyUntil hlc.Timestamp
 	// Tenure is a lower bound of how long the leadership of Term had lasted when the report was made, or zero if the node knows none.
@@ -27,6 +30,7 @@ type ClockReport struct {
 // AppendTo appends the report's encoding to buffer.
 func (r ClockReport) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
+	buffer = wire.AppendInt(wire.AppendBool(buffer, r.IsWallUnfiltered), r.Era)
 	return wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Tenure)
 }
 
@@ -34,6 +38,7 @@ func (r ClockReport) AppendTo(buffer []byte) []byte {
 func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 	return ClockReport{
 		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
+		IsWallUnfiltered: decoder.ReadBool(), Era: wire.ReadInt[hlc.Era](decoder),
 		Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
 	}
 }
@@ -178,7 +183,7 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 	default:
 		k.dueStep, target = lead, present
 	}
-	k.clock.SetTime(target, now)
+	k.clock.SetTimeInEra(target, k.clock.GetLastEra().GetSuccessor(target), now)
 	return step
 }
 
@@ -187,6 +192,7 @@ type reportedTimes struct {
 	// running covers all, steady those that have missed no step, and recent those of them that were synchronized within two TTLs.
 	running, steady, recent hlc.Timestamp
 	hasLateReport           bool
+	lastEra                 hlc.Era
 }
 
 // collectReports carries the reports of the last TTL forward to now, and sorts the wall clocks into k.walls.
@@ -198,7 +204,10 @@ func (k *Timekeeper) collectReports(now hlc.Instant) (times reportedTimes) {
 			delete(k.reports, nodeID)
 			continue
 		}
-		k.walls, times.hasLateReport = append(k.walls, report.Wall.Add(age)), times.hasLateReport || report.isLate
+		if !k.isRunning || !report.IsWallUnfiltered {
+			k.walls = append(k.walls, report.Wall.Add(age))
+		}
+		times.hasLateReport, times.lastEra = times.hasLateReport || report.isLate, max(times.lastEra, report.Era)
 		if report.ClusterTime == 0 {
 			continue
 		}
@@ -236,7 +245,14 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 			agreeingCount++
 		}
 	}
+	isDisputed := false
+	if index := slices.IndexFunc(k.walls, k.isPlausible); index >= 0 && agreeingCount <= nodeCount/2 {
+		// Without a majority that agrees, a clock behind the last heartbeat has no vote, and any faster clock may be the right one.
+		median = k.walls[(index+len(k.walls)-1)/2]
+		isDisputed = slices.Max(k.walls).Sub(median) > k.maxOffset
+	}
 	var start hlc.Timestamp
+	isDowntimeKnown := true
 	switch {
 	case k.isPlausible(times.recent):
 		// A node that was suspended takes its time for recent, although the others' has run on.
@@ -246,16 +262,21 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	case k.isPlausible(times.steady):
 		start = times.steady
 	case k.isPlausible(median):
-		start = max(median, times.running)
+		start, isDowntimeKnown = max(median, times.running), !isDisputed
 	default:
 		// The wall clocks say nothing about the downtime. One TTL passes all writes, and another lets reads of that staleness see them.
-		start = max(k.floor.Add(2*k.ttl), times.running)
+		start, isDowntimeKnown = max(k.floor.Add(2*k.ttl), times.running), false
 	}
 	// Unlike a report, this node's own time has not been delayed.
 	if own := k.clock.GetReading(now); own.Era != 0 {
 		start = max(start, own.Time)
 	}
-	k.clock.SetTime(max(start, k.floor), now)
+	start = max(start, k.floor)
+	era := times.lastEra.GetSuccessor(start)
+	if !isDowntimeKnown && k.floor != 0 {
+		era = hlc.NewUnmeasuredEra(k.floor.Add(k.ttl))
+	}
+	k.clock.SetTimeInEra(start, era, now)
 	k.isRunning = true
 }
 

@@ -176,3 +176,49 @@ func TestTimekeeperStart(t *testing.T) {
 		}
 	}
 }
+
+func TestStartWithTwoOfThreeClocks(t *testing.T) {
+	correct, unmeasured := floor.Add(time.Hour), hlc.NewUnmeasuredEra(floor.Add(-time.Minute))
+	for _, test := range []struct {
+		name                         string
+		other                        ClockReport
+		expectedStart, expectedFloor hlc.Timestamp
+	}{
+		{"both agree", ClockReport{Wall: correct}, correct, 0},
+		{"one is behind the last heartbeat", ClockReport{Wall: floor.Add(-time.Hour)}, correct, 0},
+		{"one is slow", ClockReport{Wall: floor.Add(time.Minute)}, floor.Add(time.Minute), floor.Add(ttl) + 1},
+		{"one is fast", ClockReport{Wall: correct.Add(time.Hour)}, correct, floor.Add(ttl) + 1},
+		{"an earlier downtime is unknown", ClockReport{Wall: correct, Era: unmeasured}, correct, unmeasured.GetStalenessFloor() + 2},
+	} {
+		keeper, now := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl)), hlc.Instant(1+ttl)
+		recordDelayedReport(keeper, 1, ClockReport{Wall: correct}, now, 0)
+		recordDelayedReport(keeper, 2, test.other, now, 0)
+		keeper.Update(now, 3)
+		if reading := keeper.GetReading(now); reading.Time != test.expectedStart || reading.Era.GetStalenessFloor() != test.expectedFloor {
+			t.Errorf("%s: the reading is %+v, expected the time %d and the staleness floor %d", test.name, reading, test.expectedStart, test.expectedFloor)
+		}
+	}
+}
+
+func TestUnfilteredWallClocksDoNotStepTheTime(t *testing.T) {
+	clock := hlc.NewClusterClock(stoppedSource{}, time.Second, 0)
+	clock.SetTime(floor, 1)
+	clock.Confirm(hlc.Sample{SentAt: 1})
+	keeper, now := newTestTimekeeper(clock, floor), hlc.Instant(1+ttl)
+	keeper.RecordReport(1, ClockReport{Wall: floor.Add(time.Hour), IsWallUnfiltered: true}, 1)
+	keeper.Update(1, 1)
+	keeper.Update(now, 1)
+	if step := keeper.HandleCommit(keeper.GetExpiration(now), now, now); step != 0 {
+		t.Errorf("the time steps by %v", step)
+	}
+}
+
+func TestWallFilterFollowsACorrectionAtOnce(t *testing.T) {
+	filter := NewWallFilter(time.Second, time.Minute)
+	for _, step := range []struct{ elapsed, wallOffset, expected time.Duration }{{0, time.Hour, 0}, {time.Minute, time.Hour, time.Hour}, {time.Minute + 1, 0, 0}} {
+		present := floor.Add(step.elapsed)
+		if actual := filter.FilterReading(present.Add(step.wallOffset), present, hlc.Instant(1+step.elapsed)).Sub(present); actual != step.expected {
+			t.Errorf("after %v the filtered offset is %v, expected %v", step.elapsed, actual, step.expected)
+		}
+	}
+}

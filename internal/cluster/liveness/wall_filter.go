@@ -7,7 +7,7 @@ import (
 )
 
 // WallFilter reads a wall clock without its brief steps: a step counts once it has lasted for a delay.
-// A process has no earlier reading to compare its first with, so that counts at once.
+// It starts from the cluster time, so a clock that is wrong from the start has stepped too. A return to the cluster time counts at once.
 type WallFilter struct {
 	maxOffset, delay time.Duration
 	// origin is the filtered wall clock at Instant zero, and acceptedAt the last reading that it followed.
@@ -20,10 +20,13 @@ func NewWallFilter(maxOffset, delay time.Duration) WallFilter {
 	return WallFilter{maxOffset: maxOffset, delay: delay}
 }
 
-// FilterReading takes the wall clock at now, and returns the filtered one.
-func (f *WallFilter) FilterReading(wall hlc.Timestamp, now hlc.Instant) hlc.Timestamp {
+// FilterReading takes the wall clock and the cluster time at now, and returns the filtered wall clock.
+func (f *WallFilter) FilterReading(wall, clusterTime hlc.Timestamp, now hlc.Instant) hlc.Timestamp {
+	if f.acceptedAt == 0 {
+		f.origin, f.acceptedAt = getOrigin(clusterTime, now), now
+	}
 	origin := getOrigin(wall, now)
-	if f.acceptedAt == 0 || origin.Sub(f.origin).Abs() <= f.maxOffset || now.Sub(f.acceptedAt) >= f.delay {
+	if wall.Sub(clusterTime).Abs() <= f.maxOffset || origin.Sub(f.origin).Abs() <= f.maxOffset || now.Sub(f.acceptedAt) >= f.delay {
 		f.origin, f.acceptedAt = origin, now
 	}
 	return f.origin.Add(now.Sub(0))

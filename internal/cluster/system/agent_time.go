@@ -32,10 +32,12 @@ func newTimeFollower(config Config, dependencies AgentDependencies) timeFollower
 }
 
 func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
-	report := liveness.ClockReport{Wall: f.wall.FilterReading(f.source.ReadWall(), now).Add(f.clock.GetOneWayDelay())}
+	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra()}
 	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
+		report.Wall, report.IsWallUnfiltered = f.wall.FilterReading(report.Wall, reading.Time, now), false
 	}
+	report.Wall = report.Wall.Add(f.clock.GetOneWayDelay())
 	if f.term != 0 {
 		report.Term, report.Tenure = f.term, now.Sub(f.leaderSince)
 	}

@@ -198,7 +198,7 @@ func (c *call) failWithLastError(now hlc.Instant) {
 }
 
 func (c *call) handleReply(frame dataprotocol.Frame) {
-	if requestErr := c.measurement.checkClock(c.client); requestErr == errClockCorrected {
+	if requestErr := c.measurement.checkClock(c.client); requestErr == errClockCorrected || requestErr == errDowntimeUnknown {
 		c.operation.failCall(requestErr)
 		return
 	} else if requestErr != nil && frame.Kind != dataprotocol.KindError {

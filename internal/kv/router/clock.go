@@ -17,6 +17,8 @@ const (
 var (
 	errClockCorrected   = meta.NewError(meta.CodeUnavailable, "the cluster time has stepped during the read")
 	errClockUnconfirmed = meta.NewError(meta.CodeUnavailable, "staleness cannot be measured: no node that answers has had the time from the system group recently")
+	errDowntimeUnknown  = meta.NewError(meta.CodeUnavailable,
+		"staleness cannot be measured: it reaches back to before a restart of all nodes, whose wall clocks did not tell the downtime; use a shorter one, or max_staleness")
 )
 
 // ReadClock implements client.Client.ReadClock.
@@ -29,7 +31,9 @@ func (c *Client) getReading(now hlc.Instant) hlc.Reading {
 	}
 	own := c.gateway.Clock.GetReading(now)
 	if !own.CanMeasure(0) {
-		if other := c.clock.GetReading(now); other.Quality == hlc.QualitySynchronized && (own.Quality != other.Quality || other.Notice > own.Notice) {
+		c.clock.DetectSuspension(now)
+		other := c.clock.GetReading(now)
+		if other.Quality == hlc.QualitySynchronized && !other.MayLag && (own.Quality != other.Quality || own.MayLag || other.Notice > own.Notice) {
 			return other
 		}
 	}
@@ -46,15 +50,25 @@ type stalenessMeasurement struct {
 	// present is what the cluster time was taken to be at startedAt.
 	startedAt hlc.Instant
 	present   Timestamp
+	// timestamp is the last result of measureTimestamp.
+	timestamp Timestamp
 	// needsSample is true if the clock was not confirmed when present was read.
 	needsSample bool
 }
 
 // measureTimestamp reads the clock, and returns the read's timestamp or bound.
 func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
+	if client.gateway != nil {
+		client.gateway.Clock.DetectSuspension(m.startedAt)
+	} else {
+		client.clock.DetectSuspension(m.startedAt)
+	}
 	reading := client.getReading(m.startedAt)
 	m.present, m.needsSample = reading.Time, !m.accepts(reading)
-	return max(m.present.Add(-m.staleness), m.floor, 1)
+	if m.timestamp = max(m.present.Add(-m.staleness), m.floor, 1); m.isBound {
+		m.timestamp = max(m.timestamp, reading.Era.GetStalenessFloor())
+	}
+	return m.timestamp
 }
 
 // accepts lets a bound rest on a wall clock, so that a node that has restarted without a majority gives its data back.
@@ -62,7 +76,7 @@ func (m *stalenessMeasurement) accepts(reading hlc.Reading) bool {
 	return reading.CanMeasure(m.staleness) || m.isBound && reading.Quality == hlc.QualityEstimated
 }
 
-// checkClock returns errClockCorrected, errClockUnconfirmed or nil.
+// checkClock returns errClockCorrected, errClockUnconfirmed, errDowntimeUnknown or nil.
 func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 	if m.staleness == 0 {
 		return nil
@@ -72,6 +86,11 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 		return errClockCorrected
 	case m.needsSample && !m.accepts(reading):
 		return errClockUnconfirmed
+	case m.timestamp < reading.Era.GetStalenessFloor():
+		if m.isBound {
+			return errClockCorrected // The next measurement raises the bound.
+		}
+		return errDowntimeUnknown
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,5 +107,17 @@ func TestRestartedSurvivorServesOnlyBoundedReads(t *testing.T) {
 			_, err := db.Get(ctx, []byte("a"), stale)
 			expectError(t, err, router.ErrUnavailable)
 		})
+	}
+}
+
+func TestNodeThatMayHaveBeenSuspendedConfirmsNoStaleness(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a", "old")
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetClockAccuracy(hlc.Reading{Quality: hlc.QualitySynchronized, Era: 2, Notice: time.Hour, MayLag: true})
+	}
+	_, err := dialNode(t, cluster, 1).Get(newContext(t), []byte("a"), router.ReadOptions{Staleness: time.Minute, Route: router.RouteLocal})
+	if err == nil || !strings.Contains(err.Error(), "staleness cannot be measured") {
+		t.Errorf("the read ends with %v, expected a refusal to measure its staleness", err)
 	}
 }

@@ -116,7 +116,13 @@ func (c *connection) renewAuthorization() (requestErr *meta.Error) {
 
 func (c *connection) appendPong(buffer []byte) []byte {
 	clock, isCold := c.service.config.Time, c.service.config.IsCold
-	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: clock.GetReading(clock.ReadMonotonic()), IsCold: isCold != nil && isCold()})
+	now := clock.ReadMonotonic()
+	clock.DetectSuspension(now)
+	reading := clock.GetReading(now)
+	if reading.MayLag {
+		reading.Notice = hlc.NoNotice
+	}
+	return dataprotocol.AppendPong(buffer, dataprotocol.Pong{Reading: reading, IsCold: isCold != nil && isCold()})
 }
 
 // serveRequests alternates between one read of the stream and one write, until either fails.

@@ -41,6 +41,8 @@ type Dependencies struct {
 	Time hlc.Source
 	// Ages continues the log of Node.EncodeAgeLog. It may be empty or outdated, which delays collection.
 	Ages hlc.AgeLog
+	// SavedEra is the last era of the cluster time that an earlier process knew, or zero.
+	SavedEra hlc.Era
 	// Engine has been through store.Bootstrap.
 	Engine engine.Engine
 	// StoreLog and SystemLog are separate logs that have not been replayed. SystemLog stays empty
@@ -80,6 +82,7 @@ type Node struct {
 // Open recovers a node from its engine and logs.
 func Open(config Config, dependencies Dependencies) (*Node, error) {
 	clock := hlc.NewClusterClock(dependencies.Time, config.System.MaxClockOffset, dependencies.Ages.GetLastTime())
+	clock.SetSavedEra(dependencies.SavedEra)
 	agent := system.NewAgent(config.System, system.AgentDependencies{
 		Clock:        clock,
 		Ages:         dependencies.Ages,

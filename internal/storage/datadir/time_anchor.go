@@ -13,6 +13,7 @@ const timeAnchorName = "time-anchor"
 // TimeAnchor holds simultaneous readings of the cluster time and of the machine's clocks.
 type TimeAnchor struct {
 	ClusterTime hlc.Timestamp `json:"cluster_time"`
+	Era         hlc.Era       `json:"era"`
 	Wall        hlc.Timestamp `json:"wall"`
 	// BootID names the run of the operating system in which SinceBoot counts. It is empty if it is unknown.
 	BootID    string        `json:"boot_id"`

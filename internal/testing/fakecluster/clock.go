@@ -27,6 +27,9 @@ func (c *clock) GetReading(now hlc.Instant) hlc.Reading {
 	return reading
 }
 
+// DetectSuspension implements hlc.ClusterSource.
+func (*clock) DetectSuspension(hlc.Instant) {}
+
 // SetClockOffset steps the node's cluster time.
 func (n *Node) SetClockOffset(offset time.Duration) { n.time.SetOffset(offset) }
 
@@ -38,3 +41,6 @@ func (n *Node) SetClockQuality(quality hlc.Quality, notice time.Duration) {
 	}
 	n.time.accuracy.Store(&accuracy)
 }
+
+// SetClockAccuracy is SetClockQuality for all fields of accuracy but Time.
+func (n *Node) SetClockAccuracy(accuracy hlc.Reading) { n.time.accuracy.Store(&accuracy) }

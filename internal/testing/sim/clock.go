@@ -19,6 +19,8 @@ type clock struct {
 	scheduler *scheduler
 	// offset is the wall clock minus true time.
 	offset time.Duration
+	// steppedAt is the true time of the last change of offset.
+	steppedAt time.Duration
 	// origin is the monotonic clock at the start of the run. It differs between processes.
 	origin       hlc.Instant
 	rateErrorPPM time.Duration
@@ -54,7 +56,7 @@ func (c *clock) getDelay(instant hlc.Instant) time.Duration {
 // setClockOffset steps a machine's wall clock.
 func (s *simulation) setClockOffset(m *machine, offset time.Duration) {
 	s.tracef("%v: clock offset %v", m, offset)
-	m.clock.offset = offset
+	m.clock.offset, m.clock.steppedAt = offset, s.now
 }
 
 // correctClock gives a machine the cluster's time, with an ordinary skew.
@@ -97,4 +99,11 @@ func (s *simulation) getClockLimit() hlc.Timestamp {
 		}
 	}
 	return s.readTrueTime().Add(s.highestClusterOffset + s.parameters.node.Store.MaxClockOffset + time.Duration(s.attemptCount))
+}
+
+// canMeasureStaleness reports whether the process would now serve a read with staleness from its own clock.
+func (p *process) canMeasureStaleness(staleness time.Duration) bool {
+	p.node.Clock.DetectSuspension(p.machine.clock.ReadMonotonic())
+	reading := p.readClock()
+	return reading.CanMeasure(staleness) && reading.Time.Add(-staleness) >= reading.Era.GetStalenessFloor()
 }

@@ -63,7 +63,7 @@ func (p *process) checkTime() {
 		totalStopped += m.clock.getStoppedDuration()
 	}
 	for _, staleness := range []time.Duration{max(-reading.Notice, 0), followerReadAge, 3 * followerReadAge} {
-		if reading.CanMeasure(staleness) {
+		if reading.CanMeasure(staleness) && reading.Time.Add(-staleness) >= reading.Era.GetStalenessFloor() {
 			p.clockChecker.CheckStaleness(reading, staleness, totalStopped)
 			s.counts[counterStalenessChecked]++
 		}

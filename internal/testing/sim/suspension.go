@@ -22,6 +22,9 @@ func injectSuspension(s *simulation, p *process, duration time.Duration) {
 		s.isolateMachine(m, allChannels, duration)
 	}
 	s.scheduleEvent(duration, func() {
+		if hasWallRun := s.now-m.clock.steppedAt > duration+s.parameters.node.System.LivenessTTL; hasWallRun && duration > time.Second && m.process == p {
+			oracle.Require(!p.canMeasureStaleness(0), "%v measures staleness after a suspension of %v that its wall clock shows", m, duration)
+		}
 		for key := range oracle.KeyIndex(s.parameters.keyCount) {
 			if m.process == p {
 				p.startLeaseholderRead(meta.Read{Keys: [][]byte{key.GetKey()}}, func(*meta.Error) {})

@@ -46,7 +46,7 @@ type ClockModel struct {
 	// totalRise and totalFall sum the changes of offset, other than the steps.
 	totalRise, totalFall time.Duration
 	stepCount            int
-	// unmeasuredLag sums the falls at restarts of the time, and the injected skews beyond the clock bound.
+	// unmeasuredLag sums the falls at restarts of the time that set no staleness floor, and the injected skews beyond the clock bound.
 	unmeasuredLag time.Duration
 	// answers is in ascending order of time.
 	answers []pastAnswer
@@ -56,6 +56,8 @@ type pastAnswer struct {
 	at time.Duration
 	// level is the answer's offset plus totalFall, which never decreases.
 	level time.Duration
+	// highestExpiration is above every write until the next answer.
+	highestExpiration hlc.Timestamp
 }
 
 // ClockChecker follows the copy of the cluster time in one process.
@@ -66,7 +68,8 @@ type ClockChecker struct {
 	getStoppedDuration func() time.Duration
 	startedAt, seenAt  time.Duration
 	// lowestWall is the lowest sum of the wall clock's offset and getStoppedDuration.
-	lowestWall time.Duration
+	// lowestPlausibleWall leaves out the readings that were behind the last heartbeat, and so known to be wrong.
+	lowestWall, lowestPlausibleWall time.Duration
 
 	// baseLag plus getAccruedLag is the most that the clock may lag.
 	baseLag time.Duration
@@ -94,7 +97,7 @@ func NewClockModel(config ClockConfig, getNow func() time.Duration) *ClockModel 
 func (m *ClockModel) NewProcessChecker(name string, getStoppedDuration func() time.Duration) *ClockChecker {
 	c := &ClockChecker{
 		model: m, name: name, getStoppedDuration: getStoppedDuration, startedAt: m.getNow(),
-		lowestWall: hlc.MaxTimestamp.Sub(m.Origin),
+		lowestWall: hlc.MaxTimestamp.Sub(m.Origin), lowestPlausibleWall: hlc.MaxTimestamp.Sub(m.Origin),
 	}
 	c.baseLag = -c.getAccruedLag()
 	m.checkers = append(m.checkers, c)
@@ -137,7 +140,7 @@ func (c *ClockChecker) ObserveAnswer(answer system.TimeAnswer, destination *Cloc
 	if answer.Term >= c.model.term {
 		c.recordAnswer(answer)
 	} else {
-		sent.leaderLag = c.getMaxLeaderLag()
+		sent.leaderLag = c.getMaxLeaderLag(answer.Era)
 	}
 	if destination == nil {
 		return
@@ -152,8 +155,8 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 	if count := len(m.answers); count == 0 {
 		m.highestOffset = offset
 	} else if offset < m.offset {
-		c.checkFall(answer.Time)
-		if m.totalFall += m.offset - offset; c.confirmed.stepCount != m.stepCount {
+		c.checkFall(answer.Time, answer.Era)
+		if m.totalFall += m.offset - offset; c.confirmed.stepCount != m.stepCount && answer.Era.GetStalenessFloor() < m.lastHeartbeat.Add(m.TTL) {
 			m.unmeasuredLag += m.offset - offset
 		}
 	} else {
@@ -169,11 +172,11 @@ func (c *ClockChecker) recordAnswer(answer system.TimeAnswer) {
 	}
 	m.term, m.era, m.offset, m.highestOffset = answer.Term, answer.Era, offset, max(m.highestOffset, offset)
 	m.lastHeartbeat, c.confirmed.stepCount = max(m.lastHeartbeat, answer.Expiration.Add(-m.TTL)), m.stepCount
-	m.answers = append(m.answers, pastAnswer{at: now, level: offset + m.totalFall})
+	m.answers = append(m.answers, pastAnswer{at: now, level: offset + m.totalFall, highestExpiration: m.lastHeartbeat.Add(m.TTL)})
 }
 
-// getMaxLeaderLag is GetMaxLag for a process that answers heartbeats.
-func (c *ClockChecker) getMaxLeaderLag() time.Duration {
+// getMaxLeaderLag is GetMaxLag for a process that answers heartbeats in era.
+func (c *ClockChecker) getMaxLeaderLag(era hlc.Era) time.Duration {
 	m := c.model
 	if c.confirmed.stepCount == m.stepCount {
 		return c.GetMaxLag()
@@ -181,19 +184,23 @@ func (c *ClockChecker) getMaxLeaderLag() time.Duration {
 	// It has had no time of its own to continue, and has taken one from the reports of the processes that have run beside it.
 	var reportedLag time.Duration
 	for _, other := range m.checkers {
+		lowestWall := other.lowestPlausibleWall
+		if era.GetStalenessFloor() != 0 {
+			lowestWall = other.lowestWall
+		}
 		if other.seenAt >= c.startedAt {
-			reportedLag = max(reportedLag, other.GetMaxLag(), m.offset-other.lowestWall+other.getStoppedDuration())
+			reportedLag = max(reportedLag, other.GetMaxLag(), m.offset-lowestWall+other.getStoppedDuration())
 		}
 	}
 	return c.GetMaxLag() + reportedLag + hlc.MaxSampleError
 }
 
 // checkFall checks a leader whose time is behind that of the previous answer.
-func (c *ClockChecker) checkFall(present hlc.Timestamp) {
+func (c *ClockChecker) checkFall(present hlc.Timestamp, era hlc.Era) {
 	m := c.model
 	Require(c.confirmed.stepCount == m.stepCount || present >= m.lastHeartbeat,
 		"%s starts the cluster time at %d, below the heartbeat at %d", c.name, present, m.lastHeartbeat)
-	fall, maxFall := m.offset-m.getOffset(present), c.getMaxLeaderLag()
+	fall, maxFall := m.offset-m.getOffset(present), c.getMaxLeaderLag(era)
 	Require(fall <= maxFall, "%s sets the cluster time back by %v, of which its clocks and samples explain %v", c.name, fall, maxFall)
 }
 
@@ -201,6 +208,9 @@ func (c *ClockChecker) checkFall(present hlc.Timestamp) {
 func (c *ClockChecker) ObserveStep(before, after hlc.Reading, now hlc.Instant, wall hlc.Timestamp, isLeader bool) {
 	m := c.model
 	c.seenAt, c.lowestWall = m.getNow(), min(c.lowestWall, m.getOffset(wall)+c.getStoppedDuration())
+	if wall >= m.lastHeartbeat.Add(-m.MaxOffset-m.TTL) {
+		c.lowestPlausibleWall = min(c.lowestPlausibleWall, m.getOffset(wall)+c.getStoppedDuration())
+	}
 	if after.Era == c.confirmed.Era && after.Era != 0 && !isLeader {
 		m.highestOffset = max(m.highestOffset, m.getOffset(after.Time))
 	}
@@ -260,6 +270,9 @@ func (c *ClockChecker) CheckStaleness(reading hlc.Reading, staleness, totalStopp
 	maxLag := min(c.GetMaxLag(), maxClockDifference+staleness/stalenessErrorDivisor+totalStopped+m.unmeasuredLag)
 	since := m.getNow() - staleness - maxLag
 	if count := sort.Search(len(m.answers), func(i int) bool { return m.answers[i].at > since }); count > 0 {
+		if reading.Era.GetStalenessFloor() >= m.answers[count-1].highestExpiration {
+			return // The read is at or above that floor, and so above every write of that time.
+		}
 		expected := m.Origin.Add(since + m.answers[count-1].level - m.totalFall)
 		Require(reading.Time.Add(-staleness) >= expected, "%s would read with a staleness of %v at %d, and the cluster time was %d a further %v earlier",
 			c.name, staleness, reading.Time.Add(-staleness), expected, maxLag)

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestClocksThatAreWrongAtTheirRestartDoNotMoveTheClusterTime(t *testing.T) {
+	t.Parallel()
+	// After 1 s one clock is wrong at a time, and after 30 s two are, for less than a minute.
+	for _, correctionDelay := range []time.Duration{time.Second, 30 * time.Second} {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			for _, m := range s.machines[:2] {
+				s.setClockOffset(m, time.Hour)
+				m.restartAfter(0)
+				s.scheduleEvent(correctionDelay, func() { s.correctClock(m) })
+				s.runFor(10 * time.Second)
+			}
+			s.runFor(time.Minute)
+			s.requireClusterOffset(0)
+		})
+	}
+}
+
+// requireNoHiddenWrite demands that every running node sees the last write of key 0 with staleness, or refuses the read.
+func (s *scenario) requireNoHiddenWrite(staleness time.Duration) {
+	for _, p := range s.listProcesses() {
+		s.requireEvent(progressTimeout, "a live node", p.node.IsLive)
+		err := p.checkNoHiddenWrite(staleness)
+		oracle.Require(err == nil, "%v", err)
+	}
+}
+
+func TestRebootWithAllClocksSetBackHidesNoWrite(t *testing.T) {
+	t.Parallel()
+	const downtime = time.Minute
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.requirePut(s.holder)
+		s.stepAllClocks(-time.Hour)
+		s.restartAll(downtime)
+		s.requireNoHiddenWrite(downtime)
+		s.runFor(downtime)
+		oracle.Require(s.holder.process.canMeasureStaleness(downtime), "%v refuses a staleness that has elapsed since the reboot", s.holder)
+	})
+}
+
+// Two of four clocks are slow, which is most of those that run.
+func TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite(t *testing.T) {
+	t.Parallel()
+	const downtime = time.Minute
+	for _, lag := range []time.Duration{downtime / 2, time.Hour} {
+		runScenario(t, newParameters(4), func(s *scenario) {
+			s.requirePut(s.holder)
+			s.findSystemNonVoter().crashProcess()
+			s.runFor(10 * time.Second)
+			for i, p := range s.listProcesses() {
+				if p.machine.restartAfter(downtime); i > 0 {
+					s.setClockOffset(p.machine, -lag)
+				}
+			}
+			s.runFor(downtime + time.Millisecond)
+			if s.requireNoHiddenWrite(downtime); lag > downtime {
+				s.requireClusterOffset(0)
+			}
+		})
+	}
+}
+
+func TestKnownIssueRebootOnClocksThatLostTheDowntimeHidesWrites(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.requirePut(s.holder)
+		s.stepAllClocks(-time.Minute)
+		s.restartAll(time.Minute)
+		s.requireAllLive()
+		testkit.RequireKnownIssue(t, s.holder.process.checkNoHiddenWrite(30*time.Second))
+	})
+}

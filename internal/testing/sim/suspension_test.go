@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"slices"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// suspendWithWallClock suspends m so that none of its clocks shows the suspension.
+func (s *scenario) suspendWithWallClock(m *machine, duration time.Duration) {
+	s.suspendMachine(m, duration)
+	s.setClockOffset(m, m.clock.offset-duration)
+}
+
+func (s *scenario) findSystemNonVoter() *machine {
+	voters := s.listSystemVoters(s.findSystemLeader())
+	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return !slices.Contains(voters, m.disk.nodeID) })]
+}
+
+// getClockLag returns how far the cluster time of m is behind that of the system group's leader.
+func (s *scenario) getClockLag(m *machine) time.Duration {
+	return s.findSystemLeader().readClock().Time.Sub(m.process.readClock().Time)
+}
+
+// requireResynchronization demands that m measures no staleness while it lags, and soon measures it again.
+func (s *scenario) requireResynchronization(m *machine) {
+	for end := s.now + 2*time.Second; s.now < end; s.runFor(5 * time.Millisecond) {
+		lag := s.getClockLag(m)
+		oracle.Require(lag < time.Second || !m.process.canMeasureStaleness(followerReadAge), "%v measures staleness with a lag of %v", m, lag)
+	}
+	oracle.Require(m.process.canMeasureStaleness(0), "%v does not measure staleness again", m)
+}
+
+func TestResumedNodeWhoseWallClockHasRunMeasuresNoStaleness(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		m := s.findSystemFollower()
+		// The answer to a heartbeat from before the suspension arrives after it.
+		s.holdOneWay(s.findSystemLeader().machine, m, 1<<meta.ChannelSystemReply, time.Second)
+		s.runFor(500 * time.Millisecond)
+		s.suspendMachine(m, 5*time.Second)
+		s.runFor(5*time.Second + 5*time.Millisecond)
+		s.requireResynchronization(m)
+	})
+}
+
+// The leader answers a heartbeat in the middle of the suspension. That answer shows a part of the lag, and hides the rest.
+func TestAnswerFromWithinASuspensionConfirmsNoClock(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		m := s.findSystemFollower()
+		s.holdOneWay(m, s.findSystemLeader().machine, 1<<meta.ChannelSystemRequest, 2*time.Second)
+		s.runFor(550 * time.Millisecond)
+		s.suspendWithWallClock(m, 5*time.Second)
+		s.runFor(5*time.Second + 5*time.Millisecond)
+		s.requireResynchronization(m)
+	})
+}
+
+// While the node lagged, it would stamp writes below the history that the others collect.
+func TestResumedNodeFollowsANewEraWhileAStepIsAnnounced(t *testing.T) {
+	t.Parallel()
+	const suspension, announcement = 30 * time.Second, 1400 * time.Millisecond
+	p := newParameters(4)
+	p.node.Store.Retention, p.node.System.ClockStepDelay = time.Second, 0
+	runScenario(t, p, func(s *scenario) {
+		m := s.findSystemNonVoter()
+		formerEra, resumesAt := m.process.readClock().Era, s.now+suspension
+		s.suspendWithWallClock(m, suspension)
+		s.runFor(suspension / 3)
+		for _, other := range s.machines {
+			if other != m {
+				other.restartAfter(0)
+			}
+		}
+		s.runFor(resumesAt - announcement - s.now)
+		oracle.Require(s.findSystemLeader().readClock().Era > formerEra, "no new era has begun")
+		s.stepAllClocks(time.Hour)
+		s.setClockOffset(m, m.clock.offset-time.Hour)
+		s.runFor(announcement + 1400*time.Millisecond)
+		oracle.Require(s.getClockLag(m) < time.Second, "%v lags by %v", m, s.getClockLag(m))
+		s.runFor(10 * time.Second)
+	})
+}
+
+// checkNoHiddenWrite reports a read with staleness that the process would serve below the last write of key 0.
+func (p *process) checkNoHiddenWrite(staleness time.Duration) error {
+	timestamp, written := p.readClock().Time.Add(-staleness), p.machine.simulation.model.GetVersionTimestamp(0)
+	if timestamp < written && p.canMeasureStaleness(staleness) {
+		return fmt.Errorf("%v would read with a staleness of %v at %v below an older write", p.machine, staleness, written.Sub(timestamp))
+	}
+	return nil
+}
+
+func TestKnownIssuePauseThatNoClockShowsHidesWrites(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		m := s.findSystemFollower()
+		s.requirePut(s.holder)
+		s.isolateMachine(m, allChannels, lastingFaultDuration)
+		s.suspendWithWallClock(m, 10*time.Second)
+		s.runFor(10*time.Second + 5*time.Millisecond)
+		testkit.RequireKnownIssue(t, m.process.checkNoHiddenWrite(followerReadAge))
+	})
+}
+
+func TestKnownIssuePauseOfAllMachinesHidesWrites(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.requirePut(s.holder)
+		for _, m := range s.machines {
+			s.suspendMachine(m, time.Minute)
+		}
+		s.runFor(time.Minute + 5*time.Second)
+		testkit.RequireKnownIssue(t, s.holder.process.checkNoHiddenWrite(30*time.Second))
+	})
+}
