@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
@@ -20,16 +21,18 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	r.forwarder = forward.New(forward.Config{
 		NodeID: r.id, Dial: r.transport.DialTunnel, GetView: r.node.GetView, GetLeader: r.node.Member.GetLeader,
 	})
+	getExcessClockOffset := func() time.Duration { return p.measureExcessClockOffset(r.node.Clock) }
 	r.admin = admin.NewService(admin.Config{
-		ClusterID:       clusterID,
-		NodeID:          r.id,
-		Node:            r.node,
-		StoreExecutor:   r.storeLoop,
-		Forwarder:       r.forwarder,
-		Time:            p.time,
-		RoundTrips:      p.config.RoundTrips,
-		FindAddress:     r.transport.FindAddress,
-		DescribeProcess: r.monitor.describeProcess,
+		ClusterID:            clusterID,
+		NodeID:               r.id,
+		Node:                 r.node,
+		StoreExecutor:        r.storeLoop,
+		Forwarder:            r.forwarder,
+		Time:                 p.time,
+		RoundTrips:           p.config.RoundTrips,
+		GetExcessClockOffset: getExcessClockOffset,
+		FindAddress:          r.transport.FindAddress,
+		DescribeProcess:      r.monitor.describeProcess,
 	})
 	p.limiter.setCacheLoan(p.memory.newCacheLoan(r.node.Store.GetData().GetCache()))
 	r.data = dataservice.New(dataservice.Config{
@@ -40,15 +43,16 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	p.registerPool(front.registry, "data", r.data.GetMemory())
 	front.registry.MustRegister(r.monitor.traffic.registry)
 	r.gateway = router.NewGateway(router.GatewayConfig{
-		NodeID:            r.id,
-		Region:            p.config.Region,
-		Time:              p.time,
-		Clock:             r.node.Clock,
-		EarlierCommitsEnd: p.earlierCommitsEnd,
-		Local:             r.data,
-		IsLive:            r.node.IsLive,
-		Directory:         r.admin,
-		MaxPendingBytes:   p.memory.gatewayBytes,
+		NodeID:               r.id,
+		Region:               p.config.Region,
+		Time:                 p.time,
+		Clock:                r.node.Clock,
+		GetExcessClockOffset: getExcessClockOffset,
+		EarlierCommitsEnd:    p.earlierCommitsEnd,
+		Local:                r.data,
+		IsLive:               r.node.IsLive,
+		Directory:            r.admin,
+		MaxPendingBytes:      p.memory.gatewayBytes,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
 			return r.transport.DialTunnel(ctx, nodeID)
 		},

@@ -76,3 +76,13 @@ func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSourc
 		}
 	}
 }
+
+// measureExcessClockOffset returns the wall clock without its floor minus the cluster time, or zero if that is within the clock bound.
+func (p *process) measureExcessClockOffset(clock hlc.ClusterSource) time.Duration {
+	// A delay between two readings is no offset.
+	before, wall, after := hlc.ReadTime(clock), p.time.ReadTimeOfDay(), hlc.ReadTime(clock)
+	if offset := wall.Sub(min(max(wall, before), after)); offset.Abs() > p.config.MaxClockOffset {
+		return offset
+	}
+	return 0
+}

@@ -74,3 +74,16 @@ func TestStalenessAcrossARebootWithASlowClockIsRefused(t *testing.T) {
 		stopNodes(n)
 	}
 }
+
+func TestReadAtATimeOfDayIsRefusedAfterTheClocksHaveBeenAhead(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	for _, offset := range []time.Duration{time.Hour, 0} {
+		stopNodes(n)
+		n.config.ClockOffset = offset
+		waitUntilReady(n.startNode())
+		n.putValue("a", "delivered")
+	}
+	for _, request := range []string{"/v1/get?key=a&timestamp=", "/v1/get?key=a&min_timestamp=", "/v1/scan?timestamp="} {
+		n.expectHTTP(request+time.Now().UTC().Format(time.RFC3339Nano), "", http.StatusConflict, "differs from the cluster time")
+	}
+}

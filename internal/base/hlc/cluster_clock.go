@@ -38,7 +38,7 @@ type ClusterClock struct {
 	shortestRoundTrip time.Duration
 	// ignoredUntil is the instant from which a request must date for its sample to count.
 	ignoredUntil Instant
-	// resumedAt is the instant of the last sign of a suspension, or zero.
+	// resumedAt is the instant after the last sign of a suspension, or zero.
 	resumedAt Instant
 	// suspectUntil is the end of the notice of the first sample that isFromStoppedClock has refused since the last accepted one, or zero.
 	suspectUntil Instant
@@ -206,7 +206,7 @@ func (c *ClusterClock) Confirm(sample Sample) {
 	defer c.mutex.Unlock()
 	c.checkWallLocked()
 	next := *c.state.Load()
-	next.mayLag = next.mayLag && sample.SentAt <= c.resumedAt
+	next.mayLag = next.mayLag && sample.SentAt < c.resumedAt
 	next.steadyUntil = max(next.steadyUntil, sample.SentAt.Add(sample.Notice))
 	c.state.Store(&next)
 }

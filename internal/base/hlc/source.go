@@ -38,9 +38,14 @@ func (s *SystemSource) SetWallFloor(present Timestamp) {
 // ClearWallFloor undoes SetWallFloor.
 func (s *SystemSource) ClearWallFloor() { s.floor.Store(nil) }
 
-// ReadWall implements Source. It is never negative, so no difference from a timestamp overflows.
+// ReadTimeOfDay is ReadWall without the floor. It is never negative, so no difference from a timestamp overflows.
+func (s *SystemSource) ReadTimeOfDay() Timestamp {
+	return max(Timestamp(time.Now().UnixNano()+s.offset.Load()), 0)
+}
+
+// ReadWall implements Source.
 func (s *SystemSource) ReadWall() Timestamp {
-	wall := max(Timestamp(time.Now().UnixNano()+s.offset.Load()), 0)
+	wall := s.ReadTimeOfDay()
 	if floor := s.floor.Load(); floor != nil {
 		return max(wall, floor.Add(s.ReadMonotonic().Sub(0)))
 	}

@@ -38,7 +38,7 @@ func (c *ClusterClock) checkWallLocked() {
 
 // recordSuspensionLocked distrusts the clock, and the answers to all requests up to now.
 func (c *ClusterClock) recordSuspensionLocked(now Instant) {
-	c.resumedAt = max(c.resumedAt, now)
+	c.resumedAt = max(c.resumedAt, now+1)
 	if state := c.state.Load(); state != nil {
 		next := *state
 		next.mayLag = true
@@ -58,7 +58,7 @@ func (c *ClusterClock) spansSuspensionLocked(sample Sample, now Instant) bool {
 	if lagsWithoutStep || now.Sub(sample.SentAt) < sample.Held-sample.Held/rateErrorDivisor {
 		c.recordSuspensionLocked(now)
 	}
-	return sample.SentAt <= c.resumedAt
+	return sample.SentAt < c.resumedAt
 }
 
 // takeLowerBoundLocked takes a sample of unknown age. It renews the node's liveness, so the clock must not stay far from it.

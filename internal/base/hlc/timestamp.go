@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,9 @@ func ParseTimestamp(text string) (Timestamp, error) {
 	}
 	return FromTime(parsed), nil
 }
+
+// IsTimeOfDay reports whether text, which ParseTimestamp accepts, is in RFC 3339.
+func IsTimeOfDay(text string) bool { return strings.Contains(text, ":") }
 
 // Add returns t+d.
 func (t Timestamp) Add(d time.Duration) Timestamp { return t + Timestamp(d) }

@@ -22,3 +22,13 @@ func DecodeReading(decoder *wire.Decoder) hlc.Reading {
 		Notice:  wire.ReadInt[time.Duration](decoder),
 	}
 }
+
+// CheckTimeOfDay refuses a read at an RFC 3339 time, unless excessOffset is zero. That is the node's wall clock
+// minus its cluster time, if it exceeds the clock bound.
+func CheckTimeOfDay(nodeID NodeID, excessOffset time.Duration) error {
+	if excessOffset == 0 {
+		return nil
+	}
+	return NewError(CodeTimestampRefused, "an RFC 3339 time does not identify a timestamp, because the wall clock of node %d differs from the cluster time by %v; "+
+		"use a staleness, or a timestamp from a reply in Unix nanoseconds", nodeID, excessOffset.Round(time.Millisecond))
+}

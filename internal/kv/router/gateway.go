@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -34,6 +35,8 @@ type GatewayConfig struct {
 	Time   hlc.Source
 	// Clock is the node's cluster time, on the monotonic clock of Time.
 	Clock hlc.ClusterSource
+	// GetExcessClockOffset returns the argument of meta.CheckTimeOfDay. If it is nil, that is zero.
+	GetExcessClockOffset func() time.Duration
 	// EarlierCommitsEnd is when Clock has passed every commit that an earlier process of the node has acknowledged, or zero if there was none.
 	EarlierCommitsEnd hlc.Instant
 	Local             LocalNode
@@ -54,6 +57,14 @@ func NewGateway(config GatewayConfig) *Client {
 	c.gateway, c.homeNodeID, c.replicaSeed = &config, config.NodeID, uint64(config.NodeID)
 	c.nodes.addGatewayNode()
 	return c
+}
+
+// CheckTimeOfDay refuses a read at an RFC 3339 time while a gateway's wall clock is off the cluster time.
+func (c *Client) CheckTimeOfDay() error {
+	if c.gateway == nil || c.gateway.GetExcessClockOffset == nil {
+		return nil
+	}
+	return meta.CheckTimeOfDay(c.gateway.NodeID, c.gateway.GetExcessClockOffset())
 }
 
 // getEarlierCommitBound returns a timestamp at or above the commits that a gateway has acknowledged before its restart, or zero.

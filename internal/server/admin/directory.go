@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -30,6 +32,9 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		NodeId:              uint32(s.config.NodeID),
 		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),
+	}
+	if offset := s.config.GetExcessClockOffset(); offset != 0 {
+		topology.ExcessClockOffset = durationpb.New(offset)
 	}
 	isLive := s.config.Node.IsLive()
 	for _, record := range s.config.Node.GetView().Nodes {

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -24,6 +25,8 @@ type Config struct {
 	Forwarder     *forward.Forwarder
 	Time          hlc.Source
 	RoundTrips    socket.RoundTrips
+	// GetExcessClockOffset returns the argument of meta.CheckTimeOfDay.
+	GetExcessClockOffset func() time.Duration
 	// FindAddress returns the address at which this node dials another, or "".
 	FindAddress func(meta.NodeID) string
 	// DescribeProcess fills in the fields of a status that the store does not know.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/base/bufferpool"
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
@@ -14,7 +15,7 @@ var jsonContentTypes = []string{jsonContentType}
 
 func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 	q := parseQuery(r, getParameters)
-	keys, options := q.getKeys(), q.getReadOptions()
+	keys, options := q.getKeys(), h.getReadOptions(q)
 	if q.err != nil {
 		return q.err
 	}
@@ -30,7 +31,7 @@ func (h *handler) serveGet(w http.ResponseWriter, r *http.Request) error {
 
 func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 	q := parseQuery(r, scanParameters)
-	request, options := q.getScanRequest(), q.getReadOptions()
+	request, options := q.getScanRequest(), h.getReadOptions(q)
 	if q.err != nil {
 		return q.err
 	}
@@ -39,6 +40,14 @@ func (h *handler) serveScan(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return h.writeReadResult(w, &page, q.encoding)
+}
+
+func (h *handler) getReadOptions(q *query) router.ReadOptions {
+	options := q.getReadOptions()
+	if options.Timestamp != 0 && hlc.IsTimeOfDay(q.getText("timestamp")) || options.MinTimestamp != 0 && hlc.IsTimeOfDay(q.getText("min_timestamp")) {
+		q.recordError(h.gateway.CheckTimeOfDay())
+	}
+	return options
 }
 
 func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding) error {

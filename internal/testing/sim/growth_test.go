@@ -173,6 +173,8 @@ func TestDeadNodeWithoutReplicasCountsTowardThreeNodes(t *testing.T) {
 					oracle.Require(w.acknowledgedAt == 0, "a write is acknowledged with the replicas %v", s.model.GetRange(0).Descriptor.Replicas)
 					oracle.Require(!s.machines[2].process.node.GetRedundancy().IsSettled(), "the third node is ready while the system group has one voter")
 				}
+				_, isMember := s.model.GetRange(0).Descriptor.FindNode(second.disk.nodeID)
+				oracle.Require(!isMember, "the range has added the dead node: %v", s.model.GetRange(0).Descriptor.Replicas)
 				addRunningNode(s)
 				s.requireFirstWrite(availabilityTimeout)
 				s.requireRecoveryFromLostDisk(s.machines[0])

@@ -84,6 +84,9 @@ func (r *exportRun) exportPath(path string) error {
 		return err
 	}
 	defer cluster.Close()
+	if err := checkClockOffset(cluster.GetTopology()); err != nil && r.timestamp.isTimeOfDay {
+		return err
+	}
 
 	progress := newProgressLine(r.command.ErrOrStderr())
 	options := bulk.ExportOptions{Prefix: prefix, Timestamp: r.timestamp.timestamp}

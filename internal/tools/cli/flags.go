@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"math"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 // choiceValue is a flag that takes one of a fixed set of words.
@@ -72,14 +75,30 @@ func (*byteSizeValue) Type() string { return "size" }
 
 // timestampValue is a flag in Unix nanoseconds or RFC 3339. It distinguishes zero from absent.
 type timestampValue struct {
-	timestamp hlc.Timestamp
-	isSet     bool
+	timestamp          hlc.Timestamp
+	isSet, isTimeOfDay bool
 }
 
 func (t *timestampValue) Set(text string) (err error) {
 	t.timestamp, err = hlc.ParseTimestamp(text)
-	t.isSet = err == nil
+	t.isSet, t.isTimeOfDay = err == nil, hlc.IsTimeOfDay(text)
 	return err
+}
+
+// checkTimeOfDay refuses a read at an RFC 3339 time while the wall clock of node is off the cluster time.
+func (t *timestampValue) checkTimeOfDay(ctx context.Context, node *rpcclient.Client) error {
+	if !t.isTimeOfDay {
+		return nil
+	}
+	response, err := node.Directory.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
+	if err != nil {
+		return err
+	}
+	return checkClockOffset(response.GetTopology())
+}
+
+func checkClockOffset(topology *tidemarkv1.Topology) error {
+	return meta.CheckTimeOfDay(meta.NodeID(topology.GetNodeId()), topology.GetExcessClockOffset().AsDuration())
 }
 
 func (t *timestampValue) String() string { return t.timestamp.String() }

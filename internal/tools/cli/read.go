@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -41,7 +42,7 @@ func (f *readFlags) registerFlags(command *cobra.Command) {
 	f.outputFlags.registerFlags(command)
 }
 
-func (f *readFlags) buildOptions(command *cobra.Command) *tidemarkv1.ReadOptions {
+func (f *readFlags) buildOptions(command *cobra.Command, node *rpcclient.Client) (*tidemarkv1.ReadOptions, error) {
 	options := &tidemarkv1.ReadOptions{Route: tidemarkv1.Route(tidemarkv1.Route_value["ROUTE_"+strings.ToUpper(string(f.route))])}
 	options.TrustLease = f.trustsLease
 	switch {
@@ -54,7 +55,7 @@ func (f *readFlags) buildOptions(command *cobra.Command) *tidemarkv1.ReadOptions
 	case f.minTimestamp.isSet:
 		options.Time = &tidemarkv1.ReadOptions_MinTimestamp{MinTimestamp: int64(f.minTimestamp.timestamp)}
 	}
-	return options
+	return options, cmp.Or(f.timestamp.checkTimeOfDay(command.Context(), node), f.minTimestamp.checkTimeOfDay(command.Context(), node))
 }
 
 func newGetCommand() *cobra.Command {
@@ -75,7 +76,11 @@ func newGetCommand() *cobra.Command {
 		if *isRaw && len(arguments) > 1 {
 			return newUsageError("--raw takes one key, got %d", len(arguments))
 		}
-		request := &tidemarkv1.GetRequest{Options: flags.buildOptions(command)}
+		options, err := flags.buildOptions(command, node)
+		if err != nil {
+			return err
+		}
+		request := &tidemarkv1.GetRequest{Options: options}
 		for _, argument := range arguments {
 			key, err := flags.encoding.decodeArgument("key", argument)
 			if err != nil {
@@ -151,7 +156,11 @@ func runScan(command *cobra.Command, node *rpcclient.Client, flags *scanFlags) e
 	if err := errors.Join(prefixErr, startErr, endErr); err != nil {
 		return err
 	}
-	request := &tidemarkv1.ScanRequest{Prefix: prefix, Start: start, End: end, Cursor: flags.cursor, Options: flags.buildOptions(command)}
+	options, err := flags.buildOptions(command, node)
+	if err != nil {
+		return err
+	}
+	request := &tidemarkv1.ScanRequest{Prefix: prefix, Start: start, End: end, Cursor: flags.cursor, Options: options}
 	printer := newReadPrinter(command, flags.outputFlags)
 	for rowCount := uint(0); ; {
 		request.Limit = meta.MaxRequestKeys

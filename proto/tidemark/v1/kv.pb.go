@@ -192,7 +192,7 @@ type isReadOptions_Time interface {
 }
 
 type ReadOptions_Staleness struct {
-	// Read exactly this long ago.
+	// Read at the cluster time minus this duration, which sees every write that was acknowledged longer ago.
 	Staleness *durationpb.Duration `protobuf:"bytes,1,opt,name=staleness,proto3,oneof"`
 }
 

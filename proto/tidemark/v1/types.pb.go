@@ -473,8 +473,10 @@ type Topology struct {
 	Nodes []*Node `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Empty outside a demo.
 	SimulatedRoundTrips []*RoundTrip `protobuf:"bytes,5,rep,name=simulated_round_trips,json=simulatedRoundTrips,proto3" json:"simulated_round_trips,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That node's wall clock minus its cluster time. It is set only if that exceeds the clock bound: a timestamp then does not tell the time of day.
+	ExcessClockOffset *durationpb.Duration `protobuf:"bytes,6,opt,name=excess_clock_offset,json=excessClockOffset,proto3" json:"excess_clock_offset,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -542,6 +544,13 @@ func (x *Topology) GetSimulatedRoundTrips() []*RoundTrip {
 	return nil
 }
 
+func (x *Topology) GetExcessClockOffset() *durationpb.Duration {
+	if x != nil {
+		return x.ExcessClockOffset
+	}
+	return nil
+}
+
 var File_tidemark_v1_types_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_types_proto_rawDesc = "" +
@@ -581,14 +590,15 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xcd\x01\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x98\x02\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12'\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x11.tidemark.v1.NodeR\x05nodes\x12J\n" +
-	"\x15simulated_round_trips\x18\x05 \x03(\v2\x16.tidemark.v1.RoundTripR\x13simulatedRoundTrips*\x90\x01\n" +
+	"\x15simulated_round_trips\x18\x05 \x03(\v2\x16.tidemark.v1.RoundTripR\x13simulatedRoundTrips\x12I\n" +
+	"\x13excess_clock_offset\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x11excessClockOffset*\x90\x01\n" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -627,11 +637,12 @@ var file_tidemark_v1_types_proto_depIdxs = []int32{
 	7, // 2: tidemark.v1.RoundTrip.duration:type_name -> google.protobuf.Duration
 	2, // 3: tidemark.v1.Topology.nodes:type_name -> tidemark.v1.Node
 	5, // 4: tidemark.v1.Topology.simulated_round_trips:type_name -> tidemark.v1.RoundTrip
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: tidemark.v1.Topology.excess_clock_offset:type_name -> google.protobuf.Duration
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tidemark_v1_types_proto_init() }

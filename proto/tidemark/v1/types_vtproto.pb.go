@@ -380,6 +380,16 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcessClockOffset != nil {
+		size, err := (*durationpb.Duration)(m.ExcessClockOffset).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.SimulatedRoundTrips) > 0 {
 		for iNdEx := len(m.SimulatedRoundTrips) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SimulatedRoundTrips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -586,6 +596,10 @@ func (m *Topology) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExcessClockOffset != nil {
+		l = (*durationpb.Duration)(m.ExcessClockOffset).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1622,6 +1636,42 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SimulatedRoundTrips = append(m.SimulatedRoundTrips, &RoundTrip{})
 			if err := m.SimulatedRoundTrips[len(m.SimulatedRoundTrips)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessClockOffset", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExcessClockOffset == nil {
+				m.ExcessClockOffset = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.ExcessClockOffset).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -75,7 +75,7 @@ var clockMutations = []Mutation{
 	newMutation("A clock ignores the suspension that its wall clock shows", inPackage("testing/sim", "TestResumedNodeWhoseWallClockHasRunMeasuresNoStaleness"),
 		newEdit("base/hlc/suspension.go", "c.recordSuspensionLocked(mark.at)", "")),
 	newMutation("An answer from within a suspension confirms the clock", inPackage("testing/sim", "TestAnswerFromWithinASuspensionConfirmsNoClock"),
-		newEdit("base/hlc/suspension.go", "return sample.SentAt <= c.resumedAt", "return false")),
+		newEdit("base/hlc/suspension.go", "return sample.SentAt < c.resumedAt", "return false")),
 	newMutation("A sample that was held for longer than its round trip confirms the clock", inPackage("base/hlc", "TestSampleThatWasHeldLongerThanItsRoundTripConfirmsNoClock"),
 		newEdit("base/hlc/suspension.go", " || now.Sub(sample.SentAt) < sample.Held-sample.Held/rateErrorDivisor", "")),
 	newMutation("A wall clock that is wrong from the start counts at once", inPackage("testing/sim", "TestClocksThatAreWrongAtTheirRestartDoNotMoveTheClusterTime"),
@@ -90,4 +90,6 @@ var clockMutations = []Mutation{
 		newEdit("cluster/liveness/timekeeper.go", "!isDisputed", "!isDisputed || true")),
 	newMutation("A second restart forgets that no clock has measured a downtime", inPackage("server", "TestStalenessAcrossARebootWithASlowClockIsRefused"),
 		newEdit("server/node/node.go", "clock.SetSavedEra(dependencies.SavedEra)", "")),
+	newMutation("A read at the time of day omits writes while the cluster time is ahead", inPackage("server", "TestReadAtATimeOfDayIsRefusedAfterTheClocksHaveBeenAhead"),
+		newEdit("base/meta/reading.go", "excessOffset == 0", "true")),
 }

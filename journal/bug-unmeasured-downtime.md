@@ -1,0 +1,39 @@
+# A reboot on slow clocks hid the downtime
+
+The documents admitted it for most clocks. An independent tester (a model) found by reading that one slow clock sufficed, if only two of three nodes came back. Seed 311053026 at 697212c had such a start too.
+
+## How it showed
+
+In the simulation, all nodes were down for a minute, and came back with clocks an hour slow. A read with a staleness of one minute was 54 s below a write from before the downtime.
+
+## The cause
+
+No monotonic clock runs through a reboot. The leader knew that clocks behind the last heartbeat are wrong, added 6 s, and then treated that as the length of the downtime.
+Without a majority that agreed, it took the lower median, even if that clock was provably wrong. A node without a majority served `max_staleness` on such a clock too.
+
+## The fix
+
+- Without a majority that agrees, clocks behind the last heartbeat have no vote.
+- If the chosen clock is behind that heartbeat, or a faster one disputes it, the time starts in an era that carries a floor: the highest expiration from before the downtime.
+  `staleness` is refused if it reaches below the floor, and `max_staleness` raises its bound to it. A step to the wall clocks ends the era. Nodes save it, so another restart keeps it.
+- A node that has no cluster time refuses `max_staleness` while its wall clock is behind its saved time.
+
+| Option | Verdict |
+|---|---|
+| Start at the faster of two clocks | It hides no write, but one fast clock would move the time for good |
+| Wait for a majority that agrees | It stops writes and strong reads, which need no measure of the downtime |
+| A field of its own for the floor | It changes the Go client's protocol. The floor is instead the era's value, marked by its lowest bit. A client that was built before ignores it |
+
+## The cost
+
+After such a start, `staleness=D` fails for about D minus 3 s if the clocks are behind the last heartbeat, and for up to D plus 3 s if they only disagree.
+
+## What cannot be detected
+
+Clocks that agree, and have lost no more than the downtime. The disks and clocks then equal those after a shorter downtime.
+`export --max-staleness` also still compares its snapshot with the node's estimate, whatever that is worth: it is the last way to the data.
+
+## Tests
+
+`TestRebootWithAllClocksSetBackHidesNoWrite`, `TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite` and `TestStalenessAcrossARebootWithASlowClockIsRefused`, each with a mutation, and `TestStartWithTwoOfThreeClocks`.
+The simulation no longer lets a clock that is behind the last heartbeat explain a start without a floor.
