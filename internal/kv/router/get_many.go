@@ -181,6 +181,9 @@ func (r *keyRead) collectItems(part *readPart, group keyGroup) *Error {
 	if r.responseBytes += len(part.reply.Rows); r.responseBytes > meta.MaxResponseBytes {
 		return meta.NewResponseSizeError()
 	}
+	if err := r.checkGeneration(part.reply.Generation); err != nil {
+		return err
+	}
 	r.addServedBy(&r.result, part)
 	for index := group.start; len(part.reply.Rows) > 0; index++ {
 		item, err := part.takeItem()

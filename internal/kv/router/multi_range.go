@@ -28,6 +28,9 @@ type multiRead struct {
 	mayBeGathered bool
 	// heldBytes is the charge for the rows of earlier batches.
 	heldBytes int
+	// generation is that of a scan's cursor or of the first part, once hasGeneration.
+	generation    meta.ClusterGeneration
+	hasGeneration bool
 }
 
 func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*multiRead, *Error) {

@@ -102,9 +102,6 @@ type pageRead struct {
 	rangeCount int
 	isComplete bool
 	lastBatch  batchSample
-	// generation is that of the cursor or of the first part, once hasGeneration.
-	generation    meta.ClusterGeneration
-	hasGeneration bool
 }
 
 // batchSample describes the parts of a batch that a page has collected.
@@ -255,13 +252,13 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 	return nil
 }
 
-// checkGeneration keeps a scan from mixing rows from before and after a recovery, which may have dropped writes.
-func (p *pageRead) checkGeneration(generation meta.ClusterGeneration) *Error {
-	if p.hasGeneration && generation != p.generation {
+// checkGeneration keeps a read from mixing rows from before and after a recovery, which may have dropped writes.
+func (m *multiRead) checkGeneration(generation meta.ClusterGeneration) *Error {
+	if m.hasGeneration && generation != m.generation {
 		return meta.NewError(meta.CodeHistoryCollected,
-			"the scan began in cluster generation %d, and a recovery has started generation %d; start the scan again", p.generation, generation)
+			"the read began in cluster generation %d, and a recovery has started generation %d; start it again", m.generation, generation)
 	}
-	p.generation, p.hasGeneration = generation, true
+	m.generation, m.hasGeneration = generation, true
 	return nil
 }
 

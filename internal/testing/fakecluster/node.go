@@ -36,6 +36,7 @@ type Node struct {
 	closingDelay atomic.Int64
 	readDelay    atomic.Int64
 	pageCount    atomic.Int64
+	generation   atomic.Uint32
 	isPaused     atomic.Bool
 	interceptor  atomic.Pointer[WriteInterceptor]
 	process      atomic.Pointer[process]
@@ -116,6 +117,11 @@ func (n *Node) Kill() { n.process.Load().kill() }
 
 // SetPaused makes the node stop reading and writing its connections, which stay open.
 func (n *Node) SetPaused(isPaused bool) { n.isPaused.Store(isPaused) }
+
+// SetGeneration sets the cluster generation of the node's read replies.
+func (n *Node) SetGeneration(generation meta.ClusterGeneration) {
+	n.generation.Store(uint32(generation))
+}
 
 // SetCold sets whether the node asks clients to prefer other replicas.
 func (n *Node) SetCold(isCold bool) { n.isCold.Store(isCold) }

@@ -106,7 +106,7 @@ func (s store) Read(read *meta.Read, rows meta.RowWriter) (meta.ReadResult, *met
 	if requestErr != nil {
 		return meta.ReadResult{}, requestErr
 	}
-	result := meta.ReadResult{Timestamp: read.Timestamp, IsLeaseholder: info.Leaseholder == s.id}
+	result := meta.ReadResult{Timestamp: read.Timestamp, Generation: meta.ClusterGeneration(s.generation.Load()), IsLeaseholder: info.Leaseholder == s.id}
 	closed := hlc.FromTime(time.Now().Add(-time.Duration(s.lag.Load())))
 	if result.IsLeaseholder {
 		closed = max(closed, c.floors[read.RangeID])
