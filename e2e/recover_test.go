@@ -223,8 +223,9 @@ func TestRecoverFinishesAfterCrashes(t *testing.T) {
 	restartNode(t, survivors[1])
 	newCLI(t, survivors[1].GetNode()).waitForOutput("suspended", "get", "any")
 	cli.requireFailure(exitConditionFailed, "only some survivors", arguments...)
-	if recovered := decodeJSON[recoveryJSON](t, cli.requireSuccess(append(arguments, "--confirm-stopped")...)); !recovered.IsRecovered || recovered.Generation != 1 {
-		t.Fatalf("the result is %+v, expected generation 1", recovered)
+	if recovered := decodeJSON[recoveryJSON](t, cli.requireSuccess(append(arguments, "--confirm-stopped")...)); !recovered.IsRecovered || recovered.Generation != 1 ||
+		!slices.Equal(recovered.EmptyRanges, preview.EmptyRanges) {
+		t.Fatalf("the result is %+v, expected generation 1 and the empty ranges of the preview", recovered)
 	}
 
 	var expectedKeys []string

@@ -51,7 +51,7 @@ type frontend struct {
 }
 
 func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
-	listener, httpListener, err := p.bindListeners()
+	listener, httpListener, err := p.openListeners()
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (p *process) startFrontend(seedAddresses []string) (*frontend, error) {
 		TLS:           p.guard.NewPeerTLSConfig(),
 		Logger:        p.config.Logger,
 	})
-	f.recovery = newRecoveryService(f, identity)
+	f.recovery = newRecoveryService(f, p.directory)
 	f.createGRPCServer()
 	f.createHTTPServer(p.config.Logger)
 	sharedPort := &dispatcher{

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"os"
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
@@ -23,8 +24,19 @@ func (p *process) newReporter(opened *node.Node) func() *recovery.Report {
 	identity := recovery.Identity{ClusterID: stored.ClusterID, Generation: stored.Generation, NodeID: stored.NodeID, Self: p.describeSelf()}
 	config := p.newNodeConfig(stored.NodeID).System
 	return func() *recovery.Report {
-		return recovery.NewReport(identity, opened.GetView(), config, opened.Clock)
+		report := recovery.NewReport(identity, opened.GetView(), config, opened.Clock)
+		report.IsDiskFull = p.isDiskFull()
+		return report
 	}
+}
+
+// isDiskFull reports whether the node may lack the space to close its storage and to rebuild it.
+func (p *process) isDiskFull() bool {
+	space, err := p.directory.MeasureSpace()
+	if ballast, err := os.Stat(p.directory.GetBallastPath()); err == nil {
+		space.AvailableBytes += uint64(ballast.Size())
+	}
+	return p.disk.IsFull() || err == nil && space.AvailableBytes < minBallastBytes
 }
 
 // takeReport reports on a node that runs.
@@ -67,11 +79,16 @@ func (p *process) runRecovery(ctx context.Context, front *frontend, view *system
 
 func (p *process) waitForCommit(ctx context.Context, front *frontend, stopped *node.Node, staged *recovery.NodePlan) (*recovery.NodePlan, error) {
 	report := p.newReporter(stopped)()
-	if err := report.TakeInventories(stopped); err != nil {
+	var outcomeErr error
+	report.Outcome, outcomeErr = recovery.LoadOutcome(p.directory)
+	if err := errors.Join(outcomeErr, report.TakeInventories(stopped)); err != nil {
 		return nil, err
 	}
 	p.config.Logger.Warn(`suspended until "tidemark recover" finishes; if that has failed, run it again`)
 	front.recovery.setSuspended(recovery.NewSuspendedNode(report, p.directory, staged))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(front.discovery.WaitForRemoval(ctx, report.NodeID, report.View)) }()
 	select {
 	case <-front.recovery.committed:
 		return recovery.LoadPlan(p.directory)

@@ -18,7 +18,8 @@ type recoveryService struct {
 	tidemarkv1.UnimplementedRecoveryServer
 	front *frontend
 	// identity is the node's when the frontend started.
-	identity datadir.Identity
+	identity  datadir.Identity
+	directory *datadir.Directory
 	// suspensionRequests and committed are received by the goroutine that runs the node.
 	suspensionRequests, committed chan struct{}
 
@@ -27,8 +28,11 @@ type recoveryService struct {
 	suspended *recovery.SuspendedNode
 }
 
-func newRecoveryService(front *frontend, identity datadir.Identity) *recoveryService {
-	return &recoveryService{front: front, identity: identity, suspensionRequests: make(chan struct{}, 1), committed: make(chan struct{})}
+func newRecoveryService(front *frontend, directory *datadir.Directory) *recoveryService {
+	return &recoveryService{
+		front: front, identity: directory.GetIdentity(), directory: directory,
+		suspensionRequests: make(chan struct{}, 1), committed: make(chan struct{}),
+	}
 }
 
 func (s *recoveryService) setSuspended(suspended *recovery.SuspendedNode) {
@@ -66,14 +70,15 @@ func (f *frontend) newNotRunningError() *meta.Error {
 // Inspect implements tidemarkv1.RecoveryServer.
 func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
 	var report *recovery.Report
-	var err error
+	err := s.callSuspended(func(suspended *recovery.SuspendedNode) error {
+		report = suspended.GetReport()
+		return nil
+	})
+	// In this order, a node that starts meanwhile does not answer with condition_failed, which means that it has no ID.
 	if running := s.front.running.Load(); running != nil {
-		report, err = running.takeReport(ctx)
-	} else {
-		err = s.callSuspended(func(suspended *recovery.SuspendedNode) error {
-			report = suspended.GetReport()
-			return nil
-		})
+		if report, err = running.takeReport(ctx); err == nil {
+			report.Outcome, err = recovery.LoadOutcome(s.directory)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -130,4 +135,13 @@ func (s *recoveryService) Commit(_ context.Context, request *tidemarkv1.CommitRe
 		}
 		return err
 	})
+}
+
+// RemoveOutcome implements tidemarkv1.RecoveryServer.
+func (s *recoveryService) RemoveOutcome(_ context.Context, request *tidemarkv1.RemoveOutcomeRequest) (*tidemarkv1.RemoveOutcomeResponse, error) {
+	identity := recovery.Identity{NodeID: s.identity.NodeID, Generation: s.identity.Generation}
+	if err := recovery.CheckGeneration(identity, meta.ClusterGeneration(request.GetGeneration())); err != nil {
+		return nil, err
+	}
+	return &tidemarkv1.RemoveOutcomeResponse{}, s.directory.RemoveOutcome()
 }

@@ -35,6 +35,7 @@ type process struct {
 	descriptors descriptorPlan
 	limiter     *heapLimiter
 	scaler      *processorScaler
+	sockets     boundSockets
 	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
 	unknownNodeID meta.NodeID
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
@@ -58,6 +59,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer p.directory.Close()
+	defer p.sockets.closeSockets()
 	defer context.AfterFunc(ctx, p.guardedFS.StopWaiting)()
 	p.limiter = startHeapLimiter(p.memory.goHeapBytes, config.Logger)
 	defer p.limiter.stopAdjusting()

@@ -25,7 +25,10 @@ func CompleteCopyset(nodes []meta.NodeRecord, descriptor *meta.Descriptor) []met
 		best := slices.MinFunc(candidates, func(a, b meta.NodeRecord) int {
 			// The unsigned difference orders the IDs cyclically, from the last chosen one.
 			last := chosen[len(chosen)-1]
-			return cmp.Or(compareTrueFirst(a.IsLive, b.IsLive), compareTrueFirst(!regions[a.Region], !regions[b.Region]), cmp.Compare(a.ID-last, b.ID-last))
+			_, isALearner := descriptor.FindNode(a.ID)
+			_, isBLearner := descriptor.FindNode(b.ID)
+			return cmp.Or(compareTrueFirst(a.IsLive, b.IsLive), compareTrueFirst(!regions[a.Region], !regions[b.Region]),
+				compareTrueFirst(isALearner, isBLearner), cmp.Compare(a.ID-last, b.ID-last))
 		})
 		chosen, regions[best.Region] = append(chosen, best.ID), true
 		candidates = slices.DeleteFunc(candidates, func(record meta.NodeRecord) bool { return record.ID == best.ID })

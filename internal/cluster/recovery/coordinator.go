@@ -12,16 +12,21 @@ import (
 // planChunkBytes keeps each message small. The plan of the system group's first member includes the whole directory.
 const planChunkBytes = 1 << 20
 
+// ErrNoNode means that no node of the cluster runs at an address. After any other error, one may.
+var ErrNoNode = errors.New("no node of the cluster runs there")
+
 // Endpoints calls the nodes by their addresses. Its methods block, and are safe for concurrent use.
 type Endpoints interface {
 	// Inspect returns the report of a running or suspended node, and changes nothing. If isAnswerExpected,
-	// it waits for a node that is starting.
+	// it waits for a node that is starting. Otherwise it fails with ErrNoNode if the address has no process, or one without a node ID.
 	Inspect(address string, isAnswerExpected bool) (*Report, error)
 	// Suspend stops a running node. Then these three call the methods of its SuspendedNode.
 	Suspend(address string, attempt AttemptID, generation meta.ClusterGeneration) (*Report, error)
 	Stage(address string, attempt AttemptID, chunk PlanChunk) error
 	// Commit also succeeds on a node that is in the generation already.
 	Commit(address string, attempt AttemptID, generation meta.ClusterGeneration) error
+	// RemoveOutcome calls that method of the Disk of a node in the generation.
+	RemoveOutcome(address string, generation meta.ClusterGeneration) error
 	// RunAll calls task with each index below count, possibly concurrently, and waits for all.
 	RunAll(count int, task func(index int))
 }
@@ -90,6 +95,34 @@ func (c *Coordinator) Preview() *Plan {
 	return makePlan(c.survivors, 0)
 }
 
+// GetUnreportedOutcome returns the outcome of an earlier attempt that has not called RemoveOutcome, or nil.
+func (c *Coordinator) GetUnreportedOutcome() *Outcome { return findUnreportedOutcome(c.survivors) }
+
+// RemoveOutcome is called once the operator has been shown outcome, so that a later recovery does not repeat it.
+func (c *Coordinator) RemoveOutcome(outcome *Outcome) error {
+	return c.callNodes(c.survivors, func(_ int, node *Report) error {
+		return c.endpoints.RemoveOutcome(node.Self.Address, outcome.Generation)
+	})
+}
+
+// CountGrowingRanges returns the number of ranges that take no write until they have been copied to more survivors.
+func (c *Coordinator) CountGrowingRanges() (int, error) {
+	if len(c.survivors) < meta.MinRedundantVoterCount {
+		return 0, nil
+	}
+	reports, err := c.inspectNodes(c.survivors)
+	if err != nil {
+		return 0, err
+	}
+	rangeCount := 0
+	for _, replicas := range indexSurvivors(reports).replicas {
+		if !slices.ContainsFunc(replicas, func(r survivingReplica) bool { return r.Applied.Info.Descriptor.ToleratesVoterLoss() }) {
+			rangeCount++
+		}
+	}
+	return rangeCount, nil
+}
+
 // Recover suspends the survivors, and commits the plan that their disks give, unless checkPlan returns an error.
 // It returns when all have started in the new generation. The plan can differ from preview, because the nodes have run since.
 func (c *Coordinator) Recover(preview *Plan, checkPlan func(*Plan) error) (*Plan, error) {
@@ -138,8 +171,14 @@ func (c *Coordinator) commitNodes(nodes []*Report, generation meta.ClusterGenera
 	if err != nil {
 		return err
 	}
-	return c.callNodes(nodes, func(_ int, node *Report) error {
-		_, err := c.endpoints.Inspect(node.Self.Address, true)
+	_, err = c.inspectNodes(nodes)
+	return err
+}
+
+func (c *Coordinator) inspectNodes(nodes []*Report) ([]*Report, error) {
+	reports := make([]*Report, len(nodes))
+	return reports, c.callNodes(nodes, func(index int, node *Report) (err error) {
+		reports[index], err = c.endpoints.Inspect(node.Self.Address, true)
 		return err
 	})
 }

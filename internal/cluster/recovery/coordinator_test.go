@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -25,6 +26,9 @@ func (n *fakeNode) GetGeneration() meta.ClusterGeneration { return n.report.Gene
 func (n *fakeNode) ReadPlan() ([]byte, error)             { return n.plan, nil }
 func (n *fakeNode) RemovePlan() error                     { return errors.ErrUnsupported }
 func (n *fakeNode) WriteNodes([]byte) error               { return errors.ErrUnsupported }
+func (n *fakeNode) ReadOutcome() ([]byte, error)          { return nil, errors.ErrUnsupported }
+func (n *fakeNode) WriteOutcome([]byte) error             { return errors.ErrUnsupported }
+func (n *fakeNode) RemoveOutcome() error                  { return errors.ErrUnsupported }
 
 func (n *fakeNode) SetGeneration(generation meta.ClusterGeneration) (err error) {
 	n.applied, err = LoadPlan(n)
@@ -42,6 +46,8 @@ type fakeCluster struct {
 	nodes map[string]*fakeNode
 	// beforeCommit, if set, can fail the commit of a node.
 	beforeCommit func(address string) error
+	// inspectErrors has the answers of processes that give no report.
+	inspectErrors map[string]error
 }
 
 func newFakeCluster(reports ...*Report) *fakeCluster {
@@ -55,7 +61,7 @@ func newFakeCluster(reports ...*Report) *fakeCluster {
 func (c *fakeCluster) Inspect(address string, _ bool) (*Report, error) {
 	n := c.nodes[address]
 	if n == nil {
-		return nil, errUnreachable
+		return nil, cmp.Or(c.inspectErrors[address], ErrNoNode)
 	}
 	report := &n.report
 	if n.suspended != nil {
@@ -87,6 +93,10 @@ func (c *fakeCluster) Commit(address string, attempt AttemptID, generation meta.
 		}
 	}
 	return c.nodes[address].suspended.Commit(attempt, generation)
+}
+
+func (c *fakeCluster) RemoveOutcome(string, meta.ClusterGeneration) error {
+	return errors.ErrUnsupported
 }
 
 func (c *fakeCluster) RunAll(count int, task func(int)) {
@@ -124,6 +134,25 @@ func TestEveryNodeMustAnswerOrBeNamedAsLost(t *testing.T) {
 		if cluster.nodes["node-1"].suspended != nil {
 			t.Errorf("%q: node 1 is suspended", expected)
 		}
+	}
+}
+
+func TestLostNodeWithoutAReportMayStillRun(t *testing.T) {
+	for _, address := range []string{"node-3", "elsewhere"} {
+		cluster, request := newTwoSurvivors()
+		cluster.nodes["node-2"].report.PeerAddresses = map[meta.NodeID]string{3: address}
+		cluster.inspectErrors = map[string]error{address: meta.NewError(meta.CodeUnavailable, "the node is starting")}
+		if _, err := cluster.recoverFrom(1, request); !errors.Is(err, &meta.Error{Code: meta.CodeConditionFailed}) {
+			t.Errorf("the error with a starting node at %s is %v, expected condition_failed", address, err)
+		}
+	}
+}
+
+func TestFullDiskIsRefusedBeforeTheSuspension(t *testing.T) {
+	cluster, request := newTwoSurvivors()
+	cluster.nodes["node-2"].report.IsDiskFull = true
+	if _, err := cluster.recoverFrom(1, request); err == nil || cluster.nodes["node-1"].suspended != nil {
+		t.Errorf("the recovery has started (error %v)", err)
 	}
 }
 

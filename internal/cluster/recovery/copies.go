@@ -18,6 +18,8 @@ type candidate struct {
 	nodeID meta.NodeID
 	// hasMajority means that no lost node can have committed anything beyond this copy.
 	hasMajority bool
+	// hasUnappliedEntries means that the copy includes entries that no survivor is known to have applied.
+	hasUnappliedEntries bool
 }
 
 func (c *candidate) getSpan() meta.Span { return c.Info.Descriptor.Span }
@@ -98,7 +100,8 @@ func (s *survivors) listCandidates(report *Report) (candidates []*candidate, com
 		}
 		for j, logged := range r.ListLogged() {
 			hasMajority := j == 0 || s.canWinElection(logged.Info.Descriptor, firstEntry)
-			candidates = append(candidates, &candidate{RangeCopy: logged, nodeID: report.NodeID, hasMajority: hasMajority})
+			isApplied := len(r.Logged) == 0 || j > 0 && len(s.replicas[logged.Info.Descriptor.RangeID]) > 0
+			candidates = append(candidates, &candidate{RangeCopy: logged, nodeID: report.NodeID, hasMajority: hasMajority, hasUnappliedEntries: !isApplied})
 		}
 	}
 	return candidates, committedRanges
@@ -109,7 +112,9 @@ type segment struct {
 	span meta.Span
 	// newest holds identical copies, on different nodes. It is empty if no survivor has the keys.
 	newest []*candidate
-	// closed is the timestamp through which they have every write.
+	// older holds the other copies, the newest first.
+	older []*candidate
+	// closed is the timestamp through which the newest copies have every write.
 	closed hlc.Timestamp
 }
 
@@ -130,6 +135,9 @@ func coverKeyspace(candidates []*candidate) []segment {
 		for _, r := range part.Replicas {
 			s.addCopy(candidatesByReplica[r])
 		}
+		// Replicas that their range has replaced can elect a log that is no prefix of the range's.
+		s.older = slices.DeleteFunc(s.older, func(c *candidate) bool { return c.hasUnappliedEntries })
+		slices.SortStableFunc(s.older, func(a, b *candidate) int { return compareProgress(b, a) })
 		segments = append(segments, s)
 	}
 	slices.SortFunc(segments, func(a, b segment) int { return bytes.Compare(a.span.Start, b.span.Start) })
@@ -138,9 +146,11 @@ func coverKeyspace(candidates []*candidate) []segment {
 
 func (s *segment) addCopy(c *candidate) {
 	if len(s.newest) > 0 && compareProgress(c, s.newest[0]) > 0 {
-		s.newest = nil
+		s.older, s.newest = append(s.older, s.newest...), nil
 	}
 	if len(s.newest) == 0 || compareProgress(c, s.newest[0]) == 0 {
 		s.newest = append(s.newest, c)
+	} else {
+		s.older = append(s.older, c)
 	}
 }

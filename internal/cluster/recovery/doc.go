@@ -2,8 +2,8 @@
 //
 // No Raft group is changed while it runs. All survivors stop, and report what their disks hold. A pure function
 // turns the reports into one plan, which makes the survivors look like a new cluster that already has data:
-// each range has fresh Raft state on the nodes with its newest copy, and the system group has one voter.
-// Ordinary repair does the rest.
+// each range has fresh Raft state, with its newest copies as voters and the older ones as learners,
+// and the system group has one voter. Ordinary repair does the rest.
 //
 // The plan takes effect through a two-phase commit, whose coordinator keeps no state:
 //

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -88,7 +89,8 @@ func (i *inspection) askAddresses(addresses, expected []string) {
 		if i.clusterID = cmp.Or(i.clusterID, report.ClusterID); report.ClusterID == i.clusterID {
 			i.reports[report.NodeID] = report
 		} else {
-			i.failures[address] = meta.NewError(meta.CodeConditionFailed, "%s belongs to cluster %s, expected cluster %s", address, report.ClusterID, i.clusterID)
+			i.failures[address] = fmt.Errorf("%w: %w", ErrNoNode,
+				meta.NewError(meta.CodeConditionFailed, "%s belongs to cluster %s, expected cluster %s", address, report.ClusterID, i.clusterID))
 		}
 	}
 }
@@ -104,20 +106,37 @@ func (c *Coordinator) classifyNodes(i *inspection, view *system.View) error {
 		switch report, isLost := i.reports[record.ID], c.request.namesAsLost(record); {
 		case record.Membership == meta.MembershipRemoved:
 		case report == nil && isLost:
-			c.lostNodes = append(c.lostNodes, record)
+			c.lostNodes, failures = append(c.lostNodes, record), append(failures, i.checkStopped(record))
 		case report == nil:
 			cause := cmp.Or(i.failures[record.Address], error(meta.NewError(meta.CodeUnavailable, "another node has its address")))
 			failures = append(failures, fmt.Errorf("node %d in %s does not answer, and is not named as lost: %w", record.ID, record.Region, cause))
 		case isLost:
 			failures = append(failures, meta.NewError(meta.CodeConditionFailed, "node %d is named as lost, but runs at %s", record.ID, report.Self.Address))
+		case report.IsDiskFull:
+			failures = append(failures, meta.NewError(meta.CodeConditionFailed, "the disk of node %d is full; free some space on it first", record.ID))
 		default:
 			c.survivors = append(c.survivors, report)
 		}
 	}
-	if len(failures) == 0 && len(c.survivors) == 0 {
-		return meta.NewError(meta.CodeConditionFailed, "every node that answers has been removed from the cluster")
+	if err := joinFirstErrors(failures); err != nil || len(c.survivors) > 0 {
+		return err
 	}
-	return joinFirstErrors(failures)
+	return meta.NewError(meta.CodeConditionFailed, "every node that answers has been removed from the cluster")
+}
+
+// checkStopped takes a node without a report. One that is starting, slow or paused has none either.
+func (i *inspection) checkStopped(record meta.NodeRecord) error {
+	addresses := []string{record.Address}
+	for _, report := range i.listReports() {
+		addresses = append(addresses, report.PeerAddresses[record.ID])
+	}
+	for _, address := range addresses {
+		if err := i.failures[address]; err != nil && !errors.Is(err, ErrNoNode) {
+			return meta.NewError(meta.CodeConditionFailed,
+				"node %d is named as lost, but a process accepts connections at %s; wait for its answer, or stop it, or block the address: %v", record.ID, address, err)
+		}
+	}
+	return nil
 }
 
 func (r *Request) checkNames(view *system.View) error {

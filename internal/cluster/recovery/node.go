@@ -19,6 +19,10 @@ type Disk interface {
 	ReadPlan() ([]byte, error)
 	WritePlan(encoded []byte) error
 	RemovePlan() error
+	// ReadOutcome returns nil if no outcome is stored, and RemoveOutcome then succeeds.
+	ReadOutcome() ([]byte, error)
+	WriteOutcome(encoded []byte) error
+	RemoveOutcome() error
 	WriteNodes(encodedView []byte) error
 }
 
@@ -39,12 +43,14 @@ func (discarder) Go(func())                              {}
 
 // LoadPlan returns the plan on disk, or nil. A node that has one must not run: it applies
 // the plan if that has its own generation, and is suspended otherwise.
-func LoadPlan(disk Disk) (*NodePlan, error) {
-	encoded, err := disk.ReadPlan()
+func LoadPlan(disk Disk) (*NodePlan, error) { return loadRecord[NodePlan](disk.ReadPlan) }
+
+func loadRecord[T NodePlan | Outcome](read func() ([]byte, error)) (*T, error) {
+	encoded, err := read()
 	if encoded == nil || err != nil {
 		return nil, err
 	}
-	return Decode[NodePlan](encoded)
+	return Decode[T](encoded)
 }
 
 // Apply rebuilds the storage of a node from OpenStopped, and removes the committed plan from its disk.
@@ -59,7 +65,21 @@ func (p *NodePlan) Apply(stopped *node.Node, disk Disk) error {
 	if err := disk.WriteNodes(p.View.Encode()); err != nil {
 		return err
 	}
+	if err := p.storeOutcome(disk); err != nil {
+		return err
+	}
 	return disk.RemovePlan()
+}
+
+func (p *NodePlan) storeOutcome(disk Disk) error {
+	if p.Outcome == nil {
+		return nil
+	}
+	encoded, err := Encode(p.Outcome)
+	if err != nil {
+		return err
+	}
+	return disk.WriteOutcome(encoded)
 }
 
 // SuspendedNode is a survivor's side of the two-phase commit. It is not safe for concurrent use.

@@ -28,6 +28,7 @@ type Plan struct {
 	CompleteThrough hlc.Timestamp
 	// WriteFloor is below every write of the new generation.
 	WriteFloor hlc.Timestamp
+	Outcome    *Outcome
 
 	nodePlans map[meta.NodeID]*NodePlan
 }
@@ -47,6 +48,8 @@ type NodePlan struct {
 	Store      store.Rebuild
 	// System is nil except on the system group's first member.
 	System *system.Rebuild
+	// Outcome is nil in a plan that an earlier release has staged.
+	Outcome *Outcome
 }
 
 // ListEmptyRanges returns the ranges of which no replica has survived.
@@ -90,6 +93,10 @@ func makePlan(reports []*Report, minWriteFloor hlc.Timestamp) *Plan {
 		p.planRange(s)
 	}
 	p.nodePlans[p.Survivors[0]].System = p.planSystemGroup(view)
+	p.Outcome = p.buildOutcome(findUnreportedOutcome(reports))
+	for _, nodeID := range p.Survivors {
+		p.nodePlans[nodeID].Outcome = p.Outcome
+	}
 	return p.Plan
 }
 
@@ -137,8 +144,8 @@ func (p *planner) planView(former *system.View, reports map[meta.NodeID]*Report)
 	return view
 }
 
-// planRange makes a range of s, whose voters are the nodes with its newest copy. An older copy is deleted:
-// two of them could outvote the newest.
+// planRange makes a range of s, whose voters are the nodes with its newest copy. Two older copies could outvote
+// the newest, so they become learners. They are all that remains if a voter is lost before they have caught up.
 func (p *planner) planRange(s segment) {
 	descriptor := &meta.Descriptor{Generation: meta.Generation(p.firstSequence), Span: s.span}
 	planned := PlannedRange{RebuiltRange: store.RebuiltRange{Closed: s.closed, IsEmpty: len(s.newest) == 0}}
@@ -160,13 +167,21 @@ func (p *planner) planRange(s segment) {
 	for i, nodeID := range voters {
 		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: nodeID, ID: meta.ReplicaID(i + 1)})
 	}
-	descriptor.NextReplicaID = meta.ReplicaID(len(voters) + 1)
+	learners := s.older[:min(len(s.older), placement.ReplicationFactor-len(voters))]
+	for _, c := range learners {
+		descriptor.Replicas = append(descriptor.Replicas, meta.Replica{NodeID: c.nodeID, ID: meta.ReplicaID(len(descriptor.Replicas) + 1), IsLearner: true})
+	}
+	descriptor.NextReplicaID, planned.OlderCopyCount = meta.ReplicaID(len(descriptor.Replicas)+1), len(learners)
 	planned.Info = meta.RangeInfo{Descriptor: descriptor, Leaseholder: p.chooseLeaseholder(voters), LeaseSequence: meta.LeaseSequence(p.firstSequence)}
 	p.leaseCounts[planned.Info.Leaseholder]++
 	p.Ranges = append(p.Ranges, planned)
 	for _, nodeID := range voters {
 		rebuild := &p.nodePlans[nodeID].Store
 		rebuild.Ranges = append(rebuild.Ranges, planned.RebuiltRange)
+	}
+	for i, c := range learners {
+		rebuild := &p.nodePlans[c.nodeID].Store
+		rebuild.Ranges = append(rebuild.Ranges, store.RebuiltRange{Info: planned.Info, Closed: c.Closed, OlderCopyCount: len(learners) - 1 - i})
 	}
 }
 

@@ -54,14 +54,19 @@ func describePlan(plan *Plan) string {
 	for _, planned := range plan.Ranges {
 		descriptor := planned.Info.Descriptor
 		var voters []meta.NodeID
+		var learners string
 		for _, member := range descriptor.Replicas {
-			voters = append(voters, member.NodeID)
+			if member.IsLearner {
+				learners += fmt.Sprint(" learner ", member.NodeID)
+			} else {
+				voters = append(voters, member.NodeID)
+			}
 		}
 		kind := map[bool]string{true: "majority", false: "minority"}[planned.HasMajority]
 		if planned.IsEmpty {
 			kind = "empty"
 		}
-		parts = append(parts, fmt.Sprintf("r%d [%s,%s) %v %s %d", descriptor.RangeID, descriptor.Span.Start, descriptor.Span.End, voters, kind, planned.Closed))
+		parts = append(parts, fmt.Sprintf("r%d [%s,%s) %v %s %d", descriptor.RangeID, descriptor.Span.Start, descriptor.Span.End, voters, kind, planned.Closed)+learners)
 	}
 	for _, nodeID := range plan.Survivors {
 		if committed := plan.nodePlans[nodeID].Store.CommittedRanges; len(committed) > 0 {
@@ -76,6 +81,8 @@ func TestPlanChoosesCopies(t *testing.T) {
 	whole := func(index meta.LogIndex, closed hlc.Timestamp) store.RangeCopy {
 		return newCopy(1, 1, "", "", index, closed)
 	}
+	moved := newCopy(1, 5, "", "", 20, 90)
+	moved.Info.Descriptor.Replicas = []meta.Replica{{NodeID: 3, ID: 3}, {NodeID: 4, ID: 4}, {NodeID: 5, ID: 5}}
 	hasDestroyed := newTestReport(view, 2)
 	hasDestroyed.Store.Destroyed = map[meta.RangeID]meta.ReplicaID{1: 2}
 	for name, test := range map[string]struct {
@@ -88,7 +95,7 @@ func TestPlanChoosesCopies(t *testing.T) {
 		},
 		"a majority commits the log that would win an election": {
 			[]*Report{newTestReport(view, 1, newReplica(1, 2, whole(5, 50), whole(9, 90))), newTestReport(view, 2, newReplica(2, 3, whole(4, 40), whole(6, 60)))},
-			"r1 [,) [2] majority 60; n2 commits [1]; through 60",
+			"r1 [,) [2] majority 60 learner 1; n2 commits [1]; through 60",
 		},
 		"identical copies all stay voters": {
 			[]*Report{newTestReport(view, 1, newReplica(1, 2, whole(5, 50))), newTestReport(view, 2, newReplica(2, 2, whole(5, 70)))},
@@ -104,7 +111,11 @@ func TestPlanChoosesCopies(t *testing.T) {
 		},
 		"a copy that has missed splits supplies what no newer one has": {
 			[]*Report{newTestReport(view, 1, newReplica(1, 2, whole(500, 50))), newTestReport(view, 4, newReplica(4, 2, newCopy(7, 3, "g", "m", 3, 80)))},
-			"r1 [,g) [1] minority 50; r7 [g,m) [4] minority 80; r8 [m,) [1] minority 50; through 50",
+			"r1 [,g) [1] minority 50; r7 [g,m) [4] minority 80 learner 1; r8 [m,) [1] minority 50; through 50",
+		},
+		"the log that replaced replicas elect is no older copy": {
+			[]*Report{newTestReport(view, 1, newReplica(1, 2, whole(5, 50), whole(6, 60))), newTestReport(view, 2), newTestReport(view, 4, newReplica(4, 3, moved))},
+			"r1 [,) [4] minority 90; n1 commits [1]; through 90",
 		},
 		"keys without a copy restart empty": {
 			[]*Report{newTestReport(view, 1, newReplica(1, 2, newCopy(7, 3, "g", "m", 3, 80))), newTestReport(view, 4)},

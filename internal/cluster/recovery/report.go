@@ -24,6 +24,8 @@ type Identity struct {
 type Report struct {
 	Identity
 	IsSuspended bool
+	// IsDiskFull means that the node could not finish a recovery.
+	IsDiskFull bool
 	// PeerAddresses is where a running node reaches its peers. Without a system group, View lacks nodes that are new or have moved.
 	PeerAddresses map[meta.NodeID]string
 	// StagedGeneration is that of the plan that the node has staged and not committed, or zero.
@@ -35,6 +37,8 @@ type Report struct {
 	View           *system.View
 	Store          store.Inventory
 	Member         system.Inventory
+	// Outcome is that of LoadOutcome.
+	Outcome *Outcome
 }
 
 // NewReport returns a node's report without its inventories, which belong to the node's two threads.
@@ -50,15 +54,15 @@ func (r *Report) TakeInventories(stopped *node.Node) (err error) {
 	return err
 }
 
-// Encode returns the encoding of a report or a plan.
-func Encode[T Report | NodePlan](value *T) ([]byte, error) {
+// Encode returns the encoding of a report, a plan or an outcome.
+func Encode[T Report | NodePlan | Outcome](value *T) ([]byte, error) {
 	var buffer bytes.Buffer
 	err := gob.NewEncoder(&buffer).Encode(value)
 	return buffer.Bytes(), err
 }
 
 // Decode is the inverse of Encode.
-func Decode[T Report | NodePlan](encoded []byte) (*T, error) {
+func Decode[T Report | NodePlan | Outcome](encoded []byte) (*T, error) {
 	value := new(T)
 	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(value); err != nil {
 		return nil, fmt.Errorf("decode %d bytes as a %T: %w", len(encoded), *value, err)

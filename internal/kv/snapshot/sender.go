@@ -50,6 +50,8 @@ type Sender struct {
 	active []*outgoing
 	// requested holds what is waiting or active.
 	requested map[Request]struct{}
+	// urgent is the part of requested that writes wait for.
+	urgent map[Request]struct{}
 	// nextChunkAt is when the rate limit allows the next chunk.
 	nextChunkAt hlc.Instant
 }
@@ -94,7 +96,7 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 		return
 	}
 	if s.requested == nil {
-		s.requested = map[Request]struct{}{}
+		s.requested, s.urgent = map[Request]struct{}{}, map[Request]struct{}{}
 	}
 	s.requested[request] = struct{}{}
 	index := slices.IndexFunc(s.links, func(l *link) bool { return l.target == request.Target.NodeID })
@@ -102,6 +104,13 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 		index, s.links = len(s.links), append(s.links, &link{window: window{limitBytes: minWindowBytes}, target: request.Target.NodeID})
 	}
 	s.links[index].waiting = append(s.links[index].waiting, sizedRequest{request, sizeBytes})
+}
+
+// AddUrgentRequest is AddRequest for a snapshot that writes wait for. Until it has finished, only the windows limit
+// the rate of all transfers, since it may be queued behind any.
+func (s *Sender) AddUrgentRequest(request Request, sizeBytes int64) {
+	s.AddRequest(request, sizeBytes)
+	s.urgent[request] = struct{}{}
 }
 
 // IsSending reports whether a snapshot of the range is on its way.
@@ -145,6 +154,7 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 
 func (s *Sender) finishRequest(request Request, err error) {
 	delete(s.requested, request)
+	delete(s.urgent, request)
 	s.Source.FinishRequest(request, err)
 }
 
@@ -219,6 +229,9 @@ func (s *Sender) sendChunk(t *outgoing, sizeBytes int) {
 		m.kind, t.unsentBytes = kindLastChunk, 0
 	}
 	s.sendMessage(t, &m)
+	if len(s.urgent) > 0 {
+		return
+	}
 	cost := time.Duration(int64(sizeBytes) * int64(time.Second) / s.BytesPerSecond)
 	s.nextChunkAt = max(s.nextChunkAt, s.GetTime().Add(-maxBurst)).Add(cost)
 }

@@ -41,6 +41,8 @@ type leadership struct {
 	isCounted, isCountedWritable bool
 	// isExpiringRequests is true during an expiryScan.
 	isExpiringRequests bool
+	// growthAwaitedSince is when a write first waited for more voters, or zero.
+	growthAwaitedSince hlc.Instant
 	// requestCount counts the requests of the current load window.
 	requestCount uint32
 	// measureAt and loadSplitAt are the earliest times of the next size measurement and split by load.

@@ -85,7 +85,7 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 		return meta.FaultMajorityBehind
 	case isEstablished && !isWritable:
 		return meta.FaultUnusableLease
-	case !isRedundant && r.waiting != nil:
+	case !isRedundant && (r.waiting != nil || isEstablished && r.state.Descriptor.CountVoters() == 1):
 		return meta.FaultTooFewVoters
 	case !isRedundant || slices.ContainsFunc(leader.followers, isBehind):
 		return meta.FaultVoterBehind

@@ -27,6 +27,8 @@ type RebuiltRange struct {
 	Closed hlc.Timestamp
 	// IsEmpty means that no data of the span has survived. The range has no history below Rebuild.WriteFloor.
 	IsEmpty bool
+	// OlderCopyCount is added to the replica's first index. That orders the copies, and makes each older one need a snapshot.
+	OlderCopyCount int
 }
 
 // Rebuild durably replaces all replicas, in one commit. It blocks, and is called instead of Process on a store
@@ -96,6 +98,7 @@ func (rv *recovery) saveRebuiltRange(rebuilt RebuiltRange, writeFloor hlc.Timest
 	r := &localReplica{machine: replica.Machine{State: replica.NewState(rebuilt.Info)}}
 	r.state = &r.machine.State
 	r.state.Lease.Start, r.state.LastWrite = writeFloor, rebuilt.Closed
+	r.state.AppliedIndex += meta.LogIndex(rebuilt.OlderCopyCount)
 	r.group.Init(member.ID, r.state, new(int64))
 	if rebuilt.IsEmpty {
 		r.state.CollectionThreshold = writeFloor

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
@@ -14,4 +17,19 @@ func (mv *replicaMover) requestGrowth(r *localReplica) {
 	if targets := cluster.CompleteCopyset(descriptor); len(targets) >= meta.MinRedundantVoterCount {
 		mv.acceptAssignment(r, meta.Assignment{RangeID: descriptor.RangeID, Replicas: targets})
 	}
+}
+
+// lacksSecondCopy reports whether the range takes no write until another node has received it.
+func (r *localReplica) lacksSecondCopy(cluster Cluster) bool {
+	return r.state.Descriptor.CountVoters() == 1 && cluster.GetRedundancy() != meta.RedundancyWaived
+}
+
+// measureGrowthWait returns how long writes have been waiting for the second copy of a range. If that is long,
+// the next is refused at once: one that waits beyond its caller's timeout ends as an unknown outcome, without the cause.
+func (mv *replicaMover) measureGrowthWait(r *localReplica) time.Duration {
+	if r.leader == nil || !r.lacksSecondCopy(mv.deps.Cluster) {
+		return 0
+	}
+	r.leader.growthAwaitedSince = cmp.Or(r.leader.growthAwaitedSince, mv.now)
+	return mv.now.Sub(r.leader.growthAwaitedSince)
 }

@@ -38,7 +38,9 @@ func (mv *replicaMover) planReplicaChange(r *localReplica, targets []meta.NodeID
 		return !slices.Contains(targets, member.NodeID) && member.NodeID != mv.config.NodeID
 	}
 	next = current.CloneNextGeneration()
-	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isSurplus(member) }); i >= 0 {
+	// After a recovery, a learner can be the only copy besides the leader's.
+	isGrowing := !current.ToleratesVoterLoss() && len(targets) >= meta.MinRedundantVoterCount
+	if i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isSurplus(member) }); i >= 0 && !isGrowing {
 		next.Replicas = slices.Delete(next.Replicas, i, i+1)
 		return next, false
 	}
@@ -48,7 +50,7 @@ func (mv *replicaMover) planReplicaChange(r *localReplica, targets []meta.NodeID
 		return next, false
 	}
 	if !current.ToleratesVoterLoss() && len(current.Replicas) >= meta.MinRedundantVoterCount {
-		if mv.planGrowth(r, next) {
+		if mv.planGrowth(r, next, isSurplus) {
 			return next, false
 		}
 		return nil, true
@@ -119,7 +121,7 @@ func (mv *replicaMover) proposeDescriptor(r *localReplica, next *meta.Descriptor
 // Two copies of the data suffice, so the third voter is promoted before it has its snapshot: the other two were both
 // needed anyway, and the survivor of a loss sends the snapshot as a candidate. A sole voter is joined by two in
 // one joint configuration, because two voters would stop for good at the loss of the new one.
-func (mv *replicaMover) planGrowth(r *localReplica, next *meta.Descriptor) bool {
+func (mv *replicaMover) planGrowth(r *localReplica, next *meta.Descriptor, isSurplus func(meta.Replica) bool) bool {
 	promoteLearner := func(isEligible func(meta.Replica) bool) bool {
 		i := slices.IndexFunc(next.Replicas, func(member meta.Replica) bool { return member.IsLearner && isEligible(member) })
 		if i >= 0 {
@@ -134,5 +136,5 @@ func (mv *replicaMover) planGrowth(r *localReplica, next *meta.Descriptor) bool 
 		}
 		next.Incoming, next.Outgoing = r.group.GetID(), r.group.GetID()
 	}
-	return promoteLearner(isCaughtUp) || promoteLearner(func(meta.Replica) bool { return true })
+	return promoteLearner(isCaughtUp) || promoteLearner(func(member meta.Replica) bool { return !isSurplus(member) })
 }

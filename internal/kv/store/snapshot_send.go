@@ -25,7 +25,12 @@ func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) 
 		ss.splitter.refreshSize(r)
 	}
 	request := snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
-	ss.outgoing.AddRequest(request, r.state.SizeBytes+int64(r.machine.Retries.GetSizeBytes()))
+	sizeBytes := r.state.SizeBytes + int64(r.machine.Retries.GetSizeBytes())
+	if r.lacksSecondCopy(ss.deps.Cluster) {
+		ss.outgoing.AddUrgentRequest(request, sizeBytes)
+	} else {
+		ss.outgoing.AddRequest(request, sizeBytes)
+	}
 }
 
 // snapshotSource implements snapshot.Source.

@@ -161,16 +161,18 @@ func (wt *writer) serveWaiting(r *localReplica) {
 		}
 		return isDone
 	})
+	isGrowthSlow := false
 	switch {
 	case len(waiting.writes) == 0:
 	case wt.flow.throttleWrites(r):
 		waiting.throttledAt = now
 	case !wt.availability.isRedundantEnough(r):
 		wt.mover.requestGrowth(r)
+		isGrowthSlow = wt.mover.measureGrowthWait(r) >= waitTimeout
 	case !r.isPersisting() && now >= r.heldUntil: // While a Ready is in the pipeline, writes collect into one entry.
 		waiting.writes = wt.proposeWrites(r, waiting.writes)
 	}
-	for len(waiting.writes) > 0 && isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt)) {
+	for len(waiting.writes) > 0 && (isGrowthSlow || isExpired(max(waiting.writes[0].admittedAt, waiting.throttledAt))) {
 		wt.results.finishWrite(&waiting.writes[0], 0, wt.availability.newUnavailableError(r))
 		waiting.writes = waiting.writes[1:]
 	}

@@ -6,7 +6,7 @@
 //	store/engine/       the storage engine
 //	store/log/          the Raft log of all ranges
 //	store/system-log/   the system group's log
-//	store/recovery-plan the node's part of an unfinished recovery
+//	store/recovery-plan the node's part of an unfinished recovery; store/recovery-outcome then holds its unprinted report
 //	set-aside-*/        former store directories, which are never read or deleted
 //
 // The identity file is the commit point of joining. Until it names a node ID, nothing under store/ counts;

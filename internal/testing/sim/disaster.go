@@ -46,6 +46,8 @@ type disaster struct {
 	isCommandDead bool
 	// canLoseMore allows further losses between the attempts.
 	canLoseMore bool
+	// unreportedLosses has the spans in which writes were dropped since the command last printed an outcome.
+	unreportedLosses []recovery.Loss
 }
 
 // runDisaster loses nodes at the end of a fault phase, when replicas differ most, and recovers.
@@ -152,15 +154,31 @@ func (d *disaster) runCommand(attempt recovery.AttemptID) error {
 	if err != nil {
 		return err
 	}
-	preview := coordinator.Preview()
-	if preview == nil {
+	outcome := coordinator.GetUnreportedOutcome()
+	if preview := coordinator.Preview(); preview != nil {
+		_, err = coordinator.Recover(preview, func(plan *recovery.Plan) error {
+			d.plan, outcome = plan, plan.Outcome
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if d.checkOutcome(outcome); outcome == nil {
 		return nil
 	}
-	_, err = coordinator.Recover(preview, func(plan *recovery.Plan) error {
-		d.plan = plan
-		return nil
-	})
-	return err
+	return coordinator.RemoveOutcome(outcome)
+}
+
+// checkOutcome demands that outcome, which may be nil, admits the writes that have been dropped since the last one.
+func (d *disaster) checkOutcome(outcome *recovery.Outcome) {
+	for _, actual := range d.unreportedLosses {
+		isReported := outcome != nil && slices.ContainsFunc(outcome.Losses, func(loss recovery.Loss) bool {
+			return loss.Span.ContainsKey(actual.Span.Start) && (loss.IsEmpty || outcome.CompleteThrough <= max(actual.CompleteThrough, 1))
+		})
+		oracle.Require(isReported, "the loss %+v is missing from the outcome %+v", actual, outcome)
+	}
+	d.unreportedLosses = nil
 }
 
 // listLostNodes returns the nodes that some survivor knows of, other than the survivors.
@@ -238,6 +256,9 @@ func (d *disaster) observeRange(planned recovery.PlannedRange) {
 		describeRange(descriptor), planned.Closed, d.plan.CompleteThrough)
 	droppedCount := d.model.RecoverSpan(descriptor.Span, planned.Closed)
 	d.counts[CounterDroppedWrite] += uint64(droppedCount)
+	if droppedCount > 0 {
+		d.unreportedLosses = append(d.unreportedLosses, recovery.Loss{Span: descriptor.Span, CompleteThrough: planned.Closed})
+	}
 	if !planned.HasMajority {
 		d.counts[CounterMinorityRange]++
 		return

@@ -22,6 +22,8 @@ type disk struct {
 	generation          meta.ClusterGeneration
 	// plan is an encoded recovery.NodePlan, or nil.
 	plan []byte
+	// outcome is an encoded recovery.Outcome, or nil.
+	outcome []byte
 	// savedClosed is not stored. It is what a process on this disk must restore.
 	savedClosed closedSample
 }

@@ -15,10 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-var (
-	errInjectedCrash = errors.New("injected crash")
-	errNoAnswer      = errors.New("no node runs at the address")
-)
+var errInjectedCrash = errors.New("injected crash")
 
 // suspendedMachine is what the server runs in place of a node during a recovery.
 type suspendedMachine struct {
@@ -43,7 +40,7 @@ func (d *disaster) reachMachine(address string) (*machine, error) {
 		return nil, errInjectedCrash
 	}
 	if m.isRetired {
-		return nil, errNoAnswer
+		return nil, recovery.ErrNoNode
 	}
 	if d.random.drawChance(d.failurePercent) {
 		d.stopMachine(m)
@@ -113,6 +110,15 @@ func (d *disaster) Commit(address string, attempt recovery.AttemptID, generation
 	return err
 }
 
+// RemoveOutcome implements recovery.Endpoints.
+func (d *disaster) RemoveOutcome(address string, _ meta.ClusterGeneration) error {
+	m, err := d.reachMachine(address)
+	if err != nil {
+		return err
+	}
+	return failingDisk{m.disk, d}.RemoveOutcome()
+}
+
 func (d *disaster) describeMachine(m *machine) *recovery.Report {
 	if m.process == nil {
 		return d.suspended[m].GetReport()
@@ -126,7 +132,9 @@ func (m *machine) describeNode(opened *node.Node) *recovery.Report {
 		Self: system.JoinRequest{Region: m.region, Address: m.getAddress(), HTTPAddress: m.getAddress()},
 	}
 	report := recovery.NewReport(identity, opened.GetView(), m.simulation.parameters.node.System, opened.Clock)
-	err := report.TakeInventories(opened)
+	var outcomeErr error
+	report.Outcome, outcomeErr = recovery.LoadOutcome(failingDisk{disk: m.disk})
+	err := errors.Join(outcomeErr, report.TakeInventories(opened))
 	oracle.Require(err == nil, "taking the inventory of %v: %v", m, err)
 	return report
 }
@@ -246,6 +254,16 @@ func (f failingDisk) WritePlan(encoded []byte) error {
 
 func (f failingDisk) RemovePlan() error {
 	return f.disaster.changeUnlessCrashed(func() { f.plan = nil })
+}
+
+func (f failingDisk) ReadOutcome() ([]byte, error) { return f.outcome, nil }
+
+func (f failingDisk) WriteOutcome(encoded []byte) error {
+	return f.disaster.changeUnlessCrashed(func() { f.outcome = encoded })
+}
+
+func (f failingDisk) RemoveOutcome() error {
+	return f.disaster.changeUnlessCrashed(func() { f.outcome = nil })
 }
 
 func (f failingDisk) WriteNodes(encodedView []byte) error {

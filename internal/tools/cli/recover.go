@@ -8,12 +8,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 	"github.com/tidemark-db/tidemark/internal/tools/recoveryclient"
 )
 
-// recoveryTimeout allows for a node that replays its log and deletes outdated replicas.
-const recoveryTimeout = 5 * time.Minute
+const (
+	// recoveryTimeout allows for a node that replays its log and deletes outdated replicas.
+	recoveryTimeout                        = 5 * time.Minute
+	growthPollInterval, growthStallTimeout = time.Second, time.Minute
+)
 
 // recoverRun is one run of the recover command.
 type recoverRun struct {
@@ -36,7 +40,7 @@ Name every node that does not answer as lost. The command then shows through whi
 and the ranges without a survivor. It changes nothing until you add --confirm-stopped.
 
 All survivors restart within their processes, in a new cluster generation that rejects the lost nodes.
-The command connects to each of them. If it is interrupted or fails, run it again.`,
+The command connects to each of them, and waits until all ranges take writes. If it is interrupted or fails, run it again.`,
 		Example: `  tidemark recover --lost-regions us-west,eu-west
   tidemark recover --lost-regions us-west,eu-west --lost-nodes 7 --confirm-stopped`,
 		Args: requireArguments(),
@@ -87,11 +91,13 @@ func (r *recoverRun) recoverCluster() error {
 		}
 	}
 	preview := coordinator.Preview()
-	if preview == nil {
+	switch unreported := coordinator.GetUnreportedOutcome(); {
+	case preview == nil && unreported == nil:
 		return r.printNothingToDo(coordinator.GetGeneration())
-	}
-	if !r.isConfirmed {
-		return r.printPlan(preview, false)
+	case preview == nil:
+		return r.finishRecovery(coordinator, unreported)
+	case !r.isConfirmed:
+		return r.printPlan(preview.Outcome, false)
 	}
 	if err := r.checkPlan(preview); err != nil {
 		return err
@@ -102,7 +108,43 @@ func (r *recoverRun) recoverCluster() error {
 	if line.eraseLine(); err != nil {
 		return newUnfinishedError(err)
 	}
-	return r.printPlan(plan, true)
+	return r.finishRecovery(coordinator, plan.Outcome)
+}
+
+// finishRecovery prints the outcome of a committed plan. What fails after that does not undo the recovery, and is a warning.
+func (r *recoverRun) finishRecovery(coordinator *recovery.Coordinator, outcome *recovery.Outcome) error {
+	if err := r.printPlan(outcome, true); err != nil || !r.isConfirmed {
+		return err
+	}
+	err := coordinator.RemoveOutcome(outcome)
+	if err == nil {
+		err = r.waitForGrowth(coordinator)
+	}
+	if err != nil {
+		fmt.Fprintf(r.command.ErrOrStderr(), "Warning: some ranges may take no writes yet; see \"tidemark status\": %v\n", err)
+	}
+	return nil
+}
+
+// waitForGrowth returns nil once every range has the voters that its writes wait for.
+func (r *recoverRun) waitForGrowth(coordinator *recovery.Coordinator) error {
+	line := newProgressLine(r.command.ErrOrStderr())
+	defer line.eraseLine()
+	for previousCount, changedAt := 0, time.Now(); ; {
+		rangeCount, err := coordinator.CountGrowingRanges()
+		switch {
+		case err != nil || rangeCount == 0:
+			return err
+		case rangeCount != previousCount:
+			previousCount, changedAt = rangeCount, time.Now()
+		case time.Since(changedAt) > growthStallTimeout:
+			return fmt.Errorf("none of the remaining %s has been copied within %v", formatQuantity(rangeCount, "range"), growthStallTimeout)
+		}
+		line.showProgress("Copying", "writes wait in "+formatQuantity(rangeCount, "range"))
+		if err := retry.SleepFor(r.command.Context(), growthPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (r *recoverRun) checkPlan(plan *recovery.Plan) error {
@@ -110,7 +152,8 @@ func (r *recoverRun) checkPlan(plan *recovery.Plan) error {
 		return meta.NewError(meta.CodeConditionFailed,
 			"no replica of %s survives; list them without --confirm-stopped, and add --allow-empty-ranges to give up their data", formatQuantity(emptyCount, "range"))
 	}
-	return nil
+	_, err := r.describeOutcome(plan.Outcome, false) // A key that --encoding cannot show must stop the command before it commits.
+	return err
 }
 
 func newUnfinishedError(cause error) error {

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 )
-
-// oldestRangeCount ranges are listed, so that one outdated replica can be told from a general loss.
-const oldestRangeCount = 5
 
 type recoveryOutput struct {
 	// IsRecovered is false for a preview. It is true, with only Generation, if nothing was left to do.
@@ -42,57 +38,59 @@ func (r *recoverRun) printNothingToDo(generation meta.ClusterGeneration) error {
 	return printLine(r.command.OutOrStdout(), "All nodes of cluster generation %d are running. There is nothing left to recover.", generation)
 }
 
-func (r *recoverRun) printPlan(plan *recovery.Plan, isRecovered bool) error {
-	empty := plan.ListEmptyRanges()
-	minority := slices.DeleteFunc(slices.Clone(plan.Ranges), func(planned recovery.PlannedRange) bool { return planned.IsEmpty || planned.HasMajority })
-	slices.SortStableFunc(minority, func(a, b recovery.PlannedRange) int { return cmp.Compare(a.Closed, b.Closed) })
-	document := recoveryOutput{
-		IsRecovered: isRecovered, Generation: plan.Generation, Survivors: plan.Survivors, LostNodes: plan.LostNodes,
-		CompleteThrough: plan.CompleteThrough.String(), WriteFloor: plan.WriteFloor.String(),
-		MajorityRangeCount: len(plan.Ranges) - len(minority) - len(empty), MinorityRangeCount: len(minority),
-	}
-	var oldestErr, emptyErr error
-	document.OldestRanges, oldestErr = r.describeRanges(minority[:min(len(minority), oldestRangeCount)])
-	document.EmptyRanges, emptyErr = r.describeRanges(empty)
-	if err := cmp.Or(oldestErr, emptyErr); err != nil {
+func (r *recoverRun) printPlan(outcome *recovery.Outcome, isRecovered bool) error {
+	document, err := r.describeOutcome(outcome, isRecovered)
+	if err != nil {
 		return err
 	}
 	if r.output.isJSON {
 		return printJSON(r.command.OutOrStdout(), document)
 	}
-	return printRecoveryText(r.command.OutOrStdout(), plan, &document)
+	return printRecoveryText(r.command.OutOrStdout(), outcome, &document)
 }
 
-func (r *recoverRun) describeRanges(ranges []recovery.PlannedRange) ([]recoveredRangeOutput, error) {
+func (r *recoverRun) describeOutcome(outcome *recovery.Outcome, isRecovered bool) (recoveryOutput, error) {
+	document := recoveryOutput{
+		IsRecovered: isRecovered, Generation: outcome.Generation, Survivors: outcome.Survivors, LostNodes: outcome.LostNodes,
+		CompleteThrough: outcome.CompleteThrough.String(), WriteFloor: outcome.WriteFloor.String(),
+		MajorityRangeCount: outcome.MajorityRangeCount, MinorityRangeCount: outcome.MinorityRangeCount,
+	}
+	var oldestErr, emptyErr error
+	document.OldestRanges, oldestErr = r.describeRanges(outcome.OldestRanges)
+	document.EmptyRanges, emptyErr = r.describeRanges(outcome.ListEmptyRanges())
+	return document, cmp.Or(oldestErr, emptyErr)
+}
+
+func (r *recoverRun) describeRanges(ranges []recovery.Loss) ([]recoveredRangeOutput, error) {
 	outputs := make([]recoveredRangeOutput, len(ranges))
-	for i, planned := range ranges {
+	for i, loss := range ranges {
 		var startErr, endErr error
-		outputs[i].Start, startErr = r.output.formatKey(planned.Info.Descriptor.Span.Start)
-		outputs[i].End, endErr = r.output.formatKey(planned.Info.Descriptor.Span.End)
+		outputs[i].Start, startErr = r.output.formatKey(loss.Span.Start)
+		outputs[i].End, endErr = r.output.formatKey(loss.Span.End)
 		if err := cmp.Or(startErr, endErr); err != nil {
 			return nil, err
 		}
-		if !planned.IsEmpty && r.output.isJSON {
-			outputs[i].CompleteThrough = planned.Closed.String()
-		} else if !planned.IsEmpty {
-			outputs[i].CompleteThrough = formatTimestamp(int64(planned.Closed))
+		if !loss.IsEmpty && r.output.isJSON {
+			outputs[i].CompleteThrough = loss.CompleteThrough.String()
+		} else if !loss.IsEmpty {
+			outputs[i].CompleteThrough = formatTimestamp(int64(loss.CompleteThrough))
 		}
 	}
 	return outputs, nil
 }
 
-func printRecoveryText(output io.Writer, plan *recovery.Plan, document *recoveryOutput) error {
+func printRecoveryText(output io.Writer, outcome *recovery.Outcome, document *recoveryOutput) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Nodes:   %s surviving, %s lost\n", formatCount(len(document.Survivors)), formatCount(len(document.LostNodes)))
 	fmt.Fprintf(&text, "Ranges:  %s with a majority, which lose nothing; %s with a minority; %s without a survivor\n",
 		formatCount(document.MajorityRangeCount), formatCount(document.MinorityRangeCount), formatCount(len(document.EmptyRanges)))
-	if plan.CompleteThrough != 0 {
-		fmt.Fprintf(&text, "Data:    complete through %s in every range with a survivor\n", formatTimestamp(int64(plan.CompleteThrough)))
+	if outcome.CompleteThrough != 0 {
+		fmt.Fprintf(&text, "Data:    complete through %s in every range with a survivor\n", formatTimestamp(int64(outcome.CompleteThrough)))
 	}
 	err := errors.Join(printRangeOutputs(&text, "Oldest ranges with a minority", document.OldestRanges), printRangeOutputs(&text, "Ranges without a survivor", document.EmptyRanges))
 	switch {
 	case document.IsRecovered:
-		fmt.Fprintf(&text, "\nRecovered as cluster generation %d. New writes are above %s.\n", document.Generation, formatTimestamp(int64(plan.WriteFloor)))
+		fmt.Fprintf(&text, "\nRecovered as cluster generation %d. New writes are above %s.\n", document.Generation, formatTimestamp(int64(outcome.WriteFloor)))
 	case len(document.EmptyRanges) > 0:
 		text.WriteString("\nNothing has changed. To recover, add --confirm-stopped and --allow-empty-ranges.\n")
 	default:

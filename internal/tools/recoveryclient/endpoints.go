@@ -4,7 +4,10 @@ package recoveryclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +23,8 @@ import (
 const (
 	// lostNodeTimeout is how long a node that is named as lost may take to show that it runs.
 	lostNodeTimeout = 3 * time.Second
+	// proxyCloseTimeout is how long a TCP proxy may take to close a connection for which it has no backend.
+	proxyCloseTimeout = time.Second
 	// reconnectTimeout is how long a survivor may refuse connections. It reopens its ports when it is suspended or resumes.
 	reconnectTimeout      = 5 * time.Second
 	recoveryRetryInterval = 100 * time.Millisecond
@@ -67,6 +72,34 @@ func (e recoveryEndpoints) callUntilAvailable(address string, call recoveryCall)
 	}
 }
 
+// callUnlessStopped makes one attempt. It fails with recovery.ErrNoNode unless the address has a process that may have a node ID.
+func (e recoveryEndpoints) callUnlessStopped(address string, call recoveryCall) error {
+	if err := e.checkListener(address); e.ctx.Err() != nil {
+		return context.Cause(e.ctx)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", recovery.ErrNoNode, &rpcclient.ConnectError{Address: address, Reason: err.Error()})
+	}
+	err := e.callOnce(address, lostNodeTimeout, call)
+	if errors.Is(err, &meta.Error{Code: meta.CodeConditionFailed}) { // The process has not joined a cluster.
+		return fmt.Errorf("%w: %w", recovery.ErrNoNode, err)
+	}
+	return err
+}
+
+// checkListener fails unless a connection to address is accepted and stays open. gRPC reports a slow handshake like a failed dial.
+func (e recoveryEndpoints) checkListener(address string) error {
+	connection, err := (&net.Dialer{Timeout: lostNodeTimeout}).DialContext(e.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	_ = connection.SetReadDeadline(time.Now().Add(proxyCloseTimeout))
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	return nil
+}
+
 // anyReportSize lifts the limit on a response, since a report grows with the node's replicas.
 var anyReportSize = grpc.MaxCallRecvMsgSize(math.MaxInt32)
 
@@ -80,7 +113,7 @@ func (e recoveryEndpoints) Inspect(address string, isAnswerExpected bool) (*reco
 	if isAnswerExpected {
 		err = e.callUntilAvailable(address, inspect)
 	} else {
-		err = e.callOnce(address, lostNodeTimeout, inspect)
+		err = e.callUnlessStopped(address, inspect)
 	}
 	if err != nil {
 		return nil, err
@@ -110,6 +143,13 @@ func (e recoveryEndpoints) Stage(address string, attempt recovery.AttemptID, chu
 func (e recoveryEndpoints) Commit(address string, attempt recovery.AttemptID, generation meta.ClusterGeneration) error {
 	return e.callUntilAvailable(address, func(ctx context.Context, service tidemarkv1.RecoveryClient) error {
 		_, err := service.Commit(ctx, &tidemarkv1.CommitRequest{AttemptId: uint64(attempt), Generation: uint32(generation)})
+		return err
+	})
+}
+
+func (e recoveryEndpoints) RemoveOutcome(address string, generation meta.ClusterGeneration) error {
+	return e.callUntilAvailable(address, func(ctx context.Context, service tidemarkv1.RecoveryClient) error {
+		_, err := service.RemoveOutcome(ctx, &tidemarkv1.RemoveOutcomeRequest{Generation: uint32(generation)})
 		return err
 	})
 }

@@ -393,6 +393,87 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 	return file_tidemark_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
+type RemoveOutcomeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster generation in which the node must be.
+	Generation    uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveOutcomeRequest) Reset() {
+	*x = RemoveOutcomeRequest{}
+	mi := &file_tidemark_v1_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveOutcomeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveOutcomeRequest) ProtoMessage() {}
+
+func (x *RemoveOutcomeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveOutcomeRequest.ProtoReflect.Descriptor instead.
+func (*RemoveOutcomeRequest) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RemoveOutcomeRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type RemoveOutcomeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveOutcomeResponse) Reset() {
+	*x = RemoveOutcomeResponse{}
+	mi := &file_tidemark_v1_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveOutcomeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveOutcomeResponse) ProtoMessage() {}
+
+func (x *RemoveOutcomeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidemark_v1_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveOutcomeResponse.ProtoReflect.Descriptor instead.
+func (*RemoveOutcomeResponse) Descriptor() ([]byte, []int) {
+	return file_tidemark_v1_recovery_proto_rawDescGZIP(), []int{9}
+}
+
 var File_tidemark_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_recovery_proto_rawDesc = "" +
@@ -422,12 +503,18 @@ const file_tidemark_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\"\x10\n" +
-	"\x0eCommitResponse2\x99\x02\n" +
+	"\x0eCommitResponse\"6\n" +
+	"\x14RemoveOutcomeRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\"\x17\n" +
+	"\x15RemoveOutcomeResponse2\xf1\x02\n" +
 	"\bRecovery\x12D\n" +
 	"\aInspect\x12\x1b.tidemark.v1.InspectRequest\x1a\x1c.tidemark.v1.InspectResponse\x12D\n" +
 	"\aSuspend\x12\x1b.tidemark.v1.SuspendRequest\x1a\x1c.tidemark.v1.SuspendResponse\x12>\n" +
 	"\x05Stage\x12\x19.tidemark.v1.StageRequest\x1a\x1a.tidemark.v1.StageResponse\x12A\n" +
-	"\x06Commit\x12\x1a.tidemark.v1.CommitRequest\x1a\x1b.tidemark.v1.CommitResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
+	"\x06Commit\x12\x1a.tidemark.v1.CommitRequest\x1a\x1b.tidemark.v1.CommitResponse\x12V\n" +
+	"\rRemoveOutcome\x12!.tidemark.v1.RemoveOutcomeRequest\x1a\".tidemark.v1.RemoveOutcomeResponseB>Z<github.com/tidemark-db/tidemark/proto/tidemark/v1;tidemarkv1b\x06proto3"
 
 var (
 	file_tidemark_v1_recovery_proto_rawDescOnce sync.Once
@@ -441,28 +528,32 @@ func file_tidemark_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_tidemark_v1_recovery_proto_rawDescData
 }
 
-var file_tidemark_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tidemark_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tidemark_v1_recovery_proto_goTypes = []any{
-	(*InspectRequest)(nil),  // 0: tidemark.v1.InspectRequest
-	(*InspectResponse)(nil), // 1: tidemark.v1.InspectResponse
-	(*SuspendRequest)(nil),  // 2: tidemark.v1.SuspendRequest
-	(*SuspendResponse)(nil), // 3: tidemark.v1.SuspendResponse
-	(*StageRequest)(nil),    // 4: tidemark.v1.StageRequest
-	(*StageResponse)(nil),   // 5: tidemark.v1.StageResponse
-	(*CommitRequest)(nil),   // 6: tidemark.v1.CommitRequest
-	(*CommitResponse)(nil),  // 7: tidemark.v1.CommitResponse
+	(*InspectRequest)(nil),        // 0: tidemark.v1.InspectRequest
+	(*InspectResponse)(nil),       // 1: tidemark.v1.InspectResponse
+	(*SuspendRequest)(nil),        // 2: tidemark.v1.SuspendRequest
+	(*SuspendResponse)(nil),       // 3: tidemark.v1.SuspendResponse
+	(*StageRequest)(nil),          // 4: tidemark.v1.StageRequest
+	(*StageResponse)(nil),         // 5: tidemark.v1.StageResponse
+	(*CommitRequest)(nil),         // 6: tidemark.v1.CommitRequest
+	(*CommitResponse)(nil),        // 7: tidemark.v1.CommitResponse
+	(*RemoveOutcomeRequest)(nil),  // 8: tidemark.v1.RemoveOutcomeRequest
+	(*RemoveOutcomeResponse)(nil), // 9: tidemark.v1.RemoveOutcomeResponse
 }
 var file_tidemark_v1_recovery_proto_depIdxs = []int32{
 	0, // 0: tidemark.v1.Recovery.Inspect:input_type -> tidemark.v1.InspectRequest
 	2, // 1: tidemark.v1.Recovery.Suspend:input_type -> tidemark.v1.SuspendRequest
 	4, // 2: tidemark.v1.Recovery.Stage:input_type -> tidemark.v1.StageRequest
 	6, // 3: tidemark.v1.Recovery.Commit:input_type -> tidemark.v1.CommitRequest
-	1, // 4: tidemark.v1.Recovery.Inspect:output_type -> tidemark.v1.InspectResponse
-	3, // 5: tidemark.v1.Recovery.Suspend:output_type -> tidemark.v1.SuspendResponse
-	5, // 6: tidemark.v1.Recovery.Stage:output_type -> tidemark.v1.StageResponse
-	7, // 7: tidemark.v1.Recovery.Commit:output_type -> tidemark.v1.CommitResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	8, // 4: tidemark.v1.Recovery.RemoveOutcome:input_type -> tidemark.v1.RemoveOutcomeRequest
+	1, // 5: tidemark.v1.Recovery.Inspect:output_type -> tidemark.v1.InspectResponse
+	3, // 6: tidemark.v1.Recovery.Suspend:output_type -> tidemark.v1.SuspendResponse
+	5, // 7: tidemark.v1.Recovery.Stage:output_type -> tidemark.v1.StageResponse
+	7, // 8: tidemark.v1.Recovery.Commit:output_type -> tidemark.v1.CommitResponse
+	9, // 9: tidemark.v1.Recovery.RemoveOutcome:output_type -> tidemark.v1.RemoveOutcomeResponse
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -479,7 +570,7 @@ func file_tidemark_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidemark_v1_recovery_proto_rawDesc), len(file_tidemark_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

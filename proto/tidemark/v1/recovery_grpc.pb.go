@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Recovery_Inspect_FullMethodName = "/tidemark.v1.Recovery/Inspect"
-	Recovery_Suspend_FullMethodName = "/tidemark.v1.Recovery/Suspend"
-	Recovery_Stage_FullMethodName   = "/tidemark.v1.Recovery/Stage"
-	Recovery_Commit_FullMethodName  = "/tidemark.v1.Recovery/Commit"
+	Recovery_Inspect_FullMethodName       = "/tidemark.v1.Recovery/Inspect"
+	Recovery_Suspend_FullMethodName       = "/tidemark.v1.Recovery/Suspend"
+	Recovery_Stage_FullMethodName         = "/tidemark.v1.Recovery/Stage"
+	Recovery_Commit_FullMethodName        = "/tidemark.v1.Recovery/Commit"
+	Recovery_RemoveOutcome_FullMethodName = "/tidemark.v1.Recovery/RemoveOutcome"
 )
 
 // RecoveryClient is the client API for Recovery service.
@@ -41,6 +42,8 @@ type RecoveryClient interface {
 	Stage(ctx context.Context, in *StageRequest, opts ...grpc.CallOption) (*StageResponse, error)
 	// Commit makes the node rebuild its storage by the staged plan, and start in the plan's generation.
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
+	// RemoveOutcome tells the node that the operator has been shown what a recovery gave up. Until then, its reports repeat that.
+	RemoveOutcome(ctx context.Context, in *RemoveOutcomeRequest, opts ...grpc.CallOption) (*RemoveOutcomeResponse, error)
 }
 
 type recoveryClient struct {
@@ -91,6 +94,16 @@ func (c *recoveryClient) Commit(ctx context.Context, in *CommitRequest, opts ...
 	return out, nil
 }
 
+func (c *recoveryClient) RemoveOutcome(ctx context.Context, in *RemoveOutcomeRequest, opts ...grpc.CallOption) (*RemoveOutcomeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveOutcomeResponse)
+	err := c.cc.Invoke(ctx, Recovery_RemoveOutcome_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecoveryServer is the server API for Recovery service.
 // All implementations must embed UnimplementedRecoveryServer
 // for forward compatibility.
@@ -107,6 +120,8 @@ type RecoveryServer interface {
 	Stage(context.Context, *StageRequest) (*StageResponse, error)
 	// Commit makes the node rebuild its storage by the staged plan, and start in the plan's generation.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
+	// RemoveOutcome tells the node that the operator has been shown what a recovery gave up. Until then, its reports repeat that.
+	RemoveOutcome(context.Context, *RemoveOutcomeRequest) (*RemoveOutcomeResponse, error)
 	mustEmbedUnimplementedRecoveryServer()
 }
 
@@ -128,6 +143,9 @@ func (UnimplementedRecoveryServer) Stage(context.Context, *StageRequest) (*Stage
 }
 func (UnimplementedRecoveryServer) Commit(context.Context, *CommitRequest) (*CommitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Commit not implemented")
+}
+func (UnimplementedRecoveryServer) RemoveOutcome(context.Context, *RemoveOutcomeRequest) (*RemoveOutcomeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveOutcome not implemented")
 }
 func (UnimplementedRecoveryServer) mustEmbedUnimplementedRecoveryServer() {}
 func (UnimplementedRecoveryServer) testEmbeddedByValue()                  {}
@@ -222,6 +240,24 @@ func _Recovery_Commit_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recovery_RemoveOutcome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveOutcomeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryServer).RemoveOutcome(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recovery_RemoveOutcome_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryServer).RemoveOutcome(ctx, req.(*RemoveOutcomeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Recovery_ServiceDesc is the grpc.ServiceDesc for Recovery service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -244,6 +280,10 @@ var Recovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Commit",
 			Handler:    _Recovery_Commit_Handler,
+		},
+		{
+			MethodName: "RemoveOutcome",
+			Handler:    _Recovery_RemoveOutcome_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -2,6 +2,8 @@ package mutation
 
 var (
 	disasters     = inPackage("testing/sim", "TestRecoveryFromAMinority")
+	olderCopy     = inPackage("testing/sim", "TestOlderCopySurvivesARecoveryAndTheLossOfTheNewest")
+	secondCopy    = inPackage("testing/sim", "TestWritesAfterARecoveryWaitOnlyForAnUnpacedCopy")
 	plannedCopies = inPackage("cluster/recovery", "TestPlanChoosesCopies")
 )
 
@@ -9,6 +11,20 @@ var (
 var recoveryMutations = []Mutation{
 	newMutation("A recovery keeps an older copy of a range", disasters,
 		newEdit("cluster/recovery/copies.go", "compareProgress(c, s.newest[0]) > 0", "compareProgress(c, s.newest[0]) < 0")),
+	newMutation("A recovery deletes the older copies of a range", olderCopy,
+		newEdit("cluster/recovery/plan.go", "placement.ReplicationFactor-len(voters))", "0)")),
+	newMutation("A recovered range removes an older copy before it has another", olderCopy,
+		newEdit("kv/store/replica_change.go", "i >= 0 && !isGrowing", "i >= 0 && (!isGrowing || true)")),
+	newMutation("A recovered learner starts at the index of the newest copy", disasters,
+		newEdit("kv/store/rebuild.go", "meta.LogIndex(rebuilt.OlderCopyCount)", "0")),
+	newMutation("A repeated recovery omits the losses of the first", inPackage("cluster/recovery", "TestRepeatedRecoveryReportsTheUnreportedLosses"),
+		newEdit("cluster/recovery/plan.go", "p.buildOutcome(findUnreportedOutcome(reports))", "p.buildOutcome(nil)")),
+	newMutation("A recovery takes a node without a report for stopped", inPackage("cluster/recovery", "TestLostNodeWithoutAReportMayStillRun"),
+		newEdit("cluster/recovery/inspection.go", "err != nil && !errors.Is(err, ErrNoNode)", "err == nil && errors.Is(err, ErrNoNode)")),
+	newMutation("A recovered range gets its second copy at the rate of a repair", secondCopy,
+		newEdit("kv/snapshot/sender.go", "if len(s.urgent) > 0 {", "if false {")),
+	newMutation("A recovered range holds each write that waits for a slow copy", secondCopy,
+		newEdit("kv/store/write.go", "wt.mover.measureGrowthWait(r) >= waitTimeout", "false")),
 	newMutation("A copy that has missed a split outranks the right half", plannedCopies,
 		newEdit("cluster/recovery/copies.go", "cmp.Compare(a.Info.Descriptor.Generation, b.Info.Descriptor.Generation), ", "")),
 	newMutation("A recovered majority discards entries that it does not know to be committed", plannedCopies,

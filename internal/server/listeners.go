@@ -1,0 +1,26 @@
+package server
+
+import (
+	"errors"
+	"net"
+	"os"
+)
+
+// boundSockets keeps the ports open between two frontends, which can take long while the storage closes.
+// Peers and the recover command take a closed port for a stopped process.
+type boundSockets struct{ shared, http *os.File }
+
+// openListeners returns the listeners of one frontend. The first call binds the ports.
+func (p *process) openListeners() (listener, httpListener net.Listener, err error) {
+	var sharedErr, httpErr error
+	if p.sockets.shared != nil {
+		listener, sharedErr = net.FileListener(p.sockets.shared)
+		httpListener, httpErr = net.FileListener(p.sockets.http)
+	} else if listener, httpListener, err = p.bindListeners(); err == nil {
+		p.sockets.shared, sharedErr = listener.(*net.TCPListener).File()
+		p.sockets.http, httpErr = httpListener.(*net.TCPListener).File()
+	}
+	return listener, httpListener, errors.Join(err, sharedErr, httpErr)
+}
+
+func (s *boundSockets) closeSockets() { _, _ = s.shared.Close(), s.http.Close() }
