@@ -8,6 +8,8 @@ The same mistake had a second form: a Pipeline write waited behind replies that 
 **Fix.** `dataservice.AdmitWrite` counts the timeout from the arrival of the write's whole message, bounds the ping by it, and passes only the rest to the router. A write that has no time left fails with `unavailable`.
 The upload does not count, because a 1 MiB value at the slowest legal rate would then never succeed. The node cannot see how long a message waited in the client.
 
+A second tester then found a third form: on a stream with a deadline, a call without a `timeout` ran until that deadline, and a put committed after 15 s. Every call now gets the default explicitly (`TestStreamDeadlineDoesNotReplaceTheDefaultTimeoutOfACall`).
+
 **Cost.** One timer per gRPC write, and one clock reading per Pipeline frame.
 
 **Tests.** `TestWriteTimeoutCoversTheWaitForThePingAcknowledgement` and `TestWriteTimeoutCoversTheWaitBehindUnreadReplies` in `internal/server`. All four of their writes committed before the fix.

@@ -31,20 +31,18 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	r.node.StartDraining()
 	r.waitForHandover(ctx)
 
-	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)
+	graceContext, cancel := context.WithTimeout(ctx, requestGracePeriod)
 	defer cancel()
 	var group sync.WaitGroup
-	group.Go(func() { r.cache.saveWorkingSet(ctx, 0) })
-	group.Go(func() {
-		front.finishRequests(ctx)
-		front.waitForInlineGets(ctx)
-	})
-	group.Go(func() {
-		// A pipeline still starts calls, and the gateway reaches this node's replicas through the data service.
-		front.services.pipelines.WaitUntilDrained(ctx)
-		r.data.Shutdown(ctx)
-	})
-	group.Wait()
+	defer group.Wait()
+	group.Go(func() { r.cache.saveWorkingSet(graceContext, 0) })
+	front.finishRequests(graceContext)
+	front.waitForInlineGets(graceContext)
+
+	// The data service ends last, because the gateway reaches this node's replicas through it.
+	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)
+	defer cancel()
+	r.data.Shutdown(ctx)
 }
 
 // waitForHandover returns when the node has no lease and does not lead the system group, or when that cannot happen.

@@ -65,8 +65,8 @@ func TestOversizedRequestsTakeTurnsAndDisplaceNoOther(t *testing.T) {
 	pool := NewPool(48 * mebibyte)
 	pool.SetSoftLimit(6 * mebibyte)
 	first, second := newReservation(pool.NewShare()), newReservation(pool.NewShare())
-	if !first.Reserve(mebibyte) || !first.Reserve(31*mebibyte) || first.Reserve(1) || !first.MarkWaiting() {
-		t.Fatalf("the oversized request holds %d bytes, expected two thirds of the limit", pool.GetUsedBytes())
+	if !first.Reserve(mebibyte) || !first.Reserve(35*mebibyte) || first.Reserve(1) || !first.MarkWaiting() {
+		t.Fatalf("the oversized request holds %d bytes, expected three quarters of the limit", pool.GetUsedBytes())
 	}
 	if second.Reserve(3*mebibyte) || !second.Reserve(2*mebibyte) {
 		t.Fatal("a second request does not get exactly a third of the soft limit")

@@ -46,7 +46,7 @@ type Pool struct {
 }
 
 // NewPool returns a pool in which each class holds up to limitBytes, a connection up to a third of that,
-// and the oversized request up to two thirds.
+// and the oversized request up to three quarters, which holds the largest get in base64 at a --memory of 1 GiB.
 func NewPool(limitBytes int) *Pool {
 	p := &Pool{limitBytes: int64(limitBytes)}
 	p.SetSoftLimit(limitBytes)

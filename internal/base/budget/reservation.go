@@ -43,7 +43,7 @@ func (r *Reservation) reserveLocked(byteCount int64) bool {
 	case !r.isOversized && r.share.reserveBytes(r.class, byteCount, r.heldBytes+byteCount <= GuaranteedBytes):
 		r.setHeldLocked(r.heldBytes + byteCount)
 		return true
-	case r.heldBytes+byteCount > r.share.pool.limitBytes/3*2 || !r.isOversized && !r.becomeOversizedLocked(byteCount):
+	case r.heldBytes+byteCount > r.share.pool.limitBytes/4*3 || !r.isOversized && !r.becomeOversizedLocked(byteCount):
 		return false
 	}
 	r.addLocked(byteCount)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,9 +26,8 @@ var errPipelineDrained = meta.NewError(meta.CodeUnavailable, "the node is shutti
 type PipelineServer struct {
 	gateway   *router.Client
 	authorize AuthorizeCallFunc
-	// draining is closed by StartDraining, and noticeEnded one drainNoticePeriod later.
-	draining, noticeEnded chan struct{}
-	streamCount           atomic.Int32
+	// draining is closed by StartDraining.
+	draining chan struct{}
 	// unaryWorkers runs the calls other than point reads.
 	unaryWorkers workerPool
 }
@@ -39,24 +37,13 @@ type AuthorizeCallFunc func(ctx context.Context, method string) *meta.Error
 
 // NewPipelineServer returns a server that calls authorize before every call, so that a revoked token also stops an open stream.
 func NewPipelineServer(gateway *router.Client, authorize AuthorizeCallFunc) *PipelineServer {
-	s := &PipelineServer{gateway: gateway, authorize: authorize, draining: make(chan struct{}), noticeEnded: make(chan struct{})}
+	s := &PipelineServer{gateway: gateway, authorize: authorize, draining: make(chan struct{})}
 	s.unaryWorkers.tasks, s.unaryWorkers.stopped = make(chan func()), s.draining
 	return s
 }
 
 // StartDraining announces the node's shutdown on every stream. It is called at most once.
-func (s *PipelineServer) StartDraining() {
-	close(s.draining)
-	time.AfterFunc(drainNoticePeriod, func() { close(s.noticeEnded) })
-}
-
-// WaitUntilDrained follows StartDraining. It returns once every stream has ended, or ctx has.
-func (s *PipelineServer) WaitUntilDrained(ctx context.Context) {
-	const pollInterval = 10 * time.Millisecond
-	for s.streamCount.Load() > 0 && ctx.Err() == nil {
-		time.Sleep(pollInterval)
-	}
-}
+func (s *PipelineServer) StartDraining() { close(s.draining) }
 
 // pipeline is one stream. One goroutine receives and starts calls, and the handler's goroutine sends replies.
 // Whichever goroutine finishes a call only appends to replies, so it never waits for the client.
@@ -78,8 +65,6 @@ func (s *PipelineServer) ServeStream(stream grpc.ServerStream) error {
 	if admission == nil {
 		return context.Canceled
 	}
-	s.streamCount.Add(1)
-	defer s.streamCount.Add(-1)
 	ctx, cancel := context.WithCancel(stream.Context())
 	p := &pipeline{
 		PipelineServer: s, unary: kvServer{gateway: s.gateway}, stream: stream, admission: admission,
@@ -139,15 +124,15 @@ func (p *pipeline) startCalls(ctx context.Context, encoded []byte) *meta.Error {
 
 // sendReplies returns the stream's status once the client has been sent every reply, or has gone.
 func (p *pipeline) sendReplies(ctx context.Context) error {
-	for draining, noticeEnded, refused := p.draining, p.noticeEnded, p.admission.GetRefusedSignal(); ; {
+	var noticeEnded <-chan time.Time
+	for draining, refused := p.draining, p.admission.GetRefusedSignal(); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-draining:
-			draining = nil
+			draining, noticeEnded = nil, time.After(drainNoticePeriod)
 			p.replies.announceDraining()
 		case <-noticeEnded:
-			noticeEnded = nil
 			p.replies.closeInput(apiconvert.ToStatus(errPipelineDrained))
 		case <-refused:
 			refused = nil

@@ -108,14 +108,16 @@ func (c *pipelineCall) admitCall(ctx context.Context) (context.Context, error) {
 	if c.isWrite() && !c.memory.MarkWaiting() || !c.memory.Reserve(len(c.encodedRequest)) {
 		return nil, budget.ErrExhausted
 	}
+	// Without an explicit default, the stream's deadline would take its place.
+	timeout := router.DefaultTimeout
 	if c.encodedTimeout != nil {
-		var timeout durationpb.Duration
-		if (*fastdurationpb.Duration)(&timeout).UnmarshalVT(c.encodedTimeout) != nil || timeout.AsDuration() <= 0 {
-			return nil, meta.NewError(meta.CodeInvalidArgument, "timeout is %s, expected a positive duration", timeout.AsDuration())
+		var decoded durationpb.Duration
+		err := (*fastdurationpb.Duration)(&decoded).UnmarshalVT(c.encodedTimeout)
+		if timeout = decoded.AsDuration(); err != nil || timeout <= 0 {
+			return nil, meta.NewError(meta.CodeInvalidArgument, "timeout is %s, expected a positive duration", timeout)
 		}
-		ctx = router.WithTimeout(ctx, timeout.AsDuration())
 	}
-	return budget.WithReservation(ctx, &c.memory), nil
+	return budget.WithReservation(router.WithTimeout(ctx, timeout), &c.memory), nil
 }
 
 func (c *pipelineCall) isWrite() bool {

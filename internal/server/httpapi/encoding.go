@@ -66,10 +66,10 @@ func (e Encoding) appendString(buffer, data []byte) ([]byte, bool) {
 	return append(append(buffer, rest...), '"'), utf8.Valid(data)
 }
 
-// countExcessBytes returns by how much the JSON string of data exceeds 4/3 of its size, which is that of base64.
-func (e Encoding) countExcessBytes(data []byte) int {
+// countEncodedBytes returns the size of the JSON string of data, without its quotes.
+func (e Encoding) countEncodedBytes(data []byte) int {
 	if e == EncodingBase64 {
-		return 0
+		return base64.StdEncoding.EncodedLen(len(data))
 	}
 	addedBytes, rest := 0, data
 	for index := findEscape(rest); index < len(rest); index = findEscape(rest) {
@@ -78,7 +78,7 @@ func (e Encoding) countExcessBytes(data []byte) int {
 		}
 		rest = rest[index+1:]
 	}
-	return max(addedBytes-len(data)/3, 0)
+	return len(data) + addedBytes
 }
 
 // findEscape returns the index of the first byte that a JSON string must escape, or len(data). It tests eight bytes at a time.

@@ -52,23 +52,24 @@ func (h *handler) getReadOptions(q *query) router.ReadOptions {
 
 func (h *handler) writeReadResult(w http.ResponseWriter, result *router.ReadResult, encoding Encoding) error {
 	const fieldsBytes, maxUngatedBytes = 128, 16 << 10
-	size := fieldsBytes*(1+len(result.ServedBy)) + len(result.Cursor)
+	overheadBytes, dataBytes := fieldsBytes*(1+len(result.ServedBy))+fieldsBytes/2*len(result.Items)+len(result.Cursor), 0
 	for _, item := range result.Items {
-		size += fieldsBytes/2 + (len(item.Key)+len(item.Value))*4/3
+		dataBytes += len(item.Key) + len(item.Value)
 	}
-	if !reserveResponse(w, size) {
-		return budget.ErrExhausted
-	}
+	size := overheadBytes + dataBytes*4/3
 	isLarge := size > maxUngatedBytes
 	if isLarge {
 		h.encodingGate.Enter()
+		size = overheadBytes
 		for _, item := range result.Items {
-			size += encoding.countExcessBytes(item.Key) + encoding.countExcessBytes(item.Value)
+			size += encoding.countEncodedBytes(item.Key) + encoding.countEncodedBytes(item.Value)
 		}
-		if !reserveResponse(w, size) {
+	}
+	if !reserveResponse(w, size) {
+		if isLarge {
 			h.encodingGate.Leave()
-			return budget.ErrExhausted
 		}
+		return budget.ErrExhausted
 	}
 	buffer := bufferpool.TakeBuffer(bufferpool.RoundSize(size))
 	defer bufferpool.RecycleBuffer(buffer)

@@ -132,6 +132,7 @@ func newScanCommand() *cobra.Command {
 	}
 	var flags scanFlags
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "the same as the argument")
+	markReplacedByArgument(command.Flags(), "prefix", 1)
 	command.Flags().StringVar(&flags.start, "start", "", "first `key` of the interval")
 	command.Flags().StringVar(&flags.end, "end", "", "`key` after the interval (default: the end of the keyspace)")
 	command.Flags().UintVar(&flags.rowLimit, "limit", 1000, "most `rows` to print; 0 means all")

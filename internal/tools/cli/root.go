@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -97,12 +98,24 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return reportError(command, err)
 }
 
+// argumentCountAnnotation holds the number of arguments with which the last argument takes a flag's place.
+const argumentCountAnnotation = "tidemark_argument_count"
+
+func markReplacedByArgument(flags *pflag.FlagSet, name string, argumentCount int) {
+	_ = flags.SetAnnotation(name, argumentCountAnnotation, []string{strconv.Itoa(argumentCount)}) // The caller has just added the flag.
+}
+
 // applyEnvironment sets each flag that the command line omits, and does not exclude, from its environment variable.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	overridden := []string{"help"}
 	flags.Visit(func(flag *pflag.Flag) {
 		overridden = append(overridden, flag.Name)
 		overridden = append(overridden, strings.Fields(strings.Join(flag.Annotations[exclusiveFlagsAnnotation], " "))...)
+	})
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if slices.Contains(flag.Annotations[argumentCountAnnotation], strconv.Itoa(flags.NArg())) {
+			overridden = append(overridden, flag.Name)
+		}
 	})
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {

@@ -74,6 +74,7 @@ func newPutCommand() *cobra.Command {
 	var flags writeFlags
 	flags.registerFlags(command)
 	valuePath := command.Flags().String("value-file", "", "`file` whose bytes are the value; - is standard input")
+	markReplacedByArgument(command.Flags(), "value-file", 2)
 	runWithNode(command, dataTimeout, func(node *rpcclient.Client, arguments []string) error {
 		key, keyErr := flags.encoding.decodeArgument("key", arguments[0])
 		value, valueErr := readValue(command, arguments[1:], *valuePath, flags.encoding)

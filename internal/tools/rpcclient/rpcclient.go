@@ -20,8 +20,8 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// maxResponseBytes exceeds the largest page of a scan and the status of 1,000 nodes.
-const maxResponseBytes = 64 << 20
+// maxResponseBytes exceeds the largest get, with its encoding, and the status of 1,000 nodes.
+const maxResponseBytes = 72 << 20
 
 // boilerplateRemover shortens gRPC's description of a failed connection.
 var boilerplateRemover = strings.NewReplacer("connection error: desc = ", "", "transport: ", "", "Error while dialing: ", "", `\"`, "'", `"`, "")

@@ -25,3 +25,11 @@ func TestWriteWithAClosedOutputExitsWithUnknownOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestArgumentsOverrideTheEnvironment(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	cli := newCLI(t, clustertest.Start(t, localcluster.Config{NodeCount: 1}).GetManifest().Nodes[0])
+	cli.withVariables("TIDEMARK_VALUE_FILE=absent").requireSuccess("put", "a", "booked")
+	requireContains(t, cli.withVariables("TIDEMARK_PREFIX=b").requireSuccess("scan", "a"), "booked")
+}
