@@ -244,7 +244,7 @@ func (a *Agent) handleOutcome(r *reply) {
 		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
-	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate:
+	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate, outcomeOldDiskKept:
 		a.handleDiskOutcome(r)
 	case outcomeReplaced:
 		a.err = ErrNodeReplaced

@@ -43,10 +43,11 @@ const (
 	kindRevocation
 	kindDecommission
 	kindLostNode
+	kindKeepOldDisk
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindLostNode) {
+	switch decodeEnum(decoder, kindKeepOldDisk) {
 	case kindHeartbeat:
 		return decodeHeartbeatFields(decoder)
 	case kindFirstHeartbeat:
@@ -65,6 +66,8 @@ func decodeCommand(decoder *wire.Decoder) command {
 		return setMembershipCommand{decodeNodeID(decoder), decodeEnum(decoder, meta.MembershipDecommissioning)}
 	case kindDecommission:
 		return decommissionCommand{decodeNodeID(decoder)}
+	case kindKeepOldDisk:
+		return keepOldDiskCommand{decodeNodeID(decoder), wire.ReadInt[meta.DiskCounter](decoder), wire.ReadInt[meta.DiskCounter](decoder)}
 	case kindLostNode:
 		return lostNodeCommand{decodeNodeID(decoder), decoder.ReadBool()}
 	case kindWriteOff:

@@ -39,6 +39,8 @@ func (l *leader) handleHeartbeat(from meta.NodeID, node *nodeState, r *request) 
 	switch {
 	case heartbeat.Counter == 0 && node.membership != meta.MembershipRemoved && node.writeOff != writeOffLost:
 		l.handleDiskQuery(node, received, r.isDiskOld)
+	case !isRegistered && r.heartbeat.heldEpoch != 0 && node.liveness.IsLive && heartbeat.BootCounter >= node.liveness.Counter:
+		// The delayed heartbeat of an earlier process would end the epoch of its successor on a kept old disk.
 	case isRegistered && session.endingEpoch == node.liveness.Epoch:
 		l.answerHeartbeat(received, outcomeEpochEnding)
 	case from == node.id:

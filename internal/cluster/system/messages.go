@@ -57,6 +57,7 @@ const (
 	outcomeStaleDisk
 	outcomeWrittenOff
 	outcomeDuplicate
+	outcomeOldDiskKept
 	outcomeReplaced
 	outcomeDecommissioned
 )

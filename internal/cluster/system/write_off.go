@@ -3,6 +3,7 @@ package system
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
@@ -25,17 +26,25 @@ var errEpochTaken = errors.New("the epoch of the disk query is no longer the nex
 // and so is not an earlier process whose query was delayed.
 func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDiskOld bool) {
 	outcome, record := outcomeStaleDisk, node.liveness
+	isAcceptable := !node.isRevoked() && record.ApplyHeartbeat(query.command.heartbeat)
 	hasQuorumWithout := func() bool {
-		return l.voters.hasQuorum(func(id memberID) bool { return id != node.memberID && l.isResponsive(id, query.receivedAt) })
+		return l.voters.hasQuorum(func(id memberID) bool {
+			return !l.state.getNode(id.getNodeID()).isRevoked() && l.isResponsive(id, query.receivedAt)
+		})
 	}
 	switch {
-	case !isDiskOld && !node.isRevoked() && record.ApplyHeartbeat(query.command.heartbeat):
+	case !isDiskOld && isAcceptable:
 		outcome = outcomeDiskAccepted
 	case query.command.address != node.identity.Address && !node.getRecord().IsWrittenOff():
 		outcome = outcomeDuplicate
 	case !isDiskOld || record.IsLive:
+	case isAcceptable:
+		outcome = outcomeOldDiskKept
 	case !node.getRecord().IsWrittenOff():
-		l.changeNode(node, writeOffCommand{nodeID: node.id, lastCounter: record.Counter})
+		// Each choice must see the previous write-off.
+		if !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.isChangePending }) {
+			l.changeNode(node, l.chooseOldDiskCommand(node, query.command.heartbeat.BootCounter))
+		}
 	case len(l.voters.listAll()) < minVoterCount || hasQuorumWithout():
 		outcome = outcomeWrittenOff
 	}
@@ -89,7 +98,7 @@ const (
 	diskOld
 )
 
-// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff or outcomeDuplicate.
+// handleDiskOutcome takes outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate or outcomeOldDiskKept.
 func (a *Agent) handleDiskOutcome(r *reply) {
 	switch {
 	case r.outcome == outcomeDuplicate:
@@ -99,6 +108,9 @@ func (a *Agent) handleDiskOutcome(r *reply) {
 	case r.outcome == outcomeWrittenOff:
 		a.err = fmt.Errorf("%w: it had disk counter %d at start, and the system group has seen %d", ErrStaleDisk, a.store.GetBootCounter(), r.record.Counter)
 	case r.outcome == outcomeDiskAccepted && a.disk != diskOld && r.record.GetNextEpoch() > a.firstEpoch:
+		a.disk, a.firstEpoch, a.nextHeartbeat = diskAccepted, r.record.GetNextEpoch(), 0
+	case r.outcome == outcomeOldDiskKept && a.disk == diskOld && a.GetLiveness().Epoch == 0:
+		a.dependencies.Logger.Warn("the old copy keeps its node ID and catches up, because a majority needs it")
 		a.disk, a.firstEpoch, a.nextHeartbeat = diskAccepted, r.record.GetNextEpoch(), 0
 	case r.outcome == outcomeStaleDisk && a.disk != diskOld:
 		a.dependencies.Logger.Warn("the data directory is an old copy; it is set aside once the system group can do without this node",

@@ -85,9 +85,9 @@ func (s *simulation) listPromisedRanges() []rangeState {
 	})
 }
 
-// isLossTolerated reports whether m is known not to be a majority of any group.
+// isLossTolerated reports whether m is known not to be the sole voter of any group, which no other node could repair after a restore.
 func (s *simulation) isLossTolerated(m *machine) bool {
-	return s.growth.isComplete || s.parameters.machineCount >= placement.ReplicationFactor && m.index != 0
+	return s.growth.isComplete || m.index != 0
 }
 
 // waitForLostMajority reports whether the disk that was lost during the growth has turned out to be a majority. That is
