@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -116,4 +117,21 @@ func TestDivergedCopyAtAnotherAddressDoesNotWriteOffItsNode(t *testing.T) {
 	if nodeID := first.getID(); nodeID != 1 {
 		t.Errorf("the current disk has node ID %d, expected 1", nodeID)
 	}
+}
+
+func TestRunningCopyExitsWhenItLearnsOfTheMove(t *testing.T) {
+	nodes := startCluster(t, 3)
+	former := nodes[2]
+	stopNodes(former)
+	nodes[2] = former.copyNode().startNode()
+	for _, n := range nodes {
+		testkit.WaitUntil(t, testTimeout, "the new address is stored", func() bool {
+			return bytes.Contains(requireValue(os.ReadFile(filepath.Join(n.config.DataDirectory, "nodes"))), []byte(nodes[2].config.ListenAddress))
+		})
+	}
+	stopNodes(nodes...)
+	former.startNode().waitForHTTP("/readyz", "", "is waiting for nodes")
+	nodes[2].startNode().waitForHTTP("/readyz", "", "is waiting for nodes")
+	waitUntilReady(nodes[0].startNode(), nodes[1].startNode(), nodes[2])
+	former.requireExit("another copy of this data directory")
 }

@@ -70,7 +70,10 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() {
 		r.addresses.announceWhileNotLive(nodeCtx, r.node.IsLive, func() discovery.AnnounceResult {
 			// A seed of another cluster is an error only at start, and reports no addresses.
-			announced, _ := front.discovery.AnnounceSelf(nodeCtx, r.id, r.node.GetView())
+			announced, err := front.discovery.AnnounceSelf(nodeCtx, r.id, r.node.GetView())
+			if errors.Is(err, system.ErrDuplicateNode) {
+				stopNode(err)
+			}
 			return announced
 		})
 	})

@@ -94,7 +94,9 @@ func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *sy
 			isConfirmed = true
 			result.addResponse(response)
 		} else if response.GetClusterId() != "" {
-			isFormerPeer := func(record meta.NodeRecord) bool { return record.CanBeWitness() && record.Address == response.GetAddress() }
+			isFormerPeer := func(record meta.NodeRecord) bool {
+				return record.CanBeWitness() && record.Address == response.GetAddress()
+			}
 			hasUnknownSeed = hasUnknownSeed || !slices.ContainsFunc(view.Nodes, isFormerPeer)
 			mismatch = fmt.Errorf("the data directory belongs to cluster %s, but the --join address %s belongs to another cluster, %s",
 				clusterID, address, response.GetClusterId())
