@@ -17,14 +17,15 @@ The simulation compared a reader's clock with the cluster time, and never a writ
 The leaseholder acknowledges a write once its cluster time has reached the timestamp. The write commits as early as before, and nothing else waits behind it.
 The simulation checks this at every acknowledgement.
 
-A delay of the future read would have left the other three triggers, and was not built.
+That alone, at 63d3177, let one reader delay all writes of a node. Another independent tester (a model) read 450 ms ahead ten times a second, and puts to another range took 407 ms instead of 3.
+So a read or a `min_timestamp` that is more than 10 ms ahead now waits itself, and does not move the hybrid clock.
 
 ## The cost
 
-After such a read or write, all writes of that leaseholder take at least as long as it was ahead: at most the clock bound. A caller that keeps reading 100 ms ahead keeps them at 100 ms.
+A request for a future timestamp takes until that time, and can make the node's other writes take 10 ms.
 After a quick restart or a takeover, the first acknowledgement can come up to the clock bound later. Any other write costs one more reading of the cluster clock, without a system call.
 
 ## Tests
 
-`TestStalenessReadSeesAWriteThatWasStampedAhead`, with a mutation. The tester's script now measures 2.99 to 3.00 s with both triggers.
+`TestStalenessReadSeesAWriteThatWasStampedAhead` and `TestRequestForAFutureTimestampDelaysNoOtherWrite`, each with a mutation. The tester's script now measures 2.99 to 3.00 s with both triggers.
 `TestWriteFollowsACommitBeyondTheClockBound` demanded such an early acknowledgement. It now demands the commit within the same limit, and the acknowledgement on time.

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// A write is stamped ahead of the cluster time after a read in the future, at the start of a lease, or for its min_timestamp.
+// A write is stamped ahead of the cluster time at the start of a lease, or after a timestamp from a node whose time is ahead.
 // A read with a staleness would miss it for that much longer, so it is acknowledged only once the cluster time has reached it.
 
 // minCommitWait keeps the thread from spinning while the cluster time stands still for a correction.
@@ -53,4 +54,29 @@ func (wr *writeResults) finishCommitWaits() hlc.Instant {
 		wr.addResult(first.writeResult, first.sizeBytes)
 	}
 	return hlc.Never
+}
+
+// waitsForClusterTime reports whether a request for timestamp must wait, and if so wakes r in time.
+// Moving the hybrid clock there would make all writes of the node wait instead.
+func (rq *requestQueue) waitsForClusterTime(r *localReplica, timestamp hlc.Timestamp) bool {
+	if timestamp <= rq.clock.GetHighWater() || rq.clock.IsBeyondBound(timestamp) {
+		return false
+	}
+	delay := timestamp.Sub(hlc.ReadTime(rq.deps.Time)) - rq.config.MaxRequestedLead
+	if delay > 0 {
+		rq.scheduler.wakeAfter(r, delay)
+	}
+	return delay > 0
+}
+
+// postponeWrite takes a write out of its range's queue until the cluster time is near its min_timestamp.
+func (wt *writer) postponeWrite(r *localReplica, pending pendingWrite) {
+	wt.waiting.addOperation(r, func() bool {
+		if wt.waiting.waitsForClusterTime(r, pending.write.MinTimestamp) {
+			return false
+		}
+		pending.admittedAt = wt.now // The wait is no sign of an overload.
+		r.waiting.writes = append(r.waiting.writes, pending)
+		return true
+	}, func(requestErr *meta.Error) { wt.results.finishWrite(&pending, 0, requestErr) })
 }

@@ -19,6 +19,9 @@ type Config struct {
 	PeerTimeout time.Duration
 	// MaxClockOffset is the clock bound.
 	MaxClockOffset time.Duration
+	// MaxRequestedLead is how far a caller's timestamp may move the hybrid clock ahead of the cluster time. A request for a later one waits.
+	// It covers the usual difference between two nodes' cluster time.
+	MaxRequestedLead time.Duration
 	// Retention is how long overwritten and deleted versions stay readable.
 	Retention time.Duration
 	// RequestRetention is the elapsed time for which the record of a caller's request ID is kept.
@@ -61,6 +64,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		RandomSeed:             uint64(nodeID),
 		CloseInterval:          200 * time.Millisecond,
 		PeerTimeout:            time.Second,
+		MaxRequestedLead:       10 * time.Millisecond,
 		MaxClockOffset:         500 * time.Millisecond,
 		Retention:              10 * time.Minute,
 		RequestRetention:       24 * time.Hour,

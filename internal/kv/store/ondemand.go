@@ -119,6 +119,8 @@ func (c *closeRequest) makePromise() *meta.Error {
 		return nil
 	case c.owner.clock.IsBeyondBound(timestamp):
 		return c.owner.newBeyondBoundError("the read timestamp", timestamp)
+	case c.owner.waiting.waitsForClusterTime(r, timestamp):
+		return nil
 	case !c.owner.clock.Advance(timestamp, expiration):
 		return nil
 	}

@@ -79,6 +79,10 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			prefetchWrites(writes[consumedCount:min(consumedCount+prefetch.GroupSize, len(writes))])
 		}
 		pending := writes[consumedCount]
+		if wt.waiting.waitsForClusterTime(r, pending.write.MinTimestamp) {
+			wt.postponeWrite(r, pending)
+			continue
+		}
 		timestamp, requestErr := wt.stampWrite(r, pending.write)
 		if requestErr != nil {
 			wt.results.finishWrite(&pending, 0, requestErr)

@@ -13,6 +13,7 @@ func TestStalenessReadSeesAWriteThatWasStampedAhead(t *testing.T) {
 	const lead, clockDifference = 1800 * time.Millisecond, 150 * time.Millisecond
 	p := newParameters(3)
 	p.node.Store.MaxClockOffset, p.node.System.MaxClockOffset = 2*time.Second, 2*time.Second
+	p.node.Store.MaxRequestedLead = p.node.Store.MaxClockOffset
 	for name, advanceClock := range map[string]func(s *scenario, write *meta.Write){
 		"a read in the future": func(s *scenario, _ *meta.Write) {
 			read := meta.Read{Mode: meta.ReadExact, Timestamp: s.readClusterTime().Add(lead), Keys: [][]byte{splitKey.GetKey()}}
@@ -40,4 +41,21 @@ func TestStalenessReadSeesAWriteThatWasStampedAhead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRequestForAFutureTimestampDelaysNoOtherWrite(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		future := s.holder.process.readClock().Time.Add(450 * time.Millisecond)
+		read, isServed := meta.Read{Mode: meta.ReadExact, Timestamp: future, Keys: [][]byte{splitKey.GetKey()}}, false
+		s.holder.process.startLeaseholderRead(read, func(requestErr *meta.Error) { isServed = requestErr == nil })
+		write := s.makePut(splitKey)
+		write.MinTimestamp = future
+		bounded := s.newWriter(splitKey, write)
+		bounded.sendAttempt(s.holder, 0, func() {})
+		s.runFor(10 * time.Millisecond)
+		other := s.startPut(s.holder, 0)
+		s.requireEvent(200*time.Millisecond, "the other write", func() bool { return other.acknowledgedAt != 0 })
+		s.requireEvent(600*time.Millisecond, "the requests for the future", func() bool { return isServed && bounded.acknowledgedAt >= future })
+	})
 }

@@ -79,6 +79,10 @@ func drawParameters(r random) parameters {
 
 	storeConfig, systemConfig := &p.node.Store, &p.node.System
 	storeConfig.CloseInterval = drawElement(r, 100*ms, 200*ms, 200*ms, 200*ms)
+	if p.clockSkew > 0 {
+		// Requests then close timestamps up to the clock bound, which exercises the rules on leases.
+		storeConfig.MaxRequestedLead = 2 * time.Hour
+	}
 	storeConfig.Retention = drawElement(r, 200*ms, time.Second, 5*time.Second, 10*time.Minute)
 	storeConfig.RequestRetention = drawElement(r, 200*ms, 2*time.Second, storeConfig.RequestRetention)
 	storeConfig.ExpiryPageBytes = drawElement[int64](r, 100, 1<<20)

@@ -92,4 +92,6 @@ var clockMutations = []Mutation{
 		newEdit("server/node/node.go", "clock.SetSavedEra(dependencies.SavedEra)", "")),
 	newMutation("A read at the time of day omits writes while the cluster time is ahead", inPackage("server", "TestReadAtATimeOfDayIsRefusedAfterTheClocksHaveBeenAhead"),
 		newEdit("base/meta/reading.go", "excessOffset == 0", "true")),
+	newMutation("A request for a future timestamp delays all writes of the node", inPackage("testing/sim", "TestRequestForAFutureTimestampDelaysNoOtherWrite"),
+		newEdit("kv/store/commit_wait.go", "return delay > 0", "return false")),
 }
