@@ -3,6 +3,7 @@ package faults
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,6 +20,8 @@ type DiskFaults struct {
 	// These limit the syncs of all files together. A sync takes one operation per maxOperationBytes written since the last.
 	DiskOperationsPerSecond int64 `json:"disk_operations_per_second,omitempty"`
 	DiskBytesPerSecond      int64 `json:"disk_bytes_per_second,omitempty"`
+	// DiskCloseDelay delays the close of each file that was opened for reading.
+	DiskCloseDelay Duration `json:"disk_close_delay,omitempty"`
 }
 
 // Disk simulates a slow, stalled or full disk. The zero value is healthy. It is safe for concurrent use.
@@ -80,6 +83,14 @@ func (fs faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return fs.wrapFile(fs.FS.Create(name, category))
 }
 
+func (fs faultyFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{File: file, disk: fs.Disk}, nil
+}
+
 func (fs faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.wrapFile(fs.FS.OpenReadWrite(name, category, options...))
 }
@@ -95,6 +106,19 @@ func (fs faultyFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
 		return nil, err
 	}
 	return &faultyFile{File: file, disk: fs.Disk}, nil
+}
+
+type readOnlyFile struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f readOnlyFile) Close() error {
+	f.disk.mutex.Lock()
+	delay := f.disk.faults.DiskCloseDelay
+	f.disk.mutex.Unlock()
+	time.Sleep(time.Duration(delay))
+	return f.File.Close()
 }
 
 type faultyFile struct {

@@ -16,6 +16,7 @@ const (
 	maxBlockedNodes = 10_000
 	// Within these bounds, the request that clears a fault still gets through.
 	maxNetworkDelay   = 10 * time.Second
+	maxCloseDelay     = time.Second
 	maxLossPercent    = 50
 	minBytesPerSecond = 16 << 10
 )
@@ -56,6 +57,8 @@ func (f *Faults) Validate() error {
 		return meta.NewError(meta.CodeInvalidArgument, "network_delay is %s, expected 0 to %s", time.Duration(f.NetworkDelay), maxNetworkDelay)
 	case f.NetworkLossPercent < 0 || f.NetworkLossPercent > maxLossPercent:
 		return meta.NewError(meta.CodeInvalidArgument, "network_loss_percent is %g, expected 0 to %d", f.NetworkLossPercent, maxLossPercent)
+	case f.DiskCloseDelay < 0 || time.Duration(f.DiskCloseDelay) > maxCloseDelay:
+		return meta.NewError(meta.CodeInvalidArgument, "disk_close_delay is %s, expected 0 to %s", time.Duration(f.DiskCloseDelay), maxCloseDelay)
 	case f.DiskOperationsPerSecond < 0:
 		return meta.NewError(meta.CodeInvalidArgument, "disk_operations_per_second %d is negative", f.DiskOperationsPerSecond)
 	case !isValidBandwidth(f.NetworkBytesPerSecond) || !isValidBandwidth(f.DiskBytesPerSecond):

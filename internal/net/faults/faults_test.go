@@ -37,7 +37,7 @@ func TestParse(t *testing.T) {
 		`{"blocked_nodes": [0]}`, `{"blocked_nodes": [-1]}`, `{"clock_offset": "soon"}`, `{"clock_offset": 5}`,
 		`{"clock_offset": "2000000h"}`, `{"apply_delay": "-1s"}`, `{"hold_writes": {"key": "k"}}`,
 		`{"network_delay": "1h"}`, `{"network_loss_percent": 100}`, `{"network_bytes_per_second": 1}`,
-		`{"disk_operations_per_second": -1}`, `{"disk_bytes_per_second": -1}`,
+		`{"disk_operations_per_second": -1}`, `{"disk_bytes_per_second": -1}`, `{"disk_close_delay": "2s"}`,
 	} {
 		if _, err := parseFaults(invalid); err == nil {
 			t.Errorf("%s was accepted", invalid)

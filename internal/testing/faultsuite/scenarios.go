@@ -68,6 +68,10 @@ var Scenarios = []Scenario{
 		scale: Scale{NodeCount: 3, WritesPerSecond: 2000}, nodeArguments: []string{"--retention=5s"}, run: runCollectedScan,
 	},
 	{
+		Name: "uncached-rows", Summary: "deletes, conditions and request IDs on more rows than the cache holds, for --duration; all replicas then agree",
+		scale: Scale{NodeCount: 3, RangeCount: 10}, regions: oneRegion, nodeArguments: uncachedRowArguments, run: runUncachedRows,
+	},
+	{
 		Name: "light-writes", Summary: "at 20 writes a second, expiries do not read the written ranges",
 		scale:         Scale{NodeCount: 3, KeyCount: 3_000_000, ReadsPerSecond: 10, WritesPerSecond: 20},
 		nodeArguments: []string{"--retention=" + lightWritesRetention.String()}, run: runLightWrites,

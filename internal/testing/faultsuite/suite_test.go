@@ -19,11 +19,16 @@ func newConfig(t *testing.T, scale Scale) Config {
 	}
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runScenario(t, "random", Scale{NodeCount: 6}) }
+
+func TestReplicasAgreeOnUncachedRows(t *testing.T) { runScenario(t, "uncached-rows", Scale{}) }
+
+func runScenario(t *testing.T, name string, scale Scale) {
+	t.Helper()
 	t.Parallel()
-	scenario, err := FindScenario("random")
+	scenario, err := FindScenario(name)
 	if err == nil {
-		err = scenario.Run(t.Context(), newConfig(t, Scale{NodeCount: 6}))
+		err = scenario.Run(t.Context(), newConfig(t, scale))
 	}
 	if err != nil {
 		t.Fatal(err)
