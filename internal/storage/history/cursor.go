@@ -89,6 +89,12 @@ func (c *Cursor) Close() error {
 	return cmp.Or(c.err, c.lookup.iterator.Close())
 }
 
+// ReleaseSources frees the blocks and key buffers that the cursor holds in each layer. It keeps its view, and the next move must be a seek.
+func (c *Cursor) ReleaseSources() {
+	c.closeClones()
+	c.IsValid, c.source, c.isSourceOpen, c.Value = false, nil, false, nil
+}
+
 // SeekKey moves to the newest version of the first key at or after key.
 func (c *Cursor) SeekKey(key []byte) bool {
 	if !c.isSourceOpen {

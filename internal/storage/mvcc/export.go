@@ -16,8 +16,10 @@ import (
 // set, a value, in package wire's encoding.
 type Exporter struct {
 	cursor    *history.Cursor
-	isStarted bool
-	after     hlc.Timestamp
+	after  hlc.Timestamp
+	// nextKey and nextTimestamp are those of the next block's first version.
+	nextKey       []byte
+	nextTimestamp hlc.Timestamp
 }
 
 // NewExporter opens a view of span. It reads nothing yet.
@@ -26,19 +28,20 @@ func (s *Store) NewExporter(span meta.Span) (*Exporter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Exporter{cursor: c}, nil
+	return &Exporter{cursor: c, nextTimestamp: hlc.MaxTimestamp}, nil
 }
 
 // SkipThrough omits the versions at or below after. It must precede ReadBlock.
 func (e *Exporter) SkipThrough(after hlc.Timestamp) { e.after = after }
 
 // ReadBlock returns the next versions, up to the one with which the block reaches maxBytes.
-// The caller owns the block. Only a last block can be empty.
+// The caller owns the block. Only a last block can be empty, and no call may follow it.
 func (e *Exporter) ReadBlock(maxBytes int) (block []byte, isLast bool, err error) {
 	c := e.cursor
-	if !e.isStarted {
-		e.isStarted = true
-		c.SeekKey(nil)
+	// Many exporters wait for the network at once, and a positioned cursor can take several MiB.
+	defer c.ReleaseSources()
+	if c.SeekKey(e.nextKey) {
+		c.SkipNewerVersions(e.nextTimestamp)
 	}
 	for c.IsValid && len(block) < max(maxBytes, 1) {
 		if c.Timestamp <= e.after {
@@ -56,6 +59,7 @@ func (e *Exporter) ReadBlock(maxBytes int) (block []byte, isLast bool, err error
 	if err := c.Err(); err != nil {
 		return nil, false, err
 	}
+	e.nextKey, e.nextTimestamp = append(e.nextKey[:0], c.Key...), c.Timestamp
 	return block, !c.IsValid, nil
 }
 

@@ -12,12 +12,15 @@ import (
 
 // ReadBlock encodes the next records for VisitBlock, up to the one with which the block reaches maxBytes.
 func (c *Cursor) ReadBlock(maxBytes int) (block []byte, isLast bool, err error) {
+	defer c.iterator.ReleaseSources()
 	for len(block) < max(maxBytes, 1) {
 		if !c.MoveToNext() {
 			return block, true, cmp.Or(c.iterator.Err(), c.err)
 		}
 		block = appendRecord(append(wire.AppendBytes(block, c.Key.Key), c.Key.Digest[:]...), c.Record)
 	}
+	c.SkipThrough(c.Key)
+	c.isStarted = false
 	return block, false, nil
 }
 
