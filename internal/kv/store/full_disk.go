@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -44,8 +45,13 @@ func (ps *peerSet) isDiskFull(nodeID meta.NodeID) bool {
 
 // canWithholdPuts reports whether the node's disk is full, and the range commits without any such follower.
 func (ps *peerSet) canWithholdPuts(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
-	return ps.isDiskFull(nodeID) && descriptor.HasQuorum(func(member meta.Replica) bool {
-		return ps.isLive(member.NodeID) && !ps.isDiskFull(member.NodeID) && !ps.isWaiting(member.NodeID, descriptor.RangeID)
+	return ps.isDiskFull(nodeID) && ps.hasQuorumWithout(descriptor, nodeID)
+}
+
+// hasQuorumWithout also omits the followers whose disk is full.
+func (ps *peerSet) hasQuorumWithout(descriptor *meta.Descriptor, nodeID meta.NodeID) bool {
+	return descriptor.HasQuorum(func(member meta.Replica) bool {
+		return member.NodeID != nodeID && ps.isLive(member.NodeID) && !ps.isDiskFull(member.NodeID) && !ps.isWaiting(member.NodeID, descriptor.RangeID)
 	})
 }
 
@@ -58,14 +64,10 @@ func (rp *replicator) recordFullDisk(p *peer, isFull bool) {
 	}
 }
 
-// withholdMessage reports whether an append or a snapshot message must not go to the follower, and records that.
+// withholdMessage reports whether a message must not go to the follower, and records that.
 func (rp *replicator) withholdMessage(r *localReplica, follower *raftdriver.Follower, message *raftpb.Message) bool {
 	if !rp.peers.canWithholdPuts(r.state.Descriptor, follower.NodeID) {
 		return false
-	}
-	if message.Type == raftpb.MsgSnap {
-		follower.WithheldIndex = r.group.Log.GetCompactedIndex()
-		return false // Raft waits for the result of the offer.
 	}
 	index := slices.IndexFunc(message.Entries, containsPut)
 	if index >= 0 {
@@ -94,6 +96,17 @@ func (rp *replicator) superviseFullFollower(r *localReplica, follower *raftdrive
 	return true
 }
 
+// prepareOfferToFullDisk reports whether the offer may be sent now. One that the target can refuse needs an accurate size.
+func (ss *snapshotSource) prepareOfferToFullDisk(r *localReplica, target meta.Replica) bool {
+	if ss.splitter.refreshSize(r); !ss.peers.canWithholdPuts(r.state.Descriptor, target.NodeID) {
+		return true
+	}
+	if follower := r.findFollower(target.ID); follower != nil {
+		follower.WithheldIndex = r.state.AppliedIndex
+	}
+	return r.sizeAccuracy == sizeMeasured
+}
+
 // refreshSize starts a measurement if the size is only estimated.
 func (sp *splitter) refreshSize(r *localReplica) {
 	if r.sizeAccuracy != sizeEstimated {
@@ -109,20 +122,78 @@ func (sp *splitter) refreshSize(r *localReplica) {
 	})
 }
 
-// reviewOfferOnFullDisk is ReviewOffer for a needed snapshot. It leaves at least the scratch space of a merge,
+// splitOffRange is the last offer of a range that has split from a local replica, which lacks that entry.
+type splitOffRange struct {
+	rangeID           meta.RangeID
+	end               []byte
+	sizeBytes         int64
+	isNeededForQuorum bool
+}
+
+// recordSplitOffRange takes any offer that is refused on a full disk.
+func (sd *snapshotDestination) recordSplitOffRange(header *snapshot.Offer) {
+	descriptor := header.State.Descriptor
+	r := sd.replicas.findReplica(0, descriptor.Span.Start)
+	if r == nil || r.getRangeID() == descriptor.RangeID {
+		return
+	}
+	if r.splitOffRanges == nil {
+		r.splitOffRanges = map[string]splitOffRange{}
+	}
+	r.splitOffRanges[string(descriptor.Span.Start)] = splitOffRange{
+		rangeID: descriptor.RangeID, end: bytes.Clone(descriptor.Span.End), sizeBytes: header.State.SizeBytes, isNeededForQuorum: header.IsNeededForQuorum,
+	}
+}
+
+// isOfferSmaller compares r with all ranges that now have its keys, because the snapshot removes their rows too.
+func (r *localReplica) isOfferSmaller(header *snapshot.Offer) bool {
+	span, sizeBytes := header.State.Descriptor.Span, header.State.SizeBytes
+	for !span.ContainsSpan(r.state.Descriptor.Span) {
+		next, isOffered := r.splitOffRanges[string(span.End)]
+		if !isOffered {
+			return false
+		}
+		span.End, sizeBytes = next.end, sizeBytes+next.sizeBytes
+	}
+	return r.sizeAccuracy == sizeMeasured && sizeBytes < r.state.SizeBytes
+}
+
+// awaitSplitOffRanges lets snapshots restore the rows that one of r removes, although the disk is low.
+func (sd *snapshotDestination) awaitSplitOffRanges(r *localReplica) {
+	delete(sd.awaitedRanges, r.getRangeID())
+	for _, start := range slices.Sorted(maps.Keys(r.splitOffRanges)) {
+		if sd.awaitedRanges == nil {
+			sd.awaitedRanges = map[meta.RangeID]bool{}
+		}
+		sd.awaitedRanges[r.splitOffRanges[start].rangeID] = true
+	}
+	r.splitOffRanges = nil
+}
+
+func (sd *snapshotDestination) hasSpaceForNewReplica(header *snapshot.Offer) bool {
+	return !sd.health.judge.IsDiskLow || header.IsNeededForQuorum || sd.awaitedRanges[header.State.Descriptor.RangeID]
+}
+
+// reviewOfferOnFullDisk is ReviewOffer for a needed snapshot. It leaves the scratch space of a merge,
 // without which the replaced data would never be freed. Twice the size covers a concurrent transfer.
 func (sd *snapshotDestination) reviewOfferOnFullDisk(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
-	r := sd.replicas.GetReplica(header.State.Descriptor.RangeID)
-	if r == nil {
-		return 0, false
+	sizeBytes := header.State.SizeBytes
+	if r := sd.replicas.GetReplica(header.State.Descriptor.RangeID); r != nil {
+		if r.unmeasuredBytes > 0 {
+			r.sizeAccuracy = sizeEstimated
+		}
+		sd.splitter.refreshSize(r)
+		isNeededForQuorum := header.IsNeededForQuorum
+		for _, start := range slices.Sorted(maps.Keys(r.splitOffRanges)) {
+			isNeededForQuorum = isNeededForQuorum || r.splitOffRanges[start].isNeededForQuorum
+		}
+		switch {
+		case r.isOfferSmaller(header):
+		case !isNeededForQuorum:
+			return 0, false
+		case r.getIncrementStart(&header.State) != 0:
+			after, sizeBytes = r.state.LastWrite, max(sizeBytes-r.state.SizeBytes, 0)
+		}
 	}
-	if r.unmeasuredBytes > 0 {
-		r.sizeAccuracy = sizeEstimated
-	}
-	sd.splitter.refreshSize(r)
-	remainingBytes := sd.deps.Engine.GetFreeBytes() - 2*header.State.SizeBytes
-	if r.sizeAccuracy == sizeMeasured && header.State.SizeBytes < r.state.SizeBytes {
-		return 0, remainingBytes >= sd.config.BufferBytes
-	}
-	return r.getIncrementStart(&header.State), header.IsNeededForQuorum && remainingBytes >= 2*sd.config.BufferBytes
+	return after, sd.deps.Engine.GetFreeBytes()-2*sizeBytes >= sd.config.BufferBytes
 }

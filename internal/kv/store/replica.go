@@ -82,6 +82,8 @@ type localReplica struct {
 	unlistedSenders []meta.Replica
 	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
 	unmeasuredBytes int64
+	// splitOffRanges is keyed by start key. It is nil unless the disk has been full.
+	splitOffRanges map[string]splitOffRange
 	savedRequests   localstate.SavedRequests
 	sampler         *loadSampler
 }

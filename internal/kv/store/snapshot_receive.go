@@ -24,10 +24,16 @@ type snapshotDestination struct {
 	applier     *applier
 	pipeline    *pipeline
 	checkpoints *checkpointer
+
+	// awaitedRanges holds the ranges of awaitSplitOffRanges, until their snapshot is accepted.
+	awaitedRanges map[meta.RangeID]bool
 }
 
 func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
 	if !sd.needsSnapshot(header) {
+		if sd.health.isDiskFull {
+			sd.recordSplitOffRange(header)
+		}
 		sd.splitter.applySplitOf(header.State.Descriptor, header.From)
 		return 0, false
 	}
@@ -56,7 +62,7 @@ func (sd *snapshotDestination) needsSnapshot(header *snapshot.Offer) bool {
 	}
 	r := sd.replicas.GetReplica(descriptor.RangeID)
 	if r == nil {
-		return !sd.health.judge.IsDiskLow && !sd.replicas.overlapsOther(descriptor) && !sd.storage.local.WasDestroyed(descriptor.RangeID, header.To)
+		return sd.hasSpaceForNewReplica(header) && !sd.replicas.overlapsOther(descriptor) && !sd.storage.local.WasDestroyed(descriptor.RangeID, header.To)
 	}
 	return r.group.GetID() == header.To && r.isInstalled() && !r.isRemoved() && !r.isAdopting() && !r.isAwaitingWitnesses() &&
 		header.LeaderTerm != 0 && header.State.AppliedIndex > r.state.AppliedIndex
@@ -88,6 +94,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 	}
 	r.search.RecordLeader(sender, sd.now)
 	r.sizeAccuracy = sizeEstimated
+	sd.awaitSplitOffRanges(r)
 	if r.phase = phasePersisting; sn.IsStaged {
 		sd.checkpoints.addAdoption(adoption{replica: r, snapshot: sn, ready: ready})
 	} else {

@@ -21,9 +21,6 @@ func (ss *snapshotSource) handleMissingReplica(r *localReplica, missing meta.Rep
 }
 
 func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) {
-	if ss.peers.isDiskFull(target.NodeID) {
-		ss.splitter.refreshSize(r)
-	}
 	request := snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
 	sizeBytes := r.state.SizeBytes + int64(r.machine.Retries.GetSizeBytes())
 	if r.lacksSecondCopy(ss.deps.Cluster) {
@@ -65,9 +62,12 @@ func (ss *snapshotSource) OpenSnapshot(request snapshot.Request) (snapshot.Offer
 	if _, isMember := r.state.Descriptor.FindReplica(request.Target.ID); !isMember {
 		return snapshot.Offer{}, nil
 	}
+	if ss.peers.isDiskFull(request.Target.NodeID) && !ss.prepareOfferToFullDisk(r, request.Target) {
+		return snapshot.Offer{}, nil
+	}
 	ss.splitter.pruneSplitRecords(r)
 	offer := snapshot.Offer{From: request.From, To: request.Target.ID, State: *r.state, Closed: r.getClosed()}
-	offer.IsNeededForQuorum = ss.peers.isDiskFull(request.Target.NodeID) && !ss.peers.canWithholdPuts(r.state.Descriptor, request.Target.NodeID)
+	offer.IsNeededForQuorum = !request.Target.IsLearner && !ss.peers.hasQuorumWithout(r.state.Descriptor, request.Target.NodeID)
 	exporter, err := snapshot.NewExporter(&r.machine, ss.storage.data, ss.storage.requests)
 	if ss.recordFatalError(err); r.leader != nil {
 		offer.LeaderTerm = r.leader.term

@@ -80,12 +80,7 @@ func TestFullFollowerCatchesUpWhenTheQuorumNeedsIt(t *testing.T) {
 			runFullDiskScenario(t, p, func(s *scenario) {
 				s.requireWriteOfSize(0, 5000)
 				s.runFor(5 * time.Second)
-				lost := s.otherFollower
-				if isHolderLost {
-					lost = s.holder
-				}
-				lost.restartAfter(lastingFaultDuration)
-				s.runFor(3 * s.parameters.node.System.LivenessTTL)
+				s.loseOtherReplica(isHolderLost)
 				s.requireWriteOfSize(1, 0)
 			})
 		}
@@ -100,4 +95,53 @@ func TestReplicaLeavesAFullFollowerThatLacksPuts(t *testing.T) {
 		s.holder.process.assignMove(0, s.holder.disk.nodeID, s.otherFollower.disk.nodeID, spare.disk.nodeID)
 		s.requireEvent(availabilityTimeout, "the move", func() bool { return spare.hasReplica(0) && !s.follower.hasReplica(0) })
 	})
+}
+
+// splitBehindAWithheldPut leaves the follower with one replica for two ranges.
+func (s *scenario) splitBehindAWithheldPut() {
+	s.requireWriteOfSize(0, 2000)
+	s.holder.startSplit(splitKey)
+	s.runFor(fullDiskRetention)
+	oracle.Require(s.model.GetRange(0) != s.model.GetRange(splitKey), "the range has not split")
+}
+
+func TestFullFollowerKeepsItsRowsThroughASplit(t *testing.T) {
+	t.Parallel()
+	runFullDiskScenario(t, newCompactingParameters(), func(s *scenario) {
+		s.splitBehindAWithheldPut()
+		oracle.Require(s.follower.hasReplica(splitKey), "%v has discarded the right half, which has no deletion", s.follower)
+		messageCount := s.rangeMessageCount
+		s.runFor(fullDiskRetention)
+		oracle.Require(s.rangeMessageCount-messageCount <= 60, "two ranges sent %d messages, expected at most 60", s.rangeMessageCount-messageCount)
+		for key := splitKey + 1; int(key) < s.parameters.keyCount; key++ {
+			s.requireWriteOfSize(key, 0)
+		}
+		s.requireEvent(3*fullDiskRetention, "the snapshots of both halves", func() bool {
+			actual, expected := s.follower.getReplicaStatus(splitKey), s.getLeaseholder(splitKey).getReplicaStatus(splitKey)
+			return s.hasFollowerCaughtUp() && actual.AppliedIndex == expected.AppliedIndex
+		})
+	})
+}
+
+func TestFollowerThatMissedASplitOnAFullDiskCountsForTheQuorum(t *testing.T) {
+	t.Parallel()
+	for _, staysFull := range []bool{true, false} {
+		for _, isHolderLost := range []bool{false, true} {
+			runFullDiskScenario(t, newCompactingParameters(), func(s *scenario) {
+				s.splitBehindAWithheldPut()
+				s.follower.process.node.Store.SetDiskFull(staysFull)
+				s.loseOtherReplica(isHolderLost)
+				s.requireWriteOfSize(splitKey, 0)
+			})
+		}
+	}
+}
+
+func (s *scenario) loseOtherReplica(isHolderLost bool) {
+	lost := s.otherFollower
+	if isHolderLost {
+		lost = s.holder
+	}
+	lost.restartAfter(lastingFaultDuration)
+	s.runFor(3 * s.parameters.node.System.LivenessTTL)
 }
