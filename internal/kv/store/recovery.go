@@ -48,10 +48,13 @@ func (rv *recovery) recoverReplicas() error {
 	if err != nil {
 		return err
 	}
-	if err := rv.deps.Log.Replay(firstSegment, rv.replayRecord); err != nil {
+	err = rv.storage.data.RunWithoutCache(func() error {
+		defer rv.storage.commitBatch()
+		return rv.deps.Log.Replay(firstSegment, rv.replayRecord)
+	})
+	if err != nil {
 		return fmt.Errorf("replaying the Raft log: %w", err)
 	}
-	rv.storage.commitBatch()
 	rv.replicas.visitAll(func(r *localReplica) {
 		rv.watermarks.restoreWatermark(r)
 		rv.views.publishView(r)

@@ -43,6 +43,14 @@ func NewCachedStore(versions *history.Store, cacheBytes int64, startTask rowcach
 	return &Store{versions: versions, cache: cache, startTask: startTask, readAhead: readAheadQueue{requests: requests}}, nil
 }
 
+// RunWithoutCache must precede any other use of the store. The cache stays empty, so the changes of run need no invalidation.
+func (s *Store) RunWithoutCache(run func() error) error {
+	cache := s.cache
+	defer func() { s.cache = cache }()
+	s.cache = nil
+	return run()
+}
+
 // GetCache returns the cache, or nil, for reads that need nothing else and for changes of its limit.
 func (s *Store) GetCache() *rowcache.Cache { return s.cache }
 
