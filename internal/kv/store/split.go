@@ -33,7 +33,19 @@ type splitter struct {
 // Split makes key the start of a range, and calls done once a majority has applied that.
 // It is safe for concurrent use.
 func (s *Store) Split(key []byte, done func(*meta.Error)) {
-	s.replicas.postToReplica(0, key, done, func(r *localReplica) { s.splitter.requestSplit(r, replica.Split{Key: key}, done) })
+	s.replicas.postToReplica(0, key, done, func(r *localReplica) { s.splitter.splitAtKey(r, key, done) })
+}
+
+// splitAtKey measures both halves afterwards, because a split assumes that they are equal.
+func (sp *splitter) splitAtKey(r *localReplica, key []byte, done func(*meta.Error)) {
+	sp.requestSplit(r, replica.Split{Key: key}, func(err *meta.Error) {
+		if right := sp.replicas.findReplica(0, key); right != nil && right != r {
+			for _, half := range []*localReplica{r, right} {
+				sp.measureSize(half, func([]byte, bool) { sp.scheduler.requestReconcile(half) })
+			}
+		}
+		done(err)
+	})
 }
 
 // requestSplit sets the RightID and the Timestamp of split.
@@ -151,6 +163,6 @@ func (sp *splitter) splitForLoad(r *localReplica, key []byte) {
 		sp.outboxes.sendToNode(r, r.state.Lease.Holder.NodeID, &envelope{kind: envelopeSplitRequest, splitKey: key})
 	} else if sp.now >= r.leader.loadSplitAt {
 		r.leader.loadSplitAt = sp.now.Add(loadWindow)
-		sp.requestSplit(r, replica.Split{Key: key}, func(*meta.Error) {})
+		sp.splitAtKey(r, key, func(*meta.Error) {})
 	}
 }

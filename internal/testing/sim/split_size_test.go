@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+)
+
+// Each split halves the estimate of the first range's size, although it takes none of its rows.
+func TestRangeSplitsBySizeAfterEmptyRangesWereSplitOff(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes = 10_000
+	runScenario(t, p, func(s *scenario) {
+		for key := oracle.KeyIndex(p.keyCount - 1); key > 2; key-- {
+			s.requireWriteOfSize(0, 2000)
+			s.requireWriteOfSize(1, 2000)
+			s.getLeaseholder(key).startSplit(key)
+			s.runFor(2 * time.Second)
+		}
+		oracle.Require(s.model.GetRange(0) != s.model.GetRange(1), "one range holds twice the split size")
+	})
+}
