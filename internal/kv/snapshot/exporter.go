@@ -48,4 +48,11 @@ func (e *Exporter) readBlocks(maxBytes int) (buffer []byte, isLast bool, err err
 	return wire.AppendBytes(buffer, block), isLast, err
 }
 
-func (e *Exporter) closeViews() error { return errors.Join(e.versions.Close(), e.requests.Close()) }
+// closeViews may be repeated.
+func (e *Exporter) closeViews() error {
+	if e.versions == nil {
+		return nil
+	}
+	defer func() { e.versions, e.requests = nil, nil }()
+	return errors.Join(e.versions.Close(), e.requests.Close())
+}

@@ -14,6 +14,8 @@ const (
 	maxOutgoingCount = 64
 	// maxLongCount bounds the transfers of more than one window, each of which keeps its view's write buffers in memory.
 	maxLongCount = 4
+	// maxReadCount bounds the concurrent reads of chunks, each of which has a block of every layer in memory.
+	maxReadCount = 4
 	// maxBurst is how much unused rate a sender may catch up on.
 	maxBurst = 100 * time.Millisecond
 	// maxInflightChunks lets one transfer fill the window.
@@ -51,7 +53,8 @@ type Sender struct {
 	// requested holds what is waiting or active.
 	requested map[Request]struct{}
 	// urgent is the part of requested that writes wait for.
-	urgent map[Request]struct{}
+	urgent    map[Request]struct{}
+	readCount int
 	// nextChunkAt is when the rate limit allows the next chunk.
 	nextChunkAt hlc.Instant
 }
@@ -135,7 +138,7 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 	})
 	s.startTransfers()
 	for {
-		index := slices.IndexFunc(s.active, (*outgoing).canContinue)
+		index := slices.IndexFunc(s.active, func(t *outgoing) bool { return t.canContinue() && (s.readCount < maxReadCount || !s.needsRead(t)) })
 		if index < 0 {
 			return hlc.Never
 		}
@@ -143,13 +146,21 @@ func (s *Sender) AdvanceTransfers() hlc.Instant {
 			return s.nextChunkAt
 		}
 		t := s.active[index]
-		if chunkBytes := min(s.MaxChunkBytes, int(t.link.limitBytes/maxInflightChunks)); len(t.unsent) < chunkBytes && !t.isExported {
+		if chunkBytes := s.getChunkBytes(t); s.needsRead(t) {
 			s.readChunk(t, chunkBytes)
 		} else {
 			s.sendChunk(t, min(len(t.unsent), chunkBytes))
 			s.active = append(slices.Delete(s.active, index, index+1), t)
 		}
 	}
+}
+
+func (s *Sender) getChunkBytes(t *outgoing) int {
+	return min(s.MaxChunkBytes, int(t.link.limitBytes/maxInflightChunks))
+}
+
+func (s *Sender) needsRead(t *outgoing) bool {
+	return len(t.unsent) < s.getChunkBytes(t) && !t.isExported
 }
 
 func (s *Sender) finishRequest(request Request, err error) {
@@ -217,10 +228,16 @@ func (s *Sender) readChunk(t *outgoing, chunkBytes int) {
 	var blocks []byte
 	var isLast bool
 	t.isReading = true
+	s.readCount++
 	s.RunInBackground("reading a snapshot", func() (err error) {
-		blocks, isLast, err = t.exporter.readBlocks(chunkBytes)
+		if blocks, isLast, err = t.exporter.readBlocks(chunkBytes); isLast && err == nil {
+			return t.exporter.closeViews() // They keep write buffers in memory.
+		}
 		return err
-	}, func() { t.unsent, t.isExported, t.isReading = append(t.unsent, blocks...), isLast, false })
+	}, func() {
+		t.unsent, t.isExported, t.isReading = append(t.unsent, blocks...), isLast, false
+		s.readCount--
+	})
 }
 
 func (s *Sender) sendChunk(t *outgoing, sizeBytes int) {
