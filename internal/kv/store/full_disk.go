@@ -174,7 +174,7 @@ func (sd *snapshotDestination) hasSpaceForNewReplica(header *snapshot.Offer) boo
 	return !sd.health.judge.IsDiskLow || header.IsNeededForQuorum || sd.awaitedRanges[header.State.Descriptor.RangeID]
 }
 
-// reviewOfferOnFullDisk is ReviewOffer for a needed snapshot. It leaves the scratch space of a merge,
+// reviewOfferOnFullDisk is ReviewOffer for a needed snapshot, also for a new replica on a low disk. It leaves the scratch space of a merge,
 // without which the replaced data would never be freed. Twice the size covers a concurrent transfer.
 func (sd *snapshotDestination) reviewOfferOnFullDisk(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
 	sizeBytes := header.State.SizeBytes

@@ -84,8 +84,8 @@ type localReplica struct {
 	unmeasuredBytes int64
 	// splitOffRanges is keyed by start key. It is nil unless the disk has been full.
 	splitOffRanges map[string]splitOffRange
-	savedRequests   localstate.SavedRequests
-	sampler         *loadSampler
+	savedRequests  localstate.SavedRequests
+	sampler        *loadSampler
 }
 
 func (r *localReplica) getRangeID() meta.RangeID { return r.state.Descriptor.RangeID }

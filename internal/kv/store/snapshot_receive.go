@@ -37,7 +37,7 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 		sd.splitter.applySplitOf(header.State.Descriptor, header.From)
 		return 0, false
 	}
-	if sd.health.isDiskFull {
+	if sd.health.isDiskFull || sd.health.judge.IsDiskLow && sd.replicas.GetReplica(header.State.Descriptor.RangeID) == nil {
 		return sd.reviewOfferOnFullDisk(header)
 	}
 	return sd.replicas.GetReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true

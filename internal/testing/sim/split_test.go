@@ -14,6 +14,7 @@ import (
 func (s *scenario) commitSplitOnTwoReplicas(key oracle.KeyIndex) {
 	s.cutOneWay(s.holder, s.otherFollower, raftChannel, time.Second)
 	s.otherFollower.process.node.Store.SetDiskLow(true)
+	s.otherFollower.disk.engine.SetFreeBytes(0)
 	s.holder.startSplit(key)
 	s.requireEvent(time.Second, "the commit of the split", func() bool { return s.model.GetRange(key).Descriptor.Generation > 1 })
 }

@@ -22,6 +22,7 @@ type tree = btree.BTreeG[*entry]
 
 // Engine implements engine.Engine on a copy-on-write B-tree.
 type Engine struct {
+	usedBytes atomic.Int64
 	// current is immutable. mutex orders its replacements, and the calls of its Clone.
 	current      atomic.Pointer[tree]
 	mutex        sync.Mutex
@@ -47,7 +48,10 @@ func (e *Engine) NewIngestion() engine.Ingestion { return &ingestion{engine: e} 
 func (e *Engine) NewOptionalIngestion() engine.Ingestion { return e.NewIngestion() }
 
 // GetFreeBytes implements engine.Engine.
-func (e *Engine) GetFreeBytes() int64 { return math.MaxInt64 }
+func (e *Engine) GetFreeBytes() int64 { return math.MaxInt64 - e.usedBytes.Load() }
+
+// SetFreeBytes sets the result of GetFreeBytes. Ingestions still succeed.
+func (e *Engine) SetFreeBytes(freeBytes int64) { e.usedBytes.Store(math.MaxInt64 - freeBytes) }
 
 // Excise implements engine.Engine.
 func (e *Engine) Excise(lower, upper []byte) error {
