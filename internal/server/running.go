@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -109,6 +110,9 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	if errors.Is(err, system.ErrDiverged) {
 		err = p.reportDivergence(ctx, front.discovery, r, err)
 	}
+	if errors.Is(err, system.ErrLogEndLost) {
+		err = fmt.Errorf("newest segment in %s: %w", p.directory.GetLogPath(), err)
+	}
 	return errors.Join(err, r.node.Store.Close())
 }
 
@@ -159,6 +163,11 @@ func (p *process) openNode(front *frontend, disks *storage, view *system.View, s
 	r.startReport = p.newReporter(r.node)
 	r.cache = p.newCacheKeeper(r, logger)
 	r.monitor = newMonitor(p, r, logger, front.setServing)
+	setStoreLow := r.monitor.disk.setLow
+	r.monitor.disk.setLow = func(isLow bool) {
+		disks.engine.SetDiskLow(isLow)
+		setStoreLow(isLow)
+	}
 	front.registry.MustRegister(&nodeCollector{monitor: r.monitor, engine: disks.engine})
 	return r, nil
 }

@@ -15,6 +15,8 @@ var (
 	// ErrDiverged means that the data directory is a copy from before the cluster grew, which has since run as a cluster of its own.
 	// It may hold writes that no other node has, so the node stops instead of setting it aside.
 	ErrDiverged = fmt.Errorf("%w, and has run as a separate cluster", ErrStaleDisk)
+	// ErrLogEndLost means that the Raft log of a cluster's only node is behind its system log. No other node could replace its data.
+	ErrLogEndLost = errors.New("corrupt Raft log")
 	// ErrDuplicateNode means that another process runs, or has since run, as this node on another copy of the data directory.
 	// This process stops, and changes neither its data nor the node's record.
 	ErrDuplicateNode = errors.New("the node has run on another copy of this data directory")

@@ -40,6 +40,8 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 	case !isDiskOld || record.IsLive:
 	case isAcceptable:
 		outcome = outcomeOldDiskKept
+	case node.id == l.config.NodeID && l.state.getView().IsSoleNode(node.id):
+		l.recordFatalError(fmt.Errorf("%w: it ends at disk counter %d, and %d was synced", ErrLogEndLost, query.command.heartbeat.BootCounter, record.Counter))
 	case !node.getRecord().IsWrittenOff():
 		// Each choice must see the previous write-off.
 		if !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.isChangePending }) {
