@@ -23,6 +23,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 	})
 	getExcessClockOffset := func() time.Duration { return p.measureExcessClockOffset(r.node.Clock) }
 	r.admin = admin.NewService(admin.Config{
+		Generation:           p.directory.GetGeneration(),
 		ClusterID:            clusterID,
 		NodeID:               r.id,
 		Node:                 r.node,

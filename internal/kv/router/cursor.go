@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 const cursorVersion = 2
@@ -19,6 +20,11 @@ type scanCursor struct {
 	// generation is that of the nodes that served the scan so far.
 	generation meta.ClusterGeneration
 	clusterID  string
+}
+
+// NewCursor returns a cursor for all of span. Only the cluster and the generation of topology continue it.
+func NewCursor(topology *tidemarkv1.Topology, timestamp Timestamp, span meta.Span) string {
+	return scanCursor{timestamp, span, meta.ClusterGeneration(topology.GetGeneration()), topology.GetClusterId()}.encodeCursor()
 }
 
 func (c scanCursor) encodeCursor() string {

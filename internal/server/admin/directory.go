@@ -29,6 +29,7 @@ const (
 func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
 	topology := &tidemarkv1.Topology{
 		ClusterId:           s.config.ClusterID,
+		Generation:          uint32(s.config.Generation),
 		NodeId:              uint32(s.config.NodeID),
 		Clock:               int64(hlc.ReadTime(s.config.Node.Clock)),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(s.config.RoundTrips),

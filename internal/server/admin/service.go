@@ -17,9 +17,10 @@ import (
 
 // Config connects the services to their node.
 type Config struct {
-	ClusterID string
-	NodeID    meta.NodeID
-	Node      *node.Node
+	ClusterID  string
+	Generation meta.ClusterGeneration
+	NodeID     meta.NodeID
+	Node       *node.Node
 	// StoreExecutor runs the store's thread.
 	StoreExecutor eventloop.Executor
 	Forwarder     *forward.Forwarder

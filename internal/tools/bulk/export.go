@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
 const (
@@ -54,7 +55,9 @@ type ExportResult struct {
 
 // scanPart is an interval of keys, and the source of its pages at the export's timestamp.
 type scanPart struct {
-	span     meta.Span
+	span meta.Span
+	// cursor starts the part. It fails after a recovery, which may have dropped writes that earlier parts have shown.
+	cursor   string
 	readPage func(context.Context, client.ScanRequest) (client.ReadResult, error)
 }
 
@@ -75,6 +78,7 @@ type exportPage struct {
 // It holds the timestamp against garbage collection for as long as it runs. After an error, the output
 // has no end record.
 func Export(ctx context.Context, database *client.Client, output io.Writer, options ExportOptions) (ExportResult, error) {
+	topology := database.GetTopology()
 	timestamp, err := chooseTimestamp(ctx, database, options)
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("choosing the export's timestamp: %w", err)
@@ -97,7 +101,7 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	}
 	partitions := make([][]scanPart, len(spans))
 	for i, span := range spans {
-		partitions[i] = []scanPart{{span: span, readPage: readPage}}
+		partitions[i] = []scanPart{{span: span, cursor: router.NewCursor(topology, timestamp, span), readPage: readPage}}
 	}
 	return writeExport(ctx, output, partitions, options)
 }
@@ -194,7 +198,7 @@ func scanPartition(ctx context.Context, source partition) error {
 }
 
 func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage) error {
-	request := client.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: client.MaxScanLimit}
+	request := client.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: client.MaxScanLimit, Cursor: p.cursor}
 	for {
 		var result client.ReadResult
 		if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/kv/coverage"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -36,7 +37,8 @@ type ReachableOptions struct {
 // and no member of the system group: the nodes list their replicas themselves. It fails if a key has no such replica.
 func ExportReachable(ctx context.Context, database *client.Client, output io.Writer, options ReachableOptions) (ExportResult, error) {
 	span, startedAt := meta.NewPrefixSpan(options.Prefix), database.ReadClock()
-	nodes := surveyNodes(ctx, options.Node, database.GetTopology().GetClusterId(), span)
+	topology := database.GetTopology()
+	nodes := surveyNodes(ctx, options.Node, topology.GetClusterId(), span)
 	defer nodes.closeConnections()
 	if ctx.Err() != nil {
 		return ExportResult{}, context.Cause(ctx)
@@ -50,7 +52,7 @@ func ExportReachable(ctx context.Context, database *client.Client, output io.Wri
 	}
 	defer holdHistoryIfPossible(ctx, database, covered.Timestamp)()
 
-	reader := replicaReader{database: database, survey: nodes, timestamp: covered.Timestamp}
+	reader := replicaReader{database: database, survey: nodes, topology: topology, timestamp: covered.Timestamp}
 	var partitions [][]scanPart
 	for segments := range slices.Chunk(covered.Segments, getPartitionSize(len(covered.Segments))) {
 		partitions = append(partitions, reader.listScanParts(segments))
@@ -111,6 +113,7 @@ func holdHistoryIfPossible(ctx context.Context, database *client.Client, timesta
 type replicaReader struct {
 	database  *client.Client
 	survey    *survey
+	topology  *tidemarkv1.Topology
 	timestamp client.Timestamp
 }
 
@@ -130,6 +133,9 @@ func (r replicaReader) listScanParts(segments []coverage.Segment) (parts []scanP
 		parts = append(parts, scanPart{span: segment.Span, readPage: func(ctx context.Context, request client.ScanRequest) (client.ReadResult, error) {
 			return r.readPage(ctx, nodes, request)
 		}})
+	}
+	for i := range parts {
+		parts[i].cursor = router.NewCursor(r.topology, r.timestamp, parts[i].span)
 	}
 	return parts
 }

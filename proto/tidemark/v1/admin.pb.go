@@ -1566,8 +1566,10 @@ type Progress struct {
 	IsComplete   bool                   `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Other nodes that the system group waits for. Nothing moves until each has returned or is decommissioned too.
 	AwaitedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// True if a range or the system group may have no majority once the node stops. It is set by a drain with is_check_only.
+	IsNeededForMajority bool `protobuf:"varint,6,opt,name=is_needed_for_majority,json=isNeededForMajority,proto3" json:"is_needed_for_majority,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1633,6 +1635,13 @@ func (x *Progress) GetAwaitedNodeIds() []uint32 {
 		return x.AwaitedNodeIds
 	}
 	return nil
+}
+
+func (x *Progress) GetIsNeededForMajority() bool {
+	if x != nil {
+		return x.IsNeededForMajority
+	}
+	return false
 }
 
 type SetLeasePreferenceRequest struct {
@@ -1854,7 +1863,7 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\"\n" +
 	"\ris_check_only\x18\x03 \x01(\bR\visCheckOnly\"I\n" +
 	"\x14DecommissionResponse\x121\n" +
-	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\xc2\x01\n" +
+	"\bprogress\x18\x01 \x01(\v2\x15.tidemark.v1.ProgressR\bprogress\"\xf7\x01\n" +
 	"\bProgress\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.NodeR\x04node\x12\x1f\n" +
 	"\vlease_count\x18\x02 \x01(\x04R\n" +
@@ -1862,7 +1871,8 @@ const file_tidemark_v1_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\x03 \x01(\x04R\freplicaCount\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
 	"isComplete\x12(\n" +
-	"\x10awaited_node_ids\x18\x05 \x03(\rR\x0eawaitedNodeIds\"K\n" +
+	"\x10awaited_node_ids\x18\x05 \x03(\rR\x0eawaitedNodeIds\x123\n" +
+	"\x16is_needed_for_majority\x18\x06 \x01(\bR\x13isNeededForMajority\"K\n" +
 	"\x19SetLeasePreferenceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"\x1c\n" +

@@ -475,8 +475,10 @@ type Topology struct {
 	SimulatedRoundTrips []*RoundTrip `protobuf:"bytes,5,rep,name=simulated_round_trips,json=simulatedRoundTrips,proto3" json:"simulated_round_trips,omitempty"`
 	// That node's wall clock minus its cluster time. It is set only if that exceeds the clock bound: a timestamp then does not tell the time of day.
 	ExcessClockOffset *durationpb.Duration `protobuf:"bytes,6,opt,name=excess_clock_offset,json=excessClockOffset,proto3" json:"excess_clock_offset,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster generation, which each "tidemark recover" raises.
+	Generation    uint32 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -551,6 +553,13 @@ func (x *Topology) GetExcessClockOffset() *durationpb.Duration {
 	return nil
 }
 
+func (x *Topology) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_tidemark_v1_types_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_types_proto_rawDesc = "" +
@@ -590,7 +599,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x98\x02\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xb8\x02\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -598,7 +607,10 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12'\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x11.tidemark.v1.NodeR\x05nodes\x12J\n" +
 	"\x15simulated_round_trips\x18\x05 \x03(\v2\x16.tidemark.v1.RoundTripR\x13simulatedRoundTrips\x12I\n" +
-	"\x13excess_clock_offset\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x11excessClockOffset*\x90\x01\n" +
+	"\x13excess_clock_offset\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x11excessClockOffset\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\rR\n" +
+	"generation*\x90\x01\n" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n" +
