@@ -41,6 +41,8 @@ type monitor struct {
 	lags       lagHistogram
 	traffic    *trafficMeter
 
+	// isNew is process.hasJoined.
+	isNew             bool
 	hasFaultInjection bool
 	maxLag            time.Duration
 
@@ -54,7 +56,7 @@ type monitor struct {
 }
 
 func newMonitor(p *process, running *runningNode, logger *slog.Logger, setServing func(bool)) *monitor {
-	m := &monitor{running: running, logger: logger, version: p.config.Version, startTime: time.Now(), setServing: setServing}
+	m := &monitor{running: running, logger: logger, version: p.config.Version, isNew: p.hasJoined, startTime: time.Now(), setServing: setServing}
 	m.traffic, m.hasFaultInjection, m.maxLag = newTrafficMeter(p.time), p.config.HasFaultInjection, p.config.getMaxLag()
 	m.disk = &diskMonitor{measureSpace: p.directory.MeasureSpace, isFullSimulated: p.disk.IsFull, logger: logger, setLow: func(isLow bool) {
 		running.storeLoop.Post(func() { running.node.Store.SetDiskLow(isLow) })
@@ -105,11 +107,11 @@ func (m *monitor) runChecks(ctx context.Context) {
 
 func (m *monitor) getCondition() *nodeCondition {
 	node, status := m.running.node, m.lastStatus.Load()
-	redundancy, isNew := node.GetRedundancy(), node.Store.GetBootCounter() == 0
+	redundancy := node.GetRedundancy()
 	return &nodeCondition{
 		status: status, awaitedNodes: node.ListAwaitedNodes(status), isStopping: m.isStopping.Load(), isLive: node.IsLive(),
 		// A restarted node has data to serve, so it waits indefinitely only for the system group.
-		needsRedundancy:  redundancy == meta.RedundancyPending || isNew && !redundancy.IsSettled(),
+		needsRedundancy:  redundancy == meta.RedundancyPending || m.isNew && !redundancy.IsSettled(),
 		hasClusterFormed: redundancy.IsSettled() && !node.Member.IsGroupForming(),
 		isCacheLoaded:    m.running.cache.isLoaded.Load(),
 		liveDuration:     time.Since(*m.liveSince.Load()),

@@ -38,6 +38,8 @@ type process struct {
 	sockets     boundSockets
 	// unknownNodeID is a node that the --join addresses know and the data directory does not, or zero. See announceRestart.
 	unknownNodeID meta.NodeID
+	// hasJoined is true if the process has obtained its node ID, instead of finding it on disk.
+	hasJoined bool
 	// isSuspended is true from a recover command's request until the node has rebuilt its storage.
 	isSuspended bool
 	// isRecovered is true for the start that follows that rebuild.
@@ -133,7 +135,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 	} else if staged != nil || p.isSuspended {
 		return cmp.Or(p.runRecovery(ctx, front, view, staged), errRecovered)
 	}
-	if p.directory.GetIdentity().NodeID == 0 {
+	if p.hasJoined = p.directory.GetIdentity().NodeID == 0; p.hasJoined {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {
 		p.earlierCommitsEnd = p.time.ReadMonotonic().Add(p.config.MaxClockOffset)

@@ -26,6 +26,16 @@ func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignm
 	})
 }
 
+// keepAssignment adds a pending assignment. Once its replicas have moved, it counts toward the bounds of lease assignments:
+// a new node takes no lease until it is ready, which it is only with all its replicas.
+func (p *planner) keepAssignment(group *groupState, assignment meta.Assignment) {
+	if len(assignment.Replicas) == 0 || newCopyset(assignment.Replicas) != group.key.voters || group.key.hasLearner {
+		p.addAssignment(group, assignment)
+	} else if leaseholder := p.getNode(assignment.Leaseholder); p.canTransferLease(group.leaseholder, leaseholder) {
+		p.assignLease(group, assignment.RangeID, leaseholder)
+	}
+}
+
 // addAssignment appends an assignment for a range of group, and counts the range at its destination.
 func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
 	leaseholder := p.getNode(assignment.Leaseholder)

@@ -84,7 +84,7 @@ func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *pl
 	}
 	for _, assignment := range inFlight {
 		if group := p.findGroup(assignment.RangeID); group != nil && p.isAssignmentPending(group, assignment) {
-			p.addAssignment(group, assignment)
+			p.keepAssignment(group, assignment)
 		}
 	}
 	return p
