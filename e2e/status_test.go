@@ -38,3 +38,12 @@ func TestStatusCountsAStoppedNodeAtOnce(t *testing.T) {
 	}
 	cli.waitForOutput(fmt.Sprintf("The system group is under-replicated: its voters on nodes [%d]", stoppedID), "status")
 }
+
+func TestDrainApprovesAStopOnlyWithAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, Sample: localcluster.Sample{RangeCount: 6}})
+	cli := newCLI(t, cluster.FindProcess(1).GetNode())
+	cli.waitForOutput("can be stopped", "drain", "2")
+	testkit.RequireNoError(t, cluster.FindProcess(3).Kill())
+	cli.waitForOutput("no majority without it", "drain", "2")
+}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -128,4 +129,21 @@ func mergeFaults(reporters []meta.NodeID, reported map[meta.NodeID]faultCounts) 
 	}
 	merged[meta.FaultNoLeaseholder] = unservedCount - merged[meta.FaultAwaitedWitness]
 	return merged
+}
+
+// IsNeededForMajority reports whether a range in which the node votes has a reported fault, or no connected majority without it.
+func (c *Counts) IsNeededForMajority(nodeID meta.NodeID, liveNodes map[meta.NodeID]NodeHealth) bool {
+	others := maps.Clone(liveNodes)
+	delete(others, nodeID)
+	for _, other := range others {
+		if slices.ContainsFunc(other.Faults, func(faulty meta.FaultyRanges) bool { return slices.Contains(faulty.Voters[:], nodeID) }) {
+			return true
+		}
+	}
+	for voters := range c.byVoters {
+		if slices.Contains(voters[:], nodeID) && !inspectLinks(voters.ListNodes(), others).hasMajority {
+			return true
+		}
+	}
+	return false
 }

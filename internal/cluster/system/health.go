@@ -19,6 +19,20 @@ type Health struct {
 	LackingSystemVoters []meta.NodeID
 	// AbsentVoters lists the nodes that vote in a range, and are not live, are replaced or do not answer.
 	AbsentVoters []meta.NodeID
+
+	liveNodes map[meta.NodeID]directory.NodeHealth
+}
+
+// CheckStop passes done true if a range or the system group may have no majority without the node.
+// It follows the calling convention of SetMembership.
+func (m *Member) CheckStop(nodeID meta.NodeID, done func(isNeeded bool, err error)) {
+	m.runOnLeader(func(err error) { done(false, err) }, func(l *leader) {
+		health := l.assessHealth(nil)
+		hasQuorum := l.voters.hasQuorum(func(id memberID) bool {
+			return id.getNodeID() != nodeID && !slices.Contains(health.LackingSystemVoters, id.getNodeID())
+		})
+		done(!hasQuorum || l.state.counts.IsNeededForMajority(nodeID, health.liveNodes), nil)
+	})
 }
 
 // assessHealth counts a node as a voter only while there is no sign that its disk is gone. Liveness alone outlasts a process by the TTL.
@@ -41,6 +55,7 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 			health.LackingSystemVoters = append(health.LackingSystemVoters, node.id)
 		}
 	}
+	health.liveNodes = liveNodes
 	health.HealthCounts = l.state.counts.CountUnhealthy(min(placement.ReplicationFactor, nodeCount), liveNodes)
 	health.IsGroupUnderReplicated = len(health.LackingSystemVoters) > 0 || nodeCount >= minVoterCount && !l.voters.toleratesVoterLoss()
 	if health.IsGroupUnderReplicated {

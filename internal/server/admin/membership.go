@@ -16,6 +16,11 @@ func (s *Service) Drain(ctx context.Context, request *tidemarkv1.DrainRequest) (
 	request = &tidemarkv1.DrainRequest{NodeId: cmp.Or(request.GetNodeId(), uint32(s.config.NodeID)), IsCheckOnly: request.GetIsCheckOnly()}
 	return newCall(s, tidemarkv1.Admin_Drain_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DrainResponse, error) {
 		progress, err := s.runHandover(ctx, request, meta.MembershipDraining)
+		if progress.GetIsComplete() {
+			progress.IsNeededForMajority, err = eventloop.Await(ctx, func(done func(bool, error)) {
+				s.config.Node.Member.CheckStop(meta.NodeID(request.GetNodeId()), done)
+			})
+		}
 		return &tidemarkv1.DrainResponse{Progress: progress}, err
 	}).RunOnLeader(ctx)
 }

@@ -17,6 +17,8 @@ import (
 const (
 	handoverPollInterval = 250 * time.Millisecond
 	handoverStallTimeout = 15 * time.Second
+	// majorityCheckTimeout lets the new leaseholders hear from their followers, and report that.
+	majorityCheckTimeout = 3 * time.Second
 	// maxFailedPolls lets a handover outlast an election of the system group.
 	maxFailedPolls = 40
 )
@@ -27,6 +29,8 @@ type handoverOutput struct {
 	ReplicaCount   uint64     `json:"replica_count"`
 	IsComplete     bool       `json:"is_complete"`
 	AwaitedNodeIDs []uint32   `json:"awaited_node_ids,omitempty"`
+	// IsNeededForMajority means that a drained node must keep running.
+	IsNeededForMajority bool `json:"is_needed_for_majority,omitempty"`
 }
 
 // handover is a drain or a decommission, as the command follows it.
@@ -116,7 +120,7 @@ func (h *handover) runHandover(command *cobra.Command, node *rpcclient.Client, n
 	line := newProgressLine(command.ErrOrStderr())
 	defer line.eraseLine()
 	remainder, changedAt := "", time.Now()
-	for failedPollCount := 0; !progress.GetIsComplete(); {
+	for failedPollCount := 0; !progress.GetIsComplete() || progress.GetIsNeededForMajority() && time.Since(changedAt) < majorityCheckTimeout; {
 		details := h.describeRemainder(progress)
 		if details != remainder {
 			remainder, changedAt = details, time.Now()
@@ -152,6 +156,7 @@ func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Prog
 	document := handoverOutput{
 		Node: newNodeOutput(progress.GetNode()), LeaseCount: progress.GetLeaseCount(),
 		ReplicaCount: progress.GetReplicaCount(), IsComplete: progress.GetIsComplete(), AwaitedNodeIDs: progress.GetAwaitedNodeIds(),
+		IsNeededForMajority: progress.GetIsNeededForMajority(),
 	}
 	switch output := command.OutOrStdout(); {
 	case h.isJSON:
@@ -160,6 +165,8 @@ func (h *handover) printResult(command *cobra.Command, progress *tidemarkv1.Prog
 		return printLine(output, "Node %d is in service.", document.Node.ID)
 	case len(document.AwaitedNodeIDs) > 0:
 		return printLine(output, "Node %d is written off. The cluster also waits for nodes %v: start or decommission them.", document.Node.ID, document.AwaitedNodeIDs)
+	case document.IsNeededForMajority:
+		return printLine(output, "Node %d holds no leases, but ranges or the system group may have no majority without it. See 'tidemark status' before you stop it.", document.Node.ID)
 	case document.IsComplete:
 		return printLine(output, "Node %d %s.", document.Node.ID, h.conclusion)
 	default:

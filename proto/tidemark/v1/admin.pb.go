@@ -1566,7 +1566,7 @@ type Progress struct {
 	IsComplete   bool                   `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Other nodes that the system group waits for. Nothing moves until each has returned or is decommissioned too.
 	AwaitedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
-	// True if a range or the system group may have no majority once the node stops. It is set by a drain with is_check_only.
+	// True if a range or the system group may have no majority once the node stops. Only a complete drain sets it.
 	IsNeededForMajority bool `protobuf:"varint,6,opt,name=is_needed_for_majority,json=isNeededForMajority,proto3" json:"is_needed_for_majority,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
