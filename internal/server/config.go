@@ -75,7 +75,7 @@ const (
 	// replicationAllowance is the part of followerReadStaleness reserved for the network and for applying entries.
 	replicationAllowance = 500 * time.Millisecond
 	minCloseInterval     = 10 * time.Millisecond
-	minRetention         = 5 * time.Second
+	minRetention         = system.DefaultMinRetention
 	minDeadNodeTimeout   = 5 * time.Second
 	minSplitBytes        = 64 << 10
 	// maxSplitBytes bounds the time in which a range that can split is measured or moved.

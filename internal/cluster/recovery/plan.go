@@ -198,6 +198,7 @@ func (p *planner) planSystemGroup(view *system.View) *system.Rebuild {
 	}
 	for _, report := range p.reports {
 		rebuild.StoreIDs[report.NodeID] = report.Self.StoreID
+		rebuild.EncodedHolds = append(rebuild.EncodedHolds, report.Member.EncodedHolds...)
 	}
 	for _, planned := range p.Ranges {
 		rebuild.Ranges = append(rebuild.Ranges, planned.Info)

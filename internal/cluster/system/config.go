@@ -6,6 +6,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
+// DefaultMinRetention is the shortest retention period that a server accepts.
+const DefaultMinRetention = 5 * time.Second
+
 // Config holds the settings of a node's Agent and Member. Start from NewConfig.
 type Config struct {
 	NodeID meta.NodeID
@@ -25,6 +28,8 @@ type Config struct {
 	MaxClockOffset time.Duration
 	// ClockStepDelay is how long a step of the wall clock must last before the node reports it to the leader.
 	ClockStepDelay time.Duration
+	// MinRetention is the shortest retention period that any node may have.
+	MinRetention time.Duration
 	// RequestTimeout is how long an agent waits for a reply before it tries other members.
 	RequestTimeout time.Duration
 	// DeadNodeTimeout is how long a node is not live before its replicas are replaced. The leader's value applies.
@@ -62,6 +67,7 @@ func NewConfig(nodeID meta.NodeID) Config {
 		ClockRateMargin:          100 * time.Millisecond,
 		MaxClockOffset:           500 * time.Millisecond,
 		ClockStepDelay:           time.Minute,
+		MinRetention:             DefaultMinRetention,
 		RequestTimeout:           600 * time.Millisecond,
 		DeadNodeTimeout:          5 * time.Minute,
 		TickInterval:             100 * time.Millisecond,

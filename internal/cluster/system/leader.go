@@ -19,6 +19,7 @@ type leader struct {
 	// nextExpiry is no later than the first instant at which an epoch is due to end.
 	nextExpiry    hlc.Instant
 	holdRenewedAt map[HoldID]hlc.Instant
+	lowestHold    holdPublication
 
 	// pushedView is the view at the last check for urgent changes, and nextPush limits the rate of pushes.
 	pushedView *View
@@ -37,6 +38,8 @@ type session struct {
 	route meta.NodeID
 	// sentVersion is the view version that the node has if no message was lost. Zero means unknown.
 	sentVersion ViewVersion
+	// confirmedVersion is the view version in the last heartbeat of the registered process.
+	confirmedVersion ViewVersion
 	// renewedAt is no earlier than the sending of the heartbeat in the node's record.
 	renewedAt hlc.Instant
 	// directHeartbeat and relayedHeartbeat wait for the next tick, or are nil. Only the newest of each route is
@@ -56,6 +59,7 @@ func newLeader(r *replica, term meta.Term) *leader {
 	l := &leader{replica: r, term: term, startedAt: now, holdRenewedAt: make(map[HoldID]hlc.Instant), pushedView: r.state.getView()}
 	l.controller = controller{leader: l, nextRun: now.Add(r.config.LivenessTTL)}
 	l.timekeeper = newTimekeeper(r, term)
+	l.lowestHold = holdPublication{timestamp: r.state.getHistoryHold(), version: r.state.viewVersion, appliedAt: now}
 	l.startGrowth(now)
 	l.proposeOverrides()
 	l.Logger.Info("leading the system group", "term", term)
@@ -187,6 +191,10 @@ func (l *leader) setHold(hold historyHold, done func(error)) {
 		if (hold.ttl == 0 || err != nil) && l.holdRenewedAt[hold.id] == now {
 			delete(l.holdRenewedAt, hold.id)
 		}
-		done(err)
+		if l.recordLowestHold(); err == nil && hold.ttl > 0 && !l.isWithinMinRetention(hold.timestamp) {
+			l.waitForHoldPublication(l.lowestHold, done)
+		} else {
+			done(err)
+		}
 	})
 }

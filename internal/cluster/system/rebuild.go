@@ -2,6 +2,8 @@ package system
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -10,6 +12,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
 )
+
+// viewHoldTTL is the time in which its owner must renew a hold that has survived only in a view, which has neither its ID nor its TTL.
+const viewHoldTTL = time.Minute
 
 // NewLostNodeError returns the error that stops a node when it meets one of a later cluster generation.
 // A recovery suspends all survivors before it starts the first, so a node that still runs was named as lost.
@@ -27,6 +32,8 @@ type Inventory struct {
 	NextRangeID       meta.RangeID
 	// EncodedCore is the state without its ranges.
 	EncodedCore []byte
+	// EncodedHolds is the concatenation of the history holds that the replica has applied or logged.
+	EncodedHolds []byte
 }
 
 // TakeInventory describes the member's replica. It changes nothing.
@@ -39,11 +46,17 @@ func (m *Member) TakeInventory() Inventory {
 	for _, node := range s.nodes {
 		inventory.HighestExpiration = max(inventory.HighestExpiration, node.liveness.Expiration, node.liveness.EndedExpiration)
 	}
+	for _, hold := range s.holds {
+		inventory.EncodedHolds = hold.appendTo(inventory.EncodedHolds)
+	}
 	// A lost leader may have committed these, and answered them.
 	logged, _ := m.replica.listUnappliedCommands()
 	for _, c := range logged {
 		if heartbeat, isHeartbeat := c.(heartbeatCommand); isHeartbeat {
 			inventory.HighestExpiration = max(inventory.HighestExpiration, heartbeat.heartbeat.Expiration)
+		}
+		if set, isHold := c.(setHoldCommand); isHold && set.hold.ttl > 0 {
+			inventory.EncodedHolds = set.hold.appendTo(inventory.EncodedHolds)
 		}
 	}
 	return inventory
@@ -60,6 +73,8 @@ type Rebuild struct {
 	NextRangeID meta.RangeID
 	// EncodedCore is that of an Inventory, or empty. It supplies the lease preferences and the history holds.
 	EncodedCore []byte
+	// EncodedHolds is the concatenation of those of all inventories. It adds to the holds of EncodedCore.
+	EncodedHolds []byte
 }
 
 // Rebuild durably discards the member's replica. If rebuild is not nil, the member becomes the sole voter of a new group.
@@ -91,6 +106,9 @@ func (r *Rebuild) buildState(firstMember meta.NodeID) (*state, error) {
 		}
 		s.preferences, s.holds = former.preferences, former.holds
 	}
+	if err := s.restoreHolds(r.EncodedHolds, r.View.HistoryHold); err != nil {
+		return nil, fmt.Errorf("decode the former history holds: %w", err)
+	}
 	s.clusterID, s.appliedIndex, s.appliedTerm = r.ClusterID, 1, 1
 	s.viewVersion, s.nextRangeID = r.View.Version, r.NextRangeID
 	for _, record := range r.View.Nodes {
@@ -103,4 +121,22 @@ func (r *Rebuild) buildState(firstMember meta.NodeID) (*state, error) {
 		s.mergeRange(info)
 	}
 	return s, nil
+}
+
+// restoreHolds keeps every hold of which a survivor knows, since any may have been confirmed. One that was released expires.
+// viewHold is the lowest held timestamp in the newest view.
+func (s *state) restoreHolds(encodedHolds []byte, viewHold hlc.Timestamp) error {
+	decoder := wire.NewDecoder(encodedHolds)
+	for decoder.HasMore() {
+		hold := decodeHistoryHold(decoder)
+		if i := slices.IndexFunc(s.holds, func(known historyHold) bool { return known.id == hold.id }); i >= 0 {
+			s.holds[i].timestamp, s.holds[i].ttl = min(s.holds[i].timestamp, hold.timestamp), max(s.holds[i].ttl, hold.ttl)
+		} else {
+			s.holds = append(s.holds, hold)
+		}
+	}
+	if viewHold < s.getHistoryHold() {
+		s.holds = append(s.holds, historyHold{timestamp: viewHold, ttl: viewHoldTTL})
+	}
+	return decoder.Finish()
 }

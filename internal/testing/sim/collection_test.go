@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -44,4 +47,99 @@ func TestNodeThatMissesAHoldCollectsNothing(t *testing.T) {
 		s.writeFor(30 * time.Second)
 		oracle.Require(s.counts[CounterHistoryHold] == 1, "the hold is not confirmed")
 	})
+}
+
+func (s *scenario) getHighestCollectionThreshold() (highest hlc.Timestamp) {
+	for _, p := range s.listProcesses() {
+		highest = max(highest, p.machine.getReplicaStatus(0).CollectionThreshold)
+	}
+	return highest
+}
+
+func (s *scenario) requireHold(timestamp hlc.Timestamp, ttl, timeout time.Duration) {
+	isConfirmed := false
+	s.findSystemLeader().node.Member.SetHistoryHold(system.HoldID{1}, timestamp, ttl, func(err error) { isConfirmed = err == nil })
+	s.requireEvent(timeout, "the confirmation of the hold", func() bool { return isConfirmed })
+}
+
+func (s *scenario) requireReadable(timestamp hlc.Timestamp) {
+	threshold := s.getHighestCollectionThreshold()
+	oracle.Require(threshold <= timestamp, "a replica has collected %v beyond the held timestamp", threshold.Sub(timestamp))
+}
+
+func TestHoldOfTheOldestTimestampSurvivesAFailedLink(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention = 5 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		readableCount := 0
+		for range 12 {
+			s.writeFor(s.random.drawDuration(2*time.Second, 6*time.Second))
+			timestamp := max(s.getHighestCollectionThreshold(), 1)
+			s.isolateMachine(s.findSystemFollower(), systemChannels, 2*time.Second)
+			if s.requireHold(timestamp, time.Minute, 4*time.Second); s.getHighestCollectionThreshold() <= timestamp {
+				readableCount++
+				s.runFor(3 * time.Second)
+				s.requireReadable(timestamp)
+			}
+			s.requireHold(0, 0, time.Second)
+		}
+		oracle.Require(readableCount > 0, "no held timestamp was readable")
+	})
+}
+
+func TestRecentOrRenewedHoldWaitsForNoNode(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(3), func(s *scenario) {
+		s.requireHold(1, time.Minute, time.Second)
+		s.findSystemFollower().crashProcess()
+		s.requireHold(1, time.Minute, 200*time.Millisecond)
+		s.requireHold(0, 0, 200*time.Millisecond)
+		s.requireHold(s.readClusterTime().Add(-followerReadAge), time.Minute, 200*time.Millisecond)
+	})
+}
+
+// recoverWith loses all machines but survivors.
+func (s *scenario) recoverWith(survivors ...*machine) {
+	d := &disaster{simulation: s.simulation, suspended: map[*machine]*suspendedMachine{}}
+	for _, m := range s.machines {
+		if !slices.Contains(survivors, m) {
+			d.loseMachine(m)
+		}
+	}
+	d.recoverCluster()
+}
+
+func TestHoldSurvivesARecovery(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.Retention = 5 * time.Second
+	for name, recoverCluster := range map[string]func(s *scenario){
+		"the survivors have only logged it": func(s *scenario) {
+			leader := s.findSystemLeader().machine
+			survivors := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == leader })
+			for _, m := range survivors {
+				m.restartAfter(time.Second)
+			}
+			leader.crashProcess()
+			s.runFor(2 * time.Second)
+			s.recoverWith(survivors...)
+		},
+		"the new group's only member is lost too": func(s *scenario) {
+			s.runFor(time.Second)
+			s.recoverWith(s.machines[0], s.machines[1])
+			s.recoverWith(s.machines[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, p, func(s *scenario) {
+				timestamp := s.readClusterTime()
+				s.requireHold(timestamp, time.Minute, time.Second)
+				recoverCluster(s)
+				s.requireProgress()
+				s.writeFor(25 * time.Second)
+				s.requireReadable(timestamp)
+			})
+		})
+	}
 }

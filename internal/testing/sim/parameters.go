@@ -111,6 +111,7 @@ func drawParameters(r random) parameters {
 		storeConfig.SplitBytes, storeConfig.SnapshotChunkBytes, storeConfig.RetainedLogBytes = 1<<20, 1<<20, 0
 		storeConfig.IncomingSnapshotBytes = 1 << 20
 	}
+	systemConfig.MinRetention = min(systemConfig.MinRetention, storeConfig.Retention)
 	systemConfig.ClockStepDelay = drawElement(r, 0, time.Second, 10*time.Second)
 	systemConfig.DeadNodeTimeout = drawElement(r, 3*time.Second, 10*time.Second, 5*time.Minute)
 	systemConfig.CheckpointBytes = drawElement(r, 300, 3000, 1<<20)

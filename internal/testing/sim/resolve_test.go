@@ -119,11 +119,12 @@ func TestSplittingRangeResolvesNothing(t *testing.T) {
 func TestNewLeaseholderResolvesAboveAWriteThatIsAheadOfItsClock(t *testing.T) {
 	t.Parallel()
 	p := newManualMoveParameters()
-	p.regionLatency = time.Millisecond
+	p.regionLatency, p.node.Store.MaxRequestedLead = time.Millisecond, p.node.Store.MaxClockOffset
 	runScenario(t, p, func(s *scenario) {
 		write := s.makePut(0)
 		write.MinTimestamp = s.readClusterTime().Add(p.node.Store.MaxClockOffset / 2)
-		s.requireAcknowledgement(s.newWriter(0, write))
+		s.newWriter(0, write).sendAttempt(s.holder, 0, func() {})
+		s.requireEvent(100*time.Millisecond, "the commit", func() bool { return s.model.GetVersionTimestamp(0) >= write.MinTimestamp })
 		s.holder.process.transferLease(0, s.follower.disk.nodeID)
 		s.requireTakeover()
 		s.runFor(50 * time.Millisecond)

@@ -81,4 +81,10 @@ var historyMutations = []Mutation{
 		newEdit("kv/store/snapshot_receive.go", "state.CollectionThreshold > r.state.LastWrite || ", "")),
 	newMutation("A node collects history while it may have missed a hold", inPackage("testing/sim", "TestNodeThatMissesAHoldCollectsNothing"),
 		newEdit("kv/store/merges.go", "if mg.now >= mg.health.liveness.ValidUntil {", "if false {")),
+	newMutation("A hold is confirmed while a live node may have missed it", inPackage("testing/sim", "TestHoldOfTheOldestTimestampSurvivesAFailedLink"),
+		newEdit("cluster/system/leader.go", "l.waitForHoldPublication(l.lowestHold, done)", "done(nil)")),
+	newMutation("A recovery drops a hold that the survivors have only logged", inPackage("testing/sim", "TestHoldSurvivesARecovery"),
+		newEdit("cluster/system/rebuild.go", "isHold && set.hold.ttl > 0", "isHold && false")),
+	newMutation("A recovery drops a hold that only a view has", inPackage("testing/sim", "TestHoldSurvivesARecovery"),
+		newEdit("cluster/system/rebuild.go", "viewHold < s.getHistoryHold()", "false")),
 }
