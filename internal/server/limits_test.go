@@ -188,7 +188,12 @@ func checkPausedClients(n limitedNode) {
 	n.waitForMetric(`tidemark_dropped_connections_total{reason="stalled"} 0`)
 
 	n.pauseClient()
-	_, _ = io.WriteString(n.dialHTTP(), formatGet("/v1/get?max_staleness=1m"+strings.Repeat("&key=large", 16)))
+	// An error of this strong get would be too short to stall, so the client reads the header.
+	stalled := n.dialHTTP()
+	_, _ = io.WriteString(stalled, formatGet("/v1/get?timeout="+testTimeout.String()+strings.Repeat("&key=large", 16)))
+	if response := requireValue(http.ReadResponse(stalled.reader, nil)); response.StatusCode != http.StatusOK { //nolint:bodyclose // Close would read the body.
+		t.Fatalf("the strong get has status %d: %s", response.StatusCode, requireValue(io.ReadAll(response.Body)))
+	}
 	_, _ = io.WriteString(n.dialHTTP(), "POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1000000\r\n\r\n{")
 	n.waitForMetric(`tidemark_dropped_connections_total{reason="stalled"} 3`)
 	n.waitForMetric(noReservedBytes)
