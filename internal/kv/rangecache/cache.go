@@ -27,7 +27,9 @@ type Entry struct {
 	Leaseholder   meta.NodeID
 	// voters is padded with zeros.
 	voters [MaxVoters]meta.NodeID
-	Span   meta.Span
+	// IsRemainder is true if a newer range holds other keys of this one. It has then split, and Span may be any number of ranges.
+	IsRemainder bool
+	Span        meta.Span
 }
 
 // NewEntry returns the entry for the whole span of a range.
@@ -135,6 +137,16 @@ func (c *Cache) Update(ranges ...meta.RangeInfo) {
 	}
 }
 
+// Replace records info even where the cache has a higher generation, as it does after a restore of the cluster.
+func (c *Cache) Replace(info meta.RangeInfo) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	batch, update := newBatch(c.root.Load()), NewEntry(info)
+	batch.isUnconditional = true
+	batch.applyUpdate(&update)
+	c.root.Store(batch.publishLeaves())
+}
+
 func (c *Cache) isKnown(update *Entry) bool {
 	entry := c.Find(update.Span.Start)
 	_, isChanged := entry.mergeUpdate(update)
@@ -146,6 +158,8 @@ type batch struct {
 	tree *root
 	// modified maps the index of a leaf to its new entries.
 	modified map[int][]Entry
+	// isUnconditional makes updates replace newer entries too.
+	isUnconditional bool
 }
 
 func newBatch(tree *root) *batch { return &batch{tree: tree, modified: map[int][]Entry{}} }
@@ -175,9 +189,12 @@ func (b *batch) applyToEntry(key []byte, update *Entry) []byte {
 	}
 	old := entries[index]
 	merged, isChanged := old.mergeUpdate(update)
-	if !isChanged {
+	if b.isUnconditional {
+		merged = *update
+	} else if !isChanged {
 		return old.Span.End
 	}
+	old.IsRemainder = old.IsRemainder || merged.Generation != old.Generation
 	merged.Span = old.Span
 	replacements := make([]Entry, 0, 3)
 	if !isStart {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -71,13 +72,17 @@ type call struct {
 	round        round
 	// hasReloadedRange is true once the call has waited for the directory to correct its entry.
 	hasReloadedRange bool
+	// isEntryRejected is true if a voter of entry has denied that it holds the key in that range, and has named no newer one.
+	isEntryRejected bool
 	// lastError is the most informative failure so far.
 	lastError *Error
 	// isChargedToCaller is true if the gateway's own node answered the last inline attempt within the caller's memory.
 	isChargedToCaller bool
 	// largeReplyBytes is reserved for a reply whose size a replica has reported, or zero.
 	largeReplyBytes int
-	isHedged        bool
+	// isSpeculative is true for a part of a scan that the page may not need, and whose byte limit one row can exceed many times.
+	isSpeculative bool
+	isHedged      bool
 	// isAmbiguous is true once an attempt of a write may have taken effect.
 	isAmbiguous bool
 }
@@ -95,10 +100,10 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 	}
 	if previous != nil && c.entry.Generation > previous.Generation {
 		// The earlier attempts named an outdated range, so the nearest replica is worth asking again.
-		c.round = round{}
+		c.round, c.isEntryRejected = round{}, false
 	}
 	target := c.chooseTarget(now)
-	if !c.hasReloadedRange && (c.isMisrouted(target) || c.mayBeCutOffFrom(target, isCutOff)) {
+	if !c.hasReloadedRange && (c.isMisrouted(target) || c.mayBeCutOffFrom(target, isCutOff) || c.needsDirectory(target, now)) {
 		c.reloadRange(now)
 		return
 	}
@@ -255,7 +260,9 @@ func (c *call) handleError(requestErr *Error) {
 			// The leaseholder was not permitted to wait, and is asked again.
 			c.round.triedCount--
 		}
-	case meta.CodeNotLeaseholder, meta.CodeUnavailable, meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
+	case meta.CodeRangeMismatch, meta.CodeNoLocalReplica:
+		c.isEntryRejected = c.isEntryRejected || slices.Contains(c.entry.GetVoters(), c.target.id)
+	case meta.CodeNotLeaseholder, meta.CodeUnavailable:
 	default:
 		c.operation.failCall(requestErr)
 		return
@@ -275,8 +282,9 @@ func (c *call) isAwaitingFollower() bool {
 
 // expectsClosed reports whether the next attempt forbids a leaseholder to wait until it has closed the timestamp.
 // Its latency then measures the node: reads that wait for one range's slow write would drive the others away.
+// On RouteNearestOnly, the refusal also supplies the closed timestamp that the caller gets if the leaseholder is cut off.
 func (c *call) expectsClosed() bool {
-	return c.isLikelyClosed && c.route == RouteNearest && !c.isAwaitingFollower()
+	return (c.isLikelyClosed && c.route == RouteNearest || !c.prefersLeaseholder && c.route == RouteNearestOnly) && !c.isAwaitingFollower()
 }
 
 // tryShed reports whether a read that was refused as overloaded may ask a further replica.
@@ -313,6 +321,8 @@ func (c *call) endRound(now hlc.Instant) {
 // pauseCall starts a new round after an eighth to a quarter of the call's age.
 func (c *call) pauseCall(now hlc.Instant) {
 	c.roundCount++
+	// The call's turn at the directory may not have come in time.
+	c.hasReloadedRange = c.hasReloadedRange && !c.isEntryRejected
 	if backoff := min(now.Sub(c.startedAt)/4, maxBackoff); c.beginWait() {
 		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.deadline))
 	}

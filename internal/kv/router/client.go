@@ -22,6 +22,9 @@ const (
 	DefaultMaxPendingBytes = 256 << 20
 )
 
+// maxTimeout keeps a deadline from overflowing.
+const maxTimeout = 365 * 24 * time.Hour
+
 // Config holds a client's settings. Only Addresses is required.
 type Config struct {
 	// Addresses lists host:port of any nodes of the cluster. They are tried in order.
@@ -45,7 +48,7 @@ type Client struct {
 	time   hlc.Source
 	// gateway is nil unless the client runs inside a node.
 	gateway *GatewayConfig
-	// homeNodeID is the node of RouteLocal.
+	// homeNodeID is the gateway's node, or the one that answered Dial.
 	homeNodeID NodeID
 	// replicaSeed spreads clients over replicas that are equally near.
 	replicaSeed uint64
@@ -93,7 +96,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		}
 	}
 	c := newClient(config, hlc.NewSystemSource())
-	if err := c.directory.joinCluster(ctx); err != nil {
+	callCtx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	if err := c.directory.joinCluster(callCtx); err != nil {
 		c.Close()
 		return nil, addContextError(ctx, err)
 	}
@@ -101,7 +106,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 }
 
 func newClient(config Config, source hlc.Source) *Client {
-	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), maxTimeout)
 	c := &Client{
 		config: config,
 		time:   source,
@@ -141,10 +146,13 @@ func (c *Client) getDeadline(ctx context.Context, now hlc.Instant) hlc.Instant {
 	return now.Add(c.GetTimeout(ctx, 0))
 }
 
+// applyTimeout returns a context with the deadline of a blocking call, for requests to the directory.
+func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.GetTimeout(ctx, 0))
+}
+
 // GetTimeout returns how long a blocking call may take in all, if it has already taken elapsed.
 func (c *Client) GetTimeout(ctx context.Context, elapsed time.Duration) time.Duration {
-	// The bound keeps a deadline from overflowing.
-	const maxTimeout = 365 * 24 * time.Hour
 	timeout, hasTimeout := ctx.Value(timeoutKey{}).(time.Duration)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && (!hasTimeout || elapsed+min(time.Until(deadline), maxTimeout) < timeout) {
 		timeout = elapsed + min(time.Until(deadline), maxTimeout)

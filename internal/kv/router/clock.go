@@ -10,8 +10,6 @@ import (
 const (
 	// A read keeps its timestamp while the clock is corrected by at most hlc.MaxSampleError plus this fraction of the staleness.
 	stalenessErrorDivisor = 25
-	// maxRemeasureCount bounds the restarts of a read of several ranges after errClockCorrected.
-	maxRemeasureCount = 2
 )
 
 var (
@@ -98,13 +96,4 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 // isWaitingForEstimate reports whether the read can be served once a node that has just started relies on its wall clock.
 func (m *stalenessMeasurement) isWaitingForEstimate(client *Client, now hlc.Instant) bool {
 	return m.needsSample && m.isBound && client.getReading(now).Quality == hlc.QualityUnknown
-}
-
-// repeatIfClockCorrected runs a read of several ranges, which must start over to change its timestamp.
-func repeatIfClockCorrected(read func() (ReadResult, *Error)) (ReadResult, *Error) {
-	for count := 0; ; count++ {
-		if result, err := read(); err != errClockCorrected || count == maxRemeasureCount {
-			return result, err
-		}
-	}
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,9 @@ const (
 	maxRequestsInFlight = 256 << 10
 	maxQueuedBytes      = 256 << 20
 )
+
+// maxBatchBytes bounds what is encoded ahead of the socket. An encoded request is sent even if its call has ended.
+const maxBatchBytes = 256 << 10
 
 // These are shared, because they are returned at the highest rates.
 var (
@@ -61,13 +65,17 @@ func (k requestKind) isFollowerRead() bool { return k >= kindLongRead }
 
 // slot is a request that has no reply yet. Its index is its CallID.
 type slot struct {
-	// call is nil if the slot is free, or if the call has stopped waiting. In the second case the slot
+	// call is nil if the slot is free, or if the call has stopped waiting for a request that was sent. In the second case the slot
 	// stays in use until the reply arrives, so that the reply cannot be taken for that of a later request.
 	call      attempt
 	expiresAt hlc.Instant
 	timing    routepolicy.Attempt
 	kind      requestKind
+	// encodedBytes is zero while the request is in the backlog, where it cannot have an effect.
+	encodedBytes int32
 }
+
+func (s *slot) failAttempt(cause *Error) { s.call.handleFailure(cause, s.encodedBytes > 0) }
 
 // connection multiplexes calls on one byte stream. Callers append requests to a queue. One goroutine writes
 // whatever has accumulated, and another reads replies and runs the calls' continuations.
@@ -76,12 +84,11 @@ type connection struct {
 	// lifetime ends when the connection is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// wakeWriter has a token, or is about to get one, whenever queue is not empty and the writer has not seen that.
+	// wakeWriter has a token, or is about to get one, whenever queue or backlog is not empty and the writer has not seen that.
 	wakeWriter chan struct{}
 	// These count slots by their kind. Like isEstablished, they change only under mutex.
 	followerReadCount, pinnedReadCount atomic.Int32
-	// isEstablished is false until the node accepts the hello. Until then requests are only in slots,
-	// so a write that fails in that time is known to have no effect.
+	// isEstablished is false until the node accepts the hello. Until then all requests are in backlog.
 	isEstablished atomic.Bool
 
 	mutex      sync.Mutex
@@ -91,8 +98,10 @@ type connection struct {
 	queue   []byte
 	// queuedCount is the number of requests in queue, each counted by its weight.
 	queuedCount int
-	slots       []slot
-	freeSlots   []dataprotocol.CallID
+	// backlog lists the slots whose requests the writer has yet to encode, oldest first.
+	backlog   []dataprotocol.CallID
+	slots     []slot
+	freeSlots []dataprotocol.CallID
 	// nextExpiry is at or before the expiresAt of every waiting call.
 	nextExpiry hlc.Instant
 	health     health
@@ -112,8 +121,13 @@ func (c *connection) sendRequest(request slot) *Error {
 	if err := c.admitLocked(request.kind.isRead()); err != nil {
 		return err
 	}
-	wasEmpty := len(c.queue) == 0
-	if c.addRequestLocked(&request); wasEmpty && c.isEstablished.Load() {
+	wasEmpty, callID := len(c.queue) == 0, c.addRequestLocked(&request)
+	if c.isEstablished.Load() && len(c.backlog) == 0 && len(c.queue) < maxBatchBytes {
+		c.queueRequestLocked(callID)
+	} else {
+		c.backlog = append(c.backlog, callID)
+	}
+	if wasEmpty && c.isEstablished.Load() {
 		c.signalWriter()
 	}
 	return nil
@@ -126,12 +140,12 @@ func (c *connection) tryQueueReads(requests []slot) (queuedCount int, needsSigna
 	defer c.mutex.Unlock()
 	wasEmpty := len(c.queue) == 0
 	for ; queuedCount < len(requests) && c.isEstablished.Load() && c.admitLocked(true) == nil; queuedCount++ {
-		c.addRequestLocked(&requests[queuedCount])
+		c.queueRequestLocked(c.addRequestLocked(&requests[queuedCount]))
 	}
 	return queuedCount, wasEmpty && queuedCount > 0
 }
 
-func (c *connection) addRequestLocked(request *slot) {
+func (c *connection) addRequestLocked(request *slot) dataprotocol.CallID {
 	callID := dataprotocol.CallID(len(c.slots))
 	if last := len(c.freeSlots) - 1; last >= 0 {
 		callID, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
@@ -141,10 +155,8 @@ func (c *connection) addRequestLocked(request *slot) {
 	c.slots[callID] = *request
 	c.nextExpiry = min(c.nextExpiry, request.expiresAt)
 	c.countRequestLocked(request.kind, 1)
-	if c.isEstablished.Load() {
-		c.queueRequestLocked(callID)
-	}
 	c.startMonitoringLocked()
+	return callID
 }
 
 func (c *connection) countRequestLocked(kind requestKind, change int32) {
@@ -173,10 +185,16 @@ func (c *connection) admitLocked(isRead bool) *Error {
 	return errQueueFull
 }
 
+// queueRequestLocked encodes a request. A write whose caller has gone is not sent: the monitor's next check ends it.
 func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
-	queuedBytes := len(c.queue)
-	c.queuedCount += c.slots[callID].call.getWeight()
-	c.queue = c.slots[callID].call.appendRequest(c.queue, callID)
+	request, queuedBytes := &c.slots[callID], len(c.queue)
+	if request.kind == kindWrite && request.call.(*call).isAbandoned() {
+		request.expiresAt, c.nextExpiry = 0, 0
+		return
+	}
+	c.queuedCount += request.call.getWeight()
+	c.queue = request.call.appendRequest(c.queue, callID)
+	request.encodedBytes = int32(len(c.queue) - queuedBytes)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
 }
 
@@ -198,9 +216,9 @@ func (c *connection) freeSlotLocked(callID dataprotocol.CallID) attempt {
 	return freed.call
 }
 
-// abandonCallsLocked stops waiting for the calls that isSelected picks, and returns them.
-func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []attempt {
-	var abandoned []attempt
+// abandonCallsLocked stops waiting for the calls that isSelected picks, and returns copies of their slots.
+func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []slot {
+	var abandoned []slot
 	c.nextExpiry = math.MaxInt64
 	for i := range c.slots {
 		waiting := &c.slots[i]
@@ -208,13 +226,15 @@ func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []attempt {
 		case waiting.call == nil:
 		case !isSelected(waiting):
 			c.nextExpiry = min(c.nextExpiry, waiting.expiresAt)
-		case c.isEstablished.Load():
-			abandoned = append(abandoned, waiting.call)
+		case waiting.encodedBytes > 0:
+			abandoned = append(abandoned, *waiting)
 			waiting.call = nil
 		default:
-			abandoned = append(abandoned, c.freeSlotLocked(dataprotocol.CallID(i)))
+			abandoned = append(abandoned, *waiting)
+			c.freeSlotLocked(dataprotocol.CallID(i))
 		}
 	}
+	c.backlog = slices.DeleteFunc(c.backlog, func(callID dataprotocol.CallID) bool { return c.slots[callID].kind == kindNone })
 	return abandoned
 }
 
@@ -235,11 +255,11 @@ func (c *connection) closeWithCause(cause *Error) {
 		c.node.markUp(now)
 	}
 	c.node.detachConnection(c)
-	abandoned, wasSent := c.abandonCallsLocked(func(*slot) bool { return true }), c.isEstablished.Load()
+	abandoned := c.abandonCallsLocked(func(*slot) bool { return true })
 	c.queue = nil
 	c.mutex.Unlock()
 	c.endLifetime()
 	for _, pending := range abandoned {
-		pending.handleFailure(cause, wasSent)
+		pending.failAttempt(cause)
 	}
 }

@@ -92,7 +92,7 @@ func (c *connection) exchangeHello(stream net.Conn, reader *dataprotocol.FrameRe
 	return err
 }
 
-// markEstablished queues the requests that arrived while the stream was opening.
+// markEstablished makes the writer send the requests that arrived while the stream was opening.
 func (c *connection) markEstablished() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -107,11 +107,6 @@ func (c *connection) markEstablished() {
 	c.health.ping.SentAt = now
 	c.node.markUp(now)
 	c.restartMeterLocked(now)
-	for i := range c.slots {
-		if c.slots[i].kind != kindNone {
-			c.queueRequestLocked(dataprotocol.CallID(i))
-		}
-	}
 	c.signalWriter()
 }
 
@@ -121,6 +116,7 @@ func (c *connection) writeRequests(stream net.Conn) {
 	var batch []byte
 	var writtenAt hlc.Instant
 	var requestCount int
+	var wasBatchFull bool
 	var flushed <-chan struct{}
 	gatherTimer := time.NewTimer(gatherInterval)
 	for clock := c.node.client.time; ; {
@@ -129,9 +125,11 @@ func (c *connection) writeRequests(stream net.Conn) {
 		case <-c.lifetime.Done():
 			return
 		}
-		if interval := c.getWriteInterval(); interval >= minWriteInterval {
+		switch interval := c.getWriteInterval(); {
+		case wasBatchFull:
+		case interval >= minWriteInterval:
 			time.Sleep(interval - clock.ReadMonotonic().Sub(writtenAt))
-		} else if flushed != nil {
+		case flushed != nil:
 			gatherTimer.Reset(gatherInterval - clock.ReadMonotonic().Sub(writtenAt))
 			select {
 			case <-gatherTimer.C:
@@ -143,7 +141,8 @@ func (c *connection) writeRequests(stream net.Conn) {
 		if !c.node.isInProcess {
 			flushed = c.node.planWrite(requestCount, now)
 		}
-		if batch, requestCount = c.takeQueue(batch[:0], now); len(batch) == 0 {
+		batch, requestCount = c.takeQueue(batch[:0], now)
+		if wasBatchFull = len(batch) >= maxBatchBytes; len(batch) == 0 {
 			continue
 		}
 		if c.node.client.isHedgingForced.Load() {
@@ -164,10 +163,16 @@ func (c *connection) getWriteInterval() time.Duration {
 	return max(min(c.node.getRoundTrip()/writesPerRoundTrip, maxDistantWriteInterval), c.node.client.congestion.GetWriteInterval())
 }
 
-// takeQueue replaces the queue with spare, and returns it for writing.
+// takeQueue adds up to maxBatchBytes of the backlog to the queue, replaces that with spare, and returns it for writing.
 func (c *connection) takeQueue(spare []byte, now hlc.Instant) (batch []byte, requestCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for limit := len(c.queue) + maxBatchBytes; len(c.backlog) > 0 && len(c.queue) < limit; c.backlog = c.backlog[1:] {
+		c.queueRequestLocked(c.backlog[0])
+	}
+	if len(c.backlog) > 0 {
+		c.signalWriter()
+	}
 	if len(c.queue) > 0 {
 		c.addSamplingPingLocked(now)
 	}
@@ -220,10 +225,11 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 			c.isDraining = true
 			c.node.markDown(meta.NewError(meta.CodeUnavailable, "node %d is shutting down", c.node.id), now)
 			c.node.detachConnection(c)
-		case int(frame.CallID) >= len(c.slots) || c.slots[frame.CallID].kind == kindNone:
+		case int(frame.CallID) >= len(c.slots) || c.slots[frame.CallID].encodedBytes == 0:
 			return replies, fmt.Errorf("reply to call %d, which is not in flight", frame.CallID)
 		default:
 			c.health.recordReply(&c.slots[frame.CallID], frame.Kind, now)
+			c.recordUploadLocked(int(c.slots[frame.CallID].encodedBytes))
 			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
 				pending.prefetchState()
 				replies = append(replies, reply{frame, pending})

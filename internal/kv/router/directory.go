@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
@@ -30,6 +29,8 @@ const (
 	topologyRefreshInterval = 500 * time.Millisecond
 	rangeRefreshInterval    = 100 * time.Millisecond
 	maxDirectoryReplyBytes  = 256 << 20
+	// penaltyRank is added to the rank of a target that has failed.
+	penaltyRank = 24 * time.Hour
 )
 
 // errAskNextMember makes callNearest go on to the next node without counting a failure.
@@ -42,6 +43,7 @@ type directory struct {
 	loadTokens      chan struct{}
 	topologyRefresh backgroundTask
 	rangeRefresh    backgroundTask
+	unchanged       unchangedEntries
 
 	mutex     sync.Mutex
 	endpoints map[string]*endpoint
@@ -71,10 +73,11 @@ func (d *directory) initializeDirectory(client *Client) {
 func (d *directory) joinCluster(ctx context.Context) *Error {
 	c := d.client
 	sentAt := c.time.ReadMonotonic()
-	topology, err := d.fetchTopology(ctx)
+	response, err := callNearest(ctx, d, d.listTargets(), requestTopology)
 	if err != nil {
 		return err
 	}
+	topology := response.GetTopology()
 	c.homeNodeID, c.replicaSeed = NodeID(topology.GetNodeId()), rand.Uint64()
 	now := c.time.ReadMonotonic()
 	c.clock.Synchronize(hlc.Sample{Reading: hlc.Reading{Time: Timestamp(topology.GetClock())}, SentAt: sentAt}, now)
@@ -89,30 +92,48 @@ func (d *directory) joinCluster(ctx context.Context) *Error {
 	return nil
 }
 
-func (d *directory) fetchTopology(ctx context.Context) (*tidemarkv1.Topology, *Error) {
-	request := &tidemarkv1.GetTopologyRequest{}
-	if gateway := d.client.gateway; gateway != nil {
-		response, err := gateway.Directory.GetTopology(ctx, request)
-		if err != nil {
-			return nil, apiconvert.FromStatus(err)
-		}
-		return response.GetTopology(), nil
+// applyResponse records the topology of a node. With skipOutdated, it returns errAskNextMember after an outdated one.
+func (d *directory) applyResponse(response *tidemarkv1.GetTopologyResponse, policy outdatedPolicy) error {
+	if response.GetIsOutdated() {
+		d.client.nodes.keepWorkingAddresses(response.GetTopology())
 	}
-	var topology *tidemarkv1.Topology
-	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
-		response, err := service.GetTopology(ctx, request)
-		topology = response.GetTopology()
-		return err
-	})
-	return topology, err
+	d.client.nodes.applyTopology(response.GetTopology())
+	if policy == skipOutdated && response.GetIsOutdated() {
+		return errAskNextMember
+	}
+	return nil
 }
 
 func (d *directory) loadTopology(ctx context.Context) *Error {
-	topology, err := d.fetchTopology(ctx)
-	if err == nil {
-		d.client.nodes.applyTopology(topology)
+	return d.fetchTopology(ctx, acceptOutdated)
+}
+
+// fetchTopology records every topology that it receives.
+func (d *directory) fetchTopology(ctx context.Context, policy outdatedPolicy) *Error {
+	if gateway := d.client.gateway; gateway != nil {
+		response, err := requestTopology(ctx, inProcessDirectory{gateway.Directory})
+		if err != nil {
+			return apiconvert.FromStatus(err)
+		}
+		d.client.nodes.applyTopology(response.GetTopology())
+		return nil
 	}
+	targets := d.appendOtherNodes(d.listTargets())
+	// In a cut-off region most targets do not answer, and the next refresh must not wait directoryTimeout for each.
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout+time.Duration(len(targets))*probeTimeout)
+	defer cancel()
+	_, err := callNearest(ctx, d, targets, func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.GetTopologyResponse, error) {
+		response, err := requestTopology(ctx, service)
+		if err == nil {
+			err = d.applyResponse(response, policy)
+		}
+		return response, err
+	})
 	return err
+}
+
+func requestTopology(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.GetTopologyResponse, error) {
+	return service.GetTopology(ctx, &tidemarkv1.GetTopologyRequest{})
 }
 
 // refreshTopology looks for new nodes and changed addresses in the background.
@@ -121,57 +142,36 @@ func (d *directory) refreshTopology(now hlc.Instant) {
 		go func() {
 			defer d.topologyRefresh.markFinished()
 			// On failure the calls that need the topology ask again.
-			_ = d.loadTopology(d.client.lifetime)
+			_ = d.fetchTopology(d.client.lifetime, skipOutdated)
 		}()
 	}
 }
 
-// callNearest runs request on one node after another, until one succeeds or refuses it permanently.
-func (d *directory) callNearest(ctx context.Context, request func(context.Context, tidemarkv1.DirectoryClient) error) *Error {
-	// A gateway's own node knows the current members.
-	if d.client.gateway != nil {
-		if err := d.loadTopology(ctx); err != nil {
-			return err
-		}
-	}
-	failure := meta.NewError(meta.CodeUnavailable, "no system member is known")
-	for _, target := range d.listTargets() {
-		err := d.callTarget(ctx, target, request)
-		if err == nil {
-			return nil
-		}
-		if errors.Is(err, errAskNextMember) {
+// appendOtherNodes adds a random sample of the nodes that targets lacks, since every node knows the topology.
+// It prefers those with an established connection, and then those that are not known to be down.
+func (d *directory) appendOtherNodes(targets []directoryTarget) []directoryTarget {
+	const sampleNodeCount = 3
+	var others []directoryTarget
+	for _, other := range d.client.nodes.getAll() {
+		known := other.location.Load()
+		if known.isRemoved || slices.ContainsFunc(targets, func(t directoryTarget) bool { return t.location.address == known.address }) {
 			continue
 		}
-		if failure = apiconvert.FromStatus(err); failure.Code != meta.CodeUnavailable {
-			return failure
+		rank := rand.N(time.Second)
+		if other.outage.Load() != nil {
+			rank += time.Hour
+		} else if conn := other.connections[0].Load(); conn == nil || !conn.isEstablished.Load() {
+			rank += time.Minute
 		}
-		failure = meta.NewError(meta.CodeUnavailable, "node at %s: %s", target.location.address, failure.Message)
-		if ctx.Err() != nil {
-			break
-		}
-		d.recordFailure(target.location.address)
+		others = append(others, directoryTarget{other.id, known, rank})
 	}
-	return failure
-}
-
-func (d *directory) callTarget(ctx context.Context, target directoryTarget, request func(context.Context, tidemarkv1.DirectoryClient) error) error {
-	ctx, cancel := context.WithTimeout(ctx, directoryTimeout+4*target.location.simulatedRoundTrip)
-	defer cancel()
-	if gateway := d.client.gateway; gateway != nil && target.nodeID == gateway.NodeID {
-		return request(ctx, inProcessDirectory{gateway.Directory})
-	}
-	conn, err := d.getConn(target)
-	if err != nil {
-		return err
-	}
-	return request(apiconvert.WithClusterID(ctx, d.client.GetTopology().GetClusterId()), tidemarkv1.NewDirectoryClient(conn))
+	return append(targets, d.sortTargets(others)[:min(len(others), sampleNodeCount)]...)
 }
 
 // listTargets returns the system members, nearest first, and then the configured addresses. Those in the client's region
 // precede the members in others, because they forward to its current member. Targets that failed recently come last.
 func (d *directory) listTargets() []directoryTarget {
-	const regionSeedRank, seedRank, penaltyRank = regionDistance + 1, time.Minute, 24 * time.Hour
+	const regionSeedRank, seedRank = regionDistance + 1, time.Minute
 	now := d.client.time.ReadMonotonic()
 	var targets []directoryTarget
 	for _, member := range d.client.nodes.getAll() {
@@ -193,6 +193,11 @@ func (d *directory) listTargets() []directoryTarget {
 		}
 		targets = append(targets, directoryTarget{0, &location{address: address}, rank})
 	}
+	return d.sortTargets(targets)
+}
+
+func (d *directory) sortTargets(targets []directoryTarget) []directoryTarget {
+	now := d.client.time.ReadMonotonic()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for i, target := range targets {

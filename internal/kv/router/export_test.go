@@ -12,3 +12,14 @@ func (c *Client) GetPendingBytes() int { return c.memory.GetUsedBytes() }
 func (c *Client) IsDegraded(nodeID NodeID) bool {
 	return c.nodes.findNode(nodeID).isDegraded(c.time.ReadMonotonic())
 }
+
+// CountUnsentRequests returns the length of the backlog of the first connection to the node.
+func (c *Client) CountUnsentRequests(nodeID NodeID) int {
+	conn := c.nodes.findNode(nodeID).connections[0].Load()
+	if conn == nil {
+		return 0
+	}
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return len(conn.backlog)
+}

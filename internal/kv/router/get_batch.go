@@ -25,6 +25,9 @@ const (
 
 // GetAsyncBatch implements client.Client.GetAsyncBatch.
 func (c *Client) GetAsyncBatch(keys [][]byte, options ReadOptions, done func(index int, result GetResult, err error)) {
+	if done == nil {
+		return
+	}
 	c.StartGets(context.Background(), keys, options, done)
 }
 

@@ -14,7 +14,7 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ReadOptions
 	if len(keys) == 1 {
 		return c.readOneKey(ctx, keys[0], &options)
 	}
-	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) { return c.readKeys(ctx, keys, &options) })
+	result, err := c.runMultiRead(ctx, &options, func(ctx context.Context) (ReadResult, *Error) { return c.readKeys(ctx, keys, &options) })
 	if err != nil {
 		return ReadResult{}, addContextError(ctx, exportError(err))
 	}

@@ -21,8 +21,6 @@ const (
 	// Both are extended by round trips, the client's congestion, and the time to upload the largest request.
 	downTimeout  = 500 * time.Millisecond
 	closeTimeout = 5 * time.Second
-	// uploadTimePerByte is that of a slow link, 1 MB/s.
-	uploadTimePerByte = time.Microsecond
 	// maxQueueDelay is how long a ping may wait behind many reads before further reads are refused.
 	// A bound on the count alone would let a slow node's queue grow until every read in it times out.
 	maxQueueDelay = 250 * time.Millisecond
@@ -35,7 +33,9 @@ type health struct {
 	meter       routepolicy.Meter
 	// idleDuration is the time since the last receipt. It adds up the monitor's intervals, so that a pause of this process does not count.
 	idleDuration time.Duration
-	isMarkedDown bool
+	// longestIdleDuration is the maximum of idleDuration since the last reply to a large request.
+	longestIdleDuration time.Duration
+	isMarkedDown        bool
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
 	isPingInFlight, isPingQueued bool
 	ping                         routepolicy.Attempt
@@ -69,7 +69,7 @@ func (c *connection) stopMonitoringIfIdle() (isStopped bool) {
 	defer c.mutex.Unlock()
 	state := &c.health
 	if c.failure != nil || c.countInFlightLocked() == 0 && !state.isPingInFlight {
-		state.isMonitored, state.idleDuration, state.largestRequestBytes = false, 0, 0
+		state.isMonitored, state.idleDuration, state.longestIdleDuration, state.largestRequestBytes = false, 0, 0, 0
 	}
 	return !state.isMonitored
 }
@@ -149,13 +149,13 @@ func (c *connection) checkHealth(current *check) {
 	}
 	excess := c.measureIdleDurationLocked(current)
 	var cause *Error
-	var abandoned []attempt
+	var abandoned []slot
 	switch down := c.node.outage.Load(); {
 	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
 		c.node.markDown(cause, now.Add(-state.idleDuration))
-		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.call.canRepeat() })
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.encodedBytes == 0 || waiting.call.canRepeat() })
 	case !c.isEstablished.Load() && down != nil:
 		// Another connection has marked the node as down, so these calls need not wait for the dial to time out.
 		cause = down.cause
@@ -167,14 +167,17 @@ func (c *connection) checkHealth(current *check) {
 	hedges := c.hedgeLateReadsLocked(current)
 	c.reportMeterLocked()
 	current.answerCount, state.answerCount = current.answerCount+state.answerCount, 0
-	wasSent := c.isEstablished.Load()
+	if excess >= closeTimeout {
+		// The link may be too slow for any reply to have arrived, so the next connection waits longer.
+		c.recordUploadLocked(state.largestRequestBytes)
+	}
 	c.mutex.Unlock()
 
 	for _, started := range hedges {
 		started.dispatchAttempt(now)
 	}
 	for _, pending := range abandoned {
-		pending.handleFailure(cause, wasSent)
+		pending.failAttempt(cause)
 	}
 	if excess >= closeTimeout {
 		c.closeWithCause(cause)
@@ -189,6 +192,7 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 		state.idleDuration, state.isMarkedDown = 0, false
 	} else {
 		state.idleDuration += current.interval
+		state.longestIdleDuration = max(state.longestIdleDuration, state.idleDuration)
 	}
 	var pingDelay time.Duration
 	if state.isPingInFlight {
@@ -203,7 +207,7 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	current.hasReceived = current.hasReceived || hasReceived
 	isPingOverdue := isUnresponsive && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
 	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
-	return state.idleDuration - 2*roundTrip - congestion.GetTimeoutExtension() - time.Duration(state.largestRequestBytes)*uploadTimePerByte
+	return state.idleDuration - 2*roundTrip - congestion.GetTimeoutExtension() - c.node.getUploadTimeout(state.largestRequestBytes)
 }
 
 // hedgeLateReadsLocked times the follower reads in flight, and returns hedges for the caller to dispatch.

@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -79,6 +78,8 @@ func TestRowsOfAHedgeOutliveTheirConnectionsBuffer(t *testing.T) {
 	cluster.Load("b", strings.Repeat("x", 1000))
 	own := cluster.GetNode(3)
 	testkit.RequireNoError(t, own.GetGateway().WarmCache(newContext(t)))
+	// A client whose monitor runs late, as on a busy machine, would not hedge.
+	own.GetGateway().ForceHedging()
 	own.SetLag(time.Hour)
 	cluster.GetNode(1).SetPaused(true)
 	cluster.GetNode(2).SetPaused(true)
@@ -91,11 +92,8 @@ func TestRowsOfAHedgeOutliveTheirConnectionsBuffer(t *testing.T) {
 	}()
 	testkit.WaitUntil(t, testTimeout, "the node has refused the scan", func() bool { return own.CountReads("not_closed") > 0 })
 	cluster.MoveLease("", 3)
-	err := <-scanErrors
-	if errors.Is(err, router.ErrNotClosed) {
-		t.Skip("no hedge reached the node after its lease and before the paused nodes were marked as down, so there are no rows to check")
-	}
-	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, <-scanErrors)
+	expectEqual(t, "IsHedged", page.ServedBy[0].IsHedged, true)
 	for range 100 {
 		getKey(t, own.GetGateway(), "b", strong)
 	}

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // testTimeout only ends a test that hangs.
@@ -29,6 +31,12 @@ func newContext(t *testing.T) context.Context {
 func startCluster(t *testing.T, config fakecluster.Config) *fakecluster.Cluster {
 	t.Helper()
 	t.Parallel()
+	return startSerialCluster(t, config)
+}
+
+// startSerialCluster is startCluster for a test whose load would make the nodes of parallel tests seem slow.
+func startSerialCluster(t *testing.T, config fakecluster.Config) *fakecluster.Cluster {
+	t.Helper()
 	if config.Regions == nil {
 		config.Regions = fakecluster.ThreeRegions
 	}
@@ -165,4 +173,27 @@ func formatItems(items []router.Item) string {
 		pairs = append(pairs, string(item.Key)+"="+string(item.Value))
 	}
 	return fmt.Sprint(pairs)
+}
+
+// dialWithTimeout returns a client that is configured with the addresses of nodeIDs.
+func dialWithTimeout(t *testing.T, cluster *fakecluster.Cluster, timeout time.Duration, nodeIDs ...router.NodeID) *router.Client {
+	t.Helper()
+	db, err := router.Dial(newContext(t), router.Config{Addresses: listAddresses(cluster, nodeIDs...), Timeout: timeout})
+	testkit.RequireNoError(t, err)
+	t.Cleanup(db.Close)
+	return db
+}
+
+func listAddresses(cluster *fakecluster.Cluster, nodeIDs ...router.NodeID) (addresses []string) {
+	for _, nodeID := range nodeIDs {
+		addresses = append(addresses, cluster.GetNode(nodeID).GetAddress())
+	}
+	return addresses
+}
+
+func expectAtMost[T cmp.Ordered](t *testing.T, name string, actual, limit T) {
+	t.Helper()
+	if actual > limit {
+		t.Fatalf("%s is %v, expected at most %v", name, actual, limit)
+	}
 }

@@ -33,7 +33,7 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 		return nil, meta.NewError(meta.CodeInvalidArgument, "timestamp is %s, expected a positive value", timestamp)
 	}
 	hold := &Hold{client: c, id: rand.Uint64() | 1, timestamp: timestamp, stopped: make(chan struct{})}
-	if err := hold.setTTL(ctx, holdTTL); err != nil {
+	if err := hold.setTTLWithTimeout(ctx, holdTTL); err != nil {
 		return nil, err
 	}
 	var renewing context.Context
@@ -46,7 +46,7 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 func (h *Hold) Release(ctx context.Context) error {
 	h.stopRenewing()
 	<-h.stopped
-	return h.setTTL(ctx, 0)
+	return h.setTTLWithTimeout(ctx, 0)
 }
 
 func (h *Hold) renewPeriodically(ctx context.Context) {
@@ -57,11 +57,17 @@ func (h *Hold) renewPeriodically(ctx context.Context) {
 	}
 }
 
+// setTTLWithTimeout is not for renewals, which a short Config.Timeout must not fail.
+func (h *Hold) setTTLWithTimeout(ctx context.Context, ttl time.Duration) error {
+	callCtx, cancel := h.client.applyTimeout(ctx)
+	defer cancel()
+	return addContextError(ctx, h.setTTL(callCtx, ttl))
+}
+
 func (h *Hold) setTTL(ctx context.Context, ttl time.Duration) error {
 	request := &tidemarkv1.HoldHistoryRequest{HoldId: h.id, Timestamp: int64(h.timestamp), Ttl: durationpb.New(ttl)}
-	err := h.client.directory.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
-		_, err := service.HoldHistory(ctx, request)
-		return err
+	_, err := callMembers(ctx, &h.client.directory, func(ctx context.Context, service tidemarkv1.DirectoryClient) (*tidemarkv1.HoldHistoryResponse, error) {
+		return service.HoldHistory(ctx, request)
 	})
-	return addContextError(ctx, exportError(err))
+	return exportError(err)
 }

@@ -1,16 +1,25 @@
 package router
 
-import "github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+import (
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
 
 // All callers of a gateway share its connections, on which replies arrive in order. So beyond a short burst, a replica only
 // reports the size of a large reply. The gateway reserves that much of the caller's memory, and repeats the read on a separate
 // connection. A caller that does not take its replies therefore causes no further transfer, and small replies wait for none.
+
+var errPartTooLarge = meta.NewError(meta.CodeOverloaded, "the rows of a speculative part exceed twice its byte limit")
 
 // fetchLargeReply handles a KindReplySize frame as handleSuccess does.
 func (r *readCall) fetchLargeReply(frame dataprotocol.Frame) error {
 	byteCount, err := dataprotocol.DecodeReplySize(frame.Body)
 	if err != nil {
 		return err
+	}
+	if r.isSpeculative && byteCount > 2*r.request.ByteLimit {
+		r.failCall(errPartTooLarge)
+		return nil
 	}
 	if requestErr := r.client.reserveFrom(r.getAccount(), byteCount); requestErr != nil {
 		r.failCall(requestErr)

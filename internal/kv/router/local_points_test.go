@@ -18,9 +18,10 @@ func TestGatewayCallsForTheKeysThatItsReplicasDecline(t *testing.T) {
 			cluster.Load(key, values[index])
 		}
 	}
-	gateway := cluster.GetNode(3).GetGateway()
+	gateway := disableHedging(cluster.GetNode(3).GetGateway())
 	getKey(t, gateway, "a", stale)
 	for _, lag := range []time.Duration{0, time.Hour} {
+		cluster.GetNode(2).SetLag(lag)
 		cluster.GetNode(3).SetLag(lag)
 		result, err := gateway.GetMany(newContext(t), convertToBytes(keys...), stale)
 		expectEqual(t, "error", err, nil)

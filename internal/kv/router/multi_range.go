@@ -12,6 +12,26 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 )
 
+// maxRemeasureCount bounds the restarts of a read of several ranges.
+const maxRemeasureCount = 2
+
+// runMultiRead runs a read of several ranges, which must start over to change its timestamp: after errClockCorrected, and if it
+// is bounded and one replica has collected the timestamp that a lagging one has closed. It then raises the bound in options.
+func (c *Client) runMultiRead(ctx context.Context, options *ReadOptions, read func(context.Context) (ReadResult, *Error)) (ReadResult, *Error) {
+	startedAt := c.time.ReadMonotonic()
+	result, err := read(ctx)
+	for count := 0; err != nil && count < maxRemeasureCount; count++ {
+		if err.Code == meta.CodeHistoryCollected && options.isBounded() && err.Timestamp > options.MinTimestamp {
+			options.MinTimestamp = err.Timestamp
+		} else if err != errClockCorrected {
+			break
+		}
+		elapsed := c.time.ReadMonotonic().Sub(startedAt)
+		result, err = read(WithTimeout(ctx, c.GetTimeout(ctx, elapsed)-elapsed))
+	}
+	return result, err
+}
+
 // multiRead is a read of several ranges at one timestamp. It runs on the caller's goroutine,
 // in batches of concurrent per-range calls.
 type multiRead struct {
@@ -43,11 +63,19 @@ func (c *Client) beginMultiRead(ctx context.Context, options *ReadOptions) (*mul
 }
 
 func (m *multiRead) findRange(key []byte) (*rangecache.Entry, *Error) {
-	if entry := m.client.findRange(key, m.plan.route); entry.RangeID != 0 {
+	entry := m.client.findRange(key, m.plan.route)
+	if entry.RangeID != 0 && !entry.IsRemainder {
 		return entry, nil
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, m.plan.deadline.Sub(m.client.time.ReadMonotonic()))
+	now := m.client.time.ReadMonotonic()
+	ctx, cancel := context.WithTimeout(m.ctx, m.plan.deadline.Sub(now))
 	defer cancel()
+	if entry.RangeID != 0 && !m.client.directory.unchanged.containsEntry(entry, now) {
+		// If the directory fails, the replicas reveal the ranges of a remainder, at one round trip each.
+		reloadCtx, cancelReload := context.WithTimeout(ctx, min(probeTimeout, m.plan.deadline.Sub(now)/2))
+		defer cancelReload()
+		_ = m.client.directory.replaceEntry(reloadCtx, key, entry, false)
+	}
 	return m.client.loadRange(ctx, key, m.plan.route)
 }
 
@@ -74,7 +102,9 @@ func (m *multiRead) runParts(parts []readPart) *Error {
 	return m.runBatch(len(parts), 0, func(index int, batch *partBatch) {
 		part := &parts[index]
 		part.batch, part.receiver, part.callerMemory = batch, part, callerMemory
-		part.startCall(m.client, &m.plan, batch.startedAt, batch.finished)
+		part.initializeCall(m.client, &m.plan, batch.startedAt, batch.finished)
+		part.isSpeculative = part.isOptional && index > 0 && part.request.ByteLimit < meta.MaxValueBytes/2
+		part.dispatchAttempt(batch.startedAt)
 	})
 }
 
@@ -172,6 +202,8 @@ type readPart struct {
 	resumeKey []byte
 	// isSplit is true if the part's keys must be regrouped.
 	isSplit bool
+	// isOptional is true if the read can ask for the part again in a smaller batch. An overload then sets isRefused, and does not fail the batch.
+	isOptional, isRefused bool
 }
 
 func newScanParts(spans []meta.Span, rowLimit, byteLimit int) []readPart {
@@ -186,7 +218,7 @@ func (p *readPart) receiveRows() error {
 	// Small replies are covered by callOverheadBytes.
 	if size := len(p.reply.Rows); size > callOverheadBytes {
 		if err := p.batch.reserveMemory(size); err != nil {
-			p.batch.finishBatch(err)
+			p.receiveError(err)
 			return nil
 		}
 	}
@@ -205,7 +237,8 @@ func startsWithin(part, buffer []byte) bool {
 }
 
 func (p *readPart) receiveError(cause *Error) {
-	if p.isSplit = cause == errRangeSplit; p.isSplit {
+	p.isSplit, p.isRefused = cause == errRangeSplit, p.isOptional && cause.Code == meta.CodeOverloaded
+	if p.isSplit || p.isRefused {
 		p.batch.finishPart()
 	} else {
 		p.batch.finishBatch(cause)

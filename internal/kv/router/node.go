@@ -46,6 +46,10 @@ func (s *clockSample) getClockAt(now hlc.Instant) Timestamp { return s.clock.Add
 type outage struct {
 	cause *Error
 	since hlc.Instant
+	// confirmedAt is the time of the last failure. isUnconfirmed is true while a connection opens that was started long
+	// after it: an idle client sends no probe, so the node may have been back for hours.
+	confirmedAt   hlc.Instant
+	isUnconfirmed bool
 }
 
 // node is the client's view of one node.
@@ -62,6 +66,8 @@ type node struct {
 	roundTrip atomic.Int64
 	policy    routepolicy.Node
 	probedAt  atomic.Int64
+	// upload is nil until a large request has been timed.
+	upload atomic.Pointer[uploadSample]
 	// The last connection is for large replies.
 	connections [maxConnectionsPerNode + 1]atomic.Pointer[connection]
 	// mutex serializes opening connections, and guards meter, which counts the requests of all of them.
@@ -128,7 +134,7 @@ func (n *node) markDown(cause *Error, since hlc.Instant) {
 	if current := n.outage.Load(); current != nil {
 		since = current.since
 	}
-	n.outage.Store(&outage{cause: cause, since: since})
+	n.outage.Store(&outage{cause: cause, since: since, confirmedAt: n.client.time.ReadMonotonic()})
 }
 
 func (n *node) markUp(now hlc.Instant) {
@@ -182,6 +188,9 @@ func (n *node) openConnection(index int) *connection {
 	defer n.mutex.Unlock()
 	conn := n.connections[index].Load()
 	if conn == nil {
+		if down := n.outage.Load(); down != nil && n.client.time.ReadMonotonic().Sub(down.confirmedAt) >= quorumTimeout {
+			n.outage.CompareAndSwap(down, &outage{cause: down.cause, since: down.since, isUnconfirmed: true})
+		}
 		conn = newConnection(n)
 		n.connections[index].Store(conn)
 		go conn.runConnection()

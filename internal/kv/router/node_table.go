@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ type nodeTable struct {
 	topology atomic.Pointer[tidemarkv1.Topology]
 	// byRegion holds the nodes of topology. It is replaced, never modified.
 	byRegion atomic.Pointer[map[Region][]*node]
+	// successorID is the node that has replaced the client's homeNodeID at its address, or zero.
+	successorID atomic.Uint32
 
 	mutex sync.Mutex
 }
@@ -42,6 +45,34 @@ func (t *nodeTable) getAll() []*node { return slices.Collect(maps.Values(*t.byID
 
 func (t *nodeTable) getRegions() map[Region][]*node { return *t.byRegion.Load() }
 
+// getLocalNodeID returns the node of RouteLocal.
+func (t *nodeTable) getLocalNodeID() NodeID {
+	return cmp.Or(NodeID(t.successorID.Load()), t.client.homeNodeID)
+}
+
+// findSuccessorID returns the newest node at the address of the dialed one, or zero. A node with a new disk has a new ID.
+func (t *nodeTable) findSuccessorID() (successorID NodeID) {
+	home := t.findNode(t.client.homeNodeID)
+	if home == nil || home.isInProcess {
+		return 0
+	}
+	for nodeID, other := range *t.byID.Load() {
+		if known := other.location.Load(); !known.isRemoved && known.address == home.location.Load().address {
+			successorID = max(successorID, nodeID)
+		}
+	}
+	return successorID
+}
+
+// keepWorkingAddresses edits an outdated topology, so that it changes the address only of a node that is down.
+func (t *nodeTable) keepWorkingAddresses(topology *tidemarkv1.Topology) {
+	for _, record := range topology.GetNodes() {
+		if known := t.findNode(NodeID(record.GetId())); known != nil && known.outage.Load() == nil {
+			record.Address = known.location.Load().address
+		}
+	}
+}
+
 // applyTopology adds the nodes of topology and records changed addresses.
 func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	t.mutex.Lock()
@@ -65,6 +96,7 @@ func (t *nodeTable) applyTopology(topology *tidemarkv1.Topology) {
 	}
 	t.byID.Store(&byID)
 	t.byRegion.Store(&byRegion)
+	t.successorID.Store(uint32(t.findSuccessorID()))
 	// A call that sees the topology must also find its nodes.
 	t.topology.Store(topology)
 }

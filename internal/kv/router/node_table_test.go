@@ -24,3 +24,28 @@ func TestTopologyIsPublishedAfterItsNodes(t *testing.T) {
 		t.Errorf("the client has a topology with node %d, but cannot route to it", nodeCount)
 	}
 }
+
+func TestRouteLocalFollowsTheAddressOfAReplacedNode(t *testing.T) {
+	client := newClient(Config{}, hlc.NewSystemSource())
+	client.homeNodeID = 1
+	client.nodes.applyTopology(&tidemarkv1.Topology{Nodes: []*tidemarkv1.Node{{Id: 1, Address: "a:1"}, {Id: 2, Address: "a:1"}, {Id: 3, Address: "b:1"}}})
+	read := call{client: client, route: RouteLocal}
+	if nodeID := read.chooseTarget(client.time.ReadMonotonic()).id; nodeID != 2 {
+		t.Errorf("RouteLocal asks node %d, expected 2", nodeID)
+	}
+}
+
+func TestOutdatedTopologyChangesOnlyTheAddressOfANodeThatIsDown(t *testing.T) {
+	client := newClient(Config{}, hlc.NewSystemSource())
+	newTopology := func(port string) *tidemarkv1.Topology {
+		return &tidemarkv1.Topology{Nodes: []*tidemarkv1.Node{{Id: 1, Address: "a:" + port}, {Id: 2, Address: "b:" + port}}}
+	}
+	client.nodes.applyTopology(newTopology("1"))
+	client.nodes.findNode(2).markDown(errNodeStalled, 0)
+	_ = client.directory.applyResponse(&tidemarkv1.GetTopologyResponse{Topology: newTopology("2"), IsOutdated: true}, acceptOutdated)
+	for nodeID, expected := range map[NodeID]string{1: "a:1", 2: "b:2"} {
+		if address := client.nodes.findNode(nodeID).location.Load().address; address != expected {
+			t.Errorf("the address of node %d is %s, expected %s", nodeID, address, expected)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"net"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
@@ -67,5 +69,29 @@ func TestRemovedNodesDoNotFailACallEarly(t *testing.T) {
 	f.nodes.applyTopology(topology)
 	if c.shouldFailEarly(f.now.Add(quorumTimeout)) {
 		t.Fatal("the call fails on an entry that names a removed node")
+	}
+}
+
+func TestOutageOfAnIdleClientFailsNoCallUntilAProbeConfirmsIt(t *testing.T) {
+	f := newIdleClient()
+	defer f.Close()
+	entry := rangecache.NewEntry(meta.RangeInfo{Descriptor: &meta.Descriptor{RangeID: 1, Replicas: []meta.Replica{{NodeID: 21}}}})
+	now := f.time.ReadMonotonic()
+	c, member := call{client: f.Client, entry: &entry, startedAt: now}, f.nodes.findNode(21)
+	// The listener never answers the hello, and the round trip keeps that from timing out.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.RequireNoError(t, err)
+	defer listener.Close()
+	member.location.Store(&location{address: listener.Addr().String()})
+	member.roundTrip.Store(int64(time.Hour))
+	member.markDown(errNodeStalled, now)
+	time.Sleep(quorumTimeout)
+	member.getConnection()
+	if c.shouldFailEarly(now.Add(quorumTimeout)) {
+		t.Fatal("the call fails while the first probe is in progress")
+	}
+	member.markDown(errNodeStalled, now.Add(quorumTimeout))
+	if !c.shouldFailEarly(now.Add(quorumTimeout)) {
+		t.Fatal("the call goes on after the probe has failed")
 	}
 }

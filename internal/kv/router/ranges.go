@@ -56,10 +56,13 @@ func (c *Client) WarmCache(ctx context.Context) error {
 
 func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, visit func([]meta.RangeInfo)) error {
 	for limit > 0 {
-		page, err := c.directory.fetchRanges(ctx, key, min(limit, listPageRanges), acceptOutdated)
+		pageCtx, cancel := c.applyTimeout(ctx)
+		fetched, err := c.directory.fetchRanges(pageCtx, key, min(limit, listPageRanges), acceptOutdated)
+		cancel()
 		if err != nil {
 			return addContextError(ctx, err)
 		}
+		page := fetched.ranges
 		if len(page) == 0 {
 			break
 		}
@@ -110,7 +113,7 @@ func (c *Client) checkLoadable(key []byte, route Route) *Error {
 
 // loadRange is findRange that asks the directory if need be, until ctx ends.
 func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*rangecache.Entry, *Error) {
-	for {
+	for c.lifetime.Err() == nil {
 		entry := c.findRange(key, route)
 		if entry.RangeID != 0 {
 			return entry, nil
@@ -118,7 +121,7 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 		if err := c.checkLoadable(key, route); err != nil {
 			return nil, err
 		}
-		err := c.directory.replaceEntry(ctx, key, entry)
+		err := c.directory.replaceEntry(ctx, key, entry, false)
 		if err == nil {
 			continue
 		}
@@ -130,11 +133,13 @@ func (c *Client) loadRange(ctx context.Context, key []byte, route Route) (*range
 			return nil, meta.NewError(meta.CodeUnavailable, "the range of key %.64q is not known: %s", key, err.Message)
 		}
 	}
+	return nil, errClientClosed
 }
 
 // replaceEntry fetches the descriptor of key, and the topology if it names a new node. cached is the empty or doubtful entry.
+// If a replica has rejected it, a current directory replaces it even with a lower generation.
 // Concurrent calls mostly find that an earlier one's page has replaced theirs.
-func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangecache.Entry) *Error {
+func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangecache.Entry, isRejected bool) *Error {
 	select {
 	case d.loadTokens <- struct{}{}:
 		defer func() { <-d.loadTokens }()
@@ -144,8 +149,15 @@ func (d *directory) replaceEntry(ctx context.Context, key []byte, cached *rangec
 	if d.client.GetTopology() == nil {
 		return d.loadTopology(ctx)
 	}
-	if current := d.client.ranges.Find(key); current.RangeID == cached.RangeID && current.Generation == cached.Generation {
-		if _, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated); err != nil {
+	isUnchanged := func() bool { return getRangeGeneration(d.client.ranges.Find(key)) == getRangeGeneration(cached) }
+	if isUnchanged() && (!isRejected || !d.unchanged.containsEntry(cached, d.client.time.ReadMonotonic())) {
+		page, err := d.fetchRanges(ctx, key, missPageRanges, acceptOutdated)
+		if isRejected && isUnchanged() && page.contradictsEntry(key, cached) {
+			d.client.ranges.Replace(page.ranges[0])
+		} else if isUnchanged() {
+			d.unchanged.addEntry(cached, d.client.time.ReadMonotonic())
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -180,28 +192,34 @@ const (
 	skipOutdated   outdatedPolicy = true
 )
 
-// fetchRanges returns one page of the directory. It caches every page that it receives.
-func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int, policy outdatedPolicy) ([]meta.RangeInfo, *Error) {
-	var page []meta.RangeInfo
-	err := d.callNearest(ctx, func(ctx context.Context, service tidemarkv1.DirectoryClient) error {
-		response, err := service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
-		if err != nil {
-			return err
-		}
-		page = make([]meta.RangeInfo, min(limit, len(response.GetRanges())))
-		for i := range page {
-			page[i] = apiconvert.DecodeRange(response.GetRanges()[i])
-		}
-		d.client.ranges.Update(page...)
-		if policy == skipOutdated && response.GetIsOutdated() {
-			return errAskNextMember
-		}
-		return nil
-	})
-	if err != nil {
-		// The system group's members may have changed.
-		d.refreshTopology(d.client.time.ReadMonotonic())
-		return nil, err
+// rangePage is one page of the directory.
+type rangePage struct {
+	ranges     []meta.RangeInfo
+	isOutdated bool
+}
+
+// contradictsEntry reports whether the page is current, and starts with another descriptor for key than entry has.
+func (p rangePage) contradictsEntry(key []byte, entry *rangecache.Entry) bool {
+	if p.isOutdated || len(p.ranges) == 0 {
+		return false
 	}
-	return page, nil
+	listed := rangecache.NewEntry(p.ranges[0])
+	return listed.Span.ContainsKey(key) &&
+		(listed.RangeID != entry.RangeID || !listed.Span.ContainsSpan(entry.Span) || !slices.Equal(listed.GetVoters(), entry.GetVoters()))
+}
+
+// fetchRanges returns one page of the directory. It caches every page that it receives.
+func (d *directory) fetchRanges(ctx context.Context, startKey []byte, limit int, policy outdatedPolicy) (rangePage, *Error) {
+	return callMembers(ctx, d, func(ctx context.Context, service tidemarkv1.DirectoryClient) (rangePage, error) {
+		response, err := service.ListRanges(ctx, &tidemarkv1.ListRangesRequest{StartKey: startKey, Limit: uint32(limit)})
+		page := rangePage{make([]meta.RangeInfo, min(limit, len(response.GetRanges()))), response.GetIsOutdated()}
+		for i := range page.ranges {
+			page.ranges[i] = apiconvert.DecodeRange(response.GetRanges()[i])
+		}
+		d.client.ranges.Update(page.ranges...)
+		if policy == skipOutdated && page.isOutdated {
+			err = errAskNextMember
+		}
+		return page, err
+	})
 }

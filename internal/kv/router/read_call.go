@@ -41,12 +41,6 @@ type readCall struct {
 	mayBeOutdated bool
 }
 
-// startCall runs the call for the Keys, or the Span and limits, that request holds.
-func (r *readCall) startCall(client *Client, plan *readPlan, now hlc.Instant, canceled <-chan struct{}) {
-	r.initializeCall(client, plan, now, canceled)
-	r.dispatchAttempt(now)
-}
-
 // newCall returns a call that is routed by key.
 func (p *readPlan) newCall(client *Client, read operation, key []byte, now hlc.Instant, canceled <-chan struct{}) call {
 	present := client.getReading(now).Time
@@ -79,7 +73,7 @@ func (r *readCall) prepareAttempt() *Error {
 	} else if len(request.Keys) > 1 && !entry.Span.EndsAfter(request.Keys[len(request.Keys)-1]) {
 		return errRangeSplit
 	}
-	request.RangeID, request.DefersLargeReply = entry.RangeID, r.client.gateway != nil && r.largeReplyBytes == 0
+	request.RangeID, request.DefersLargeReply = entry.RangeID, (r.client.gateway != nil || r.isSpeculative) && r.largeReplyBytes == 0
 	request.CanClose = r.prefersLeaseholder || r.route != RouteLocal && !r.expectsClosed()
 	// A read that leaves the region, or is repeated, may do so because of an outdated descriptor.
 	request.ChecksRange = r.mayBeOutdated || r.attemptCount > 0 || isRemote(r.target)

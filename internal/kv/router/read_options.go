@@ -106,8 +106,10 @@ type readPlan struct {
 
 func (p *readPlan) needsLeaseholder() bool { return p.isFresh || p.route == RouteLeaseholder }
 
+func (o *ReadOptions) isBounded() bool { return o.MaxStaleness != 0 || o.MinTimestamp != 0 }
+
 func (o *ReadOptions) validateOptions() *Error {
-	isBounded := o.MaxStaleness != 0 || o.MinTimestamp != 0
+	isBounded := o.isBounded()
 	switch {
 	case o.Staleness < 0 || o.MaxStaleness < 0:
 		return meta.NewError(meta.CodeInvalidArgument, "staleness %s and max_staleness %s must not be negative", o.Staleness, o.MaxStaleness)

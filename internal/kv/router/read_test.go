@@ -54,6 +54,8 @@ func TestLaggingFollowerFallsBackOrRefuses(t *testing.T) {
 		for _, options := range []router.ReadOptions{stale, {MaxStaleness: time.Second}} {
 			expectEqual(t, "ServedBy", getKey(t, db, "a", options).ServedBy,
 				router.ServedBy{RangeID: 1, NodeID: 1, Region: "us-east", Role: router.RoleLeaseholder})
+			// The round trip to node 1 is now measured, and on a busy machine exceeds the one that is assumed for node 2.
+			cluster.GetNode(2).SetLag(time.Minute)
 		}
 		for _, route := range []router.Route{router.RouteNearestOnly, router.RouteLocal} {
 			for _, staleness := range []time.Duration{0, time.Second} {

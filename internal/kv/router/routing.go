@@ -42,7 +42,7 @@ func (c *call) chooseTarget(now hlc.Instant) *node {
 	case c.round.triedCount == len(c.round.triedNodes):
 		return nil
 	case c.route == RouteLocal:
-		return c.findCandidate(c.client.homeNodeID, now)
+		return c.findCandidate(c.client.nodes.getLocalNodeID(), now)
 	case !c.prefersLeaseholder && c.round.triedCount == 0 || c.round.isShedding:
 		return c.findNearest(now)
 	}
@@ -159,6 +159,20 @@ func (c *call) isMisrouted(target *node) bool {
 	})
 }
 
+// needsDirectory reports whether the call has no target left, or a follower read would leave its region, on an entry that
+// the replicas on its route do not correct. A node remembers only its latest removed replicas, and none after a restart.
+func (c *call) needsDirectory(target *node, now hlc.Instant) bool {
+	if target != nil && (!c.isEntryRejected || c.prefersLeaseholder || !isRemote(target)) || c.route == RouteLocal && c.client.gateway != nil {
+		return false
+	}
+	isDoubtful := c.isEntryRejected || c.route == RouteNearestOnly && c.areAllVotersRemote()
+	return isDoubtful && !c.hasFoundReplica() && !c.client.directory.unchanged.containsEntry(c.entry, now)
+}
+
+func (c *call) areAllVotersRemote() bool {
+	return !slices.ContainsFunc(c.entry.GetVoters(), func(nodeID NodeID) bool { return !isRemote(c.client.nodes.findNode(nodeID)) })
+}
+
 // mayBeCutOffFrom reports whether a bounded read has found no replica in its region, and has reason to doubt that
 // target, its next choice, is reachable. In a cut-off region, only the directory knows of a replica that has moved.
 func (c *call) mayBeCutOffFrom(target *node, isCutOff bool) bool {
@@ -176,11 +190,15 @@ func isRemote(n *node) bool { return n != nil && !n.location.Load().isInRegion }
 func (c *call) shouldFailEarly(now hlc.Instant) bool {
 	hasWaited := now.Sub(c.startedAt) >= probeTimeout
 	if !c.isRestricted() {
-		return hasWaited && c.isQuorumDown(now)
+		return hasWaited && c.isQuorumDown(now) && !c.mayHaveCaughtUp()
 	}
-	if c.lastError == nil {
+	if local := c.client.nodes.findNode(c.client.nodes.getLocalNodeID()); c.route == RouteLocal && local != nil && local.location.Load().isRemoved {
+		c.lastError = meta.NewError(meta.CodeNoLocalReplica, "node %d has been removed from the cluster", local.id)
+		return true
+	}
+	if hasNoReplica := c.route == RouteNearestOnly && c.areAllVotersRemote(); hasNoReplica || c.lastError == nil {
 		c.lastError = meta.NewError(meta.CodeNoLocalReplica, "region %s has no replica of range %d", c.client.config.Region, c.entry.RangeID)
-		return false
+		return hasNoReplica
 	}
 	switch c.lastError.Code {
 	case meta.CodeNotClosed:
@@ -195,6 +213,13 @@ func (c *call) shouldFailEarly(now hlc.Instant) bool {
 	return hasWaited
 }
 
+// mayHaveCaughtUp reports whether a follower's not_closed may be seconds old, because the round has also asked a node that then failed.
+func (c *call) mayHaveCaughtUp() bool {
+	return c.isAwaitingFollower() && slices.ContainsFunc(c.round.triedNodes[:c.round.triedCount], func(nodeID NodeID) bool {
+		return c.client.nodes.findNode(nodeID).outage.Load() != nil
+	})
+}
+
 // isQuorumDown reports whether this client is cut off from most of the range's replicas.
 // A removed node has no replica: an entry that names one is outdated, and the call must wait for the directory.
 func (c *call) isQuorumDown(now hlc.Instant) bool {
@@ -202,7 +227,7 @@ func (c *call) isQuorumDown(now hlc.Instant) bool {
 	downCount := 0
 	for _, nodeID := range voters {
 		if voter := c.client.nodes.findNode(nodeID); voter != nil && !voter.location.Load().isRemoved {
-			if down := voter.outage.Load(); down != nil && now.Sub(down.since) >= quorumTimeout {
+			if down := voter.outage.Load(); down != nil && !down.isUnconfirmed && now.Sub(down.since) >= quorumTimeout {
 				downCount++
 			}
 		}

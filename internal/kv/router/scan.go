@@ -64,7 +64,7 @@ func iterateItems(first ScanRequest, readPage func(ScanRequest) (ReadResult, err
 
 // ScanPage implements client.Client.ScanPage.
 func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options ReadOptions) (ReadResult, error) {
-	result, err := repeatIfClockCorrected(func() (ReadResult, *Error) {
+	result, err := c.runMultiRead(ctx, &options, func(ctx context.Context) (ReadResult, *Error) {
 		page, err := c.beginPage(ctx, &request, &options)
 		if err != nil {
 			return ReadResult{}, err
@@ -109,6 +109,8 @@ type batchSample struct {
 	partCount, rowCount, maxPartRowCount int
 	// isWithinRange is true if the last part stopped early.
 	isWithinRange bool
+	// hasRefusedPart is true if the part after the last one was refused.
+	hasRefusedPart bool
 }
 
 func (c *Client) beginPage(ctx context.Context, request *ScanRequest, options *ReadOptions) (*pageRead, *Error) {
@@ -163,7 +165,7 @@ func (p *pageRead) readWithinLimit() *Error {
 // readRanges fills the page. It starts with one range, and then reads as many at once as the rows so far suggest.
 func (p *pageRead) readRanges() *Error {
 	defer func() { p.memory.Release(p.heldBytes) }()
-	for width := 1; !p.isComplete; width = p.estimateWidth() {
+	for width, maxWidth := 1, maxBatchRanges; !p.isComplete; width = min(p.estimateWidth(), maxWidth) {
 		p.memory.Charge(p.byteCount - p.heldBytes)
 		p.heldBytes = p.byteCount
 		spans, restStart, err := p.splitSpan(p.span, width)
@@ -180,6 +182,9 @@ func (p *pageRead) readRanges() *Error {
 		// A part that stops early wastes those after it, so each may take twice its share of the bytes.
 		missingBytes := maxPageBytes - p.byteCount
 		parts := newScanParts(spans, p.limit+1-len(p.result.Items), max(min(2*missingBytes/len(spans), missingBytes), minPartBytes))
+		for i := range parts {
+			parts[i].isOptional = len(parts) > 1
+		}
 		if err := p.runParts(parts); err != nil {
 			return err
 		}
@@ -197,6 +202,10 @@ func (p *pageRead) readRanges() *Error {
 		if err := p.collectParts(parts); err != nil {
 			return err
 		}
+		if p.lastBatch.hasRefusedPart {
+			// Each part returns a whole row whatever its byte limit, so the batch itself may have caused the overload.
+			maxWidth = max(len(parts)/4, 1)
+		}
 	}
 	return nil
 }
@@ -205,7 +214,7 @@ func (p *pageRead) readRanges() *Error {
 // per batch, because the rows so far may be a poor sample: a page can start at the last key of a large range.
 func (p *pageRead) estimateWidth() int {
 	sample := p.lastBatch
-	if sample.isWithinRange {
+	if sample.isWithinRange || sample.hasRefusedPart {
 		return 1
 	}
 	rowCount, maxWidth := len(p.result.Items), min(max(4*p.rangeCount-2, 1), maxBatchRanges)
@@ -225,6 +234,9 @@ func (p *pageRead) collectParts(parts []readPart) *Error {
 	*sample = batchSample{}
 	for i := range parts {
 		part, previousRowCount := &parts[i], len(p.result.Items)
+		if sample.hasRefusedPart = part.isRefused; part.isRefused {
+			break
+		}
 		if err := p.checkGeneration(part.reply.Generation); err != nil {
 			return err
 		}

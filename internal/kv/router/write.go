@@ -126,7 +126,7 @@ func newFailedResults(count int, err error) []WriteResult {
 	return results
 }
 
-// writeCall is a pooled write. It reports to done if that is set, and otherwise to group.
+// writeCall is a pooled write. It reports to done or to group, of which at most one is set.
 type writeCall struct {
 	call
 	request dataprotocol.WriteRequest
@@ -204,12 +204,6 @@ func (w *writeCall) appendRequest(buffer []byte, callID dataprotocol.CallID) []b
 
 // chooseExpiration translates the caller's deadline to the target's clock.
 func (w *writeCall) chooseExpiration() Timestamp {
-	select {
-	case <-w.canceled:
-		// The caller has gone while the request waited for its connection, so the leaseholder must refuse it.
-		return 1
-	default:
-	}
 	now := w.startedAt
 	if w.attemptCount > 1 {
 		now = w.client.time.ReadMonotonic()
@@ -249,6 +243,8 @@ func (w *writeCall) deliverResult(result WriteResult) {
 	client.writeCalls.Put(w)
 	if done != nil {
 		done(result)
+	}
+	if group == nil {
 		return
 	}
 	group.results[index] = result

@@ -45,7 +45,7 @@ func (s *Service) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (
 		}
 		topology.Nodes = append(topology.Nodes, apiconvert.EncodeNode(record))
 	}
-	return &tidemarkv1.GetTopologyResponse{Topology: topology}, nil
+	return &tidemarkv1.GetTopologyResponse{Topology: topology, IsOutdated: !isLive}, nil
 }
 
 // ListRanges implements tidemarkv1.DirectoryServer.

@@ -16,9 +16,10 @@ const maxBurstBytes = 4 << 20
 type replyBurst struct{ sentBytes atomic.Int64 }
 
 // getSmallReplyBytes grows with the number of rows, so that an ordinary page of a scan is small.
+// A scan's reply of over twice its byte limit is not: it ends in a large row, which the client may not need.
 func getSmallReplyBytes(request *dataprotocol.ReadRequest) int {
 	const minBytes, bytesPerRow, maxBytes = 128 << 10, 1 << 10, 1 << 20
-	return min(max(max(len(request.Keys), request.RowLimit)*bytesPerRow, minBytes), maxBytes)
+	return min(max(len(request.Keys)*bytesPerRow, min(request.RowLimit*bytesPerRow, 2*request.ByteLimit), minBytes), maxBytes)
 }
 
 // getMaxRowBytes returns the size of the largest reply to request that is not deferred.

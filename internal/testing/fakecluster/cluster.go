@@ -142,6 +142,18 @@ func (c *Cluster) MoveReplicas(key string, nodeIDs ...meta.NodeID) {
 	}
 }
 
+// SaveRanges returns a function that undoes all later changes of ranges, as a restore of every node does.
+func (c *Cluster) SaveRanges() (restoreRanges func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	saved := slices.Clone(c.ranges)
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.ranges = saved
+	}
+}
+
 // FreezeDirectory keeps later changes of ranges out of the directories of nodeIDs, which report them as outdated.
 func (c *Cluster) FreezeDirectory(nodeIDs ...meta.NodeID) {
 	c.mutex.Lock()

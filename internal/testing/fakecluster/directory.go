@@ -3,6 +3,8 @@ package fakecluster
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
@@ -15,7 +17,17 @@ type directory struct {
 	node *Node
 }
 
+// FreezeTopology keeps later changes of nodes out of the node's topology, which it reports as outdated.
+func (n *Node) FreezeTopology() {
+	response, _ := directory{node: n}.GetTopology(context.Background(), nil)
+	response.IsOutdated = true
+	n.frozenTopology.Store(response)
+}
+
 func (d directory) GetTopology(context.Context, *tidemarkv1.GetTopologyRequest) (*tidemarkv1.GetTopologyResponse, error) {
+	if frozen := d.node.frozenTopology.Load(); frozen != nil {
+		return proto.CloneOf(frozen), nil
+	}
 	topology := &tidemarkv1.Topology{
 		ClusterId: d.node.cluster.id, NodeId: uint32(d.node.id), Clock: int64(d.node.time.ReadWall()),
 		SimulatedRoundTrips: apiconvert.EncodeRoundTrips(d.node.cluster.config.RoundTrips),

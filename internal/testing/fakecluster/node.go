@@ -41,6 +41,11 @@ type Node struct {
 	interceptor  atomic.Pointer[WriteInterceptor]
 	process      atomic.Pointer[process]
 
+	frozenTopology atomic.Pointer[tidemarkv1.GetTopologyResponse]
+	// uploadTimePerByte is in nanoseconds.
+	uploadTimePerByte        atomic.Int64
+	receivedBytes, sentBytes atomic.Int64
+
 	hasLostLiveness    atomic.Bool
 	isTokenRevoked     atomic.Bool
 	isUnlisted         atomic.Bool
@@ -167,6 +172,17 @@ func (n *Node) SetLag(lag time.Duration) { n.lag.Store(int64(lag)) }
 // SetReadDelay makes each read take this long.
 func (n *Node) SetReadDelay(delay time.Duration) { n.readDelay.Store(int64(delay)) }
 
+// SetUploadTimePerByte limits the rate at which each of the node's connections receives.
+func (n *Node) SetUploadTimePerByte(duration time.Duration) {
+	n.uploadTimePerByte.Store(int64(duration))
+}
+
+// CountReceivedBytes returns what the node has read from its connections.
+func (n *Node) CountReceivedBytes() int { return int(n.receivedBytes.Load()) }
+
+// CountSentBytes returns what the node has written to its connections.
+func (n *Node) CountSentBytes() int { return int(n.sentBytes.Load()) }
+
 // InterceptWrites passes the node's writes to intercept, or to none if that is nil.
 func (n *Node) InterceptWrites(intercept WriteInterceptor) { n.interceptor.Store(&intercept) }
 
@@ -239,6 +255,8 @@ type pausableConn struct {
 
 func (c *pausableConn) Read(buffer []byte) (int, error) {
 	size, err := c.reader.Read(buffer)
+	c.node.receivedBytes.Add(int64(size))
+	time.Sleep(time.Duration(int64(size) * c.node.uploadTimePerByte.Load()))
 	if !c.waitWhilePaused() {
 		return 0, net.ErrClosed
 	}
@@ -249,6 +267,7 @@ func (c *pausableConn) Write(data []byte) (int, error) {
 	if !c.waitWhilePaused() {
 		return 0, net.ErrClosed
 	}
+	c.node.sentBytes.Add(int64(len(data)))
 	return c.Conn.Write(data)
 }
 

@@ -59,8 +59,10 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetTopologyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topology      *Topology              `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Topology *Topology              `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The node has no acknowledged heartbeat, as when it is cut off. Another node may know of newer nodes and addresses.
+	IsOutdated    bool `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *GetTopologyResponse) GetTopology() *Topology {
 		return x.Topology
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 type ListRangesRequest struct {
@@ -480,9 +489,11 @@ var File_tidemark_v1_directory_proto protoreflect.FileDescriptor
 const file_tidemark_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x1btidemark/v1/directory.proto\x12\vtidemark.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tidemark/v1/types.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"H\n" +
+	"\x12GetTopologyRequest\"i\n" +
 	"\x13GetTopologyResponse\x121\n" +
-	"\btopology\x18\x01 \x01(\v2\x15.tidemark.v1.TopologyR\btopology\"F\n" +
+	"\btopology\x18\x01 \x01(\v2\x15.tidemark.v1.TopologyR\btopology\x12\x1f\n" +
+	"\vis_outdated\x18\x02 \x01(\bR\n" +
+	"isOutdated\"F\n" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"a\n" +

@@ -31,7 +31,7 @@ var clientMutations = []Mutation{
 	newMutation("A stalled client is never disconnected", inPackage("net/admission", "TestStalledTransferIsDisconnected"),
 		newEdit("net/admission/limiter.go", "l.dropLocked(conn, reasonStalled)", "")),
 	newMutation("A gateway fetches large replies for which its callers have no memory", inPackage("kv/router", "TestGatewayFetchesALargeReplyOnlyWithinItsCallersMemory"),
-		newEdit("kv/router/read_call.go", "r.client.gateway != nil && r.largeReplyBytes == 0", "false")),
+		newEdit("kv/router/read_call.go", "r.client.gateway != nil || ", "")),
 	newMutation("Stalled clients' large requests displace small ones", inPackage("base/budget", "TestLargeRequestsOfOtherConnectionsDisplaceNoSmallOne"),
 		newEdit("base/budget/pool.go", "totalBytes - s.pool.largeBytes[c].Load()", "totalBytes")),
 	newMutation("Connections take every file descriptor", clientLimits,

@@ -66,7 +66,7 @@ var regressionMutations = []Mutation{
 	newMutation("A bounded read in a cut-off region trusts an outdated entry", inPackage("kv/router", "TestCutOffRegionFindsItsReplacedReplicas"),
 		newEdit("kv/router/call.go", " || c.mayBeCutOffFrom(target, isCutOff)", "")),
 	newMutation("A gateway in a cut-off region asks former system members", inPackage("kv/router", "TestCutOffRegionFindsItsReplacedReplicas"),
-		newEdit("kv/router/directory.go", "current members.\n\tif d.client.gateway != nil", "current members.\n\tif d.client.gateway != nil && d.client.GetTopology() == nil")),
+		newEdit("kv/router/directory_call.go", "current members.\n\tif d.client.gateway != nil", "current members.\n\tif d.client.gateway != nil && d.client.GetTopology() == nil")),
 	newMutation("A Go client in a cut-off region asks other regions before its own addresses", inPackage("kv/router", "TestCutOffRegionFindsItsReplacedReplicas"),
 		newEdit("kv/router/directory.go", "rank = regionSeedRank", "rank += regionSeedRank")),
 	newMutation("A read passes over a node that the topology lacks", inPackage("kv/router", "TestFirstReadReachesANodeThatJoinedAfterDial"),

@@ -1,0 +1,109 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/apiconvert"
+	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
+)
+
+// minDirectoryHedgeDelay keeps a call that is about to expire from asking every target.
+const minDirectoryHedgeDelay = 50 * time.Millisecond
+
+// errAnsweredElsewhere is the cause with which callNearest cancels the attempts that it no longer needs.
+var errAnsweredElsewhere = errors.New("another node has answered")
+
+// directoryRequest is one attempt of a call to the Directory service. Attempts on several nodes may run concurrently.
+type directoryRequest[Result any] func(context.Context, tidemarkv1.DirectoryClient) (Result, error)
+
+// callMembers is callNearest for the system members and the configured addresses.
+func callMembers[Result any](ctx context.Context, d *directory, request directoryRequest[Result]) (result Result, err *Error) {
+	// A gateway's own node knows the current members.
+	if d.client.gateway != nil {
+		if err := d.loadTopology(ctx); err != nil {
+			return result, err
+		}
+	}
+	if result, err = callNearest(ctx, d, d.listTargets(), request); err != nil {
+		// The system group's members may have changed.
+		d.refreshTopology(d.client.time.ReadMonotonic())
+	}
+	return result, err
+}
+
+// callNearest runs request on one of targets after another, until one succeeds or refuses it permanently.
+// An attempt that is late continues beside the next. All have ended when it returns.
+func callNearest[Result any](ctx context.Context, d *directory, targets []directoryTarget, request directoryRequest[Result]) (Result, *Error) {
+	type outcome struct {
+		address string
+		result  Result
+		err     error
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(errAnsweredElsewhere)
+	outcomes, hedgeDelay := make(chan outcome, len(targets)), computeHedgeDelay(ctx, len(targets))
+	failure := meta.NewError(meta.CodeUnavailable, "no system member has answered")
+	for pendingCount := 0; failure.Code == meta.CodeUnavailable; {
+		var hedgeDue <-chan time.Time
+		if len(targets) > 0 && ctx.Err() == nil {
+			target := targets[0]
+			targets, pendingCount, hedgeDue = targets[1:], pendingCount+1, time.After(hedgeDelay)
+			attempts.Go(func() {
+				result, err := callTarget(ctx, d, target, request)
+				outcomes <- outcome{target.location.address, result, err}
+			})
+		} else if pendingCount == 0 {
+			break
+		}
+		select {
+		case <-hedgeDue:
+		case ended := <-outcomes:
+			if pendingCount--; ended.err == nil {
+				return ended.result, nil
+			} else if errors.Is(ended.err, errAskNextMember) {
+				continue
+			}
+			if failure = apiconvert.FromStatus(ended.err); failure.Code == meta.CodeUnavailable {
+				failure = meta.NewError(meta.CodeUnavailable, "node at %s: %s", ended.address, failure.Message)
+			}
+		}
+	}
+	var zero Result
+	return zero, failure
+}
+
+// computeHedgeDelay divides the time until ctx's deadline among the targets, so that an unresponsive one cannot take all of it.
+// However many there are, each has probeTimeout if that is at most a fifth of the time.
+func computeHedgeDelay(ctx context.Context, targetCount int) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return directoryTimeout
+	}
+	timeout := time.Until(deadline)
+	return max(timeout/time.Duration(max(targetCount, 1)), min(timeout/5, probeTimeout), minDirectoryHedgeDelay)
+}
+
+// callTarget counts a failure if the target is unavailable, or has not answered for probeTimeout when another does.
+func callTarget[Result any](ctx context.Context, d *directory, target directoryTarget, request directoryRequest[Result]) (result Result, err error) {
+	startedAt := d.client.time.ReadMonotonic()
+	attemptCtx, cancel := context.WithTimeout(ctx, directoryTimeout+4*target.location.simulatedRoundTrip)
+	defer cancel()
+	if gateway := d.client.gateway; gateway != nil && target.nodeID == gateway.NodeID {
+		result, err = request(attemptCtx, inProcessDirectory{gateway.Directory})
+	} else if conn, connErr := d.getConn(target); connErr != nil {
+		err = connErr
+	} else {
+		result, err = request(apiconvert.WithClusterID(attemptCtx, d.client.GetTopology().GetClusterId()), tidemarkv1.NewDirectoryClient(conn))
+	}
+	isLate := errors.Is(context.Cause(ctx), errAnsweredElsewhere) && d.client.time.ReadMonotonic().Sub(startedAt) >= probeTimeout
+	if err != nil && !errors.Is(err, errAskNextMember) && apiconvert.FromStatus(err).Code == meta.CodeUnavailable && (ctx.Err() == nil || isLate) {
+		d.recordFailure(target.location.address)
+	}
+	return result, err
+}
