@@ -74,6 +74,9 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 	if !sd.needsSnapshot(header) {
 		return snapshot.VerdictRefused
 	}
+	if sd.storage.data.HasInvalidationBacklog() {
+		return snapshot.VerdictPostponed
+	}
 	r := sd.replicas.GetReplica(sn.State.Descriptor.RangeID)
 	if r != nil && (r.isPersisting() || r.group.HasReady()) {
 		return snapshot.VerdictPostponed

@@ -48,7 +48,10 @@ func (s *Stage) NewUnversionedWriter() engine.TableWriter { return s.ingestion.N
 func (s *Stage) Err() error { return s.ingestion.Err() }
 
 // Finish follows the last version. It is the last step that can fail with engine.ErrNoSpace.
-func (s *Stage) Finish() error { return s.ingestion.MakeRequired() }
+func (s *Stage) Finish() error {
+	s.output.tables = nil // Its buffers hold the largest value, and many stages can wait for one checkpoint.
+	return s.ingestion.MakeRequired()
+}
 
 // Seal orders the generation after all flushes so far, and before all later ones.
 func (s *Stage) Seal() {

@@ -15,7 +15,7 @@ import (
 // A block is a sequence of versions, each one a key, a timestamp, a tombstone flag and, unless that is
 // set, a value, in package wire's encoding.
 type Exporter struct {
-	cursor    *history.Cursor
+	cursor *history.Cursor
 	after  hlc.Timestamp
 	// nextKey and nextTimestamp are those of the next block's first version.
 	nextKey       []byte

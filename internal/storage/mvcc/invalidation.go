@@ -10,6 +10,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/storage/history"
 )
 
+// maxInvalidationCount is the backlog from which snapshots wait, and the most that one task takes.
+// The cursors of each span keep the write buffers of its time in memory.
+const maxInvalidationCount = 32
+
 // replacedSpan is a span whose content a commit replaces.
 type replacedSpan struct {
 	span meta.Span
@@ -46,12 +50,15 @@ func (s *Store) queueInvalidations(spans []replacedSpan) {
 	}
 }
 
-// runInvalidationStep lifts the oldest fence or, if there is none, loads a part of a cold span.
+// runInvalidationStep lifts the oldest fences or, if there is none, loads a part of a cold span.
 func (s *Store) runInvalidationStep() {
 	queue := &s.invalidations
 	var err error
-	if oldest, isFound := popFirst(&queue.mutex, &queue.spans); isFound {
-		err = s.invalidateSpan(oldest)
+	if count := min(s.countInvalidations(), maxInvalidationCount); count > 0 {
+		for ; count > 0 && err == nil; count-- {
+			oldest, _ := popFirst(&queue.mutex, &queue.spans)
+			err = s.invalidateSpan(oldest)
+		}
 	} else if cold, isFound := popFirst(&queue.mutex, &queue.coldSpans); isFound {
 		s.loadColdSpan(cold)
 	}
@@ -64,6 +71,16 @@ func (s *Store) runInvalidationStep() {
 		s.startTask(s.runInvalidationStep)
 	}
 }
+
+func (s *Store) countInvalidations() int {
+	queue := &s.invalidations
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return len(queue.spans)
+}
+
+// HasInvalidationBacklog reports whether further replacements of spans should wait.
+func (s *Store) HasInvalidationBacklog() bool { return s.countInvalidations() >= maxInvalidationCount }
 
 func popFirst[T any](mutex *sync.Mutex, queue *[]T) (first T, isFound bool) {
 	mutex.Lock()
