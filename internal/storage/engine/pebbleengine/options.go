@@ -21,7 +21,7 @@ const MinMemoryBytes = 4 << 20
 const (
 	// memTableBytes is the smallest that Pebble works well with. Nothing is written to the memtable.
 	memTableBytes = 256 << 10
-	// Ingestions block when level 0 reaches stallSublevelCount. The engine reports overload before that.
+	// Pebble stalls only memtable writes at stallSublevelCount. The overload that the engine reports bounds the ingestions.
 	stallSublevelCount    = 200
 	overloadSublevelCount = 30
 	// overloadFillFactor is the part of level 0 that no compaction has taken yet, as a multiple of what starts one.

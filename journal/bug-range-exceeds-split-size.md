@@ -1,0 +1,11 @@
+# A range grew far beyond `--split-size`
+
+**Found by** an independent tester (a model). With empty ranges split off it now and then, one range held 18 MB at `--split-size 2MiB`.
+
+**Cause.** A split halves the estimate of the size wherever its key is, and a range is measured only once the estimate exceeds the limit.
+
+**Fix.** After a manual split or one by load, the leader measures both halves. The followers keep their estimates, so a range can still reach about twice the limit after a change of its leader.
+
+**Cost.** Such a split reads its range.
+
+**Test.** `TestRangeSplitsBySizeAfterEmptyRangesWereSplitOff`.
