@@ -19,7 +19,8 @@ import (
 // the excluded voter has witnessed nothing that the disk lacks, however old the disk is.
 //
 // The price is that an excluded voter cannot return while the others lack a quorum. A restarted one could not anyway, because of
-// its own disk check. So a voter is excluded once its process has ended, and one that may be only cut off once it is dead.
+// its own disk check. So a voter is excluded once its process has ended, and one that may be only cut off once it is dead,
+// or when this member is about to restart and would then wait for it.
 type exclusion struct {
 	// current is in force. During a disk check it holds only what was in the log at the start.
 	current absences
@@ -110,7 +111,7 @@ func (r *replica) updateExclusion(now hlc.Instant) hlc.Instant {
 		key := absence{nodeID: found.nodeID, epoch: found.epoch}
 		since := cmp.Or(e.suspectedAt[key], now)
 		isUnresponsive := now.Sub(since) >= r.config.ElectionTimeout && r.isUnresponsive(found.nodeID, now)
-		if isUnresponsive && (r.IsPortClosed(found.nodeID) || r.state.getNode(found.nodeID).isDead) {
+		if isUnresponsive && (r.IsPortClosed(found.nodeID) || r.isDraining || r.state.getNode(found.nodeID).isDead) {
 			e.current, r.writer.isDirty = append(e.current, found), true
 		} else {
 			probed, suspectedAt[key] = append(probed, found.nodeID), since

@@ -1,10 +1,13 @@
 package system
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // The candidate reports each new term to the restarted voters before its sync lets it ask for their votes.
@@ -76,4 +79,37 @@ func TestOldExclusionOfTwoVotersIsNoEvidence(t *testing.T) {
 			requireKept()
 		})
 	}
+}
+
+// restartBesideCutOffMinority returns whether the group has a leader 15 s after the restart.
+func restartBesideCutOffMinority(t *testing.T, voterCount int, isGraceful bool) bool {
+	t.Helper()
+	c := startTestCluster(t, voterCount, 10, nil)
+	c.isolateNodes(c.nodes[:voterCount/2]...)
+	c.runFor(20 * time.Second)
+	restarted := c.nodes[voterCount-1]
+	if isGraceful {
+		restarted.process.systemLoop.runTask(restarted.process.member.StartDraining)
+		c.runFor(10 * time.Millisecond)
+	}
+	restarted.restartProcess()
+	c.runFor(15 * time.Second)
+	hasLeader := c.findLeader() != nil
+	c.isBlocked = nil
+	c.waitUntilHealthy()
+	return hasLeader
+}
+
+func TestGracefulRestartBesideCutOffSystemVoters(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		requireEqual(t, fmt.Sprintf("whether %d voters have a leader", voterCount), restartBesideCutOffMinority(t, voterCount, true), true)
+	}
+}
+
+func TestKnownIssueCrashBesideCutOffSystemVotersStopsTheCluster(t *testing.T) {
+	var violation error
+	if !restartBesideCutOffMinority(t, 5, false) {
+		violation = errors.New("three of five voters run and have no leader")
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
