@@ -157,7 +157,7 @@ func (p *planner) getCopyset(key copyset) *copysetState {
 		node.copysets = append(node.copysets, set)
 		set.nodes[i] = node
 	}
-	set.hasQuorum = countLiveNodes(set.nodes) > len(set.nodes)/2
+	set.hasQuorum = countUsableNodes(key, set.nodes) > len(set.nodes)/2
 	set.isAvailable = !slices.ContainsFunc(set.nodes, func(node *nodeState) bool { return !node.isAvailable() })
 	set.isValid = p.isValidCopyset(set.nodes)
 	p.copysets = append(p.copysets, set)

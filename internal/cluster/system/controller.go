@@ -113,7 +113,9 @@ func (c *controller) hasChangedPreferences() bool {
 func (c *controller) hasChangedNodes() bool {
 	return !slices.EqualFunc(c.nodes, c.leader.state.nodes, func(planned placement.Node, node *nodeState) bool {
 		current := c.describeNode(node)
-		return planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
+		hasSameWaits := slices.Equal(planned.Load.AwaitedNodes, current.Load.AwaitedNodes) &&
+			(len(current.Load.AwaitedNodes) == 0 || slices.Equal(planned.Load.Health.Faults, current.Load.Health.Faults))
+		return hasSameWaits && planned.Record == current.Record && planned.IsDead == current.IsDead && planned.Load.IsDiskLow == current.Load.IsDiskLow &&
 			planned.Load.IsDiskScarce == current.Load.IsDiskScarce && planned.Load.IsDegraded == current.Load.IsDegraded
 	})
 }

@@ -24,7 +24,7 @@ func newPlacementHints(load meta.NodeLoad, degradation *peerhealth.Degradation) 
 }
 
 func (h *placementHints) addToLoad(load *meta.NodeLoad) {
-	load.AwaitedNodes = h.awaitedNodes
+	load.AwaitedNodes, load.Health = h.awaitedNodes, h.health
 	load.HotRanges, load.IsDiskScarce, load.IsDegraded = h.hotRanges, h.isDiskScarce, h.degradation != nil
 }
 
