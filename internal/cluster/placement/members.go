@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -12,13 +13,14 @@ import (
 const maxSystemMembers = 5
 
 // ChooseSystemMembers returns the sorted nodes that should vote in the system group: five, or
-// three in a cluster of three or four, or one, spread evenly over the regions. It keeps as many
+// three in a cluster of three or four, or one, spread evenly over the regions. It returns three
+// where five would give one region a majority and three do not. It keeps as many
 // of the current voters as it can. current is empty for a new cluster, whose nodes must be
 // marked as live.
 func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	var candidates []Node
 	for _, node := range nodes {
-		if node.isAvailable() || node.isMember() && slices.Contains(current, node.Record.ID) {
+		if node.isMember() && (node.Record.IsLive || slices.Contains(current, node.Record.ID)) {
 			candidates = append(candidates, node)
 		}
 	}
@@ -41,6 +43,10 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 		members = append(members, best.ID)
 		countByRegion[best.Region]++
 		candidates = slices.DeleteFunc(candidates, func(node Node) bool { return node.Record.ID == best.ID })
+	}
+	// The first three members are in different regions.
+	if len(countByRegion) >= ReplicationFactor && 2*slices.Max(slices.Collect(maps.Values(countByRegion))) > len(members) {
+		members = members[:ReplicationFactor]
 	}
 	slices.Sort(members)
 	return members

@@ -18,6 +18,8 @@ func TestChooseSystemMembers(t *testing.T) {
 		"two nodes":               {regionSizes: []int{2}, current: nodeIDs{2}, expected: nodeIDs{2}},
 		"four nodes":              {regionSizes: []int{2, 1, 1}, expected: nodeIDs{1, 3, 4}},
 		"three regions":           {regionSizes: []int{3, 3, 3}, expected: nodeIDs{1, 2, 4, 5, 7}},
+		"one large region":        {regionSizes: []int{3, 1, 1}, current: nodeIDs{1, 2, 3, 4, 5}, expected: nodeIDs{1, 4, 5}},
+		"two regions":             {regionSizes: []int{3, 2}, expected: nodeIDs{1, 2, 3, 4, 5}},
 		"valid members stay":      {regionSizes: []int{3, 3, 3}, current: nodeIDs{3, 5, 6, 8, 9}, expected: nodeIDs{3, 5, 6, 8, 9}},
 		"regions appear":          {regionSizes: []int{5, 2, 2}, current: nodeIDs{1, 2, 3, 4, 5}, expected: nodeIDs{1, 2, 6, 7, 8}},
 		"stopped member stays":    {regionSizes: []int{3, 3, 3}, stopped: nodeIDs{7}, current: nodeIDs{1, 2, 4, 5, 7}, expected: nodeIDs{1, 2, 4, 5, 7}},

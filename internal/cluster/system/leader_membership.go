@@ -63,7 +63,7 @@ func (l *leader) repairMembership(now hlc.Instant) {
 		}
 	}
 	if len(learners) > 0 || len(surplusVoters) > 0 {
-		l.changeVoters(learners, surplusVoters, len(target), now)
+		l.changeVoters(learners, surplusVoters, target, now)
 	} else if l.state.appliedIndex > l.lastIndexAtChange {
 		l.settledVersion = l.state.viewVersion
 	}
@@ -71,7 +71,7 @@ func (l *leader) repairMembership(now hlc.Instant) {
 
 // changeVoters promotes the learners that are ready and demotes surplus voters, in one joint configuration.
 // Separate steps would pass through an even number of voters, whose quorum may need a node that the others do not.
-func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount int, now hlc.Instant) {
+func (l *leader) changeVoters(learners, surplusVoters []memberID, target []meta.NodeID, now hlc.Instant) {
 	learners = slices.DeleteFunc(learners, func(id memberID) bool { return !l.isCaughtUp(id, now) })
 	next := slices.Concat(l.voters.current, learners)
 	if len(next) < minVoterCount {
@@ -82,7 +82,7 @@ func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount in
 		change.Changes = append(change.Changes, raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode, NodeID: uint64(id)})
 	}
 	// Unresponsive voters go first. The leader's own replica is left to its successor.
-	keptCount := max(minVoterCount, min(targetCount, len(next)-1+len(next)%2))
+	keptCount := max(minVoterCount, min(len(target), len(next)-1+len(next)%2))
 	for _, isResponsive := range []bool{false, true} {
 		for _, id := range surplusVoters {
 			if len(next) > keptCount && id != l.id && l.isResponsive(id, now) == isResponsive {
@@ -91,11 +91,32 @@ func (l *leader) changeVoters(learners, surplusVoters []memberID, targetCount in
 			}
 		}
 	}
-	if len(change.Changes) == 0 {
+	// A partial change waits for the other learners, or for the successor, if it would make the quorum depend on one region.
+	isPremature := l.toleratesRegionLoss(listMemberNodes(l.voters.current)) && l.toleratesRegionLoss(target) && !l.toleratesRegionLoss(listMemberNodes(next))
+	if len(change.Changes) == 0 || isPremature {
 		l.isSurplus = len(next) > keptCount && slices.Contains(surplusVoters, l.id)
 	} else if l.hasQuorum(voterConfig{current: next}, now) {
 		l.proposeMemberChange(change)
 	}
+}
+
+func listMemberNodes(members []memberID) (nodeIDs []meta.NodeID) {
+	for _, id := range members {
+		nodeIDs = append(nodeIDs, id.getNodeID())
+	}
+	return nodeIDs
+}
+
+// toleratesRegionLoss reports whether every region has fewer than half of voters.
+func (l *leader) toleratesRegionLoss(voters []meta.NodeID) bool {
+	countByRegion := make(map[meta.Region]int)
+	for _, nodeID := range voters {
+		region := l.state.getNode(nodeID).identity.Region
+		if countByRegion[region]++; 2*countByRegion[region] >= len(voters) {
+			return false
+		}
+	}
+	return true
 }
 
 // proposeMemberChange ignores an error during a leadership transfer: the next tick tries again.

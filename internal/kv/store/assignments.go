@@ -72,8 +72,7 @@ func (mv *replicaMover) executeAssignment(r *localReplica) {
 	self := mv.config.NodeID
 	isSurplus := len(assignment.Replicas) > 0 && !slices.Contains(assignment.Replicas, self)
 	isTarget := func(nodeID meta.NodeID) bool { return slices.Contains(assignment.Replicas, nodeID) }
-	// A holder cannot swap itself out. Promoting its replacement would put two of four voters
-	// in its region, whose loss would then stop the range, so a remaining voter does the swap.
+	// A holder can begin its own swap, but not end it, so a remaining voter does the swap if one can take the lease.
 	isSwapPending := isSurplus && slices.ContainsFunc(assignment.Replicas, func(nodeID meta.NodeID) bool {
 		member, isMember := r.state.Descriptor.FindNode(nodeID)
 		return !isMember || member.IsLearner

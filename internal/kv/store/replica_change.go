@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 )
 
-// leaveJointConfiguration demotes the outgoing voter, if any. If that one has won an election meanwhile, it passes the lease on.
+// leaveJointConfiguration demotes the outgoing voter, if any. If that one leads, it passes the lease on.
 func (mv *replicaMover) leaveJointConfiguration(r *localReplica) {
 	mv.scheduler.wakeAfter(r, retransmitTimeout)
 	if !mv.availability.canProposeControl(r) {
@@ -15,7 +15,11 @@ func (mv *replicaMover) leaveJointConfiguration(r *localReplica) {
 	}
 	next := r.state.Descriptor.CloneNextGeneration()
 	if self, _ := next.FindReplica(r.group.GetID()); !next.IsNewVoter(self) {
-		if successor := mv.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true }); successor != nil {
+		switch successor := mv.peers.chooseSuccessor(r, func(meta.NodeID) bool { return true }); {
+		case successor == nil:
+		case r.assignment != nil && mv.now < r.assignment.expiresAt:
+			mv.passAssignment(r, successor.Replica)
+		default:
 			mv.leases.startTransfer(r, successor.Replica, nil)
 		}
 		return
@@ -61,8 +65,10 @@ func (mv *replicaMover) planReplicaChange(r *localReplica, targets []meta.NodeID
 		}
 		// A swap is joint. Promoting first would make the quorum need the new voter if the old one is dead,
 		// and removing first would make it need both others if the old one is not.
-		if slices.ContainsFunc(current.Replicas, isSurplus) {
-			if next.Outgoing = mv.chooseOutgoing(r, member, isSurplus); next.Outgoing == 0 {
+		// That holds for the leader's own replica too: two of four voters would be in one region.
+		isOutgoing := func(voter meta.Replica) bool { return !slices.Contains(targets, voter.NodeID) }
+		if slices.ContainsFunc(current.Replicas, isOutgoing) {
+			if next.Outgoing = mv.chooseOutgoing(r, member, isOutgoing); next.Outgoing == 0 {
 				continue
 			}
 			next.Incoming = member.ID
