@@ -36,6 +36,7 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.cache.saveWorkingSet(graceContext, 0) })
+	p.sockets.closeSockets() // No frontend follows, so a new caller must be refused instead of queued.
 	front.finishRequests(graceContext)
 	front.waitForInlineGets(graceContext)
 
