@@ -267,7 +267,7 @@ func (a *Agent) updateView(update viewUpdate) {
 	}
 	a.view.Store(view)
 	if a.dependencies.OnViewChange != nil {
-		a.dependencies.OnViewChange(view, !view.hasSameTopology(previous))
+		a.dependencies.OnViewChange(view, !view.hasSameTopology(previous, a.config.NodeID))
 	}
 	for _, record := range update.nodes {
 		if previousRecord, _ := previous.GetNode(record.ID); previousRecord != record {

@@ -90,9 +90,10 @@ func (v *View) applyUpdate(update viewUpdate) (*View, bool) {
 	return next, true
 }
 
-// hasSameTopology reports whether the views agree on everything that a restarting node needs to find the system group.
-func (v *View) hasSameTopology(other *View) bool {
-	return slices.EqualFunc(v.Nodes, other.Nodes, func(a, b meta.NodeRecord) bool {
+// hasSameTopology reports whether the views agree on everything that a restarting node needs to find the system group,
+// and to know whether it is the only witness.
+func (v *View) hasSameTopology(other *View, ownID meta.NodeID) bool {
+	return v.IsSoleNode(ownID) == other.IsSoleNode(ownID) && slices.EqualFunc(v.Nodes, other.Nodes, func(a, b meta.NodeRecord) bool {
 		return a.Address == b.Address && a.HTTPAddress == b.HTTPAddress && a.IsSystemMember == b.IsSystemMember && a.IsRevoked == b.IsRevoked &&
 			(a.Membership == meta.MembershipRemoved) == (b.Membership == meta.MembershipRemoved)
 	})
