@@ -8,6 +8,7 @@
 | A truncated or deleted newest segment was accepted | Only the next segment described it | The same marker, with the segment's name and size | `TestDamageToSyncedDataIsReported` |
 | A sole node then gave up its identity, and waited for a cluster | It was treated as an old disk | It exits before it is written off | `TestSoleNodeWithDamagedLastWritesKeepsItsIdentityAndData` |
 | A flipped bit in a table's footer was a panic | That footer has no checksum, and version 5 has columns | The version is checked when a table is opened | `TestFlippedBitInTableFooterIsNamedOrHarmless` |
+| A missing `identity` gave "is not a Tidemark data directory" | `ballast` counted as a foreign file | It is the node's | `TestOpenRefusesDamagedDirectory` |
 
 **Cost.** One rename per manifest sync, and per log write that extends its segment; no further sync. One small read per opened table.
 

@@ -32,6 +32,7 @@ import (
 const (
 	identityName  = "identity"
 	nodesName     = "nodes"
+	ballastName   = "ballast"
 	agesName      = "ages"
 	planName      = "recovery-plan"
 	storeName     = "store"
@@ -96,7 +97,7 @@ func (d *Directory) checkEmpty() error {
 	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case name == storeName || name == nodesName:
+		case name == storeName || name == nodesName || name == ballastName:
 			return fmt.Errorf("it holds %q but no %q file; %s", name, identityName, recoveryAdvice)
 		case name != "lost+found" && !strings.HasPrefix(name, "."+identityName):
 			return fmt.Errorf("it is not empty (it holds %q) and is not a Tidemark data directory", name)
@@ -141,7 +142,7 @@ func (d *Directory) GetWorkingSetPath() string {
 }
 
 // GetBallastPath returns the file of package diskspace.
-func (d *Directory) GetBallastPath() string { return filepath.Join(d.path, "ballast") }
+func (d *Directory) GetBallastPath() string { return filepath.Join(d.path, ballastName) }
 
 // GetLogPath returns the directory of the ranges' Raft log.
 func (d *Directory) GetLogPath() string { return filepath.Join(d.path, storeName, "log") }

@@ -63,7 +63,8 @@ func TestOpenRefusesDamagedDirectory(t *testing.T) {
 		"format version 4": func(path string) error {
 			return writeChecksummed(path+"/identity", []byte(`{"format_version": 4, "node_id": "changed type"}`))
 		},
-		`region "west"`: func(path string) error { return writeIdentity(path+"/identity", Identity{NodeID: 7, Region: "west"}) },
+		`"ballast" but no "identity" file`: func(path string) error { return os.Rename(path+"/identity", path+"/ballast") },
+		`region "west"`:                    func(path string) error { return writeIdentity(path+"/identity", Identity{NodeID: 7, Region: "west"}) },
 		"identity is corrupt": func(path string) error {
 			content, err := os.ReadFile(path + "/identity")
 			return errors.Join(err, os.WriteFile(path+"/identity", bytes.Replace(content, []byte(`"node_id":7`), []byte(`"node_id":8`), 1), 0o600))
