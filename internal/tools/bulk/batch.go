@@ -32,6 +32,15 @@ func newBatch() *batch {
 
 func (b *batch) isFull() bool { return len(b.rows) == maxBatchRows || b.byteCount >= maxBatchBytes }
 
+func (b *batch) hasFailed() bool {
+	select {
+	case <-b.done:
+		return b.err != nil
+	default:
+		return false
+	}
+}
+
 // addRow copies a row.
 func (b *batch) addRow(row Row) {
 	storage := slices.Concat(row.Key, row.Value)

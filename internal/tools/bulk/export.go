@@ -97,6 +97,9 @@ func Export(ctx context.Context, database *client.Client, output io.Writer, opti
 	}
 	options.Timestamp = timestamp
 	readPage := func(ctx context.Context, request client.ScanRequest) (client.ReadResult, error) {
+		// The client leaves a failed node by itself, so a short timeout would only fail a page on a slow link.
+		ctx, cancel := context.WithTimeout(ctx, retry.Timeout/2)
+		defer cancel()
 		return database.ScanPage(ctx, request, client.ReadOptions{Timestamp: timestamp})
 	}
 	partitions := make([][]scanPart, len(spans))
@@ -116,14 +119,14 @@ func releaseHold(ctx context.Context, hold *client.Hold) {
 // writeExport reads the partitions concurrently, and writes them in order.
 func writeExport(ctx context.Context, output io.Writer, partsByPartition [][]scanPart, options ExportOptions) (ExportResult, error) {
 	group, groupContext := errgroup.WithContext(ctx)
-	partitions := make(chan partition, scanConcurrency-1)
+	partitions, limit := make(chan partition, scanConcurrency-1), newConcurrencyLimit(scanConcurrency)
 	group.Go(func() error {
 		for _, parts := range partsByPartition {
 			next := partition{parts: parts, pages: make(chan exportPage, pagesPerPartition)}
 			if err := sendItem(groupContext, partitions, next); err != nil {
 				return err
 			}
-			group.Go(func() error { return scanPartition(groupContext, next) })
+			group.Go(func() error { return scanPartition(groupContext, next, limit) })
 		}
 		return nil
 	})
@@ -187,9 +190,9 @@ func getPartitionSize(rangeCount int) int {
 	return min(maxPartitionRanges, 1+rangeCount/minPartitionCount)
 }
 
-func scanPartition(ctx context.Context, source partition) error {
+func scanPartition(ctx context.Context, source partition, limit *concurrencyLimit) error {
 	for _, part := range source.parts {
-		if err := part.scanPages(ctx, source.pages); err != nil {
+		if err := part.scanPages(ctx, source.pages, limit); err != nil {
 			return err
 		}
 	}
@@ -197,14 +200,19 @@ func scanPartition(ctx context.Context, source partition) error {
 	return nil
 }
 
-func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage) error {
+func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage, limit *concurrencyLimit) error {
 	request := client.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: client.MaxScanLimit, Cursor: p.cursor}
 	for {
+		endRequest, err := limit.beginRequest(ctx)
+		if err != nil {
+			return err
+		}
 		var result client.ReadResult
-		if err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
+		err = retry.RepeatAttempt(ctx, isTransient, func() (err error) {
 			result, err = p.readPage(ctx, request)
 			return err
-		}); err != nil {
+		})
+		if endRequest(); err != nil {
 			return fmt.Errorf("reading from key %.64q: %w", request.Start, err)
 		}
 		if err := sendItem(ctx, pages, encodePage(result)); err != nil {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -60,11 +61,22 @@ func Import(ctx context.Context, writer BatchWriter, rows *Reader, plan *Plan, o
 }
 
 func (m *importer) writeRows(ctx context.Context, batches iter.Seq2[*batch, error]) error {
+	limit := newConcurrencyLimit(maxBatchesInFlight)
 	for next, err := range batches {
 		if err != nil {
 			return err
 		}
-		go next.writeRows(ctx, m.writer, m.options)
+		endRequest, err := limit.beginRequest(ctx)
+		if err != nil {
+			return cmp.Or(m.waitForBatches(0), err)
+		}
+		if slices.ContainsFunc(m.inFlight, (*batch).hasFailed) {
+			break
+		}
+		go func() {
+			defer endRequest()
+			next.writeRows(ctx, m.writer, m.options)
+		}()
 		m.inFlight = append(m.inFlight, next)
 		if err := m.waitForBatches(maxBatchesInFlight - 1); err != nil {
 			return err
