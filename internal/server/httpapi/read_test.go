@@ -5,9 +5,11 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/router"
 )
 
@@ -21,5 +23,13 @@ func TestEscapesAreAdmittedBeforeTheyAreAllocated(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, budget.ErrExhausted) || allocatedBytes > poolBytes {
 		t.Errorf("error is %v after %d allocated bytes, expected overloaded within %d", err, allocatedBytes, poolBytes)
+	}
+}
+
+func TestHistoryCollectedHasTheOldestTimestamp(t *testing.T) {
+	response := httptest.NewRecorder()
+	WriteError(response, &meta.Error{Code: meta.CodeHistoryCollected, Timestamp: 7})
+	if body := response.Body.String(); !strings.Contains(body, `"oldest_timestamp":"7"`) {
+		t.Errorf("the body is %s, expected oldest_timestamp", body)
 	}
 }

@@ -22,9 +22,10 @@ const jsonContentType = "application/json"
 type errorBody struct {
 	Code    meta.Code `json:"code"`
 	Message string    `json:"message"`
-	// ClosedTimestamp is for not_closed, and CurrentTimestamp for condition_failed.
+	// ClosedTimestamp is for not_closed, CurrentTimestamp for condition_failed, and OldestTimestamp for history_collected.
 	ClosedTimestamp  string `json:"closed_timestamp,omitempty"`
 	CurrentTimestamp string `json:"current_timestamp,omitempty"`
+	OldestTimestamp  int64  `json:"oldest_timestamp,omitempty,string"`
 }
 
 // WriteError sends err with the HTTP status of its code. An error that is neither a *meta.Error
@@ -43,6 +44,8 @@ func encodeError(header http.Header, err error) (status int, wrapped map[string]
 		body.ClosedTimestamp = requestErr.Timestamp.String()
 	case meta.CodeConditionFailed:
 		body.CurrentTimestamp = requestErr.Timestamp.String()
+	case meta.CodeHistoryCollected:
+		body.OldestTimestamp = int64(requestErr.Timestamp)
 	case meta.CodeOverloaded:
 		header.Set("Retry-After", "1")
 	}
