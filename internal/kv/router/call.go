@@ -178,6 +178,10 @@ func (c *call) retryAttempt() {
 	case now < c.deadline && !c.isAbandoned():
 		c.dispatchAttempt(now)
 	default:
+		if c.prefersLeaseholder && now >= c.deadline {
+			// A former leaseholder may be too slow to redirect any call in time.
+			c.client.directory.refreshRange(c.key, now)
+		}
 		c.failWithLastError(now)
 	}
 }

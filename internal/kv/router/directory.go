@@ -28,6 +28,7 @@ const (
 	// The least intervals between background refreshes.
 	topologyRefreshInterval = 500 * time.Millisecond
 	rangeRefreshInterval    = 100 * time.Millisecond
+	spanRefreshInterval     = 10 * time.Second
 	maxDirectoryReplyBytes  = 256 << 20
 	// penaltyRank is added to the rank of a target that has failed.
 	penaltyRank = 24 * time.Hour
@@ -43,6 +44,7 @@ type directory struct {
 	loadTokens      chan struct{}
 	topologyRefresh backgroundTask
 	rangeRefresh    backgroundTask
+	spanRefresh     backgroundTask
 	unchanged       unchangedEntries
 
 	mutex     sync.Mutex

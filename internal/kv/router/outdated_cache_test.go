@@ -125,3 +125,20 @@ func TestRouteLocalReportsTheRemovalOfItsNode(t *testing.T) {
 		return errors.Is(getError(db.Get(newContext(t), []byte("a"), local)), router.ErrNoLocalReplica)
 	})
 }
+
+// The former leaseholder answers pings, so it is never marked as down.
+func TestStrongReadsLeaveAFormerLeaseholderThatNeverRedirects(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{SplitKeys: formatKeys(1, 5000)})
+	scanner, getter := dialWithTimeout(t, cluster, time.Second, 3), dialWithTimeout(t, cluster, time.Second, 3)
+	testkit.RequireNoError(t, errors.Join(scanner.WarmCache(newContext(t)), getter.WarmCache(newContext(t))))
+	cluster.GetNode(1).SetClosingDelay(time.Hour)
+	for index := range 5000 {
+		cluster.MoveLease(formatKey(index), 2)
+	}
+	cluster.Load(formatKey(0), "1")
+	cluster.Load(formatKey(1), "2")
+	testkit.WaitUntil(t, testTimeout, "a get succeeds", func() bool { return getError(getter.Get(t.Context(), []byte("a"), strong)) == nil })
+	testkit.WaitUntil(t, testTimeout, "a scan succeeds", func() bool {
+		return getError(scanner.ScanPage(t.Context(), router.ScanRequest{Limit: 1}, strong)) == nil
+	})
+}

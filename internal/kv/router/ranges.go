@@ -37,7 +37,7 @@ func (c *Client) ListRanges(ctx context.Context, startKey []byte, limit int) ([]
 		return nil, meta.NewError(meta.CodeInvalidArgument, "limit is %d, expected at least 1", limit)
 	}
 	var ranges []Range
-	err := c.visitRangePages(ctx, startKey, limit, func(page []meta.RangeInfo) {
+	err := c.visitRangePages(ctx, meta.Span{Start: startKey}, limit, func(page []meta.RangeInfo) {
 		for _, info := range page {
 			entry := rangecache.NewEntry(info)
 			ranges = append(ranges, Range{
@@ -51,11 +51,11 @@ func (c *Client) ListRanges(ctx context.Context, startKey []byte, limit int) ([]
 
 // WarmCache implements client.Client.WarmCache.
 func (c *Client) WarmCache(ctx context.Context) error {
-	return c.visitRangePages(ctx, nil, math.MaxInt, func([]meta.RangeInfo) {})
+	return c.visitRangePages(ctx, meta.Span{}, math.MaxInt, func([]meta.RangeInfo) {})
 }
 
-func (c *Client) visitRangePages(ctx context.Context, key []byte, limit int, visit func([]meta.RangeInfo)) error {
-	for limit > 0 {
+func (c *Client) visitRangePages(ctx context.Context, span meta.Span, limit int, visit func([]meta.RangeInfo)) error {
+	for key := span.Start; limit > 0 && span.EndsAfter(key); {
 		pageCtx, cancel := c.applyTimeout(ctx)
 		fetched, err := c.directory.fetchRanges(pageCtx, key, min(limit, listPageRanges), acceptOutdated)
 		cancel()
@@ -180,6 +180,17 @@ func (d *directory) refreshRange(key []byte, now hlc.Instant) {
 			defer d.rangeRefresh.markFinished()
 			// On failure the calls that need the descriptor ask again.
 			_, _ = d.fetchRanges(d.client.lifetime, key, refreshPageRanges, skipOutdated)
+		}()
+	}
+}
+
+// refreshSpan asks the directory about all ranges of span in the background.
+func (d *directory) refreshSpan(span meta.Span, now hlc.Instant) {
+	if d.spanRefresh.tryStart(now, spanRefreshInterval) {
+		go func() {
+			defer d.spanRefresh.markFinished()
+			// On failure the reads that need the descriptors ask again.
+			_ = d.client.visitRangePages(WithTimeout(d.client.lifetime, DefaultTimeout), span, math.MaxInt, func([]meta.RangeInfo) {})
 		}()
 	}
 }

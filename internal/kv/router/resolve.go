@@ -89,6 +89,10 @@ func (m *multiRead) resolveByNode(spans []meta.Span) ([]meta.Span, *Error) {
 		resolve.dispatchAttempt(batch.startedAt)
 	})
 	if err != nil {
+		if now := m.client.time.ReadMonotonic(); now >= m.plan.deadline && m.plan.needsLeaseholder() {
+			// A node that is too slow to answer has usually lost its leases.
+			m.client.directory.refreshSpan(meta.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, now)
+		}
 		return nil, err
 	}
 	var skippedSpans []meta.Span

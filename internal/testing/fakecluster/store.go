@@ -195,7 +195,7 @@ func (s store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRes
 			result.Timestamp = proposed.Timestamp
 		}
 	}
-	done(result, nil)
+	time.AfterFunc(time.Duration(s.closingDelay.Load()), func() { done(result, nil) })
 }
 
 func (s store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
