@@ -2,6 +2,7 @@ package rowcache
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -14,13 +15,26 @@ import (
 type fenceSet struct {
 	// queued is in the order of the commits, and belongs to the cache's writer.
 	queued []meta.Span
+	// sorted holds the same spans in the order of compareSpans. Thousands are queued when a node gives away its replicas.
+	sorted []meta.Span
 	// union is nil, or the same keys as sorted and disjoint spans.
 	union atomic.Pointer[[]meta.Span]
 }
 
 func (f *fenceSet) addFence(span meta.Span) {
-	f.queued = append(f.queued, span)
+	index, _ := slices.BinarySearchFunc(f.sorted, span, compareSpans)
+	f.queued, f.sorted = append(f.queued, span), slices.Insert(f.sorted, index, span)
 	f.publishUnion()
+}
+
+func (f *fenceSet) removeOldest() {
+	index, _ := slices.BinarySearchFunc(f.sorted, f.queued[0], compareSpans)
+	f.queued, f.sorted = f.queued[1:], slices.Delete(f.sorted, index, index+1)
+	f.publishUnion()
+}
+
+func compareSpans(a, b meta.Span) int {
+	return cmp.Or(bytes.Compare(a.Start, b.Start), bytes.Compare(a.End, b.End))
 }
 
 func (f *fenceSet) publishUnion() {
@@ -28,10 +42,10 @@ func (f *fenceSet) publishUnion() {
 		f.union.Store(nil)
 		return
 	}
-	sorted := slices.SortedFunc(slices.Values(f.queued), func(a, b meta.Span) int { return bytes.Compare(a.Start, b.Start) })
-	union := sorted[:1]
-	for _, span := range sorted[1:] {
-		if last := &union[len(union)-1]; !last.EndsAfter(span.Start) {
+	previous := cmp.Or(f.union.Load(), new([]meta.Span))
+	union := append(make([]meta.Span, 0, len(*previous)+1), f.sorted[0])
+	for _, span := range f.sorted[1:] {
+		if last := &union[len(union)-1]; !last.EndsAfter(span.Start) && !bytes.Equal(last.End, span.Start) {
 			union = append(union, span)
 		} else if !last.ContainsSpan(span) {
 			last.End = span.End
@@ -86,6 +100,5 @@ func (c *Cache) RemoveRows(keys [][]byte) {
 func (c *Cache) LiftOldestFence() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.fences.queued = c.fences.queued[1:]
-	c.fences.publishUnion()
+	c.fences.removeOldest()
 }
