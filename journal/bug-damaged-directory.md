@@ -9,6 +9,7 @@
 | A sole node then gave up its identity, and waited for a cluster | It was treated as an old disk | It exits before it is written off | `TestSoleNodeWithDamagedLastWritesKeepsItsIdentityAndData` |
 | A flipped bit in a table's footer was a panic | That footer has no checksum, and version 5 has columns | The version is checked when a table is opened | `TestFlippedBitInTableFooterIsNamedOrHarmless` |
 | A missing `identity` gave "is not a Tidemark data directory" | `ballast` counted as a foreign file | It is the node's | `TestOpenRefusesDamagedDirectory` |
+| The errors for Pebble's `OPTIONS` and marker files named no file | They were Pebble's own | They are checked first | `TestDamageToPebblesOtherFilesIsNamed` |
 
 **Cost.** One rename per manifest sync, and per log write that extends its segment; no further sync. One small read per opened table.
 

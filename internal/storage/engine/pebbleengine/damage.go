@@ -33,6 +33,9 @@ func (e *Engine) checkManifest() (err error) {
 		return err
 	}
 	database, err := pebble.Peek(directory, fs)
+	if err == nil && e.config.MustExist {
+		err = e.checkMetadataFiles(database)
+	}
 	if err != nil || !database.Exists {
 		return err
 	}
@@ -52,6 +55,27 @@ func (e *Engine) checkManifest() (err error) {
 		return err
 	}
 	return e.manifestMarker.MoveTo(syncmarker.Position{FileName: fs.PathBase(database.ManifestFilename), SizeBytes: intactBytes})
+}
+
+// checkMetadataFiles names the files that Pebble's own errors do not.
+func (e *Engine) checkMetadataFiles(database *pebble.DBDesc) error {
+	switch {
+	case !database.Exists:
+		return errors.New("the file marker.manifest.* is missing")
+	case database.FormatMajorVersion == pebble.FormatDefault:
+		return errors.New("the file marker.format-version.* is missing")
+	case database.OptionsFilename == "":
+		return nil
+	}
+	file, err := e.config.FS.Open(database.OptionsFilename)
+	if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	if err := cmp.Or(err, file.Close(), e.options.CheckCompatibility(e.config.Directory, string(content))); err != nil {
+		return newCorruptionError(database.OptionsFilename, err)
+	}
+	return nil
 }
 
 // measureIntactRecords returns the end of the last record before the first error, and that error, which is never nil.

@@ -153,3 +153,19 @@ func TestFailedManifestWriteExitsWithoutPanic(t *testing.T) {
 	}
 	checkKeyCount(t, fs.CrashClone(vfs.CrashCloneCfg{}), 3)
 }
+
+func TestDamageToPebblesOtherFilesIsNamed(t *testing.T) {
+	original := vfs.NewMem()
+	e, _ := openEngine(t, original)
+	testkit.RequireNoError(t, cmp.Or(writeKeys(e, 0, 3), e.Close()))
+	for _, prefix := range []string{"OPTIONS-", "marker.manifest.", "marker.format-version."} {
+		path := listEngineFiles(t, original, prefix, "")[0]
+		fs := cloneWithFile(t, original, path, []byte("[Options]\n  trunc"))
+		if prefix != "OPTIONS-" {
+			testkit.RequireNoError(t, fs.Remove(path))
+		}
+		if _, err := countStoredKeys(t, fs); !strings.Contains(fmt.Sprint(err), prefix) {
+			t.Errorf("damage to %s gives the error %v, expected its name", path, err)
+		}
+	}
+}
