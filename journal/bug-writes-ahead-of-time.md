@@ -19,6 +19,7 @@ The simulation checks this at every acknowledgement.
 
 That alone, at 63d3177, let one reader delay all writes of a node. Another independent tester (a model) read 450 ms ahead ten times a second, and puts to another range took 407 ms instead of 3.
 So a read or a `min_timestamp` that is more than 10 ms ahead now waits itself, and does not move the hybrid clock.
+The same tester then found the path that I had left out: the first write through a restarted gateway, whose previous commit is set in the future. It now waits too.
 
 ## The cost
 
@@ -29,3 +30,4 @@ After a quick restart or a takeover, the first acknowledgement can come up to th
 
 `TestStalenessReadSeesAWriteThatWasStampedAhead` and `TestRequestForAFutureTimestampDelaysNoOtherWrite`, each with a mutation. The tester's script now measures 2.99 to 3.00 s with both triggers.
 `TestWriteFollowsACommitBeyondTheClockBound` demanded such an early acknowledgement. It now demands the commit within the same limit, and the acknowledgement on time.
+Two other scenarios took their timing from an acknowledgement, and passed without their defences afterwards. Their mutations showed that, and their timing is restored.

@@ -69,10 +69,15 @@ func (rq *requestQueue) waitsForClusterTime(r *localReplica, timestamp hlc.Times
 	return delay > 0
 }
 
-// postponeWrite takes a write out of its range's queue until the cluster time is near its min_timestamp.
+// getRequestedFloor includes the previous commit, which a gateway that has just restarted puts in the future.
+func (w *pendingWrite) getRequestedFloor() hlc.Timestamp {
+	return max(w.write.MinTimestamp, w.write.PreviousCommit)
+}
+
+// postponeWrite takes a write out of its range's queue until the cluster time is near its requested floor.
 func (wt *writer) postponeWrite(r *localReplica, pending pendingWrite) {
 	wt.waiting.addOperation(r, func() bool {
-		if wt.waiting.waitsForClusterTime(r, pending.write.MinTimestamp) {
+		if wt.waiting.waitsForClusterTime(r, pending.getRequestedFloor()) {
 			return false
 		}
 		pending.admittedAt = wt.now // The wait is no sign of an overload.

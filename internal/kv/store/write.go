@@ -79,7 +79,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			prefetchWrites(writes[consumedCount:min(consumedCount+prefetch.GroupSize, len(writes))])
 		}
 		pending := writes[consumedCount]
-		if wt.waiting.waitsForClusterTime(r, pending.write.MinTimestamp) {
+		if wt.waiting.waitsForClusterTime(r, pending.getRequestedFloor()) {
 			wt.postponeWrite(r, pending)
 			continue
 		}

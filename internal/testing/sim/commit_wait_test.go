@@ -53,9 +53,14 @@ func TestRequestForAFutureTimestampDelaysNoOtherWrite(t *testing.T) {
 		write.MinTimestamp = future
 		bounded := s.newWriter(splitKey, write)
 		bounded.sendAttempt(s.holder, 0, func() {})
+		// A gateway that has just restarted names a previous commit in the future.
+		write = s.makePut(splitKey)
+		write.PreviousCommit = future
+		ordered := s.newWriter(splitKey, write)
+		ordered.sendAttempt(s.holder, 0, func() {})
 		s.runFor(10 * time.Millisecond)
 		other := s.startPut(s.holder, 0)
 		s.requireEvent(200*time.Millisecond, "the other write", func() bool { return other.acknowledgedAt != 0 })
-		s.requireEvent(600*time.Millisecond, "the requests for the future", func() bool { return isServed && bounded.acknowledgedAt >= future })
+		s.requireEvent(600*time.Millisecond, "the requests for the future", func() bool { return isServed && bounded.acknowledgedAt >= future && ordered.acknowledgedAt > future })
 	})
 }

@@ -26,7 +26,6 @@ func TestFollowersKeepServingWhenTheLeaseholderDiesJustAfterARestart(t *testing.
 		}
 		s.runFor(time.Millisecond)
 		s.requireWritable(availabilityTimeout, s.listRanges())
-		s.runFor(500 * time.Millisecond)
 		oracle.Require(s.getLeaseholder(0) == s.holder, "%v has not regained its lease", s.holder)
 		s.holder.crashProcess()
 		s.requireContinuousFollowerReads()
