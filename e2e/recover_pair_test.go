@@ -4,8 +4,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster"
 	"github.com/tidemark-db/tidemark/internal/tools/localcluster/clustertest"
+	"github.com/tidemark-db/tidemark/internal/tools/recoveryclient"
+	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 )
 
 func TestRestartedSurvivorOfTwoExportsAndRecovers(t *testing.T) {
@@ -20,4 +25,22 @@ func TestRestartedSurvivorOfTwoExportsAndRecovers(t *testing.T) {
 	cli.requireSuccess("export", filepath.Join(t.TempDir(), "rescued.jsonl"), "--max-staleness", "1h")
 	cli.requireSuccess("recover", "--lost-nodes", "2", "--confirm-stopped")
 	cli.waitForOutput("kept", "get", "a")
+}
+
+func TestRecoverEndsASoleSurvivorsWaitForItsJoinAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
+	survivors, lost := killNodes(t, cluster, func(node localcluster.Node) bool { return node.ID != 1 })
+	request := recovery.Request{Addresses: []string{survivors[0].GetNode().Address}, LostNodes: []meta.NodeID{lost[0].GetNode().ID, lost[1].GetNode().ID}}
+	coordinator, err := recovery.NewCoordinator(recoveryclient.NewEndpoints(t.Context(), rpcclient.Config{Timeout: clustertest.Timeout}), 1, request)
+	testkit.RequireNoError(t, err)
+	_, err = coordinator.Recover(coordinator.Preview(), func(*recovery.Plan) error { return nil })
+	testkit.RequireNoError(t, err)
+
+	restartNode(t, survivors[0])
+	cli := newCLI(t, survivors[0].GetNode())
+	requireContains(t, cli.requireSuccess("recover", "--lost-nodes", "2,3", "--timeout", "1m"), "Nothing has changed")
+	cli.waitForOutput("waiting for the --join addresses", "get", "a")
+	requireContains(t, cli.requireSuccess("recover", "--lost-nodes", "2,3", "--confirm-stopped"), "1 with a minority")
+	cli.waitForOutput("read_timestamp", "get", "a", "--json")
 }

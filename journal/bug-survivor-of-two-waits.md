@@ -7,6 +7,8 @@ So the first took itself for the only node that had ever run, whose disk only th
 
 **Fix.** The file is also rewritten when the node stops being the only witness. It then starts, and waits for the other as any restarted node does, which `export` and `recover` allow for.
 
-**Not changed.** If the second node was admitted and never sent a heartbeat, the first still waits until a process answers at its `--join` addresses. An empty node suffices.
+The same tester found that a sole survivor that restarted during `recover` rightly waited too, and that the rerun then failed at its timeout.
+A waiting node now opens its storage to report to `recover`, and lets it end the wait. A preview does not end it.
+Skipping the wait while an unprinted report is stored would be simpler, but a restored copy from that time would then run alone.
 
-**Test.** `TestRestartedSurvivorOfTwoExportsAndRecovers`.
+**Tests.** `TestRestartedSurvivorOfTwoExportsAndRecovers` and `TestRecoverEndsASoleSurvivorsWaitForItsJoinAddresses`.

@@ -20,12 +20,12 @@ const divergenceAdvice = "its data is intact: to export it, start it without --j
 	"to add this machine to the cluster again, start it with --join on an empty data directory"
 
 // announceRestart returns the view with which a node that has an ID starts.
-func (p *process) announceRestart(ctx context.Context, service *discovery.Service, stored *system.View) (*system.View, error) {
-	if err := p.checkJoinAddresses(ctx, service, stored); err != nil {
+func (p *process) announceRestart(ctx context.Context, front *frontend, stored *system.View) (*system.View, error) {
+	if err := p.checkJoinAddresses(ctx, front.discovery, stored); err != nil {
 		return nil, err
 	}
 	identity := p.directory.GetIdentity()
-	announced, err := service.AnnounceSelf(ctx, identity.NodeID, stored)
+	announced, err := p.announceUnlessSuspended(ctx, front, stored)
 	switch lastNodeID := meta.NodeID(len(announced.View.Nodes)); {
 	case err != nil:
 		return nil, err

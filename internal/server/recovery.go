@@ -53,7 +53,20 @@ func (r *runningNode) takeReport(ctx context.Context) (*recovery.Report, error) 
 
 // runRecovery opens the storage without running the node. It serves the recover command until that commits
 // a plan, unless staged is committed already, and applies the plan. staged may be nil.
-func (p *process) runRecovery(ctx context.Context, front *frontend, view *system.View, staged *recovery.NodePlan) (err error) {
+func (p *process) runRecovery(ctx context.Context, front *frontend, view *system.View, staged *recovery.NodePlan) error {
+	return p.runOnStoppedNode(ctx, view, func(ctx context.Context, stopped *node.Node) (err error) {
+		if staged == nil || staged.Generation != p.directory.GetGeneration() {
+			if staged, err = p.waitForCommit(ctx, front, stopped, staged); err != nil {
+				return err
+			}
+		}
+		p.config.Logger.Warn("rebuilding the storage for a new cluster generation", "generation", staged.Generation, "replica_count", len(staged.Store.Ranges))
+		return staged.Apply(stopped, p.directory)
+	})
+}
+
+// runOnStoppedNode opens the storage for the duration of run, whose context ends if the engine fails.
+func (p *process) runOnStoppedNode(ctx context.Context, view *system.View, run func(context.Context, *node.Node) error) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	disks, err := p.openStorage(fail)
@@ -68,20 +81,18 @@ func (p *process) runRecovery(ctx context.Context, front *frontend, view *system
 		return err
 	}
 	defer func() { err = errors.Join(err, stopped.Store.Close()) }()
-	if staged == nil || staged.Generation != p.directory.GetGeneration() {
-		if staged, err = p.waitForCommit(ctx, front, stopped, staged); err != nil {
-			return err
-		}
-	}
-	p.config.Logger.Warn("rebuilding the storage for a new cluster generation", "generation", staged.Generation, "replica_count", len(staged.Store.Ranges))
-	return staged.Apply(stopped, p.directory)
+	return run(ctx, stopped)
+}
+
+func (p *process) takeStoppedReport(stopped *node.Node) (report *recovery.Report, err error) {
+	report = p.newReporter(stopped)()
+	report.Outcome, err = recovery.LoadOutcome(p.directory)
+	return report, errors.Join(err, report.TakeInventories(stopped))
 }
 
 func (p *process) waitForCommit(ctx context.Context, front *frontend, stopped *node.Node, staged *recovery.NodePlan) (*recovery.NodePlan, error) {
-	report := p.newReporter(stopped)()
-	var outcomeErr error
-	report.Outcome, outcomeErr = recovery.LoadOutcome(p.directory)
-	if err := errors.Join(outcomeErr, report.TakeInventories(stopped)); err != nil {
+	report, err := p.takeStoppedReport(stopped)
+	if err != nil {
 		return nil, err
 	}
 	p.config.Logger.Warn(`suspended until "tidemark recover" finishes; if that has failed, run it again`)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
@@ -20,8 +21,10 @@ type recoveryService struct {
 	// identity is the node's when the frontend started.
 	identity  datadir.Identity
 	directory *datadir.Directory
-	// suspensionRequests and committed are received by the goroutine that runs the node.
-	suspensionRequests, committed chan struct{}
+	// suspensionRequests, reportRequests and committed are received by the goroutine that runs the node.
+	suspensionRequests, reportRequests, committed chan struct{}
+	// waitingReport is set after a report request, while the node waits for its --join addresses.
+	waitingReport atomic.Pointer[recovery.Report]
 
 	mutex sync.Mutex
 	// suspended is nil before the node has been opened, and again after the commit.
@@ -31,7 +34,7 @@ type recoveryService struct {
 func newRecoveryService(front *frontend, directory *datadir.Directory) *recoveryService {
 	return &recoveryService{
 		front: front, identity: directory.GetIdentity(), directory: directory,
-		suspensionRequests: make(chan struct{}, 1), committed: make(chan struct{}),
+		suspensionRequests: make(chan struct{}, 1), reportRequests: make(chan struct{}, 1), committed: make(chan struct{}),
 	}
 }
 
@@ -67,6 +70,14 @@ func (f *frontend) newNotRunningError() *meta.Error {
 	return f.discovery.NewNotRunningError()
 }
 
+// sendSignal does nothing if signals is full.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
 // Inspect implements tidemarkv1.RecoveryServer.
 func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequest) (*tidemarkv1.InspectResponse, error) {
 	var report *recovery.Report
@@ -79,6 +90,10 @@ func (s *recoveryService) Inspect(ctx context.Context, _ *tidemarkv1.InspectRequ
 		if report, err = running.takeReport(ctx); err == nil {
 			report.Outcome, err = recovery.LoadOutcome(s.directory)
 		}
+	} else if waiting := s.waitingReport.Load(); waiting != nil {
+		report, err = waiting, nil
+	} else if s.front.discovery.IsWaitingForSeeds() {
+		sendSignal(s.reportRequests)
 	}
 	if err != nil {
 		return nil, err
@@ -97,11 +112,14 @@ func (s *recoveryService) Suspend(_ context.Context, request *tidemarkv1.Suspend
 		if err := recovery.CheckGeneration(running.startReport().Identity, generation); err != nil {
 			return nil, err
 		}
-		select {
-		case s.suspensionRequests <- struct{}{}:
-		default:
-		}
+		sendSignal(s.suspensionRequests)
 		return nil, meta.NewError(meta.CodeUnavailable, "node %d is stopping", running.id)
+	}
+	if s.waitingReport.Load() != nil {
+		if err := s.checkGeneration(generation); err != nil {
+			return nil, err
+		}
+		sendSignal(s.suspensionRequests)
 	}
 	response := &tidemarkv1.SuspendResponse{}
 	return response, s.callSuspended(func(suspended *recovery.SuspendedNode) error {
@@ -137,10 +155,13 @@ func (s *recoveryService) Commit(_ context.Context, request *tidemarkv1.CommitRe
 	})
 }
 
+func (s *recoveryService) checkGeneration(expected meta.ClusterGeneration) error {
+	return recovery.CheckGeneration(recovery.Identity{NodeID: s.identity.NodeID, Generation: s.identity.Generation}, expected)
+}
+
 // RemoveOutcome implements tidemarkv1.RecoveryServer.
 func (s *recoveryService) RemoveOutcome(_ context.Context, request *tidemarkv1.RemoveOutcomeRequest) (*tidemarkv1.RemoveOutcomeResponse, error) {
-	identity := recovery.Identity{NodeID: s.identity.NodeID, Generation: s.identity.Generation}
-	if err := recovery.CheckGeneration(identity, meta.ClusterGeneration(request.GetGeneration())); err != nil {
+	if err := s.checkGeneration(meta.ClusterGeneration(request.GetGeneration())); err != nil {
 		return nil, err
 	}
 	return &tidemarkv1.RemoveOutcomeResponse{}, s.directory.RemoveOutcome()

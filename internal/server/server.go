@@ -139,7 +139,7 @@ func (p *process) runIdentity(ctx context.Context) error {
 		view, err = p.joinCluster(ctx, front.discovery)
 	} else {
 		p.earlierCommitsEnd = p.time.ReadMonotonic().Add(p.config.MaxClockOffset)
-		view, err = p.announceRestart(ctx, front.discovery, view)
+		view, err = p.announceRestart(ctx, front, view)
 	}
 	if err != nil {
 		return err

@@ -46,3 +46,6 @@ func (s *Service) requestViews(ctx context.Context, addresses []string, generati
 	responses, _ := callAddresses(ctx, s, addresses, tidemarkv1.ClusterClient.Announce, request)
 	return responses
 }
+
+// IsWaitingForSeeds reports whether the node's start has had to wait for its --join addresses.
+func (s *Service) IsWaitingForSeeds() bool { return s.waitReason.Load() != nil }
