@@ -85,7 +85,7 @@ func OpenMember(config Config, dependencies MemberDependencies) (*Member, error)
 		err = errors.Join(recovered.checkOwner(config.NodeID), recovered.checkConsistency())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("replay the system log: %w", err)
+		return nil, fmt.Errorf("replay store/system-log from its oldest segment, %d: %w", dependencies.Log.GetOldestSegment(), err)
 	}
 	h := &host{
 		MemberDependencies: dependencies,
