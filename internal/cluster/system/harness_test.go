@@ -68,6 +68,9 @@ type testNode struct {
 	// Syncs do not complete before stalledUntil, and nothing runs before pausedUntil.
 	stalledUntil, pausedUntil hlc.Instant
 	process                   *testProcess // nil while the node is down
+	// bytesPerSecond limits what the node receives, unless it is zero. Its link is busy until linkBusyUntil.
+	bytesPerSecond int
+	linkBusyUntil  hlc.Instant
 	// exitError is the fatal error of the last process.
 	exitError error
 }
@@ -310,6 +313,10 @@ func (n *testNode) Send(to meta.NodeID, channel meta.Channel, payload []byte) {
 	}
 	receiver := c.getNode(to)
 	delay := testOneWayDelays[slices.Index(testRegions, n.identity.Region)][slices.Index(testRegions, receiver.identity.Region)]
+	if receiver.bytesPerSecond > 0 && to != n.id {
+		receiver.linkBusyUntil = max(receiver.linkBusyUntil, c.now).Add(time.Duration(len(payload)) * time.Second / time.Duration(receiver.bytesPerSecond))
+		delay += receiver.linkBusyUntil.Sub(c.now)
+	}
 	c.scheduleEvent(c.now.Add(delay+c.drawDuration(c.maxJitter)), func() {
 		switch p := receiver.process; {
 		case p == nil:

@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cluster/liveness"
 )
 
-// leader is the state of one leadership. None of it is replicated: a new leader restarts every timeout.
+// leader is the state of one leadership. None of it is replicated: a new leader restarts every timeout but DeadNodeTimeout.
 type leader struct {
 	*replica
 	term       meta.Term

@@ -133,7 +133,7 @@ func (l *leader) checkNodes(now hlc.Instant) {
 			l.endEpoch(node)
 		case node.liveness.IsLive:
 			l.nextExpiry = min(l.nextExpiry, expiry)
-		case !node.isDead && (node.isReplaced() || now >= earliestExpiry && now.Sub(session.renewedAt) >= l.config.DeadNodeTimeout):
+		case !node.isDead && (node.isReplaced() || now >= expiry && l.measureOutage(node, now) >= l.config.DeadNodeTimeout):
 			l.changeNode(node, markDeadCommand{node.id})
 		}
 	}

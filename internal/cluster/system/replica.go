@@ -36,8 +36,9 @@ type replica struct {
 	election          election
 	diskCheck         *diskCheck // nil once it has ended
 	// leader is set from when this replica has applied an entry of its own term as Raft leader.
-	leader    *leader
-	snapshots snapshots
+	leader        *leader
+	snapshots     snapshots
+	heartbeatAges heartbeatAges
 	// appendSentAt has the time of the last append to each follower.
 	appendSentAt map[memberID]hlc.Instant
 	// logChangedAt is later than the sending of every node heartbeat in the log or the state.
@@ -84,6 +85,7 @@ func (r *replica) DescribeSnapshot() raftpb.SnapshotMetadata {
 // processEvents runs the replica's timers and output, and returns its next deadline.
 func (r *replica) processEvents(now hlc.Instant) hlc.Instant {
 	r.handleReady()
+	r.updateHeartbeatAges(now)
 	next := r.processElection(now)
 	if r.leader != nil {
 		next = min(next, r.leader.processEvents(now))

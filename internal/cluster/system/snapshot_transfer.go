@@ -3,11 +3,13 @@ package system
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
 )
 
 // maxChunkAttempts is how often a chunk is sent before its transfer fails.
@@ -38,16 +40,20 @@ type incomingSnapshot struct {
 type outgoingSnapshot struct {
 	encoder *snapshotEncoder
 	// message holds the chunk that awaits its acknowledgement.
-	message      memberMessage
-	isLast       bool
-	sentAt       hlc.Instant
-	attemptCount int
+	message             memberMessage
+	isLast              bool
+	firstSentAt, sentAt hlc.Instant
+	lastRoundTrip       time.Duration
+	attemptCount        int
+	// sizer keeps a chunk's time on the link far below the time after which it is sent again.
+	sizer snapshot.ChunkSizer
 }
 
 func (r *replica) processSnapshots(now hlc.Instant) {
 	s := &r.snapshots
 	s.transfers = slices.DeleteFunc(s.transfers, func(transfer *outgoingSnapshot) bool {
-		if now.Sub(transfer.sentAt) < r.config.StallTimeout {
+		// With a fixed timeout, one needless repeat would delay the next chunk enough to repeat that too.
+		if now.Sub(transfer.sentAt) < r.config.StallTimeout+min(transfer.lastRoundTrip, 2*r.config.StallTimeout) {
 			return false
 		}
 		if transfer.attemptCount < maxChunkAttempts {
@@ -133,9 +139,13 @@ func (r *replica) startTransfer(request *raftpb.Message) {
 	r.sendNextChunk(transfer, r.Time.ReadMonotonic())
 }
 
+func (r *replica) getChunkBytes(transfer *outgoingSnapshot) int {
+	return min(r.config.ChunkBytes, transfer.sizer.GetChunkBytes())
+}
+
 func (r *replica) sendNextChunk(transfer *outgoingSnapshot, now hlc.Instant) {
-	transfer.message.chunk, transfer.isLast = transfer.encoder.encodeChunk(r.config.ChunkBytes)
-	transfer.attemptCount = 0
+	transfer.message.chunk, transfer.isLast = transfer.encoder.encodeChunk(r.getChunkBytes(transfer))
+	transfer.attemptCount, transfer.firstSentAt = 0, now
 	r.sendChunk(transfer, now)
 }
 
@@ -157,6 +167,10 @@ func (r *replica) handleChunkAck(ack *memberMessage, now hlc.Instant) {
 		r.snapshots.transfers = slices.Delete(r.snapshots.transfers, index, index+1)
 	} else {
 		transfer.message.chunkIndex++
+		// A chunk that mostly skips initial ranges is short, and says nothing about the link.
+		if transfer.lastRoundTrip = now.Sub(transfer.firstSentAt); 2*len(transfer.message.chunk) >= r.getChunkBytes(transfer) {
+			transfer.sizer.RecordReply(transfer.lastRoundTrip)
+		}
 		r.sendNextChunk(transfer, now)
 	}
 }

@@ -32,3 +32,18 @@ func (w *window) recordReply(sizeBytes int64, roundTrip time.Duration) {
 
 // recordTimeout forgets what was known of the link.
 func (w *window) recordTimeout() { w.limitBytes, w.lowestRoundTrip = minWindowBytes, 0 }
+
+// ChunkSizer is a window for a transfer with one unanswered chunk at a time. The zero value starts with the smallest chunks.
+type ChunkSizer struct{ window window }
+
+// GetChunkBytes returns the size of the next chunk.
+func (s *ChunkSizer) GetChunkBytes() int {
+	return int(max(s.window.limitBytes, minWindowBytes) / maxInflightChunks)
+}
+
+// RecordReply doubles or halves the size, given the time from the first sending of a chunk to its reply.
+func (s *ChunkSizer) RecordReply(roundTrip time.Duration) {
+	limitBytes := max(s.window.limitBytes, minWindowBytes)
+	s.window.limitBytes, s.window.inflightBytes = limitBytes, limitBytes
+	s.window.recordReply(limitBytes, roundTrip)
+}
