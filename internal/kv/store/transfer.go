@@ -52,12 +52,27 @@ func (ls *leaseManager) tryTransfer(r *localReplica, key []byte, target meta.Nod
 		done(meta.NewError(meta.CodeInvalidArgument, "node_id %d has no voting replica of range %d", target, r.getRangeID()))
 	case target == ls.config.NodeID:
 		done(nil)
+	case ls.peers.isDiskLow(target):
+		done(meta.NewError(meta.CodeOverloaded, "node %d cannot take the lease of range %d: its disk is nearly full", target, r.getRangeID()))
 	case follower == nil || ls.peers.getPeer(target).Status.IsDegraded:
-		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is unreachable, draining, degraded or behind", target, r.getRangeID()))
+		done(meta.NewError(meta.CodeUnavailable, "node %d cannot take the lease of range %d: it is %s", target, r.getRangeID(), describeIneligibility(ls.peers.getPeer(target))))
 	default:
 		ls.startTransfer(r, follower.Replica, done)
 	}
 	return true
+}
+
+// describeIneligibility takes a peer that cannot take a lease.
+func describeIneligibility(p *peer) string {
+	switch {
+	case !p.IsLive():
+		return "unreachable"
+	case !p.IsAcceptingLeases():
+		return "draining, stopping or not ready"
+	case p.Status.IsDegraded:
+		return "degraded"
+	}
+	return "behind"
 }
 
 // startTransfer first stops serving, so the high water mark covers every promise made for the range.

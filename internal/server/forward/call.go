@@ -77,6 +77,7 @@ func (c Call[Response]) RunOnAny(
 	if IsForwarded(ctx) {
 		return c.RunLocally(ctx)
 	}
+	var cause error
 	for {
 		var response *Response
 		candidates, err := listCandidates(ctx)
@@ -86,44 +87,52 @@ func (c Call[Response]) RunOnAny(
 		if isFinal(err) {
 			return response, err
 		}
+		if cause == nil || ctx.Err() == nil {
+			cause = err
+		}
 		if retry.SleepFor(ctx, retryDelay) != nil {
-			return nil, meta.NewError(meta.CodeUnavailable, "no answer from %s: %s", targetName, apiconvert.FromStatus(err).Message)
+			return nil, meta.NewError(meta.CodeUnavailable, "no answer from %s: %s", targetName, apiconvert.FromStatus(cause).Message)
 		}
 	}
 }
 
 type outcome[Response any] struct {
+	nodeID   meta.NodeID
 	response *Response
 	err      error
 }
 
 // runRound starts the next candidate when an attempt fails or has been unresponsive for hedgeDelay.
+// If all fail, it returns the error of the first, since the others mostly say that they are not the right node.
 func (c Call[Response]) runRound(ctx context.Context, candidates []meta.NodeID) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	outcomes := make(chan outcome[Response], len(candidates))
-	last := outcome[Response]{err: meta.NewError(meta.CodeUnavailable, "no candidate is known")}
+	var cause error = meta.NewError(meta.CodeUnavailable, "no candidate is known")
 	for startedCount, finishedCount := 0, 0; finishedCount < len(candidates); {
 		var hedge <-chan time.Time
 		if startedCount < len(candidates) {
 			nodeID := candidates[startedCount]
 			go func() {
 				response, err := c.RunOnNode(ctx, nodeID)
-				outcomes <- outcome[Response]{response, err}
+				outcomes <- outcome[Response]{nodeID, response, err}
 			}()
 			startedCount++
 			hedge = time.After(hedgeDelay)
 		}
 		select {
-		case last = <-outcomes:
+		case last := <-outcomes:
 			if isFinal(last.err) {
 				return last.response, last.err
+			}
+			if last.nodeID == candidates[0] {
+				cause = last.err
 			}
 			finishedCount++
 		case <-hedge:
 		}
 	}
-	return nil, last.err
+	return nil, cause
 }
 
 func isFinal(err error) bool {

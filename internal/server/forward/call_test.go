@@ -86,3 +86,13 @@ func TestMembersAreOrderedByDistance(t *testing.T) {
 		t.Errorf("members are %v, expected %v", actual, expected)
 	}
 }
+
+func TestTimeoutReportsTheErrorOfTheFirstCandidate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := newLocalCall(t, func() error { return meta.NewError(meta.CodeUnavailable, "the target is draining") })
+		_, err := call.RunOnAny(t.Context(), "the leaseholder", func(context.Context) ([]meta.NodeID, error) { return []meta.NodeID{1, 2}, nil })
+		if err == nil || !strings.Contains(err.Error(), "the target is draining") {
+			t.Errorf("error is %v, expected that of node 1", err)
+		}
+	})
+}
