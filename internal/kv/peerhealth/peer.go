@@ -54,9 +54,9 @@ func (p *Peer) ExcludePause(pause time.Duration, now hlc.Instant) {
 	}
 }
 
-// HasTimedOut reports whether no status has arrived within timeout.
+// HasTimedOut reports whether no status has arrived within timeout, or within the peer's own if that is longer.
 func (p *Peer) HasTimedOut(now hlc.Instant, timeout time.Duration) bool {
-	return p.ReceivedAt == 0 || now.Sub(p.ReceivedAt) >= timeout
+	return p.ReceivedAt == 0 || now.Sub(p.ReceivedAt) >= max(timeout, p.Status.Timeout)
 }
 
 // GetSuspicionTime returns when the peer's next status is too late for it to be given a lease. That is well before
@@ -65,7 +65,7 @@ func (p *Peer) GetSuspicionTime(timeout time.Duration) hlc.Instant {
 	if !p.IsLive() {
 		return 0
 	}
-	return p.ReceivedAt.Add(timeout / 2)
+	return p.ReceivedAt.Add(max(timeout, p.Status.Timeout) / 2)
 }
 
 // SetState returns the previous state.

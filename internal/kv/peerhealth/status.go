@@ -23,6 +23,8 @@ type Status struct {
 	SharesRanges bool
 	// NeedsFullUpdate reports a gap in the receiver's closed timestamp updates.
 	NeedsFullUpdate bool
+	// Timeout is the time without a status after which the sender may count as failed, at the earliest. It follows the sender's interval.
+	Timeout time.Duration
 	// SentAt is on the sender's monotonic clock.
 	SentAt hlc.Instant
 	// ClockLead is the sender's Peer.GetClockLead of the receiver.
@@ -40,6 +42,7 @@ func (s *Status) AppendTo(buffer []byte) []byte {
 	for _, flag := range []bool{s.IsAvailable, s.AcceptsLeases, s.IsDiskLow, s.IsDiskFull, s.IsDegraded, s.IsStarting, s.IsSuspect, s.SharesRanges, s.NeedsFullUpdate} {
 		buffer = wire.AppendBool(buffer, flag)
 	}
+	buffer = wire.AppendInt(buffer, s.Timeout)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, s.SentAt), s.ClockLead)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, s.Baseline), s.RegionRoundTrip)
 	for _, duration := range s.Service {
@@ -60,6 +63,7 @@ func DecodeStatus(decoder *wire.Decoder) Status {
 		IsSuspect:       decoder.ReadBool(),
 		SharesRanges:    decoder.ReadBool(),
 		NeedsFullUpdate: decoder.ReadBool(),
+		Timeout:         wire.ReadInt[time.Duration](decoder),
 		SentAt:          wire.ReadInt[hlc.Instant](decoder),
 		ClockLead:       wire.ReadInt[time.Duration](decoder),
 		Baseline:        wire.ReadInt[time.Duration](decoder),

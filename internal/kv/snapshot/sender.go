@@ -52,7 +52,7 @@ type Sender struct {
 	active []*outgoing
 	// requested holds what is waiting or active.
 	requested map[Request]struct{}
-	// urgent is the part of requested that writes wait for.
+	// urgent is the part of requested that is exempt from the rate limit.
 	urgent    map[Request]struct{}
 	readCount int
 	// nextChunkAt is when the rate limit allows the next chunk.
@@ -109,7 +109,7 @@ func (s *Sender) AddRequest(request Request, sizeBytes int64) {
 	s.links[index].waiting = append(s.links[index].waiting, sizedRequest{request, sizeBytes})
 }
 
-// AddUrgentRequest is AddRequest for a snapshot that writes wait for. Until it has finished, only the windows limit
+// AddUrgentRequest is AddRequest for a snapshot that writes wait for, or that must outpace them. Until it has finished, only the windows limit
 // the rate of all transfers, since it may be queued behind any.
 func (s *Sender) AddUrgentRequest(request Request, sizeBytes int64) {
 	s.AddRequest(request, sizeBytes)

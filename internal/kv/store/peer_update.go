@@ -41,6 +41,7 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		IsSuspect:       cl.health.judge.IsSuspect(),
 		SharesRanges:    len(p.replicas) > 0,
 		NeedsFullUpdate: p.stream != nil && p.stream.HasGap(),
+		Timeout:         cl.config.PeerTimeout,
 		SentAt:          cl.deps.Time.ReadMonotonic(),
 		ClockLead:       p.GetClockLead(),
 		Baseline:        p.GetBaseline(),

@@ -23,11 +23,18 @@ func (ss *snapshotSource) handleMissingReplica(r *localReplica, missing meta.Rep
 func (ss *snapshotSource) requestSnapshot(r *localReplica, target meta.Replica) {
 	request := snapshot.Request{RangeID: r.getRangeID(), From: r.group.GetID(), Target: target}
 	sizeBytes := r.state.SizeBytes + int64(r.machine.Retries.GetSizeBytes())
-	if r.lacksSecondCopy(ss.deps.Cluster) {
+	if r.lacksSecondCopy(ss.deps.Cluster) || ss.hasOutpacedSnapshot(r, target) {
 		ss.outgoing.AddUrgentRequest(request, sizeBytes)
 	} else {
 		ss.outgoing.AddRequest(request, sizeBytes)
 	}
+}
+
+// hasOutpacedSnapshot reports whether target has a replica, and needs another snapshot for the writes during the last one.
+// Under a rate limit below the range's write rate, each would be larger than the one before.
+func (ss *snapshotSource) hasOutpacedSnapshot(r *localReplica, target meta.Replica) bool {
+	follower := r.findFollower(target.ID)
+	return follower != nil && follower.Applied != 0 && follower.Applied < follower.CatchUpIndex && !ss.peers.isDiskFull(target.NodeID)
 }
 
 // snapshotSource implements snapshot.Source.
