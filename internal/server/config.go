@@ -90,7 +90,7 @@ func NewConfig() Config {
 	defaults := store.NewConfig(0)
 	return Config{
 		DataDirectory:   "tidemark-data",
-		Region:          "default",
+		Region:          meta.DefaultRegion,
 		ListenAddress:   "127.0.0.1:7400",
 		HTTPAddress:     "127.0.0.1:7500",
 		Retention:       defaults.Retention,

@@ -33,6 +33,9 @@ func getReservedBytes(totalBytes uint64) uint64 {
 	return min(max(totalBytes/100, minReservedBytes), totalBytes/4)
 }
 
+// getScarceBytes returns the free space below which the node takes no further replicas, so that copying them never makes the disk low.
+func getScarceBytes(totalBytes uint64) uint64 { return getReservedBytes(totalBytes) * 3 / 2 }
+
 // checkSpace leaves the low state only with a quarter more than the reserve, so that it does not oscillate.
 func (m *diskMonitor) checkSpace() {
 	m.mutex.Lock()
@@ -49,7 +52,7 @@ func (m *diskMonitor) checkSpace() {
 	m.space = space
 	requiredBytes := getReservedBytes(space.TotalBytes)
 	m.hasBeenLow = m.hasBeenLow || space.AvailableBytes < requiredBytes
-	if isScarce := m.hasBeenLow && space.AvailableBytes < 2*requiredBytes; isScarce != m.isScarce {
+	if isScarce := space.AvailableBytes < getScarceBytes(space.TotalBytes) || m.hasBeenLow && space.AvailableBytes < 2*requiredBytes; isScarce != m.isScarce {
 		m.isScarce = isScarce
 		m.setScarce(isScarce)
 	}

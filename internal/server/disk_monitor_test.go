@@ -25,7 +25,7 @@ func TestDiskMonitorHasHysteresis(t *testing.T) {
 	if expected := []uint64{1000, 1300}; !slices.Equal(changes, expected) || monitor.isLow {
 		t.Errorf("the state changed at %v MiB and ended with isLow %t, expected %v and false", changes, monitor.isLow, expected)
 	}
-	if expected := []uint64{1000, 2100, 2000}; !slices.Equal(scarceChanges, expected) {
+	if expected := []uint64{1100, 2100, 2000}; !slices.Equal(scarceChanges, expected) {
 		t.Errorf("the disk became and ceased to be scarce at %v MiB, expected %v", scarceChanges, expected)
 	}
 }

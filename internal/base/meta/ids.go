@@ -14,6 +14,9 @@ type ReplicaID uint64
 // Region names a failure domain.
 type Region string
 
+// DefaultRegion is the region of a node without --region.
+const DefaultRegion Region = "default"
+
 // Epoch numbers a node's uninterrupted periods of liveness, from 1. Zero means none.
 type Epoch uint64
 

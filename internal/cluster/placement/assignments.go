@@ -21,8 +21,9 @@ func (p *planner) isAssignmentPending(group *groupState, assignment meta.Assignm
 	if target == group.copyset && !group.key.hasLearner && leaseholder == group.leaseholder {
 		return false
 	}
-	return target.isValid && !slices.ContainsFunc(target.nodes, func(node *nodeState) bool {
-		return !node.canGrow() && !slices.Contains(group.copyset.nodes, node)
+	isAcceptable := target.isValid || len(target.nodes) == p.replicaCount && group.canOmitRegion()
+	return isAcceptable && !slices.ContainsFunc(target.nodes, func(node *nodeState) bool {
+		return !node.isMember() || !node.canJoinCopyset(group.copyset.nodes) && !slices.Contains(group.copyset.nodes, node)
 	})
 }
 
@@ -51,6 +52,7 @@ func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
 		return
 	}
 	p.replicaAssignmentCount++
+	p.movingLowDiskCount = max(p.movingLowDiskCount, group.copyset.countLowDisks())
 	target := p.getCopyset(newCopyset(assignment.Replicas))
 	target.addRanges(1)
 	group.copyset.addRanges(-1)
@@ -66,8 +68,22 @@ func (p *planner) addAssignment(group *groupState, assignment meta.Assignment) {
 
 // canGrow reports whether the node may get more replicas.
 func (n *nodeState) canGrow() bool {
-	return n.isAvailable() && !n.Load.IsDiskLow && !n.Load.IsDiskScarce
+	return n.isAvailable() && n.hasSpace()
 }
+
+// canJoinCopyset is canGrow for a range on source. A drained node takes a replica that the range needs,
+// and a scarce disk takes one of a range that has never had enough voters.
+func (n *nodeState) canJoinCopyset(source []*nodeState) bool {
+	switch {
+	case n.canGrow():
+		return true
+	case !n.isMember() || !n.Record.IsLive || n.Load.IsDiskLow:
+		return false
+	}
+	return len(source) < ReplicationFactor || n.hasSpace() && slices.ContainsFunc(source, func(node *nodeState) bool { return !node.isMember() })
+}
+
+func (n *nodeState) hasSpace() bool { return !n.Load.IsDiskLow && !n.Load.IsDiskScarce }
 
 // acceptsLeases reports whether the node may get more leases. A degraded node sheds its own.
 func (n *nodeState) acceptsLeases() bool {
@@ -82,7 +98,8 @@ func (n *nodeState) canReceiveReplica() bool {
 // canMoveRange reports whether the nodes involved allow one more replica assignment from source to target.
 func canMoveRange(source, target []*nodeState) bool {
 	for _, node := range target {
-		if !node.canReceiveReplica() && !slices.Contains(source, node) {
+		canReceive := node.canJoinCopyset(source) && node.snapshotsReceived < maxReplicaAssignmentsPerNode
+		if !canReceive && !slices.Contains(source, node) {
 			return false
 		}
 	}

@@ -194,7 +194,9 @@ func (c *testCluster) checkAssignments() {
 				continue
 			}
 			receivedCounts[nodeID]++
-			if node := c.getNode(nodeID); !node.isAvailable() || node.Load.IsDiskLow || receivedCounts[nodeID] > maxReplicaAssignmentsPerNode {
+			node := c.getNode(nodeID)
+			isRepair := slices.ContainsFunc(descriptor.Replicas, func(replica meta.Replica) bool { return !c.getNode(replica.NodeID).isMember() })
+			if isEligible := node.isAvailable() || isRepair && node.isMember() && node.Record.IsLive; !isEligible || node.Load.IsDiskLow || receivedCounts[nodeID] > maxReplicaAssignmentsPerNode {
 				c.t.Fatalf("assignment %+v adds replica number %d to node %+v", assignment, receivedCounts[nodeID], node)
 			}
 		}
@@ -275,7 +277,14 @@ func countByNode(ranges []meta.RangeInfo) (replicaCounts, leaseCounts map[meta.N
 // its region (isPerRegion) or of the cluster. A distance below 1 cannot be avoided, and counts as zero.
 func (c *testCluster) getImbalance(counts map[meta.NodeID]int, isPerRegion bool) float64 {
 	countsByRegion := make(map[meta.Region][]int)
+	spareRegions := findSpareRegions(c.nodes)
 	for _, node := range c.nodes {
+		if slices.Contains(spareRegions, node.Record.Region) {
+			if counts[node.Record.ID] > 0 {
+				return math.Inf(1)
+			}
+			continue
+		}
 		if !isPerRegion {
 			node.Record.Region = ""
 		}

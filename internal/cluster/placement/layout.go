@@ -57,7 +57,8 @@ type layout struct {
 
 // newLayout uses as many permutations as keep every node within peerLimit, and at least one.
 func newLayout(nodes []meta.NodeRecord, peerLimit int) layout {
-	regions := groupByRegion(nodes)
+	spareRegions := ListSpareRegions(nodes)
+	regions := groupByRegion(slices.DeleteFunc(slices.Clone(nodes), func(node meta.NodeRecord) bool { return slices.Contains(spareRegions, node.Region) }))
 	var result layout
 	for _, region := range regions {
 		result.blockSize = max(result.blockSize, int(math.Ceil(1/region.getNodeShare()-positionTolerance)))

@@ -62,7 +62,7 @@ type leaseHop struct {
 
 // balanceLeases evens out the lease counts. Each chain of transfers lowers the sum of their squares.
 func (p *planner) balanceLeases() {
-	nodes := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.acceptsLeases() })
+	nodes := slices.DeleteFunc(slices.Clone(p.members), func(node *nodeState) bool { return !node.acceptsLeases() || node.isInSpareRegion })
 	leaseCount := 0
 	for _, node := range nodes {
 		leaseCount += node.leaseCount

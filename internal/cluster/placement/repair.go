@@ -9,6 +9,9 @@ import (
 // batchSize ranges follow one search for a destination, which divides the cost of searching.
 const batchSize = 8
 
+// drainedNodeCost puts a drained node after every other destination of a repair, except those in a spare region.
+const drainedNodeCost = 0.01 / spareReplicaCount
+
 // needsRepair reports whether the ranges of group must change their replicas. With too few
 // members to replace a dead node, its replicas stay: the node may still return.
 func (p *planner) needsRepair(group *groupState) bool {
@@ -50,22 +53,41 @@ func (p *planner) repairBatch(group *groupState) bool {
 
 // relieveFullNodes replaces the replicas on nodes with a low disk, where another node can take their role.
 // It goes on until the node reports space, which it then keeps from being refilled.
+// The other nodes may lack the space for all those replicas, so the ranges with the most low disks go first.
 func (p *planner) relieveFullNodes() {
-	for _, node := range p.members {
-		if !node.Load.IsDiskLow {
-			continue
-		}
-		var groups []*groupState
-		for _, set := range node.copysets {
-			groups = append(groups, set.groups...)
-		}
-		for len(groups) > 0 {
-			groups = slices.DeleteFunc(groups, func(group *groupState) bool {
-				others := slices.DeleteFunc(slices.Clone(group.copyset.nodes), func(other *nodeState) bool { return other == node })
-				return p.needsRepair(group) || !group.copyset.isValid || !p.canSendReplica(group) || !p.completeBatch(group, others)
-			})
+	for lowCount := ReplicationFactor; lowCount >= max(1, p.movingLowDiskCount); lowCount-- {
+		for _, node := range p.members {
+			if node.Load.IsDiskLow {
+				p.relieveNode(node, lowCount)
+			}
 		}
 	}
+}
+
+// relieveNode moves the replicas of node whose ranges have lowCount low disks.
+func (p *planner) relieveNode(node *nodeState, lowCount int) {
+	var groups []*groupState
+	for _, set := range node.copysets {
+		if set.countLowDisks() == lowCount {
+			groups = append(groups, set.groups...)
+		}
+	}
+	for len(groups) > 0 {
+		groups = slices.DeleteFunc(groups, func(group *groupState) bool {
+			others := slices.DeleteFunc(slices.Clone(group.copyset.nodes), func(other *nodeState) bool { return other == node })
+			return p.needsRepair(group) || !group.copyset.isValid || !p.canSendReplica(group) || !p.completeBatch(group, others)
+		})
+	}
+}
+
+func (c *copysetState) countLowDisks() int {
+	lowCount := 0
+	for _, node := range c.nodes {
+		if node.Load.IsDiskLow && node.isMember() {
+			lowCount++
+		}
+	}
+	return min(lowCount, ReplicationFactor)
 }
 
 // completeBatch assigns some ranges of group to target and enough further nodes, and reports whether it could.
@@ -116,12 +138,22 @@ func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *no
 	var best *nodeState
 	bestCost, minCost := math.Inf(1), math.Inf(1)
 	candidate := append(slices.Clone(partial), nil)
-	for _, node := range p.members {
+	keepsRegions := func(node *nodeState) bool {
 		candidate[len(partial)] = node
-		if !node.canGrow() || node.getAdditionCost() >= bestCost || slices.Contains(partial, node) || !p.canComplete(group, candidate) {
+		return p.canComplete(group, candidate)
+	}
+	// A third copy in another region is better than none. It moves on once its own region has space.
+	isAnyRegionAllowed := group.canOmitRegion() && !slices.ContainsFunc(p.members, func(node *nodeState) bool {
+		return node.hasSpace() && !slices.Contains(partial, node) && keepsRegions(node)
+	})
+	for _, node := range p.members {
+		if !node.canJoinCopyset(group.copyset.nodes) || node.getAdditionCost() >= bestCost || slices.Contains(partial, node) || !keepsRegions(node) && !isAnyRegionAllowed {
 			continue
 		}
 		cost := node.getAdditionCost() + getPeerCost(candidate)
+		if !node.isAvailable() {
+			cost += drainedNodeCost
+		}
 		minCost = min(minCost, cost)
 		if cost < bestCost && canMoveRange(group.copyset.nodes, candidate) {
 			best, bestCost = node, cost
@@ -131,6 +163,16 @@ func (p *planner) chooseReplacement(group *groupState, partial []*nodeState) *no
 		return nil
 	}
 	return best
+}
+
+// canOmitRegion reports whether the ranges of group may be assigned to too few regions: to replace
+// a voter that will not return, or to remove the learner that such a swap has left.
+func (g *groupState) canOmitRegion() bool {
+	leaving := slices.DeleteFunc(slices.Clone(g.copyset.nodes), (*nodeState).isMember)
+	if len(leaving) == 0 {
+		return g.key.hasLearner && !g.copyset.isValid
+	}
+	return countLiveNodes(leaving) < len(leaving)
 }
 
 // canComplete reports whether adding members to partial can make it a valid copyset for group.

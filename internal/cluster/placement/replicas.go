@@ -40,7 +40,8 @@ func (h *moveHeap) Pop() any {
 // balanceReplicas adds assignments for the moves with the highest scores, while some node is outside the tolerance.
 // Assignments lower the scores of other moves, so a move is scored again when it reaches the top of the heap.
 func (p *planner) balanceReplicas() {
-	if !p.hasReplicaImbalance() {
+	// A range with two low disks refuses puts, and needs the space more.
+	if p.movingLowDiskCount > 1 || !p.hasReplicaImbalance() {
 		return
 	}
 	lightest, spareNodes := p.findLightestCopyset(), p.listSpareNodes()
@@ -71,7 +72,7 @@ func (p *planner) balanceReplicas() {
 
 func (p *planner) hasReplicaImbalance() bool {
 	return slices.ContainsFunc(p.members, func(node *nodeState) bool {
-		return node.canGrow() && isOutsideTolerance(node.replicaCount, node.evenReplicaCount)
+		return node.canGrow() && isOutsideTolerance(node.replicaCount, node.evenReplicaCount) || node.isInSpareRegion && node.replicaCount > 0
 	})
 }
 

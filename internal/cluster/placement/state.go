@@ -29,6 +29,8 @@ type planner struct {
 	// assignedLeaseholders has an entry for each range with an assignment.
 	assignedLeaseholders                         map[meta.RangeID]*nodeState
 	replicaAssignmentCount, leaseAssignmentCount int
+	// movingLowDiskCount is the highest number of low disks among the voters of a range with a replica assignment.
+	movingLowDiskCount int
 }
 
 type nodeState struct {
@@ -36,6 +38,7 @@ type nodeState struct {
 	replicaCount, leaseCount int
 	// evenReplicaCount is the node's share of the replicas. It is zero unless the node is a member.
 	evenReplicaCount float64
+	isInSpareRegion  bool
 	peerLimit        int
 	// peers lists the members that share at least one range with the node.
 	peers    []peerLink
@@ -92,12 +95,18 @@ func newPlanner(index *RangeIndex, nodes []Node, inFlight []meta.Assignment) *pl
 
 func (p *planner) addNodes(nodes []Node) {
 	var memberRecords []meta.NodeRecord
+	spareRegions := findSpareRegions(nodes)
 	for _, node := range nodes {
 		state := &nodeState{Node: node}
 		p.nodesByID[node.Record.ID] = state
 		if node.isMember() {
 			p.members = append(p.members, state)
-			memberRecords = append(memberRecords, node.Record)
+			p.regions[node.Record.Region] = true
+			if state.isInSpareRegion = slices.Contains(spareRegions, node.Record.Region); state.isInSpareRegion {
+				state.evenReplicaCount, state.peerLimit = spareReplicaCount, len(nodes)
+			} else {
+				memberRecords = append(memberRecords, node.Record)
+			}
 		}
 		for _, load := range node.Load.HotRanges {
 			p.hotRanges[load.RangeID] = max(p.hotRanges[load.RangeID], float64(load.RequestsPerSecond))
@@ -110,7 +119,6 @@ func (p *planner) addNodes(nodes []Node) {
 		minNodeShare = min(minNodeShare, region.getNodeShare())
 	}
 	for _, region := range regions {
-		p.regions[region.name] = true
 		// A node of a small region must share ranges with many nodes of a large one: at least
 		// two peers for each multiple of the smallest share. It is allowed twice that.
 		peerLimit := max(MaxPeers, int(math.Round(4*region.getNodeShare()/minNodeShare)))

@@ -126,6 +126,15 @@ func (r *Receiver) hasCapacityFor(added *incoming) bool {
 	return len(r.transfers) < maxIncomingCount && sizeBytes <= r.MemoryBytes
 }
 
+// GetPendingBytes returns the total size of the snapshots that are arriving, or wait for a sync.
+func (r *Receiver) GetPendingBytes() int64 {
+	sizeBytes := int64(r.installingBytes)
+	for _, t := range r.transfers {
+		sizeBytes += t.offer.State.SizeBytes
+	}
+	return sizeBytes
+}
+
 // stageChunks answers chunks only once they are written, so the sender's window bounds those in memory.
 func (r *Receiver) stageChunks(t *incoming) {
 	if t.isStaging {

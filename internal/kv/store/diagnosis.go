@@ -44,6 +44,7 @@ func (dg *diagnostics) describeStore() Status {
 	status.WallClockOffset, status.IsClockHealthy = dg.deps.Time.MeasureWallOffset()
 	status.AwaitedNodes = dg.checks.listAwaitedNodes()
 	status.Cache, status.History = dg.storage.data.GetCacheStats(), dg.storage.versions.GetStats()
+	status.IsDiskScarce = dg.health.isDiskScarce()
 	status.IsDiskLow, status.IsDiskStalled = dg.health.judge.IsDiskLow, dg.health.isDiskStalled
 	status.Degradation = dg.health.judge.GetDegradation()
 

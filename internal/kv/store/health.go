@@ -39,7 +39,7 @@ type health struct {
 	// couldLead is canLead as of the last interval.
 	couldLead     bool
 	isDiskStalled bool
-	isDiskScarce  bool
+	scarcity      diskScarcity
 	isDiskFull    bool
 	// isShuttingDown is set by the node itself, and isRetiring by its record in the system group.
 	isShuttingDown, isRetiring bool

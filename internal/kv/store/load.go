@@ -84,7 +84,7 @@ func (s *Store) GetLoad() meta.NodeLoad {
 		AwaitedNodes:      s.checks.absentWitnesses,
 		HotRanges:         s.load.hotRanges,
 		IsDiskLow:         s.health.judge.IsDiskLow,
-		IsDiskScarce:      s.health.isDiskScarce,
+		IsDiskScarce:      s.health.isDiskScarce(),
 		Health:            s.diagnostics.buildHealthReport(),
 	}
 }

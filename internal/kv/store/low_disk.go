@@ -5,9 +5,6 @@ import "github.com/tidemark-db/tidemark/internal/base/meta"
 // SetDiskLow degrades the node. Puts are refused in the ranges that have no quorum without it.
 func (s *Store) SetDiskLow(isLow bool) { s.health.judge.IsDiskLow = isLow }
 
-// SetDiskScarce tells the planner to add no replicas to the node.
-func (s *Store) SetDiskScarce(isScarce bool) { s.health.isDiskScarce = isScarce }
-
 // hasQuorumWithSpace reports whether a put can commit without the voters whose disk is low, or no disk is.
 func (ps *peerSet) hasQuorumWithSpace(descriptor *meta.Descriptor) bool {
 	return ps.findLowDisk(descriptor) == 0 ||

@@ -24,6 +24,7 @@ type snapshotDestination struct {
 	applier     *applier
 	pipeline    *pipeline
 	checkpoints *checkpointer
+	incoming    *snapshot.Receiver
 
 	// awaitedRanges holds the ranges of awaitSplitOffRanges, until their snapshot is accepted.
 	awaitedRanges map[meta.RangeID]bool
@@ -40,7 +41,7 @@ func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Ti
 	if sd.health.isDiskFull || sd.health.judge.IsDiskLow && sd.replicas.GetReplica(header.State.Descriptor.RangeID) == nil {
 		return sd.reviewOfferOnFullDisk(header)
 	}
-	return sd.replicas.GetReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), true
+	return sd.replicas.GetReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), sd.admitLearner(header)
 }
 
 // getIncrementStart returns the last write of r, which may be nil, if the versions above it lead to state. Otherwise it returns zero.

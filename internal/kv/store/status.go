@@ -31,6 +31,7 @@ type Status struct {
 	WallClockOffset time.Duration
 	IsClockHealthy  bool
 	IsDiskLow       bool
+	IsDiskScarce    bool
 	IsDiskStalled   bool
 	Cache           mvcc.CacheStats
 	History         history.Stats

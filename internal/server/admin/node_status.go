@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/eventloop"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/cluster/placement"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/store"
@@ -61,6 +62,9 @@ func (s *Service) encodeNodeStatus(status store.Status) *tidemarkv1.NodeStatus {
 		LagP50:               durationpb.New(getLagQuantile(lags, 0.5)),
 		LagP99:               durationpb.New(getLagQuantile(lags, 0.99)),
 		LagMax:               durationpb.New(getLagQuantile(lags, 1)),
+	}
+	if slices.Contains(placement.ListSpareRegions(s.config.Node.GetView().Nodes), self.Region) {
+		encoded.Warnings = append(encoded.Warnings, fmt.Sprintf("Three other regions store the data, so region %q is a spare, and its reads go to them. Check --region.", self.Region))
 	}
 	addDegradation(encoded, encodeDegradation(status.Degradation))
 	for _, nodeID := range awaited {
@@ -115,6 +119,7 @@ func listWarnings(status store.Status, isLive bool, awaited []meta.NodeID) (warn
 	warnIf(!status.IsVerified, "The node has not yet verified that its disk is current.")
 	warnIf(!status.IsClockHealthy, "The wall clock differs from the cluster time by %v.", status.WallClockOffset.Round(time.Millisecond))
 	warnIf(status.IsDiskLow, "The disk is nearly full, so puts are refused in the ranges that have no majority without it.")
+	warnIf(status.IsDiskScarce && !status.IsDiskLow, "The disk has no space for further replicas, so repairs and decommissions need other nodes.")
 	warnIf(status.IsDiskStalled, "A disk sync is stalled.")
 	warnIf(status.LivePeerCount < status.PeerCount, "%d of %d peers are silent.", status.PeerCount-status.LivePeerCount, status.PeerCount)
 	warnIf(status.UnservedCount > 0, "%d replicas have no live leaseholder.", status.UnservedCount)

@@ -53,6 +53,7 @@ func ListGroups() []Group {
 		{"Imports", importMutations},
 		{"Recovery from a minority", recoveryMutations},
 		{"Status", statusMutations},
+		{"Placement and repair", placementMutations},
 		{"One lost disk", redundancyMutations},
 		{"Old disks", oldDiskMutations},
 		{"Node and cluster identity", identityMutations},

@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+)
+
+// spareReplicaCount is the evenReplicaCount of a node in a spare region. It is so low that every other node is a cheaper
+// destination, and that a replica leaves as soon as it can.
+const spareReplicaCount = 1e-6
+
+// findSpareRegions returns the regions with a member, except the ReplicationFactor oldest. Each of those stores every range,
+// so a spare region could get a replica only by taking it from one of them. It does for a lease preference, or for a repair without another destination.
+//
+// A region is as old as its first node, even if that has been removed. meta.DefaultRegion counts as the newest.
+func findSpareRegions(nodes []Node) []meta.Region {
+	firstIDs := make(map[meta.Region]meta.NodeID)
+	var names []meta.Region
+	for _, node := range nodes {
+		name := node.Record.Region
+		firstIDs[name] = min(cmp.Or(firstIDs[name], node.Record.ID), node.Record.ID)
+		if node.isMember() && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b meta.Region) int {
+		return cmp.Or(compareTrueFirst(a != meta.DefaultRegion, b != meta.DefaultRegion), cmp.Compare(firstIDs[a], firstIDs[b]))
+	})
+	return names[min(ReplicationFactor, len(names)):]
+}
+
+// ListSpareRegions returns the regions that get no share of the replicas while none of records is dead.
+func ListSpareRegions(records []meta.NodeRecord) []meta.Region {
+	nodes := make([]Node, len(records))
+	for i, record := range records {
+		nodes[i].Record = record
+	}
+	return findSpareRegions(nodes)
+}

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+)
+
+// refusalReportDuration is how long a snapshot that cannot fit makes the disk count as scarce, so that the planner chooses another node.
+const refusalReportDuration = 5 * time.Second
+
+// diskScarcity decides whether the node takes further replicas.
+type diskScarcity struct {
+	isScarce bool
+	// minFreeBytes is the free space that an added replica must leave.
+	minFreeBytes int64
+	refusedUntil hlc.Instant
+}
+
+// SetDiskScarce tells the planner to add no replicas to the node.
+func (s *Store) SetDiskScarce(isScarce bool) { s.health.scarcity.isScarce = isScarce }
+
+// SetMinFreeBytes sets the free space that an added replica must leave.
+func (s *Store) SetMinFreeBytes(freeBytes int64) { s.health.scarcity.minFreeBytes = freeBytes }
+
+func (h *health) isDiskScarce() bool { return h.scarcity.isScarce || h.now < h.scarcity.refusedUntil }
+
+// admitLearner reports whether the offer leaves minFreeBytes, beside the other incoming snapshots. The planner learns
+// of a scarce disk too late to stop those that it has assigned. Only a new learner of a range with three voters is refused.
+func (sd *snapshotDestination) admitLearner(header *snapshot.Offer) bool {
+	descriptor := header.State.Descriptor
+	if member, _ := descriptor.FindReplica(header.To); !member.IsLearner || !descriptor.ToleratesVoterLoss() || sd.replicas.GetReplica(descriptor.RangeID) != nil {
+		return true
+	}
+	remainingBytes := sd.deps.Engine.GetFreeBytes() - sd.health.scarcity.minFreeBytes - header.State.SizeBytes
+	if remainingBytes < 0 {
+		sd.health.scarcity.refusedUntil = sd.now.Add(refusalReportDuration)
+	}
+	return remainingBytes >= sd.incoming.GetPendingBytes()
+}

@@ -1,0 +1,26 @@
+package mutation
+
+var placementMutations = []Mutation{
+	newMutation("One region gets three of five system voters", inPackage("cluster/placement", "TestChooseSystemMembers"),
+		newEdit("cluster/placement/members.go", "members = members[:ReplicationFactor]", "")),
+	newMutation("The system group passes through two of four voters in one region", inPackage("cluster/system", "TestGrowingGroupNeverDependsOnOneRegion"),
+		newEdit("cluster/system/leader_membership.go", " || isPremature {", " || false && isPremature {")),
+	newMutation("A leaseholder promotes its replacement as a fourth voter", inPackage("testing/sim", "TestLeaseholderWithoutASuccessorSwapsItselfOut"),
+		newEdit("kv/store/replica_change.go", "slices.ContainsFunc(current.Replicas, isOutgoing)", "slices.ContainsFunc(current.Replicas, isSurplus)")),
+	newMutation("Assigned snapshots fill their receiver's disk", inPackage("testing/sim", "TestLearnerLeavesTheFreeSpaceThatPutsNeed"),
+		newEdit("kv/store/snapshot_receive.go", "sd.admitLearner(header)", "true")),
+	newMutation("A disk takes replicas until it is low", inPackage("server", "TestDiskMonitorHasHysteresis"),
+		newEdit("server/disk_monitor.go", "space.AvailableBytes < getScarceBytes(space.TotalBytes) || ", "")),
+	newMutation("Ranges that take puts use up the space of added nodes", inPackage("cluster/placement", "TestReliefGivesEveryRangeAMajorityWithSpaceFirst"),
+		newEdit("cluster/placement/repair.go", "set.countLowDisks() == lowCount", "true")),
+	newMutation("A fourth region takes replicas from the first three", inPackage("cluster/placement", "TestFourthRegionStoresReplicasOnlyInPlaceOfAnother"),
+		newEdit("cluster/placement/regions.go", "names[min(ReplicationFactor, len(names)):]", "nil")),
+	newMutation("A node with a longer close interval counts as failed", inPackage("testing/sim", "TestReplicaMovesToANodeWithALongerCloseInterval"),
+		newEdit("kv/peerhealth/peer.go", ">= max(timeout, p.Status.Timeout)", ">= timeout")),
+	newMutation("Snapshots never overtake a range's writes", inPackage("testing/sim", "TestRangeMovesWhileItsWritesExceedTheSnapshotRate"),
+		newEdit("kv/store/snapshot_send.go", " || ss.hasOutpacedSnapshot(r, target)", "")),
+	newMutation("The system group's chunks time out on a slow link", inPackage("cluster/system", "TestSnapshotUsesALinkOfAnySpeed"),
+		newEdit("cluster/system/snapshot_transfer.go", "min(r.config.ChunkBytes, transfer.sizer.GetChunkBytes())", "r.config.ChunkBytes")),
+	newMutation("Each system leader restarts the dead node timeout", inPackage("cluster/system", "TestDeadNodeTimeoutOutlastsLeaderChanges"),
+		newEdit("cluster/system/replica.go", "r.updateHeartbeatAges(now)", "")),
+}
