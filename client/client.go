@@ -11,7 +11,7 @@ import (
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct{ router *router.Client }
 
-// Dial learns the cluster's nodes from the first of config.Addresses that answers.
+// Dial learns the cluster's nodes from the first of config.Addresses that answers. Once one has had its share of the timeout, it also asks the next.
 // Connections to nodes are opened when calls need them.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	dialed, err := router.Dial(ctx, config)
@@ -62,6 +62,7 @@ func (c *Client) ScanPage(ctx context.Context, request ScanRequest, options Read
 
 // Put sets a key, and returns the commit timestamp once the write is durable and applied on a majority.
 // That timestamp is above those of all writes that this client has acknowledged before the call.
+// A repeat with the same RequestID is not a new write, and returns the first timestamp.
 func (c *Client) Put(ctx context.Context, key, value []byte, options WriteOptions) (Timestamp, error) {
 	return c.router.Put(ctx, key, value, options)
 }
@@ -79,6 +80,7 @@ func (c *Client) WriteBatch(ctx context.Context, writes []Write) ([]WriteResult,
 
 // WriteAsync starts a write without a goroutine or a context. It copies the key and value, and calls done
 // exactly once, possibly before it returns. done must not block, because it delays the other replies of its connection.
+// If done is nil, the result is dropped.
 func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 	c.router.WriteAsync(write, done)
 }
@@ -97,7 +99,7 @@ func (c *Client) HoldHistory(ctx context.Context, timestamp Timestamp) (*Hold, e
 }
 
 // WarmCache loads the location of every range, so that no later call waits for the directory.
-// The cache takes about 150 bytes per range.
+// The cache takes about 150 bytes per range. Without a deadline in ctx, each page of the directory has Config.Timeout.
 func (c *Client) WarmCache(ctx context.Context) error { return c.router.WarmCache(ctx) }
 
 // ListRanges returns up to limit ranges in key order, from the one that contains startKey.

@@ -28,7 +28,8 @@ type Route int32
 const (
 	// The same as ROUTE_NEAREST.
 	Route_ROUTE_UNSPECIFIED Route = 0
-	// The nearest replica, falling back to the leaseholder.
+	// The nearest replica. If that is late or cannot serve the timestamp, the others, nearest first.
+	// Only a read of the last second falls back to the leaseholder first.
 	Route_ROUTE_NEAREST Route = 1
 	// A replica in this node's region, or an error.
 	Route_ROUTE_NEAREST_ONLY Route = 2

@@ -1,0 +1,11 @@
+# A put of 1 MiB never succeeded at 4 Mbit/s
+
+An independent tester (a model) saw it commit after 2.2 s, and end with `outcome_unknown` at its deadline of 45 s.
+The client assumed 1 MB/s, took the node for down after 1.5 s, dropped the acknowledgement, and uploaded the value again.
+
+The client now allows twice the silence that it has observed before a node's reply to a large request, including a reply that came too late. That starts at 3 s per MiB,
+falls to the former 1 s after two prompt replies, and is at most 40 s. The tester's put returned after 2.2 s.
+
+Two alternatives were rejected. The socket's acknowledged bytes say nothing behind a proxy. A fixed lower rate would delay every failover of large writes.
+
+Cost: after a pause of a node during a large write, or before the first one, a failure during a large write is noticed later. Test: `TestLargeWriteSucceedsOnASlowLink`.
