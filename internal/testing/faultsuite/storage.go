@@ -2,6 +2,7 @@ package faultsuite
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -27,15 +28,30 @@ func (s *session) watchMemory(maxBytes int) (verify func()) {
 	}
 }
 
-// runAscendingLoad appends to the last range as fast as its writes are answered. Those in progress fit a connection's share of memory.
+// runAscendingLoad should have no write refused. It is expected to fail as TestKnownIssueBulkWritersAreRefusedInsteadOfSlowed shows.
 func runAscendingLoad(s *session) {
-	const writerCount, batchLength, valueBytes, rowCount = 8, 250, 1024, 2_000_000
+	if refusedCount := s.appendRows(32); refusedCount > 0 {
+		s.logger.Printf("EXPECTED FAILURE: %d writes were refused, expected none; see the known issues in README.md", refusedCount)
+	} else {
+		s.expectNoError(errors.New("the known issue did not show; if it is fixed, require that no write is refused"))
+	}
+}
+
+// runAscendingLoadWithinShare has no more writes in progress than fit a connection's share of memory.
+func runAscendingLoadWithinShare(s *session) {
+	refusedCount := s.appendRows(8)
+	s.expectMeasurement(refusedCount == 0, "%d writes were refused", refusedCount)
+}
+
+// appendRows appends to the last range as fast as its writes are answered. It counts those that are refused as overloaded.
+func (s *session) appendRows(writerCount int) int64 {
+	const batchLength, valueBytes, rowCount = 250, 1024, 2_000_000
 	connection, err := dialNode(s.ctx, s.listMembers()[0])
 	s.requireNoError(err)
 	defer connection.Close()
 	var nextKey atomic.Int64
 	var failures sync.Map
-	var failureCount atomic.Int64
+	var failureCount, refusedCount atomic.Int64
 	writeBatches := func() {
 		for end := nextKey.Add(batchLength); end <= rowCount; end = nextKey.Add(batchLength) {
 			writes := make([]client.Write, batchLength)
@@ -49,7 +65,11 @@ func runAscendingLoad(s *session) {
 				if result.Err == nil {
 					continue
 				}
-				failureCount.Add(1)
+				if errors.Is(result.Err, client.ErrOverloaded) {
+					refusedCount.Add(1)
+				} else {
+					failureCount.Add(1)
+				}
 				if _, isKnown := failures.LoadOrStore(result.Err.Error(), true); !isKnown {
 					s.logger.Printf("first failure of its kind, near row %d: %v", end, result.Err)
 				}
@@ -62,8 +82,9 @@ func runAscendingLoad(s *session) {
 		writers.Go(writeBatches)
 	}
 	writers.Wait()
-	s.expectMeasurement(failureCount.Load() == 0, "%d of %d writes failed, at %.0f per second", failureCount.Load(), rowCount, rowCount/time.Since(start).Seconds())
+	s.expectMeasurement(failureCount.Load() == 0, "%d of %d writes failed other than as overloaded, at %.0f per second", failureCount.Load(), rowCount, rowCount/time.Since(start).Seconds())
 	verifyMemory()
+	return refusedCount.Load()
 }
 
 // runHotKey gives one key three times a node's memory in versions, and then has a snapshot move them.
