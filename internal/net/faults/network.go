@@ -54,14 +54,14 @@ func (n *Network) DrawDelay(byteCount int) time.Duration {
 	faults := n.getFaults()
 	var repairDelay time.Duration
 	for range (byteCount + packetBytes - 1) / packetBytes {
-		repairDelay = max(repairDelay, drawRepairDelay(faults.NetworkLossPercent))
+		repairDelay = max(repairDelay, DrawRepairDelay(faults.NetworkLossPercent, rand.Float64))
 	}
 	return time.Duration(faults.NetworkDelay) + repairDelay
 }
 
-// drawRepairDelay returns the time from a packet's first transmission to the one that arrives.
-func drawRepairDelay(lossPercent float64) (delay time.Duration) {
-	for count := 0; count < maxRetransmissions && 100*rand.Float64() < lossPercent; count++ {
+// DrawRepairDelay returns the time from a packet's first transmission to the one that arrives.
+func DrawRepairDelay(lossPercent float64, drawFraction func() float64) (delay time.Duration) {
+	for count := 0; count < maxRetransmissions && 100*drawFraction() < lossPercent; count++ {
 		if count == 0 {
 			delay = fastRetransmitDelay
 		} else {

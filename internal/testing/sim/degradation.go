@@ -11,6 +11,8 @@ type slowNetwork struct {
 	// delay and lossPercent apply to what the machine sends.
 	delay       time.Duration
 	lossPercent int
+	// drawDelay, unless nil, adds to the delay of each message.
+	drawDelay func() time.Duration
 	// timePerByte limits each direction, which is then busy until uplinkFreeAt or downlinkFreeAt.
 	timePerByte                  time.Duration
 	uplinkFreeAt, downlinkFreeAt time.Duration
@@ -50,6 +52,9 @@ func (s *simulation) drawImpairment(source, destination *machine, byteCount int)
 		delay = network.delay + network.transmitBytes(&network.uplinkFreeAt, byteCount, s.now)
 		for s.random.drawChance(network.lossPercent) {
 			delay += retransmissionTimeout
+		}
+		if network.drawDelay != nil {
+			delay += network.drawDelay()
 		}
 	}
 	if network := &destination.slowNetwork; s.now < network.until {

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/net/faults"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// nodeFailoverDuration is when docs/guarantees.md says that writes resume after a node's failure.
+const nodeFailoverDuration = 3500 * time.Millisecond
+
+// checkWritesResume writes to the ranges in turn for 10 s, and repeats a write whenever its range has another leaseholder.
+// It returns an error if a write that started after nodeFailoverDuration has taken more than a second.
+func (s *scenario) checkWritesResume() error {
+	const duration, writeInterval, retryInterval, maxLatency = 10 * time.Second, 5 * time.Millisecond, 100 * time.Millisecond, time.Second
+	writeCount, lateCount := 0, 0
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += writeInterval {
+		key := oracle.KeyIndex(elapsed / writeInterval % degradedRangeCount)
+		target := s.getLeaseholder(key)
+		w := s.startPut(target, key)
+		for delay := retryInterval; delay < maxLatency; delay += retryInterval {
+			s.scheduleEvent(delay, func() {
+				if holder := s.getLeaseholder(key); !w.isDecided && (holder != target || w.ambiguousCount == 0) {
+					target = holder
+					w.sendAttempt(holder, 0, func() {})
+				}
+			})
+		}
+		if elapsed >= nodeFailoverDuration {
+			s.scheduleEvent(maxLatency, func() {
+				if writeCount++; w.acknowledgedAt == 0 {
+					lateCount++
+				}
+			})
+		}
+		s.runFor(writeInterval)
+	}
+	if lateCount > 0 {
+		return fmt.Errorf("%d of %d writes that started %v or more after the fault took over %v", lateCount, writeCount, nodeFailoverDuration, maxLatency)
+	}
+	return nil
+}
+
+// injectPacketLoss has the backoff of the fault API, in which a busy connection stalls for seconds and a quiet one seldom does.
+func (s *scenario) injectPacketLoss(m *machine, lossPercent float64) {
+	s.slowDownNetwork(m, slowNetwork{drawDelay: func() time.Duration { return faults.DrawRepairDelay(lossPercent, s.random.Float64) }}, degradationDuration)
+}
+
+func TestKnownIssuePacketLossDelaysWrites(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+		s.injectPacketLoss(s.holder, 30)
+		violation = errors.Join(violation, s.checkWritesResume())
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestKnownIssueSaturatedSystemLeaderDelaysWrites(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScenario(t, newManyRangeParameters(6), func(s *scenario) {
+		s.slowDownNetwork(s.findSystemLeader().machine, slowNetwork{timePerByte: 200 * time.Microsecond}, degradationDuration)
+		violation = errors.Join(violation, s.checkWritesResume())
+	})
+	testkit.RequireKnownIssue(t, violation)
+}
