@@ -18,7 +18,7 @@
 |---|---|
 | 697212c | 45 s |
 | Only the first copy of a range unpaced | 25 s; probably queued behind paced transfers |
-| All transfers unpaced meanwhile | 18 s |
+| All transfers unpaced meanwhile | 18 s; 29 and 22 s in two more runs at a load above 100 |
 
 The time still grows with the data. **Cost.** The copies compete with reads for the disk and the network.
 
