@@ -100,6 +100,20 @@ func TestRowsOfAHedgeOutliveTheirConnectionsBuffer(t *testing.T) {
 	expectEqual(t, "items", formatItems(page.Items), "[a=1]")
 }
 
+func TestScanContinuesAfterASplitThatItsHedgeHasFound(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a", "1")
+	cluster.Load("z", "2")
+	db := dialNode(t, cluster, 3)
+	getKey(t, disableHedging(db), "a", stale)
+	db.ForceHedging()
+	cluster.GetNode(3).SetPaused(true)
+	cluster.Split("m")
+	page, err := db.ScanPage(newContext(t), router.ScanRequest{}, stale)
+	testkit.RequireNoError(t, err)
+	expectEqual(t, "items", formatItems(page.Items), "[a=1 z=2]")
+}
+
 func TestHedgedReadsReturnTheRightRows(t *testing.T) {
 	const keyCount, duration = 40, 1500 * time.Millisecond
 	runWithBothConnectors(t, fakecluster.Config{SplitKeys: formatKeys(10, keyCount)}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {

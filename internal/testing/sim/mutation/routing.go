@@ -54,7 +54,7 @@ var routingMutations = []Mutation{
 		newEdit("kv/router/hedge.go", "h.client.memory.Release(h.reservedBytes)", "")),
 	newMutation("Routing: both attempts of a hedged read deliver their reply", racingHedges,
 		newEdit("kv/router/hedge.go", "!h.hasFailed {\n\t\treturn nil\n\t}\n\treturn h.original.Swap(nil)", "!h.hasFailed {\n\t\treturn nil\n\t}\n\treturn h.original.Load()")),
-	newMutation("Routing: a scan ignores the split that its hedge has found", racingHedges,
+	newMutation("Routing: a scan ignores the split that its hedge has found", inPackage("kv/router", "TestScanContinuesAfterASplitThatItsHedgeHasFound"),
 		newEdit("kv/router/hedge.go", "= h.request.RangeID, h.request.Span", "= h.request.RangeID, original.request.Span")),
 	newMutation("Routing: a blocking get returns rows in its connection's buffer", racingHedges,
 		newEdit("kv/router/get.go", "bytes.Clone(g.reply.Rows)", "bytes.TrimPrefix(g.reply.Rows, nil)")),
