@@ -110,6 +110,7 @@ func TestFullFollowerKeepsItsRowsThroughASplit(t *testing.T) {
 	runFullDiskScenario(t, newCompactingParameters(), func(s *scenario) {
 		s.splitBehindAWithheldPut()
 		oracle.Require(s.follower.hasReplica(splitKey), "%v has discarded the right half, which has no deletion", s.follower)
+		oracle.Require(!s.hasFollowerCaughtUp(), "%v has taken snapshots that are larger than its replica", s.follower)
 		messageCount := s.rangeMessageCount
 		s.runFor(fullDiskRetention)
 		oracle.Require(s.rangeMessageCount-messageCount <= 60, "two ranges sent %d messages, expected at most 60", s.rangeMessageCount-messageCount)
