@@ -49,3 +49,13 @@ func TestOutdatedTopologyChangesOnlyTheAddressOfANodeThatIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestConfiguredAddressInTheRegionPrecedesTheMembersOfOtherRegions(t *testing.T) {
+	client := newClient(Config{Region: "a", Addresses: []string{"a:1"}}, hlc.NewSystemSource())
+	client.nodes.applyTopology(&tidemarkv1.Topology{Nodes: []*tidemarkv1.Node{
+		{Id: 1, Region: "b", Address: "b:1", IsSystemMember: true}, {Id: 2, Region: "a", Address: "a:1"},
+	}})
+	if address := client.directory.listTargets()[0].location.address; address != "a:1" {
+		t.Errorf("the first target is %s, expected a:1", address)
+	}
+}
