@@ -30,3 +30,6 @@ The fault suite's `uncached-rows` (`TestReplicasAgreeOnUncachedRows`) failed 8 o
 probably because idle iterators keep the old tables open, so that no slow close falls into the interval. It therefore sends bursts.
 
 The [repair of replicas that already differ](../docs/disaster-recovery.md#replicas-that-differ) was tried once, on three nodes that 697212c had made differ: it listed the one lost write, and restored it.
+
+Four of the testers' five cases caused their rewrites by deleting tiny rows, which Pebble's estimate took for large ones. They passed with this fix alone, but since deletions [record their size](bug-full-disk-does-not-recover.md) they cause almost no rewrite.
+They were therefore repeated with large rows that reach the base before their deletion.

@@ -68,7 +68,7 @@ var Scenarios = []Scenario{
 		scale: Scale{NodeCount: 3, WritesPerSecond: 2000}, nodeArguments: []string{"--retention=5s"}, run: runCollectedScan,
 	},
 	{
-		Name: "uncached-rows", Summary: "deletes, conditions and request IDs on more rows than the cache holds, for --duration; all replicas then agree",
+		Name: "uncached-rows", Summary: "deletes, conditions and request IDs on more rows than the cache holds, for one rewrite per second of --duration; all replicas then agree",
 		scale: Scale{NodeCount: 3, RangeCount: 10}, regions: oneRegion, nodeArguments: uncachedRowArguments, run: runUncachedRows,
 	},
 	{

@@ -19,16 +19,22 @@ func newConfig(t *testing.T, scale Scale) Config {
 	}
 }
 
-func TestRandomFaults(t *testing.T) { runScenario(t, "random", Scale{NodeCount: 6}) }
+func TestRandomFaults(t *testing.T) { runScenario(t, "random", newConfig(t, Scale{NodeCount: 6})) }
 
-func TestReplicasAgreeOnUncachedRows(t *testing.T) { runScenario(t, "uncached-rows", Scale{}) }
+func TestReplicasAgreeOnUncachedRows(t *testing.T) {
+	config := newConfig(t, Scale{})
+	if testing.Short() {
+		config.Duration = 3 * time.Second
+	}
+	runScenario(t, "uncached-rows", config)
+}
 
-func runScenario(t *testing.T, name string, scale Scale) {
+func runScenario(t *testing.T, name string, config Config) {
 	t.Helper()
 	t.Parallel()
 	scenario, err := FindScenario(name)
 	if err == nil {
-		err = scenario.Run(t.Context(), newConfig(t, scale))
+		err = scenario.Run(t.Context(), config)
 	}
 	if err != nil {
 		t.Fatal(err)

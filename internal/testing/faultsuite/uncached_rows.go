@@ -23,6 +23,7 @@ const (
 	rowOwnerCount                        = 16
 	// Requests come in bursts. In between, the engine closes its idle iterators, so that each burst opens new ones.
 	burstPeriod, burstDuration = 400 * time.Millisecond, 100 * time.Millisecond
+	changesPerBurst            = 4
 )
 
 var uncachedRowArguments = []string{"--memory=128MiB", "--retention=5s", "--split-size=4MiB"}
@@ -66,11 +67,12 @@ type rowOwner struct {
 	connections map[*process]*client.Client
 	rows        []*expectedRow
 	completed   []completedWrite
+	nextIndex   int
 }
 
-// runUncachedRows runs until the engines have rewritten enough slices. Slow closes lengthen each replacement of tables.
+// runUncachedRows runs until the engines have rewritten one slice per second of the duration. Slow closes lengthen each replacement of tables.
 func runUncachedRows(s *session) {
-	const minRewriteCount, closeDelay = 24, 100 * time.Millisecond
+	const closeDelay = 100 * time.Millisecond
 	connections := map[*process]*client.Client{}
 	for _, node := range s.listMembers() {
 		connection, err := dialNode(s.ctx, node)
@@ -81,6 +83,7 @@ func runUncachedRows(s *session) {
 	}
 	rows, start := make([]expectedRow, uncachedRowCount), time.Now()
 	var isFinished atomic.Bool
+	var burstCount atomic.Int64
 	var owners sync.WaitGroup
 	defer owners.Wait()
 	for ownerIndex := range rowOwnerCount {
@@ -97,20 +100,20 @@ func runUncachedRows(s *session) {
 				owner.changeRow(row, false)
 			}
 			for !isFinished.Load() {
-				owner.runRandomRequest()
-				if phase := time.Since(start) % burstPeriod; phase > burstDuration {
-					s.sleepFor(burstPeriod - phase)
-				}
+				s.sleepFor(burstPeriod - time.Since(start)%burstPeriod)
+				owner.runBurst()
+				burstCount.Add(1)
 			}
 		})
 	}
-	s.sleepFor(s.config.Duration)
-	s.waitUntil("the engines rewrite their rows", repairTimeout, func(context.Context) error {
-		if count := s.sumMetric("tidemark_engine_rewrites_total"); count < minRewriteCount {
-			return fmt.Errorf("%.0f slices were rewritten, expected %d", count, minRewriteCount)
+	// The bound is work and not time, so that it holds on a machine of any speed. Each request has its own timeout.
+	minRewriteCount := s.config.Duration.Seconds()
+	for s.sumMetric("tidemark_engine_rewrites_total") < minRewriteCount {
+		if changeCount := burstCount.Load() * changesPerBurst; float64(changeCount) > (minRewriteCount+10)*uncachedRowCount {
+			s.requireNoError(fmt.Errorf("%d changes have caused fewer than %.0f rewrites", changeCount, minRewriteCount))
 		}
-		return nil
-	})
+		s.sleepFor(time.Second)
+	}
 	isFinished.Store(true)
 	owners.Wait()
 	missCount := s.sumMetric("tidemark_cache_misses_total")
@@ -157,14 +160,22 @@ func (s *session) scanLocalRows(node *process, options client.ReadOptions) map[s
 	}
 }
 
-// runRandomRequest changes only every second row, so that the others stay in the base.
+// runBurst deletes every second row in key order, and in the next pass puts it again. The others stay in the base.
+func (o *rowOwner) runBurst() {
+	for start := time.Now(); time.Since(start) < burstDuration; {
+		o.runRandomRequest()
+	}
+	for range changesPerBurst {
+		row := o.rows[o.nextIndex]
+		o.nextIndex = (o.nextIndex + 2) % len(o.rows)
+		o.changeRow(row, row.value != nil)
+	}
+}
+
 func (o *rowOwner) runRandomRequest() {
 	s, row := o.session, drawElement(o.random, o.rows)
-	switch o.random.IntN(6) {
+	switch o.random.IntN(5) {
 	case 0:
-		row = o.rows[2*o.random.IntN(len(o.rows)/2)]
-		o.changeRow(row, row.value != nil)
-	case 1:
 		wrongVersion := client.Timestamp(0)
 		if row.value == nil {
 			wrongVersion = row.changedAt
@@ -172,7 +183,7 @@ func (o *rowOwner) runRandomRequest() {
 		if o.sendNewWrite(row.key, []byte("unexpected"), wrongVersion) != 0 {
 			s.requireNoError(fmt.Errorf("a put of key %s with the condition %d has committed over version %d", row.key, wrongVersion, row.getVersion()))
 		}
-	case 2:
+	case 1:
 		first := drawElement(o.random, o.completed)
 		repeat := client.Write{Key: first.key, Value: []byte("repeated"), WriteOptions: client.WriteOptions{RequestID: first.requestID}}
 		if timestamp := o.sendWrite(repeat); timestamp != first.timestamp {
