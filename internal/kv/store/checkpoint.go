@@ -1,5 +1,14 @@
 package store
 
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// purgeCheckpointInterval spaces the checkpoints that let a low disk free the space of removed replicas.
+const purgeCheckpointInterval = 5 * time.Second
+
 // checkpointer bounds the log on disk and the write buffer in memory. A checkpoint stores the data and the states
 // of all replicas as of one instant, so a restart replays exactly what followed it.
 // It costs O(replicas that have changed since the last one), and sends no message.
@@ -13,6 +22,7 @@ type checkpointer struct {
 	merges     *merger
 
 	isRunning bool
+	startedAt hlc.Instant
 	// isExpiryDue asks for a checkpoint, which the expiry then follows.
 	isExpiryDue bool
 	// adoptions holds the staged snapshots that wait for a checkpoint. The running one has logged the first loggedAdoptionCount.
@@ -22,10 +32,11 @@ type checkpointer struct {
 
 // startCheckpoint starts a new segment, and copies into it the entries that are not yet applied, the streams' timestamps and the exclusions.
 func (cp *checkpointer) startCheckpoint() {
-	isDue := cp.log.sizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isExpiryDue || len(cp.adoptions) > 0
+	isDue := cp.log.sizeBytes >= cp.config.CheckpointBytes || cp.storage.versions.NeedsFlush() || cp.isExpiryDue || len(cp.adoptions) > 0 || cp.isPurgeDue()
 	if cp.isRunning || !isDue || !cp.health.isVerified() {
 		return
 	}
+	cp.startedAt = cp.now
 	segment := cp.deps.Log.Rotate()
 	for r := range visitReplicasPrefetched(cp.log.dirty, partReplication) {
 		if entries := r.group.Log.GetEntriesAfter(r.state.AppliedIndex); len(entries) > 0 {
@@ -37,6 +48,11 @@ func (cp *checkpointer) startCheckpoint() {
 	cp.log.logExclusions()
 	cp.isRunning, cp.log.sizeBytes = true, 0
 	cp.log.afterSync(func() { cp.sealCheckpoint(segment) })
+}
+
+// isPurgeDue is false on a full disk, which keeps its remaining space for the checkpoints that it needs.
+func (cp *checkpointer) isPurgeDue() bool {
+	return cp.health.judge.IsDiskLow && !cp.health.isDiskFull && cp.now.Sub(cp.startedAt) >= purgeCheckpointInterval && cp.storage.versions.HasUnflushedFences()
 }
 
 // sealCheckpoint saves everything else that the earlier segments hold, and removes them once that is durable.

@@ -132,7 +132,11 @@ func (mg *merger) startMerge(plan *expiryPlan) {
 		}
 	}
 	if !mg.isExpiryDue() {
-		mg.runJoin(mg.storage.versions.NewJoin(mg.getCollectableThreshold()), func() { mg.running = nil })
+		join := mg.storage.versions.NewJoin(mg.getCollectableThreshold())
+		if join == nil && mg.health.judge.IsDiskLow {
+			join = mg.storage.versions.NewPurge()
+		}
+		mg.runJoin(join, func() { mg.running = nil })
 	}
 }
 

@@ -43,6 +43,8 @@ type Merge struct {
 	// rank and fences are those of the complete output.
 	rank   rank
 	fences fenceSet
+	// hidden is empty, except in a purge. It holds the fences of newer generations, which outlast the inputs.
+	hidden fenceSet
 
 	mergeSlice
 }
@@ -129,6 +131,9 @@ func (m *Merge) startSlice(inputs []layer) error {
 }
 
 func (m *Merge) addVersion(c *Cursor) {
+	if _, isHidden := m.hidden.findFence(c.Key); isHidden {
+		return
+	}
 	if c.IsNewKey {
 		m.isShadowed = false
 	}
@@ -216,6 +221,9 @@ func (m *Merge) Publish() {
 	start := slices.Index(layers.generations, m.published[0])
 	m.store.publishLayers(layers.buffers, slices.Concat(layers.generations[:start], results, layers.generations[start+len(m.published):]))
 	m.inputs, m.published = m.remainders, results
+	if m.IsComplete() && m.hidden.tree != nil {
+		m.store.purge.purgedRank = m.rank
+	}
 }
 
 // RemoveInputs frees the space of what the slice has merged. It blocks, and may run on any goroutine.

@@ -173,6 +173,9 @@ func (m *storeMachine) ContinueMerge(t *rapid.T) {
 		return
 	}
 	merge := m.store.NewJoin(0)
+	if merge == nil && rapid.Bool().Draw(t, "isDiskLow") {
+		merge = m.store.NewPurge()
+	}
 	if merge == nil {
 		for i := range m.thresholds {
 			m.thresholds[i] += hlc.Timestamp(rapid.Int64Range(0, int64(m.now-m.thresholds[i])).Draw(t, "advance"))

@@ -52,6 +52,7 @@ type Store struct {
 	// lastChange numbers the changes of unversioned keys.
 	lastChange hlc.Timestamp
 	lastID     generationID
+	purge      purgePass
 	// hasLackedSpace is true if the last merge was an expiry that failed although it was fitted to the free space.
 	hasLackedSpace atomic.Bool
 }

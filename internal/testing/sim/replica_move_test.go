@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
@@ -86,5 +87,26 @@ func TestLearnerLeavesTheFreeSpaceThatPutsNeed(t *testing.T) {
 		oracle.Require(!spare.hasReplica(0) && spare.process.node.Store.GetLoad().IsDiskScarce, "expected %v to refuse the snapshot, and to report a scarce disk", spare)
 		spare.disk.engine.SetFreeBytes(2 * minFreeBytes)
 		s.requireEvent(availabilityTimeout, "the move", func() bool { return spare.hasReplica(0) && !spare.process.node.Store.GetLoad().IsDiskScarce })
+	})
+}
+
+func TestLowDiskFreesARemovedReplicaWithinTheRetention(t *testing.T) {
+	t.Parallel()
+	p := newManualMoveParameters()
+	p.node.Store.Retention, p.node.Store.CheckpointBytes = time.Hour, 2000
+	runScenario(t, p, func(s *scenario) {
+		hasVersions := func() bool {
+			iterator, err := s.otherFollower.disk.engine.NewIterator(nil, []byte{engine.PrefixHistory + 1})
+			oracle.Require(err == nil, "the iterator has error %v", err)
+			isFound := iterator.SeekGE([]byte{engine.PrefixHistory})
+			oracle.Require(iterator.Close() == nil, "the iterator does not close")
+			return isFound
+		}
+		for !hasVersions() {
+			s.requirePut(s.holder)
+		}
+		s.otherFollower.process.node.Store.SetDiskLow(true)
+		s.startReplicaMove()
+		s.requireEvent(30*time.Second, "the removal of the versions", func() bool { return !hasVersions() })
 	})
 }

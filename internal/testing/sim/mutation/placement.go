@@ -13,6 +13,8 @@ var placementMutations = []Mutation{
 		newEdit("server/disk_monitor.go", "space.AvailableBytes < getScarceBytes(space.TotalBytes) || ", "")),
 	newMutation("Ranges that take puts use up the space of added nodes", inPackage("cluster/placement", "TestReliefGivesEveryRangeAMajorityWithSpaceFirst"),
 		newEdit("cluster/placement/repair.go", "set.countLowDisks() == lowCount", "true")),
+	newMutation("A removed replica frees no space within the retention", inPackage("testing/sim", "TestLowDiskFreesARemovedReplicaWithinTheRetention"),
+		newEdit("kv/store/merges.go", "join = mg.storage.versions.NewPurge()", "")),
 	newMutation("A fourth region takes replicas from the first three", inPackage("cluster/placement", "TestFourthRegionStoresReplicasOnlyInPlaceOfAnother"),
 		newEdit("cluster/placement/regions.go", "names[min(ReplicationFactor, len(names)):]", "nil")),
 	newMutation("A node with a longer close interval counts as failed", inPackage("testing/sim", "TestReplicaMovesToANodeWithALongerCloseInterval"),

@@ -1,0 +1,55 @@
+package history
+
+import "slices"
+
+// The versions of a cleared span stay in their generations until those expire. A purge frees their space earlier.
+
+// purgePass is the progress of one pass over the generations, from the oldest to the newest.
+type purgePass struct {
+	// fenceID is the flush ID of the newest generation that had fences at the start.
+	fenceID generationID
+	// purgedRank is that of the last generation that the pass has rewritten.
+	purgedRank rank
+}
+
+// HasUnflushedFences reports whether a span has been cleared since the last Seal. A purge sees that only after a flush.
+func (s *Store) HasUnflushedFences() bool { return s.active.versions.pending.fences.tree != nil }
+
+// NewPurge returns a join of one generation that omits what the fences of newer ones hide, or nil if none is left or fits.
+func (s *Store) NewPurge() *Merge {
+	if merge := s.continuePurge(); merge != nil {
+		return merge
+	}
+	generations := s.layers.Load().generations
+	index := slices.IndexFunc(generations, func(g *generation) bool { return g.fences.tree != nil })
+	if index < 0 || generations[index].rank.getFlushID() <= s.purge.fenceID {
+		return nil
+	}
+	s.purge = purgePass{fenceID: generations[index].rank.getFlushID()}
+	return s.continuePurge()
+}
+
+func (s *Store) continuePurge() *Merge {
+	generations, space := s.layers.Load().generations, s.measureScratchSpace()
+	for index, g := range slices.Backward(generations) {
+		newer, inputs := generations[:index], generations[index:index+1]
+		if g.rank <= s.purge.purgedRank || g.rank.getFlushID() >= s.purge.fenceID || !slices.ContainsFunc(newer, g.overlapsFencesOf) || !space.canMerge(inputs) {
+			continue
+		}
+		merge := s.newMerge(inputs, space)
+		for _, other := range newer {
+			merge.hidden = merge.hidden.withFences(other.fences)
+		}
+		return merge
+	}
+	return nil
+}
+
+func (g *generation) overlapsFencesOf(newer *generation) bool {
+	for f := range newer.fences.listAll() {
+		if interval := g.findInterval(f.Start); interval != nil && f.EndsAfter(interval.first) {
+			return true
+		}
+	}
+	return false
+}

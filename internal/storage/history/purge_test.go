@@ -1,0 +1,32 @@
+package history
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestPurgeRemovesOnlyTheVersionsBeforeAClear(t *testing.T) {
+	const rowCount, generationCount = 400, 4
+	storage := memengine.New()
+	s, err := Open(storage, Config{BufferBytes: 5 * rowValueBytes, MaxGenerationCount: 100})
+	testkit.RequireNoError(t, err)
+	last := addGenerations(t, s, rowCount, generationCount)
+	for index, span := range []meta.Span{{Start: []byte("0100"), End: []byte("0200")}, {Start: []byte("0250"), End: []byte("0350")}} {
+		s.ClearSpan(span)
+		s.AddVersion(span.Start, Version{Timestamp: last + 1, Value: []byte("later")})
+		requireEqual(t, s.HasUnflushedFences(), true)
+		requireEqual(t, s.NewPurge() == nil, true)
+		testkit.RequireNoError(t, s.FlushNow())
+		for range generationCount {
+			for merge := s.NewPurge(); !merge.IsComplete(); {
+				runSlice(t, merge)
+			}
+		}
+		requireEqual(t, s.NewPurge() == nil, true)
+		requireEqual(t, countEntries(t, storage, engine.PrefixHistory), rowCount-99*(index+1))
+	}
+}
