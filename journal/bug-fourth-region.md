@@ -1,0 +1,30 @@
+# A fourth region took replicas from the other three
+
+Found by an independent tester (a model), on real processes.
+
+## How it showed
+
+A node joined three regions without `--region`. Each of them then lacked some ranges, whose reads left the region, and `status` had no warning.
+
+## The cause
+
+The planner gave every region a share of the three replicas, by its number of nodes.
+
+## The fix
+
+Only the three oldest regions have a share. The nodes of others are the most costly destination, so they get replicas only for a lease preference or for a repair
+without another choice, and lose them afterwards. `status` warns of them.
+
+| Rejected on paper | Why |
+|---|---|
+| Refuse the join | A region could never be replaced |
+| Prefer the largest regions | A new region could displace an old one completely |
+| Prefer the regions that hold replicas | A region would not get them back after an outage |
+
+## The cost
+
+A cluster can no longer spread its data over more than three regions, except by lease preferences. One that has done so moves it at the upgrade.
+
+## Tests
+
+`TestFourthRegionStoresReplicasOnlyInPlaceOfAnother`, `TestNodeWithoutARegionDisplacesNoRegionOfANewCluster` and `TestRegionKeepsItsReplicasWhenItsNodesAreReplaced`.
