@@ -50,9 +50,9 @@ func (cp *checkpointer) startCheckpoint() {
 	cp.log.afterSync(func() { cp.sealCheckpoint(segment) })
 }
 
-// isPurgeDue is false on a full disk, which keeps its remaining space for the checkpoints that it needs.
+// isPurgeDue reports whether a purge waits for the flush of its fences.
 func (cp *checkpointer) isPurgeDue() bool {
-	return cp.health.judge.IsDiskLow && !cp.health.isDiskFull && cp.now.Sub(cp.startedAt) >= purgeCheckpointInterval && cp.storage.versions.HasUnflushedFences()
+	return cp.health.judge.IsDiskLow && cp.now.Sub(cp.startedAt) >= purgeCheckpointInterval && cp.storage.versions.HasUnflushedFences()
 }
 
 // sealCheckpoint saves everything else that the earlier segments hold, and removes them once that is durable.
