@@ -138,8 +138,13 @@ func (l *leader) considerTransfer(now hlc.Instant) {
 	successor := l.findSuccessor(isStalled, now)
 	l.hasSuccessor.Store(successor != 0)
 	var reason string
-	switch {
-	case successor == 0 || now < l.nextTransfer:
+	switch healthy := l.findHealthySuccessor(now); {
+	case now < l.nextTransfer:
+		l.expediteTransfer()
+		return
+	case healthy != 0 && !isStalled:
+		successor, reason = healthy, "the node is degraded"
+	case successor == 0:
 		return
 	case isStalled:
 		reason = "the disk is stalled"

@@ -143,6 +143,11 @@ func (r *replica) handleRaftMessage(message raftpb.Message, now hlc.Instant) {
 		if r.writer.isFull() {
 			return
 		}
+	case raftpb.MsgTimeoutNow:
+		// Without the leader's last entry, the campaign would end its term and then fail.
+		if r.getLastIndex() < message.Index || r.isBehindWitness() {
+			return
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if r.state == nil || r.writer.isFull() {
 			return
