@@ -35,10 +35,12 @@ type Peer struct {
 	startingAt hlc.Instant
 	clockLead  time.Duration
 	roundTrips roundTrips
+	RaftStream RaftStream
 }
 
 // RecordStatus takes a status of the peer.
 func (p *Peer) RecordStatus(status Status, now hlc.Instant) {
+	p.RaftStream.recordStatus(&p.Status, &status)
 	p.ReceivedAt, p.Status, p.clockLead = now, status, status.SentAt.Sub(now)
 	if status.IsStarting {
 		p.startingAt = now

@@ -50,10 +50,10 @@ func (p *Peer) GetLastRoundTrip() time.Duration { return p.roundTrips.recent[0] 
 func (p *Peer) GetBaseline() time.Duration { return p.roundTrips.baseline }
 
 // getLinkDelay returns the part of the last round trip that neither the link's baseline explains,
-// nor the peer's round trips to the other nodes of this node's region.
+// nor the peer's round trips to the other nodes of this node's region. It is at least the delay of this node's Raft messages.
 func (p *Peer) getLinkDelay() time.Duration {
 	if p.GetBaseline() == 0 {
 		return 0
 	}
-	return max(p.GetLastRoundTrip()-max(p.GetBaseline(), p.Status.RegionRoundTrip), 0)
+	return max(p.GetLastRoundTrip()-max(p.GetBaseline(), p.Status.RegionRoundTrip), p.Status.RaftDelay, 0)
 }

@@ -33,6 +33,9 @@ type Status struct {
 	Baseline time.Duration
 	// RegionRoundTrip is the sender's shortest round trip to the other nodes of the receiver's region, or zero.
 	RegionRoundTrip time.Duration
+	// RaftSequence and RaftDelay are RaftStream.GetSentSequence and RaftStream.GetDelay of the sender's stream with the receiver.
+	RaftSequence MessageSequence
+	RaftDelay    time.Duration
 	// Service is the sender's Judge.GetService.
 	Service Service
 }
@@ -45,6 +48,7 @@ func (s *Status) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(buffer, s.Timeout)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, s.SentAt), s.ClockLead)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, s.Baseline), s.RegionRoundTrip)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, s.RaftSequence), s.RaftDelay)
 	for _, duration := range s.Service {
 		buffer = wire.AppendInt(buffer, duration)
 	}
@@ -68,6 +72,8 @@ func DecodeStatus(decoder *wire.Decoder) Status {
 		ClockLead:       wire.ReadInt[time.Duration](decoder),
 		Baseline:        wire.ReadInt[time.Duration](decoder),
 		RegionRoundTrip: wire.ReadInt[time.Duration](decoder),
+		RaftSequence:    wire.ReadInt[MessageSequence](decoder),
+		RaftDelay:       wire.ReadInt[time.Duration](decoder),
 	}
 	for cause := range status.Service {
 		status.Service[cause] = wire.ReadInt[time.Duration](decoder)

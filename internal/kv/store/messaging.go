@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/prefetch"
 	"github.com/tidemark-db/tidemark/internal/base/wire"
+	"github.com/tidemark-db/tidemark/internal/kv/peerhealth"
 	"github.com/tidemark-db/tidemark/internal/kv/raftutil"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
@@ -63,6 +64,7 @@ func (dp *dispatcher) handleEnvelopes(p *peer, payload []byte) error {
 	if dp.replicator.recordStartEpoch(p, startEpoch); startEpoch != 0 && startEpoch < p.startEpoch {
 		return nil
 	}
+	p.RaftStream.RecordReceipt(wire.ReadInt[peerhealth.MessageSequence](decoder), len(payload))
 	group := &dp.envelopes
 	usedCount := 0
 	for decoder.HasMore() {

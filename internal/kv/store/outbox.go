@@ -44,7 +44,7 @@ const (
 )
 
 // outbox holds the next ChannelRaft message to one peer: the highest urgency of its envelopes in one byte,
-// the sender's health.startEpoch, and the envelopes of any number of ranges, in order.
+// the sender's health.startEpoch, its peerhealth.MessageSequence, and the envelopes of any number of ranges, in order.
 type outbox struct {
 	message []byte
 	// averageBytes is a moving average of the size of the messages, and the first capacity of the next.
@@ -101,6 +101,7 @@ func (p *peer) flushOutbox(deps *Dependencies) {
 	} else {
 		o.sender.Submit(deps.Executor.Go, func() { deps.Network.Send(p.id, meta.ChannelRaft, message) })
 	}
+	p.RaftStream.RecordSend()
 	o.message, o.averageBytes = nil, (o.averageBytes+len(o.message))/2
 }
 
@@ -122,6 +123,7 @@ func (ob *outboxSet) queueEnvelope(to meta.NodeID, e *envelope, level urgency) {
 	}
 	if len(o.message) == 0 {
 		o.message = wire.AppendInt(append(bufferpool.TakeBuffer(bufferpool.RoundSize(o.averageBytes)), byte(urgencyDeferred)), ob.health.startEpoch)
+		o.message = wire.AppendInt(o.message, p.RaftStream.GetSentSequence()+1)
 	}
 	if level == urgencyReply && ob.deferral > 0 && ob.now >= o.promptUntil {
 		level = urgencyDeferred

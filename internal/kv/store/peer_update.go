@@ -46,6 +46,8 @@ func (cl *closer) sendPeerUpdate(p *peer, update closedts.Update) {
 		ClockLead:       p.GetClockLead(),
 		Baseline:        p.GetBaseline(),
 		RegionRoundTrip: cl.peers.findRegionRoundTrip(p),
+		RaftSequence:    p.RaftStream.GetSentSequence(),
+		RaftDelay:       p.RaftStream.GetDelay(),
 		Service:         cl.health.judge.GetService(),
 	}}
 	cl.deps.Network.Send(p.id, meta.ChannelClosedTimestamp, u.encodeUpdate())

@@ -51,6 +51,28 @@ func (s *scenario) injectPacketLoss(m *machine, lossPercent float64) {
 	s.slowDownNetwork(m, slowNetwork{drawDelay: func() time.Duration { return faults.DrawRepairDelay(lossPercent, s.random.Float64) }}, degradationDuration)
 }
 
+func TestLeasesLeaveANodeThatLosesPackets(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newManyRangeParameters(3), func(s *scenario) {
+		s.injectPacketLoss(s.holder, 30)
+		_ = s.checkWritesResume() // TestKnownIssuePacketLossDelaysWrites has the writes.
+		status := s.holder.getStoreStatus()
+		oracle.Require(status.LeaseCount == 0, "%v keeps %d leases, and its degradation is %v", s.holder, status.LeaseCount, status.Degradation)
+	})
+}
+
+func TestSaturatedSystemLeaderHandsOver(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newManyRangeParameters(6), func(s *scenario) {
+		leader := s.findSystemLeader()
+		s.slowDownNetwork(leader.machine, slowNetwork{timePerByte: 150 * time.Microsecond}, degradationDuration)
+		err := s.checkWritesResume()
+		oracle.Require(err == nil, "%v", err)
+		oracle.Require(s.findSystemLeader() != leader, "%v still leads the system group", leader.machine)
+	})
+}
+
+// The verdict and the handover wait for the same stalled connections.
 func TestKnownIssuePacketLossDelaysWrites(t *testing.T) {
 	t.Parallel()
 	var violation error
@@ -61,6 +83,7 @@ func TestKnownIssuePacketLossDelaysWrites(t *testing.T) {
 	testkit.RequireKnownIssue(t, violation)
 }
 
+// The queue delays the handover until other nodes' heartbeats have expired.
 func TestKnownIssueSaturatedSystemLeaderDelaysWrites(t *testing.T) {
 	t.Parallel()
 	var violation error

@@ -1,0 +1,47 @@
+package peerhealth
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// minProgressBytes is what a stream must deliver ahead of a late message to count as busy instead of stalled.
+const minProgressBytes = 128 << 10
+
+// MessageSequence numbers the Raft messages of one process to one peer, from 1.
+type MessageSequence uint64
+
+// RaftStream measures how far a peer's Raft messages lag behind its statuses. They have separate connections,
+// and packet loss stalls the busy one for seconds while it seldom delays a status (journal/bug-packet-loss-keeps-leases.md).
+type RaftStream struct {
+	sent, received MessageSequence
+	// awaited was announced by the status of announcedAt, on the peer's clock. receivedBytes have arrived since.
+	awaited       MessageSequence
+	announcedAt   hlc.Instant
+	receivedBytes int
+	delay         time.Duration
+}
+
+// RecordSend counts a message to the peer.
+func (s *RaftStream) RecordSend() { s.sent++ }
+
+// GetSentSequence returns the sequence number of the last message to the peer.
+func (s *RaftStream) GetSentSequence() MessageSequence { return s.sent }
+
+// RecordReceipt takes a message from the peer.
+func (s *RaftStream) RecordReceipt(sequence MessageSequence, sizeBytes int) {
+	s.received = sequence
+	s.receivedBytes += sizeBytes
+}
+
+// GetDelay returns a lower bound of the lag at the peer's last status.
+func (s *RaftStream) GetDelay() time.Duration { return s.delay }
+
+// recordStatus stops waiting when the peer stops sending, because its last message may have been dropped.
+func (s *RaftStream) recordStatus(previous, next *Status) {
+	if s.received >= s.awaited || next.RaftSequence <= previous.RaftSequence || s.receivedBytes >= minProgressBytes {
+		s.awaited, s.announcedAt, s.receivedBytes = next.RaftSequence, next.SentAt, 0
+	}
+	s.delay = next.SentAt.Sub(s.announcedAt)
+}
