@@ -55,7 +55,7 @@ func (p *process) createServices(r *runningNode, front *frontend) {
 		Directory:            r.admin,
 		MaxPendingBytes:      p.memory.gatewayBytes,
 		Dial: func(ctx context.Context, nodeID meta.NodeID, _ string) (net.Conn, error) {
-			return r.transport.DialTunnel(ctx, nodeID)
+			return r.transport.DialTunnelOrRelay(ctx, nodeID, func() { r.gateway.ReplaceConnections(nodeID) })
 		},
 	})
 	r.kv = dataservice.NewKVServer(r.gateway)

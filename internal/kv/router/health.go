@@ -152,9 +152,14 @@ func (c *connection) checkHealth(current *check) {
 	var abandoned []slot
 	switch down := c.node.outage.Load(); {
 	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
+		if !state.isMarkedDown && !c.isDraining && c.node.client.gateway != nil && !c.node.isInProcess {
+			go c.replaceIfReachable()
+		}
 		state.isMarkedDown = true
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
-		c.node.markDown(cause, now.Add(-state.idleDuration))
+		if !c.isDraining {
+			c.node.markDown(cause, now.Add(-state.idleDuration))
+		}
 		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.encodedBytes == 0 || waiting.call.canRepeat() })
 	case !c.isEstablished.Load() && down != nil:
 		// Another connection has marked the node as down, so these calls need not wait for the dial to time out.

@@ -25,6 +25,8 @@ const (
 	tunnelChannel = meta.ChannelCount
 	// probeChannel marks a connection on which the acceptor sends only a frame with its processID.
 	probeChannel = tunnelChannel + 1
+	// relayChannel marks a tunnel that the acceptor extends to a third node.
+	relayChannel = probeChannel + 1
 )
 
 // ProtocolVersion is the version of the protocol between nodes.
@@ -77,7 +79,7 @@ func decodeHello(payload []byte) (hello, error) {
 		endpoint:   endpoint{address: decoder.ReadString(), region: meta.Region(decoder.ReadString())},
 		processID:  wire.ReadInt[processID](decoder),
 	}
-	if h.from == 0 || h.processID == 0 || h.channel > probeChannel {
+	if h.from == 0 || h.processID == 0 || h.channel > relayChannel {
 		decoder.Fail()
 	}
 	return h, decoder.Finish()

@@ -23,7 +23,9 @@ type peer struct {
 	isOutgoingBlocked, isIncomingBlocked atomic.Bool
 	// isPortClosed means that the last dial was answered with a reset.
 	isPortClosed atomic.Bool
-	links        [meta.ChannelCount]link
+	// isRelayed means that a tunnel has needed a relay since the last direct one.
+	isRelayed atomic.Bool
+	links     [meta.ChannelCount]link
 
 	// admissionMutex serializes admitProcess.
 	admissionMutex sync.Mutex

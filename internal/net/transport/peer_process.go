@@ -35,7 +35,7 @@ func (t *Transport) admitProcess(h hello, conn net.Conn) error {
 		}
 	}
 	p.setProcess(h)
-	if h.channel != tunnelChannel {
+	if h.channel < meta.ChannelCount {
 		p.replaceIncoming(h.channel, conn)
 	}
 	return nil

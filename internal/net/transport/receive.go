@@ -36,7 +36,7 @@ type Receiver struct {
 // its stream, for the caller to serve. Otherwise ServeConnection blocks until the connection ends, and returns nil.
 func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 	defer t.closeOnShutdown(conn)()
-	h, err := receiveHello(conn, &t.config, t.admitProcess)
+	h, err := receiveHello(conn, &t.config, t.admitConnection)
 	if err != nil {
 		t.config.Logger.Debug("refused peer connection", "remote_address", conn.RemoteAddr(), "error", err)
 		_ = conn.Close()
@@ -51,12 +51,25 @@ func (t *Transport) ServeConnection(conn net.Conn) net.Conn {
 	if h.channel == tunnelChannel {
 		return from.addTunnel(conn, t.metrics)
 	}
+	if h.channel == relayChannel {
+		t.serveRelay(from.addTunnel(conn, t.metrics))
+		return nil
+	}
 	defer from.removeIncoming(h.channel, conn)
 	if err := t.receiveFrames(conn, from, h.channel); errors.Is(err, errCorruptFrame) {
 		t.config.Logger.Warn("closing peer connection", "peer", from.id, "channel", h.channel.String(), "error", err)
 	}
 	_ = conn.Close()
 	return nil
+}
+
+// admitConnection is admitProcess, but leaves the hello of a blocked peer's tunnel unanswered.
+func (t *Transport) admitConnection(h hello, conn net.Conn) error {
+	err := t.admitProcess(h, conn)
+	if err == nil && h.channel == tunnelChannel {
+		return t.getOrAddPeer(h.from).discardIfBlocked(t.ctx, conn, t.metrics)
+	}
+	return err
 }
 
 // receiveFrames stops reading while the channel's event loop is behind, and TCP then holds back the sender.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -28,16 +29,36 @@ func (t *Transport) DialTunnel(ctx context.Context, nodeID meta.NodeID) (net.Con
 	if to == nil {
 		return nil, fmt.Errorf("the address of node %d is unknown", nodeID)
 	}
+	return t.dialStream(ctx, to, tunnelChannel)
+}
+
+func (t *Transport) dialStream(ctx context.Context, to *peer, channel meta.Channel) (net.Conn, error) {
 	address := to.endpoint.Load().address
 	tcpConn, err := connectTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), nodeID, address, tunnelChannel)
+	conn, err := t.startSession(ctx, socket.NewImpaired(tcpConn, t.config.Impairment), to.id, address, channel)
+	if err == nil {
+		err = to.discardIfBlocked(ctx, conn, t.metrics)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return to.addTunnel(conn, t.metrics), nil
+}
+
+// discardIfBlocked makes a tunnel's handshake with a blocked peer hang as on a failed link, until the block, conn or ctx ends.
+func (p *peer) discardIfBlocked(ctx context.Context, conn net.Conn, metrics *metrics) error {
+	if !p.isOutgoingBlocked.Load() && !p.isIncomingBlocked.Load() {
+		return nil
+	}
+	blocked := p.addTunnel(conn, metrics)
+	defer blocked.Close()
+	defer context.AfterFunc(ctx, func() { _ = blocked.Close() })()
+	blocked.hasGap.Store(true)
+	_, _ = io.Copy(io.Discard, blocked)
+	return fmt.Errorf("node %d is blocked", p.id)
 }
 
 func (p *peer) addTunnel(conn net.Conn, metrics *metrics) *tunnel {

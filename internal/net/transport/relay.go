@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
+	"github.com/tidemark-db/tidemark/internal/base/wire"
+)
+
+// A relay carries a tunnel around a failed link. After the handshake, the dialling node sends a frame with
+// the target's ID, and the relay answers with an empty one once it has its own tunnel to the target.
+
+const (
+	// relayDelay is how long a direct dial runs alone. It covers the three round trips of its handshakes.
+	relayDelay = 500 * time.Millisecond
+	// directProbeInterval separates the direct dials that run beside a relayed tunnel.
+	directProbeInterval = time.Second
+)
+
+type dialResult struct {
+	conn     net.Conn
+	err      error
+	isDirect bool
+}
+
+// DialTunnelOrRelay is DialTunnel, but goes through a third node if nodeID does not answer.
+// It then calls onDirectLink once nodeID answers again, unless ctx has ended.
+func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, onDirectLink func()) (net.Conn, error) {
+	to := t.findPeer(nodeID)
+	if to == nil {
+		return t.DialTunnel(ctx, nodeID)
+	}
+	result := t.raceDials(ctx, to)
+	isRelayed := result.err == nil && !result.isDirect
+	if to.isRelayed.Store(isRelayed); isRelayed {
+		go t.probeDirectLink(ctx, to, onDirectLink)
+	}
+	return result.conn, result.err
+}
+
+// raceDials returns the first success, or else the failure of the direct dial.
+func (t *Transport) raceDials(ctx context.Context, to *peer) (direct dialResult) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	delay := relayDelay
+	if to.isRelayed.Load() {
+		delay = 0
+	}
+	directOnly, startRelays := context.WithTimeout(ctx, delay)
+	defer startRelays()
+	results := make(chan dialResult)
+	reportResult := func(result dialResult) {
+		select {
+		case results <- result:
+		case <-ctx.Done():
+			if result.err == nil {
+				_ = result.conn.Close()
+			}
+		}
+	}
+	go func() {
+		conn, err := t.DialTunnel(ctx, to.id)
+		reportResult(dialResult{conn: conn, err: err, isDirect: true})
+	}()
+	for pendingCount, relaysDue := 1, directOnly.Done(); pendingCount > 0 || relaysDue != nil; {
+		select {
+		case result := <-results:
+			if result.err == nil || result.isDirect && (errors.Is(result.err, syscall.ECONNREFUSED) || errors.Is(result.err, errRefused)) {
+				return result
+			}
+			if pendingCount--; result.isDirect {
+				direct = result
+				startRelays()
+			}
+		case <-relaysDue:
+			relaysDue = nil
+			for _, relay := range t.chooseRelays(to) {
+				pendingCount++
+				go func() { reportResult(t.dialRelay(ctx, relay, to.id)) }()
+			}
+		case <-ctx.Done():
+			return dialResult{err: errors.Join(direct.err, ctx.Err())}
+		}
+	}
+	return direct
+}
+
+// chooseRelays returns a random connected peer of each region.
+func (t *Transport) chooseRelays(to *peer) []*peer {
+	peers, byRegion := t.listPeers(), map[meta.Region]*peer{}
+	for _, index := range rand.Perm(len(peers)) {
+		if p := peers[index]; p != to && t.IsConnected(p.id) {
+			byRegion[p.endpoint.Load().region] = p
+		}
+	}
+	return slices.Collect(maps.Values(byRegion))
+}
+
+func (t *Transport) dialRelay(ctx context.Context, relay *peer, target meta.NodeID) dialResult {
+	conn, err := t.dialStream(ctx, relay, relayChannel)
+	if err != nil {
+		return dialResult{err: err}
+	}
+	cancelClose := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err = writeFrame(conn, wire.AppendInt(nil, target)); err == nil {
+		_, err = (&frameReader{reader: conn, limitBytes: maxHandshakeBytes}).readFrame()
+	}
+	if !cancelClose() || err != nil {
+		_ = conn.Close()
+		return dialResult{err: errors.Join(err, ctx.Err())}
+	}
+	return dialResult{conn: conn}
+}
+
+func (t *Transport) probeDirectLink(ctx context.Context, to *peer, onDirectLink func()) {
+	for retry.SleepFor(ctx, directProbeInterval) == nil {
+		if conn, err := t.DialTunnel(ctx, to.id); err == nil {
+			_ = conn.Close()
+			to.isRelayed.Store(false)
+			onDirectLink()
+			return
+		}
+	}
+}
+
+// serveRelay copies bytes between source and the node that it names, until either closes its stream.
+func (t *Transport) serveRelay(source net.Conn) {
+	defer source.Close()
+	_ = source.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	payload, err := (&frameReader{reader: source, limitBytes: maxHandshakeBytes}).readFrame()
+	if err != nil {
+		return
+	}
+	target, err := t.DialTunnel(t.ctx, wire.ReadInt[meta.NodeID](wire.NewDecoder(payload)))
+	if err != nil {
+		return
+	}
+	defer target.Close()
+	if errors.Join(source.SetReadDeadline(time.Time{}), writeFrame(source, nil)) != nil {
+		return
+	}
+	go func() {
+		_, _ = io.Copy(target, source)
+		_ = target.Close()
+	}()
+	_, _ = io.Copy(source, target)
+}
