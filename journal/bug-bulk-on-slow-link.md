@@ -4,7 +4,7 @@ An independent tester (a model) moved 80 MB over a link of 8 Mbit/s. Both comman
 `export` read 8 pages of up to 3 MiB at once with a timeout of 5 s, and `import` had 64 batches in flight with one of 10 s. The requests timed out behind each other, and so did their retries.
 
 Both now start with one request. Each that takes less than 2 s allows one more, up to the former limits, and each slower one allows one less. A page has 30 s.
-In one run each, the same export took 135 s and the import 121 s, with 129 and 128 MB on the link in both directions together.
+In two runs each, the same export took 125 to 135 s and the import 111 to 121 s, with 115 to 129 MB on the link in both directions together.
 
 Cost: three round trips until an export has its full concurrency, and six for an import, also after a failover.
 One request must still fit its timeout, which takes about 1 Mbit/s for the largest. Tests: `TestExportAdaptsToItsLink`, `TestImportAdaptsToItsLink`.

@@ -69,7 +69,9 @@ type call struct {
 	target       *node
 	attemptCount int
 	roundCount   int
-	round        round
+	// fetchFailureCount counts the requests of the call that the directory did not answer.
+	fetchFailureCount int
+	round             round
 	// hasReloadedRange is true once the call has waited for the directory to correct its entry.
 	hasReloadedRange bool
 	// isEntryRejected is true if a voter of entry has denied that it holds the key in that range, and has named no newer one.
@@ -103,6 +105,11 @@ func (c *call) dispatchAttempt(now hlc.Instant) {
 		c.round, c.isEntryRejected = round{}, false
 	}
 	target := c.chooseTarget(now)
+	if target == nil && c.isServedWhenCutOff && c.fetchFailureCount == 1 {
+		// The cached replicas have failed too, so the directory is asked once more.
+		c.hasReloadedRange = false
+		c.fetchFailureCount++
+	}
 	if !c.hasReloadedRange && (c.isMisrouted(target) || c.mayBeCutOffFrom(target, isCutOff) || c.needsDirectory(target, now)) {
 		c.reloadRange(now)
 		return
@@ -322,12 +329,12 @@ func (c *call) endRound(now hlc.Instant) {
 	c.pauseCall(now)
 }
 
-// pauseCall starts a new round after an eighth to a quarter of the call's age.
+// pauseCall starts a new round after an eighth to a quarter of the call's age. The monitor's now can precede the call's start.
 func (c *call) pauseCall(now hlc.Instant) {
 	c.roundCount++
 	// The call's turn at the directory may not have come in time.
 	c.hasReloadedRange = c.hasReloadedRange && !c.isEntryRejected
-	if backoff := min(now.Sub(c.startedAt)/4, maxBackoff); c.beginWait() {
+	if backoff := min(max(now.Sub(c.startedAt), 0)/4, maxBackoff); c.beginWait() {
 		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.deadline))
 	}
 }
@@ -361,6 +368,9 @@ func (c *call) beginWait() bool {
 // resumeAfterWait follows beginWait. fetchError is that of a request to the directory, or nil.
 func (c *call) resumeAfterWait(fetchError *Error) {
 	c.client.memory.Release(callOverheadBytes)
+	if fetchError != nil {
+		c.fetchFailureCount++
+	}
 	switch {
 	case fetchError == nil || c.entry.RangeID != 0:
 		c.retryAttempt()

@@ -235,12 +235,14 @@ func TestLaggingReplicaIsReplacedByTheNextNearest(t *testing.T) {
 func TestReadWaitsForAFollowerWhileTheLeaseholderIsOverloaded(t *testing.T) {
 	cluster := startCluster(t, fakecluster.Config{})
 	for nodeID := range router.NodeID(3) {
-		cluster.GetNode(nodeID + 1).SetLag(stale.Staleness + slowReadDelay)
+		cluster.GetNode(nodeID + 1).SetLag(time.Hour)
 	}
-	cluster.GetNode(1).SetLag(time.Hour)
 	cluster.GetNode(1).RefuseClosing()
-	getKey(t, disableHedging(dialNode(t, cluster, 3)), "a", stale)
-	expectEqual(t, "the leaseholder has refused the read", cluster.GetNode(1).CountReads("overloaded") > 0, true)
+	db, getErrors := disableHedging(dialNode(t, cluster, 3)), make(chan error, 1)
+	go func() { getErrors <- getError(db.Get(newContext(t), []byte("a"), stale)) }()
+	testkit.WaitUntil(t, testTimeout, "the leaseholder has refused the read", func() bool { return cluster.GetNode(1).CountReads("overloaded") > 0 })
+	cluster.GetNode(3).SetLag(0)
+	testkit.RequireNoError(t, <-getErrors)
 }
 
 func TestReadsThatWaitForTheirTimestampDriveNoOthersAway(t *testing.T) {

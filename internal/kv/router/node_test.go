@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -93,5 +94,17 @@ func TestOutageOfAnIdleClientFailsNoCallUntilAProbeConfirmsIt(t *testing.T) {
 	member.markDown(errNodeStalled, now.Add(quorumTimeout))
 	if !c.shouldFailEarly(now.Add(quorumTimeout)) {
 		t.Fatal("the call goes on after the probe has failed")
+	}
+}
+
+// The monitor reads the clock once for all connections, and so can hedge a call that began after that.
+func TestCallPausesAtAnInstantBeforeItsStart(t *testing.T) {
+	f := newIdleClient()
+	f.Close()
+	get := newGetCall().(*getCall)
+	get.initializeCall(f.Client, &readPlan{}, f.now, nil)
+	get.pauseCall(f.now.Add(-time.Millisecond))
+	if <-get.finished; !errors.Is(get.err, ErrUnavailable) {
+		t.Errorf("error is %v, expected that of the closed client", get.err)
 	}
 }

@@ -128,7 +128,7 @@ func TestRouteLocalReportsTheRemovalOfItsNode(t *testing.T) {
 
 // The former leaseholder answers pings, so it is never marked as down.
 func TestStrongReadsLeaveAFormerLeaseholderThatNeverRedirects(t *testing.T) {
-	cluster := startCluster(t, fakecluster.Config{SplitKeys: formatKeys(1, 5000)})
+	cluster := startSerialCluster(t, fakecluster.Config{SplitKeys: formatKeys(1, 5000)})
 	scanner, getter := dialWithTimeout(t, cluster, time.Second, 3), dialWithTimeout(t, cluster, time.Second, 3)
 	testkit.RequireNoError(t, errors.Join(scanner.WarmCache(newContext(t)), getter.WarmCache(newContext(t))))
 	cluster.GetNode(1).SetClosingDelay(time.Hour)
@@ -141,4 +141,30 @@ func TestStrongReadsLeaveAFormerLeaseholderThatNeverRedirects(t *testing.T) {
 	testkit.WaitUntil(t, testTimeout, "a scan succeeds", func() bool {
 		return getError(scanner.ScanPage(t.Context(), router.ScanRequest{Limit: 1}, strong)) == nil
 	})
+}
+
+func TestCutOffRegionAsksASlowDirectoryAgain(t *testing.T) {
+	cluster := startCluster(t, sixNodes)
+	cluster.MoveReplicas("", 1, 2, 4)
+	db := disableHedging(dialNode(t, cluster, 3))
+	testkit.RequireNoError(t, db.WarmCache(newContext(t)))
+	cluster.MoveReplicas("", 1, 2, 6)
+	for nodeID := range router.NodeID(5) {
+		cluster.GetNode(nodeID + 1).SetPaused(true)
+	}
+	getErrors := make(chan error, 1)
+	go func() {
+		getErrors <- getError(db.Get(newContext(t), []byte("a"), router.ReadOptions{MaxStaleness: time.Hour}))
+	}()
+	askedNodes := map[router.NodeID]bool{}
+	testkit.WaitUntil(t, testTimeout, "the read has given up on the directory, and asks a second replica", func() bool {
+		for _, nodeID := range []router.NodeID{1, 2, 4} {
+			if db.CountUnsentRequests(nodeID) > 0 {
+				askedNodes[nodeID] = true
+			}
+		}
+		return len(askedNodes) > 1
+	})
+	cluster.GetNode(3).SetPaused(false)
+	testkit.RequireNoError(t, <-getErrors)
 }
