@@ -10,6 +10,8 @@ Independent testers (models) found the first three on real processes. The last t
 | A range is written faster than 32 MiB/s | Each snapshot was followed by a larger one | One that follows another to the same replica lifts the rate limit | `TestRangeMovesWhileItsWritesExceedTheSnapshotRate` |
 | The system leader keeps changing | Each counted `--dead-node-timeout` from its election | Every member counts it | `TestDeadNodeTimeoutOutlastsLeaderChanges` |
 
+On real processes, with one key written at 50 MiB/s, a decommission took 13 s. On 697212c it had not finished after 35 s (one run each).
+
 Smaller chunks alone used half of a link of 30 kB/s: one needless repeat delayed the next chunk enough to repeat that too.
 Counting the dead node timeout in cluster time was rejected on paper. After a long power loss, every node that boots late would be dead at once.
 

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -161,4 +162,33 @@ func TestRegionKeepsItsReplicasWhenItsNodesAreReplaced(t *testing.T) {
 	c.getNode(1).Record.Membership = meta.MembershipRemoved
 	c.runUntilStable()
 	c.requireReplicaCount(5, 90)
+}
+
+func TestLastingFaultsReachAFixedPoint(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			regionSizes := make([]int, 1+random.IntN(4))
+			for i := range regionSizes {
+				regionSizes[i] = 1 + random.IntN(5)
+			}
+			c := newTestCluster(t, 1+random.IntN(60), regionSizes...)
+			for range 5 {
+				switch node := &c.nodes[random.IntN(len(c.nodes))]; random.IntN(5) {
+				case 0:
+					c.killNode(node.Record.ID)
+				case 1:
+					node.Record.Membership = meta.MembershipDraining
+				case 2:
+					node.Load.IsDiskScarce = true
+				default:
+					applyRandomEvent(c, random)
+				}
+				for range random.IntN(4) {
+					c.runRound()
+				}
+			}
+			c.runUntilStable()
+		})
+	}
 }
