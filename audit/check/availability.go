@@ -9,7 +9,7 @@ import (
 
 const (
 	followerStaleness = 3 * time.Second
-	// maxLatency is what a request may take once its range is available: rounds between regions, and a lease transfer.
+	// maxLatency is what any request may take from its start: rounds between regions, and a lease transfer. It extends no documented time.
 	maxLatency = 2 * time.Second
 	// leaseDuration is how long a leaseholder relies on a heartbeat.
 	leaseDuration = 3 * time.Second
@@ -63,6 +63,12 @@ func isThroughAffectedNode(call history.Call, phase history.Phase) bool {
 	return !phase.IsTolerated && call.Interface != history.InterfaceGo && slices.Contains(phase.AffectedNodes, call.Gateway)
 }
 
+// isThroughDownNode reports whether the gateway of call is dead, paused or cut off.
+func isThroughDownNode(call history.Call, phase history.Phase) bool {
+	isRemoved := phase.IsLinkFailure && !slices.Contains(phase.AffectedNodes[:2], call.Gateway)
+	return isThroughAffectedNode(call, phase) && (phase.IsNodeDown || phase.IsCutOff || isRemoved)
+}
+
 // findFailover returns the phase with a promise of availability in which call started, if there is one.
 func (m *model) findFailover(call history.Call) (history.Phase, bool) {
 	for _, phase := range m.Phases {
@@ -77,9 +83,8 @@ func checkReadAvailability(m *model, result *Result) {
 	for i := range m.Reads {
 		read := &m.Reads[i]
 		phase, isPromised := m.findFailover(read.Call)
-		isThroughLinkEnd := phase.IsLinkFailure && slices.Contains(phase.AffectedNodes[:2], read.Gateway)
-		if isPromised && isFollowerRead(read) && (isThroughLinkEnd || !isThroughAffectedNode(read.Call, phase)) {
-			result.addObservation(read.Code == history.CodeOK, phase, read)
+		if isPromised && isFollowerRead(read) && !isThroughDownNode(read.Call, phase) {
+			result.addKnownObservation(read.Code == history.CodeOK, isThroughSlowNetwork(read.Call, phase), phase, read)
 		}
 	}
 }
@@ -106,12 +111,14 @@ func checkHedging(m *model, result *Result) {
 // observeResumption allows call to wait or fail until the phase's ResumeTime, and requires a prompt answer afterwards.
 func (m *model) observeResumption(result *Result, call history.Call, request any) {
 	phase, isPromised := m.findFailover(call)
-	if !isPromised || isThroughAffectedNode(call, phase) {
+	if !isPromised || isThroughDownNode(call, phase) {
 		return
 	}
 	resumedAt := phase.Start.Add(phase.ResumeTime)
 	isAnswered := call.Code == history.CodeOK || call.Code == history.CodeConditionFailed || call.Code == history.CodeTimestampRefused
-	result.addObservation((isAnswered || call.Start < resumedAt) && call.End <= max(call.Start, resumedAt).Add(maxLatency), phase, request)
+	isValid := (isAnswered || call.Start < resumedAt) && call.End <= max(call.Start.Add(maxLatency), resumedAt)
+	isKnownIssue := isThroughSlowNetwork(call, phase) || isAnswered && call.End <= resumedAt.Add(knownFailoverExcess)
+	result.addKnownObservation(isValid, isKnownIssue, phase, request)
 }
 
 func checkResumption(m *model, result *Result) {
@@ -137,7 +144,7 @@ func checkCutOffRegion(m *model, result *Result) {
 				result.addObservation(read.Code == history.CodeOK, phase, read)
 			case read.Mode == history.ModeStrong:
 				mayTrustLease := read.TrustsLease && read.Start <= phase.Start.Add(leaseDuration)
-				isPrompt := read.End <= max(read.Start, phase.Start.Add(leaseDuration)).Add(maxLatency)
+				isPrompt := read.End <= max(read.Start.Add(maxLatency), phase.Start.Add(leaseDuration))
 				result.addObservation((read.Code != history.CodeOK || mayTrustLease) && isPrompt, phase, read)
 			}
 		}

@@ -15,6 +15,7 @@ type Result struct {
 	Promise          string
 	ObservationCount int
 	ViolationCount   int
+	ExpectedCount    int      // The violations that are known issues of README.md. ViolationCount has the others.
 	Examples         []string // The first maxExampleCount violations.
 }
 

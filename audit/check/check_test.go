@@ -131,7 +131,7 @@ func createHistory() *history.History {
 		},
 		Phases: []history.Phase{
 			{Expectation: history.Expectation{IsHealthy: true}, Start: newInstant(0), End: newInstant(15000)},
-			{Expectation: history.Expectation{ResumeTime: time.Second}, AffectedNodes: []history.NodeIndex{1}, Start: newInstant(20000), End: newInstant(29000)},
+			{Expectation: history.Expectation{ResumeTime: time.Second, IsNodeDown: true}, AffectedNodes: []history.NodeIndex{1}, Start: newInstant(20000), End: newInstant(29000)},
 			{Expectation: history.Expectation{IsCutOff: true}, AffectedNodes: []history.NodeIndex{0}, Start: newInstant(30000), End: newInstant(39000)},
 		},
 	}
@@ -291,7 +291,15 @@ var defects = []struct {
 	{"3 s reads continue", "the Go client fails with the node that it dialed", func(h *record) { failAtAffectedNode(h, history.InterfaceGo) }},
 	{"3 s reads continue", "failure at the end of a failed link", func(h *record) {
 		h.Phases[1].IsLinkFailure, h.Phases[1].AffectedNodes = true, []history.NodeIndex{1, 0}
+		h.Phases[1].IsNodeDown = false
 		failAtAffectedNode(h, history.InterfaceHTTP)
+	}},
+	{"writes and strong reads resume", "answer a second after the documented time", func(h *record) {
+		h.Phases[1].ResumeTime, h.Writes[failoverPut].Calls[0].End = 8*time.Second, newInstant(29000)
+	}},
+	{"writes and strong reads resume", "failure through an affected node that runs", func(h *record) {
+		h.Phases[1].IsNodeDown, h.Phases[1].AffectedNodes = false, []history.NodeIndex{0}
+		h.Writes[failoverPut].Calls[0] = createFailure(25000, history.CodeUnavailable)
 	}},
 	{"a node reports", "healthy clock", func(h *record) { h.WrongClockSamples[0].IsClockHealthy = true }},
 	{"a node reports", "lost epoch", func(h *record) { h.WrongClockSamples[0].HasKeptEpoch = false }},
@@ -319,6 +327,15 @@ func TestEveryCheckRejectsItsDefects(t *testing.T) {
 	}
 }
 
+func TestExpectedFailuresAreCounted(t *testing.T) {
+	h := createHistory()
+	h.Phases[1].ResumeTime, h.Writes[failoverPut].Calls[0].End = 8*time.Second, newInstant(28100)
+	var result Result
+	if checkResumption(buildModel(h), &result); result.ExpectedCount != 1 || result.ViolationCount != 0 {
+		t.Errorf("the result is %+v, expected only an ExpectedCount of 1", result)
+	}
+}
+
 func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 	for name, edit := range map[string]func(*record){
 		"a commit below a read of another range": func(h *record) {
@@ -336,6 +353,7 @@ func TestDocumentedBehaviorIsNoViolation(t *testing.T) {
 		"a decommissioned gateway fails while a link is cut": func(h *record) {
 			failAtAffectedNode(h, history.InterfaceHTTP)
 			h.Phases[1].IsLinkFailure, h.Phases[1].AffectedNodes = true, []history.NodeIndex{2, 3, 1}
+			h.Phases[1].IsNodeDown = false
 		},
 		"an ambiguous put takes effect": func(h *record) {
 			h.Writes[refusedPut].Calls[0] = createFailure(500, history.CodeOutcomeUnknown)

@@ -145,14 +145,18 @@ func (w *Write) IsDelete() bool { return w.Value == "" }
 // Expectation is the availability that the documentation promises during a phase.
 type Expectation struct {
 	IsHealthy bool
-	// ResumeTime, if nonzero, says that 3 s reads continue through the unaffected nodes, and that their writes and
+	// ResumeTime, if nonzero, says that 3 s reads continue through every gateway, and that writes and
 	// strong reads resume this long after the phase's start.
 	ResumeTime time.Duration
-	// IsLinkFailure says that the first two affected nodes lack only the link between them, so their 3 s reads continue too.
+	// IsLinkFailure says that the first two affected nodes lack only the link between them. The others are decommissioned.
 	IsLinkFailure bool
 	// IsCutOff says that the affected nodes are a region without a connection to the others.
 	IsCutOff bool
-	// IsTolerated says that ResumeTime also holds through the affected nodes.
+	// IsNodeDown says that the affected nodes are dead, paused or cut off from all others, so their own gateways cannot serve.
+	IsNodeDown bool
+	// IsNetworkDegraded says that the affected nodes are also slow for their own clients.
+	IsNetworkDegraded bool
+	// IsTolerated says that the affected nodes work as usual, so no read needs a hedge.
 	IsTolerated bool
 }
 

@@ -53,11 +53,17 @@ func createFailure(
 	return fault{name: name, chooseNodes: chooseNodes, inject: inject, duration: duration, expectation: expectation}
 }
 
+// A degraded node must cost no more than a dead one, also through its own gateway.
+var (
+	degraded    = history.Expectation{ResumeTime: nodeResumeTime}
+	slowNetwork = history.Expectation{ResumeTime: nodeResumeTime, IsNetworkDegraded: true}
+)
+
 func listFaults() []fault {
 	type in = injection
 	const long, short, degradedDuration = 6500 * time.Millisecond, 3 * time.Second, 10 * time.Second
-	nodeFailure := history.Expectation{ResumeTime: nodeResumeTime}
-	regionFailure := history.Expectation{ResumeTime: regionResumeTime}
+	nodeFailure := history.Expectation{ResumeTime: nodeResumeTime, IsNodeDown: true}
+	regionFailure := history.Expectation{ResumeTime: regionResumeTime, IsNodeDown: true}
 	cutOff := history.Expectation{ResumeTime: regionResumeTime, IsCutOff: true}
 	relayed := history.Expectation{ResumeTime: relayResumeTime}
 	linkFailure := history.Expectation{ResumeTime: noResumeTime, IsLinkFailure: true}
@@ -66,11 +72,11 @@ func listFaults() []fault {
 	return []fault{
 		createFailure("kill a node", (*in).chooseOneNode, (*in).killNodes, long, nodeFailure),
 		createFailure("pause a node", (*in).chooseOneNode, (*in).pauseNodes, long, nodeFailure),
-		createFailure("stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, nodeFailure),
+		createFailure("stall a disk", (*in).chooseOneNode, (*in).stallDisks, long, degraded),
 		createFailure("isolate a node", (*in).chooseOneNode, (*in).isolateNodes, long, nodeFailure),
 		createFailure("terminate a node", (*in).chooseOneNode, (*in).terminateNodes, short, nodeFailure),
 		createFailure("kill the system leader", (*in).chooseSystemLeader, (*in).killNodes, long, nodeFailure),
-		createFailure("stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, nodeFailure),
+		createFailure("stall the system leader's disk", (*in).chooseSystemLeader, (*in).stallDisks, long, degraded),
 		createFailure("kill a region", (*in).chooseRegion, (*in).killNodes, regionResumeTime+short, regionFailure),
 		createFailure("cut off a region", (*in).chooseRegion, (*in).isolateNodes, regionResumeTime+short, cutOff),
 		{
@@ -113,11 +119,11 @@ func listFaults() []fault {
 		{name: "restore an old disk during a power loss", chooseNodes: (*in).chooseReplicas, inject: (*in).restoreDiskDuringPowerLoss},
 		{name: "restart nodes while a disk is lost", chooseNodes: (*in).chooseReplicas, inject: (*in).restartWithLostDisk},
 		{name: "lose a disk after missed splits", chooseNodes: (*in).chooseReplicas, inject: (*in).loseDiskAfterMissedSplits},
-		createFailure("degrade a node by a delay", (*in).chooseOneNode, (*in).delayPackets, degradedDuration, nodeFailure),
-		createFailure("degrade the system leader by a delay", (*in).chooseSystemLeader, (*in).delayPackets, degradedDuration, nodeFailure),
-		createFailure("degrade a node by packet loss", (*in).chooseOneNode, (*in).losePackets, degradedDuration, nodeFailure),
-		createFailure("degrade a node by low bandwidth", (*in).chooseOneNode, (*in).limitBandwidth, degradedDuration, nodeFailure),
-		createFailure("degrade a node by a slow disk", (*in).chooseOneNode, (*in).slowDownDisks, degradedDuration, nodeFailure),
+		createFailure("degrade a node by a delay", (*in).chooseOneNode, (*in).delayPackets, degradedDuration, slowNetwork),
+		createFailure("degrade the system leader by a delay", (*in).chooseSystemLeader, (*in).delayPackets, degradedDuration, slowNetwork),
+		createFailure("degrade a node by packet loss", (*in).chooseOneNode, (*in).losePackets, degradedDuration, slowNetwork),
+		createFailure("degrade a node by low bandwidth", (*in).chooseOneNode, (*in).limitBandwidth, degradedDuration, slowNetwork),
+		createFailure("degrade a node by a slow disk", (*in).chooseOneNode, (*in).slowDownDisks, degradedDuration, degraded),
 		{name: "degrade a node beyond the timeout", chooseNodes: (*in).chooseOneNode, inject: (*in).delayBeyondTimeout},
 		{name: "degrade all replicas", chooseNodes: (*in).chooseReplicas, inject: (*in).degradeReplicas, duration: degradedDuration},
 		{name: "degrade and restart random nodes", chooseNodes: (*in).listAllNodes, inject: (*in).degradeRandomNodes},
