@@ -7,15 +7,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/wire"
 )
 
-// A group cannot replace a voter without a majority. So an old disk that a majority needs keeps its ID, and catches up
-// as a recent copy does. Its safety rests on the witnesses, as that of every restart does.
+// A group cannot replace a voter without a majority. So an old disk without which the live voters are no majority keeps its ID,
+// and catches up as a recent copy does. Its safety rests on the witnesses, as that of every restart does.
 
 // chooseOldDiskCommand takes the disk counter of the copy.
 func (l *leader) chooseOldDiskCommand(node *nodeState, bootCounter meta.DiskCounter) command {
 	losesMajority := func(voters []meta.NodeID) bool {
 		remaining := slices.DeleteFunc(slices.Clone(voters), func(nodeID meta.NodeID) bool {
 			other := l.state.getNode(nodeID)
-			return other == nil || other == node || other.getRecord().IsWrittenOff()
+			return other == nil || other == node || !other.liveness.IsLive || other.isRevoked()
 		})
 		return 2*len(remaining) <= len(voters)
 	}

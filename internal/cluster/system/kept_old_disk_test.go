@@ -22,3 +22,14 @@ func TestDelayedHeartbeatDoesNotEndTheEpochOfAKeptOldDisk(t *testing.T) {
 	c.runFor(time.Second)
 	requireEqual(t, "the epoch", kept.getEpoch(), epoch)
 }
+
+func TestOldDiskIsKeptWhileTheThirdVoterIsDown(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	restored := c.nodes[1]
+	c.nodes[2].killProcess()
+	c.runFor(10 * time.Second)
+	backup := restored.copyDisk()
+	c.runFor(3 * time.Second)
+	restored.restartOn(backup)
+	c.waitUntil("the old disk is live", 15*time.Second, restored.process.agent.IsLive)
+}
