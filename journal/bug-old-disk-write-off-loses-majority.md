@@ -7,8 +7,9 @@ With those restores back for all nodes but the first, 1 of 4,000 seeds stalled a
 **Cause.** Every copy that was older than its node's last heartbeat was written off, although a group cannot replace a voter without a majority.
 The system group's own guard counted other written-off voters toward its quorum.
 
-**Fix.** If a range or the system group would lose its majority, the leader lowers the node's recorded disk counter instead. The copy then catches up under its ID, as a recent one does; the witnesses, not the counter, make that safe.
+**Fix.** If the live voters of a range or of the system group are no majority without the node, the leader lowers the node's recorded disk counter instead. The copy then catches up under its ID, as a recent one does; the witnesses, not the counter, make that safe.
 A lower counter would let a delayed heartbeat of the former process end the new epoch, so the leader drops it.
+The first version counted a dead voter as remaining, with which another tester lost every range's majority.
 
 **What the simulation still omits.** Restoring the first node at any time failed 22 of 4,000 seeds. In 18 it replaced entries that were committed, as a sole voter can.
 In the other four it was the sole system voter too, and rightly waited for good, because a learner had applied entries that it had lost. Both are the loss of a majority's disks.

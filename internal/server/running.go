@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,7 +70,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	tasks.Go(func() { stopNode(r.systemLoop.Run(nodeCtx, r.node.ProcessSystem)) })
 	tasks.Go(func() { r.addresses.persistViews(nodeCtx) })
 	tasks.Go(func() {
-		r.addresses.announceWhileNotLive(nodeCtx, r.node.IsLive, func() discovery.AnnounceResult {
+		r.addresses.announceWhileNotLive(nodeCtx, r.isLivenessConfirmed, func() discovery.AnnounceResult {
 			// A seed of another cluster is an error only at start, and reports no addresses.
 			announced, err := front.discovery.AnnounceSelf(nodeCtx, r.id, r.node.GetView())
 			if errors.Is(err, system.ErrDuplicateNode) {
@@ -114,6 +115,13 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 		err = fmt.Errorf("newest segment in %s: %w", p.directory.GetLogPath(), err)
 	}
 	return errors.Join(err, r.node.Store.Close())
+}
+
+// isLivenessConfirmed is false for a sole system voter that misses a peer. It acknowledges its own heartbeats, even if that peer follows a copy of it.
+func (r *runningNode) isLivenessConfirmed() bool {
+	view := r.node.GetView()
+	isMissing := func(peer meta.NodeRecord) bool { return !peer.IsLive || !r.transport.IsConnected(peer.ID) }
+	return r.node.IsLive() && (!view.IsSoleMember(r.id) || !slices.ContainsFunc(discovery.ListPeers(view, r.id), isMissing))
 }
 
 func (p *process) openNode(front *frontend, disks *storage, view *system.View, stopNode func(error)) (*runningNode, error) {

@@ -31,6 +31,18 @@ type AnnounceResult struct {
 	View *system.View
 	// MovedNodes have only ID, Region and Address set. The system group may not have recorded the addresses yet.
 	MovedNodes []meta.NodeRecord
+	// views has that of each response. A sole voter and its copy have separate versions, so View need not show the copy.
+	views []*system.View
+}
+
+// listOtherAddresses returns the addresses that the responses have for the node of stored, other than its own.
+func (r *AnnounceResult) listOtherAddresses(stored meta.NodeRecord) (addresses []string) {
+	for _, view := range r.views {
+		if record, isKnown := view.GetNode(stored.ID); isKnown && record.Address != stored.Address && !slices.Contains(addresses, record.Address) {
+			addresses = append(addresses, record.Address)
+		}
+	}
+	return addresses
 }
 
 // AnnounceSelf tells the seeds where the node runs, so that a cluster recovers even if all its addresses
@@ -50,10 +62,15 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 	}
 	for attemptCount := 0; ; attemptCount++ {
 		result, failures, err := s.announceOnce(ctx, nodeID, view)
-		if newest, _ := result.View.GetNode(nodeID); err == nil && newest.Address != stored.Address {
-			err = s.checkDuplicate(ctx, newest.Address)
+		isRestart := running == nil && !s.config.IsRecovered
+		isAnswered := !result.View.IsSoleNode(nodeID) || len(failures) == 0
+		if err == nil && isRestart && isAnswered && result.View.IsSoleMember(nodeID) && len(s.listSeeds()) > 0 {
+			err = s.addViewsOfAnnouncers(ctx, &result)
 		}
-		if err != nil || running != nil || s.config.IsRecovered || !result.View.IsSoleNode(nodeID) || len(failures) == 0 {
+		for _, address := range result.listOtherAddresses(stored) {
+			err = cmp.Or(err, s.checkDuplicate(ctx, address))
+		}
+		if err != nil || !isRestart || isAnswered {
 			return result, err
 		}
 		const reason = "waiting for the --join addresses, because the data directory knows no other node and may be an old copy; " +
@@ -71,7 +88,7 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *system.View) (_ AnnounceResult, failures []error, _ error) {
 	clusterID, _ := s.getState()
 	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version), Address: s.config.Self.Address}
-	if view.IsSoleNode(nodeID) {
+	if view.IsSoleMember(nodeID) {
 		request.ViewVersion = 0 // A copy that has run alone has versions of its own.
 	}
 	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {
@@ -128,6 +145,9 @@ func (s *Service) isClusterReplaced(ctx context.Context, view *system.View) bool
 func (r *AnnounceResult) addResponse(response *tidemarkv1.AnnounceResponse) {
 	// Records are never deleted, so their number also orders a view of the cluster after that of a copy which has run alone.
 	view, err := system.DecodeView(response.GetView())
+	if err == nil {
+		r.views = append(r.views, view)
+	}
 	if err == nil && cmp.Or(cmp.Compare(len(view.Nodes), len(r.View.Nodes)), cmp.Compare(view.Version, r.View.Version)) > 0 {
 		r.View = view
 	}
@@ -155,7 +175,7 @@ func (s *Service) Announce(_ context.Context, request *tidemarkv1.AnnounceReques
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	response := &tidemarkv1.AnnounceResponse{ClusterId: s.clusterID, Generation: uint32(s.generation), Address: s.config.Self.Address}
-	if s.clusterID == "" && request.GetAddress() != "" {
+	if (s.clusterID == "" || s.config.ClusterID == request.GetClusterId()) && request.GetAddress() != "" {
 		s.announcements.addValue(request.GetAddress(), request)
 	}
 	if request.GetClusterId() != s.clusterID || request.GetGeneration() != response.GetGeneration() {

@@ -75,7 +75,7 @@ type Service struct {
 	reservedUntil      time.Time
 	neighbors          recentSet[string, string]
 	movedNodes         recentSet[meta.NodeID, *tidemarkv1.Node]
-	// announcements holds, by address, the callers of Announce while this node belongs to no cluster.
+	// announcements holds, by address, the callers of Announce while this node belongs to no cluster, or those of the one that it had at its start.
 	announcements recentSet[string, *tidemarkv1.AnnounceRequest]
 }
 

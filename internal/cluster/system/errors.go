@@ -25,6 +25,8 @@ var (
 	ErrNodeReplaced = errors.New("this node has been replaced and removed from the cluster")
 	// ErrDecommissioned means that an operator has removed the node. It does not join again by itself.
 	ErrDecommissioned = errors.New("this node has been decommissioned")
+	// errSystemLogBehind means that the group's only voter has lost entries, so that it would assign epochs and range IDs again.
+	errSystemLogBehind = errors.New("the data directory is an old copy, and no other node holds the system group")
 	// errUnknownMember means that the log continues another history than that of the state.
 	errUnknownMember = errors.New("a member of the group has no node record")
 )

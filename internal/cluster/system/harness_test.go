@@ -351,7 +351,8 @@ func (n *testNode) startProcess() {
 	var err error
 	p.member, err = OpenMember(config, MemberDependencies{
 		Time: n, Clock: p.clock, Log: n.disk.systemLog, Network: n, Executor: p.systemLoop, Logger: logger, GetView: p.agent.GetView,
-		IsPortClosed: func(nodeID meta.NodeID) bool { return c.getNode(nodeID).process == nil },
+		GetBootCounter: p.store.GetBootCounter,
+		IsPortClosed:   func(nodeID meta.NodeID) bool { return c.getNode(nodeID).process == nil },
 	})
 	testkit.RequireNoError(c.t, err)
 	p.systemLoop.run = p.member.Process

@@ -33,6 +33,8 @@ type MemberDependencies struct {
 	GetView func() *View
 	// IsPortClosed reports whether a node refuses connections. A wrong answer costs only availability. It is called by Process.
 	IsPortClosed func(meta.NodeID) bool
+	// GetBootCounter returns the disk counter with which the process started. It is safe for concurrent use.
+	GetBootCounter func() meta.DiskCounter
 	// RaftObserver may be nil.
 	RaftObserver raftutil.Observer
 }
@@ -70,6 +72,8 @@ type Member struct {
 	lastMemberID memberID
 	// unknownSender is the last node that AdmitSender has refused, or zero.
 	unknownSender meta.NodeID
+	// witnessViewVersion is the highest view version in a report since this member last led.
+	witnessViewVersion ViewVersion
 	// divergedNode has stopped with ErrDiverged and is not written off yet, or is zero. The members are next told at nextDivergenceNotice.
 	divergedNode         meta.NodeID
 	nextDivergenceNotice hlc.Instant
@@ -133,6 +137,7 @@ func (m *Member) Process() (hlc.Instant, error) {
 		r.publishAwaited(now)
 	}
 	m.checkUnknownSender()
+	m.checkWitnessViews()
 	if m.writer.needsSync() {
 		m.Log.Append(encodeExclusionRecord(m.exclusion.current, m.overrides.nodeIDs))
 		m.writer.startSync(now)
@@ -160,6 +165,11 @@ func (m *Member) HandleRequest(from meta.NodeID, payload []byte) {
 	if from != request.origin {
 		return
 	}
+	if heartbeat := request.heartbeat.heartbeat; m.isOutdatedCopy(from, request.heartbeat.address, heartbeat.BootCounter) {
+		refusal := reply{destination: from, outcome: outcomeDuplicate, incarnation: heartbeat.Incarnation, record: m.replica.state.getNode(from).liveness}
+		m.Network.Send(from, meta.ChannelSystemReply, refusal.encodeReply())
+		return
+	}
 	m.overrides.agents[from] = agentContact{request.viewVersion, m.Time.ReadMonotonic()}
 	// The agent may be unable to reach the leader itself, so its request is passed on.
 	redirect := reply{destination: from, leader: m.GetLeader()}
@@ -184,7 +194,7 @@ func (m *Member) HandleMemberMessage(from meta.NodeID, payload []byte) {
 		m.Logger.Warn("dropped a system group message", "from", from, "error", err)
 		return
 	}
-	if m.err != nil || m.isLost(from) || !m.recordSender(from, message) {
+	if m.err != nil || m.isLost(from) || m.isOutdatedCopy(from, message.address, message.bootCounter) || !m.recordSender(from, message) {
 		return
 	}
 	for _, nodeID := range message.overridden {
@@ -247,6 +257,7 @@ func (h *host) sendToMember(to meta.NodeID, message *memberMessage) {
 		return
 	}
 	message.incarnation, message.overridden = h.incarnation, h.overrides.nodeIDs
+	message.address, message.bootCounter = h.config.Address, h.GetBootCounter()
 	h.Network.Send(to, meta.ChannelSystemRaft, message.encodeMessage())
 }
 

@@ -42,6 +42,9 @@ type memberMessage struct {
 	chunk      []byte
 	absences   absences
 	report     memberReport
+	// address and bootCounter describe the sender's process, unless kind is messageRaft.
+	address     string
+	bootCounter meta.DiskCounter
 }
 
 func (m *memberMessage) encodeMessage() []byte {
@@ -52,6 +55,7 @@ func (m *memberMessage) encodeMessage() []byte {
 		return raftutil.AppendMessage(buffer, &m.raft)
 	}
 	buffer = wire.AppendInt(buffer, m.raft.Term)
+	buffer = wire.AppendInt(wire.AppendBytes(buffer, m.address), m.bootCounter)
 	buffer = wire.AppendInt(buffer, m.nonce)
 	buffer = wire.AppendInt(buffer, m.chunkIndex)
 	buffer = wire.AppendBytes(buffer, m.chunk)
@@ -70,6 +74,7 @@ func decodeMemberMessage(payload []byte) (*memberMessage, error) {
 		raftutil.DecodeMessage(decoder, &m.raft)
 	} else {
 		m.raft.Term = wire.ReadInt[uint64](decoder)
+		m.address, m.bootCounter = decoder.ReadString(), wire.ReadInt[meta.DiskCounter](decoder)
 		m.nonce = wire.ReadInt[uint64](decoder)
 		m.chunkIndex = wire.ReadInt[int](decoder)
 		m.chunk = decoder.ReadBytes()

@@ -8,13 +8,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// A disk that was copied while its node was alone knows no witness. But that node has applied every join itself,
+// A disk that was copied while its node was the only system voter knows no later node. But that node has applied every join itself,
 // so a message from a node that it does not know proves that the disk is old. No such message may be answered:
 // the sender would take this node's diverged logs for those of its witness.
 
-// IsUnknownToSoleNode reports whether sender has no record, and IsSoleNode(ownID).
+// IsUnknownToSoleNode reports whether sender has no record, and IsSoleMember(ownID).
 func (v *View) IsUnknownToSoleNode(ownID, sender meta.NodeID) bool {
-	return int(sender) > len(v.Nodes) && v.IsSoleNode(ownID)
+	return int(sender) > len(v.Nodes) && v.IsSoleMember(ownID)
+}
+
+// IsSoleMember reports whether no node but ownID holds a replica of the system group.
+func (v *View) IsSoleMember(ownID meta.NodeID) bool {
+	return !slices.ContainsFunc(v.Nodes, func(record meta.NodeRecord) bool { return record.ID != ownID && record.IsSystemMember })
 }
 
 // IsSoleNode reports whether no node but ownID is a witness.
@@ -45,6 +50,16 @@ func (m *Member) checkUnknownSender() {
 		m.recordFatalError(fmt.Errorf("%w: it was copied before node %d joined", ErrDiverged, m.unknownSender))
 	}
 	m.unknownSender = 0
+}
+
+// checkWitnessViews stops a sole voter that leads without the node records that one of its witnesses had at its restart.
+func (m *Member) checkWitnessViews() {
+	if r := m.replica; m.witnessViewVersion != 0 && r != nil && r.leader != nil {
+		if len(r.voters.listAll()) == 1 && m.witnessViewVersion > r.state.viewVersion {
+			m.recordFatalError(fmt.Errorf(`%w; start node %d on its current disk, or name it as lost to "tidemark recover"`, errSystemLogBehind, m.config.NodeID))
+		}
+		m.witnessViewVersion = 0
+	}
 }
 
 // recordJoiningNode ends the wait for an admitted node that has never started. It cannot answer a probe before it has its ID, which takes a leader.

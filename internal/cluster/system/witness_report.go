@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/witness"
 )
 
-// memberReport answers a probe. It is zero if the node has no state of the group.
+// memberReport answers a probe. It has only viewVersion if the node has no state of the group.
 type memberReport struct {
 	witness.Report
 	// voters is as of Applied, and promotions are in the entries after it.
@@ -23,6 +23,8 @@ type memberReport struct {
 	// leader is the result of findResponsiveLeader. Unless isLeader, loggedVersion is the view version of buildLoggedState.
 	leader        meta.NodeID
 	loggedVersion ViewVersion
+	// viewVersion is that of the node's agent.
+	viewVersion ViewVersion
 
 	isLeader, hasPassedCheck bool
 	// standings are those of the exclusions in the probe.
@@ -42,7 +44,7 @@ type promotion struct {
 func (m *memberReport) appendTo(buffer []byte) []byte {
 	buffer = m.voters.appendTo(m.AppendTo(buffer))
 	buffer = appendList(buffer, m.promotions, func(p promotion, buffer []byte) []byte { return wire.AppendInt(wire.AppendInt(buffer, p.index), p.id) })
-	buffer = wire.AppendInt(wire.AppendInt(buffer, m.leader), m.loggedVersion)
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, m.leader), m.loggedVersion), m.viewVersion)
 	return appendList(wire.AppendBool(wire.AppendBool(buffer, m.isLeader), m.hasPassedCheck), m.standings, appendInt)
 }
 
@@ -55,6 +57,7 @@ func decodeMemberReport(decoder *wire.Decoder) memberReport {
 		}),
 		leader:         wire.ReadInt[meta.NodeID](decoder),
 		loggedVersion:  wire.ReadInt[ViewVersion](decoder),
+		viewVersion:    wire.ReadInt[ViewVersion](decoder),
 		isLeader:       decoder.ReadBool(),
 		hasPassedCheck: decoder.ReadBool(),
 		standings:      decodeList(decoder, func(decoder *wire.Decoder) standing { return decodeEnum(decoder, standingEnded) }),
@@ -129,7 +132,7 @@ func (m *Member) answerProbe(from meta.NodeID, probe *memberMessage) {
 	} else if to != 0 && (to < m.lastMemberID || to == m.lastMemberID && m.replica == nil) {
 		return // That replica's log is gone. The sender must learn which voters have succeeded it.
 	}
-	reply.absences = probe.absences
+	reply.absences, reply.report.viewVersion = probe.absences, m.GetView().Version
 	m.sendToMember(from, &reply)
 }
 
@@ -141,6 +144,7 @@ func (m *Member) handleProbeReply(from meta.NodeID, reply *memberMessage) {
 		m.exclusion.current = slices.Delete(m.exclusion.current, i, i+1) // The next probe ends any other.
 	}
 	if m.replica != nil && m.replica.diskCheck != nil {
+		m.witnessViewVersion = max(m.witnessViewVersion, reply.report.viewVersion)
 		m.replica.diskCheck.addReport(from, &reply.report)
 		m.replica.commitReportedChange(reply)
 	}

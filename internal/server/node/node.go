@@ -92,16 +92,18 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		View:         dependencies.View,
 		OnViewChange: dependencies.OnViewChange,
 	})
+	var bootCounter meta.DiskCounter
 	member, err := system.OpenMember(config.System, system.MemberDependencies{
-		Clock:        clock,
-		Time:         dependencies.Time,
-		Log:          dependencies.SystemLog,
-		Network:      dependencies.Network,
-		Executor:     dependencies.SystemExecutor,
-		Logger:       dependencies.Logger,
-		GetView:      agent.GetView,
-		IsPortClosed: dependencies.IsPortClosed,
-		RaftObserver: dependencies.RaftObserver,
+		Clock:          clock,
+		Time:           dependencies.Time,
+		Log:            dependencies.SystemLog,
+		Network:        dependencies.Network,
+		Executor:       dependencies.SystemExecutor,
+		Logger:         dependencies.Logger,
+		GetView:        agent.GetView,
+		GetBootCounter: func() meta.DiskCounter { return bootCounter },
+		IsPortClosed:   dependencies.IsPortClosed,
+		RaftObserver:   dependencies.RaftObserver,
 	})
 	if err != nil {
 		return nil, err
@@ -122,6 +124,7 @@ func Open(config Config, dependencies Dependencies) (*Node, error) {
 		return nil, err
 	}
 	agent.SetStore(localStore)
+	bootCounter = localStore.GetBootCounter()
 	localStore.VisitViews(func(_ meta.RangeInfo, closed, _ hlc.Timestamp) { clock.RaiseSavedTime(closed) })
 	return &Node{
 		Store:          localStore,

@@ -25,7 +25,7 @@ type Identity struct {
 	Region           meta.Region `json:"region"`
 	// HasAlwaysHadPeers is true if the node has joined a cluster with other nodes, and has never started as the only one.
 	HasAlwaysHadPeers bool `json:"has_always_had_peers,omitempty"`
-	// HasRestartedAlone is true once the node has restarted without knowing of a witness, so that nothing proved its data current.
+	// HasRestartedAlone is true once the node has restarted as the only member of the system group, so that nothing proved its data current.
 	HasRestartedAlone bool `json:"has_restarted_alone,omitempty"`
 	// DivergedAddress is empty, or the address at which the node has found that its data has diverged from the cluster.
 	DivergedAddress string `json:"diverged_address,omitempty"`
