@@ -6,6 +6,8 @@
 
 **Fix.** The expiration is that of the verified chain that lasts longest. The check for changed files, which every handshake triggers at most once a second, logs an error once when it has passed.
 
-**Cost.** None.
+A second tester found that a certificate which was installed seconds before its validity was never loaded, since only a change of the files caused a load. A failed load is now repeated every second (`TestCertificateThatWasNotYetValidIsLoadedLater`).
+
+**Cost.** Invalid files are read once a second.
 
 **Test.** `TestExpirationCoversTheAuthorityAndIsLoggedOnce`.

@@ -12,6 +12,9 @@
 | Invalid bytes became U+FFFD | The decoders of `x/text` report no error | U+FFFD is refused in any input that was decoded, also from UTF-16 |
 | `--columns` dropped leading spaces; `--value-column value` ignored `encoding`; `4E+11` and a `Total` row passed | A condition was too wide or too narrow | Each is corrected |
 
+A second tester found five more inputs at f2c7c36: a file without a final line break before the next one's `sep=;` or title, a second header that renames the key column,
+a title in the second file only, and a row with three of five cells above an empty line. Each is now refused. If only the second file has a title and the first lacks its last line break, the title is part of a cell, and nothing shows that.
+
 `export --timestamp` with seconds instead of nanoseconds wrote a valid, empty backup of a new cluster. It now refuses any time before 2001.
 
 **Cost.** Some valid files are refused as ambiguous, each with its line and a remedy: a title with delimiters directly above the header, a row that names the key column, and a real U+FFFD in UTF-16.

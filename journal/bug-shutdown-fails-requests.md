@@ -6,5 +6,6 @@
 |---|---|---|---|
 | A single node answered `unavailable` to 15 of 15 HTTP puts whose bodies were arriving at SIGTERM | The data service ended beside the gateway, which reaches the node's replicas through it. Only pipelines were awaited | The data service ends after all gRPC and HTTP requests. That replaces the wait for pipelines | `TestShutdownFinishesAPutThatIsBeingReceived` |
 | Pipelines that opened over a second into the handover got no reply, and often no `is_draining` | The notice period was one timer per node | Each stream has its own | `TestStreamThatOpensLateInAShutdownGetsItsNoticePeriod` |
+| A steady upload was cut after 6 s, whatever `--shutdown-timeout` was (a second tester, at f2c7c36) | One grace period ended both requests and idle streams | It ends only the streams of health checks and reflection | The first test, and `TestShutdownEndsAnIdleStream` |
 
-**Cost.** The two grace periods of 6 s now follow each other, so a node with a stalled client of each kind takes 12 s to exit. `--shutdown-timeout` still bounds the whole.
+**Cost.** A slow request can delay the exit until `--shutdown-timeout`, and a stalled one by 10 s. Go clients are told to leave only afterwards.

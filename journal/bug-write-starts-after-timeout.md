@@ -10,6 +10,9 @@ The upload does not count, because a 1 MiB value at the slowest legal rate would
 
 A second tester then found a third form: on a stream with a deadline, a call without a `timeout` ran until that deadline, and a put committed after 15 s. Every call now gets the default explicitly (`TestStreamDeadlineDoesNotReplaceTheDefaultTimeoutOfACall`).
 
-**Cost.** One timer per gRPC write, and one clock reading per Pipeline frame.
+A third tester found the same over HTTP, for a put that was pipelined behind a large reply. net/http hides when a request arrived, so the handler subtracts the time since the kernel's last input, from `TCP_INFO`
+(`TestWriteTimeoutCoversTheWaitBehindAnHTTPReply`). That is a lower bound: a client that keeps sending further requests renews it, and other systems than Linux lack it.
+
+**Cost.** One `getsockopt` per HTTP write, one timer per gRPC write, and one clock reading per Pipeline frame.
 
 **Tests.** `TestWriteTimeoutCoversTheWaitForThePingAcknowledgement` and `TestWriteTimeoutCoversTheWaitBehindUnreadReplies` in `internal/server`. All four of their writes committed before the fix.

@@ -40,6 +40,9 @@ type frontend struct {
 	// gatewayMemory holds the requests and replies of gRPC and HTTP.
 	gatewayMemory *budget.Pool
 
+	// streamsEnded is closed in a shutdown, to end the streams of health checks and reflection.
+	streamsEnded chan struct{}
+
 	grpcServer *grpc.Server
 	health     *health.Server
 	httpServer *http.Server

@@ -106,7 +106,7 @@ func (f *frontend) createGRPCServer() {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	)...)
-	f.services.discovery = f.discovery
+	f.services.discovery, f.streamsEnded = f.discovery, make(chan struct{})
 	f.health = health.NewServer()
 	f.setServing(false)
 	dataservice.RegisterKVServer(f.grpcServer, &f.services)
@@ -196,7 +196,15 @@ func (f *frontend) interceptStream(server any, stream grpc.ServerStream, info *g
 	if info.FullMethod == tidemarkv1.KV_Pipeline_FullMethodName {
 		return handler(server, stream) // It authorizes each of its calls.
 	}
-	return handler(server, reauthorizedStream{stream, f.guard, info.FullMethod})
+	// A handler that waits for a message ends only with its stream, so after this function has returned.
+	result := make(chan error, 1)
+	go func() { result <- handler(server, reauthorizedStream{stream, f.guard, info.FullMethod}) }()
+	select {
+	case err := <-result:
+		return err
+	case <-f.streamsEnded:
+		return apiconvert.ToStatus(meta.NewError(meta.CodeUnavailable, "the node is shutting down"))
+	}
 }
 
 // reauthorizedStream checks the caller's role at each message, so that a revoked token ends an open stream.

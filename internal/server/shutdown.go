@@ -36,9 +36,10 @@ func (p *process) shutDown(ctx context.Context, front *frontend, r *runningNode)
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.cache.saveWorkingSet(graceContext, 0) })
+	context.AfterFunc(graceContext, func() { close(front.streamsEnded) })
 	p.sockets.closeSockets() // No frontend follows, so a new caller must be refused instead of queued.
-	front.finishRequests(graceContext)
-	front.waitForInlineGets(graceContext)
+	front.finishRequests(ctx)
+	front.waitForInlineGets(ctx)
 
 	// The data service ends last, because the gateway reaches this node's replicas through it.
 	ctx, cancel = context.WithTimeout(ctx, requestGracePeriod)

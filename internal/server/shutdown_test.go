@@ -5,6 +5,10 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 func TestShutdownFinishesAPutThatIsBeingReceived(t *testing.T) {
@@ -16,6 +20,16 @@ func TestShutdownFinishesAPutThatIsBeingReceived(t *testing.T) {
 	expectPrefix(t, idle.sendRequest(formatGet("/healthz")), "200")
 	n.cancel()
 	_, _ = io.Copy(io.Discard, idle) // The shutdown closes it.
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(requestGracePeriod + time.Second)
 	expectPrefix(t, conn.sendRequest(body), "200")
+}
+
+func TestShutdownEndsAnIdleStream(t *testing.T) {
+	n := startCluster(t, 1)[0]
+	stream := requireValue(reflectionv1.NewServerReflectionClient(n.dialNode()).ServerReflectionInfo(t.Context()))
+	_ = stream.Send(&reflectionv1.ServerReflectionRequest{MessageRequest: &reflectionv1.ServerReflectionRequest_ListServices{}})
+	requireValue(stream.Recv())
+	n.cancel()
+	_, err := stream.Recv()
+	expectCode(t, err, meta.CodeUnavailable, "the node is shutting down")
 }

@@ -34,6 +34,7 @@ type reloader struct {
 	mutex sync.Mutex
 	// fileVersions identifies the files at the last load, successful or not.
 	fileVersions     string
+	hasLoadFailed    bool
 	loggedExpiration time.Time
 }
 
@@ -62,15 +63,17 @@ func (r *reloader) getCurrent() *nodeCredentials {
 	if time.Now().Before(next.reloadAt) {
 		return &next
 	}
-	if versions := r.readFileVersions(); versions != r.fileVersions {
-		r.fileVersions = versions
+	// A load can fail only for a while, as for a certificate that is not yet valid.
+	if versions := r.readFileVersions(); versions != r.fileVersions || r.hasLoadFailed {
 		// The two loads are independent, so a half-copied certificate does not delay a revocation.
-		if err := next.loadCertificates(r.directory); err != nil {
-			r.logger.Warn("keeping the previous certificates", "error", err)
+		certificateErr, tokenErr := next.loadCertificates(r.directory), next.loadTokens(r.directory)
+		if certificateErr != nil && versions != r.fileVersions {
+			r.logger.Warn("keeping the previous certificates", "error", certificateErr)
 		}
-		if err := next.loadTokens(r.directory); err != nil {
-			r.logger.Warn("keeping the previous tokens", "error", err)
+		if tokenErr != nil && versions != r.fileVersions {
+			r.logger.Warn("keeping the previous tokens", "error", tokenErr)
 		}
+		r.fileVersions, r.hasLoadFailed = versions, certificateErr != nil || tokenErr != nil
 	}
 	if time.Now().After(next.expiration) && !next.expiration.Equal(r.loggedExpiration) {
 		r.loggedExpiration = next.expiration

@@ -33,3 +33,31 @@ func TestExpirationCoversTheAuthorityAndIsLoggedOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestCertificateThatWasNotYetValidIsLoadedLater(t *testing.T) {
+	var authority testAuthority
+	var renewed [2]string
+	outer := t
+	// Each bubble starts at the same time.
+	synctest.Test(t, func(t *testing.T) {
+		authority = newTestAuthority(outer)
+		options := IssueOptions{Directory: t.TempDir(), Lifetime: time.Hour}
+		time.Sleep(validityBackdating + time.Minute)
+		testkit.RequireNoError(t, authority.IssueNode([]string{"127.0.0.1"}, options))
+		issued := testAuthority{options: options}
+		renewed = [2]string{issued.readFile(t, "node.crt"), issued.readFile(t, "node.key")}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		guard, err := NewGuard(Config{CertsDirectory: authority.options.Directory})
+		testkit.RequireNoError(t, err)
+		firstExpiration := guard.GetExpiration()
+		authority.writeFile(t, "node.crt", renewed[0])
+		authority.writeFile(t, "node.key", renewed[1])
+		for _, isValid := range []bool{false, true} {
+			time.Sleep(40 * time.Second)
+			if expiration := guard.GetExpiration(); expiration.After(firstExpiration) != isValid {
+				t.Errorf("the expiration is %s at %s", expiration, time.Now())
+			}
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // Conn is a TCP connection whose reads and writes bypass the Go scheduler's system call hooks.
@@ -155,11 +156,21 @@ func FindConn(conn net.Conn) *Conn {
 }
 
 // GetAcknowledgedBytes returns how many bytes the peer's TCP has acknowledged, or zero if that is unknown.
-func GetAcknowledgedBytes(conn net.Conn) (byteCount int64) {
+func GetAcknowledgedBytes(conn net.Conn) int64 { return getStatistics(conn).acknowledgedBytes }
+
+// GetInputAge returns how long ago the kernel received conn's latest input, or zero if that is unknown.
+func GetInputAge(conn net.Conn) time.Duration { return getStatistics(conn).inputAge }
+
+type tcpStatistics struct {
+	acknowledgedBytes int64
+	inputAge          time.Duration
+}
+
+func getStatistics(conn net.Conn) (statistics tcpStatistics) {
 	if s := FindConn(conn); s != nil {
-		_ = s.raw.Control(func(descriptor uintptr) { byteCount = readAcknowledgedBytes(descriptor) }) // It fails only after Close.
+		_ = s.raw.Control(func(descriptor uintptr) { statistics = readStatistics(descriptor) }) // It fails only after Close.
 	}
-	return byteCount
+	return statistics
 }
 
 // AbortConnection closes the connection and discards the bytes that the kernel still holds.

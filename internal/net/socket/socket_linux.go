@@ -43,10 +43,10 @@ func isInputClosed(descriptor uintptr) bool {
 	}
 }
 
-func readAcknowledgedBytes(descriptor uintptr) int64 {
+func readStatistics(descriptor uintptr) tcpStatistics {
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return tcpStatistics{}
 	}
-	return int64(info.Bytes_acked)
+	return tcpStatistics{acknowledgedBytes: int64(info.Bytes_acked), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond}
 }

@@ -25,5 +25,5 @@ func isInputClosed(descriptor uintptr) bool {
 	return size == 0 && err == nil
 }
 
-// readAcknowledgedBytes returns zero, since only Linux has this counter. Progress then shows only when a write returns.
-func readAcknowledgedBytes(uintptr) int64 { return 0 }
+// readStatistics returns zeros, since only Linux has TCP_INFO.
+func readStatistics(uintptr) tcpStatistics { return tcpStatistics{} }

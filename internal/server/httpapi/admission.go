@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/net/socket"
@@ -62,6 +63,14 @@ func EnableAdmission(server *http.Server) {
 func hasClientGone(r *http.Request) bool {
 	conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn)
 	return isAdmitted && socket.HasPeerClosed(conn.client)
+}
+
+// getRequestAge returns how long a request that has been read has waited since its arrival, as behind an unread response.
+func getRequestAge(r *http.Request) time.Duration {
+	if conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn); isAdmitted {
+		return socket.GetInputAge(conn.client)
+	}
+	return 0
 }
 
 // reserveRequest precedes the reading of r's body. A request with a body is a write, so it waits for a leaseholder.

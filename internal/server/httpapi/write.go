@@ -46,6 +46,9 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if hasClientGone(r) {
 		return meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
 	}
+	if q.timeout = cmp.Or(q.timeout, router.DefaultTimeout) - getRequestAge(r); q.timeout <= 0 {
+		return meta.NewError(meta.CodeUnavailable, "the request timed out before the write began")
+	}
 	results, err := h.gateway.WriteBatch(q.newContext(r), []router.Write{write})
 	if err == nil {
 		err = results[0].Err

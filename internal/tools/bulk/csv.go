@@ -33,10 +33,13 @@ type csvSource struct {
 	// quotedNames holds each column's name as a JSON member name, followed by a colon.
 	quotedNames [][]byte
 	value       []byte
+	// columnIndexes is indexed by normalized name.
+	columnIndexes map[string]int
+	maxNameBytes  int
 	// repeatedHeaderCount counts the rows that were skipped because they equal the header.
 	repeatedHeaderCount int
-	// titleLine is the line of the latest row if that row has as few cells as a title, and otherwise zero.
-	titleLine int
+	// previousLine and previousCellCount describe the latest row since a header or a delimiter declaration. The line is zero without one.
+	previousLine, previousCellCount int
 	// unparsed is the text from unparsedOffset, where the next record starts.
 	unparsed       bytes.Buffer
 	unparsedOffset int64
@@ -70,8 +73,11 @@ func newCSVSource(text *bufio.Reader, start []byte, options InputOptions) (*csvS
 }
 
 func (s *csvSource) setColumns(names []string) error {
+	s.columnIndexes = map[string]int{}
 	for i := range names {
-		names[i] = strings.TrimSpace(names[i])
+		if names[i] = strings.TrimSpace(names[i]); names[i] != "" {
+			s.columnIndexes[normalizeName(names[i])], s.maxNameBytes = i, max(s.maxNameBytes, len(names[i]))
+		}
 		quotedName, err := jsontext.AppendQuote(nil, names[i])
 		if err != nil {
 			return errNotUTF8
@@ -155,23 +161,26 @@ func (s *csvSource) readRow() (Row, error) {
 			}
 		}
 		cellCount := countNonBlank(cells)
-		if cellCount == 0 || isDelimiterDeclaration(cells) {
+		if cellCount == 0 {
+			continue
+		}
+		if isDelimiterDeclaration(cells) {
+			s.previousLine = 0
 			continue
 		}
 		// Files that were concatenated repeat their header.
 		if s.isHeaderCopy(cells) {
-			if s.titleLine != 0 {
-				return Row{}, newLineError(line, fmt.Errorf("the header repeats after line %d, which looks like a title; import each file by itself", s.titleLine))
+			if s.mayFollowTitle(line) {
+				return Row{}, newLineError(line, fmt.Errorf("the header repeats after line %d, which may hold a title; import each file by itself", s.previousLine))
 			}
+			s.previousLine = 0
 			s.repeatedHeaderCount++
 			continue
 		}
 		if err := s.checkNoFileStarts(cells, line); err != nil {
 			return Row{}, newLineError(line, err)
 		}
-		if s.titleLine = 0; cellCount <= max(1, s.layout.titleCellCount) {
-			s.titleLine = line
-		}
+		s.previousLine, s.previousCellCount = line, cellCount
 		row, err := s.buildRow(cells)
 		if err != nil {
 			return Row{}, newLineError(line, err)

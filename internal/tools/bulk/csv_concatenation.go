@@ -21,24 +21,37 @@ func isSameName(cell, name string) bool {
 	return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)), name)
 }
 
+// mayFollowTitle reports whether the row before a repeated header may be the next file's title, or end with its first line for lack of a line break.
+func (s *csvSource) mayFollowTitle(headerLine int) bool {
+	return s.previousLine != 0 && (s.layout.hasTitle || s.layout.hasDeclaration || s.previousCellCount == 1 ||
+		headerLine > s.previousLine+1 && !s.layout.isMostColumns(s.previousCellCount))
+}
+
 // checkNoFileStarts refuses cells that start another file, whose columns may differ, or that are the real header below a title.
 func (s *csvSource) checkNoFileStarts(cells []string, line int) error {
-	hasName := func(name string) bool {
-		return name != "" && slices.ContainsFunc(cells, func(cell string) bool {
-			return len(cell) <= len(name)+maxNamePaddingBytes && normalizeName(cell) == normalizeName(name)
-		})
-	}
-	names, keyIndex := s.schema.names, s.schema.keyIndexes[0]
-	if hasName(names[keyIndex]) {
-		hasOtherName := slices.ContainsFunc(names[:keyIndex], hasName) || slices.ContainsFunc(names[keyIndex+1:], hasName)
-		hasNameAsKey := keyIndex < len(cells) && isSameName(cells[keyIndex], names[keyIndex])
-		if hasOtherName || len(s.options.Columns) == 0 && (hasNameAsKey || line <= maxHeaderLine) {
-			return fmt.Errorf("%.40q looks like a header, but the columns are %.40q; import each file by itself and without titles, "+
-				"or remove the header and pass --columns if this is a row", cells, names)
-		}
+	if s.isLikelyHeader(cells, line) {
+		return fmt.Errorf("%.40q looks like a header, but the columns are %.40q; import each file by itself and without titles, "+
+			"or remove the header and pass --columns if this is a row", cells, s.schema.names)
 	}
 	if strings.HasPrefix(cells[0], byteOrderMark) {
 		return errors.New("the row starts with a byte order mark, as in concatenated files; import each file by itself")
 	}
 	return nil
+}
+
+func (s *csvSource) isLikelyHeader(cells []string, line int) bool {
+	var namedIndexes []int
+	for _, cell := range cells {
+		if len(cell) <= s.maxNameBytes+maxNamePaddingBytes {
+			if index, isName := s.columnIndexes[normalizeName(cell)]; isName && !slices.Contains(namedIndexes, index) {
+				namedIndexes = append(namedIndexes, index)
+			}
+		}
+	}
+	keyIndex := s.schema.keyIndexes[0]
+	hasKeyName, hasHeader := slices.Contains(namedIndexes, keyIndex), len(s.options.Columns) == 0
+	if len(namedIndexes) > 1 {
+		return hasKeyName || hasHeader && s.layout.isMostColumns(len(namedIndexes))
+	}
+	return hasKeyName && hasHeader && (line <= maxHeaderLine || keyIndex < len(cells) && isSameName(cells[keyIndex], s.schema.names[keyIndex]))
 }

@@ -23,8 +23,8 @@ type csvLayout struct {
 	delimiter              rune
 	// cells is the table's first line.
 	cells []string
-	// titleCellCount is the largest number of cells with content in a line above the header.
-	titleCellCount int
+	// hasTitle and hasDeclaration say what precedes the header. See isDelimiterDeclaration.
+	hasTitle, hasDeclaration bool
 }
 
 // findLayout finds the header: the first line that some delimiter splits into several cells, one of
@@ -83,19 +83,22 @@ func (l *csvLayout) checkTitles(start []byte, keyName string) error {
 	}
 	keyIndex := slices.IndexFunc(l.cells, func(cell string) bool { return normalizeName(cell) == normalizeName(keyName) })
 	for i, cells := range lines {
+		l.hasDeclaration = l.hasDeclaration || isDelimiterDeclaration(cells)
 		if countNonBlank(cells) == 0 || isDelimiterDeclaration(cells) {
 			continue
 		}
 		isSeparated := slices.ContainsFunc(lines[i:], func(later []string) bool { return countNonBlank(later) == 0 })
 		hasKeyCell := len(cells) > max(1, keyIndex) && strings.TrimSpace(cells[keyIndex]) != "" && !titleLabel.MatchString(cells[keyIndex])
-		if hasKeyCell && !isSeparated || len(cells) >= countNonBlank(l.cells) && 2*countNonBlank(cells) > countNonBlank(l.cells)+1 {
+		if hasKeyCell && !isSeparated || len(cells) >= countNonBlank(l.cells) && l.isMostColumns(countNonBlank(cells)) {
 			return newLineError(i+1, fmt.Errorf("%.40q looks like a row, but is above the header on line %d; "+
 				"move it below the header, remove it if it is a title, or pass --columns if there is no header", cells, l.lineOffset+1))
 		}
-		l.titleCellCount = max(l.titleCellCount, countNonBlank(cells))
+		l.hasTitle = true
 	}
 	return nil
 }
+
+func (l *csvLayout) isMostColumns(count int) bool { return 2*count > countNonBlank(l.cells) }
 
 // isDelimiterDeclaration reports whether cells are those of a spreadsheet's line such as "sep=;".
 func isDelimiterDeclaration(cells []string) bool {

@@ -17,5 +17,5 @@ var pipelineMutations = []Mutation{
 	newMutation("The point reads of a pipeline keep their memory", pipelineLimits,
 		newEdit("server/dataservice/pipeline_calls.go", "\tc.memory.Close()\n\tc.replies.endCall()", "\tc.replies.endCall()")),
 	newMutation("A shutdown fails the last calls of a pipeline", inPackage("server", "TestShutdownDrainsPipelines"),
-		newEdit("server/shutdown.go", "front.finishRequests(graceContext)", "r.data.Shutdown(graceContext); front.finishRequests(graceContext)")),
+		newEdit("server/shutdown.go", "front.finishRequests(ctx)", "r.data.Shutdown(ctx); front.finishRequests(ctx)")),
 }
