@@ -11,7 +11,7 @@ import (
 )
 
 // Version changes with every incompatible change of the protocol.
-const Version = 2
+const Version = 3
 
 // Hello names the node that the client expects at the address, and authenticates the client.
 type Hello struct {
