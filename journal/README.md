@@ -17,3 +17,4 @@ A *target* is a goal that the [benchmark profiles](../docs/bench.md#profiles) pr
 | Speed | [Baseline](baseline.md), [rooflines and totals](speed.md), [full scale](full-scale.md), [wake-ups](wake-ups.md), [threads](threads.md), [write path](write-path.md), [huge pages](huge-pages.md), [a third of the CPU](main-job.md), [untuned inputs](wide-inputs.md) |
 | Correctness | [Simulation](simulation.md), [the double election](double-election.md), [fault tests](fault-tests.md), [the price of safety](safety-price.md), [tests that had stopped testing](test-strictness.md), [history checker](checker.md), [independent check](independent-check.md) |
 | Tools | [Load generator](load-generator.md), [local cluster](local-cluster.md), [deployment files](deployment.md) |
+| Bugs | One file `bug-NAME.md` for each: who found it, how it showed, its cause, its fix and its test. [What the fixes cost together](cost-of-fixes.md) |

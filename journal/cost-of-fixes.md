@@ -1,0 +1,22 @@
+# What the bug fixes cost together
+
+These fixes add work to reads or writes: [a lock around new iterators](bug-rows-vanish-during-rewrite.md), [sync markers](bug-damaged-directory.md), [the check for full followers](bug-full-disk-does-not-recover.md),
+[the commit wait](bug-writes-ahead-of-time.md), [a wall clock reading per read](bug-resumed-clock.md), [the health report](bug-status-counts-liveness.md), [waiting voters](bug-running-majority-waits.md) and [the client's queue](bug-ended-writes-were-sent.md).
+They were measured together, not one by one.
+
+```sh
+go run ./benchmarks/steady --reads-per-second 400000 --pacing-interval 500us --warm-up 25s --duration 25s
+```
+
+Three alternating pairs on an otherwise idle 32-core AMD EPYC virtual machine, with up to 3% of CPU steal. Each run served 400,000 reads and 32,000 writes a second, with no failed request and no wrong answer in 10 million reads.
+
+| Measure, in the order of the runs | 697212c | f2c7c36 |
+|---|---|---|
+| Reads per CPU-second | 184,831; 221,435; 267,956 | 190,842; 224,414; 229,938 |
+| Read p99, ms | 26.3; 5.3; 4.5 | 10.7; 4.8; 5.5 |
+| Write p99, ms | 311; 231; 229 | 258; 230; 231 |
+| The whole run, with start, load and stop, s | 70.5; 61.3; 60.5 | 67.5; 67.1; 67.0 |
+
+The machine's drift exceeds the difference in CPU time, so a cost below about 15% would not show. The whole run takes about 6 s longer; [`init` waits](bug-second-init.md) for 1.5 s, and the rest was not traced.
+
+The fixes in the gateways, and uncached reads, were not measured.
