@@ -23,5 +23,16 @@ The first version (7c60cee) had two regressions, which an independent tester (a 
 It then refused that half even when the quorum needed it, so one more failure stopped the range. It now adds up the offers of all parts, and takes a needed replica if it fits:
 `TestFullFollowerKeepsItsRowsThroughASplit` and `TestFollowerThatMissedASplitOnAFullDiskCountsForTheQuorum`.
 
+A second tester then wrote in random key order, and deleted only a part. The follower's disk of 300 MiB never recovered, in 4 of 4 runs.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A lagging replica's threshold stands still, so an expiry collected nothing, and was repeated without a pause at 100 MiB/s | Only one that has made progress is continued at once | `TestExpiryThatCollectsNothingIsNotPartial` |
+| A staged snapshot freed its rows in the base only at its expiry | A purge clears the base under all fences | `TestPurgeFreesTheBaseRowsThatAStageHasReplaced` |
+| Dozens of tables each spanned all keys, so no slice of a rewrite freed one | Tables shrink with a disk below 4 GiB, and on a low one | `TestSmallDiskGetsSmallTables` |
+| The end of one merge ended the full state, and the catch-up took the scratch space | It ends at twice its threshold, and a snapshot leaves space for a table | `TestReleasedBallastDoesNotEndTheFullState` |
+
+With only the first two, 1 of 4 runs recovered, and with all, 6 of 6. Such a follower still rewrites its uncollectable history four times per retention period.
+
 **Cost.** A full follower falls behind at half of the reserve instead of at its end. Its region's fresh reads then go elsewhere, new writes have two copies, and after a further failure a range waits for it to catch up.
 An expiry reads each deleted row once. A low disk rewrites up to a table for one deletion. The protocol between nodes has two more flags.

@@ -74,7 +74,7 @@ func (m *diskMonitor) checkSpace() {
 func (m *diskMonitor) checkFull(space datadir.Space) {
 	requiredBytes := max(getReservedBytes(space.TotalBytes)/2, m.ballastBytes*3/2)
 	if m.isFull {
-		requiredBytes += requiredBytes / 4
+		requiredBytes *= 2 // The catch-up comes all at once.
 	}
 	if isFull := m.isLow && space.AvailableBytes < requiredBytes; isFull != m.isFull {
 		m.isFull = isFull

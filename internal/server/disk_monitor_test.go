@@ -42,11 +42,11 @@ func TestReleasedBallastDoesNotEndTheFullState(t *testing.T) {
 		setFull:         func(bool) { changes = append(changes, space.AvailableBytes>>20) },
 		logger:          slog.New(slog.DiscardHandler),
 	}
-	for _, availableMiB := range []uint64{100, 60, 47, 8, 40, 50, 61} {
+	for _, availableMiB := range []uint64{100, 60, 47, 8, 40, 61, 81} {
 		space.AvailableBytes = availableMiB << 20
 		monitor.checkSpace()
 	}
-	if expected := []uint64{47, 61}; !slices.Equal(changes, expected) {
+	if expected := []uint64{47, 81}; !slices.Equal(changes, expected) {
 		t.Errorf("the disk became and ceased to be full at %v MiB, expected %v", changes, expected)
 	}
 }

@@ -36,12 +36,16 @@ type storage struct {
 
 func (p *process) openStorage(onFatalError func(error)) (*storage, error) {
 	var opened storage
-	var err error
+	space, err := p.directory.MeasureSpace()
+	if err != nil {
+		return nil, err
+	}
 	opened.engine, err = pebbleengine.Open(pebbleengine.Config{
 		FS:           p.fs,
 		Directory:    p.directory.GetEnginePath(),
 		MustExist:    p.directory.GetIdentity().NodeID != 0,
 		MemoryBytes:  p.memory.engineBytes,
+		DiskBytes:    space.TotalBytes,
 		MaxOpenFiles: p.descriptors.engineFileCount,
 		Logger:       p.config.Logger,
 		OnFatalError: onFatalError,

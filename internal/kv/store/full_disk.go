@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/raftdriver"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
 	"github.com/tidemark-db/tidemark/internal/kv/snapshot"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // Puts continue while a majority has space, so they would take the space that a full follower needs to free any.
@@ -177,13 +178,12 @@ func (sd *snapshotDestination) hasSpaceForNewReplica(header *snapshot.Offer) boo
 // reviewOfferOnFullDisk is ReviewOffer for a needed snapshot, also for a new replica on a low disk. It leaves the scratch space of a merge,
 // without which the replaced data would never be freed. Twice the size covers a concurrent transfer.
 func (sd *snapshotDestination) reviewOfferOnFullDisk(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
-	sizeBytes := header.State.SizeBytes
+	sizeBytes, isNeededForQuorum := header.State.SizeBytes, header.IsNeededForQuorum
 	if r := sd.replicas.GetReplica(header.State.Descriptor.RangeID); r != nil {
 		if r.unmeasuredBytes > 0 {
 			r.sizeAccuracy = sizeEstimated
 		}
 		sd.splitter.refreshSize(r)
-		isNeededForQuorum := header.IsNeededForQuorum
 		for _, start := range slices.Sorted(maps.Keys(r.splitOffRanges)) {
 			isNeededForQuorum = isNeededForQuorum || r.splitOffRanges[start].isNeededForQuorum
 		}
@@ -195,5 +195,9 @@ func (sd *snapshotDestination) reviewOfferOnFullDisk(header *snapshot.Offer) (af
 			after, sizeBytes = r.state.LastWrite, max(sizeBytes-r.state.SizeBytes, 0)
 		}
 	}
-	return after, sd.deps.Engine.GetFreeBytes()-2*sizeBytes >= sd.config.BufferBytes
+	scratchBytes := sd.config.BufferBytes
+	if !isNeededForQuorum {
+		scratchBytes += engine.MaxTableBytes
+	}
+	return after, sd.deps.Engine.GetFreeBytes()-2*sizeBytes >= scratchBytes
 }

@@ -170,6 +170,10 @@ func (mg *merger) runMerge(merge *history.Merge, done func()) {
 		case lacksSpace:
 			mg.running, mg.resumeAt = nil, mg.now.Add(noSpacePause)
 			mg.counts.NoSpaceCount++
+			// The expiry stays due, and would otherwise keep out the purge that can free space for it.
+			if merge.IsExpiry() && mg.health.judge.IsDiskLow {
+				mg.runJoin(mg.storage.versions.NewPurge(), func() { mg.running = nil })
+			}
 		case isSliceDone:
 			mg.finishSlice(merge, done)
 		default:

@@ -37,6 +37,8 @@ type Merge struct {
 	isExpiry, isUrgent bool
 	// hasOmittedInputs is true if further generations have expired.
 	hasOmittedInputs bool
+	// hasProgressed is true if the merge joins generations, or has collected a version.
+	hasProgressed bool
 	// limits holds those that the cursor has not passed.
 	limits []Limit
 	output *generationWriter
@@ -45,6 +47,8 @@ type Merge struct {
 	fences fenceSet
 	// hidden is empty, except in a purge. It holds the fences of newer generations, which outlast the inputs.
 	hidden fenceSet
+	// clearedBase is empty, except in the first purge of a pass. It holds the fences of all generations.
+	clearedBase fenceSet
 
 	mergeSlice
 }
@@ -67,6 +71,7 @@ type mergeSlice struct {
 func (s *Store) newMerge(inputs []*generation, space scratchSpace) *Merge {
 	s.lastID++
 	m := &Merge{store: s, inputs: inputs, published: inputs, space: space, rank: inputs[0].rank, output: s.newGenerationWriter(s.lastID)}
+	m.hasProgressed = len(inputs) > 1
 	for _, input := range inputs {
 		m.fences = m.fences.withFences(input.fences)
 	}
@@ -76,11 +81,16 @@ func (s *Store) newMerge(inputs []*generation, space scratchSpace) *Merge {
 // MakeUrgent ends the pauses with which the merge leaves the disk and the processors to other work.
 func (m *Merge) MakeUrgent() { m.isUrgent = true }
 
+// IsExpiry reports whether NewExpiry has returned the merge.
+func (m *Merge) IsExpiry() bool { return m.isExpiry }
+
 // IsComplete reports whether the last slice has been published.
 func (m *Merge) IsComplete() bool { return len(m.inputs) == 0 }
 
-// IsPartial reports whether a lack of space has left generations that have expired.
-func (m *Merge) IsPartial() bool { return m.hasOmittedInputs }
+// IsPartial reports whether a lack of space has left generations that have expired, and another expiry would get further.
+func (m *Merge) IsPartial() bool {
+	return m.hasOmittedInputs && (m.hasProgressed || m.output.isEmpty())
+}
 
 // WriteNext merges about maxBytes, and at the end of a slice stores the result durably.
 // It blocks, and may run on any goroutine. After an error, such as engine.ErrNoSpace, the caller calls Discard.
@@ -116,13 +126,16 @@ func (m *Merge) startSlice(inputs []layer) error {
 	}
 	// A merge reads no write buffer, and must not keep one in memory.
 	releaseBuffers(c.buffers)
-	c.layers, c.buffers = inputs, nil
-	c.SeekKey(nil)
-
 	var baseFences fenceSet
 	if m.isExpiry {
 		baseFences = m.fences.clipTo(meta.Span{Start: m.end})
+	} else if m.end == nil {
+		c.layers = []layer{tableLayer{baseFormat{}}}
+		baseFences = c.selectHidingFences(m.clearedBase)
 	}
+	c.layers, c.buffers = inputs, nil
+	c.SeekKey(nil)
+
 	ingestion := m.store.storage.NewOptionalIngestion()
 	ingestion.SetDeferrable(func() bool { return m.isUrgent || m.store.hasMergeBacklog() })
 	m.mergeSlice = mergeSlice{cursor: c, ingestion: ingestion, base: newTableWriter(ingestion, baseFormat{}, baseFences)}
@@ -142,6 +155,7 @@ func (m *Merge) addVersion(c *Cursor) {
 		m.output.addVersion(c.Key, c.Version)
 		return
 	}
+	m.hasProgressed = true
 	if limit != nil && (m.isShadowed || c.IsTombstone) {
 		limit.DroppedBytes += GetVersionSize(c.Key, c.Value)
 	}
@@ -221,6 +235,9 @@ func (m *Merge) Publish() {
 	start := slices.Index(layers.generations, m.published[0])
 	m.store.publishLayers(layers.buffers, slices.Concat(layers.generations[:start], results, layers.generations[start+len(m.published):]))
 	m.inputs, m.published = m.remainders, results
+	if m.clearedBase.tree != nil {
+		m.store.purge.needsBaseCleared = false
+	}
 	if m.IsComplete() && m.hidden.tree != nil {
 		m.store.purge.purgedRank = m.rank
 	}

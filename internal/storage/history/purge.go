@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // The versions of a cleared span stay in their generations until those expire. A purge frees their space earlier.
 
@@ -10,6 +13,8 @@ type purgePass struct {
 	fenceID generationID
 	// purgedRank is that of the last generation that the pass has rewritten.
 	purgedRank rank
+	// needsBaseCleared is true until the first step. A flush clears the base under its fences, but a stage cannot before its Publish.
+	needsBaseCleared bool
 }
 
 // HasUnflushedFences reports whether a span has been cleared since the last Seal. A purge sees that only after a flush.
@@ -25,12 +30,18 @@ func (s *Store) NewPurge() *Merge {
 	if index < 0 || generations[index].rank.getFlushID() <= s.purge.fenceID {
 		return nil
 	}
-	s.purge = purgePass{fenceID: generations[index].rank.getFlushID()}
+	s.purge = purgePass{fenceID: generations[index].rank.getFlushID(), needsBaseCleared: true}
 	return s.continuePurge()
 }
 
 func (s *Store) continuePurge() *Merge {
 	generations, space := s.layers.Load().generations, s.measureScratchSpace()
+	var baseFences fenceSet
+	if s.purge.needsBaseCleared {
+		for _, g := range generations {
+			baseFences = baseFences.withFences(g.fences)
+		}
+	}
 	for index, g := range slices.Backward(generations) {
 		newer, inputs := generations[:index], generations[index:index+1]
 		if g.rank <= s.purge.purgedRank || g.rank.getFlushID() >= s.purge.fenceID || !slices.ContainsFunc(newer, g.overlapsFencesOf) || !space.canMerge(inputs) {
@@ -40,9 +51,17 @@ func (s *Store) continuePurge() *Merge {
 		for _, other := range newer {
 			merge.hidden = merge.hidden.withFences(other.fences)
 		}
+		merge.clearedBase = baseFences
 		return merge
 	}
-	return nil
+	if baseFences.tree == nil {
+		return nil
+	}
+	// Only the base is left, and a merge needs an input.
+	smallest := slices.MinFunc(generations, func(a, b *generation) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
+	merge := s.newMerge([]*generation{smallest}, space)
+	merge.clearedBase = baseFences
+	return merge
 }
 
 func (g *generation) overlapsFencesOf(newer *generation) bool {

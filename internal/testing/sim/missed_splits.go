@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -39,6 +40,8 @@ func (s *simulation) injectMissedSplits(splitCount int) (missedCount int) {
 		}
 	}
 	defer setDiskLow(false)
+	skipper.disk.engine.SetFreeBytes(0)
+	defer skipper.disk.engine.SetFreeBytes(math.MaxInt64)
 	// runStep keeps the links from leader to peers cut, and repeats request, until isDone.
 	runStep := func(peers []*machine, request func(holder *process), isDone func() bool) bool {
 		for deadline := s.now + missedSplitsStepTimeout; !isDone() && s.now < deadline; s.waitUntil(faultRenewalInterval, isDone) {

@@ -181,7 +181,7 @@ func (w *tableWriter) createTable(hasVersions bool) {
 	options := e.options.MakeWriterOptions(0, e.db.TableFormat())
 	// Pebble would keep older versions in value blocks, each of which holds a 32 KiB buffer until its table is finished.
 	options.DisableValueBlocks = true
-	if w.freeBytes = engine.MaxTableBytes; hasVersions {
+	if w.freeBytes = e.getTableBytes(); hasVersions {
 		options.BlockSize = versionBlockBytes
 	}
 	if hasVersions && !i.hasFullCompression {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/storage/diskspace"
-	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // MinMemoryBytes is the lowest Config.MemoryBytes.
@@ -42,6 +41,8 @@ type Config struct {
 	MustExist bool
 	// MemoryBytes bounds the block cache, which is allocated as it fills.
 	MemoryBytes int64
+	// DiskBytes is the size of the file system, or zero if it is unknown.
+	DiskBytes uint64
 	// MaxOpenFiles bounds the file descriptors of tables. Zero selects Pebble's default.
 	MaxOpenFiles int
 	Logger       *slog.Logger
@@ -92,7 +93,7 @@ func (e *Engine) newOptions() *pebble.Options {
 	// The writer of columnar tables wakes another goroutine for each block, which adds half to the cost of a flush.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = engine.MaxTableBytes
+		options.TargetFileSizes[level] = int64(e.maxTableBytes)
 	}
 	options.TargetFileSizes[0] /= 2
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return newCompressionProfile(minSavedPercent) }

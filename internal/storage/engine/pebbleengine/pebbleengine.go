@@ -27,6 +27,8 @@ type Engine struct {
 	// manifestMarker belongs to the holder of Pebble's manifest lock.
 	manifestMarker *syncmarker.Marker
 
+	maxTableBytes int
+
 	failure atomic.Pointer[error]
 	// lastTableNumber names the tables of ingestions.
 	lastTableNumber atomic.Uint64
@@ -62,6 +64,7 @@ func Open(config Config) (*Engine, error) {
 		closing:       make(chan struct{}),
 	}
 	e.pacer.closing = e.closing
+	e.maxTableBytes = chooseMaxTableBytes(config)
 	e.options = e.newOptions()
 	// Pebble needs space to open, which these files may hold.
 	staging := config.FS.PathJoin(config.Directory, stagingName)

@@ -87,7 +87,7 @@ func (e *Engine) rewriteNextSpan() (time.Duration, error) {
 	}
 	if span.Start == nil && e.isDiskLow.Load() {
 		if span = findAnyDeletions(tables); span.Start != nil {
-			span.End = listSliceEnds(span, tables)[0] // It may free little, and must not delay a span that frees more.
+			span.End = e.listSliceEnds(span, tables)[0] // It may free little, and must not delay a span that frees more.
 		}
 	}
 	switch {
@@ -181,14 +181,14 @@ func (e *Engine) findOversizedIndex(tables []tableSpan) (pebble.KeyRange, error)
 }
 
 // listSliceEnds cuts span where tables start, so that each slice frees the files before it.
-func listSliceEnds(span pebble.KeyRange, tables []tableSpan) [][]byte {
+func (e *Engine) listSliceEnds(span pebble.KeyRange, tables []tableSpan) [][]byte {
 	var ends [][]byte
 	var sliceBytes uint64
 	for _, table := range tables {
 		if !table.OverlapsKeyRange(bytes.Compare, span) {
 			continue
 		}
-		if sliceBytes >= rewriteSliceBytes && bytes.Compare(table.Start, span.Start) > 0 {
+		if sliceBytes >= uint64(min(rewriteSliceBytes, e.maxTableBytes)) && bytes.Compare(table.Start, span.Start) > 0 {
 			ends, sliceBytes = append(ends, table.Start), 0
 		}
 		sliceBytes += table.info.Size
@@ -199,7 +199,7 @@ func listSliceEnds(span pebble.KeyRange, tables []tableSpan) [][]byte {
 // rewriteSpan pauses only between slices, because a checkpoint waits for the one in progress.
 func (e *Engine) rewriteSpan(span pebble.KeyRange, tables []tableSpan) error {
 	start := span.Start
-	for _, end := range listSliceEnds(span, tables) {
+	for _, end := range e.listSliceEnds(span, tables) {
 		startTime := time.Now()
 		if err := e.rewriteSlice(pebble.KeyRange{Start: start, End: end}); err != nil || !e.pacer.sleepFor(e.pacer.chargeWork(startTime)) {
 			return err

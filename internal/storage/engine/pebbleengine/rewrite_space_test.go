@@ -2,6 +2,7 @@ package pebbleengine
 
 import (
 	"bytes"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 
@@ -159,4 +160,15 @@ func TestFullCompressionAppliesToVersions(t *testing.T) {
 	}
 	testkit.RequireNoError(t, ingestion.Commit())
 	f.checkSpace(rowCount * valueBytes * 9 / 10)
+}
+
+func TestSmallDiskGetsSmallTables(t *testing.T) {
+	fs := vfs.NewMem()
+	e, err := Open(Config{FS: fs, Directory: testDirectory, MemoryBytes: MinMemoryBytes, DiskBytes: 256 << 20, Logger: slog.New(slog.DiscardHandler)})
+	testkit.RequireNoError(t, err)
+	defer e.Close()
+	ingestBaseRows(t, e, 8000)
+	if count := len(listEngineFiles(t, fs, "", ".sst")); count != 8 {
+		t.Errorf("8 MB of rows are in %d tables, expected 8", count)
+	}
 }

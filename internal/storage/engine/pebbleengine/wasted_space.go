@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
 )
 
 // This file measures the space that a rewrite would free. Pebble's own estimate misses most of it in common cases:
@@ -17,12 +19,31 @@ const (
 	// smallTableCount neighbouring tables are joined if each has at most maxSmallTableBytes of keys and values.
 	smallTableCount    = 64
 	maxSmallTableBytes = 64 << 10
+
+	minTablesPerDisk, minTableBytes, lowDiskTableDivisor = 256, 1 << 20, 4
 )
 
 // SetDiskLow makes the engine rewrite every span with deletions, whatever space they are known to free.
 func (e *Engine) SetDiskLow(isLow bool) {
 	e.isDiskLow.Store(isLow)
 	sendSignal(e.tableChanges)
+}
+
+// chooseMaxTableBytes shrinks the tables with the reserve of a disk below 4 GiB. A merge or rewrite needs
+// the space of one table per overlapping layer, because each file is freed only with its last key.
+func chooseMaxTableBytes(config Config) int {
+	if config.DiskBytes == 0 {
+		return engine.MaxTableBytes
+	}
+	return int(min(max(config.DiskBytes/minTablesPerDisk, minTableBytes), engine.MaxTableBytes))
+}
+
+// getTableBytes is lower on a low disk, where compactions find no space and the layers accumulate.
+func (e *Engine) getTableBytes() int {
+	if e.isDiskLow.Load() {
+		return e.maxTableBytes / lowDiskTableDivisor
+	}
+	return e.maxTableBytes
 }
 
 func (t tableSpan) getRawBytes() uint64 {

@@ -30,7 +30,7 @@ var durabilityMutations = []Mutation{
 	newMutation("Deletions after a withheld put never reach a full disk", inPackage("testing/sim", "TestFullFollowerFreesRowsThatAreDeletedAfterAWithheldPut"),
 		newEdit("kv/store/merges.go", "limit.HasDeletions", "false")),
 	newMutation("A full disk refuses the snapshot that its range's quorum needs", inPackage("testing/sim", "TestFullFollowerCatchesUpWhenTheQuorumNeedsIt"),
-		newEdit("kv/store/full_disk.go", ":= header.IsNeededForQuorum", ":= false")),
+		newEdit("kv/store/full_disk.go", "SizeBytes, header.IsNeededForQuorum", "SizeBytes, false")),
 	newMutation("A full disk takes the left half of a split for a smaller replica", inPackage("testing/sim", "TestFullFollowerKeepsItsRowsThroughASplit"),
 		newEdit("kv/store/full_disk.go", "sizeBytes+next.sizeBytes", "sizeBytes+0")),
 	newMutation("A low disk refuses the new replica that its range's quorum needs", inPackage("testing/sim", "TestFollowerThatMissedASplitOnAFullDiskCountsForTheQuorum"),

@@ -1,0 +1,43 @@
+package history
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/storage/engine"
+	"github.com/tidemark-db/tidemark/internal/storage/engine/memengine"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+// The threshold of a lagging replica stands still. An immediate repeat would rewrite the same generation forever.
+func TestExpiryThatCollectsNothingIsNotPartial(t *testing.T) {
+	s, err := Open(fullEngine{memengine.New()}, Config{BufferBytes: 20 * rowValueBytes, MaxGenerationCount: 8})
+	testkit.RequireNoError(t, err)
+	last := addGenerations(t, s, 100, 2)
+	expiry := s.NewExpiry(last, []Limit{{Threshold: 0}})
+	runMerge(t, expiry)
+	requireEqual(t, expiry.IsPartial(), false)
+}
+
+func TestPurgeFreesTheBaseRowsThatAStageHasReplaced(t *testing.T) {
+	storage := memengine.New()
+	s, err := Open(storage, Config{BufferBytes: 20 * rowValueBytes, MaxGenerationCount: 8})
+	testkit.RequireNoError(t, err)
+	last := addGenerations(t, s, 100, 1)
+	runMerge(t, s.NewExpiry(last, nil))
+	for _, span := range []meta.Span{{End: []byte("0020")}, {Start: []byte("0050")}} {
+		stage := s.NewStage()
+		stage.ClearSpan(span)
+		stage.AddVersion(append(span.Start, '0'), Version{Timestamp: 1})
+		testkit.RequireNoError(t, stage.Finish())
+		stage.Seal()
+		testkit.RequireNoError(t, stage.Commit())
+		stage.Publish()
+	}
+	expected := listVersionsFrom(t, s, 0)
+	for purge := s.NewPurge(); purge != nil; purge = s.NewPurge() {
+		runMerge(t, purge)
+	}
+	requireEqual(t, listVersionsFrom(t, s, 0), expected)
+	requireEqual(t, countEntries(t, storage, engine.PrefixBase), 30)
+}
