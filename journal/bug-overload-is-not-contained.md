@@ -11,6 +11,7 @@ The fault suite, the benchmarks and the audit found these cases. None is fixed.
 
 `ascending-load` had been lowered from 32 writers to 8 after it failed. With 32 again, 701,158 of 2 M writes were refused, in one run on 32 cores at a load average of 40 to 80.
 The share refused the first, and the limits on the heap and on the store's queue refused others. So a larger share would not be enough. The scenario is now expected to fail, and `ascending-light` has the 8 writers.
+`ascending-local`, with 8 writers, had writes refused by the limit on the heap in four of five runs on that machine, and in one of four with 697212c. It is not marked, and fails when that happens.
 
 ## Not reproduced
 
