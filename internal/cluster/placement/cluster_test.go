@@ -277,9 +277,9 @@ func countByNode(ranges []meta.RangeInfo) (replicaCounts, leaseCounts map[meta.N
 // its region (isPerRegion) or of the cluster. A distance below 1 cannot be avoided, and counts as zero.
 func (c *testCluster) getImbalance(counts map[meta.NodeID]int, isPerRegion bool) float64 {
 	countsByRegion := make(map[meta.Region][]int)
-	spareRegions := findSpareRegions(c.nodes)
+	dataRegions := []meta.Region{getRegionName(0), getRegionName(1), getRegionName(2)}
 	for _, node := range c.nodes {
-		if slices.Contains(spareRegions, node.Record.Region) {
+		if !slices.Contains(dataRegions, node.Record.Region) {
 			if counts[node.Record.ID] > 0 {
 				return math.Inf(1)
 			}

@@ -57,6 +57,8 @@ func TestLaggingFollowerFallsBackOrRefuses(t *testing.T) {
 			// The round trip to node 1 is now measured, and on a busy machine exceeds the one that is assumed for node 2.
 			cluster.GetNode(2).SetLag(time.Minute)
 		}
+		// These routes must refuse although a follower in another region could serve the read.
+		cluster.GetNode(2).SetLag(0)
 		for _, route := range []router.Route{router.RouteNearestOnly, router.RouteLocal} {
 			for _, staleness := range []time.Duration{0, time.Second} {
 				_, err := db.Get(newContext(t), []byte("a"), router.ReadOptions{Staleness: staleness, Route: route})

@@ -80,7 +80,9 @@ func (p *process) checkTime() {
 func (p *process) checkClusterTime() error {
 	s, reading := p.machine.simulation, p.readClock()
 	lag := s.readTrueTime().Add(s.clusterClockOffset).Sub(reading.Time)
-	if !reading.CanMeasure(0) || lag > s.parameters.node.Store.MaxClockOffset+s.parameters.clockSkew+p.clockChecker.GetMaxLag() {
+	// checkTime omits the reads below the staleness floor, so that floor must not last.
+	isBelowFloor := reading.Time.Add(-followerReadAge) < reading.Era.GetStalenessFloor()
+	if !reading.CanMeasure(0) || isBelowFloor || lag > s.parameters.node.Store.MaxClockOffset+s.parameters.clockSkew+p.clockChecker.GetMaxLag() {
 		return fmt.Errorf("node %d has the cluster time %+v, which is %v behind the wall clocks", p.nodeID, reading, lag)
 	}
 	return nil
