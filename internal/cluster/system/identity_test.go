@@ -11,8 +11,21 @@ import (
 )
 
 func TestOldCopyAtAnotherAddressDoesNotWriteOffItsNode(t *testing.T) {
-	c := startTestCluster(t, 3, 10, nil)
-	node := c.listFollowers()[0]
+	t.Run("system voter", func(t *testing.T) {
+		c := startTestCluster(t, 3, 10, nil)
+		checkCopyAtAnotherAddress(t, c, c.listFollowers()[0])
+	})
+	// A follower would otherwise stop the copy before the leader has to.
+	t.Run("node that reaches only the leader", func(t *testing.T) {
+		c := startTestCluster(t, 9, 10, nil)
+		node, leader := c.listNonMembers()[0], c.getLeaderNode()
+		c.isBlocked = func(from, to meta.NodeID) bool { return from == node.id && to != leader.id }
+		checkCopyAtAnotherAddress(t, c, node)
+	})
+}
+
+func checkCopyAtAnotherAddress(t *testing.T, c *testCluster, node *testNode) {
+	t.Helper()
 	backup, address := node.copyDisk(), node.identity.Address
 	c.runFor(2 * time.Second)
 	node.killProcess()

@@ -49,6 +49,16 @@ func TestClusterIsNotRedundantWhileARightHalfIsUnlisted(t *testing.T) {
 	c.waitUntil("the cluster is redundant", time.Minute, func() bool { return c.findLeader().growth.report.level == meta.RedundancyComplete })
 }
 
+func TestClusterIsNotRedundantWhileARangeHasTwoVoters(t *testing.T) {
+	c := startTestCluster(t, 3, 1, nil)
+	info, _ := c.getState().directory.FindID(1)
+	info.Descriptor = info.Descriptor.CloneNextGeneration()
+	info.Descriptor.Replicas = info.Descriptor.Replicas[:2]
+	c.listFollowers()[0].runOnStore(func(agent *Agent) { agent.PublishRange(info) })
+	c.runFor(time.Second)
+	requireEqual(t, "the redundancy", c.findLeader().growth.report.level, meta.RedundancyOfSystemGroup)
+}
+
 func TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 1, nil)
 	c.startAll()

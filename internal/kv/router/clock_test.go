@@ -121,3 +121,22 @@ func TestNodeThatMayHaveBeenSuspendedConfirmsNoStaleness(t *testing.T) {
 		t.Errorf("the read ends with %v, expected a refusal to measure its staleness", err)
 	}
 }
+
+// The simulation checks no read below the floor, because it relies on this.
+func TestNoReadWithAStalenessIsBelowTheStalenessFloor(t *testing.T) {
+	runWithBothConnectors(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		cluster.Load("a", "old")
+		putKey(t, dialNode(t, cluster, 1), "a", "new")
+		era := hlc.NewUnmeasuredEra(hlc.FromTime(time.Now()))
+		for nodeID := range router.NodeID(3) {
+			cluster.GetNode(nodeID + 1).SetClockAccuracy(hlc.Reading{Quality: hlc.QualitySynchronized, Era: era, Notice: time.Hour})
+		}
+		cluster.GetNode(3).SetLag(time.Minute)
+		db := connect()
+		expectEqual(t, "value", string(getKey(t, db, "a", router.ReadOptions{MaxStaleness: time.Hour}).Value), "new")
+		if _, err := db.Get(newContext(t), []byte("a"), router.ReadOptions{Staleness: 5 * time.Minute}); err == nil || !strings.Contains(err.Error(), "downtime") {
+			t.Errorf("the read ends with %v, expected a refusal that names the downtime", err)
+		}
+	})
+}

@@ -206,3 +206,20 @@ func TestSkipExistingSurvivesAStalledAttempt(t *testing.T) {
 		}
 	})
 }
+
+func TestInsertWithALostReplyCountsAsWritten(t *testing.T) {
+	const input = "key,value\na,1\n"
+	synctest.Test(t, func(t *testing.T) {
+		writer, attemptCount := newFakeWriter(nil), 0
+		writer.chooseError = func(write client.Write) error {
+			if attemptCount++; attemptCount > 1 {
+				return nil
+			}
+			return errors.Join(writer.applyWrite(write), client.ErrOutcomeUnknown)
+		}
+		_, result, err := importText(t, writer, input, input, ImportOptions{SkipExisting: true})
+		if expected := (ImportResult{WrittenCount: 1, LastLine: 2}); err != nil || result != expected {
+			t.Errorf("result %+v with error %v, expected %+v", result, err, expected)
+		}
+	})
+}

@@ -12,7 +12,7 @@ var importMutations = []Mutation{
 		newEdit("tools/bulk/plan.go", "row.Line != replaced.line", "row.Line != -replaced.line")),
 	newMutation("An import keeps the first row of a key", lastRowWins,
 		newEdit("tools/bulk/plan.go", "addEntry(nil, previous.line)", "addEntry(nil, entry.line)")),
-	newMutation("An import counts its own write as an existing key", lastRowWins,
+	newMutation("An import counts its own write as an existing key", inPackage("tools/bulk", "TestInsertWithALostReplyCountsAsWritten"),
 		newEdit("tools/bulk/batch.go", "RequestID: rand.Text()", "RequestID: rand.Text()[:0]")),
 	newMutation("An import's delayed attempt overwrites a later write", inPackage("tools/bulk", "TestDelayedAttemptDoesNotOverwriteAWriteAfterTheImport"),
 		newEdit("tools/bulk/batch.go", "writeOptions.MinTimestamp = writeOptions.MaxTimestamp + 1", "")),

@@ -14,7 +14,7 @@ var redundancyMutations = []Mutation{
 		newEdit("kv/store/availability.go", "redundancy >= meta.RedundancyOfSystemGroup && ", "")),
 	newMutation("The system group counts as redundant before its voters know of their promotion", inPackage("cluster/system", "TestGroupIsNotRedundantUntilAVoterKnowsItsPromotion"),
 		newEdit("cluster/system/redundancy.go", " && l.state.appliedIndex > l.lastIndexAtChange", "")),
-	newMutation("A node is ready while a range has two voters", randomSeeds,
+	newMutation("A node is ready while a range has two voters", inPackage("cluster/system", "TestClusterIsNotRedundantWhileARangeHasTwoVoters"),
 		newEdit("cluster/system/redundancy.go", " && l.state.counts.GetRedundancyCounts().NonRedundantCount == 0", "")),
 	newMutation("A third node starts while a leaseholder still waives redundancy", inPackage("testing/sim", "TestThirdNodeStartsOnlyAfterEveryWaiverHasEnded"),
 		newEdit("cluster/system/redundancy.go", "len(l.growth.waiverHolders) > 0 && ", "false && ")),
