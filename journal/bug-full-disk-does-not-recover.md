@@ -32,11 +32,7 @@ A second tester then wrote in random key order, and deleted only a part. The fol
 | Dozens of tables each spanned all keys, so no slice of a rewrite freed one | Tables shrink with a disk below 4 GiB, and on a low one | `TestSmallDiskGetsSmallTables` |
 | The end of one merge ended the full state, and the catch-up took the scratch space | It ends at twice its threshold, and a snapshot leaves space for a table | `TestReleasedBallastDoesNotEndTheFullState` |
 
-With only the first two, 1 of 4 runs recovered, and with all, 6 of 6.
-
-That tester also found a third regression: after a burst of overwrites, history itself filled the disk, and a lagging replica kept one retention period of it for good.
-A full disk now collects up to the replica's closed timestamp, as far as the retention and holds allow: `TestFullFollowerCollectsTheHistoryBeforeAWithheldPut`.
-After one retention period of lag, its replicas may therefore have no timestamp in common for a bounded scan.
+With only the first two, 1 of 4 runs recovered, and with all, 6 of 6. Such a follower still rewrites its uncollectable history four times per retention period.
 
 **Cost.** A full follower falls behind at half of the reserve instead of at its end. Its region's fresh reads then go elsewhere, new writes have two copies, and after a further failure a range waits for it to catch up.
 An expiry reads each deleted row once. A low disk rewrites up to a table for one deletion. The protocol between nodes has two more flags.

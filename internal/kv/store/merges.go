@@ -70,9 +70,6 @@ func (mg *merger) limitThreshold(r *localReplica, threshold hlc.Timestamp) hlc.T
 	if !mg.peers.hasLiveQuorum(r.state.Descriptor) {
 		return 0
 	}
-	if mg.health.isDiskFull {
-		return min(r.getClosed(), threshold) // The replica may lag until this history is gone.
-	}
 	return min(r.getClosed().Add(-mg.config.Retention), threshold)
 }
 

@@ -146,20 +146,3 @@ func (s *scenario) loseOtherReplica(isHolderLost bool) {
 	lost.restartAfter(lastingFaultDuration)
 	s.runFor(3 * s.parameters.node.System.LivenessTTL)
 }
-
-func TestFullFollowerCollectsTheHistoryBeforeAWithheldPut(t *testing.T) {
-	t.Parallel()
-	p := newParameters(3)
-	p.node.Store.Retention = fullDiskRetention
-	runScenario(t, p, func(s *scenario) {
-		for range 10 {
-			s.requireWriteOfSize(0, 1000)
-		}
-		s.runFor(time.Second)
-		s.follower.process.setDiskFull(true)
-		s.follower.disk.engine.SetFreeBytes(0)
-		s.runFor(time.Second)
-		s.requireWriteOfSize(0, 1000)
-		s.requireEvent(2*fullDiskRetention, "the follower's expiry", func() bool { return s.follower.getReplicaStatus(0).SizeBytes < 2000 })
-	})
-}
