@@ -1,0 +1,53 @@
+package system
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestKnownIssueOldDiskOfASoleVoterAllocatesRangeIDsAgain(t *testing.T) {
+	c := startTestCluster(t, 2, 10, nil)
+	c.checker = nil
+	c.runFor(time.Second)
+	first := c.nodes[0]
+	backup := first.copyDisk()
+	for range 5 {
+		first.process.member.proposeCommand(updateDirectoryCommand{allocatesRangeIDs: true}, func(*state, error) {})
+	}
+	c.runFor(time.Second)
+	allocatedEnd := c.getState().nextRangeID
+	first.restartOn(backup)
+	c.runFor(5 * time.Second)
+	var violation error
+	if l := c.findLeader(); l != nil && l.state.nextRangeID < allocatedEnd {
+		violation = fmt.Errorf("the next range ID is %d, although those below %d have been allocated", l.state.nextRangeID, allocatedEnd)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
+
+func TestKnownIssueOverrideAssignsTheIDOfAStoppedNodeAgain(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	c.checker = nil
+	requestNodeID := func(address string) meta.NodeID {
+		identity := c.newIdentity(testRegions[0], address)
+		result, err := callLeader(c, func(m *Member, done func(JoinResult, error)) { m.Join(identity, done) })
+		testkit.RequireNoError(t, err)
+		return result.NodeID
+	}
+	var stoppedID meta.NodeID
+	witness, _ := c.loseWitness(func(lagging *testNode) {
+		c.isolateNodes(lagging)
+		stoppedID = requestNodeID("stopped:7400")
+		c.runFor(300 * time.Millisecond)
+	})
+	c.requestJoin(witness.identity.Region)
+	var violation error
+	if _, err := c.requestMembership(witness, meta.MembershipDecommissioning); err == nil && requestNodeID("later:7400") == stoppedID {
+		violation = fmt.Errorf("node ID %d is assigned twice", stoppedID)
+	}
+	testkit.RequireKnownIssue(t, violation)
+}
