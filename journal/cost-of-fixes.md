@@ -19,4 +19,18 @@ Three alternating pairs on an otherwise idle 32-core AMD EPYC virtual machine, w
 
 The machine's drift exceeds the difference in CPU time, so a cost below about 15% would not show. The whole run takes about 6 s longer; [`init` waits](bug-second-init.md) for 1.5 s, and the rest was not traced.
 
-The fixes in the gateways, and uncached reads, were not measured.
+## By interface
+
+```sh
+go run ./benchmarks/inputs --cases '^get 1$|^scan 100$|10x memory, mix' --warm-up 1500ms --duration 2s
+```
+
+Three alternating pairs on the same kind of machine. Cells are the median CPU time per request in µs, at 697212c and then at 4afea1e. No request failed.
+
+| Case | Go client | Pipeline | gRPC | HTTP |
+|---|---|---|---|---|
+| Get | 17; 17 | 52; 55 | 70; 69 | 95; 93 |
+| Scan of 100 rows | 102; 94 | 197; 172 | 235; 210 | 215; 205 |
+| Uncached gets with writes | 169; 162 | 306; 304 | 241; 228 | 274; 278 |
+
+Only the Pipeline's get was at least as expensive in every pair (52, 54, 52 against 55, 54, 56), which fits its [timeout per call](bug-write-starts-after-timeout.md).

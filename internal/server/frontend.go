@@ -175,6 +175,7 @@ func (f *frontend) serveData(conn *acceptedConn) {
 // finishRequests stops taking gRPC and HTTP requests, and waits for those in flight until ctx ends.
 func (f *frontend) finishRequests(ctx context.Context) {
 	defer context.AfterFunc(ctx, f.grpcServer.Stop)()
+	defer context.AfterFunc(ctx, f.connections.CloseClients)() // Stop waits for unfinished handshakes.
 	var group sync.WaitGroup
 	group.Go(f.grpcServer.GracefulStop)
 	group.Go(func() { _ = f.httpServer.Shutdown(ctx) })

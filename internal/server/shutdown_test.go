@@ -3,12 +3,15 @@ package server
 import (
 	"fmt"
 	"io"
+	"net"
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	v1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
 func TestShutdownFinishesAPutThatIsBeingReceived(t *testing.T) {
@@ -32,4 +35,19 @@ func TestShutdownEndsAnIdleStream(t *testing.T) {
 	n.cancel()
 	_, err := stream.Recv()
 	expectCode(t, err, meta.CodeUnavailable, "the node is shutting down")
+}
+
+func TestIncompleteHandshakeDoesNotOutlastTheShutdownTimeout(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, func(config *Config) { config.ShutdownTimeout = time.Second }).startNode()
+	requireValue(n.getAdmin().Init(newContext(t), &v1.InitRequest{ExpectedNodeCount: 1}))
+	conn := requireValue(net.Dial("tcp", n.config.ListenAddress))
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(testTimeout))
+	requireValue(io.WriteString(conn, http2.ClientPreface))
+	requireValue(conn.Read(make([]byte, 1))) // The server has sent its SETTINGS, and waits for the client's.
+	n.cancel()
+	if _, err := io.Copy(io.Discard, conn); err != nil {
+		t.Errorf("the node has not closed the connection: %v", err)
+	}
 }

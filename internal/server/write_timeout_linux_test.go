@@ -2,21 +2,38 @@ package server
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-func TestWriteTimeoutCoversTheWaitBehindAnHTTPReply(t *testing.T) {
-	const body = `{"key": "a", "value": "late", "timeout": "100ms"}`
+// sendPutBehindUnreadReply sends laterInput after the put's timeout, and returns the put's response.
+func sendPutBehindUnreadReply(t *testing.T, timeout time.Duration, laterInput string) string {
+	t.Helper()
+	body := fmt.Sprintf(`{"key": "a", "value": "late", "timeout": %q}`, timeout)
 	n := limitedNode{testNode: startCluster(t, 1)[0]}
 	n.putValue("large", strings.Repeat("v", meta.MaxValueBytes))
 	conn := n.dialHTTP()
 	requireValue(fmt.Fprintf(conn, "%sPOST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s",
 		formatGet("/v1/get?timeout=30s"+strings.Repeat("&key=large", 16)), len(body), body))
-	time.Sleep(10 * shortWriteTimeout)
+	time.Sleep(timeout + time.Second)
+	requireValue(io.WriteString(conn, laterInput))
 	expectPrefix(t, conn.sendRequest(""), "200")
-	expectPrefix(t, conn.sendRequest(""), "503")
+	return conn.sendRequest("")
+}
+
+func TestWriteTimeoutCoversTheWaitBehindAnHTTPReply(t *testing.T) {
+	expectPrefix(t, sendPutBehindUnreadReply(t, shortWriteTimeout, ""), "503")
+}
+
+func TestKnownIssueLaterPipelinedRequestRestartsAWritesTimeout(t *testing.T) {
+	var violation error
+	if response := sendPutBehindUnreadReply(t, 10*time.Second, formatGet("/healthz")); strings.HasPrefix(response, "200") {
+		violation = fmt.Errorf("the put began after its timeout: %s", response)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }

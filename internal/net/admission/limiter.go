@@ -180,15 +180,16 @@ func (l *Limiter) findIdleLocked() (idle *Conn) {
 }
 
 // RunSweeps sweeps until ctx ends. Timeouts count sweeps, so a pause of the node itself disconnects no client.
-// It then closes every socket but those of peers, because nothing else would end a write that waits for a stalled client.
+// It then calls CloseClients, because nothing else would end a write that waits for a stalled client.
 func (l *Limiter) RunSweeps(ctx context.Context) {
-	defer l.closeClients()
+	defer l.CloseClients()
 	for retry.SleepFor(ctx, sweepInterval) == nil {
 		l.closeStalled()
 	}
 }
 
-func (l *Limiter) closeClients() {
+// CloseClients closes every socket but those of peers.
+func (l *Limiter) CloseClients() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, conns := range []*list.List{&l.unclassified, &l.clients} {
