@@ -33,6 +33,7 @@ A second tester then wrote in random key order, and deleted only a part. The fol
 | The end of one merge ended the full state, and the catch-up took the scratch space | It ends at twice its threshold, and a snapshot leaves space for a table | `TestReleasedBallastDoesNotEndTheFullState` |
 
 With only the first two, 1 of 4 runs recovered, and with all, 6 of 6. Such a follower still rewrites its uncollectable history four times per retention period.
+A follower that a burst of overwrites had filled was stuck in the same way, and now recovers too (4 of 4). Collecting up to a lagging replica's closed timestamp was tried and reverted: the simulation requires one retention period before it.
 
 **Cost.** A full follower falls behind at half of the reserve instead of at its end. Its region's fresh reads then go elsewhere, new writes have two copies, and after a further failure a range waits for it to catch up.
 An expiry reads each deleted row once. A low disk rewrites up to a table for one deletion. The protocol between nodes has two more flags.
