@@ -12,6 +12,7 @@ import (
 )
 
 // sendPutBehindUnreadReply sends laterInput after the put's timeout, and returns the put's response.
+// The timeout must be well below the 10 s after which the connection is closed as stalled.
 func sendPutBehindUnreadReply(t *testing.T, timeout time.Duration, laterInput string) string {
 	t.Helper()
 	body := fmt.Sprintf(`{"key": "a", "value": "late", "timeout": %q}`, timeout)
@@ -32,7 +33,7 @@ func TestWriteTimeoutCoversTheWaitBehindAnHTTPReply(t *testing.T) {
 
 func TestKnownIssueLaterPipelinedRequestRestartsAWritesTimeout(t *testing.T) {
 	var violation error
-	if response := sendPutBehindUnreadReply(t, 10*time.Second, formatGet("/healthz")); strings.HasPrefix(response, "200") {
+	if response := sendPutBehindUnreadReply(t, 4*time.Second, formatGet("/healthz")); strings.HasPrefix(response, "200") || strings.Contains(response, "outcome_unknown") {
 		violation = fmt.Errorf("the put began after its timeout: %s", response)
 	}
 	testkit.RequireKnownIssue(t, violation)
