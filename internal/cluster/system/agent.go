@@ -61,7 +61,9 @@ type Agent struct {
 	isDraining    bool
 	disk          diskVerdict
 	// firstEpoch is the one that the process may start, according to the last acceptance of its disk.
-	firstEpoch  meta.Epoch
+	firstEpoch meta.Epoch
+	// keptEpoch is the firstEpoch of the last outcomeOldDiskKept, or zero.
+	keptEpoch   meta.Epoch
 	lastOutcome heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
 	epochEnds []epochEndRequest

@@ -33,3 +33,21 @@ func TestOldDiskIsKeptWhileTheThirdVoterIsDown(t *testing.T) {
 	restored.restartOn(backup)
 	c.waitUntil("the old disk is live", 15*time.Second, restored.process.agent.IsLive)
 }
+
+func TestKeptOldDiskIgnoresADelayedRefusal(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	restored := c.nodes[1]
+	c.nodes[2].killProcess()
+	c.runFor(10 * time.Second)
+	backup := restored.copyDisk()
+	c.runFor(3 * time.Second)
+	delayed := reply{destination: restored.id, outcome: outcomeStaleDisk, record: c.getState().getNode(restored.id).liveness}
+	restored.restartOn(backup)
+	agent := restored.process.agent
+	c.waitUntil("the old disk is live", 15*time.Second, agent.IsLive)
+	delayed.incarnation = agent.incarnation
+	restored.runOnStore(func(a *Agent) { a.HandleReply(1, delayed.encodeReply()) })
+	c.runFor(10 * time.Second)
+	requireErrorIs(t, restored.exitError, nil)
+	requireEqual(t, "IsLive", agent.IsLive(), true)
+}
