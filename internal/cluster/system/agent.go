@@ -62,7 +62,7 @@ type Agent struct {
 	disk          diskVerdict
 	// firstEpoch is the one that the process may start, according to the last acceptance of its disk.
 	firstEpoch meta.Epoch
-	// keptEpoch is the firstEpoch of the last outcomeOldDiskKept, or zero.
+	// keptEpoch is the highest epoch that the process has held or that an outcomeOldDiskKept has named, or zero.
 	keptEpoch   meta.Epoch
 	lastOutcome heartbeatOutcome
 	// epochEnds has at most one request per node. They leave with the next heartbeat, and the store repeats them.
@@ -245,6 +245,9 @@ func (a *Agent) handleOutcome(r *reply) {
 	case outcomeApplied:
 		a.time.handleAnswer(r)
 		a.holder.Acknowledge(r.record)
+		if epoch := a.GetLiveness().Epoch; epoch != 0 {
+			a.disk, a.keptEpoch = diskAccepted, max(a.keptEpoch, epoch) // A repeat of a refused heartbeat applies once the disk is kept.
+		}
 		a.validUntil.Store(int64(a.GetLiveness().ValidUntil))
 	case outcomeDiskAccepted, outcomeStaleDisk, outcomeWrittenOff, outcomeDuplicate, outcomeOldDiskKept:
 		a.handleDiskOutcome(r)

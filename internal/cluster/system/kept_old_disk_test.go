@@ -51,3 +51,18 @@ func TestKeptOldDiskIgnoresADelayedRefusal(t *testing.T) {
 	requireErrorIs(t, restored.exitError, nil)
 	requireEqual(t, "IsLive", agent.IsLive(), true)
 }
+
+// A repeat of the refused first heartbeat applies once the disk is kept, before the process has learned that.
+func TestAppliedHeartbeatEndsTheRefusalOfADisk(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	node := c.listFollowers()[0]
+	node.restartProcess()
+	agent := node.process.agent
+	c.waitUntil("a heartbeat is sent", 5*time.Second, func() bool { return agent.heartbeat.heartbeat.Counter != 0 })
+	refusal := reply{destination: node.id, outcome: outcomeStaleDisk, incarnation: agent.incarnation, record: c.getState().getNode(node.id).liveness}
+	node.runOnStore(func(a *Agent) { a.HandleReply(1, refusal.encodeReply()) })
+	c.waitUntil("the heartbeat has applied", time.Second, agent.IsLive)
+	c.runFor(10 * time.Second)
+	requireErrorIs(t, node.exitError, nil)
+	requireEqual(t, "IsLive", agent.IsLive(), true)
+}
