@@ -41,7 +41,7 @@ func TestWindowWaitsForASlowFollowerOnlyUnderOverload(t *testing.T) {
 		}
 		if test.isOverloaded {
 			for range 2 {
-				s.admission.RecordAcknowledgement(1, time.Second)
+				s.admission.RecordAcknowledgement(meta.MaxRequestBytes, time.Second)
 				s.admission.UpdateLimit(s.now, s.config.PendingBytes)
 			}
 		}
