@@ -10,7 +10,8 @@ The system group's own guard counted other written-off voters toward its quorum.
 **Fix.** If the live voters of a range or of the system group are no majority without the node, the leader lowers the node's recorded disk counter instead. The copy then catches up under its ID, as a recent one does; the witnesses, not the counter, make that safe.
 A lower counter would let a delayed heartbeat of the former process end the new epoch, so the leader drops it.
 The first version counted a dead voter as remaining, with which another tester lost every range's majority.
-It also let a delayed refusal stop a copy that had since been kept, in 9 of 26,196 seeds. The node now ignores a refusal from before that epoch, and an applied heartbeat ends any refusal.
+It also let a delayed refusal stop a copy that had since been kept, in 9 of 26,196 seeds. The node now ignores a refusal from before that epoch, an applied heartbeat ends any refusal,
+and the leader does not refuse a delayed query of the live process.
 
 **What the simulation still omits.** Restoring the first node at any time failed 22 of 4,000 seeds. In 18 it replaced entries that were committed, as a sole voter can.
 In the other four it was the sole system voter too, and rightly waited for good, because a learner had applied entries that it had lost. Both are the loss of a majority's disks.

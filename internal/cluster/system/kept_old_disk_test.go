@@ -66,3 +66,13 @@ func TestAppliedHeartbeatEndsTheRefusalOfADisk(t *testing.T) {
 	requireErrorIs(t, node.exitError, nil)
 	requireEqual(t, "IsLive", agent.IsLive(), true)
 }
+
+func TestDelayedQueryOfAKeptOldDiskIsNotRefused(t *testing.T) {
+	c := startTestCluster(t, 3, 10, nil)
+	node, leader := c.listFollowers()[0], c.getLeaderNode().process
+	delayed := request{origin: node.id, isHeartbeat: true, isDiskOld: true, heartbeat: node.process.agent.heartbeat}
+	delayed.heartbeat.heartbeat.Counter, delayed.heartbeat.heldEpoch, delayed.heartbeat.address = 0, 0, node.identity.Address
+	leader.systemLoop.runTask(func() { leader.member.HandleRequest(node.id, delayed.encodeRequest()) })
+	c.runFor(5 * time.Second)
+	requireErrorIs(t, node.exitError, nil)
+}

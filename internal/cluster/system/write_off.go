@@ -37,7 +37,7 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 		outcome = outcomeDiskAccepted
 	case query.command.address != node.identity.Address && !node.getRecord().IsWrittenOff():
 		outcome = outcomeDuplicate
-	case !isDiskOld || record.IsLive:
+	case !isDiskOld || record.IsLive && record.Incarnation != query.command.heartbeat.Incarnation:
 	case isAcceptable:
 		outcome = outcomeOldDiskKept
 	case node.id == l.config.NodeID && l.state.getView().IsSoleNode(node.id):
