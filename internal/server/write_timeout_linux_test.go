@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/base/retry"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-// sendPutBehindUnreadReply sends laterInput after the put's timeout, and returns the put's response.
+// sendPutBehindUnreadReply keeps sending laterInput after the put, and returns the put's response.
 // The timeout must be well below the 10 s after which the connection is closed as stalled.
 func sendPutBehindUnreadReply(t *testing.T, timeout time.Duration, laterInput string) string {
 	t.Helper()
@@ -21,8 +22,12 @@ func sendPutBehindUnreadReply(t *testing.T, timeout time.Duration, laterInput st
 	conn := n.dialHTTP()
 	requireValue(fmt.Fprintf(conn, "%sPOST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s",
 		formatGet("/v1/get?timeout=30s"+strings.Repeat("&key=large", 16)), len(body), body))
+	go func() {
+		for retry.SleepFor(t.Context(), shortWriteTimeout) == nil {
+			_, _ = io.WriteString(conn, laterInput)
+		}
+	}()
 	time.Sleep(timeout + time.Second)
-	requireValue(io.WriteString(conn, laterInput))
 	expectPrefix(t, conn.sendRequest(""), "200")
 	return conn.sendRequest("")
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestInputsThatWouldDropOrAlterRowsAreRefused(t *testing.T) {
@@ -93,4 +94,13 @@ func TestImportWritesNoValueThatWasNotChecked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueTitleAfterAMissingLineBreakJoinsACell(t *testing.T) {
+	var violation error
+	rows, err := readAll(strings.NewReader("key,value\na,late"+"Report\nkey,value\nb,lost\n"), InputOptions{})
+	if err == nil && !slices.Equal(rows, []string{"a=late", "b=lost"}) {
+		violation = fmt.Errorf("the rows are %q", rows)
+	}
+	testkit.RequireKnownIssue(t, violation)
 }
