@@ -235,6 +235,11 @@ func TestRecoverFinishesAfterCrashes(t *testing.T) {
 			expectedKeys = append(expectedKeys, key)
 		}
 	}
+	defer func() {
+		for i := 0; t.Failed() && i < len(expectedKeys); i += 20 {
+			t.Log(cli.runCommand("status", "--key", expectedKeys[i]).stdout)
+		}
+	}()
 	cli.waitForOutput(expectedKeys[0], "scan", "--limit", "2000", "--json")
 	var keys []string
 	for _, item := range decodeJSON[readJSON](t, cli.requireSuccess("scan", "--limit", "2000", "--json")).Items {
