@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// dialTimeout bounds connecting, the TLS handshake and the hello together.
+	// dialTimeout bounds connecting, the TLS handshake and the hello together. A gateway's hello gets as long again.
 	dialTimeout = 1500 * time.Millisecond
 	// maxRetainedQueueBytes is the largest write buffer that is kept for reuse.
 	maxRetainedQueueBytes = 1 << 20
@@ -46,6 +46,10 @@ func (c *connection) serveStream() error {
 	stream, err := c.dialStream()
 	if err != nil {
 		return err
+	}
+	if c.node.client.gateway != nil {
+		// The node has answered a handshake. Through a distant relay, that can take nearly all of timeout.
+		dialTimer.Reset(timeout)
 	}
 	context.AfterFunc(c.lifetime, func() { _ = stream.Close() })
 	reader := dataprotocol.NewFrameReader(stream, dataprotocol.MaxReplyFrameBytes)

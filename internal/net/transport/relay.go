@@ -24,6 +24,8 @@ const (
 	relayDelay = 500 * time.Millisecond
 	// directProbeInterval separates the direct dials that run beside a relayed tunnel.
 	directProbeInterval = time.Second
+	// relayProbeInterval separates the runs of probeRelays, however many nodes have stopped.
+	relayProbeInterval = time.Second
 )
 
 type dialResult struct {
@@ -39,20 +41,34 @@ func (t *Transport) DialTunnelOrRelay(ctx context.Context, nodeID meta.NodeID, o
 	if to == nil {
 		return t.DialTunnel(ctx, nodeID)
 	}
-	result := t.raceDials(ctx, to)
+	result := t.raceDials(ctx, to, to.isRelayed.Load())
 	isRelayed := result.err == nil && !result.isDirect
-	if to.isRelayed.Store(isRelayed); isRelayed {
+	// After a dial that ran out of time, the next leaves all of its time to the relays.
+	if to.isRelayed.Store(isRelayed || ctx.Err() != nil); isRelayed {
 		go t.probeDirectLink(ctx, to, onDirectLink)
+	} else if errors.Is(result.err, syscall.ECONNREFUSED) && t.isProbingRelays.CompareAndSwap(false, true) {
+		go t.probeRelays(to)
 	}
 	return result.conn, result.err
 }
 
+// probeRelays finds out whether a firewall refused a dial. The dial does not wait for that, since a stopped node must fail at once.
+func (t *Transport) probeRelays(to *peer) {
+	defer t.isProbingRelays.Store(false)
+	if result := t.raceDials(t.ctx, to, true); result.err == nil {
+		_ = result.conn.Close()
+		to.isRelayed.Store(!result.isDirect)
+	}
+	_ = retry.SleepFor(t.ctx, relayProbeInterval)
+}
+
 // raceDials returns the first success, or else the failure of the direct dial.
-func (t *Transport) raceDials(ctx context.Context, to *peer) (direct dialResult) {
+// With expectsRelay, the relays start at once, and a closed port does not end them.
+func (t *Transport) raceDials(ctx context.Context, to *peer, expectsRelay bool) (direct dialResult) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	delay := relayDelay
-	if to.isRelayed.Load() {
+	if expectsRelay {
 		delay = 0
 	}
 	directOnly, startRelays := context.WithTimeout(ctx, delay)
@@ -74,7 +90,7 @@ func (t *Transport) raceDials(ctx context.Context, to *peer) (direct dialResult)
 	for pendingCount, relaysDue := 1, directOnly.Done(); pendingCount > 0 || relaysDue != nil; {
 		select {
 		case result := <-results:
-			if result.err == nil || result.isDirect && (errors.Is(result.err, syscall.ECONNREFUSED) || errors.Is(result.err, errRefused)) {
+			if result.err == nil || result.isDirect && (!expectsRelay && errors.Is(result.err, syscall.ECONNREFUSED) || errors.Is(result.err, errRefused)) {
 				return result
 			}
 			if pendingCount--; result.isDirect {

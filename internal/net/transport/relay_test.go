@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
@@ -34,5 +35,35 @@ func TestTunnelGoesAroundAFailedLinkUntilItReturns(t *testing.T) {
 		}
 		blocker.SetBlockedNodes(nil, nil)
 		testkit.WaitUntil(t, testTimeout, "the direct link is reported", hasDirectLink.Load)
+	}
+}
+
+func TestTunnelGoesAroundALinkThatRejectsConnections(t *testing.T) {
+	dialer, target, relay := startNode(t, 1), startNode(t, 2), startNode(t, 3)
+	stopped := startNode(t, 2)
+	stopped.stopTransport()
+	relay.addPeer(target)
+	dialer.addPeer(stopped)
+	relay.addPeer(dialer)
+	sendUntilReceived(t, relay, dialer)
+	if _, err := dialer.DialTunnelOrRelay(t.Context(), 2, func() {}); err == nil {
+		t.Fatal("the first dial of a closed port waited for a relay, expected an immediate error")
+	}
+	testkit.WaitUntil(t, testTimeout, "a later dial is relayed", func() bool {
+		conn, err := dialer.DialTunnelOrRelay(t.Context(), 2, func() {})
+		return err == nil && echoThroughTunnel(conn, testTimeout) == nil
+	})
+}
+
+func TestDialAfterATimeoutStartsItsRelaysAtOnce(t *testing.T) {
+	dialer := startNode(t, 1)
+	dialer.addPeer(startNode(t, 2))
+	dialer.SetBlockedNodes(nil, []meta.NodeID{2})
+	ctx, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(relayDelay, cancel) // A gateway ends its dial in this way.
+	defer cancel()
+	_, err := dialer.DialTunnelOrRelay(ctx, 2, func() {})
+	if isRelayed := dialer.findPeer(2).isRelayed.Load(); err == nil || !isRelayed {
+		t.Fatalf("the error is %v and isRelayed is %t, expected a timeout and true", err, isRelayed)
 	}
 }
