@@ -28,3 +28,13 @@ A cluster can no longer spread its data over more than three regions, except by 
 ## Tests
 
 `TestFourthRegionStoresReplicasOnlyInPlaceOfAnother`, `TestNodeWithoutARegionDisplacesNoRegionOfANewCluster` and `TestRegionKeepsItsReplicasWhenItsNodesAreReplaced`.
+
+## A regression of the fix
+
+Another independent tester (a model) saw one node take all replicas of a region of two nodes. `init` assigns IDs by address, so a mistyped region could be among the oldest,
+also at an upgrade. So was a region that the cluster had left, when a node joined there again.
+
+A region of one node is now a spare at any age if three others have several nodes. In each of the three cases, every region then served 300 of 300 local reads.
+Tests: `TestSingleNodeWithTheLowestIDDisplacesNoRegion` and `TestNodeOfAFormerRegionDisplacesNoLargerRegion`.
+
+Otherwise age still decides (`TestKnownIssueNodeOfAFormerRegionDisplacesASingleNodeRegion`): the node records do not say whether a region has been empty in between.

@@ -15,18 +15,27 @@ const spareReplicaCount = 1e-6
 // so a spare region could get a replica only by taking it from one of them. It does for a lease preference, or for a repair without another destination.
 //
 // A region is as old as its first node, even if that has been removed. meta.DefaultRegion counts as the newest.
+// A region of one node is a spare at any age if ReplicationFactor others have several: its name may be mistyped or outdated.
 func findSpareRegions(nodes []Node) []meta.Region {
 	firstIDs := make(map[meta.Region]meta.NodeID)
+	nodeCounts := make(map[meta.Region]int)
 	var names []meta.Region
 	for _, node := range nodes {
 		name := node.Record.Region
 		firstIDs[name] = min(cmp.Or(firstIDs[name], node.Record.ID), node.Record.ID)
+		if node.Record.Membership != meta.MembershipRemoved {
+			nodeCounts[name]++
+		}
 		if node.isMember() && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
+	multiNodeNames := slices.DeleteFunc(slices.Clone(names), func(name meta.Region) bool { return nodeCounts[name] == 1 || name == meta.DefaultRegion })
+	isPreferred := func(name meta.Region) bool {
+		return name != meta.DefaultRegion && (nodeCounts[name] > 1 || len(multiNodeNames) < ReplicationFactor)
+	}
 	slices.SortFunc(names, func(a, b meta.Region) int {
-		return cmp.Or(compareTrueFirst(a != meta.DefaultRegion, b != meta.DefaultRegion), cmp.Compare(firstIDs[a], firstIDs[b]))
+		return cmp.Or(compareTrueFirst(isPreferred(a), isPreferred(b)), cmp.Compare(firstIDs[a], firstIDs[b]))
 	})
 	return names[min(ReplicationFactor, len(names)):]
 }
