@@ -8,3 +8,11 @@ In two runs each, the same export took 125 to 135 s and the import 111 to 121 s,
 
 Cost: three round trips until an export has its full concurrency, and six for an import, also after a failover.
 One request must still fit its timeout, which takes about 1 Mbit/s for the largest. Tests: `TestExportAdaptsToItsLink`, `TestImportAdaptsToItsLink`.
+
+## After fast requests
+
+Another independent tester (a model) saw both commands fail once empty ranges or a faster link had raised the concurrency. A request kept its token through all retries, so timeouts never lowered the limit.
+Each attempt now takes a token, and the minute of retries restarts while other requests succeed. So a command can take longer to report a range that stays unavailable.
+Tests: `TestTimeoutsLowerTheConcurrency`, `TestRetriesContinueWhileOtherRequestsSucceed`.
+
+Still open: the client hedges a large read while its reply arrives, so pages cross the link two or three times (`TestKnownIssueLargeReadIsHedgedWhileItsReplyArrives`).

@@ -50,20 +50,20 @@ func (b *batch) addRow(row Row) {
 }
 
 // writeRows writes the rows, and closes done.
-func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions) {
+func (b *batch) writeRows(ctx context.Context, writer BatchWriter, options ImportOptions, limit *concurrencyLimit) {
 	defer close(b.done)
 	if options.SkipExisting {
-		b.err = b.insertRows(ctx, writer)
+		b.err = b.insertRows(ctx, writer, limit)
 	} else {
-		b.err = b.overwriteRows(ctx, writer)
+		b.err = b.overwriteRows(ctx, writer, limit)
 	}
 }
 
 // insertRows gives all attempts one request ID: only its recorded result tells an earlier attempt's version from that
 // of another writer. It sets no MaxTimestamp, since a rejection for that would be recorded too, and end every later attempt.
-func (b *batch) insertRows(ctx context.Context, writer BatchWriter) error {
+func (b *batch) insertRows(ctx context.Context, writer BatchWriter, limit *concurrencyLimit) error {
 	writeOptions := client.WriteOptions{IfTimestamp: new(client.Timestamp), RequestID: rand.Text()}
-	return retry.RepeatAttempt(ctx, isTransient, func() error {
+	return limit.repeatRequest(ctx, func() error {
 		_, err := b.attemptWrites(ctx, writer, writeOptions)
 		return err
 	})
@@ -71,9 +71,9 @@ func (b *batch) insertRows(ctx context.Context, writer BatchWriter) error {
 
 // overwriteRows needs no request ID. Each attempt has a MaxTimestamp, and after an attempt with an unknown outcome
 // the next one commits above it. So a delayed attempt can never overwrite a write that follows the import.
-func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter) error {
+func (b *batch) overwriteRows(ctx context.Context, writer BatchWriter, limit *concurrencyLimit) error {
 	writeOptions := client.WriteOptions{SkipRequestID: true}
-	return retry.RepeatAttempt(ctx, isTransient, func() error {
+	return limit.repeatRequest(ctx, func() error {
 		if writeOptions.MinTimestamp != 0 {
 			if err := retry.SleepFor(ctx, writeOptions.MinTimestamp.Sub(writer.ReadClock())); err != nil {
 				return err

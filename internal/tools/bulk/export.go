@@ -203,16 +203,15 @@ func scanPartition(ctx context.Context, source partition, limit *concurrencyLimi
 func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage, limit *concurrencyLimit) error {
 	request := client.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: client.MaxScanLimit, Cursor: p.cursor}
 	for {
-		endRequest, err := limit.beginRequest(ctx)
-		if err != nil {
+		if err := limit.acquireToken(ctx); err != nil {
 			return err
 		}
 		var result client.ReadResult
-		err = retry.RepeatAttempt(ctx, isTransient, func() (err error) {
+		err := limit.repeatRequest(ctx, func() (err error) {
 			result, err = p.readPage(ctx, request)
 			return err
 		})
-		if endRequest(); err != nil {
+		if err != nil {
 			return fmt.Errorf("reading from key %.64q: %w", request.Start, err)
 		}
 		if err := sendItem(ctx, pages, encodePage(result)); err != nil {

@@ -66,17 +66,14 @@ func (m *importer) writeRows(ctx context.Context, batches iter.Seq2[*batch, erro
 		if err != nil {
 			return err
 		}
-		endRequest, err := limit.beginRequest(ctx)
-		if err != nil {
+		if err := limit.acquireToken(ctx); err != nil {
 			return cmp.Or(m.waitForBatches(0), err)
 		}
 		if slices.ContainsFunc(m.inFlight, (*batch).hasFailed) {
+			limit.releaseToken(0)
 			break
 		}
-		go func() {
-			defer endRequest()
-			next.writeRows(ctx, m.writer, m.options)
-		}()
+		go next.writeRows(ctx, m.writer, m.options, limit)
 		m.inFlight = append(m.inFlight, next)
 		if err := m.waitForBatches(maxBatchesInFlight - 1); err != nil {
 			return err

@@ -2,10 +2,12 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,18 +58,24 @@ func checkLinkUtilization(t *testing.T, sendRequests func(*testing.T, *fakeLink)
 	}
 }
 
-func TestImportAdaptsToItsLink(t *testing.T) {
+// importBatches imports linkRequestCount full batches.
+func importBatches(t *testing.T, link BatchWriter) error {
+	t.Helper()
 	input := []byte("key,value\n")
 	for index := range linkRequestCount * maxBatchRows {
 		input = fmt.Appendf(input, "%06d,v\n", index)
 	}
+	plan, err := PlanImport(t.Context(), openText(t, string(input)), PlanOptions{})
+	testkit.RequireNoError(t, err)
+	defer plan.Close()
+	_, err = Import(t.Context(), link, openText(t, string(input)), plan, ImportOptions{})
+	return err
+}
+
+func TestImportAdaptsToItsLink(t *testing.T) {
 	checkLinkUtilization(t, func(t *testing.T, link *fakeLink) error {
 		t.Helper()
-		plan, err := PlanImport(t.Context(), openText(t, string(input)), PlanOptions{})
-		testkit.RequireNoError(t, err)
-		defer plan.Close()
-		_, err = Import(t.Context(), link, openText(t, string(input)), plan, ImportOptions{})
-		return err
+		return importBatches(t, link)
 	})
 }
 
@@ -79,5 +87,65 @@ func TestExportAdaptsToItsLink(t *testing.T) {
 		}}
 		_, err := writeExport(t.Context(), io.Discard, slices.Repeat([][]scanPart{{part}}, linkRequestCount), ExportOptions{})
 		return err
+	})
+}
+
+// slowingLink answers fastCount requests at once. After them, an attempt times out unless it has shared the link with fewer than capacity others.
+type slowingLink struct {
+	fakeLink
+	fastCount, capacity       int64
+	startedCount, activeCount atomic.Int64
+}
+
+func (l *slowingLink) WriteBatch(_ context.Context, writes []client.Write) ([]client.WriteResult, error) {
+	if l.startedCount.Add(1) > l.fastCount {
+		l.activeCount.Add(1)
+		defer l.activeCount.Add(-1)
+		if time.Sleep(targetRequestDuration); l.activeCount.Load() > l.capacity {
+			time.Sleep(attemptTimeout - targetRequestDuration)
+			return nil, client.ErrUnavailable
+		}
+	}
+	return make([]client.WriteResult, len(writes)), nil
+}
+
+func TestTimeoutsLowerTheConcurrency(t *testing.T) {
+	for name, sendRequests := range map[string]func(*testing.T, BatchWriter) error{"import": importBatches, "export": exportPages} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				testkit.RequireNoError(t, sendRequests(t, &slowingLink{fastCount: 100, capacity: 2}))
+				startTime := time.Now()
+				if err := sendRequests(t, &slowingLink{fastCount: 100}); err == nil || time.Since(startTime) > 2*time.Minute {
+					t.Errorf("a link without capacity gave %v after %s, expected an error within 2m", err, time.Since(startTime))
+				}
+			})
+		})
+	}
+}
+
+// exportPages exports linkRequestCount pages, each of which is one request to link.
+func exportPages(t *testing.T, link BatchWriter) error {
+	t.Helper()
+	part := scanPart{readPage: func(ctx context.Context, _ client.ScanRequest) (client.ReadResult, error) {
+		_, err := link.WriteBatch(ctx, nil)
+		return client.ReadResult{}, err
+	}}
+	_, err := writeExport(t.Context(), io.Discard, slices.Repeat([][]scanPart{{part}}, linkRequestCount), ExportOptions{})
+	return err
+}
+
+func TestRetriesContinueWhileOtherRequestsSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit, recoveryTime := newConcurrencyLimit(1), time.Now().Add(90*time.Second)
+		sendRequest := func(attempt func() error) error {
+			return errors.Join(limit.acquireToken(t.Context()), limit.repeatRequest(t.Context(), attempt))
+		}
+		time.AfterFunc(50*time.Second, func() { _ = sendRequest(func() error { return nil }) })
+		testkit.RequireNoError(t, sendRequest(func() error {
+			if time.Now().Before(recoveryTime) {
+				return client.ErrUnavailable
+			}
+			return nil
+		}))
 	})
 }
