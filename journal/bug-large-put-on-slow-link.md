@@ -9,3 +9,11 @@ falls to the former 1 s after two prompt replies, and is at most 40 s. The teste
 Two alternatives were rejected. The socket's acknowledged bytes say nothing behind a proxy. A fixed lower rate would delay every failover of large writes.
 
 Cost: after a pause of a node during a large write, or before the first one, a failure during a large write is noticed later. Test: `TestLargeWriteSucceedsOnASlowLink`.
+
+## A regression of the fix
+
+Another independent tester (a model) paused a leaseholder three times during a put of 1 MiB. The pause counted as an upload, and all calls of the connection waited for the longer timeout:
+242 and 243 of about 960 small calls failed in the later pauses. A busy connection also kept the extension after the large put's reply.
+
+Only large requests now wait for that timeout, and it ends with the last reply to one. None of 2,876 small calls failed in the same scenario.
+Test: `TestUploadTimeoutDoesNotDelayTheFailoverOfSmallWrites`. The large put itself still waits (`TestKnownIssueUploadTimeoutDelaysTheFailoverOfLargeWrites`).

@@ -196,6 +196,9 @@ func (c *connection) queueRequestLocked(callID dataprotocol.CallID) {
 	c.queue = request.call.appendRequest(c.queue, callID)
 	request.encodedBytes = int32(len(c.queue) - queuedBytes)
 	c.health.largestRequestBytes = max(c.health.largestRequestBytes, len(c.queue)-queuedBytes)
+	if request.encodedBytes >= minTimedUploadBytes {
+		c.health.uploadCount++
+	}
 }
 
 func (c *connection) signalWriter() {

@@ -36,6 +36,8 @@ type health struct {
 	// longestIdleDuration is the maximum of idleDuration since the last reply to a large request.
 	longestIdleDuration time.Duration
 	isMarkedDown        bool
+	// isUploadOverdue follows isMarkedDown once a slow upload no longer explains idleDuration.
+	isUploadOverdue bool
 	// isPingQueued is true for the first part of isPingInFlight, until the writer takes the ping and times it anew.
 	isPingInFlight, isPingQueued bool
 	ping                         routepolicy.Attempt
@@ -44,6 +46,8 @@ type health struct {
 	// isOverloaded is true while many reads are in flight, and the node answers but has a queue of over maxQueueDelay.
 	isOverloaded        bool
 	largestRequestBytes int
+	// uploadCount is the number of large requests that are encoded and have no reply.
+	uploadCount int
 	// answerCount covers the successful replies since the last check.
 	answerCount int
 }
@@ -148,19 +152,24 @@ func (c *connection) checkHealth(current *check) {
 		c.restartMeterLocked(now)
 	}
 	excess := c.measureIdleDurationLocked(current)
+	// The upload timeout may stem from a pause of the node, so only large requests and the connection itself wait for it.
+	uploadExcess := excess - c.node.getUploadTimeout(state.largestRequestBytes)
+	excess -= time.Duration(state.largestRequestBytes) * uploadTimePerByte
 	var cause *Error
 	var abandoned []slot
 	switch down := c.node.outage.Load(); {
-	case excess >= downTimeout && !state.isMarkedDown || excess >= closeTimeout:
+	case excess >= downTimeout && !state.isMarkedDown || uploadExcess >= downTimeout && !state.isUploadOverdue || uploadExcess >= closeTimeout:
 		if !state.isMarkedDown && !c.isDraining && c.node.client.gateway != nil && !c.node.isInProcess {
 			go c.replaceIfReachable()
 		}
-		state.isMarkedDown = true
+		state.isMarkedDown, state.isUploadOverdue = true, uploadExcess >= downTimeout
 		cause = meta.NewError(meta.CodeUnavailable, "node %d has been silent for %s", c.node.id, state.idleDuration.Round(time.Millisecond))
 		if !c.isDraining {
 			c.node.markDown(cause, now.Add(-state.idleDuration))
 		}
-		abandoned = c.abandonCallsLocked(func(waiting *slot) bool { return waiting.encodedBytes == 0 || waiting.call.canRepeat() })
+		abandoned = c.abandonCallsLocked(func(waiting *slot) bool {
+			return waiting.encodedBytes == 0 || waiting.call.canRepeat() && (waiting.encodedBytes < minTimedUploadBytes || state.isUploadOverdue)
+		})
 	case !c.isEstablished.Load() && down != nil:
 		// Another connection has marked the node as down, so these calls need not wait for the dial to time out.
 		cause = down.cause
@@ -172,9 +181,9 @@ func (c *connection) checkHealth(current *check) {
 	hedges := c.hedgeLateReadsLocked(current)
 	c.reportMeterLocked()
 	current.answerCount, state.answerCount = current.answerCount+state.answerCount, 0
-	if excess >= closeTimeout {
+	if uploadExcess >= closeTimeout {
 		// The link may be too slow for any reply to have arrived, so the next connection waits longer.
-		c.recordUploadLocked(state.largestRequestBytes)
+		c.updateUploadSampleLocked(state.largestRequestBytes)
 	}
 	c.mutex.Unlock()
 
@@ -184,17 +193,17 @@ func (c *connection) checkHealth(current *check) {
 	for _, pending := range abandoned {
 		pending.failAttempt(cause)
 	}
-	if excess >= closeTimeout {
+	if uploadExcess >= closeTimeout {
 		c.closeWithCause(cause)
 	}
 }
 
-// measureIdleDurationLocked pings a node that is busy or unresponsive, and returns the part of idleDuration that no known delay explains.
+// measureIdleDurationLocked pings a node that is busy or unresponsive, and returns the part of idleDuration that neither round trips nor congestion explain.
 func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	state, congestion, roundTrip := &c.health, &c.node.client.congestion, c.node.getRoundTrip()
 	hasReceived := state.hasReceived.Swap(false)
 	if hasReceived || !c.isEstablished.Load() {
-		state.idleDuration, state.isMarkedDown = 0, false
+		state.idleDuration, state.isMarkedDown, state.isUploadOverdue = 0, false, false
 	} else {
 		state.idleDuration += current.interval
 		state.longestIdleDuration = max(state.longestIdleDuration, state.idleDuration)
@@ -212,7 +221,7 @@ func (c *connection) measureIdleDurationLocked(current *check) time.Duration {
 	current.hasReceived = current.hasReceived || hasReceived
 	isPingOverdue := isUnresponsive && state.isPingInFlight && current.now.Sub(state.ping.SentAt) >= pingInterval+roundTrip
 	current.hasOverduePing = current.hasOverduePing || isPingOverdue && !state.isMarkedDown
-	return state.idleDuration - 2*roundTrip - congestion.GetTimeoutExtension() - c.node.getUploadTimeout(state.largestRequestBytes)
+	return state.idleDuration - 2*roundTrip - congestion.GetTimeoutExtension()
 }
 
 // hedgeLateReadsLocked times the follower reads in flight, and returns hedges for the caller to dispatch.

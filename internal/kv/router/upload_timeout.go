@@ -34,8 +34,19 @@ func (n *node) getUploadTimeout(byteCount int) time.Duration {
 }
 
 // recordUploadLocked follows the reply to a request of byteCount bytes, also if its call has stopped waiting.
-// The timeout rises to twice the observed silence. It falls by half, and only after a request of a similar size.
 func (c *connection) recordUploadLocked(byteCount int) {
+	if byteCount < minTimedUploadBytes {
+		return
+	}
+	c.updateUploadSampleLocked(byteCount)
+	if c.health.uploadCount--; c.health.uploadCount == 0 {
+		c.health.largestRequestBytes = minTimedUploadBytes - 1
+	}
+}
+
+// updateUploadSampleLocked takes the silence since the last large reply for the upload of byteCount bytes.
+// The timeout rises to twice the observed silence. It falls by half, and only after a request of a similar size.
+func (c *connection) updateUploadSampleLocked(byteCount int) {
 	if byteCount < minTimedUploadBytes {
 		return
 	}

@@ -45,6 +45,7 @@ type Node struct {
 	// uploadTimePerByte is in nanoseconds.
 	uploadTimePerByte        atomic.Int64
 	receivedBytes, sentBytes atomic.Int64
+	isDownloadSlow           atomic.Bool
 
 	hasLostLiveness    atomic.Bool
 	isTokenRevoked     atomic.Bool
@@ -177,6 +178,9 @@ func (n *Node) SetUploadTimePerByte(duration time.Duration) {
 	n.uploadTimePerByte.Store(int64(duration))
 }
 
+// ThrottleDownloads makes each of the node's connections send at most 1 KiB per millisecond.
+func (n *Node) ThrottleDownloads() { n.isDownloadSlow.Store(true) }
+
 // CountReceivedBytes returns what the node has read from its connections.
 func (n *Node) CountReceivedBytes() int { return int(n.receivedBytes.Load()) }
 
@@ -268,7 +272,18 @@ func (c *pausableConn) Write(data []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	c.node.sentBytes.Add(int64(len(data)))
-	return c.Conn.Write(data)
+	if !c.node.isDownloadSlow.Load() {
+		return c.Conn.Write(data)
+	}
+	writtenBytes := 0
+	for writtenBytes < len(data) {
+		size, err := c.Conn.Write(data[writtenBytes:min(writtenBytes+1<<10, len(data))])
+		if writtenBytes += size; err != nil {
+			return writtenBytes, err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return writtenBytes, nil
 }
 
 // waitWhilePaused returns false if the node has been killed.
