@@ -72,3 +72,35 @@ A first heartbeat names its epoch, so the mutation that keeps an epoch removes t
 | `ascending-load`, from 32 to 8 writers | Weaker: 32 writers get documented `overloaded` errors, and no test now demands that they finish with retries |
 | Scratch space, per slice | As strict on a full disk, with a further case |
 | A lease returns to a restarted node once it is ready | Another condition. The former one, a node that keeps pausing, has its own test |
+
+## The bug fixes from 697212c to 50e1c7c
+
+An independent reviewer (a model) read every changed test and checker, and ran all 556 mutations at d7ad61d. Five were missed.
+
+| Defence | Why its test passed without it | Repair |
+|---|---|---|
+| A split's record lasts until its right half commits (two mutations) | A low disk now accepts a replica that the quorum needs, so the right half got a third copy | That disk has no free space either |
+| The leader writes off no node for a copy at another address | A follower's new check stopped the copy first | A copy that reaches only the leader |
+| No node is ready while a range has two voters | The default random seeds no longer fail without it | A test of its own |
+| An import does not count its own write as an existing key | It needed a random delay to be shorter than a retry's pause | A write whose reply is lost |
+
+At 864975f, the 159 mutations of storage, disks, identity, imports and pipelines were all caught, including these five. So were 19 of admission and write-offs at 50e1c7c.
+
+| Change | Verdict |
+|---|---|
+| The oracle omits reads below a staleness floor | Weaker: it accepted a floor that never ends, and relied on the client without a test of its own. A recovery now demands the floor's end, and the client has a test with two mutations |
+| The oracle's other changes, on acknowledgements, suspensions, dead nodes, restores, reported losses and health counts | Stricter |
+| Two thirds of the seeds raise `MaxRequestedLead` | As strict, since they keep the former behaviour. With the default in all, 1,000 seeds passed |
+| The balance check omits spare regions | The former expectation was the bug, but the check asked the planner which regions are spare. It now knows that itself |
+| A repair may use a drained node | The former expectation was the bug |
+| `TestLaggingFollowerFallsBackOrRefuses` lets the second follower lag | Weaker: the restricted routes had no current follower left to refuse. Restored for those routes |
+| `TestGatewayCallsForTheKeysThatItsReplicasDecline` has no hedging and no other current follower | The same assertions on a narrower setup. They compare who answered, which was not determined before |
+| UUIDs without hyphens, estimates from a slow clock, the sample after a suspension, the early acknowledgement, the count of nodes, the scarce disk, the oversized request, the recovery's plans | Each former expectation was the bug, and the new one is as exact |
+| Setups for growth, overrides, a split on a low disk, the sync marker and an overload | As strict |
+| The hedge's rows, the stalled strong get, the overloaded leaseholder, the copy of a sole node, the failover after a restart, `light-writes`, `ascending-load` | As strict or stricter |
+| `uncached-rows` is bounded by work | Its checks of answers are the same. I did not repeat the runs without the fix |
+| The audit's availability checks | Stricter. But the 500 ms of expected lateness apply to every fault, while the known issue names 200 ms after a leaseholder's death, and no run fails once an expected failure stops showing |
+| CI runs three packages at a time under the race detector | The same tests and limits, under less contention |
+
+Each of the 22 tests of known issues shows its bug. Four show the cause and not the effect that the README names: an outdated epoch for the paused sole voter,
+a planner's model for the disks after `recover`, the pool for stalled clients, and one reset for the catch-up.
