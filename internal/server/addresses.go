@@ -35,8 +35,8 @@ func newAddressBook(network *transport.Transport, directory *datadir.Directory, 
 }
 
 // handleViewChange is called from one goroutine at a time, and never blocks.
-func (b *addressBook) handleViewChange(view *system.View, hasTopologyChanged bool) {
-	if !hasTopologyChanged {
+func (b *addressBook) handleViewChange(view *system.View, mustPersist bool) {
+	if !mustPersist {
 		return
 	}
 	for _, record := range view.Nodes {

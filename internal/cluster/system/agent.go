@@ -33,7 +33,8 @@ type AgentDependencies struct {
 	Ages hlc.AgeLog
 	// View is the last one that the node knows.
 	View *View
-	// OnViewChange may be nil. mustPersist is true if an address or the group's membership has changed.
+	// OnViewChange may be nil. mustPersist is true if an address or the group's membership has changed,
+	// or if another node may be the group's sole voter.
 	OnViewChange func(view *View, mustPersist bool)
 }
 
@@ -272,7 +273,10 @@ func (a *Agent) updateView(update viewUpdate) {
 	}
 	a.view.Store(view)
 	if a.dependencies.OnViewChange != nil {
-		a.dependencies.OnViewChange(view, !view.hasSameTopology(previous, a.config.NodeID))
+		// A sole voter checks its disk against the view versions of the other nodes, which must therefore survive a restart.
+		members := view.ListMembers()
+		mayWitnessSoleVoter := len(members) <= 2 && !slices.Equal(members, []meta.NodeID{a.config.NodeID})
+		a.dependencies.OnViewChange(view, mayWitnessSoleVoter || !view.hasSameTopology(previous, a.config.NodeID))
 	}
 	for _, record := range update.nodes {
 		if previousRecord, _ := previous.GetNode(record.ID); previousRecord != record {

@@ -49,3 +49,18 @@ func TestSoleVoterOfTwoNodesStopsAtAnUnknownSender(t *testing.T) {
 	first.systemLoop.runTask(func() { first.member.AdmitSender(3) })
 	requireErrorIs(t, c.nodes[0].exitError, ErrDiverged)
 }
+
+func TestSoleVoterStopsIfItsRestartedWitnessHasLaterNodeRecords(t *testing.T) {
+	c := startTestCluster(t, 2, 10, nil)
+	c.checker = nil // The copy applies the empty entry of its term before it stops.
+	first := c.nodes[0]
+	backup := first.copyDisk()
+	first.restartProcess()
+	c.waitUntilHealthy()
+	c.runFor(2 * time.Second)
+	first.killProcess()
+	c.nodes[1].restartProcess()
+	first.restartOn(backup)
+	c.runFor(5 * time.Second)
+	requireErrorIs(t, first.exitError, errSystemLogBehind)
+}

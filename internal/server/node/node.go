@@ -61,7 +61,7 @@ type Dependencies struct {
 	// View comes from the JoinResult, or is the last one that was persisted.
 	View *system.View
 	// OnViewChange, if set, is called on the store's thread and must not block. mustPersist is true
-	// if an address or the system group's membership has changed.
+	// if an address or the system group's membership has changed, or if another node may be that group's sole voter.
 	OnViewChange func(view *system.View, mustPersist bool)
 }
 
