@@ -12,7 +12,8 @@ One request must still fit its timeout, which takes about 1 Mbit/s for the large
 ## After fast requests
 
 Another independent tester (a model) saw both commands fail once empty ranges or a faster link had raised the concurrency. A request kept its token through all retries, so timeouts never lowered the limit.
-Each attempt now takes a token, and the minute of retries restarts while other requests succeed. So a command can take longer to report a range that stays unavailable.
+Each attempt of an import now takes a token, and the minute of retries restarts while other requests succeed. So it can take longer to report a range that stays unavailable.
 Tests: `TestTimeoutsLowerTheConcurrency`, `TestRetriesContinueWhileOtherRequestsSucceed`.
 
-Still open: the client hedges a large read while its reply arrives, so pages cross the link two or three times (`TestKnownIssueLargeReadIsHedgedWhileItsReplyArrives`).
+The import then finished after its link fell to 8 Mbit/s. The same change to `export` was undone: at 4 Mbit/s it failed in four runs of four, and in one without fast requests, which had passed before.
+So that stays open (`TestKnownIssueExportKeepsItsConcurrencyAfterTimeouts`). The client also hedges a large read while its reply arrives, so pages cross the link two or three times (`TestKnownIssueLargeReadIsHedgedWhileItsReplyArrives`).

@@ -207,10 +207,16 @@ func (p scanPart) scanPages(ctx context.Context, pages chan<- exportPage, limit 
 			return err
 		}
 		var result client.ReadResult
-		err := limit.repeatRequest(ctx, func() (err error) {
+		// A page keeps its token through all retries, because the reply to an attempt that has timed out still uses the link.
+		startTime, delta := time.Now(), 1
+		err := retry.RepeatAttempt(ctx, isTransient, func() (err error) {
 			result, err = p.readPage(ctx, request)
 			return err
 		})
+		if time.Since(startTime) >= targetRequestDuration {
+			delta = -1
+		}
+		limit.releaseToken(delta)
 		if err != nil {
 			return fmt.Errorf("reading from key %.64q: %w", request.Start, err)
 		}
