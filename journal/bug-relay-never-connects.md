@@ -7,7 +7,7 @@
 | TLS, and a relay about 160 ms from both ends | The dial and the hello shared a timeout that follows the direct round trip. Every retry again spent 500 ms of it on the direct link alone | A gateway's hello has its own timeout, and a dial after a timeout starts its relays at once |
 | A firewall rejects the link's packets | A closed port ended the dial, as it does for a stopped node | The dial still fails at once, so that a failover is not delayed. The relays are then tried in the background, and later dials use them if that succeeded |
 
-With round trips of 64, 220 and 170 ms, of 20, 160 and 160 ms, and with the firewall, no put failed in one run each. The slowest took 4.9, 3.8 and 2.0 s.
+With round trips of 64, 220 and 170 ms, of 20, 160 and 160 ms, and with the firewall, no put failed in three runs each. The slowest took 4.9, 4.0 and 2.2 s.
 
 **Cost.** While ports are closed, a node makes up to one relayed dial per region and second.
 

@@ -11,12 +11,12 @@ import (
 type completion interface {
 	// appendReply runs outside the store's thread.
 	appendReply(replies *responder)
-	// releaseMemory follows the write of the reply.
+	// releaseMemory follows the write of the reply, or for a deferredWrite possibly only appendReply.
 	releaseMemory()
 }
 
 // completionQueue takes completions from the store's thread without blocking it. A goroutine drains the queue, from the first
-// completion until the connection ends. Each entry stays charged until its reply is written, which bounds the queue.
+// completion until the connection ends. Each entry stays charged at least until its reply is buffered, which bounds the queue.
 type completionQueue struct {
 	mutex  sync.Mutex
 	queued []completion
@@ -66,14 +66,21 @@ func (c *connection) drainCompletions() {
 	for batch := queue.swapCompletions(nil); len(batch) > 0; batch = queue.swapCompletions(batch[:0]) {
 		queue.takenAt = c.service.config.Time.ReadMonotonic()
 		queue.responder.freeBytes = c.client.GetBufferBytes()
+		charged, hasChargedWrite := batch[:0], false
 		for _, finished := range batch {
 			finished.appendReply(&queue.responder)
+			// The client may send further writes as soon as it has these replies. One charge keeps the connection from counting as idle.
+			if _, isWrite := finished.(*deferredWrite); isWrite && hasChargedWrite {
+				finished.releaseMemory()
+			} else {
+				charged, hasChargedWrite = append(charged, finished), hasChargedWrite || isWrite
+			}
 			if queue.responder.needsFlush() {
 				c.flushReplies(&queue.responder)
 			}
 		}
 		c.flushReplies(&queue.responder)
-		for _, finished := range batch {
+		for _, finished := range charged {
 			finished.releaseMemory()
 		}
 		clear(batch)
