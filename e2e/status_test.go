@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
@@ -46,4 +47,16 @@ func TestDrainApprovesAStopOnlyWithAMajority(t *testing.T) {
 	cli.waitForOutput("can be stopped", "drain", "2")
 	testkit.RequireNoError(t, cluster.FindProcess(3).Kill())
 	cli.waitForOutput("no majority without it", "drain", "2")
+}
+
+func TestDrainDoesNotCountANodeThatHasJustStopped(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, Sample: localcluster.Sample{RangeCount: 6}})
+	cli := newCLI(t, cluster.FindProcess(1).GetNode())
+	cli.waitForOutput("can be stopped", "drain", "3")
+	cli.waitForOutput("can be stopped", "drain", "2")
+	testkit.RequireNoError(t, cluster.FindProcess(3).Kill())
+	if output := cli.requireSuccess("drain", "2"); !strings.Contains(output, "no majority without it") {
+		t.Errorf("drain prints %q, expected a warning about the majority", output)
+	}
 }

@@ -28,3 +28,12 @@ A grace period would hide a missing replica for as long.
 
 **Tests.** The five `TestStatus...` scenarios in `internal/testing/sim` fail at 697212c. Every simulated run must now end with both counts at zero.
 `TestStatusCountsAStoppedNodeAtOnce` covers the node that does not answer.
+
+## Gaps that a second tester (a model) found at f2c7c36
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| No range counted as under-replicated while a full follower had 0 of 1,000 rows | A follower may lack 1,024 entries for any time | One with withheld puts is behind | `TestStatusDoesNotCountAFullFollowerThatLacksAPut` |
+| The count fell to 0 for up to 0.2 s after a quick restart | The new process answered while the old one's report was current | A node counts only once it is live and has verified its disk | `TestRestartedNodeIsUnconfirmedUntilItIsLiveAndVerified` |
+| `drain` approved a stop just after another node had stopped | It did not ask the nodes, as `status` does | It does, which costs one call per node | `TestDrainDoesNotCountANodeThatHasJustStopped` |
+| A full follower's lag was under 200 ms while it was 15 s behind | A replica without a timer gets the lag of its stream | Open | `TestKnownIssueStatusHidesTheLagOfAFullFollower` |

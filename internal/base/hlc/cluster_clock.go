@@ -56,6 +56,8 @@ type clockState struct {
 	// steadyUntil is the instant before which the cluster time is known not to step.
 	steadyUntil Instant
 	mayLag      bool
+	// wallJump is Reading.WallJump while mayLag is true.
+	wallJump time.Duration
 }
 
 func (s *clockState) getTime(now Instant) Timestamp {
@@ -108,6 +110,9 @@ func (c *ClusterClock) GetReading(now Instant) Reading {
 	reading := Reading{Time: state.getTime(now), Quality: state.quality}
 	if state.quality == QualitySynchronized {
 		reading.Era, reading.Notice, reading.MayLag = state.era, state.steadyUntil.Sub(now), state.mayLag
+		if state.mayLag {
+			reading.WallJump = state.wallJump
+		}
 	}
 	return reading
 }

@@ -7,10 +7,15 @@ import (
 
 const testBound = 500 * time.Millisecond
 
-// manualSource has a wall clock that is an hour slow.
-type manualSource struct{ now Instant }
+// manualSource has a wall clock that is an hour slow, plus wallOffset.
+type manualSource struct {
+	now        Instant
+	wallOffset time.Duration
+}
 
-func (s *manualSource) ReadWall() Timestamp    { return testStartTime.Add(s.now.Sub(0) - time.Hour) }
+func (s *manualSource) ReadWall() Timestamp {
+	return testStartTime.Add(s.now.Sub(0) - time.Hour + s.wallOffset)
+}
 func (s *manualSource) ReadMonotonic() Instant { return s.now }
 
 // exchangeSample runs a round trip to a leader whose time is testStartTime plus offset at Instant zero.
@@ -171,4 +176,26 @@ func TestSampleThatWasHeldLongerThanItsRoundTripConfirmsNoClock(t *testing.T) {
 	if clock.Synchronize(sample, source.now); clock.GetReading(source.now).CanMeasure(time.Hour) {
 		t.Error("a slow sample of the same era confirms the clock")
 	}
+}
+
+func TestWallJumpsAddUpUntilTheClockIsConfirmed(t *testing.T) {
+	source := &manualSource{now: 1}
+	clock := NewClusterClock(source, testBound, 0)
+	checkJump := func(step, expected time.Duration) {
+		t.Helper()
+		source.wallOffset += step
+		clock.DetectSuspension(source.now)
+		if reading := clock.GetReading(source.now); !reading.MayLag || reading.WallJump != expected {
+			t.Errorf("the reading is %+v, expected MayLag and a WallJump of %v", reading, expected)
+		}
+		source.now++
+	}
+	for range 2 {
+		exchangeSample(clock, 0, 0, 0)
+		checkJump(2*time.Second, 2*time.Second)
+		checkJump(3*time.Second, 5*time.Second)
+	}
+	// This sample shows a suspension of unknown length.
+	clock.Synchronize(Sample{SentAt: source.now, Held: time.Minute}, source.now)
+	checkJump(time.Second, 0)
 }

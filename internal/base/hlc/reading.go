@@ -55,6 +55,16 @@ type Reading struct {
 	Notice time.Duration
 	// MayLag is true from any sign that the monotonic clock has stood still, until a prompt answer to a later request. It is not encoded.
 	MayLag bool
+	// WallJump is the sum of the wall clock's jumps if they are the only reason for MayLag, and otherwise zero. It is not encoded.
+	WallJump time.Duration
+}
+
+// AddWallJump returns the reading that is correct if WallJump was a suspension, and ahead by that much if it was a step.
+func (r Reading) AddWallJump() Reading {
+	if r.WallJump > 0 {
+		r.Time, r.Notice, r.MayLag, r.WallJump = r.Time.Add(r.WallJump), r.Notice-r.WallJump, false, 0
+	}
+	return r
 }
 
 // CanMeasure reports whether every write that is older than staleness has a timestamp below Time minus staleness.

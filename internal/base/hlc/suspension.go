@@ -1,5 +1,7 @@
 package hlc
 
+import "time"
+
 // The monotonic clock stands still while a machine sleeps or is paused. The cluster time that it carries forward is then behind,
 // and a round trip across the suspension looks shorter than it was. Three signs show that: the wall clock has advanced further,
 // a sample is far ahead without a step, or a request was held for longer than its whole round trip.
@@ -31,17 +33,24 @@ func (c *ClusterClock) DetectSuspension(now Instant) {
 }
 
 func (c *ClusterClock) checkWallLocked() {
-	if mark := readWallMark(c.source); c.lastWall.Swap(mark).hasWallJumped(*mark) {
-		c.recordSuspensionLocked(mark.at)
+	mark := readWallMark(c.source)
+	if previous := c.lastWall.Swap(mark); previous.hasWallJumped(*mark) {
+		c.recordSuspensionLocked(mark.at, mark.wall.Sub(previous.wall)-mark.at.Sub(previous.at))
 	}
 }
 
-// recordSuspensionLocked distrusts the clock, and the answers to all requests up to now.
-func (c *ClusterClock) recordSuspensionLocked(now Instant) {
+// recordSuspensionLocked distrusts the clock, and the answers to all requests up to now. wallJump is zero for a sign of unknown length.
+func (c *ClusterClock) recordSuspensionLocked(now Instant, wallJump time.Duration) {
 	c.resumedAt = max(c.resumedAt, now+1)
 	if state := c.state.Load(); state != nil {
 		next := *state
 		next.mayLag = true
+		switch {
+		case !state.mayLag || wallJump == 0:
+			next.wallJump = wallJump
+		case state.wallJump > 0:
+			next.wallJump += wallJump
+		}
 		c.state.Store(&next)
 	}
 }
@@ -56,7 +65,7 @@ func (c *ClusterClock) spansSuspensionLocked(sample Sample, now Instant) bool {
 	state := c.state.Load()
 	lagsWithoutStep := state != nil && state.era != 0 && !state.mayLag && state.isFarBehind(sample, now) && (sample.Era == state.era || now < state.steadyUntil)
 	if lagsWithoutStep || now.Sub(sample.SentAt) < sample.Held-sample.Held/rateErrorDivisor {
-		c.recordSuspensionLocked(now)
+		c.recordSuspensionLocked(now, 0)
 	}
 	return sample.SentAt < c.resumedAt
 }

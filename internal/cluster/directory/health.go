@@ -140,6 +140,7 @@ func (c *Counts) IsNeededForMajority(nodeID meta.NodeID, liveNodes map[meta.Node
 			return true
 		}
 	}
+	maps.DeleteFunc(others, func(_ meta.NodeID, other NodeHealth) bool { return other.IsUnconfirmed })
 	for voters := range c.byVoters {
 		if slices.Contains(voters[:], nodeID) && !inspectLinks(voters.ListNodes(), others).hasMajority {
 			return true

@@ -23,11 +23,11 @@ type Health struct {
 	liveNodes map[meta.NodeID]directory.NodeHealth
 }
 
-// CheckStop passes done true if a range or the system group may have no majority without the node.
+// CheckStop passes done true if a range or the system group may have no majority without the node and unreachableNodes.
 // It follows the calling convention of SetMembership.
-func (m *Member) CheckStop(nodeID meta.NodeID, done func(isNeeded bool, err error)) {
+func (m *Member) CheckStop(nodeID meta.NodeID, unreachableNodes []meta.NodeID, done func(isNeeded bool, err error)) {
 	m.runOnLeader(func(err error) { done(false, err) }, func(l *leader) {
-		health := l.assessHealth(nil)
+		health := l.assessHealth(unreachableNodes)
 		hasQuorum := l.voters.hasQuorum(func(id memberID) bool {
 			return id.getNodeID() != nodeID && !slices.Contains(health.LackingSystemVoters, id.getNodeID())
 		})

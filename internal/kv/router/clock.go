@@ -61,12 +61,21 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 	} else {
 		client.clock.DetectSuspension(m.startedAt)
 	}
-	reading := client.getReading(m.startedAt)
+	reading := m.getReading(client)
 	m.present, m.needsSample = reading.Time, !m.accepts(reading)
 	if m.timestamp = max(m.present.Add(-m.staleness), m.floor, 1); m.isBound {
 		m.timestamp = max(m.timestamp, reading.Era.GetStalenessFloor())
 	}
 	return m.timestamp
+}
+
+// getReading counts a jump of the wall clock as elapsed time for a bound, which may be too high but must not be in the future.
+func (m *stalenessMeasurement) getReading(client *Client) hlc.Reading {
+	reading := client.getReading(m.startedAt)
+	if m.isBound && reading.WallJump < m.staleness {
+		return reading.AddWallJump()
+	}
+	return reading
 }
 
 // accepts lets a bound rest on a wall clock, so that a node that has restarted without a majority gives its data back.
@@ -79,7 +88,7 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 	if m.staleness == 0 {
 		return nil
 	}
-	switch reading := client.getReading(m.startedAt); {
+	switch reading := m.getReading(client); {
 	case reading.Time.Sub(m.present).Abs() > hlc.MaxSampleError+m.staleness/stalenessErrorDivisor:
 		return errClockCorrected
 	case m.needsSample && !m.accepts(reading):

@@ -140,3 +140,20 @@ func TestNoReadWithAStalenessIsBelowTheStalenessFloor(t *testing.T) {
 		}
 	})
 }
+
+func TestWallClockJumpCountsTowardsAMaxStaleness(t *testing.T) {
+	cluster := startCluster(t, fakecluster.Config{})
+	cluster.Load("a", "old")
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetClockAccuracy(hlc.Reading{Quality: hlc.QualitySynchronized, Era: 2, MayLag: true, WallJump: time.Minute})
+	}
+	cluster.GetNode(3).SetLag(time.Minute)
+	db := cluster.GetNode(3).GetGateway()
+	expectEqual(t, "value", string(getKey(t, db, "a", router.ReadOptions{MaxStaleness: 150 * time.Second, Route: router.RouteLocal}).Value), "old")
+	for _, options := range []router.ReadOptions{{MaxStaleness: 90 * time.Second}, {MaxStaleness: 30 * time.Second}, {Staleness: 150 * time.Second}} {
+		options.Route = router.RouteLocal
+		if _, err := db.Get(newContext(t), []byte("a"), options); err == nil {
+			t.Errorf("the read with %+v succeeds, expected a refusal", options)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (dg *diagnostics) findLeaderFault(r *localReplica, isLagging bool) meta.Ran
 		return follower == nil || dg.peers.isReplicaLive(member.NodeID, r.getRangeID()) && follower.Applied >= max(r.group.Log.GetCompactedIndex(), 1)
 	}
 	isBehind := func(follower raftdriver.Follower) bool {
-		return !follower.IsLearner && (!canAppend(follower.Replica) || !dg.peers.isCaughtUp(r, &follower))
+		return !follower.IsLearner && (!canAppend(follower.Replica) || follower.Applied < follower.WithheldIndex || !dg.peers.isCaughtUp(r, &follower))
 	}
 	isEstablished := isLagging || leader.handover == nil && dg.now.Sub(leader.startedAt) > healthyLag
 	isWritable, isRedundant := dg.availability.isWritable(r), dg.availability.isRedundantEnough(r)

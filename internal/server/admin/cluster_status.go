@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	statusAgePerNode = 2 * time.Millisecond
 	// maxLaggingReplicas is how many lagging replicas of each node a cluster's status keeps.
 	maxLaggingReplicas = 3
+
+	notLiveWarning        = "The system group is not acknowledging this node's heartbeats."
+	unverifiedDiskWarning = "The node has not yet verified that its disk is current."
 )
 
 // statusCache lets any number of consoles share one collection.
@@ -40,8 +44,8 @@ func (s *Service) GetClusterStatus(context.Context, *tidemarkv1.GetClusterStatus
 	return cache.response, nil
 }
 
-func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
-	records := s.config.Node.GetView().Nodes
+// fetchNodeStatuses returns an answer for each of records, which is nil for a removed node.
+func (s *Service) fetchNodeStatuses(records []meta.NodeRecord) []*tidemarkv1.GetNodeStatusResponse {
 	answers := make([]*tidemarkv1.GetNodeStatusResponse, len(records))
 	var group sync.WaitGroup
 	for i, record := range records {
@@ -50,12 +54,28 @@ func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
 		}
 	}
 	group.Wait()
+	return answers
+}
+
+// listUnconfirmedNodes returns the live nodes whose liveness and health report may be those of a process that has ended.
+func listUnconfirmedNodes(records []meta.NodeRecord, answers []*tidemarkv1.GetNodeStatusResponse) (nodeIDs []meta.NodeID) {
+	for i, answer := range answers {
+		status := answer.GetStatus()
+		mayBeStarting := slices.Contains(status.GetWarnings(), notLiveWarning) || slices.Contains(status.GetWarnings(), unverifiedDiskWarning)
+		if records[i].IsLive && (status.GetError() != "" || mayBeStarting) {
+			nodeIDs = append(nodeIDs, records[i].ID)
+		}
+	}
+	return nodeIDs
+}
+
+func (s *Service) collectClusterStatus() *tidemarkv1.GetClusterStatusResponse {
+	records := s.config.Node.GetView().Nodes
+	answers := s.fetchNodeStatuses(records)
 	response := &tidemarkv1.GetClusterStatusResponse{ClusterId: s.config.ClusterID, NodeId: uint32(s.config.NodeID)}
 	var unreachableIDs []uint32
-	for i, answer := range answers {
-		if records[i].IsLive && answer.GetStatus().GetError() != "" {
-			unreachableIDs = append(unreachableIDs, uint32(records[i].ID))
-		}
+	for _, nodeID := range listUnconfirmedNodes(records, answers) {
+		unreachableIDs = append(unreachableIDs, uint32(nodeID))
 	}
 	for i, answer := range answers {
 		if status := answer.GetStatus(); status != nil {

@@ -17,8 +17,10 @@ func (s *Service) Drain(ctx context.Context, request *tidemarkv1.DrainRequest) (
 	return newCall(s, tidemarkv1.Admin_Drain_FullMethodName, request, func(ctx context.Context) (*tidemarkv1.DrainResponse, error) {
 		progress, err := s.runHandover(ctx, request, meta.MembershipDraining)
 		if progress.GetIsComplete() {
+			records := s.config.Node.GetView().Nodes
+			unconfirmedNodes := listUnconfirmedNodes(records, s.fetchNodeStatuses(records))
 			progress.IsNeededForMajority, err = eventloop.Await(ctx, func(done func(bool, error)) {
-				s.config.Node.Member.CheckStop(meta.NodeID(request.GetNodeId()), done)
+				s.config.Node.Member.CheckStop(meta.NodeID(request.GetNodeId()), unconfirmedNodes, done)
 			})
 		}
 		return &tidemarkv1.DrainResponse{Progress: progress}, err

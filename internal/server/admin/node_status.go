@@ -115,8 +115,8 @@ func listWarnings(status store.Status, isLive bool, awaited []meta.NodeID) (warn
 		}
 	}
 	warnIf(len(awaited) > 0, "The node is waiting for nodes %v to confirm that its disk is current. Start them, or decommission those that are lost.", awaited)
-	warnIf(!isLive, "The system group is not acknowledging this node's heartbeats.")
-	warnIf(!status.IsVerified, "The node has not yet verified that its disk is current.")
+	warnIf(!isLive, notLiveWarning)
+	warnIf(!status.IsVerified, unverifiedDiskWarning)
 	warnIf(!status.IsClockHealthy, "The wall clock differs from the cluster time by %v.", status.WallClockOffset.Round(time.Millisecond))
 	warnIf(status.IsDiskLow, "The disk is nearly full, so puts are refused in the ranges that have no majority without it.")
 	warnIf(status.IsDiskScarce && !status.IsDiskLow, "The disk has no space for further replicas, so repairs and decommissions need other nodes.")

@@ -73,7 +73,7 @@ var clockMutations = []Mutation{
 	newMutation("A write is acknowledged ahead of the cluster time", inPackage("testing/sim", "TestStalenessReadSeesAWriteThatWasStampedAhead"),
 		newEdit("kv/store/commit_wait.go", "if timestamp > wr.deps.Time.GetReading(wr.now).Time {", "if false {")),
 	newMutation("A clock ignores the suspension that its wall clock shows", inPackage("testing/sim", "TestResumedNodeWhoseWallClockHasRunMeasuresNoStaleness"),
-		newEdit("base/hlc/suspension.go", "c.recordSuspensionLocked(mark.at)", "")),
+		newEdit("base/hlc/suspension.go", "c.recordSuspensionLocked(mark.at, mark.wall.Sub(previous.wall)-mark.at.Sub(previous.at))", "")),
 	newMutation("An answer from within a suspension confirms the clock", inPackage("testing/sim", "TestAnswerFromWithinASuspensionConfirmsNoClock"),
 		newEdit("base/hlc/suspension.go", "return sample.SentAt < c.resumedAt", "return false")),
 	newMutation("A sample that was held for longer than its round trip confirms the clock", inPackage("base/hlc", "TestSampleThatWasHeldLongerThanItsRoundTripConfirmsNoClock"),
