@@ -28,3 +28,8 @@ A recovery can revive a hold that was released, until it expires.
 ## Tests
 
 `TestHoldOfTheOldestTimestampSurvivesAFailedLink` and both cases of `TestHoldSurvivesARecovery`, each with a mutation, and `TestRecentOrRenewedHoldWaitsForNoNode`.
+
+## Still open
+
+An independent tester (a model) found that a follower that was cut off for longer than the retention serves a held timestamp, and then loses it to a snapshot.
+The snapshot installs the leader's collection threshold, which had passed that timestamp before the hold (`TestKnownIssueSnapshotCollectsHeldHistory`).

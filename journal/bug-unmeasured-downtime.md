@@ -37,3 +37,9 @@ Clocks that agree, and have lost no more than the downtime. The disks and clocks
 
 `TestRebootWithAllClocksSetBackHidesNoWrite`, `TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite` and `TestStalenessAcrossARebootWithASlowClockIsRefused`, each with a mutation, and `TestStartWithTwoOfThreeClocks`.
 The simulation no longer lets a clock that is behind the last heartbeat explain a start without a floor.
+
+## Still open
+
+- The fix also refuses `staleness` after a restart without a reboot, if no majority of the wall clocks agrees. An independent tester (a model) found this regression on two nodes, with one clock 1 s fast.
+  A clock report does not say that the node's time anchor is from the same boot (`TestKnownIssueRestartWithoutARebootCountsAsUnknownDowntime`).
+- After a downtime of 10 s, on a clock that is an hour slow, `export --max-staleness` took its snapshot to be under 0.1 s old (`TestKnownIssueExportUnderstatesTheAgeAfterARebootWithASlowClock`).

@@ -29,3 +29,8 @@ A node whose own wall clock is wrong refuses such reads. After a start on slow c
 
 `TestClocksThatAreWrongAtTheirRestartDoNotMoveTheClusterTime`, `TestWallFilterFollowsACorrectionAtOnce`, `TestUnfilteredWallClocksDoNotStepTheTime` and `TestReadAtATimeOfDayIsRefusedAfterTheClocksHaveBeenAhead`,
 each with a mutation, and `TestCommandsRefuseATimeOfDayWhileTheClusterTimeIsOff`.
+
+## Still open
+
+The check uses only the present offset. In `TestKnownIssueReadAtAPastTimeIgnoresTheFormerClusterTimeOffset`, a node runs an hour slow, and restarts with a correct clock.
+A get at an RFC 3339 time between two earlier puts then returns the later one.
