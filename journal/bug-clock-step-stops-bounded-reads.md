@@ -9,3 +9,5 @@
 **Cost.** A cut-off node's bounded reads end earlier by the size of the step.
 
 **Tests.** `TestWallClockJumpCountsTowardsAMaxStaleness` and `TestWallJumpsAddUpUntilTheClockIsConfirmed`.
+
+**What remains.** By the code, a new Go client that reaches only the cut-off node is still refused, because a pong does not carry the jump. That was not run.

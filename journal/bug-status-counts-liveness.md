@@ -36,4 +36,4 @@ A grace period would hide a missing replica for as long.
 | No range counted as under-replicated while a full follower had 0 of 1,000 rows | A follower may lack 1,024 entries for any time | One with withheld puts is behind | `TestStatusDoesNotCountAFullFollowerThatLacksAPut` |
 | The count fell to 0 for up to 0.2 s after a quick restart | The new process answered while the old one's report was current | A node counts only once it is live and has verified its disk | `TestRestartedNodeIsUnconfirmedUntilItIsLiveAndVerified` |
 | `drain` approved a stop just after another node had stopped | It did not ask the nodes, as `status` does | It does, which costs one call per node | `TestDrainDoesNotCountANodeThatHasJustStopped` |
-| A full follower's lag was under 200 ms while it was 15 s behind | A replica without a timer gets the lag of its stream | Open | `TestKnownIssueStatusHidesTheLagOfAFullFollower` |
+| A full follower's lag was under 200 ms while it was 15 s behind | A replica without a timer gets the lag of its stream | A node with a full disk measures every replica, about once a second | `TestStatusShowsTheLagOfAFullFollower` |

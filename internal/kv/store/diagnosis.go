@@ -31,7 +31,8 @@ type diagnostics struct {
 	checks       *witnessChecks
 }
 
-// GetStatus costs O(peers + replicas with unfinished work). An idle follower has the lag of the stream that it follows.
+// GetStatus costs O(peers + replicas with unfinished work), or O(replicas) on a full disk.
+// An idle follower has the lag of the stream that it follows.
 func (s *Store) GetStatus() Status {
 	s.readClock()
 	return s.diagnostics.describeStore()
@@ -50,7 +51,7 @@ func (dg *diagnostics) describeStore() Status {
 
 	activeCounts := map[*peer]int{}
 	var lagging []*localReplica
-	for r := range visitReplicasPrefetched(dg.listActiveReplicas(), partDescriptor|partLeadership|partView) {
+	for r := range visitReplicasPrefetched(append(dg.listActiveReplicas(), dg.listWithheldReplicas()...), partDescriptor|partLeadership|partView) {
 		status.ActiveCount++
 		if !dg.availability.isServing(r) && (r.followed == nil || !r.followed.IsServing()) {
 			status.UnservedCount++
@@ -103,6 +104,21 @@ func (dg *diagnostics) listActiveReplicas() []*localReplica {
 		add(r)
 	}
 	return active
+}
+
+// listWithheldReplicas returns the replicas that lack an announced entry, and have no timer because the disk is full.
+func (dg *diagnostics) listWithheldReplicas() (withheld []*localReplica) {
+	if !dg.health.isDiskFull {
+		return nil
+	}
+	dg.replicas.visitAll(func(r *localReplica) {
+		if r.isInstalled() && r.wakeTick == 0 && !r.isQueued {
+			if _, index := dg.peers.findAnnouncer(r); index > r.state.AppliedIndex {
+				withheld = append(withheld, r)
+			}
+		}
+	})
+	return withheld
 }
 
 // GetReplicaStatus describes the local replica that holds key.

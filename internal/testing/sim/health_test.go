@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // getSummary returns what tidemark status would show. It waits for a leader of the system group.
@@ -126,19 +124,15 @@ func TestStatusDoesNotCountAFullFollowerThatLacksAPut(t *testing.T) {
 	})
 }
 
-func TestKnownIssueStatusHidesTheLagOfAFullFollower(t *testing.T) {
+func TestStatusShowsTheLagOfAFullFollower(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runFullDiskScenario(t, newParameters(3), func(s *scenario) {
 		s.requireWriteOfSize(0, 5000)
 		s.runFor(15 * time.Second)
 		for range 50 {
 			lags := s.follower.getStoreStatus().FollowerLags
-			if oracle.Require(len(lags) == 1, "the lags are %+v, expected one", lags); lags[0].Lag <= 14*time.Second {
-				violation = fmt.Errorf("the lag is %s, expected above 14s", lags[0].Lag)
-			}
+			oracle.Require(len(lags) == 1 && lags[0].Lag > 14*time.Second, "the lags are %+v, expected one above 14s", lags)
 			s.runFor(100 * time.Millisecond)
 		}
 	})
-	testkit.RequireKnownIssue(t, violation)
 }
