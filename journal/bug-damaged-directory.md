@@ -15,5 +15,5 @@
 
 **Rejected.** Searching for a valid record after an invalid one misses a truncation and the last record. A read-only open that checks the first log segment misses a lost adoption of a snapshot.
 
-**What remains.** A flipped bit in the log's last write leaves the same bytes as a power loss during it. Only a second sync before each acknowledgement could tell them apart (`TestKnownIssueDamageToTheLastWritePassesForATornOne`).
+**What remains.** Damage to the log's last write has [its own fix](bug-damaged-last-write.md).
 A power loss can set a marker back, and the first start after an upgrade has none, so damage at those moments is found only as well as before.

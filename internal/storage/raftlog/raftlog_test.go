@@ -135,9 +135,9 @@ func TestSyncsDuringASyncShareOneWriteAndCompleteInOrder(t *testing.T) {
 	}
 	close(released)
 	completed.Wait()
-	// The third write is the zero fill that extends the file.
-	if syncCount.Load() != 2 || writeCount.Load() != 3 || !slices.IsSorted(order) {
-		t.Fatalf("%d syncs and %d writes, expected 2 and 3; completion order %v", syncCount.Load(), writeCount.Load(), order)
+	// Each of the two groups syncs a block and a slot. The fifth write is the zero fill that extends the file.
+	if syncCount.Load() != 4 || writeCount.Load() != 5 || !slices.IsSorted(order) {
+		t.Fatalf("%d syncs and %d writes, expected 4 and 5; completion order %v", syncCount.Load(), writeCount.Load(), order)
 	}
 }
 
@@ -188,6 +188,9 @@ func TestDamageToSyncedDataIsReported(t *testing.T) {
 		"empty file":               {segment: 2, damage: truncateAt(0)},
 		"payload before a block":   {segment: 2, damage: flipByteOf("first 2")},
 		"header before a block":    {segment: 2, damage: func(data []byte) []byte { data[firstBlockStart] ^= 1; return data }},
+		"last payload":             {segment: 2, damage: flipByteOf("second 2")},
+		"last block header":        {segment: 2, damage: func(data []byte) []byte { data[bytes.Index(data, []byte("second 2"))-2] ^= 1; return data }},
+		"zeroed last page":         {segment: 2, damage: func(data []byte) []byte { clear(data[firstBlockStart:]); return data }},
 		"last block before a slot": {segment: 2, damage: flipByteOf("second 2"), hasEmptySync: true},
 		"truncation before a slot": {segment: 2, damage: truncateAt(firstBlockStart), hasEmptySync: true},
 	} {
@@ -293,7 +296,7 @@ func runUntilCrash(t *testing.T, random *rand.Rand, fs *vfs.MemFS, model *crashM
 	return crashed
 }
 
-// FuzzReplay overwrites part of a valid segment. Replay must report corruption, or lose only the damaged last writes.
+// FuzzReplay overwrites part of a valid segment. Replay must report corruption, or lose nothing.
 func FuzzReplay(f *testing.F) {
 	expected := []string{"first", "second", "third"}
 	original := vfs.NewMem()
@@ -312,7 +315,7 @@ func FuzzReplay(f *testing.F) {
 		testkit.RequireNoError(t, fs.MkdirAll(testDirectory, 0o700))
 		writeFile(t, fs, path, damaged)
 		_, records, err := replayLog(t, fs, testDirectory, 0)
-		if !slices.Equal(records, expected[:len(records)]) || err == nil && len(records) == 0 {
+		if !slices.Equal(records, expected[:len(records)]) || err == nil && len(records) < len(expected) {
 			t.Fatalf("replayed %q with error %v", records, err)
 		}
 	})

@@ -92,9 +92,8 @@ func (w *segmentWriter) closeSegment() error {
 	return cmp.Or(file.Close(), err)
 }
 
-// writeSlot makes the next counter durable without growing the segment.
+// writeSlot makes counter and end durable without growing the segment. The blocks below end must be synced.
 func (w *segmentWriter) writeSlot() error {
-	w.counter++
 	w.nextSlot = (w.nextSlot + 1) % slotCount
 	w.slot = padToPages(blockHeader{counter: w.counter, end: w.end}.appendTo(w.slot[:0], w.marker))
 	return w.writeSynced(w.slot, firstSlotOffset+w.nextSlot*pageBytes, 0)

@@ -1,0 +1,22 @@
+# Damage to the log's last write dropped it without an error
+
+**Found by** an independent tester (a model), at 697212c, with [other damage](bug-damaged-directory.md).
+
+**How it showed.** After one flipped bit in the last block, a start succeeded without that block's records, although their sync had been reported.
+
+**Cause.** A power loss during a write leaves the same bytes, and only a later write proved that a block had been synced.
+
+**Fix.** Every sync ends with a slot, which only syncs without records used to write. The slot holds the end of the blocks, and is written after they are durable and before the sync is reported.
+A bad block that no slot covers was therefore never reported. The format is unchanged, and earlier releases already read slots this way.
+
+**Rejected.** A record at a clean stop misses a crash, and an unsynced marker misses a power loss. A slot after the acknowledgement costs the same writes, and leaves a window.
+
+**Cost.** A sync with records is two synced writes in turn, and 4 KiB more. On a disk that limits operations it takes twice as long, so such a node is degraded at half the former latency per write.
+`go test ./internal/storage/raftlog -run '^$' -bench PacedSync -benchtime 1000x`, two alternating runs each at a load average above 100 on 32 cores:
+
+| Per sync | 05ed0db | With the slot |
+|---|---|---|
+| CPU time, µs | 286; 299 | 449; 443 |
+| p50, µs | 655; 494 | 1,513; 1,284 |
+
+**Tests.** The cases `last payload`, `last block header` and `zeroed last page` of `TestDamageToSyncedDataIsReported`. `FuzzReplay` no longer excuses any lost record.
