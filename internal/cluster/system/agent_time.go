@@ -35,7 +35,10 @@ func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra()}
 	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
-		report.Wall, report.IsWallUnfiltered = f.wall.FilterReading(report.Wall, reading.Time, now), false
+		// Without an era, reading.Time is only a lower bound, and the filter would take its lag for a step of the wall clock.
+		if reading.Era != 0 {
+			report.Wall, report.IsWallUnfiltered = f.wall.FilterReading(report.Wall, reading.Time, now), false
+		}
 	}
 	report.Wall = report.Wall.Add(f.clock.GetOneWayDelay())
 	if f.term != 0 {

@@ -1,0 +1,29 @@
+package system
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+)
+
+// fixedSource is an hlc.Source whose clocks do not advance.
+type fixedSource struct {
+	wall hlc.Timestamp
+	now  hlc.Instant
+}
+
+func (s fixedSource) ReadWall() hlc.Timestamp    { return s.wall }
+func (s fixedSource) ReadMonotonic() hlc.Instant { return s.now }
+
+func TestDelayedFirstAnswerDoesNotChangeTheReportedWallClock(t *testing.T) {
+	const delay, maxOffset = 2 * time.Second, 500 * time.Millisecond
+	source := fixedSource{wall: hlc.Timestamp(time.Hour), now: hlc.Instant(time.Minute)}
+	clock := hlc.NewClusterClock(source, maxOffset, 0)
+	follower := newTimeFollower(Config{MaxClockOffset: maxOffset, ClockStepDelay: time.Minute}, AgentDependencies{Time: source, Clock: clock})
+	reading := hlc.Reading{Time: source.wall.Add(-delay), Quality: hlc.QualitySynchronized, Era: 2, Notice: 3 * time.Second}
+	clock.Synchronize(hlc.Sample{Reading: reading, SentAt: source.now.Add(-delay)}, source.now)
+	if report := follower.createReport(source.now); report.Wall != source.wall || !report.IsWallUnfiltered || report.ClusterTime == 0 {
+		t.Errorf("the report is %+v, expected a cluster time and the unfiltered wall clock %d", report, source.wall)
+	}
+}
