@@ -1,17 +1,20 @@
-# A backward step of the wall clock masks a later pause
+# A backward step of the wall clock masked a later pause
 
-Open. Found by the simulation's seed 500004049, which replays only at 4afea1e. A node's wall clock stepped back by 2.5 h while it was cut off.
+Found by the simulation's seed 500004049, which replays only at 4afea1e. A node's wall clock stepped back by 2.5 h while it was cut off.
 It was paused 3.6 s later for 4.8 s, and then measured staleness.
 
 ## The cause
 
-`ClusterClock` renews its pair of wall and monotonic readings only at a sample or a forward jump. Without answers to heartbeats, the pair dates from before the step,
-and the sum of the step and the pause is negative.
+`ClusterClock` renewed its pair of wall and monotonic readings only at a sample or a forward jump. Without answers to heartbeats, the pair dated from before the step,
+and the sum of the step and the pause was negative. The tolerance of 4% grew in the same way: after an hour without answers, it hid a pause of 144 s.
 
-## A possible fix, not tried
+## The fix and its cost
 
-Renew the pair after a backward step too, and compare the clocks whenever a heartbeat is sent. A step within the last heartbeat interval before the pause would still mask it.
+A node compares its clocks and renews the pair whenever it sends a heartbeat.
+A cut-off node whose clock steps back and is then corrected now counts the correction as a pause, so its bounded reads end earlier by that much.
 
-## Test
+A step back between the last heartbeat and the pause still masks it. To the node, that is [a pause that stops the wall clock too](bug-resumed-clock.md#what-cannot-be-detected).
 
-`TestKnownIssueBackwardStepMasksALaterPause`, which is expected to fail.
+## Tests
+
+`TestBackwardStepDoesNotMaskALaterPause`, with a mutation, and `TestPauseIsDetectedAfterAnHourWithoutAnswers`.

@@ -30,7 +30,7 @@ type ClusterClock struct {
 	mayRunAhead bool
 	// state is nil until the first sample. Readers take no lock.
 	state atomic.Pointer[clockState]
-	// lastWall is replaced under mutex, at each sample.
+	// lastWall is replaced under mutex, at each sample and by RenewWallMark.
 	lastWall atomic.Pointer[wallMark]
 
 	// mutex serializes changes of state, and guards the fields below.

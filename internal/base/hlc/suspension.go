@@ -26,10 +26,16 @@ func (m *wallMark) hasWallJumped(later wallMark) bool {
 // DetectSuspension implements ClusterSource.
 func (c *ClusterClock) DetectSuspension(now Instant) {
 	if c.lastWall.Load().hasWallJumped(wallMark{wall: c.source.ReadWall(), at: now}) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.checkWallLocked()
+		c.RenewWallMark()
 	}
+}
+
+// RenewWallMark is DetectSuspension, and starts the interval of the next comparison. A node calls it for every heartbeat:
+// within one interval, a backward step of the wall clock and the tolerance for its rate are subtracted from a suspension.
+func (c *ClusterClock) RenewWallMark() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.checkWallLocked()
 }
 
 func (c *ClusterClock) checkWallLocked() {

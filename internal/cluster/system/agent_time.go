@@ -32,6 +32,7 @@ func newTimeFollower(config Config, dependencies AgentDependencies) timeFollower
 }
 
 func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
+	f.clock.RenewWallMark()
 	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra()}
 	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)

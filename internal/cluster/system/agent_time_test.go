@@ -27,3 +27,19 @@ func TestDelayedFirstAnswerDoesNotChangeTheReportedWallClock(t *testing.T) {
 		t.Errorf("the report is %+v, expected a cluster time and the unfiltered wall clock %d", report, source.wall)
 	}
 }
+
+// The tolerance for the clocks' rates grows with the time between two comparisons.
+func TestPauseIsDetectedAfterAnHourWithoutAnswers(t *testing.T) {
+	const pause, maxOffset = 10 * time.Second, 500 * time.Millisecond
+	source := &fixedSource{wall: hlc.Timestamp(time.Hour), now: 1}
+	clock := hlc.NewClusterClock(source, maxOffset, 0)
+	clock.SetTime(source.wall, source.now)
+	follower := newTimeFollower(Config{MaxClockOffset: maxOffset}, AgentDependencies{Time: source, Clock: clock})
+	source.wall, source.now = source.wall.Add(time.Hour), source.now.Add(time.Hour)
+	follower.createReport(source.now)
+	source.wall = source.wall.Add(pause)
+	clock.DetectSuspension(source.now)
+	if reading := clock.GetReading(source.now); reading.WallJump != pause {
+		t.Errorf("the reading is %+v, expected a WallJump of %v", reading, pause)
+	}
+}

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 )
 
-// The node does not compare its clocks between the step and the suspension, so it sees only their sum.
-func TestKnownIssueBackwardStepMasksALaterPause(t *testing.T) {
+// Between the step and the suspension, the node gets no sample and serves no read.
+func TestBackwardStepDoesNotMaskALaterPause(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		m := s.findSystemFollower()
@@ -19,6 +19,7 @@ func TestKnownIssueBackwardStepMasksALaterPause(t *testing.T) {
 		s.runFor(time.Second)
 		s.suspendMachine(m, 10*time.Second)
 		s.runFor(10*time.Second + 5*time.Millisecond)
-		testkit.RequireKnownIssue(t, m.process.checkNoHiddenWrite(5*time.Second))
+		err := m.process.checkNoHiddenWrite(5 * time.Second)
+		oracle.Require(err == nil, "%v", err)
 	})
 }

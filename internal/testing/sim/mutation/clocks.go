@@ -99,4 +99,8 @@ var clockMutations = []Mutation{
 		newEdit("base/meta/reading.go", "excessOffset == 0", "true")),
 	newMutation("A request for a future timestamp delays all writes of the node", inPackage("testing/sim", "TestRequestForAFutureTimestampDelaysNoOtherWrite"),
 		newEdit("kv/store/commit_wait.go", "return delay > 0", "return false")),
+	newMutation("A backward step of the wall clock masks a later pause", inPackage("testing/sim", "TestBackwardStepDoesNotMaskALaterPause"),
+		newEdit("cluster/system/agent_time.go", "f.clock.RenewWallMark()", "")),
+	newMutation("A delayed first answer makes a correct wall clock look slow", inPackage("cluster/system", "TestDelayedFirstAnswerDoesNotChangeTheReportedWallClock"),
+		newEdit("cluster/system/agent_time.go", "if reading.Era != 0 {", "if true {")),
 }
