@@ -476,7 +476,14 @@ type Topology struct {
 	// That node's wall clock minus its cluster time. It is set only if that exceeds the clock bound: a timestamp then does not tell the time of day.
 	ExcessClockOffset *durationpb.Duration `protobuf:"bytes,6,opt,name=excess_clock_offset,json=excessClockOffset,proto3" json:"excess_clock_offset,omitempty"`
 	// The cluster generation, which each "tidemark recover" raises.
-	Generation    uint32 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A timestamp below this one does not tell the time of day, because the cluster time has been corrected since. Zero if it never was.
+	TimeOfDayFloor int64 `protobuf:"varint,8,opt,name=time_of_day_floor,json=timeOfDayFloor,proto3" json:"time_of_day_floor,omitempty"`
+	// The time against which that node measures the age of a timestamp: clock, plus any time for which its machine may have been paused.
+	// Zero if the node knows that clock can be behind, but not by how much.
+	AgeClock int64 `protobuf:"varint,9,opt,name=age_clock,json=ageClock,proto3" json:"age_clock,omitempty"`
+	// The age of a timestamp below this one is unknown, because no clock has measured a later downtime or pause of all nodes.
+	AgeFloor      int64 `protobuf:"varint,10,opt,name=age_floor,json=ageFloor,proto3" json:"age_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +567,27 @@ func (x *Topology) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Topology) GetTimeOfDayFloor() int64 {
+	if x != nil {
+		return x.TimeOfDayFloor
+	}
+	return 0
+}
+
+func (x *Topology) GetAgeClock() int64 {
+	if x != nil {
+		return x.AgeClock
+	}
+	return 0
+}
+
+func (x *Topology) GetAgeFloor() int64 {
+	if x != nil {
+		return x.AgeFloor
+	}
+	return 0
+}
+
 var File_tidemark_v1_types_proto protoreflect.FileDescriptor
 
 const file_tidemark_v1_types_proto_rawDesc = "" +
@@ -599,7 +627,7 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\tRoundTrip\x12!\n" +
 	"\ffirst_region\x18\x01 \x01(\tR\vfirstRegion\x12#\n" +
 	"\rsecond_region\x18\x02 \x01(\tR\fsecondRegion\x125\n" +
-	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\xb8\x02\n" +
+	"\bduration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bduration\"\x9d\x03\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -610,7 +638,11 @@ const file_tidemark_v1_types_proto_rawDesc = "" +
 	"\x13excess_clock_offset\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x11excessClockOffset\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\rR\n" +
-	"generation*\x90\x01\n" +
+	"generation\x12)\n" +
+	"\x11time_of_day_floor\x18\b \x01(\x03R\x0etimeOfDayFloor\x12\x1b\n" +
+	"\tage_clock\x18\t \x01(\x03R\bageClock\x12\x1b\n" +
+	"\tage_floor\x18\n" +
+	" \x01(\x03R\bageFloor*\x90\x01\n" +
 	"\n" +
 	"Membership\x12\x1a\n" +
 	"\x16MEMBERSHIP_UNSPECIFIED\x10\x00\x12\x15\n" +

@@ -380,6 +380,21 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeFloor))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.AgeClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeClock))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.TimeOfDayFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeOfDayFloor))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -608,6 +623,15 @@ func (m *Topology) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.TimeOfDayFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeOfDayFloor))
+	}
+	if m.AgeClock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeClock))
+	}
+	if m.AgeFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1698,6 +1722,63 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeOfDayFloor", wireType)
+			}
+			m.TimeOfDayFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeOfDayFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeClock", wireType)
+			}
+			m.AgeClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeFloor", wireType)
+			}
+			m.AgeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeFloor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
