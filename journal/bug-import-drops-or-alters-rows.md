@@ -13,7 +13,7 @@
 | `--columns` dropped leading spaces; `--value-column value` ignored `encoding`; `4E+11` and a `Total` row passed | A condition was too wide or too narrow | Each is corrected |
 
 A second tester found five more inputs at f2c7c36: a file without a final line break before the next one's `sep=;` or title, a second header that renames the key column,
-a title in the second file only, and a row with three of five cells above an empty line. Each is now refused. If only the second file has a title and the first lacks its last line break, the title is part of a cell, and nothing shows that.
+a title in the second file only, and a row with three of five cells above an empty line. Each is now refused.
 
 `export --timestamp` with seconds instead of nanoseconds wrote a valid, empty backup of a new cluster. It now refuses any time before 2001.
 
@@ -23,3 +23,12 @@ The plan keeps 8 bytes per batch, and the first pass copies each row once more.
 **Rejected.** Telling a title from a row by the rows below the header: the only row with empty cells may be the one that sorts first.
 
 **Tests.** `TestInputsThatWouldDropOrAlterRowsAreRefused`, `TestUnambiguousInputsKeepTheirCells` and `TestImportWritesNoValueThatWasNotChecked` in `internal/tools/bulk`; 28 of their cases failed before the fix.
+
+## A title that joins a cell
+
+If the first file lacks its last line break and only the second has a title or `sep=;`, `cat` joins that line to a cell. `import` now refuses this where the line leaves a trace:
+a byte order mark, or more cells than any earlier row. Three cases of the first test show it.
+
+The rest is open (`TestKnownIssueTitleAfterAMissingLineBreakJoinsACell`). `key,value⏎a,late` followed by `Report⏎key,value⏎b,lost⏎` has the same bytes as
+`key,value⏎a,lateReport⏎` followed by `key,value⏎b,lost⏎`. The released docs promise to import the second pair, so no reader can be right for both.
+Refusing every repeated header would end the case, and would break every documented import of concatenated files for it. That was rejected.

@@ -32,6 +32,9 @@ func TestInputsThatWouldDropOrAlterRowsAreRefused(t *testing.T) {
 		{"key,value\na,1\n", headless, `line 1: ["key" "value"] looks like a header`},
 		{"May,\n,\nkey,value\na,1\nJune,\n,\nkey,value\nb,2\n", InputOptions{}, "line 7: the header repeats after line 5"},
 		{"sep=;\nid;status\na;latesep=;\nid;status\n", byID, "line 4: the header repeats after line 3"},
+		{"id,status\na,late\ufeffReport\nid,status\n", byID, "line 3: the header repeats after line 2"},
+		{"id,status\na,lateReport,\n,\nid,status\n", byID, "line 4: the header repeats after line 2"},
+		{"id;status\na;latesep=;\nid;status\n", byID, "line 3: the header repeats after line 2"},
 		{"Report\nid,status\na,lateReport\nid,status\n", byID, "line 4: the header repeats after line 3"},
 		{"id,status,eta,city\na,late,1,x\nShipments,March,,\n\nid,status,eta,city\n", byID, "line 5: the header repeats after line 3"},
 		{firstFile + "origin,shipment,destination\n", byID, `line 100: ["origin" "shipment" "destination"] looks like a header`},
@@ -61,6 +64,7 @@ func TestUnambiguousInputsKeepTheirCells(t *testing.T) {
 	}{
 		{"key,value\na,1\nKey,Value,\nb,2\n", InputOptions{}, []string{"a=1", "b=2"}},
 		{"sep=;\nkey;value\na;1\n\ufeffsep=;\nkey;value\nb;2\n", InputOptions{}, []string{"a=1", "b=2"}},
+		{"key,value\na,1,\nb,2,\nkey,value\nc,3,\n", InputOptions{}, []string{"a=1", "b=2", "c=3"}},
 		{"Shipments of May\nkey,value\ntotal,1\n", InputOptions{}, []string{"total=1"}},
 		{"Sorted by:,\nkey,value\na,1\n", InputOptions{}, []string{"a=1"}},
 		{"Shipments,\nvalue,key\n1,a\n", InputOptions{}, []string{"a=1"}},

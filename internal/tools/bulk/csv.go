@@ -40,6 +40,9 @@ type csvSource struct {
 	repeatedHeaderCount int
 	// previousLine and previousCellCount describe the latest row since a header or a delimiter declaration. The line is zero without one.
 	previousLine, previousCellCount int
+	// hasJoinedLine is true if that row shows signs of the next file's first line. maxRowWidth is the most cells of any row.
+	hasJoinedLine bool
+	maxRowWidth   int
 	// unparsed is the text from unparsedOffset, where the next record starts.
 	unparsed       bytes.Buffer
 	unparsedOffset int64
@@ -181,6 +184,7 @@ func (s *csvSource) readRow() (Row, error) {
 			return Row{}, newLineError(line, err)
 		}
 		s.previousLine, s.previousCellCount = line, cellCount
+		s.detectJoinedLine(cells)
 		row, err := s.buildRow(cells)
 		if err != nil {
 			return Row{}, newLineError(line, err)

@@ -23,8 +23,14 @@ func isSameName(cell, name string) bool {
 
 // mayFollowTitle reports whether the row before a repeated header may be the next file's title, or end with its first line for lack of a line break.
 func (s *csvSource) mayFollowTitle(headerLine int) bool {
-	return s.previousLine != 0 && (s.layout.hasTitle || s.layout.hasDeclaration || s.previousCellCount == 1 ||
+	return s.previousLine != 0 && (s.layout.hasTitle || s.layout.hasDeclaration || s.hasJoinedLine || s.previousCellCount == 1 ||
 		headerLine > s.previousLine+1 && !s.layout.isMostColumns(s.previousCellCount))
+}
+
+// detectJoinedLine looks for what a first line adds to a row without a line break: a byte order mark, or further delimiters.
+func (s *csvSource) detectJoinedLine(cells []string) {
+	s.hasJoinedLine = len(cells) > max(s.maxRowWidth, len(s.schema.names)) || strings.Contains(cells[len(cells)-1], byteOrderMark)
+	s.maxRowWidth = max(s.maxRowWidth, len(cells))
 }
 
 // checkNoFileStarts refuses cells that start another file, whose columns may differ, or that are the real header below a title.
