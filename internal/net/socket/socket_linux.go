@@ -50,3 +50,8 @@ func readStatistics(descriptor uintptr) tcpStatistics {
 	}
 	return tcpStatistics{acknowledgedBytes: int64(info.Bytes_acked), inputAge: time.Duration(info.Last_data_recv) * time.Millisecond}
 }
+
+func countUnreadBytes(descriptor uintptr) int64 {
+	count, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) // A failure leaves zero.
+	return int64(count)
+}

@@ -5,6 +5,8 @@ package socket
 import (
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // SetAcknowledgementTimeout does nothing where TCP_USER_TIMEOUT is missing. A connection
@@ -27,3 +29,10 @@ func isInputClosed(descriptor uintptr) bool {
 
 // readStatistics returns zeros, since only Linux has TCP_INFO.
 func readStatistics(uintptr) tcpStatistics { return tcpStatistics{} }
+
+func countUnreadBytes(descriptor uintptr) int64 {
+	// unreadBytesRequest is FIONREAD of macOS and the BSDs, which package unix lacks.
+	const unreadBytesRequest = 0x4004667f
+	count, _ := unix.IoctlGetInt(int(descriptor), unreadBytesRequest) // A failure leaves zero.
+	return int64(count)
+}

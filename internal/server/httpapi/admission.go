@@ -42,6 +42,7 @@ func EnableAdmission(server *http.Server) {
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := r.Context().Value(connKey{}).(*clientConn)
 		conn.isPastHeader.Store(true)
+		conn.arrivals.StartSampling()
 		conn.setReceiving(false)
 		if r.ContentLength != 0 {
 			body := &admittedBody{ReadCloser: r.Body, conn: conn, isChunked: r.ContentLength < 0}
@@ -65,10 +66,11 @@ func hasClientGone(r *http.Request) bool {
 	return isAdmitted && socket.HasPeerClosed(conn.client)
 }
 
-// getRequestAge returns how long a request that has been read has waited since its arrival, as behind an unread response.
+// getRequestAge returns how long the part of a request that was read last has waited since its arrival, as behind an unread response.
 func getRequestAge(r *http.Request) time.Duration {
 	if conn, isAdmitted := r.Context().Value(connKey{}).(*clientConn); isAdmitted {
-		return socket.GetInputAge(conn.client)
+		// Only the kernel sees what arrives during a pause of this process.
+		return max(time.Since(conn.createdAt)-time.Duration(conn.inputOffset.Load()), socket.GetInputAge(conn.client))
 	}
 	return 0
 }

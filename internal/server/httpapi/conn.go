@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/budget"
 	"github.com/tidemark-db/tidemark/internal/net/admission"
+	"github.com/tidemark-db/tidemark/internal/net/socket"
 )
 
 // headerFieldBytes is what net/http allocates for a field of a header besides its text.
@@ -27,7 +28,11 @@ const drainTimeout = time.Second
 // buffers the whole header before it calls a handler, and a get has its keys there.
 type clientConn struct {
 	net.Conn
-	client *admission.Conn
+	client   *admission.Conn
+	arrivals *socket.ArrivalConn
+	// inputOffset is the time from createdAt to the arrival of the latest input in net/http's buffer, in nanoseconds.
+	inputOffset atomic.Int64
+	createdAt   time.Time
 	// memory and writer belong to the current request.
 	memory budget.Reservation
 	writer admittedWriter
@@ -41,14 +46,16 @@ type clientConn struct {
 	idleSteps atomic.Int32
 }
 
-// NewConn returns the connection to give to a server of EnableAdmission, in place of socket. tlsConfig may be nil.
-func NewConn(socket net.Conn, tlsConfig *tls.Config, memory *budget.Pool) net.Conn {
-	client := admission.FindConn(socket)
-	conn := &clientConn{Conn: socket, client: client, memory: client.OpenShare(memory).NewReservation()}
+// NewConn returns the connection to give to a server of EnableAdmission, in place of stream. tlsConfig may be nil.
+func NewConn(stream net.Conn, tlsConfig *tls.Config, memory *budget.Pool) net.Conn {
+	client := admission.FindConn(stream)
+	conn := &clientConn{client: client, createdAt: time.Now(), memory: client.OpenShare(memory).NewReservation()}
+	conn.arrivals = socket.NewArrivalConn(stream, conn.isPastHeader.Load)
 	if tlsConfig == nil {
+		conn.Conn = conn.arrivals
 		return conn
 	}
-	conn.Conn = tls.Server(socket, tlsConfig)
+	conn.Conn = tls.Server(conn.arrivals, tlsConfig)
 	return securedConn{conn}
 }
 
@@ -68,6 +75,10 @@ func (c *clientConn) Read(buffer []byte) (int, error) {
 		read = c.inline.readOtherRequest
 	}
 	size, err := read(buffer)
+	// net/http watches the connection with a read of one byte, which may belong to any later request.
+	if len(buffer) > 1 {
+		c.inputOffset.Store(int64(c.arrivals.GetArrivalTime().Sub(c.createdAt)))
+	}
 	if size > 0 && !c.isPastHeader.Load() {
 		c.setReceiving(true)
 		if !c.memory.Reserve(estimateHeaderBytes(buffer[:size])) {
