@@ -11,8 +11,15 @@ The upload does not count, because a 1 MiB value at the slowest legal rate would
 A second tester then found a third form: on a stream with a deadline, a call without a `timeout` ran until that deadline, and a put committed after 15 s. Every call now gets the default explicitly (`TestStreamDeadlineDoesNotReplaceTheDefaultTimeoutOfACall`).
 
 A third tester found the same over HTTP, for a put that was pipelined behind a large reply. net/http hides when a request arrived, so the handler subtracts the time since the kernel's last input, from `TCP_INFO`
-(`TestWriteTimeoutCoversTheWaitBehindAnHTTPReply`). That is a lower bound: a client that keeps sending further requests renews it, and other systems than Linux lack it.
+(`TestWriteTimeoutCoversTheWaitBehindAnHTTPReply`). That missed two cases: any later request renewed that time, and so did the end of a body that exceeds the receive window.
 
-**Cost.** One `getsockopt` per HTTP write, one timer per gRPC write, and one clock reading per Pipeline frame.
+While a connection has a request in progress, `socket.ArrivalConn` now notes every 100 ms how much input has arrived, and ends each read at such a boundary. The buffers of TLS and net/http
+then hold input of one known age, and a write's timeout includes the wait of its header. A single time per connection was rejected: a client that always has a request pending would lose all its writes.
+Tests: `TestLaterPipelinedRequestsDoNotRestartAWritesTimeout` and `TestWriteTimeoutCoversTheWaitOfALargeHTTPBody`, which failed before, and `TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput`.
+
+A node cannot measure a wait outside its socket, as behind another large request in the client's send buffer. For a pause of its process it has only the kernel's time of the last input, and only on Linux.
+`max_timestamp` bounds a write in every case. The macOS code was compiled, not run.
+
+**Cost.** Two calls of `getsockopt` per HTTP write, one clock reading per read of an HTTP socket, ten timers a second per busy HTTP connection, one timer per gRPC write, and one clock reading per Pipeline frame.
 
 **Tests.** `TestWriteTimeoutCoversTheWaitForThePingAcknowledgement` and `TestWriteTimeoutCoversTheWaitBehindUnreadReplies` in `internal/server`. All four of their writes committed before the fix.

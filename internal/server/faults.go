@@ -37,7 +37,7 @@ func (i *faultInjector) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		err = meta.NewError(meta.CodePermissionDenied, "the node was started without --fault-injection")
 	} else if request.Method == http.MethodPost {
 		var next faults.Faults
-		if err = httpapi.DecodeBody(writer, request, &next); err == nil {
+		if err = httpapi.DecodeBody(writer, request, &next, "blocked_nodes", "blocked_outgoing", "blocked_incoming", "hold_writes"); err == nil {
 			err = i.replaceFaults(request.Context(), next)
 		}
 	}

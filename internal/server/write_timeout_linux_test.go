@@ -9,20 +9,19 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/base/retry"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 // sendPutBehindUnreadReply keeps sending laterInput after the put, and returns the put's response.
 // The timeout must be well below the 10 s after which the connection is closed as stalled.
-func sendPutBehindUnreadReply(t *testing.T, timeout time.Duration, laterInput string) string {
+func sendPutBehindUnreadReply(t *testing.T, value string, timeout time.Duration, laterInput string) string {
 	t.Helper()
-	body := fmt.Sprintf(`{"key": "a", "value": "late", "timeout": %q}`, timeout)
+	body := fmt.Sprintf(`{"key": "a", "value": %q, "timeout": %q}`, value, timeout)
 	n := limitedNode{testNode: startCluster(t, 1)[0]}
 	n.putValue("large", strings.Repeat("v", meta.MaxValueBytes))
 	conn := n.dialHTTP()
-	requireValue(fmt.Fprintf(conn, "%sPOST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s",
-		formatGet("/v1/get?timeout=30s"+strings.Repeat("&key=large", 16)), len(body), body))
 	go func() {
+		_, _ = fmt.Fprintf(conn, "%sPOST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s",
+			formatGet("/v1/get?timeout=30s"+strings.Repeat("&key=large", 16)), len(body), body)
 		for retry.SleepFor(t.Context(), shortWriteTimeout) == nil {
 			_, _ = io.WriteString(conn, laterInput)
 		}
@@ -33,13 +32,29 @@ func sendPutBehindUnreadReply(t *testing.T, timeout time.Duration, laterInput st
 }
 
 func TestWriteTimeoutCoversTheWaitBehindAnHTTPReply(t *testing.T) {
-	expectPrefix(t, sendPutBehindUnreadReply(t, shortWriteTimeout, ""), "503")
+	expectPrefix(t, sendPutBehindUnreadReply(t, "late", shortWriteTimeout, ""), "503")
 }
 
-func TestKnownIssueLaterPipelinedRequestRestartsAWritesTimeout(t *testing.T) {
-	var violation error
-	if response := sendPutBehindUnreadReply(t, 4*time.Second, formatGet("/healthz")); strings.HasPrefix(response, "200") || strings.Contains(response, "outcome_unknown") {
-		violation = fmt.Errorf("the put began after its timeout: %s", response)
-	}
-	testkit.RequireKnownIssue(t, violation)
+func TestLaterPipelinedRequestsDoNotRestartAWritesTimeout(t *testing.T) {
+	expectPrefix(t, sendPutBehindUnreadReply(t, "late", 4*time.Second, formatGet("/healthz")), "503")
+}
+
+// The end of the value arrives only after the reply, because it exceeds the receive window.
+func TestWriteTimeoutCoversTheWaitOfALargeHTTPBody(t *testing.T) {
+	expectPrefix(t, sendPutBehindUnreadReply(t, strings.Repeat("v", meta.MaxValueBytes), shortWriteTimeout, ""), "503")
+}
+
+// The get has waited for longer than the put's timeout, and one read of the socket could return both.
+func TestPipelinedWriteDoesNotInheritTheAgeOfEarlierInput(t *testing.T) {
+	const body = `{"key": "a", "value": "prompt", "timeout": "3s"}`
+	n := limitedNode{testNode: startCluster(t, 1)[0]}
+	n.putValue("large", strings.Repeat("v", meta.MaxValueBytes))
+	conn := n.dialHTTP()
+	requireValue(io.WriteString(conn, formatGet("/v1/get?timeout=30s"+strings.Repeat("&key=large", 16))))
+	time.Sleep(shortWriteTimeout)
+	requireValue(io.WriteString(conn, formatGet("/healthz")))
+	time.Sleep(3500 * time.Millisecond)
+	expectPrefix(t, conn.sendRequest(fmt.Sprintf("POST /v1/put HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(body), body)), "200")
+	expectPrefix(t, conn.sendRequest(""), "200 ok")
+	expectPrefix(t, conn.sendRequest(""), "200")
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"strconv"
 	"unicode/utf8"
 
@@ -42,7 +43,7 @@ func (s *Service) RegisterHTTP(mux *http.ServeMux) {
 func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(context.Context, httpRequest) (Reply, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var reply Reply
-		encoding, err := httpapi.ParseEncoding(request.URL.Query().Get("encoding"))
+		encoding, err := parseQueryEncoding(request)
 		if err == nil {
 			reply, err = serve(request.Context(), httpRequest{request, writer, encoding})
 		}
@@ -52,6 +53,24 @@ func newJSONHandler[Reply RangeJSON | rangesJSON | json.RawMessage](serve func(c
 			httpapi.WriteJSON(writer, reply)
 		}
 	}
+}
+
+// parseQueryEncoding returns the parameter "encoding". It refuses a query of which a part would be ignored:
+// URL.Query drops a malformed parameter, and a POST takes its other options from the body.
+func parseQueryEncoding(request *http.Request) (httpapi.Encoding, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return "", meta.NewError(meta.CodeInvalidArgument, "query: %.200s", err)
+	}
+	for name := range query {
+		if name != "encoding" && request.Method == http.MethodPost {
+			return "", meta.NewError(meta.CodeInvalidArgument, "parameter %.64q is not known, expected encoding; other options belong in the body", name)
+		}
+	}
+	if values := query["encoding"]; len(values) > 1 || len(values) == 1 && values[0] == "" {
+		return "", meta.NewError(meta.CodeInvalidArgument, "parameter encoding is empty or repeated")
+	}
+	return httpapi.ParseEncoding(query.Get("encoding"))
 }
 
 // newProtoHandler is newJSONHandler for a reply that is a gRPC response.

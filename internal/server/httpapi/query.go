@@ -26,6 +26,11 @@ var (
 	scanParameters  = slices.Concat([]string{"prefix", "start", "end", "limit", "cursor"}, readParameters)
 )
 
+// newEmptyOptionError is for an option whose default would change the data that a request writes or returns.
+func newEmptyOptionError(name string) error {
+	return newArgumentError("%s is empty; give it a value, or omit it", name)
+}
+
 // maxTimeout bounds how long a request can hold its resources.
 const maxTimeout = 10 * time.Minute
 
@@ -76,6 +81,8 @@ func parseQuery(r *http.Request, known []string) *query {
 			q.recordError(newArgumentError("parameter %.64q is not known, expected one of %s", name, strings.Join(known, ", ")))
 		case q.hasParameter(name):
 			q.recordError(newArgumentError("parameter %s is repeated", name))
+		case value == "" && name == "encoding":
+			q.recordError(newEmptyOptionError(name))
 		case name != "key":
 			q.parameters = append(q.parameters, parameter{name, value})
 		case len(q.keyTexts) == meta.MaxRequestKeys:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -76,9 +77,9 @@ const maxBodyBytes = 6*(meta.MaxKeyBytes+meta.MaxValueBytes) + 64<<10
 // decodeOptions are those of encoding/json, except that a name must match exactly. Otherwise "IF_TIMESTAMP" would override "if_timestamp".
 var decodeOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv2.MatchCaseInsensitiveNames(false), jsonv2.RejectUnknownMembers(true))
 
-// DecodeBody reads one JSON object into target. It refuses unknown fields, trailing data,
+// DecodeBody reads one JSON object into target. It refuses unknown fields, nulls outside nullableFields, trailing data,
 // oversized bodies and text that is not UTF-8, with a *meta.Error.
-func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
+func DecodeBody(w http.ResponseWriter, r *http.Request, target any, nullableFields ...string) error {
 	var body bytes.Buffer
 	var err error
 	if r.ContentLength <= maxBodyBytes {
@@ -103,6 +104,9 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 			return newArgumentError("request body is not valid UTF-8; send binary data with encoding=base64")
 		}
 	}
+	if err := checkNoNull(body.Bytes(), nullableFields); err != nil {
+		return err
+	}
 	decoder := jsontext.NewDecoder(&body, decodeOptions)
 	err = jsonv2.UnmarshalDecode(decoder, target)
 	if mismatch, isMismatch := errors.AsType[*jsonv1.UnmarshalTypeError](err); isMismatch {
@@ -119,6 +123,24 @@ func DecodeBody(w http.ResponseWriter, r *http.Request, target any) error {
 	}
 	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return newArgumentError("request body has data after its JSON object")
+	}
+	return nil
+}
+
+// checkNoNull refuses a null, which the decoder would take for an absent field. It leaves syntax errors to the decoder.
+func checkNoNull(body []byte, nullableFields []string) error {
+	if !bytes.Contains(body, []byte("null")) {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body))
+	for token, err := decoder.ReadToken(); err == nil; token, err = decoder.ReadToken() {
+		switch {
+		case token.Kind() != 'n':
+		case decoder.StackDepth() == 0:
+			return newArgumentError("request body is null, expected an object")
+		case !slices.Contains(nullableFields, string(decoder.StackPointer()[1:])):
+			return newArgumentError("field %.64q is null; give it a value, or omit it", decoder.StackPointer()[1:])
+		}
 	}
 	return nil
 }

@@ -16,10 +16,10 @@ type writeBody struct {
 	IfTimestamp  *string `json:"if_timestamp"`
 	MinTimestamp *string `json:"min_timestamp"`
 	MaxTimestamp *string `json:"max_timestamp"`
-	RequestID    string  `json:"request_id"`
+	RequestID    *string `json:"request_id"`
 	// Encoding and Timeout may be given here or in the query.
-	Encoding string `json:"encoding"`
-	Timeout  string `json:"timeout"`
+	Encoding *string `json:"encoding"`
+	Timeout  *string `json:"timeout"`
 }
 
 func (h *handler) servePut(w http.ResponseWriter, r *http.Request) error {
@@ -35,6 +35,8 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if q.err != nil {
 		return q.err
 	}
+	// The end of a large body arrives only once the node reads it, so its age omits the wait.
+	headerAge := getRequestAge(r)
 	var body writeBody
 	if err := DecodeBody(w, r, &body); err != nil {
 		return err
@@ -46,7 +48,7 @@ func (h *handler) serveWrite(w http.ResponseWriter, r *http.Request, isDelete bo
 	if hasClientGone(r) {
 		return meta.NewError(meta.CodeUnavailable, "the client closed its side of the connection before the write began")
 	}
-	if q.timeout = cmp.Or(q.timeout, router.DefaultTimeout) - getRequestAge(r); q.timeout <= 0 {
+	if q.timeout = cmp.Or(q.timeout, router.DefaultTimeout) - max(headerAge, getRequestAge(r)); q.timeout <= 0 {
 		return meta.NewError(meta.CodeUnavailable, "the request timed out before the write began")
 	}
 	results, err := h.gateway.WriteBatch(q.newContext(r), []router.Write{write})
@@ -66,7 +68,12 @@ func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
 	q.mergeField("encoding", body.Encoding)
 	q.mergeField("timeout", body.Timeout)
 	q.parseCommonParameters()
-	write := router.Write{IsDelete: isDelete, WriteOptions: router.WriteOptions{RequestID: body.RequestID}}
+	write := router.Write{IsDelete: isDelete}
+	if body.RequestID != nil {
+		if write.RequestID = *body.RequestID; write.RequestID == "" {
+			q.recordError(newEmptyOptionError("request_id"))
+		}
+	}
 	switch {
 	case body.Key == nil:
 		q.recordError(newArgumentError(`field "key" is missing`))
@@ -91,13 +98,14 @@ func (q *query) getWrite(body *writeBody, isDelete bool) router.Write {
 }
 
 // mergeField treats a field of the body as the parameter of the same name.
-func (q *query) mergeField(name, value string) {
-	if value == "" {
-		return
-	}
-	if !q.hasParameter(name) {
-		q.parameters = append(q.parameters, parameter{name, value})
-	} else if q.getText(name) != value {
-		q.recordError(newArgumentError("%s is %.64q in the query and %.64q in the body", name, q.getText(name), value))
+func (q *query) mergeField(name string, value *string) {
+	switch {
+	case value == nil:
+	case *value == "":
+		q.recordError(newEmptyOptionError(name))
+	case !q.hasParameter(name):
+		q.parameters = append(q.parameters, parameter{name, *value})
+	case q.getText(name) != *value:
+		q.recordError(newArgumentError("%s is %.64q in the query and %.64q in the body", name, q.getText(name), *value))
 	}
 }

@@ -120,7 +120,7 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !slices.Contains(overridden, flag.Name) {
+		if value, isSet := os.LookupEnv(variable); (value != "" || isSet && isConditionFlag(flag)) && !slices.Contains(overridden, flag.Name) {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
 			}

@@ -28,7 +28,7 @@ func (f *writeFlags) registerFlags(command *cobra.Command) {
 	flags.Var(&f.ifTimestamp, "if-timestamp", "write only if this is the key's current version; 0 means only if it is absent")
 	flags.Var(&f.minTimestamp, "min-timestamp", "commit at or after this time, in Unix nanoseconds or RFC 3339")
 	flags.Var(&f.maxTimestamp, "max-timestamp", "fail rather than commit after this time")
-	flags.StringVar(&f.requestID, "request-id", "", "for 24 hours, a repeat with the same `ID` and key returns the first result")
+	flags.Var((*requestIDValue)(&f.requestID), "request-id", "for 24 hours, a repeat with the same `ID` and key returns the first result")
 	f.outputFlags.registerFlags(command)
 }
 
