@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -57,5 +58,16 @@ func TestConcurrentUpdatesKeepAllFields(t *testing.T) {
 	rows, err := database.Scan(ctx, "users", "", 10, nil)
 	if err != nil || len(rows) != 1 || !maps.EqualFunc(rows[0], expected, slices.Equal) {
 		t.Fatalf("Scan returned %q, %v; expected only %q", rows, err, expected)
+	}
+}
+
+func TestBatchSizeRunsOrIsRefused(t *testing.T) {
+	s := startCluster(t)
+	s.overrides = []string{"recordcount=200", "operationcount=200", "threadcount=4", "batch.size=10"}
+	testkit.RequireNoError(t, s.runPhases(clustertest.NewContext(t), []string{"load", "a", "b", "c", "d"}))
+	for _, phase := range []string{"f", "e"} {
+		if err := s.runPhases(clustertest.NewContext(t), []string{phase}); err == nil || !strings.Contains(err.Error(), "batch.size") {
+			t.Errorf("phase %s returned %v, expected a refusal of batch.size", phase, err)
+		}
 	}
 }

@@ -88,8 +88,8 @@ func main() {
 
 func (s settings) runPhases(ctx context.Context, phases []string) error {
 	for _, phase := range phases {
-		if phaseProperties[phase] == "" {
-			return fmt.Errorf(`phase %q is not "load" or a workload from "a" to "f"`, phase)
+		if _, err := s.loadProperties(phase); err != nil {
+			return err
 		}
 	}
 	for _, phase := range phases {
@@ -100,8 +100,24 @@ func (s settings) runPhases(ctx context.Context, phases []string) error {
 	return nil
 }
 
-func (s settings) runPhase(ctx context.Context, phase string) error {
+func (s settings) loadProperties(phase string) (*properties.Properties, error) {
+	if phaseProperties[phase] == "" {
+		return nil, fmt.Errorf(`phase %q is not "load" or a workload from "a" to "f"`, phase)
+	}
 	values, err := properties.LoadString(strings.Join(append([]string{defaultProperties, phaseProperties[phase]}, s.overrides...), "\n"))
+	if err != nil {
+		return nil, err
+	}
+	// In batches, go-ycsb panics at a scan and silently skips a read-modify-write.
+	if values.GetInt(prop.BatchSize, prop.DefaultBatchSize) > 1 && values.GetBool(prop.DoTransactions, true) &&
+		(values.GetFloat64(prop.ScanProportion, 0) > 0 || values.GetFloat64(prop.ReadModifyWriteProportion, 0) > 0) {
+		return nil, fmt.Errorf("phase %s has scans or read-modify-writes, which go-ycsb runs only with %s=1", phase, prop.BatchSize)
+	}
+	return values, nil
+}
+
+func (s settings) runPhase(ctx context.Context, phase string) error {
+	values, err := s.loadProperties(phase)
 	if err != nil {
 		return err
 	}
