@@ -9,5 +9,6 @@
 **Fix.** While the system group has at most two members, a node saves every version, unless it is the only member.
 
 **Cost.** One small file write in the background for each change of the node records in such a cluster. A witness that crashes before that write ends still reports the previous version.
+That no longer matters once it votes in a range, because it then [holds the system log itself](bug-first-of-two-votes-alone.md). Until then the first node holds all data alone, and its restore is that of a cluster of one.
 
 **Test:** `TestSoleVoterStopsIfItsRestartedWitnessHasLaterNodeRecords`.

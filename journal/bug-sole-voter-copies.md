@@ -13,8 +13,7 @@ The first four have one cause. In a cluster of two, the first node is still the 
 
 **Cost.** The first node of one or two restarts 1.5 s later if its `--join` names another. A probe carries its sender's address and disk counter.
 
-**What remains.** A sole voter acknowledges its own heartbeats. After such a pause it is therefore live until it has reached its peer and its copy; `TestKnownIssuePausedSoleVoterResumesAnEpochThatItsCopyHasEnded` shows that.
-Ending it would take the second node's vote for each heartbeat, which was not tried. A sole voter's old disk also goes unnoticed if no node record has changed since the copy, or if no later node runs.
+What these checks missed ended when [the second node became a voter](bug-first-of-two-votes-alone.md). They still guard the time before that.
 
 **Tests.** `sole_voter_test.go` in `internal/server`, `internal/cluster/system` and `internal/cluster/discovery`, and `TestOldCopiesAtOtherAddressesElectNoLeader`.
 The exit of the resumed process was checked only with the tester's script, since a test cannot pause a node in its own process.

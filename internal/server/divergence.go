@@ -34,7 +34,7 @@ func (p *process) announceRestart(ctx context.Context, front *frontend, stored *
 		// so the system log decides, as it does for a message from that node.
 		p.unknownNodeID = lastNodeID
 		return stored, nil
-	case !identity.HasRestartedAlone && announced.View.IsSoleMember(identity.NodeID):
+	case !identity.HasRestartedAlone && announced.View.IsFirstRequiredMember(identity.NodeID):
 		err = p.directory.MarkRestartedAlone()
 	}
 	return announced.View, err

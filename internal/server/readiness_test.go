@@ -14,12 +14,17 @@ import (
 )
 
 func TestThirdNodeIsNotReadyWhileOneDiskCanEndTheCluster(t *testing.T) {
-	nodes := startCluster(t, 2)
-	// The last node has received init, and is the system group's sole voter.
-	absent, first := nodes[0], nodes[1]
+	first, absent, third := startCluster(t, 1)[0], newTestNode(t).startNode(), newTestNode(t)
+	first.config.DeadNodeTimeout = 5 * time.Second // A third node joins once the second has its copy, or is dead.
+	first.restartWithSeeds(absent)
+	waitUntilReady(first)
+	// The second node is admitted and does not start, so the first stays the system group's sole voter.
+	description := requireValue(tidemarkv1.NewClusterClient(absent.dialNode()).Probe(newContext(t), &tidemarkv1.ProbeRequest{}))
 	stopNodes(absent)
-	third := newTestNode(t)
-	third.config.JoinAddresses = []string{first.config.ListenAddress}
+	request := &tidemarkv1.JoinRequest{Candidate: description.GetCandidate(), ProtocolVersion: description.GetProtocolVersion()}
+	requireValue(tidemarkv1.NewClusterClient(first.dialNode()).Join(newContext(t), request))
+	absent.config.JoinAddresses = []string{first.config.ListenAddress}
+	third.config.JoinAddresses = absent.config.JoinAddresses
 	third.startNode().waitForHTTP("/readyz", "", "three voters")
 	time.Sleep(10 * minStartupSampleInterval)
 	third.expectHTTP("/readyz", "", http.StatusServiceUnavailable, "three voters")

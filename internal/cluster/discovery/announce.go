@@ -64,7 +64,7 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 		result, failures, err := s.announceOnce(ctx, nodeID, view)
 		isRestart := running == nil && !s.config.IsRecovered
 		isAnswered := !result.View.IsSoleNode(nodeID) || len(failures) == 0
-		if err == nil && isRestart && isAnswered && result.View.IsSoleMember(nodeID) && len(s.listSeeds()) > 0 {
+		if err == nil && isRestart && isAnswered && result.View.IsFirstRequiredMember(nodeID) && len(s.listSeeds()) > 0 {
 			err = s.addViewsOfAnnouncers(ctx, &result)
 		}
 		for _, address := range result.listOtherAddresses(stored) {
@@ -88,7 +88,7 @@ func (s *Service) AnnounceSelf(ctx context.Context, nodeID meta.NodeID, view *sy
 func (s *Service) announceOnce(ctx context.Context, nodeID meta.NodeID, view *system.View) (_ AnnounceResult, failures []error, _ error) {
 	clusterID, _ := s.getState()
 	request := &tidemarkv1.AnnounceRequest{ClusterId: clusterID, Generation: uint32(s.GetGeneration()), ViewVersion: uint64(view.Version), Address: s.config.Self.Address}
-	if view.IsSoleMember(nodeID) {
+	if view.IsFirstRequiredMember(nodeID) {
 		request.ViewVersion = 0 // A copy that has run alone has versions of its own.
 	}
 	if record, _ := view.GetNode(nodeID); record.Address != s.config.Self.Address {

@@ -10,7 +10,7 @@ import (
 	tidemarkv1 "github.com/tidemark-db/tidemark/proto/tidemark/v1"
 )
 
-// addViewsOfAnnouncers precedes the start of a sole system voter. Its seeds may be empty or as old as its own data directory,
+// addViewsOfAnnouncers precedes the start of the first of at most two system voters. Its seeds may be empty or as old as its own data directory,
 // while the cluster has grown and runs elsewhere. That cluster then calls them or this node within initDelay.
 func (s *Service) addViewsOfAnnouncers(ctx context.Context, result *AnnounceResult) error {
 	if err := retry.SleepFor(ctx, initDelay); err != nil {

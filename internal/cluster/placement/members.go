@@ -13,7 +13,7 @@ import (
 const maxSystemMembers = 5
 
 // ChooseSystemMembers returns the sorted nodes that should vote in the system group: five, or
-// three in a cluster of three or four, or one, spread evenly over the regions. It returns three
+// three in a cluster of three or four, or all, spread evenly over the regions. It returns three
 // where five would give one region a majority and three do not. It keeps as many
 // of the current voters as it can. current is empty for a new cluster, whose nodes must be
 // marked as live.
@@ -28,8 +28,10 @@ func ChooseSystemMembers(nodes []Node, current []meta.NodeID) []meta.NodeID {
 	if len(candidates) < max(1, min(ReplicationFactor, len(current))) {
 		return slices.Sorted(slices.Values(current))
 	}
-	// An even number of voters tolerates no more failures than one fewer.
-	memberCount := min(maxSystemMembers, len(candidates)-1+len(candidates)%2)
+	memberCount := maxSystemMembers
+	if len(candidates) < maxSystemMembers {
+		memberCount = min(ReplicationFactor, len(candidates)) // Four voters tolerate no more failures than three.
+	}
 	var members []meta.NodeID
 	countByRegion := make(map[meta.Region]int)
 	for range memberCount {

@@ -15,7 +15,7 @@ func TestChooseSystemMembers(t *testing.T) {
 		stopped, dead, current, expected nodeIDs
 	}{
 		"one node":                {regionSizes: []int{1}, expected: nodeIDs{1}},
-		"two nodes":               {regionSizes: []int{2}, current: nodeIDs{2}, expected: nodeIDs{2}},
+		"two nodes":               {regionSizes: []int{2}, current: nodeIDs{2}, expected: nodeIDs{1, 2}},
 		"four nodes":              {regionSizes: []int{2, 1, 1}, expected: nodeIDs{1, 3, 4}},
 		"three regions":           {regionSizes: []int{3, 3, 3}, expected: nodeIDs{1, 2, 4, 5, 7}},
 		"one large region":        {regionSizes: []int{3, 1, 1}, current: nodeIDs{1, 2, 3, 4, 5}, expected: nodeIDs{1, 4, 5}},

@@ -68,8 +68,8 @@ func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
 	r, view := c.replica, c.replica.GetView()
 	ids := c.newest.voters.listAll()
 	witnesses := map[meta.NodeID]memberID{}
-	if slices.Equal(ids, []memberID{r.id}) && r.state != nil {
-		// A sole voter adds other voters alone, so any node may have become one, even if it had not started yet.
+	if len(ids) < minVoterCount && slices.Contains(ids, r.id) && r.state != nil {
+		// One or two voters add others without a third disk, so any node may have become one, even if it had not started yet.
 		// A new cluster need not wait for those: none has its ID before the first election.
 		hasLed := r.getLastIndex() > 1
 		for _, record := range slices.Concat(view.Nodes, r.state.getView().Nodes) {

@@ -19,14 +19,25 @@ const (
 )
 
 // listTargetMembers returns the nodes that should vote.
+//
+// A second voter tolerates no failure, but lets neither node roll the log back or extend an epoch alone. It is added only
+// once a range has the same two voters, so that the loss of either needs a recovery anyway.
 func (s *state) listTargetMembers() []meta.NodeID {
-	var current []meta.NodeID
+	var current, voters []meta.NodeID
 	for _, node := range s.nodes {
+		if node.isVoter() {
+			voters = append(voters, node.id)
+		}
 		if node.isVoter() || node.memberID != 0 && node.liveness.IsLive {
 			current = append(current, node.id)
 		}
 	}
-	return placement.ChooseSystemMembers(s.listPlacementNodes(), current)
+	target := placement.ChooseSystemMembers(s.listPlacementNodes(), current)
+	isTarget := func(rangeVoters []meta.NodeID) bool { return slices.Equal(rangeVoters, target) }
+	if len(target) == 2 && !s.counts.HasVoterSet(target[0], isTarget) {
+		return voters
+	}
+	return target
 }
 
 // repairMembership proposes the next step toward the target membership. Raft drops the proposal if the previous one has not applied.
@@ -34,7 +45,8 @@ func (s *state) listTargetMembers() []meta.NodeID {
 // Only learners are added and removed. Raft changes its quorum at apply, so others may still need the vote of
 // a demoted replica; the entry that removes it tells a majority, durably, of the demotion.
 func (l *leader) repairMembership(now hlc.Instant) {
-	if l.settledVersion == l.state.viewVersion {
+	// The target of a sole voter also depends on the directory, which has no part in the view version.
+	if l.settledVersion == l.state.viewVersion && len(l.voters.current) > 1 {
 		return
 	}
 	l.isSurplus = false
@@ -74,7 +86,7 @@ func (l *leader) repairMembership(now hlc.Instant) {
 func (l *leader) changeVoters(learners, surplusVoters []memberID, target []meta.NodeID, now hlc.Instant) {
 	learners = slices.DeleteFunc(learners, func(id memberID) bool { return !l.isCaughtUp(id, now) })
 	next := slices.Concat(l.voters.current, learners)
-	if len(next) < minVoterCount {
+	if len(next) < minVoterCount && len(next) != len(target) {
 		return
 	}
 	change := raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit}

@@ -30,7 +30,7 @@ func (c *testCluster) waitUntilRemoved(node *testNode) {
 }
 
 func TestGroupGrowsToItsSize(t *testing.T) {
-	for nodeCount, expectedVoterCount := range map[int]int{1: 1, 2: 1, 3: 3, 4: 3, 5: 5, 12: 5} {
+	for nodeCount, expectedVoterCount := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 5: 5, 12: 5} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			c := startTestCluster(t, nodeCount, 10, nil)
 			voters := c.listVoters()

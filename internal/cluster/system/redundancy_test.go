@@ -92,7 +92,7 @@ func TestReplacedNodeCountsTowardThreeNodesWhileItIsLive(t *testing.T) {
 }
 
 func TestTwoNodesWaiveRedundancyAfterOneIsReplaced(t *testing.T) {
-	c := startTestCluster(t, 2, 1, nil)
+	c := startSoleVoterOfTwoNodes(t)
 	c.getNode(2).killProcess()
 	c.joinNode("eu-west", c.getState().getNode(2).identity.Address)
 	c.waitUntil("two nodes waive redundancy", time.Minute, func() bool { return c.findLeader().growth.report.level == meta.RedundancyWaived })

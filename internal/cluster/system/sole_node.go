@@ -8,13 +8,27 @@ import (
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
-// A disk that was copied while its node was the only system voter knows no later node. But that node has applied every join itself,
+// A disk that was copied while its node was one of at most two system voters knows no later node. But that node has logged every join itself,
 // so a message from a node that it does not know proves that the disk is old. No such message may be answered:
 // the sender would take this node's diverged logs for those of its witness.
 
-// IsUnknownToSoleNode reports whether sender has no record, and IsSoleMember(ownID).
+// IsUnknownToSoleNode reports whether sender has no record, and ownID is one of at most two members of the system group.
 func (v *View) IsUnknownToSoleNode(ownID, sender meta.NodeID) bool {
-	return int(sender) > len(v.Nodes) && v.IsSoleMember(ownID)
+	return int(sender) > len(v.Nodes) && slices.Contains(v.listRequiredMembers(), ownID)
+}
+
+// listRequiredMembers returns the members of a system group that commits nothing without any of them, or nil.
+func (v *View) listRequiredMembers() []meta.NodeID {
+	if members := v.ListMembers(); len(members) < minVoterCount {
+		return members
+	}
+	return nil
+}
+
+// IsFirstRequiredMember reports whether ownID is the lowest of at most two members of the system group.
+// That node looks for later nodes at its start, which keeps copies of both from running as a separate cluster.
+func (v *View) IsFirstRequiredMember(ownID meta.NodeID) bool {
+	return slices.Index(v.listRequiredMembers(), ownID) == 0
 }
 
 // IsSoleMember reports whether no node but ownID holds a replica of the system group.
@@ -36,14 +50,25 @@ func (m *Member) AdmitSender(sender meta.NodeID) bool {
 	return false
 }
 
+// isUnknownToSoleVoter is false for the second of two voters during its disk check, so that a later node can be its witness.
 func (m *Member) isUnknownToSoleVoter(sender meta.NodeID) bool {
-	return m.hasState() && slices.Equal(m.replica.voters.listAll(), []memberID{m.replica.id}) &&
-		m.replica.state.getView().IsUnknownToSoleNode(m.config.NodeID, sender)
+	if !m.hasState() {
+		return false
+	}
+	r, voters := m.replica, m.replica.voters.listAll()
+	if r.diskCheck != nil {
+		voters = r.diskCheck.newest.voters.listAll()
+	}
+	if len(voters) >= minVoterCount || !slices.Contains(voters, r.id) {
+		return false
+	}
+	logged := r.buildLoggedState().getView()
+	return logged.IsUnknownToSoleNode(m.config.NodeID, sender) && (r.diskCheck == nil || logged.IsFirstRequiredMember(m.config.NodeID))
 }
 
-// checkUnknownSender waits until the member leads, because the sender's join may be among its unapplied entries.
+// checkUnknownSender waits for the member's witnesses, which may name later voters from which it can catch up.
 func (m *Member) checkUnknownSender() {
-	if m.unknownSender == 0 || m.replica == nil || m.replica.leader == nil {
+	if m.unknownSender == 0 || m.replica == nil || m.replica.isAwaitingWitnesses() {
 		return
 	}
 	if m.isUnknownToSoleVoter(m.unknownSender) {

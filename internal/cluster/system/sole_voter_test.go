@@ -1,15 +1,22 @@
 package system
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
+// startSoleVoterOfTwoNodes returns a cluster whose second node votes in no range, because the stores execute no assignments.
+func startSoleVoterOfTwoNodes(t *testing.T) *testCluster {
+	t.Helper()
+	c := startTestCluster(t, 1, 10, nil)
+	c.joinNode(testRegions[1], "second:7400")
+	c.waitUntilHealthy()
+	requireEqual(t, "the voter count", len(c.listVoters()), 1)
+	return c
+}
+
 func TestSoleVoterStopsIfItsWitnessHasLaterNodeRecords(t *testing.T) {
-	c := startTestCluster(t, 2, 10, nil)
+	c := startSoleVoterOfTwoNodes(t)
 	c.checker = nil // The copy applies the empty entry of its term before it stops.
 	first := c.nodes[0]
 	backup := first.copyDisk()
@@ -22,36 +29,15 @@ func TestSoleVoterStopsIfItsWitnessHasLaterNodeRecords(t *testing.T) {
 	requireErrorIs(t, first.exitError, errSystemLogBehind)
 }
 
-func TestKnownIssuePausedSoleVoterResumesAnEpochThatItsCopyHasEnded(t *testing.T) {
-	c := startTestCluster(t, 2, 10, nil)
-	c.checker = nil
-	first := c.nodes[0]
-	paused, pausedDisk := first.process, first.disk
-	first.disk = first.copyDisk()
-	first.startProcess()
-	c.waitUntilHealthy()
-	epoch := first.getEpoch()
-
-	first.process, first.disk = paused, pausedDisk
-	paused.storeLoop.Post(func() {})
-	paused.systemLoop.Post(func() {})
-	c.runFor(2 * time.Second)
-	var violation error
-	if held := paused.agent.GetLiveness().Epoch; paused.agent.IsLive() && held < epoch {
-		violation = fmt.Errorf("the resumed process is live in epoch %d, after its copy has started epoch %d", held, epoch)
-	}
-	testkit.RequireKnownIssue(t, violation)
-}
-
 func TestSoleVoterOfTwoNodesStopsAtAnUnknownSender(t *testing.T) {
-	c := startTestCluster(t, 2, 10, nil)
+	c := startSoleVoterOfTwoNodes(t)
 	first := c.nodes[0].process
 	first.systemLoop.runTask(func() { first.member.AdmitSender(3) })
 	requireErrorIs(t, c.nodes[0].exitError, ErrDiverged)
 }
 
 func TestSoleVoterStopsIfItsRestartedWitnessHasLaterNodeRecords(t *testing.T) {
-	c := startTestCluster(t, 2, 10, nil)
+	c := startSoleVoterOfTwoNodes(t)
 	c.checker = nil // The copy applies the empty entry of its term before it stops.
 	first := c.nodes[0]
 	backup := first.copyDisk()

@@ -9,26 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-func TestKnownIssueOldDiskOfASoleVoterAllocatesRangeIDsAgain(t *testing.T) {
-	c := startTestCluster(t, 2, 10, nil)
-	c.checker = nil
-	c.runFor(time.Second)
-	first := c.nodes[0]
-	backup := first.copyDisk()
-	for range 5 {
-		first.process.member.proposeCommand(updateDirectoryCommand{allocatesRangeIDs: true}, func(*state, error) {})
-	}
-	c.runFor(time.Second)
-	allocatedEnd := c.getState().nextRangeID
-	first.restartOn(backup)
-	c.runFor(5 * time.Second)
-	var violation error
-	if l := c.findLeader(); l != nil && l.state.nextRangeID < allocatedEnd {
-		violation = fmt.Errorf("the next range ID is %d, although those below %d have been allocated", l.state.nextRangeID, allocatedEnd)
-	}
-	testkit.RequireKnownIssue(t, violation)
-}
-
 func TestKnownIssueOverrideAssignsTheIDOfAStoppedNodeAgain(t *testing.T) {
 	c := startTestCluster(t, 3, 10, nil)
 	c.checker = nil

@@ -47,7 +47,7 @@ func (l *leader) handleDiskQuery(node *nodeState, query *receivedHeartbeat, isDi
 		if !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.isChangePending }) {
 			l.changeNode(node, l.chooseOldDiskCommand(node, query.command.heartbeat.BootCounter))
 		}
-	case len(l.voters.listAll()) < minVoterCount || hasQuorumWithout():
+	case len(l.voters.listAll()) == 1 || hasQuorumWithout():
 		outcome = outcomeWrittenOff
 	}
 	l.answerHeartbeat(query, outcome)

@@ -103,7 +103,10 @@ func (s *simulation) waitForLostMajority() bool {
 			return false
 		}
 	}
-	isNeeded := lostNodeID == 1 && s.findSystemLeader() == nil ||
+	isOneOfTwoVoters := lostNodeID == 2 && !slices.ContainsFunc(s.listProcesses(), func(p *process) bool {
+		return p.node.GetRedundancy() >= meta.RedundancyOfSystemGroup
+	})
+	isNeeded := (lostNodeID == 1 || isOneOfTwoVoters) && s.findSystemLeader() == nil ||
 		slices.ContainsFunc(s.listRanges(), func(r rangeState) bool { return s.needsLostNode(r.Descriptor) })
 	for _, p := range s.listProcesses() {
 		p.node.Store.VisitViews(func(info meta.RangeInfo, _, _ hlc.Timestamp) { isNeeded = isNeeded || s.needsLostNode(info.Descriptor) })

@@ -98,7 +98,7 @@ func TestThirdNodeStartsOnlyAfterEveryWaiverHasEnded(t *testing.T) {
 	runScenario(t, newParameters(2), func(s *scenario) {
 		first, second := s.machines[0], s.machines[1]
 		s.requireWithin(availabilityTimeout, s.moveLeaseTo(second))
-		s.cutOneWay(first, second, systemChannels, lastingFaultDuration)
+		s.cutOneWay(first, second, 1<<meta.ChannelSystemReply, lastingFaultDuration)
 		s.growToThreeNodes()
 		w := s.startPut(second, 0)
 		s.runFor(300 * time.Millisecond)

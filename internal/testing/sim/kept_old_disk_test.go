@@ -40,3 +40,25 @@ func TestOldDiskOfOneOfTwoVotersCatchesUp(t *testing.T) {
 		s.requireProgress()
 	})
 }
+
+// The first copies are those of a sole voter, in the ranges and in the system group.
+func TestOldDiskOfTheFirstOfTwoNodesCatchesUp(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay <= 2*time.Second; delay += 200 * time.Millisecond {
+		t.Run(fmt.Sprint("copied after ", delay), func(t *testing.T) {
+			runScenario(t, newParameters(1), func(s *scenario) {
+				first := s.holder
+				s.addMachine().startProcess()
+				s.runFor(delay)
+				backup := first.copyDisk()
+				s.runFor(5 * time.Second)
+				s.requireProgress()
+				s.getLeaseholder(splitKey).startSplit(splitKey)
+				s.requireProgress()
+				first.restoreDisk(backup, 0)
+				s.runFor(time.Second)
+				s.requireProgress()
+			})
+		})
+	}
+}

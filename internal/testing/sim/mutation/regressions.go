@@ -45,7 +45,7 @@ var regressionMutations = []Mutation{
 	newMutation("A promoted system voter with the longest log never learns that it votes", inPackage("cluster/system", "TestPromotedMemberWithTheLongestLogLearnsThatItVotes"),
 		newEdit("cluster/system/replica.go", "r.commitLoggedChange(&message)", "if message.Reject { r.commitLoggedChange(&message) }")),
 	newMutation("The system group grows through two voters", inPackage("cluster/system", "TestFormingGroupSurvivesTheLossOfANewMemberAfterEachStep"),
-		newEdit("cluster/system/leader_membership.go", "next := slices.Concat(l.voters.current, learners)\n\tif len(next) < minVoterCount {",
+		newEdit("cluster/system/leader_membership.go", "next := slices.Concat(l.voters.current, learners)\n\tif len(next) < minVoterCount && len(next) != len(target) {",
 			"learners = learners[:min(len(learners), 1)]\n\tnext := slices.Concat(l.voters.current, learners)\n\tif len(next) < 2 {")),
 	newMutation("A whole burst gets timestamps at once", inPackage("testing/sim", "TestBurstEntersTheLogsInTurnsAndBeforeClientsTimeOut"),
 		newEdit("kv/store/flow_control.go", "fc.window.IsFull() && !isOverdue", "false && !isOverdue")),
