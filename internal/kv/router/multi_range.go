@@ -12,18 +12,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/kv/rangecache"
 )
 
-// maxRemeasureCount bounds the restarts of a read of several ranges.
+// maxRemeasureCount bounds the restarts of a read of several ranges after errClockCorrected.
 const maxRemeasureCount = 2
 
 // runMultiRead runs a read of several ranges, which must start over to change its timestamp: after errClockCorrected, and if it
 // is bounded and one replica has collected the timestamp that a lagging one has closed. It then raises the bound in options.
+// Replicas can lag by many different times, so only the timeout ends those restarts.
 func (c *Client) runMultiRead(ctx context.Context, options *ReadOptions, read func(context.Context) (ReadResult, *Error)) (ReadResult, *Error) {
 	startedAt := c.time.ReadMonotonic()
 	result, err := read(ctx)
-	for count := 0; err != nil && count < maxRemeasureCount; count++ {
+	for count := 0; err != nil; {
 		if err.Code == meta.CodeHistoryCollected && options.isBounded() && err.Timestamp > options.MinTimestamp {
 			options.MinTimestamp = err.Timestamp
-		} else if err != errClockCorrected {
+		} else if count++; err != errClockCorrected || count > maxRemeasureCount {
 			break
 		}
 		elapsed := c.time.ReadMonotonic().Sub(startedAt)
