@@ -29,7 +29,18 @@ A recovery can revive a hold that was released, until it expires.
 
 `TestHoldOfTheOldestTimestampSurvivesAFailedLink` and both cases of `TestHoldSurvivesARecovery`, each with a mutation, and `TestRecentOrRenewedHoldWaitsForNoNode`.
 
-## Still open
+## Snapshots
 
-An independent tester (a model) found that a follower that was cut off for longer than the retention serves a held timestamp, and then loses it to a snapshot.
-The snapshot installs the leader's collection threshold, which had passed that timestamp before the hold (`TestKnownIssueSnapshotCollectsHeldHistory`).
+An independent tester (a model) cut a follower off for longer than the retention, and held a timestamp that only it still served. Its catch-up then installed the leader's collection threshold.
+
+| Snapshot | Fix | Test, with a mutation |
+|---|---|---|
+| Incremental | It removes no version, so the replica keeps its own threshold | `TestIncrementalSnapshotKeepsHeldHistory` |
+| Whole | The replica refuses it if the lowest hold is below the sender's threshold, and not above its own closed timestamp. A node without a valid heartbeat assumes such a hold | `TestFollowerKeepsHeldHistoryThatItsLeaderHasCollected` |
+
+**Cost.** That replica stays behind until the hold ends. A hold from within the retention never has this effect, because no sender collects above it.
+
+**Still open.** A replica that the majority needs takes the snapshot, and so does a learner (`TestKnownIssueSnapshotForAMajorityCollectsHeldHistory`). Otherwise any reader could stop a range's writes for as long as it renews.
+The read then fails with `history_collected`, and no answer is wrong. By the code, so does one whose hold arrives while the snapshot is being installed, or whose keys a missed split has given to a range with a higher threshold.
+Serving both needs a replica with a gap in its history, which is a new format of the replica state, and was not tried.
+Refusing all late holds would break exports of idle ranges at old timestamps.

@@ -95,6 +95,9 @@ func (cp *checkpointer) saveDirtyReplicas() {
 
 // scheduleMerges runs once per interval. A running checkpoint may have planned an expiry, which a join must not precede.
 func (cp *checkpointer) scheduleMerges() {
+	if cp.now >= cp.merges.common.refreshAt {
+		cp.merges.refreshCommonSnapshot()
+	}
 	if cp.isExpiryDue = cp.merges.isExpiryDue(); !cp.isRunning {
 		cp.merges.startMerge(nil)
 	}

@@ -131,11 +131,11 @@ type splitOffRange struct {
 	isNeededForQuorum bool
 }
 
-// recordSplitOffRange takes any offer that is refused on a full disk.
+// recordSplitOffRange takes any offer that is refused.
 func (sd *snapshotDestination) recordSplitOffRange(header *snapshot.Offer) {
 	descriptor := header.State.Descriptor
 	r := sd.replicas.findReplica(0, descriptor.Span.Start)
-	if r == nil || r.getRangeID() == descriptor.RangeID {
+	if r == nil || r.getRangeID() == descriptor.RangeID || !sd.health.isDiskFull && !r.isHeldBack {
 		return
 	}
 	if r.splitOffRanges == nil {
@@ -146,17 +146,29 @@ func (sd *snapshotDestination) recordSplitOffRange(header *snapshot.Offer) {
 	}
 }
 
-// isOfferSmaller compares r with all ranges that now have its keys, because the snapshot removes their rows too.
-func (r *localReplica) isOfferSmaller(header *snapshot.Offer) bool {
+func (r *localReplica) isNeededBySplitOffRange() bool {
+	for _, splitOff := range r.splitOffRanges {
+		if splitOff.isNeededForQuorum {
+			return true
+		}
+	}
+	return false
+}
+
+// getBytesFreedBy compares r with all ranges that now have its keys, because the snapshot removes their rows too.
+func (r *localReplica) getBytesFreedBy(header *snapshot.Offer) int64 {
 	span, sizeBytes := header.State.Descriptor.Span, header.State.SizeBytes
 	for !span.ContainsSpan(r.state.Descriptor.Span) {
 		next, isOffered := r.splitOffRanges[string(span.End)]
 		if !isOffered {
-			return false
+			return 0
 		}
 		span.End, sizeBytes = next.end, sizeBytes+next.sizeBytes
 	}
-	return r.sizeAccuracy == sizeMeasured && sizeBytes < r.state.SizeBytes
+	if r.sizeAccuracy != sizeMeasured {
+		return 0
+	}
+	return r.state.SizeBytes - sizeBytes
 }
 
 // awaitSplitOffRanges lets snapshots restore the rows that one of r removes, although the disk is low.
@@ -184,11 +196,9 @@ func (sd *snapshotDestination) reviewOfferOnFullDisk(header *snapshot.Offer) (af
 			r.sizeAccuracy = sizeEstimated
 		}
 		sd.splitter.refreshSize(r)
-		for _, start := range slices.Sorted(maps.Keys(r.splitOffRanges)) {
-			isNeededForQuorum = isNeededForQuorum || r.splitOffRanges[start].isNeededForQuorum
-		}
-		switch {
-		case r.isOfferSmaller(header):
+		isNeededForQuorum = isNeededForQuorum || r.isNeededBySplitOffRange()
+		switch freedBytes := r.getBytesFreedBy(header); {
+		case freedBytes > 0 && (isNeededForQuorum || sd.merges.common.admitOffer(r, header.State.CollectionThreshold, freedBytes)):
 		case !isNeededForQuorum:
 			return 0, false
 		case r.getIncrementStart(&header.State) != 0:

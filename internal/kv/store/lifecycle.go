@@ -57,6 +57,9 @@ func (lf *lifecycle) installSnapshot(r *localReplica, sn *snapshot.Snapshot) {
 		lf.recordFatalError(fmt.Errorf("a snapshot of range %d continues timestamp %d, but the last write is at %d", r.getRangeID(), sn.After, r.state.LastWrite))
 		return
 	}
+	if sn.After != 0 {
+		sn.State.CollectionThreshold = 0 // An increment removes no version.
+	}
 	sn.State.CollectionThreshold = max(sn.State.CollectionThreshold, r.state.CollectionThreshold)
 	lf.views.restrictView(r, sn.State.Descriptor, sn.State.CollectionThreshold)
 

@@ -38,6 +38,7 @@ type merger struct {
 	isExpiryPartial bool
 	// resumeAt follows a merge that has found no space.
 	resumeAt hlc.Instant
+	common   commonSnapshot
 }
 
 // expiryPlan holds the thresholds that a checkpoint has saved.
@@ -55,12 +56,16 @@ type limitOwner struct {
 }
 
 // getCollectableThreshold counts retention in elapsed time, so that a step of the cluster time expires nothing.
-// It collects nothing while the node may have missed a history hold.
 func (mg *merger) getCollectableThreshold() hlc.Timestamp {
+	return min(mg.deps.Cluster.GetAgedTimestamp(mg.config.Retention), mg.getHistoryHold())
+}
+
+// getHistoryHold returns the lowest timestamp that can be held. That is zero while the node may have missed a hold.
+func (mg *merger) getHistoryHold() hlc.Timestamp {
 	if mg.now >= mg.health.liveness.ValidUntil {
 		return 0
 	}
-	return min(mg.deps.Cluster.GetAgedTimestamp(mg.config.Retention), mg.deps.Cluster.GetHistoryHold())
+	return mg.deps.Cluster.GetHistoryHold()
 }
 
 // limitThreshold also counts retention back from the closed timestamp, so that a lagging replica keeps something to read.
@@ -98,12 +103,13 @@ func (mg *merger) hasExpiryPeriodEnded() bool {
 // planExpiry raises the thresholds of the replicas that have writes above them. A checkpoint must save them next.
 func (mg *merger) planExpiry() *expiryPlan {
 	mg.lastExpiryAt, mg.isExpiryPartial = mg.now, false
+	mg.refreshCommonSnapshot()
 	plan := &expiryPlan{threshold: mg.getCollectableThreshold()}
 	mg.replicas.visitAll(func(r *localReplica) {
 		if r.state.LastWrite <= r.state.CollectionThreshold || !r.isInstalled() {
 			return
 		}
-		if threshold := mg.limitThreshold(r, plan.threshold); threshold > r.state.CollectionThreshold {
+		if threshold := mg.limitThreshold(r, min(plan.threshold, mg.common.getMaxThreshold(r))); threshold > r.state.CollectionThreshold {
 			r.state.CollectionThreshold = threshold
 			mg.views.restrictView(r, r.state.Descriptor, threshold)
 			mg.log.markDirty(r)

@@ -194,7 +194,7 @@ func (p *parts) connectDrivers(env *environment) {
 	p.destination = snapshotDestination{
 		environment: env, replicas: &p.replicas, health: &p.health, storage: &p.storage, watermarks: &p.watermarks, roles: &p.roles,
 		splitter: &p.splitter, checks: &p.checks, lifecycle: &p.lifecycle, applier: &p.applier, pipeline: &p.pipeline,
-		checkpoints: &p.checkpoints, incoming: &p.incoming,
+		merges: &p.merges, checkpoints: &p.checkpoints, incoming: &p.incoming,
 	}
 	p.detector = failureDetector{
 		environment: env, replicas: &p.replicas, scheduler: &p.scheduler, health: &p.health, exclusions: &p.exclusions,

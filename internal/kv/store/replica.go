@@ -82,7 +82,9 @@ type localReplica struct {
 	unlistedSenders []meta.Replica
 	// unmeasuredBytes is how far merges may have left state.SizeBytes too high.
 	unmeasuredBytes int64
-	// splitOffRanges is keyed by start key. It is nil unless the disk has been full.
+	// isHeldBack is true from the refusal of a snapshot for a history hold until the next one is accepted.
+	isHeldBack bool
+	// splitOffRanges is keyed by start key. It is nil unless the disk has been full, or isHeldBack has been true.
 	splitOffRanges map[string]splitOffRange
 	savedRequests  localstate.SavedRequests
 	sampler        *loadSampler

@@ -23,25 +23,45 @@ type snapshotDestination struct {
 	lifecycle   *lifecycle
 	applier     *applier
 	pipeline    *pipeline
+	merges      *merger
 	checkpoints *checkpointer
 	incoming    *snapshot.Receiver
 
 	// awaitedRanges holds the ranges of awaitSplitOffRanges, until their snapshot is accepted.
 	awaitedRanges map[meta.RangeID]bool
+	// reportedHold is the last history hold that has been logged as the cause of a refusal.
+	reportedHold hlc.Timestamp
 }
 
 func (sd *snapshotDestination) ReviewOffer(header *snapshot.Offer) (after hlc.Timestamp, isNeeded bool) {
 	if !sd.needsSnapshot(header) {
-		if sd.health.isDiskFull {
-			sd.recordSplitOffRange(header)
-		}
+		sd.recordSplitOffRange(header)
 		sd.splitter.applySplitOf(header.State.Descriptor, header.From)
 		return 0, false
 	}
-	if sd.health.isDiskFull || sd.health.judge.IsDiskLow && sd.replicas.GetReplica(header.State.Descriptor.RangeID) == nil {
-		return sd.reviewOfferOnFullDisk(header)
+	if r := sd.replicas.GetReplica(header.State.Descriptor.RangeID); sd.health.isDiskFull || sd.health.judge.IsDiskLow && r == nil {
+		after, isNeeded = sd.reviewOfferOnFullDisk(header)
+	} else {
+		after, isNeeded = r.getIncrementStart(&header.State), sd.admitLearner(header)
 	}
-	return sd.replicas.GetReplica(header.State.Descriptor.RangeID).getIncrementStart(&header.State), sd.admitLearner(header)
+	return after, isNeeded && (after != 0 || sd.admitReplacement(header))
+}
+
+// admitReplacement reports whether a whole snapshot may replace the replica's data. It must not while the replica may serve
+// a held timestamp that the sender had collected before the hold. But a hold stops no write, and no change of the replicas.
+func (sd *snapshotDestination) admitReplacement(header *snapshot.Offer) bool {
+	r, hold := sd.replicas.GetReplica(header.State.Descriptor.RangeID), sd.merges.getHistoryHold()
+	if r == nil || hold > r.getClosed() || header.State.CollectionThreshold <= max(hold, r.state.CollectionThreshold) {
+		return true
+	}
+	if member, _ := header.State.Descriptor.FindReplica(header.To); member.IsLearner || header.IsNeededForQuorum || r.isNeededBySplitOffRange() {
+		return true
+	}
+	if r.isHeldBack = true; hold != 0 && hold != sd.reportedHold {
+		sd.reportedHold = hold
+		sd.deps.Logger.Warn("replicas stay behind until a history hold ends; their leaders have collected its timestamp", "timestamp", hold, "range", r.getRangeID())
+	}
+	return false
 }
 
 // getIncrementStart returns the last write of r, which may be nil, if the versions above it lead to state. Otherwise it returns zero.
@@ -84,7 +104,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 	} else if r != nil {
 		sd.applier.applyAllCommitted(r)
 	}
-	if !sd.needsSnapshot(header) || sn.After != 0 && sn.After != r.getIncrementStart(&sn.State) {
+	if !sd.needsSnapshot(header) || sn.After != 0 && sn.After != r.getIncrementStart(&sn.State) || sn.After == 0 && !sd.admitReplacement(header) {
 		return snapshot.VerdictRefused
 	}
 	sender := meta.Replica{NodeID: from, ID: header.From}
@@ -97,7 +117,7 @@ func (sd *snapshotDestination) AcceptSnapshot(from meta.NodeID, header *snapshot
 		return snapshot.VerdictRefused
 	}
 	r.search.RecordLeader(sender, sd.now)
-	r.sizeAccuracy = sizeEstimated
+	r.sizeAccuracy, r.isHeldBack = sizeEstimated, false
 	sd.awaitSplitOffRanges(r)
 	if r.phase = phasePersisting; sn.IsStaged {
 		sd.checkpoints.addAdoption(adoption{replica: r, snapshot: sn, ready: ready})

@@ -5,33 +5,92 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/cluster/system"
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
 	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
-func TestKnownIssueSnapshotCollectsHeldHistory(t *testing.T) {
-	t.Parallel()
+// runLateHoldScenario holds a timestamp that only the follower still serves, which returns within 10 s and needs a snapshot.
+func runLateHoldScenario(t *testing.T, script func(s *scenario, held hlc.Timestamp)) {
+	t.Helper()
 	p := newCompactingParameters()
 	p.node.Store.Retention = 5 * time.Second
 	runScenario(t, p, func(s *scenario) {
 		s.writeFor(5 * time.Second)
-		timestamp := s.follower.getReplicaStatus(0).ClosedTimestamp
+		held := s.follower.getReplicaStatus(0).ClosedTimestamp
 		s.isolateMachine(s.follower, allChannels, 40*time.Second)
 		for range 30 {
 			s.startPut(s.holder, 0)
 			s.runFor(time.Second)
 		}
-		isConfirmed := false
-		leader := s.findProcess(s.holder.process.node.Member.GetLeader())
-		leader.node.Member.SetHistoryHold(system.HoldID{1}, timestamp, time.Minute, func(err error) { isConfirmed = err == nil })
-		s.requireEvent(4*time.Second, "the confirmation of the hold", func() bool { return isConfirmed })
-		oracle.Require(s.follower.getReplicaStatus(0).CollectionThreshold <= timestamp, "%v has collected timestamp %d before the hold", s.follower, timestamp)
-		s.requireEvent(30*time.Second, "the catch-up of the follower", s.hasFollowerCaughtUp)
-		var violation error
-		if threshold := s.follower.getReplicaStatus(0).CollectionThreshold; threshold > timestamp {
-			violation = fmt.Errorf("the follower's collection threshold is %v above the held timestamp", threshold.Sub(timestamp))
+		s.requireHoldChange(held, time.Hour)
+		s.requireHeldHistory(held)
+		script(s, held)
+	})
+}
+
+func (s *scenario) requireHoldChange(held hlc.Timestamp, ttl time.Duration) {
+	isConfirmed := false
+	leader := s.findProcess(s.holder.process.node.Member.GetLeader())
+	leader.node.Member.SetHistoryHold(system.HoldID{1}, held, ttl, func(err error) { isConfirmed = err == nil })
+	s.requireEvent(4*time.Second, "the confirmation of the hold", func() bool { return isConfirmed })
+}
+
+func (s *scenario) checkHeldHistory(held hlc.Timestamp) error {
+	if threshold := s.follower.getReplicaStatus(0).CollectionThreshold; threshold > held {
+		return fmt.Errorf("the follower's collection threshold is %v above the held timestamp", threshold.Sub(held))
+	}
+	return nil
+}
+
+func (s *scenario) requireHeldHistory(held hlc.Timestamp) {
+	err := s.checkHeldHistory(held)
+	oracle.Require(err == nil, "%v", err)
+}
+
+func TestFollowerKeepsHeldHistoryThatItsLeaderHasCollected(t *testing.T) {
+	t.Parallel()
+	runLateHoldScenario(t, func(s *scenario, held hlc.Timestamp) {
+		s.runFor(30 * time.Second)
+		s.requireWriteOfSize(0, 1)
+		s.requireHeldHistory(held)
+		s.requireHoldChange(held, 0)
+		s.requireEvent(3*time.Second, "the catch-up of the follower", s.hasFollowerCaughtUp)
+	})
+}
+
+func TestIncrementalSnapshotKeepsHeldHistory(t *testing.T) {
+	t.Parallel()
+	p := newCompactingParameters()
+	p.node.Store.Retention = 10 * time.Second
+	runScenario(t, p, func(s *scenario) {
+		// Nodes collect at different times, so the leader's threshold is above a follower's for a part of each period.
+		var held hlc.Timestamp
+		for attempt := 0; held == 0 || s.checkHeldHistory(held) != nil; attempt++ {
+			oracle.Require(attempt < 100, "the leader has never collected more than a follower")
+			s.requireHoldChange(0, 0)
+			s.writeFor(time.Second)
+			s.follower, s.otherFollower = s.otherFollower, s.follower
+			held = max(s.holder.getReplicaStatus(0).CollectionThreshold-1, 0)
+			s.requireHoldChange(held, time.Hour)
 		}
-		testkit.RequireKnownIssue(t, violation)
+		s.isolateMachine(s.follower, allChannels, 5*time.Second)
+		for range 5 {
+			s.startPut(s.holder, 0)
+			s.runFor(time.Second)
+		}
+		s.requireEvent(10*time.Second, "the catch-up of the follower", s.hasFollowerCaughtUp)
+		s.requireHeldHistory(held)
+	})
+}
+
+func TestKnownIssueSnapshotForAMajorityCollectsHeldHistory(t *testing.T) {
+	t.Parallel()
+	runLateHoldScenario(t, func(s *scenario, held hlc.Timestamp) {
+		s.runFor(30 * time.Second)
+		s.loseOtherReplica(false)
+		s.requireWriteOfSize(0, 1)
+		testkit.RequireKnownIssue(t, s.checkHeldHistory(held))
 	})
 }
