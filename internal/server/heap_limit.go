@@ -154,6 +154,7 @@ func (s *limitedStore) Write(rangeID meta.RangeID, write *meta.Write, done func(
 		done(timestamp, err)
 	}
 	if allowance.Add(-1) < 0 {
+		s.limiter.held.recheckShortage()
 		finish(0, meta.NewError(meta.CodeOverloaded, "the node limits its rate of writes, because it has nearly reached --memory"))
 		return
 	}

@@ -22,13 +22,15 @@ type heldWrites struct {
 	// shortSince is zero unless memory is short.
 	shortSince time.Time
 	resumes    []func()
+	// recheckAt is the earliest time of the next collection of recheckShortage.
+	recheckAt time.Time
 }
 
 func (h *heldWrites) setShort(isShort bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !isShort {
-		h.shortSince = time.Time{}
+		h.shortSince, h.recheckAt = time.Time{}, time.Time{}
 		h.resumeAllLocked()
 	} else if h.shortSince.IsZero() {
 		h.shortSince = time.Now()
@@ -48,6 +50,17 @@ func (h *heldWrites) tryHold(resume func()) bool {
 		go h.watchShortage(h.shortSince)
 	}
 	return true
+}
+
+// recheckShortage follows a refused write. Refused writes allocate too little to cause the collection that would end their refusal.
+// The pause between collections is a quarter of the shortage's age, so that a lasting one costs few.
+func (h *heldWrites) recheckShortage() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now := time.Now(); !h.shortSince.IsZero() && !now.Before(h.recheckAt) {
+		h.recheckAt = now.Add(now.Sub(h.shortSince) / 4)
+		go h.collectGarbage()
+	}
 }
 
 func (h *heldWrites) getRemainingGraceLocked() time.Duration {

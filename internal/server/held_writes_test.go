@@ -28,3 +28,25 @@ func TestWritesWaitOnlyForAShortageThatPasses(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedWritesDetectTheEndOfAShortage(t *testing.T) {
+	const shortageDuration, budgetBytes, maxCollectionCount = 4 * time.Second, 100 << 20, 12
+	synctest.Test(t, func(t *testing.T) {
+		limiter, start, collectionCount := &heapLimiter{budgetBytes: budgetBytes}, time.Now(), 0
+		limiter.held.collectGarbage = func() {
+			collectionCount++
+			limiter.isShort.Store(time.Since(start) < shortageDuration)
+			limiter.held.setShort(limiter.isShort.Load())
+		}
+		limiter.held.collectGarbage()
+		time.Sleep(shortageGracePeriod)
+		for ; countAdmittedWrites(limiter, nil) == 0; time.Sleep(shortageCheckInterval) {
+			if synctest.Wait(); time.Since(start) > shortageDuration*3/2 {
+				t.Fatalf("writes are still refused %s after the shortage", time.Since(start)-shortageDuration)
+			}
+		}
+		if time.Since(start) < shortageDuration || collectionCount > maxCollectionCount {
+			t.Errorf("writes are admitted after %s and %d collections", time.Since(start), collectionCount)
+		}
+	})
+}

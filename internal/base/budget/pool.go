@@ -43,6 +43,8 @@ type Pool struct {
 	oversizedBytes atomic.Int64
 	hasOversized   atomic.Bool
 	isContended    atomic.Bool
+	// waitingShareCount is the number of shares that hold bytes of classWaiting.
+	waitingShareCount atomic.Int64
 }
 
 // NewPool returns a pool in which each class holds up to limitBytes, a connection up to a third of that,
@@ -94,7 +96,7 @@ func (s *Share) reserveBytes(c class, byteCount int64, isSmall bool) bool {
 			return false
 		}
 		if total.CompareAndSwap(totalBytes, totalBytes+byteCount) {
-			s.usedBytes[c].Add(byteCount)
+			s.addBytes(c, byteCount)
 			return true
 		}
 	}

@@ -86,7 +86,7 @@ func (r *Reservation) addLocked(byteCount int64) {
 		r.share.oversizedBytes.Add(byteCount)
 		r.share.pool.oversizedBytes.Add(byteCount)
 	} else {
-		r.share.usedBytes[r.class].Add(byteCount)
+		r.share.addBytes(r.class, byteCount)
 		r.share.pool.usedBytes[r.class].Add(byteCount)
 	}
 }

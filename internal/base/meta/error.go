@@ -45,6 +45,7 @@ type Error struct {
 	// Timestamp is the closed timestamp for CodeNotClosed, the key's current version for
 	// CodeConditionFailed, the threshold for CodeHistoryCollected and the clock for CodeWriteExpired.
 	// For CodeTimestampRefused it is nonzero only if the error is recorded under the write's Nonce or RequestID.
+	// For CodeOverloaded it is hlc.MaxTimestamp if a lower rate would not help, because a disk is low. Users do not see that.
 	Timestamp hlc.Timestamp
 	// Ranges holds what the node knows of the ranges concerned, for the router's cache.
 	Ranges []RangeInfo

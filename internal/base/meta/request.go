@@ -31,6 +31,8 @@ type Write struct {
 	RequestID RequestID
 	// IsRetry is true if an earlier attempt with the same Nonce may have taken effect, or may yet.
 	IsRetry bool
+	// IsBelowFairShare exempts the request from a limit that other connections have reached. It is local to a node.
+	IsBelowFairShare bool
 }
 
 // ReadMode says how a read's timestamp is chosen.
@@ -61,6 +63,8 @@ type Read struct {
 	RowLimit, ByteLimit int
 	// IsCacheOnly refuses the read with ErrNotCached if it needs the disk, or has to skip many keys. It is local to a node.
 	IsCacheOnly bool
+	// IsBelowFairShare is that of Write.
+	IsBelowFairShare bool
 }
 
 // RowWriter receives the rows of a read.

@@ -19,6 +19,8 @@ type Resolve struct {
 	// TrustsLease is that of Read.
 	TrustsLease bool
 	Ranges      []RangeGeneration
+	// IsBelowFairShare is that of Write.
+	IsBelowFairShare bool
 }
 
 // ResolveResult answers a Resolve.

@@ -65,6 +65,18 @@ func (a *Admission) ReserveBytes(sizeBytes int64) bool {
 	return false
 }
 
+// AdmitRequest is ReserveBytes, but never refuses the request of a connection that is below its fair share. It is safe for concurrent use.
+func (a *Admission) AdmitRequest(sizeBytes int64, isBelowFairShare bool) bool {
+	if !isBelowFairShare {
+		return a.ReserveBytes(sizeBytes)
+	}
+	if sizeBytes > maxSmallRequestBytes {
+		a.largeBytes.Add(sizeBytes)
+	}
+	a.pendingBytes.Add(sizeBytes)
+	return true
+}
+
 // Reservations sums the sizes of requests.
 type Reservations struct{ totalBytes, largeBytes int64 }
 

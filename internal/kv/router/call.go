@@ -52,6 +52,8 @@ type call struct {
 	// isLikelyClosed is true for a read at a timestamp that every healthy follower has closed.
 	isLikelyClosed bool
 	isWrite        bool
+	// isBulk is the result of isBulkCaller.
+	isBulk bool
 	// isRepeatable is true if the request may be sent again after an attempt whose outcome is unknown.
 	isRepeatable bool
 	// extraWeight is that of a read, from computeExtraWeight.
@@ -252,7 +254,7 @@ func (c *call) handleError(requestErr *Error) {
 	case meta.CodeWriteExpired:
 		c.target.clock.Store(&clockSample{clock: requestErr.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
-		if c.isAwaitingFollower() && isRemote(c.target) {
+		if c.isWrite && namesOtherLeaseholder(requestErr, c.target) || c.isAwaitingFollower() && isRemote(c.target) {
 			break
 		}
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.

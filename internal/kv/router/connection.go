@@ -105,6 +105,7 @@ type connection struct {
 	// nextExpiry is at or before the expiresAt of every waiting call.
 	nextExpiry hlc.Instant
 	health     health
+	throttle   writeThrottle
 }
 
 func newConnection(target *node) *connection {
@@ -122,6 +123,10 @@ func (c *connection) sendRequest(request slot) *Error {
 		return err
 	}
 	wasEmpty, callID := len(c.queue) == 0, c.addRequestLocked(&request)
+	if isWrite := request.kind == kindWrite; isWrite && c.throttle.countWrites() > 0 && request.timing.SentAt < request.getWrite().getThrottleDeadline() {
+		c.throttle.queueWrite(&c.throttle.unsent, callID, request.getWrite())
+		return nil
+	}
 	if c.isEstablished.Load() && len(c.backlog) == 0 && len(c.queue) < maxBatchBytes {
 		c.queueRequestLocked(callID)
 	} else {
@@ -237,7 +242,9 @@ func (c *connection) abandonCallsLocked(isSelected func(*slot) bool) []slot {
 			c.freeSlotLocked(dataprotocol.CallID(i))
 		}
 	}
-	c.backlog = slices.DeleteFunc(c.backlog, func(callID dataprotocol.CallID) bool { return c.slots[callID].kind == kindNone })
+	isFree := func(callID dataprotocol.CallID) bool { return c.slots[callID].kind == kindNone }
+	c.backlog = slices.DeleteFunc(c.backlog, isFree)
+	c.throttle.removeWrites(isFree)
 	return abandoned
 }
 

@@ -234,6 +234,9 @@ func (c *connection) matchReplies(reader *dataprotocol.FrameReader, replies []re
 		default:
 			c.health.recordReply(&c.slots[frame.CallID], frame.Kind, now)
 			c.recordUploadLocked(int(c.slots[frame.CallID].encodedBytes))
+			if c.slots[frame.CallID].kind == kindWrite && c.throttleWriteLocked(frame, now) {
+				continue
+			}
 			if pending := c.freeSlotLocked(frame.CallID); pending != nil {
 				pending.prefetchState()
 				replies = append(replies, reply{frame, pending})

@@ -42,6 +42,9 @@ func exportError(requestErr *Error) error {
 	if requestErr == nil {
 		return nil
 	}
+	if requestErr.Code == meta.CodeOverloaded {
+		return &Error{Code: requestErr.Code, Message: requestErr.Message}
+	}
 	return &Error{Code: requestErr.Code, Message: requestErr.Message, Timestamp: requestErr.Timestamp}
 }
 

@@ -146,6 +146,7 @@ func (c *connection) handlePongLocked(frame dataprotocol.Frame, now hlc.Instant)
 
 // checkHealth hedges the reads that are late, and fails the calls whose node is down or whose deadline has passed.
 func (c *connection) checkHealth(current *check) {
+	c.checkThrottle(current.now)
 	c.mutex.Lock()
 	state, now := &c.health, current.now
 	if current.wasPaused {

@@ -53,5 +53,8 @@ func (c *call) chooseConnection() *connection {
 	if c.largeReplyBytes > 0 {
 		return c.target.openConnection(maxConnectionsPerNode)
 	}
+	if c.isBulk {
+		return c.target.openConnection(bulkConnectionIndex)
+	}
 	return c.target.getConnection()
 }

@@ -68,8 +68,8 @@ type node struct {
 	probedAt  atomic.Int64
 	// upload is nil until a large request has been timed.
 	upload atomic.Pointer[uploadSample]
-	// The last connection is for large replies.
-	connections [maxConnectionsPerNode + 1]atomic.Pointer[connection]
+	// The last two connections are for large replies and for bulk writes.
+	connections [bulkConnectionIndex + 1]atomic.Pointer[connection]
 	// mutex serializes opening connections, and guards meter, which counts the requests of all of them.
 	mutex sync.Mutex
 	meter rateMeter

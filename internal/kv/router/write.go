@@ -86,7 +86,7 @@ func (c *Client) WriteAsync(write Write, done func(WriteResult)) {
 	now := c.time.ReadMonotonic()
 	pending := c.writeCalls.Get().(*writeCall)
 	pending.done = done
-	pending.beginCall(c, &write, now, now.Add(c.config.Timeout), nil)
+	pending.beginCall(c, &write, now, now.Add(c.config.Timeout), nil, false)
 }
 
 // writeGroup collects the results of a blocking call.
@@ -103,11 +103,11 @@ func (c *Client) runWrites(ctx context.Context, writes []Write) []WriteResult {
 	group := &writeGroup{results: make([]WriteResult, len(writes)), finished: make(chan struct{})}
 	group.remainingCount.Store(int32(len(writes)))
 	now := c.time.ReadMonotonic()
-	deadline, canceled := c.getDeadline(ctx, now), ctx.Done()
+	deadline, canceled, isBulk := c.getDeadline(ctx, now), ctx.Done(), c.isBulkCaller(ctx, writes)
 	for i := range writes {
 		pending := c.writeCalls.Get().(*writeCall)
 		pending.group, pending.groupIndex = group, i
-		pending.beginCall(c, &writes[i], now, deadline, canceled)
+		pending.beginCall(c, &writes[i], now, deadline, canceled, isBulk)
 	}
 	if !c.waitForCall(ctx, group.finished) {
 		return newFailedResults(len(writes), addContextError(ctx, meta.NewError(meta.CodeOutcomeUnknown, "the call was canceled in flight")))
@@ -140,9 +140,9 @@ type writeCall struct {
 
 func newWriteCall() any { return &writeCall{} }
 
-func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}) {
+func (w *writeCall) beginCall(client *Client, write *Write, now, deadline hlc.Instant, canceled <-chan struct{}, isBulk bool) {
 	w.call = call{
-		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true,
+		client: client, operation: w, route: RouteLeaseholder, prefersLeaseholder: true, isWrite: true, isBulk: isBulk,
 		isRepeatable: !write.SkipRequestID, startedAt: now, deadline: deadline, canceled: canceled,
 	}
 	if err := w.buildRequest(write); err != nil {

@@ -37,7 +37,7 @@ func (s *Store) CloseTimestamp(read *meta.Read, done func(hlc.Timestamp, *meta.E
 	for _, key := range read.Keys {
 		sizeBytes += int64(len(key))
 	}
-	if !s.admission.ReserveBytes(sizeBytes) {
+	if !s.admission.AdmitRequest(sizeBytes, read.IsBelowFairShare) {
 		done(0, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}

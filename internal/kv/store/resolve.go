@@ -20,7 +20,7 @@ func (s *Store) ResolveTimestamp(request *meta.Resolve, done func(meta.ResolveRe
 		return
 	}
 	sizeBytes := int64(flowcontrol.RequestOverheadBytes + resolveRangeBytes*len(request.Ranges))
-	if !s.admission.ReserveBytes(sizeBytes) {
+	if !s.admission.AdmitRequest(sizeBytes, request.IsBelowFairShare) {
 		done(meta.ResolveResult{}, s.admission.NewOverloadedError(s.config.NodeID))
 		return
 	}

@@ -55,7 +55,7 @@ type pendingWrite struct {
 // If rangeID is zero, the range is that of the key.
 func (s *Store) Write(rangeID meta.RangeID, write *meta.Write, done func(hlc.Timestamp, *meta.Error)) {
 	sizeBytes := int64(len(write.Key) + len(write.Value) + flowcontrol.RequestOverheadBytes)
-	if !s.admission.ReserveBytes(sizeBytes) {
+	if !s.admission.AdmitRequest(sizeBytes, write.IsBelowFairShare) {
 		done(0, s.health.newCapacityError(s.admission.NewOverloadedError(s.config.NodeID)))
 		return
 	}
@@ -140,7 +140,9 @@ func (wt *writer) checkCapacity(r *localReplica, write *meta.Write) *meta.Error 
 		return wt.health.newCapacityError(meta.NewError(meta.CodeOverloaded, "the storage of node %d is behind on compactions", wt.config.NodeID))
 	}
 	if descriptor := r.state.Descriptor; !write.IsDelete && !wt.peers.hasQuorumWithSpace(descriptor) {
-		return meta.NewError(meta.CodeOverloaded, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())
+		requestErr := meta.NewError(meta.CodeOverloaded, "node %d is low on disk space, and range %d has no quorum without it", wt.peers.findLowDisk(descriptor), r.getRangeID())
+		requestErr.Timestamp = hlc.MaxTimestamp
+		return requestErr
 	}
 	return nil
 }

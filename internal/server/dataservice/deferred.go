@@ -93,6 +93,7 @@ func (r *deferredRead) continueRead(outcome readOutcome) {
 	case outcome == outcomeAnswered:
 		r.memory.Close()
 	case outcome == outcomeNotClosed && r.memory.MarkWaiting():
+		r.request.IsBelowFairShare = r.conn.memory.IsBelowFairShare()
 		r.conn.service.config.Store.CloseTimestamp(&r.request.Read, r.completeRequest)
 	case outcome == outcomeNotClosed:
 		r.completeRequest(0, budget.ErrExhausted)

@@ -26,6 +26,7 @@ func (c *connection) startResolve(frame dataprotocol.Frame) {
 	case !resolve.memory.Reserve(size):
 		c.sendError(frame.CallID, budget.ErrExhausted)
 	default:
+		request.IsBelowFairShare = c.memory.IsBelowFairShare()
 		c.service.config.Store.ResolveTimestamp(&request, resolve.completeRequest)
 	}
 }

@@ -47,6 +47,7 @@ func (c *connection) startWrite(frame dataprotocol.Frame) {
 		return
 	}
 	write.startedAt = c.service.config.Time.ReadMonotonic()
+	write.request.IsBelowFairShare = c.memory.IsBelowFairShare()
 	c.service.config.Store.Write(write.request.RangeID, &write.request.Write, write.done)
 }
 

@@ -76,7 +76,7 @@ var Scenarios = []Scenario{
 		scale:         Scale{NodeCount: 3, KeyCount: 1_000_000, ReadsPerSecond: 10, WritesPerSecond: 20},
 		nodeArguments: []string{"--retention=" + lightWritesRetention.String()}, run: runLightWrites,
 	},
-	{Name: "ascending-load", Summary: "2 GB of appended rows slow their 32 writers down, and none is refused (expected to fail)", scale: Scale{NodeCount: 3, RangeCount: 1}, run: runAscendingLoad},
+	{Name: "ascending-load", Summary: "2 GB of appended rows slow their 32 writers down, and none is refused", scale: Scale{NodeCount: 3, RangeCount: 1}, run: runAscendingLoad},
 	{Name: "ascending-light", Summary: "the same holds for 8 writers", scale: Scale{NodeCount: 3, RangeCount: 1}, run: runAscendingLoadWithinShare},
 	{
 		Name: "ascending-local", Summary: "the same in one region, where storage limits the rate",

@@ -28,13 +28,10 @@ func (s *session) watchMemory(maxBytes int) (verify func()) {
 	}
 }
 
-// runAscendingLoad should have no write refused. It is expected to fail as TestKnownIssueBulkWritersAreRefusedInsteadOfSlowed shows.
+// runAscendingLoad has more writes in progress than the leaseholder admits.
 func runAscendingLoad(s *session) {
-	if refusedCount := s.appendRows(32); refusedCount > 0 {
-		s.logger.Printf("EXPECTED FAILURE: %d writes were refused, expected none; see the known issues in README.md", refusedCount)
-	} else {
-		s.expectNoError(errors.New("the known issue did not show; if it is fixed, require that no write is refused"))
-	}
+	refusedCount := s.appendRows(32)
+	s.expectMeasurement(refusedCount == 0, "%d writes were refused", refusedCount)
 }
 
 // runAscendingLoadWithinShare has no more writes in progress than fit a connection's share of memory.

@@ -65,6 +65,7 @@ func ListGroups() []Group {
 		{"Routing and hedging", routingMutations},
 		{"Structure of the store", structureMutations},
 		{"Gateways", gatewayMutations},
+		{"Overload", overloadMutations},
 	}
 }
 

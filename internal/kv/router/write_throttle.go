@@ -1,0 +1,151 @@
+package router
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/net/dataprotocol"
+)
+
+const (
+	// A connection sheds writes once more than maxThrottledCount are queued, or one is refused after minSheddingDelay in the queue.
+	// Its callers then evidently do not slow down. It stops when the node has refused no write for sheddingDuration.
+	maxThrottledCount = 16 << 10
+	minSheddingDelay  = time.Second
+	sheddingDuration  = 2 * time.Second
+	// Each check of the monitor adds probeBytes of credit, or halves the debt that a large write has left.
+	probeBytes = 2 << 10
+)
+
+// writeThrottle slows a connection's writes to the rate at which the node answers them. A write that the node has refused for
+// lack of capacity had no effect, so it keeps its slot, and is sent again in exchange for an answered one. The connection's mutex guards it.
+type writeThrottle struct {
+	// refused and unsent list slots, oldest first. Those of unsent arrived while others were queued, and are sent last.
+	refused, unsent []dataprotocol.CallID
+	// creditBytes may be sent now. It is negative after a write that was larger than the credit.
+	creditBytes int
+	// refusal is the node's latest, and arrived at refusedAt.
+	refusal                  *Error
+	refusedAt, sheddingUntil hlc.Instant
+	// nextExpiry is at or before the getThrottleDeadline of every queued write.
+	nextExpiry hlc.Instant
+}
+
+func (t *writeThrottle) countWrites() int { return len(t.refused) + len(t.unsent) }
+
+func (t *writeThrottle) queueWrite(queue *[]dataprotocol.CallID, callID dataprotocol.CallID, write *writeCall) {
+	*queue, t.nextExpiry = append(*queue, callID), min(t.nextExpiry, write.getThrottleDeadline())
+}
+
+func (t *writeThrottle) removeWrites(isSelected func(dataprotocol.CallID) bool) {
+	t.refused, t.unsent = slices.DeleteFunc(t.refused, isSelected), slices.DeleteFunc(t.unsent, isSelected)
+}
+
+// getWrite requires a slot of kindWrite whose call still waits.
+func (s *slot) getWrite() *writeCall { return s.call.(*call).operation.(*writeCall) }
+
+// getThrottleDeadline leaves half of the timeout for the last attempt, so that its outcome does not become unknown.
+func (w *writeCall) getThrottleDeadline() hlc.Instant {
+	return w.startedAt.Add(w.deadline.Sub(w.startedAt) / 2)
+}
+
+// throttleWriteLocked takes each reply to a write. It returns true if the write is queued, and so keeps its slot.
+func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Instant) bool {
+	throttle, request := &c.throttle, &c.slots[frame.CallID]
+	refusal := decodeCapacityError(frame)
+	if refusal == nil || namesOtherLeaseholder(refusal, c.node) {
+		if throttle.countWrites() > 0 && request.call != nil {
+			creditBytes := request.getWrite().reservedBytes
+			if request.timing.SentAt > throttle.refusedAt {
+				creditBytes *= 2 // The node has refused nothing for a round trip.
+			}
+			c.releaseWritesLocked(creditBytes, now)
+		}
+		return false
+	}
+	throttle.refusal, throttle.refusedAt = refusal, now
+	if now < throttle.sheddingUntil {
+		throttle.sheddingUntil = now.Add(sheddingDuration)
+		return false
+	}
+	if request.call == nil || now >= request.getWrite().getThrottleDeadline() {
+		return false
+	}
+	request.encodedBytes = 0
+	throttle.queueWrite(&throttle.refused, frame.CallID, request.getWrite())
+	return true
+}
+
+// decodeCapacityError returns nil unless frame refuses a request because the node is busy.
+func decodeCapacityError(frame dataprotocol.Frame) *Error {
+	if frame.Kind != dataprotocol.KindError {
+		return nil
+	}
+	if requestErr, err := dataprotocol.DecodeError(frame.Body); err == nil && requestErr.Code == meta.CodeOverloaded && requestErr.Timestamp == 0 {
+		return requestErr
+	}
+	return nil
+}
+
+// namesOtherLeaseholder reports whether the node that has sent refusal knows that the lease is elsewhere. It checks its capacity first.
+func namesOtherLeaseholder(refusal *Error, sender *node) bool {
+	return len(refusal.Ranges) > 0 && refusal.Ranges[0].Leaseholder != 0 && refusal.Ranges[0].Leaseholder != sender.id
+}
+
+// releaseWritesLocked moves creditBytes of the queued writes to the backlog.
+func (c *connection) releaseWritesLocked(creditBytes int, now hlc.Instant) {
+	throttle := &c.throttle
+	throttle.creditBytes += creditBytes
+	for _, queue := range []*[]dataprotocol.CallID{&throttle.refused, &throttle.unsent} {
+		for ; throttle.creditBytes > 0 && len(*queue) > 0; *queue = (*queue)[1:] {
+			request := &c.slots[(*queue)[0]]
+			request.timing.SentAt = now
+			throttle.creditBytes -= request.getWrite().reservedBytes
+			c.backlog = append(c.backlog, (*queue)[0])
+			c.signalWriter()
+		}
+	}
+	throttle.creditBytes = min(throttle.creditBytes, 0)
+}
+
+// checkThrottle fails the writes that have been queued for too long. It then adds a little credit, since the node may have none to answer.
+func (c *connection) checkThrottle(now hlc.Instant) {
+	c.mutex.Lock()
+	throttle := &c.throttle
+	var failed []slot
+	if throttle.countWrites() > maxThrottledCount || now >= throttle.nextExpiry {
+		failed = c.expireWritesLocked(now)
+	}
+	c.releaseWritesLocked(max(probeBytes, -throttle.creditBytes/2), now)
+	refusal := throttle.refusal
+	c.mutex.Unlock()
+	for _, request := range failed {
+		request.failAttempt(refusal)
+	}
+}
+
+// expireWritesLocked frees the slots of the queued writes that must fail, and returns copies of them.
+func (c *connection) expireWritesLocked(now hlc.Instant) (expired []slot) {
+	throttle := &c.throttle
+	mustShed := throttle.countWrites() > maxThrottledCount
+	expireWrite := func(callID dataprotocol.CallID) bool {
+		write := c.slots[callID].getWrite()
+		if deadline := write.getThrottleDeadline(); now < deadline && !mustShed {
+			throttle.nextExpiry = min(throttle.nextExpiry, deadline)
+			return false
+		}
+		mustShed = mustShed || now.Sub(write.startedAt) >= minSheddingDelay
+		expired = append(expired, c.slots[callID])
+		c.freeSlotLocked(callID)
+		return true
+	}
+	throttle.nextExpiry = math.MaxInt64
+	if throttle.removeWrites(expireWrite); mustShed {
+		throttle.removeWrites(expireWrite)
+		throttle.sheddingUntil = now.Add(sheddingDuration)
+	}
+	return expired
+}

@@ -1,0 +1,113 @@
+package router_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
+	"github.com/tidemark-db/tidemark/internal/base/meta"
+	"github.com/tidemark-db/tidemark/internal/kv/router"
+	"github.com/tidemark-db/tidemark/internal/testing/fakecluster"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+var errNodeBusy = meta.NewError(meta.CodeOverloaded, "the node is busy")
+
+// refusingLeaseholder answers each write with refusal, unless that is nil.
+type refusingLeaseholder struct {
+	cluster      *fakecluster.Cluster
+	db           *router.Client
+	refusal      atomic.Pointer[meta.Error]
+	refusalCount atomic.Int64
+}
+
+func startRefusingLeaseholder(t *testing.T, refusal *meta.Error, timeout time.Duration) *refusingLeaseholder {
+	t.Helper()
+	l := &refusingLeaseholder{cluster: startCluster(t, fakecluster.Config{})}
+	l.db = dialWithTimeout(t, l.cluster, timeout, 1)
+	l.refusal.Store(refusal)
+	l.cluster.GetNode(1).InterceptWrites(func(_ *meta.Write, apply func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error) {
+		if requestErr := l.refusal.Load(); requestErr != nil {
+			l.refusalCount.Add(1)
+			return 0, requestErr
+		}
+		return apply()
+	})
+	return l
+}
+
+// startWrites returns a function that requires all of the writes to end with expected, which may be nil.
+func (l *refusingLeaseholder) startWrites(t *testing.T, writeCount int) (expectResults func(expected error)) {
+	t.Helper()
+	results := make(chan error, writeCount)
+	for index := range writeCount {
+		l.db.WriteAsync(router.Write{Key: []byte(formatKey(index))}, func(result router.WriteResult) { results <- result.Err })
+	}
+	return func(expected error) {
+		t.Helper()
+		testkit.WaitUntil(t, testTimeout, "all writes have ended", func() bool { return len(results) == writeCount })
+		for range writeCount {
+			if err := <-results; expected == nil {
+				testkit.RequireNoError(t, err)
+			} else {
+				expectError(t, err, expected)
+			}
+		}
+	}
+}
+
+func (l *refusingLeaseholder) waitForRefusals(t *testing.T, count int64) {
+	t.Helper()
+	testkit.WaitUntil(t, testTimeout, "the writes are refused", func() bool { return l.refusalCount.Load() >= count })
+}
+
+func TestThrottledWritesCommitOnceWhenTheCauseEnds(t *testing.T) {
+	const writeCount = 500
+	for name, endCause := range map[string]func(*refusingLeaseholder){
+		"capacity returns": func(l *refusingLeaseholder) { l.refusal.Store(nil) },
+		"lease moves":      func(l *refusingLeaseholder) { l.cluster.MoveLease("", 2) },
+		"leaseholder dies": func(l *refusingLeaseholder) {
+			l.cluster.MoveLease("", 2)
+			l.cluster.GetNode(1).Kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startRefusingLeaseholder(t, errNodeBusy, time.Hour)
+			expectResults := l.startWrites(t, writeCount)
+			l.waitForRefusals(t, writeCount)
+			endCause(l)
+			expectResults(nil)
+			for index := range writeCount {
+				expectEqual(t, "version count", l.cluster.CountVersions(formatKey(index)), 1)
+			}
+		})
+	}
+}
+
+func TestThrottledWritesAreRefusedBeforeTheirTimeoutAfterFewAttempts(t *testing.T) {
+	const writeCount = 1000
+	l := startRefusingLeaseholder(t, errNodeBusy, 8*time.Second)
+	l.startWrites(t, writeCount)(router.ErrOverloaded)
+	expectAtMost(t, "attempt count", l.refusalCount.Load(), 2*writeCount)
+}
+
+func TestClientThatDoesNotSlowDownIsRefusedAtOnce(t *testing.T) {
+	l := startRefusingLeaseholder(t, errNodeBusy, time.Hour)
+	var refusedCount atomic.Int64
+	testkit.WaitUntil(t, testTimeout, "the queued writes and later ones are refused", func() bool {
+		for range 1000 {
+			l.db.WriteAsync(router.Write{Key: []byte("a")}, func(result router.WriteResult) {
+				if result.Err.Error() == errNodeBusy.Error() {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		return refusedCount.Load() > 20_000
+	})
+}
+
+func TestWriteToARangeWithoutDiskSpaceIsNotThrottled(t *testing.T) {
+	l := startRefusingLeaseholder(t, &meta.Error{Code: meta.CodeOverloaded, Message: "the disk is low", Timestamp: hlc.MaxTimestamp}, time.Hour)
+	l.startWrites(t, 1)(router.ErrOverloaded)
+}
