@@ -6,4 +6,4 @@
 
 **Fix.** A write's charge ends when its reply is in the connection's buffer, which is bounded. One write of each batch stays charged until the end, so that the connection does not count as idle. The cost was not measured.
 
-**Test.** `TestAnsweredWritesLeaveTheShareToTheirSuccessors`. The scenario fails too seldom for a few runs to show an effect, and has [another cause](bug-overload-is-not-contained.md) that is open.
+**Test.** `TestAnsweredWritesLeaveTheShareToTheirSuccessors`. The scenario fails too seldom for a few runs to show an effect, and had [another cause](bug-bulk-writers-refused.md).

@@ -12,4 +12,4 @@ Admission took this for an overload, and lowered its limit to 2 MiB. Even after 
 **Test.** `TestSlowNodeAdmitsOneBatchAtATimeButLimitsALongerLoad`; without the fix, 8 of 16 writes are admitted.
 With six processes on two cores, the case of `TestClientLimits` failed twice in at most 12 runs before, and in none of 30 after.
 
-**What remains.** The limits on memory still count each write: at a `--memory` of up to 512 MiB, a batch of nearly 16 MiB can exceed them.
+A batch that exceeds the limits on memory now [waits in the client](bug-bulk-writers-refused.md).

@@ -6,16 +6,6 @@ The fault suite, the benchmarks and the audit found these cases. None is fixed.
 |---|---|---|
 | [Reads time out](hedging.md) instead of being refused | A read that the leaseholder refuses is retried while a follower answers `not_closed`. Failing it at once had failed 3,850 reads beside one slow node | `TestKnownIssueOverloadedReadsRetryUntilTheirTimeout` |
 | [Stalled clients](client-limits.md#what-remains) get large requests of others refused | Each takes a third of the free memory, until the sweep closes it | `TestKnownIssueStalledClientsGetLargeRequestsRefused` |
-| A flood of small writes gets others refused | The store's limit does not know the clients, and at 1 GiB one connection's share exceeds it | `TestKnownIssueWriteFloodGetsOtherClientsRefused` |
-| `ascending-load` has writes refused | A connection beyond its share is refused, not paused, and the client does not retry `overloaded` | `TestKnownIssueBulkWritersAreRefusedInsteadOfSlowed` |
-
-`ascending-load` had been lowered from 32 writers to 8 after it failed. With 32 again, 701,158 of 2 M writes were refused, in one run on 32 cores at a load average of 40 to 80.
-The share refused the first, and the limits on the heap and on the store's queue refused others. So a larger share would not be enough. The scenario is now expected to fail, and `ascending-light` has the 8 writers.
-`ascending-local`, with 8 writers, had writes refused by the limit on the heap in four of five runs on that machine, and in one of four with 697212c. It is not marked, and fails when that happens.
-
-Later runs, one at a time, did not repeat that: 5ae0a7e passed seven of seven, and 7416493 three of three. They show no regression. Memory counts as short from 117 MiB of a heap of 134.
-The fullest node needed a median of 94 to 105 MiB with 5ae0a7e, and 107 to 109 with 697212c. In most runs it was short dozens of times, for up to 0.21 s; writes are refused after 0.5 s.
-At those times write buffers held 33 MB, twice what the memory plan assumes, retry records 16, outgoing snapshots 13 and the log 9. A slow disk probably prolongs the shortages, but that was not tested.
 
 ## Not reproduced
 

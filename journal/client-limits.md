@@ -98,8 +98,7 @@ I guessed that the waiting class admits too many large replies, and moved them t
 ## What remains
 
 - Stalled clients still hold memory that other clients' large requests could use, until the sweep closes them after 2 s.
-- Inside the store, writes are divided by size and not by client. A flood of small writes gets other clients' writes refused too.
-- A write is copied more often than the four times that the pools assume. On a node with 256 MiB or less, a lone batch of 15 MB therefore has part of its writes refused, as it had before.
+- A write is copied more often than the four times that the pools assume.
 - An HTTP header is charged by its bytes, so one with a million short fields takes several times its charge.
 
 ## Reads after the engine's close
