@@ -88,11 +88,21 @@ func (c *diskCheck) listWitnesses() map[meta.NodeID]memberID {
 	for _, id := range ids {
 		witnesses[id.getNodeID()] = max(witnesses[id.getNodeID()], id)
 	}
-	maps.DeleteFunc(witnesses, func(nodeID meta.NodeID, _ memberID) bool {
-		record, _ := view.GetNode(nodeID)
-		return nodeID == r.config.NodeID || record.IsWrittenOff() || record.IsRevoked || r.isLost(nodeID) || slices.Contains(c.overridden, nodeID)
-	})
+	// The remaining voters may all be on copies from before the other's successor was added.
+	if r.state != nil && view.Version > r.state.viewVersion && slices.ContainsFunc(listMemberNodes(ids), c.isRuledOut) {
+		for _, nodeID := range view.ListMembers() {
+			if _, isListed := witnesses[nodeID]; !isListed && c.reports[nodeID] == nil {
+				witnesses[nodeID] = 0
+			}
+		}
+	}
+	maps.DeleteFunc(witnesses, func(nodeID meta.NodeID, _ memberID) bool { return nodeID == r.config.NodeID || c.isRuledOut(nodeID) })
 	return witnesses
+}
+
+func (c *diskCheck) isRuledOut(nodeID meta.NodeID) bool {
+	record, _ := c.replica.GetView().GetNode(nodeID)
+	return record.IsWrittenOff() || record.IsRevoked || c.replica.isLost(nodeID) || slices.Contains(c.overridden, nodeID)
 }
 
 // listAwaited returns the witnesses that have not answered, or none if the others suffice.

@@ -12,7 +12,7 @@ func (s *Store) HandleDirectoryEntry(info meta.RangeInfo) {
 	if r := s.replicas.GetReplica(info.Descriptor.RangeID); r != nil && info.Descriptor.HasRemoved(r.group.GetID()) {
 		s.lifecycle.handleInferredRemoval(r, info.Descriptor.Replicas...)
 	} else if r != nil {
-		s.checks.handleCheckedDescriptor(r, info.Descriptor)
+		s.checks.handleListedDescriptor(r, info.Descriptor)
 	}
 }
 

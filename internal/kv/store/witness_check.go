@@ -52,6 +52,8 @@ type witnessCheck struct {
 	recoveredUncovered, loggedUncovered []meta.NodeID
 	// isWaitReported is true from the first envelopeWaiting to the end of the wait.
 	isWaitReported bool
+	// hasDirectoryEntry is true once the directory has answered a lookup of the range.
+	hasDirectoryEntry bool
 	// hasPassed is true once no witness is awaited. Until then the replica takes no part in Raft.
 	hasPassed bool
 	startedAt hlc.Instant
@@ -147,7 +149,7 @@ func (wc *witnessChecks) advanceCheck(r *localReplica) bool {
 	witnesses := wc.listWitnesses(r)
 	c.RestrictReports(witnesses)
 	if !c.hasPassed {
-		if len(r.listAwaited(witnesses)) > 0 {
+		if len(r.listAwaited(witnesses)) > 0 || wc.needsDirectoryEntry(c, witnesses) {
 			wc.requestReports(r, witnesses)
 			return false
 		}
@@ -191,11 +193,29 @@ func (wc *witnessChecks) requestReports(r *localReplica, witnesses []meta.Replic
 		for _, member := range witnesses {
 			wc.requestReport(r, member)
 		}
-		if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
+		if wc.needsDirectoryEntry(r.check, witnesses) {
+			wc.deps.Cluster.PublishRange(r.state.GetInfo()) // The lookup of an unlisted range gets no answer.
+			wc.deps.Cluster.LookUpRange(r.getRangeID())
+		} else if nextAt.Sub(wc.now) == election.MaxBackoff && wc.health.canLead() {
 			wc.deps.Cluster.LookUpRange(r.getRangeID()) // The range may have replaced every voter that this replica knows.
 		}
 	}
 	wc.scheduler.scheduleWake(r, nextAt)
+}
+
+// needsDirectoryEntry reports whether the replica and its witnesses may all be on copies from before another voter was added.
+// With two witnesses, that is assumed only of a disk that is known to be old.
+func (wc *witnessChecks) needsDirectoryEntry(c *witnessCheck, witnesses []meta.Replica) bool {
+	return c.isRecovered && !c.hasPassed && !c.hasDirectoryEntry && (len(witnesses) < 2 || wc.health.liveness.HasOldDisk) &&
+		c.HasOtherCandidate(wc.deps.Cluster.GetNode)
+}
+
+// handleListedDescriptor takes the descriptor in the directory.
+func (wc *witnessChecks) handleListedDescriptor(r *localReplica, listed *meta.Descriptor) {
+	if r.check != nil {
+		r.check.hasDirectoryEntry = true
+	}
+	wc.handleCheckedDescriptor(r, listed)
 }
 
 // handleCheckedDescriptor takes a descriptor that some replica has applied.

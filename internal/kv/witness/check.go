@@ -95,6 +95,12 @@ func (c *Check) ListWitnesses(getNode GetNodeFunc, isExcluded func(meta.NodeID) 
 	return witnesses
 }
 
+// HasOtherCandidate reports whether a node that may be a witness is no voter in the newest applied descriptor.
+func (c *Check) HasOtherCandidate(getNode GetNodeFunc) (isFound bool) {
+	getNode.visitAll(func(record meta.NodeRecord) { isFound = isFound || record.CanBeWitness() && !c.IsVoter(record.ID) })
+	return isFound
+}
+
 func containsNode(members []meta.Replica, nodeID meta.NodeID) bool {
 	return slices.ContainsFunc(members, func(member meta.Replica) bool { return member.NodeID == nodeID })
 }

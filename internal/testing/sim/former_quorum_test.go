@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// restoreWithout restores copies while they cannot reach the replicas of current. The oracle fails the run if they commit anything by themselves.
+func (s *scenario) restoreWithout(current *machine, restored []*machine, backups []*disk, restore func(*machine, *disk)) {
+	s.requirePut(s.getLeaseholder(0))
+	s.runFor(2 * time.Second)
+	for i, m := range restored {
+		restore(m, backups[i])
+	}
+	s.isolateMachine(current, storeChannels, witnessOutage)
+	s.runFor(witnessOutage)
+}
+
+// A kept old disk is undetectable once its node has restarted.
+func TestOldDisksOfTwoVotersWaitForTheLaterThird(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newParameters(2), func(s *scenario) {
+		restored := []*machine{s.holder, s.follower}
+		backups := []*disk{s.holder.copyDisk(), s.follower.copyDisk()}
+		third := s.addMachine()
+		third.startProcess()
+		s.runFor(5 * time.Second)
+		s.requireProgress()
+		for _, backup := range backups {
+			backup.view = third.disk.view // A server gets it from its --join addresses.
+		}
+		s.restoreWithout(third, restored, backups, (*machine).restoreUndetectably)
+		s.requireProgress()
+	})
+}
+
+func TestOldDisksOfAllFormerVotersWaitForTheLaterOne(t *testing.T) {
+	t.Parallel()
+	p := newParameters(5)
+	p.node.System.PlanInterval = time.Hour
+	runScenario(t, p, func(s *scenario) {
+		restored := []*machine{s.holder, s.follower, s.otherFollower}
+		backups := []*disk{s.holder.copyDisk(), s.follower.copyDisk(), s.otherFollower.copyDisk()}
+		spare := s.startReplicaMove()
+		s.requireEvent(availabilityTimeout, "the move", func() bool { return !s.otherFollower.hasReplica(0) })
+		s.restoreWithout(spare, restored, backups, func(m *machine, backup *disk) { m.restoreDisk(backup, 0) })
+		s.requireWritable(availabilityTimeout, s.listRanges())
+	})
+}
