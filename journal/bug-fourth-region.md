@@ -35,6 +35,9 @@ Another independent tester (a model) saw one node take all replicas of a region 
 also at an upgrade. So was a region that the cluster had left, when a node joined there again.
 
 A region of one node is now a spare at any age if three others have several nodes. In each of the three cases, every region then served 300 of 300 local reads.
-Tests: `TestSingleNodeWithTheLowestIDDisplacesNoRegion` and `TestNodeOfAFormerRegionDisplacesNoLargerRegion`.
+Test: `TestSingleNodeWithTheLowestIDDisplacesNoRegion`.
 
-Otherwise age still decides (`TestKnownIssueNodeOfAFormerRegionDisplacesASingleNodeRegion`): the node records do not say whether a region has been empty in between.
+That rule let a fourth region of two nodes displace an established region of one, as a third independent tester (a model) showed. A former region still displaced one too.
+A node's record now says whether it was the first to join its region. Such a region is as old as that node, and its size does not count. The displaced region then served 300 of 300 local reads, in six runs.
+The bit is part of version 4 of the data directory. Regions that joined before it count as regions of `init`.
+Tests: `TestJoiningRegionDisplacesNoOther` and `TestNodeOfAFormerRegionDisplacesNoRegion`.

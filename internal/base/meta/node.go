@@ -34,6 +34,8 @@ type NodeRecord struct {
 	IsSystemMember bool
 	// IsRevoked is true once the system group refuses all further heartbeats of the node. Nothing but a recovery undoes that.
 	IsRevoked bool
+	// StartsRegion is true if the node joined a running cluster that had no node in Region, apart from removed ones.
+	StartsRegion bool
 }
 
 // IsWrittenOff reports whether the node is removed, or down for good, so that nothing waits for it.

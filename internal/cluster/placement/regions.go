@@ -14,15 +14,20 @@ const spareReplicaCount = 1e-6
 // findSpareRegions returns the regions with a member, except the ReplicationFactor oldest. Each of those stores every range,
 // so a spare region could get a replica only by taking it from one of them. It does for a lease preference, or for a repair without another destination.
 //
-// A region is as old as its first node, even if that has been removed. meta.DefaultRegion counts as the newest.
-// A region of one node is a spare at any age if ReplicationFactor others have several: its name may be mistyped or outdated.
+// A region is as old as its first node since it last had none, even if that has been removed. meta.DefaultRegion counts as the newest.
+// The regions of init have no order of age, so one of a single node is a spare if ReplicationFactor of them have several: its name may be mistyped.
 func findSpareRegions(nodes []Node) []meta.Region {
 	firstIDs := make(map[meta.Region]meta.NodeID)
 	nodeCounts := make(map[meta.Region]int)
+	hasJoined := make(map[meta.Region]bool)
 	var names []meta.Region
 	for _, node := range nodes {
 		name := node.Record.Region
-		firstIDs[name] = min(cmp.Or(firstIDs[name], node.Record.ID), node.Record.ID)
+		if node.Record.StartsRegion {
+			firstIDs[name], hasJoined[name] = max(firstIDs[name], node.Record.ID), true
+		} else if !hasJoined[name] {
+			firstIDs[name] = min(cmp.Or(firstIDs[name], node.Record.ID), node.Record.ID)
+		}
 		if node.Record.Membership != meta.MembershipRemoved {
 			nodeCounts[name]++
 		}
@@ -30,7 +35,9 @@ func findSpareRegions(nodes []Node) []meta.Region {
 			names = append(names, name)
 		}
 	}
-	multiNodeNames := slices.DeleteFunc(slices.Clone(names), func(name meta.Region) bool { return nodeCounts[name] == 1 || name == meta.DefaultRegion })
+	multiNodeNames := slices.DeleteFunc(slices.Clone(names), func(name meta.Region) bool {
+		return nodeCounts[name] == 1 || name == meta.DefaultRegion || hasJoined[name]
+	})
 	isPreferred := func(name meta.Region) bool {
 		return name != meta.DefaultRegion && (nodeCounts[name] > 1 || len(multiNodeNames) < ReplicationFactor)
 	}

@@ -44,10 +44,11 @@ const (
 	kindDecommission
 	kindLostNode
 	kindKeepOldDisk
+	kindRegionJoin
 )
 
 func decodeCommand(decoder *wire.Decoder) command {
-	switch decodeEnum(decoder, kindKeepOldDisk) {
+	switch decodeEnum(decoder, kindRegionJoin) {
 	case kindHeartbeat:
 		return decodeHeartbeatFields(decoder)
 	case kindFirstHeartbeat:
@@ -62,6 +63,8 @@ func decodeCommand(decoder *wire.Decoder) command {
 		return updateDirectoryCommand{decodeList(decoder, meta.DecodeRangeInfo), decoder.ReadBool()}
 	case kindJoin:
 		return joinCommand{decodeJoinRequest(decoder)}
+	case kindRegionJoin:
+		return regionJoinCommand{decodeJoinRequest(decoder)}
 	case kindSetMembership:
 		return setMembershipCommand{decodeNodeID(decoder), decodeEnum(decoder, meta.MembershipDecommissioning)}
 	case kindDecommission:
@@ -294,6 +297,26 @@ func (c joinCommand) applyTo(s *state) error {
 
 func (c joinCommand) appendTo(buffer []byte) []byte {
 	return c.request.appendTo(wire.AppendInt(buffer, kindJoin))
+}
+
+// regionJoinCommand is a joinCommand that also sets meta.NodeRecord.StartsRegion. Only logs before version 4 have a plain one.
+type regionJoinCommand joinCommand
+
+func (c regionJoinCommand) applyTo(s *state) error {
+	hasRegion := slices.ContainsFunc(s.nodes, func(node *nodeState) bool {
+		return node.identity.Region == c.request.Region && node.membership != meta.MembershipRemoved
+	})
+	if err := joinCommand(c).applyTo(s); err != nil || hasRegion {
+		return err
+	}
+	return s.updateNode(s.findStore(c.request.StoreID).id, func(node *nodeState) error {
+		node.startsRegion = true
+		return nil
+	})
+}
+
+func (c regionJoinCommand) appendTo(buffer []byte) []byte {
+	return c.request.appendTo(wire.AppendInt(buffer, kindRegionJoin))
 }
 
 type setMembershipCommand struct {

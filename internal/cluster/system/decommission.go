@@ -135,11 +135,18 @@ func (h *host) summarizeMembership(summary NodeSummary) NodeSummary {
 // The stored forms of a node have its writeOffState, or IsRevoked, above these bits of its membership. Version 2 has zero there.
 const membershipBitCount = 2
 
-func appendMembership(buffer []byte, membership meta.Membership, writeOff writeOffState) []byte {
-	return wire.AppendInt(buffer, uint8(writeOff)<<membershipBitCount|uint8(membership))
+// startsRegionBit is above the two bits of the writeOffState. Versions before 4 have zero there.
+const startsRegionBit = 1 << (membershipBitCount + 2)
+
+func appendMembership(buffer []byte, membership meta.Membership, writeOff writeOffState, startsRegion bool) []byte {
+	encoded := uint8(writeOff)<<membershipBitCount | uint8(membership)
+	if startsRegion {
+		encoded |= startsRegionBit
+	}
+	return wire.AppendInt(buffer, encoded)
 }
 
-func decodeMembership(decoder *wire.Decoder) (meta.Membership, writeOffState) {
-	encoded := decodeEnum(decoder, uint8(writeOffLost)<<membershipBitCount|uint8(meta.MembershipRemoved))
-	return meta.Membership(encoded & (1<<membershipBitCount - 1)), writeOffState(encoded >> membershipBitCount)
+func decodeMembership(decoder *wire.Decoder) (_ meta.Membership, _ writeOffState, startsRegion bool) {
+	encoded := decodeEnum(decoder, uint8(2*startsRegionBit-1))
+	return meta.Membership(encoded & (1<<membershipBitCount - 1)), writeOffState((encoded &^ startsRegionBit) >> membershipBitCount), encoded&startsRegionBit != 0
 }

@@ -145,14 +145,14 @@ func (l *leader) admitNode(request JoinRequest, done func(error)) {
 			now := l.Time.ReadMonotonic()
 			if l.updateRedundancy(now); len(l.growth.waiverHolders) > 0 && now < l.growth.waiverExpiry {
 				// The command is idempotent. Its repetition runs this again after a tick, or fails with the leadership.
-				l.proposals.enqueueCommand(joinCommand{request}, finishJoin)
+				l.proposals.enqueueCommand(regionJoinCommand{request}, finishJoin)
 				return
 			}
 		}
 		done(err)
 	}
 	l.growth.isAdmitting = true
-	l.proposals.enqueueUrgently(joinCommand{request}, finishJoin)
+	l.proposals.enqueueUrgently(regionJoinCommand{request}, finishJoin)
 }
 
 // GetRedundancy implements store.Cluster. It is safe for concurrent use.

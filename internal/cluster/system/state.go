@@ -48,6 +48,8 @@ type nodeState struct {
 	membership meta.Membership
 	writeOff   writeOffState
 	liveness   liveness.Record
+	// startsRegion is meta.NodeRecord.StartsRegion.
+	startsRegion bool
 	// isDead means that the node's replicas are replaced. A heartbeat clears it.
 	isDead bool
 	// returnEpoch is nonzero if another node has joined at the same address. The node is then dead as soon
@@ -223,5 +225,6 @@ func (n *nodeState) getRecord() meta.NodeRecord {
 		EndedExpiration: n.liveness.EndedExpiration,
 		IsSystemMember:  n.memberID != 0,
 		IsRevoked:       n.isRevoked(),
+		StartsRegion:    n.startsRegion,
 	}
 }

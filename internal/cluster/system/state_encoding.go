@@ -41,7 +41,7 @@ func decodeCore(decoder *wire.Decoder) *state {
 
 func (n *nodeState) appendTo(buffer []byte) []byte {
 	buffer = n.identity.appendTo(buffer)
-	buffer = appendMembership(buffer, n.membership, n.writeOff)
+	buffer = appendMembership(buffer, n.membership, n.writeOff, n.startsRegion)
 	buffer = n.liveness.AppendTo(buffer)
 	buffer = wire.AppendBool(buffer, n.isDead)
 	buffer = wire.AppendInt(buffer, n.returnEpoch)
@@ -52,17 +52,18 @@ func (n *nodeState) appendTo(buffer []byte) []byte {
 
 func decodeNodeState(decoder *wire.Decoder) *nodeState {
 	identity := decodeJoinRequest(decoder)
-	membership, writeOff := decodeMembership(decoder)
+	membership, writeOff, startsRegion := decodeMembership(decoder)
 	return &nodeState{
-		identity:    identity,
-		membership:  membership,
-		writeOff:    writeOff,
-		liveness:    liveness.DecodeRecord(decoder),
-		isDead:      decoder.ReadBool(),
-		returnEpoch: wire.ReadInt[meta.Epoch](decoder),
-		memberID:    wire.ReadInt[memberID](decoder),
-		role:        decodeEnum(decoder, roleOutgoing),
-		version:     wire.ReadInt[ViewVersion](decoder),
+		identity:     identity,
+		membership:   membership,
+		writeOff:     writeOff,
+		startsRegion: startsRegion,
+		liveness:     liveness.DecodeRecord(decoder),
+		isDead:       decoder.ReadBool(),
+		returnEpoch:  wire.ReadInt[meta.Epoch](decoder),
+		memberID:     wire.ReadInt[memberID](decoder),
+		role:         decodeEnum(decoder, roleOutgoing),
+		version:      wire.ReadInt[ViewVersion](decoder),
 	}
 }
 

@@ -133,7 +133,7 @@ func appendNodeRecord(record meta.NodeRecord, buffer []byte) []byte {
 	if record.IsRevoked {
 		writeOff = writeOffLost
 	}
-	buffer = appendMembership(buffer, record.Membership, writeOff)
+	buffer = appendMembership(buffer, record.Membership, writeOff, record.StartsRegion)
 	buffer = wire.AppendInt(buffer, record.Epoch)
 	buffer = wire.AppendBool(buffer, record.IsLive)
 	buffer = wire.AppendInt(buffer, record.EndedExpiration)
@@ -142,7 +142,7 @@ func appendNodeRecord(record meta.NodeRecord, buffer []byte) []byte {
 
 func decodeNodeRecord(decoder *wire.Decoder) meta.NodeRecord {
 	id, region, address, httpAddress := decodeNodeID(decoder), decoder.ReadString(), decoder.ReadString(), decoder.ReadString()
-	membership, writeOff := decodeMembership(decoder)
+	membership, writeOff, startsRegion := decodeMembership(decoder)
 	return meta.NodeRecord{
 		ID:              id,
 		Region:          meta.Region(region),
@@ -150,6 +150,7 @@ func decodeNodeRecord(decoder *wire.Decoder) meta.NodeRecord {
 		HTTPAddress:     httpAddress,
 		Membership:      membership,
 		IsRevoked:       writeOff != writeOffNone,
+		StartsRegion:    startsRegion,
 		Epoch:           wire.ReadInt[meta.Epoch](decoder),
 		IsLive:          decoder.ReadBool(),
 		EndedExpiration: wire.ReadInt[hlc.Timestamp](decoder),

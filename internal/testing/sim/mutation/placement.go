@@ -17,6 +17,8 @@ var placementMutations = []Mutation{
 		newEdit("kv/store/merges.go", "join = mg.storage.versions.NewPurge()", "")),
 	newMutation("A fourth region takes replicas from the first three", inPackage("cluster/placement", "TestFourthRegionStoresReplicasOnlyInPlaceOfAnother"),
 		newEdit("cluster/placement/regions.go", "names[min(ReplicationFactor, len(names)):]", "nil")),
+	newMutation("A region that joins displaces one that stores data", inPackage("cluster/system", "TestJoiningRegionDisplacesNoOther"),
+		newEdit("cluster/system/commands.go", "node.startsRegion = true", "")),
 	newMutation("A node with a longer close interval counts as failed", inPackage("testing/sim", "TestReplicaMovesToANodeWithALongerCloseInterval"),
 		newEdit("kv/peerhealth/peer.go", ">= max(timeout, p.Status.Timeout)", ">= timeout")),
 	newMutation("Snapshots never overtake a range's writes", inPackage("testing/sim", "TestRangeMovesWhileItsWritesExceedTheSnapshotRate"),
