@@ -4,7 +4,6 @@ The fault suite, the benchmarks and the audit found these cases. None is fixed.
 
 | Case | Cause | Test |
 |---|---|---|
-| [Reads time out](hedging.md) instead of being refused | A read that the leaseholder refuses is retried while a follower answers `not_closed`. Failing it at once had failed 3,850 reads beside one slow node | `TestKnownIssueOverloadedReadsRetryUntilTheirTimeout` |
 | [Stalled clients](client-limits.md#what-remains) get large requests of others refused | Each takes a third of the free memory, until the sweep closes it | `TestKnownIssueStalledClientsGetLargeRequestsRefused` |
 
 ## Not reproduced

@@ -78,6 +78,8 @@ type call struct {
 	hasReloadedRange bool
 	// isEntryRejected is true if a voter of entry has denied that it holds the key in that range, and has named no newer one.
 	isEntryRejected bool
+	// followerDeadline is zero, unless the leaseholder refuses a read that the followers have not closed.
+	followerDeadline hlc.Instant
 	// lastError is the most informative failure so far.
 	lastError *Error
 	// isChargedToCaller is true if the gateway's own node answered the last inline attempt within the caller's memory.
@@ -254,6 +256,7 @@ func (c *call) handleError(requestErr *Error) {
 	case meta.CodeWriteExpired:
 		c.target.clock.Store(&clockSample{clock: requestErr.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
+		c.round.isLeaseholderOverloaded = c.round.isLeaseholderOverloaded || c.target.id == c.entry.Leaseholder
 		if c.isWrite && namesOtherLeaseholder(requestErr, c.target) || c.isAwaitingFollower() && isRemote(c.target) {
 			break
 		}
@@ -328,6 +331,7 @@ func (c *call) endRound(now hlc.Instant) {
 		c.failWithLastError(now)
 		return
 	}
+	c.recordRefusedRound(now)
 	c.pauseCall(now)
 }
 
@@ -337,7 +341,7 @@ func (c *call) pauseCall(now hlc.Instant) {
 	// The call's turn at the directory may not have come in time.
 	c.hasReloadedRange = c.hasReloadedRange && !c.isEntryRejected
 	if backoff := min(max(now.Sub(c.startedAt), 0)/4, maxBackoff); c.beginWait() {
-		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.deadline))
+		c.client.waiting.pauseCall(c, min(now.Add(backoff/2+rand.N(backoff/2+1)), c.getPauseDeadline()))
 	}
 }
 
@@ -374,6 +378,8 @@ func (c *call) resumeAfterWait(fetchError *Error) {
 		c.fetchFailureCount++
 	}
 	switch {
+	case c.followerDeadline != 0 && c.client.time.ReadMonotonic() >= c.followerDeadline:
+		c.operation.failCall(c.newRefusedReadError())
 	case fetchError == nil || c.entry.RangeID != 0:
 		c.retryAttempt()
 	case fetchError.Code != meta.CodeUnavailable:

@@ -24,6 +24,8 @@ type round struct {
 	hasAlternate bool
 	// isShedding is true once a replica has refused a read as overloaded. The round is then the last.
 	isShedding bool
+	// isLeaseholderOverloaded is true once the leaseholder has refused the call as overloaded.
+	isLeaseholderOverloaded bool
 }
 
 func (r *round) addNode(nodeID NodeID) {

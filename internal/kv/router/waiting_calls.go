@@ -68,7 +68,7 @@ func (w *waitingCalls) pauseCall(c *call, resumeAt hlc.Instant) {
 	defer w.mutex.Unlock()
 	w.startWheelLocked()
 	bucket := &w.paused[min(max(getTick(resumeAt), w.tick)+1, w.tick+len(w.paused))%len(w.paused)]
-	*bucket = append(*bucket, waitingCall{c, c.deadline})
+	*bucket = append(*bucket, waitingCall{c, c.getPauseDeadline()})
 	w.pausedCount++
 }
 
