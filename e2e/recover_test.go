@@ -168,7 +168,6 @@ func TestRecoverFromTheLastRegion(t *testing.T) {
 	}
 }
 
-// TestRecoverFinishesAfterCrashes has no member of the system group left, and ranges without a survivor.
 func TestSurvivorKeepsRunningAfterItGivesUpAReplica(t *testing.T) {
 	t.Parallel()
 	// The small memory makes the nodes write the sample to tables.
@@ -180,13 +179,14 @@ func TestSurvivorKeepsRunningAfterItGivesUpAReplica(t *testing.T) {
 	cli := newCLI(t, current.GetNode())
 	testkit.RequireNoError(t, lagging.Kill())
 	for _, key := range []string{"a", "z"} {
-		cli.waitForOutput("", "put", key, "value")
+		cli.waitForOutput(`"timestamp"`, "put", key, "value", "--json")
 	}
 	testkit.RequireNoError(t, errors.Join(lost.Kill(), current.Kill(), current.Restart(), lagging.Restart()))
 	cli.waitForOutput("Recovered", "recover", "--lost-regions", string(lost.GetNode().Region), "--confirm-stopped")
 	cli.waitForOutput("value", "get", "z", "--staleness", "3s", "--route", "local", "--host", lagging.GetNode().Address)
 }
 
+// TestRecoverFinishesAfterCrashes has no member of the system group left, and ranges without a survivor.
 func TestRecoverFinishesAfterCrashes(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
@@ -240,7 +240,8 @@ func TestRecoverFinishesAfterCrashes(t *testing.T) {
 			t.Log(cli.runCommand("status", "--key", expectedKeys[i]).stdout)
 		}
 	}()
-	cli.waitForOutput(expectedKeys[0], "scan", "--limit", "2000", "--json")
+	// The error of a scan names a key too.
+	cli.waitForOutput(`"items"`, "scan", "--limit", "2000", "--json")
 	var keys []string
 	for _, item := range decodeJSON[readJSON](t, cli.requireSuccess("scan", "--limit", "2000", "--json")).Items {
 		keys = append(keys, item.Key)
