@@ -4,8 +4,8 @@
 
 **Cause.** A split halves the estimate of the size wherever its key is, and a range is measured only once the estimate exceeds the limit.
 
-**Fix.** After a manual split or one by load, the leader measures both halves. The followers keep their estimates, so a range can still reach about twice the limit after a change of its leader.
+**Fix.** After a manual split or one by load, every replica measures both halves. At first only the leader did, so a range still reached about twice the limit after a change of its leader.
 
-**Cost.** Such a split reads its range.
+**Cost.** Such a split reads its range on each replica.
 
-**Test.** `TestRangeSplitsBySizeAfterEmptyRangesWereSplitOff`.
+**Test.** `TestRangeSplitsBySizeAfterEmptyRangesWereSplitOff` and `TestRangeSplitsBySizeAfterAnUnevenSplitAndAFailover`.

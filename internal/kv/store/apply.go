@@ -114,6 +114,8 @@ func (ap *applier) applyEntry(r *localReplica, entry *raftpb.Entry, data replica
 	case replica.CommandLease:
 		ap.handleLeaseChange(r, previous.Leaseholder, previousEpoch)
 	case replica.CommandSplit:
+		// Only a split by size lists commits.
+		r.isUnevenHalf = r.isUnevenHalf || len(command.Split.LeftCommits)+len(command.Split.RightCommits) == 0 && r.state.SizeBytes > 0
 		ap.lifecycle.handleSplit(r, previous.Descriptor, effect.Right)
 	case replica.CommandChangeReplicas:
 		r.group.ApplyDescriptor(previous.Descriptor)

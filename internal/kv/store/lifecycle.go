@@ -98,7 +98,7 @@ func (lf *lifecycle) handleSplit(r *localReplica, previous *meta.Descriptor, rig
 	r.sampler = nil
 	lf.retention.scheduleMaintenance(right)
 	lf.retention.watchSplitHalves(r, right)
-	right.unmeasuredBytes = r.unmeasuredBytes
+	right.unmeasuredBytes, right.isUnevenHalf = r.unmeasuredBytes, r.isUnevenHalf
 	if holder, _ := previous.FindNode(r.state.Lease.Holder.NodeID); holder.ID != r.group.GetID() {
 		right.search.RecordLeader(holder, lf.now)
 	}

@@ -91,6 +91,7 @@ func (rc *reconciler) reconcileState(r *localReplica) {
 	if !rc.health.isVerified() || r.check != nil && !rc.checks.advanceCheck(r) {
 		return
 	}
+	rc.splitter.measureUnevenHalf(r)
 	if r.leader != nil {
 		rc.reconcileLeader(r)
 	} else {

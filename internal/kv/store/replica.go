@@ -45,6 +45,8 @@ type localReplica struct {
 	isQueued, isChanged, isDirty, isRetaining, isMaintained, isThrottled bool
 
 	needsReconcile bool
+	// isUnevenHalf asks for a measurement after a split that was not by size, which halves the estimate all the same.
+	isUnevenHalf bool
 	// isSplitOff marks the right half of a split until a member first reports it missing.
 	isSplitOff bool
 	phase      readyPhase

@@ -36,16 +36,16 @@ func (s *Store) Split(key []byte, done func(*meta.Error)) {
 	s.replicas.postToReplica(0, key, done, func(r *localReplica) { s.splitter.splitAtKey(r, key, done) })
 }
 
-// splitAtKey measures both halves afterwards, because a split assumes that they are equal.
 func (sp *splitter) splitAtKey(r *localReplica, key []byte, done func(*meta.Error)) {
-	sp.requestSplit(r, replica.Split{Key: key}, func(err *meta.Error) {
-		if right := sp.replicas.findReplica(0, key); right != nil && right != r {
-			for _, half := range []*localReplica{r, right} {
-				sp.measureSize(half, func([]byte, bool) { sp.scheduler.requestReconcile(half) })
-			}
-		}
-		done(err)
-	})
+	sp.requestSplit(r, replica.Split{Key: key}, done)
+}
+
+// measureUnevenHalf runs on followers too, since any of them may lead next.
+func (sp *splitter) measureUnevenHalf(r *localReplica) {
+	if r.isUnevenHalf {
+		r.isUnevenHalf = false
+		sp.measureSize(r, func([]byte, bool) { sp.scheduler.requestReconcile(r) })
+	}
 }
 
 // requestSplit sets the RightID and the Timestamp of split.

@@ -22,3 +22,18 @@ func TestRangeSplitsBySizeAfterEmptyRangesWereSplitOff(t *testing.T) {
 		oracle.Require(s.model.GetRange(0) != s.model.GetRange(1), "one range holds twice the split size")
 	})
 }
+
+func TestRangeSplitsBySizeAfterAnUnevenSplitAndAFailover(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes = 10_000
+	runScenario(t, p, func(s *scenario) {
+		s.requireWriteOfSize(0, 4000)
+		s.requireWriteOfSize(1, 4000)
+		s.holder.startSplit(splitKey)
+		s.runFor(2 * time.Second)
+		s.loseOtherReplica(true)
+		s.requireWriteOfSize(1, 3000)
+		s.requireEvent(5*time.Second, "the split by size", func() bool { return s.model.GetRange(0) != s.model.GetRange(1) })
+	})
+}
