@@ -8,6 +8,7 @@
 
 **Fix.** The migration compresses like the base, and proceeds in slices, each of which frees its input. Slices alone are not enough, because tables that overlap each other are freed only at the end.
 If the disk fills anyway, it waits. Less than the documented space is refused before the version is raised.
+That check at first ignored the log, whose checkpoint follows the migration, and which can be larger than a small engine.
 
 **Cost.** A directory whose history has mostly expired used to migrate in less space than documented, and is now refused.
 
