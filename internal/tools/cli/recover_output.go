@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/tidemark-db/tidemark/internal/base/hlc"
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/cluster/recovery"
 )
@@ -73,10 +74,20 @@ func (r *recoverRun) describeRanges(ranges []recovery.Loss) ([]recoveredRangeOut
 		if !loss.IsEmpty && r.output.isJSON {
 			outputs[i].CompleteThrough = loss.CompleteThrough.String()
 		} else if !loss.IsEmpty {
-			outputs[i].CompleteThrough = formatTimestamp(int64(loss.CompleteThrough))
+			outputs[i].CompleteThrough = formatCompleteThrough(loss.CompleteThrough)
 		}
 	}
 	return outputs, nil
+}
+
+// lowestTimestamp is Outcome.CompleteThrough if a range has no closed timestamp.
+const lowestTimestamp hlc.Timestamp = 1
+
+func formatCompleteThrough(timestamp hlc.Timestamp) string {
+	if timestamp <= lowestTimestamp {
+		return "no known timestamp"
+	}
+	return formatTimestamp(int64(timestamp))
 }
 
 func printRecoveryText(output io.Writer, outcome *recovery.Outcome, document *recoveryOutput) error {
@@ -84,7 +95,9 @@ func printRecoveryText(output io.Writer, outcome *recovery.Outcome, document *re
 	fmt.Fprintf(&text, "Nodes:   %s surviving, %s lost\n", formatCount(len(document.Survivors)), formatCount(len(document.LostNodes)))
 	fmt.Fprintf(&text, "Ranges:  %s with a majority, which lose nothing; %s with a minority; %s without a survivor\n",
 		formatCount(document.MajorityRangeCount), formatCount(document.MinorityRangeCount), formatCount(len(document.EmptyRanges)))
-	if outcome.CompleteThrough != 0 {
+	if outcome.CompleteThrough == lowestTimestamp {
+		text.WriteString("Data:    some ranges are complete through no known timestamp, because their survivors have closed none\n")
+	} else if outcome.CompleteThrough != 0 {
 		fmt.Fprintf(&text, "Data:    complete through %s in every range with a survivor\n", formatTimestamp(int64(outcome.CompleteThrough)))
 	}
 	err := errors.Join(printRangeOutputs(&text, "Oldest ranges with a minority", document.OldestRanges), printRangeOutputs(&text, "Ranges without a survivor", document.EmptyRanges))

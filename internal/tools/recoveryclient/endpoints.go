@@ -3,13 +3,16 @@ package recoveryclient
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"os"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -86,18 +89,32 @@ func (e recoveryEndpoints) callUnlessStopped(address string, call recoveryCall) 
 	return err
 }
 
-// checkListener fails unless a connection to address is accepted and stays open. gRPC reports a slow handshake like a failed dial.
+// checkListener fails unless a connection to address is accepted, and then answers or stays open. gRPC reports a slow handshake like a failed dial.
+// It starts a handshake, because a node at its connection limit closes silent connections.
 func (e recoveryEndpoints) checkListener(address string) error {
 	connection, err := (&net.Dialer{Timeout: lostNodeTimeout}).DialContext(e.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
+	e.startHandshake(connection, address)
 	_ = connection.SetReadDeadline(time.Now().Add(proxyCloseTimeout))
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
 	return nil
+}
+
+// startHandshake sends the first message of a client, and reads nothing. The caller's read reports a failure.
+func (e recoveryEndpoints) startHandshake(connection net.Conn, address string) {
+	if e.config.TLS == nil {
+		_, _ = io.WriteString(connection, http2.ClientPreface)
+		return
+	}
+	config := e.config.TLS.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	_ = connection.SetReadDeadline(time.Unix(0, 1))
+	_ = tls.Client(connection, config).HandshakeContext(e.ctx)
 }
 
 // anyReportSize lifts the limit on a response, since a report grows with the node's replicas.
