@@ -118,3 +118,15 @@ func TestLargestBatchCommitsOnASmallNode(t *testing.T) {
 		testkit.RequireNoError(t, result.Err)
 	}
 }
+
+// The growing latency of the first batch lowers the limit to far less than a batch.
+func TestSlowNodeCommitsSuccessiveBatches(t *testing.T) {
+	n, db := startFloodedNode(t, 1<<30)
+	n.expectHTTP("/v1/faults", `{"disk_bytes_per_second": 4000000}`, http.StatusOK, "")
+	writes := slices.Repeat([]client.Write{{Key: []byte("a"), Value: make([]byte, meta.MaxValueBytes)}}, 8)
+	for range 2 {
+		for _, result := range requireValue(db.WriteBatch(t.Context(), writes)) {
+			testkit.RequireNoError(t, result.Err)
+		}
+	}
+}

@@ -17,8 +17,6 @@ const (
 	limitHoldTime = 2 * time.Second
 	// minPendingLimitBytes keeps enough requests in progress for throughput to recover.
 	minPendingLimitBytes = 2 << 20
-	// maxBatchBytes is what the writes of the largest request reserve in all.
-	maxBatchBytes = meta.MaxRequestBytes + meta.MaxRequestKeys*RequestOverheadBytes
 	// Requests of up to maxSmallRequestBytes always get 1/smallRequestDivisor of the limit, however many larger ones are in progress.
 	maxSmallRequestBytes = 16 << 10
 	smallRequestDivisor  = 16
@@ -31,8 +29,6 @@ type Admission struct {
 	// largeBytes is the part of pendingBytes that is not in small requests.
 	largeBytes  atomic.Int64
 	hasRejected atomic.Bool
-	// hasDrained is true if pendingBytes has reached zero in this interval.
-	hasDrained atomic.Bool
 
 	// The writes acknowledged in this interval. Only the store's thread uses these.
 	acknowledged  throughputMeter
@@ -40,8 +36,6 @@ type Admission struct {
 	// standingLatency is the lowestLatency of the last interval that had writes, if that exceeded maxStandingLatency, and otherwise zero.
 	standingLatency time.Duration
 	limitedUntil    hlc.Instant
-	// bytesSinceDrain were acknowledged after the last interval in which pendingBytes reached zero.
-	bytesSinceDrain int64
 }
 
 // SetLimit sets the limit until the next UpdateLimit. The zero Admission admits nothing.
@@ -96,9 +90,7 @@ func (a *Admission) ReleaseBytes(sizeBytes int64) {
 
 // ReleaseAll ends many reservations at the cost of one. It is safe for concurrent use.
 func (a *Admission) ReleaseAll(released Reservations) {
-	if a.pendingBytes.Add(-released.totalBytes) == 0 {
-		a.hasDrained.Store(true)
-	}
+	a.pendingBytes.Add(-released.totalBytes)
 	if released.largeBytes > 0 {
 		a.largeBytes.Add(-released.largeBytes)
 	}
@@ -118,23 +110,17 @@ func (a *Admission) IsLimiting(now hlc.Instant) bool { return now < a.limitedUnt
 // UpdateLimit runs once per interval. From the time that a queue grows until
 // limitHoldTime after the last rejection, it admits only what the node has shown that it can acknowledge within maxStandingLatency.
 // A queue that shrinks is what a pause has left, and needs no rejection.
-// Nor does one that a single batch can have caused, since the writes of a batch arrive one by one.
 func (a *Admission) UpdateLimit(now hlc.Instant, maxBytes int64) {
 	hasAcknowledged := a.acknowledged.intervalBytes > 0
-	if a.bytesSinceDrain += a.acknowledged.intervalBytes; a.hasDrained.Swap(false) {
-		a.bytesSinceDrain = 0
-	}
 	a.acknowledged.finishInterval(now)
-	hasRejected := a.hasRejected.Swap(false)
-	isRejecting := hasRejected && a.IsLimiting(now)
-	exceedsBatch := a.bytesSinceDrain+a.GetPendingBytes() > maxBatchBytes
+	isRejecting := a.hasRejected.Swap(false) && a.IsLimiting(now)
 	isGrowing := hasAcknowledged && a.standingLatency > 0 && a.lowestLatency >= a.standingLatency
 	if hasAcknowledged {
 		if a.standingLatency = 0; a.lowestLatency > maxStandingLatency {
 			a.standingLatency = a.lowestLatency
 		}
 	}
-	if isRejecting || isGrowing && (exceedsBatch || hasRejected) {
+	if isRejecting || isGrowing {
 		a.limitedUntil = now.Add(limitHoldTime)
 	}
 	limitBytes := maxBytes

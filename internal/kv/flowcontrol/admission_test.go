@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
-	"github.com/tidemark-db/tidemark/internal/base/meta"
 )
 
 func TestAdmissionFollowsThroughputOnlyAfterAQueueGrows(t *testing.T) {
@@ -76,38 +75,25 @@ func TestReleaseAllEndsSmallAndLargeReservations(t *testing.T) {
 	}
 }
 
-// countWritesUntilRejection offers a write of sizeBytes in each interval to a node that acknowledges one in every second interval.
-// It returns when all that were admitted are acknowledged.
-func countWritesUntilRejection(a *Admission, now *hlc.Instant, writeCount int, sizeBytes int64) int {
-	const interval, maxBytes = 200 * time.Millisecond, 64 << 20
-	var admittedAt []hlc.Instant
-	for index, acknowledgedCount := 0, 0; acknowledgedCount < writeCount; index++ {
-		*now = now.Add(interval)
-		a.UpdateLimit(*now, maxBytes)
-		if len(admittedAt) < writeCount && a.ReserveBytes(sizeBytes) {
-			admittedAt = append(admittedAt, *now)
-		} else {
-			writeCount = len(admittedAt)
-		}
-		if index%2 == 1 {
-			a.RecordAcknowledgement(sizeBytes, now.Sub(admittedAt[acknowledgedCount]))
-			a.ReleaseBytes(sizeBytes)
-			acknowledgedCount++
-		}
-	}
-	return len(admittedAt)
-}
-
-func TestSlowNodeAdmitsOneBatchAtATimeButLimitsALongerLoad(t *testing.T) {
-	const sizeBytes, batchLength = meta.MaxValueBytes + RequestOverheadBytes, meta.MaxRequestBytes / meta.MaxValueBytes
+func TestSlowNodeRefusesWritesBeforeTheyWouldTimeOut(t *testing.T) {
+	// The node is offered 1.5 MB/s, and acknowledges 1 MB/s.
+	const interval, sizeBytes, offeredCount, acknowledgedCount = 200 * time.Millisecond, 100_000, 3, 2
 	var a Admission
-	var now hlc.Instant
-	for batchIndex := range 3 {
-		if count := countWritesUntilRejection(&a, &now, batchLength, sizeBytes); count != batchLength {
-			t.Fatalf("%d writes of batch %d are admitted, expected %d", count, batchIndex, batchLength)
+	var admittedAt []hlc.Instant
+	for now := hlc.Instant(interval); now.Sub(0) < time.Minute; now = now.Add(interval) {
+		a.UpdateLimit(now, 64<<20)
+		for range offeredCount {
+			if a.ReserveBytes(sizeBytes) {
+				admittedAt = append(admittedAt, now)
+			}
 		}
-	}
-	if count := countWritesUntilRejection(&a, &now, 10*batchLength, sizeBytes); count > batchLength*3/2 {
-		t.Fatalf("%d writes of a continuous load are admitted, expected at most %d", count, batchLength*3/2)
+		if latency := now.Sub(admittedAt[0]); latency > 3*time.Second {
+			t.Fatalf("a write is acknowledged after %s, expected a refusal", latency)
+		}
+		for range acknowledgedCount {
+			a.RecordAcknowledgement(sizeBytes, now.Sub(admittedAt[0]))
+			a.ReleaseBytes(sizeBytes)
+			admittedAt = admittedAt[1:]
+		}
 	}
 }

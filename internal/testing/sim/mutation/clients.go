@@ -14,8 +14,6 @@ var clientMutations = []Mutation{
 		newEdit("base/budget/reservation.go", "Reservation{share: s, class: classWaiting}", "Reservation{share: s}")),
 	newMutation("Large writes starve small ones in the store", inPackage("kv/flowcontrol", "TestLargeRequestsLeaveAPartOfTheLimitToSmallOnes"),
 		newEdit("kv/flowcontrol/admission.go", "pendingBytes-a.largeBytes.Load()", "pendingBytes")),
-	newMutation("A slow node refuses part of a lone batch", inPackage("kv/flowcontrol", "TestSlowNodeAdmitsOneBatchAtATimeButLimitsALongerLoad"),
-		newEdit("kv/flowcontrol/admission.go", "> maxBatchBytes", "> 0")),
 	newMutation("A gRPC message is buffered before it is admitted", inPackage("net/inlinegrpc", "TestMessageIsRefusedByItsLengthAndTheConnectionContinues"),
 		newEdit("net/inlinegrpc/conn.go", "!c.inspectFrame(header, payload)", "true")),
 	newMutation("A gRPC reply waits for its client without a charge", clientLimits,
