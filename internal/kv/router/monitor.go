@@ -25,6 +25,8 @@ type monitor struct {
 	// added holds the connections that the goroutine has not seen yet.
 	added     []*connection
 	isRunning bool
+
+	shedding, bulkShedding sheddingState
 }
 
 // check is one visit of all monitored connections.
@@ -75,6 +77,8 @@ func (m *monitor) checkConnections(watched []*connection, current *check) []*con
 	for _, conn := range watched {
 		conn.checkHealth(current)
 	}
+	m.shedding.finishCheck(current.now)
+	m.bulkShedding.finishCheck(current.now)
 	watched = slices.DeleteFunc(watched, func(conn *connection) bool {
 		conn.node.policy.Update(conn.node.countFollowerReads(), current.now)
 		return conn.stopMonitoringIfIdle()

@@ -3,6 +3,7 @@ package router
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/base/hlc"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// A connection sheds writes once more than maxThrottledCount are queued, or one is refused after minSheddingDelay in the queue.
-	// Its callers then evidently do not slow down. It stops when the node has refused no write for sheddingDuration.
+	// A client sheds writes once more than maxThrottledCount are queued, or one is refused after minSheddingDelay in the queue.
+	// Its callers then evidently do not slow down. It stops when no node has refused a write for sheddingDuration.
 	maxThrottledCount = 16 << 10
 	minSheddingDelay  = time.Second
 	sheddingDuration  = 2 * time.Second
@@ -20,16 +21,45 @@ const (
 	probeBytes = 2 << 10
 )
 
+// sheddingState is shared by a client's connections, except that a gateway's bulk connections have their own.
+type sheddingState struct {
+	// endsAt is an hlc.Instant. Until then, refused writes fail at once.
+	endsAt atomic.Int64
+	// queuedCount sums the throttled writes during one check. Only the monitor uses it.
+	queuedCount int
+}
+
+func (s *sheddingState) isShedding(now hlc.Instant) bool { return int64(now) < s.endsAt.Load() }
+func (s *sheddingState) extendShedding(now hlc.Instant) {
+	s.endsAt.Store(int64(now.Add(sheddingDuration)))
+}
+
+// finishCheck follows the checkThrottle of all connections.
+func (s *sheddingState) finishCheck(now hlc.Instant) {
+	if s.queuedCount > maxThrottledCount {
+		s.extendShedding(now)
+	}
+	s.queuedCount = 0
+}
+
+func (c *connection) getSheddingState() *sheddingState {
+	if c.throttle.isBulk {
+		return &c.node.client.monitor.bulkShedding
+	}
+	return &c.node.client.monitor.shedding
+}
+
 // writeThrottle slows a connection's writes to the rate at which the node answers them. A write that the node has refused for
 // lack of capacity had no effect, so it keeps its slot, and is sent again in exchange for an answered one. The connection's mutex guards it.
 type writeThrottle struct {
+	isBulk bool
 	// refused and unsent list slots, oldest first. Those of unsent arrived while others were queued, and are sent last.
 	refused, unsent []dataprotocol.CallID
 	// creditBytes may be sent now. It is negative after a write that was larger than the credit.
 	creditBytes int
 	// refusal is the node's latest, and arrived at refusedAt.
-	refusal                  *Error
-	refusedAt, sheddingUntil hlc.Instant
+	refusal   *Error
+	refusedAt hlc.Instant
 	// nextExpiry is at or before the getThrottleDeadline of every queued write.
 	nextExpiry hlc.Instant
 }
@@ -67,8 +97,9 @@ func (c *connection) throttleWriteLocked(frame dataprotocol.Frame, now hlc.Insta
 		return false
 	}
 	throttle.refusal, throttle.refusedAt = refusal, now
-	if now < throttle.sheddingUntil {
-		throttle.sheddingUntil = now.Add(sheddingDuration)
+	throttle.isBulk = throttle.isBulk || c.node.connections[bulkConnectionIndex].Load() == c
+	if shedding := c.getSheddingState(); shedding.isShedding(now) {
+		shedding.extendShedding(now)
 		return false
 	}
 	if request.call == nil || now >= request.getWrite().getThrottleDeadline() {
@@ -116,9 +147,10 @@ func (c *connection) checkThrottle(now hlc.Instant) {
 	c.mutex.Lock()
 	throttle := &c.throttle
 	var failed []slot
-	if throttle.countWrites() > maxThrottledCount || now >= throttle.nextExpiry {
+	if c.getSheddingState().isShedding(now) || now >= throttle.nextExpiry {
 		failed = c.expireWritesLocked(now)
 	}
+	c.getSheddingState().queuedCount += throttle.countWrites()
 	c.releaseWritesLocked(max(probeBytes, -throttle.creditBytes/2), now)
 	refusal := throttle.refusal
 	c.mutex.Unlock()
@@ -129,23 +161,20 @@ func (c *connection) checkThrottle(now hlc.Instant) {
 
 // expireWritesLocked frees the slots of the queued writes that must fail, and returns copies of them.
 func (c *connection) expireWritesLocked(now hlc.Instant) (expired []slot) {
-	throttle := &c.throttle
-	mustShed := throttle.countWrites() > maxThrottledCount
-	expireWrite := func(callID dataprotocol.CallID) bool {
+	throttle, shedding := &c.throttle, c.getSheddingState()
+	throttle.nextExpiry = math.MaxInt64
+	throttle.removeWrites(func(callID dataprotocol.CallID) bool {
 		write := c.slots[callID].getWrite()
-		if deadline := write.getThrottleDeadline(); now < deadline && !mustShed {
+		if deadline := write.getThrottleDeadline(); now < deadline && !shedding.isShedding(now) {
 			throttle.nextExpiry = min(throttle.nextExpiry, deadline)
 			return false
 		}
-		mustShed = mustShed || now.Sub(write.startedAt) >= minSheddingDelay
+		if now.Sub(write.startedAt) >= minSheddingDelay {
+			shedding.extendShedding(now)
+		}
 		expired = append(expired, c.slots[callID])
 		c.freeSlotLocked(callID)
 		return true
-	}
-	throttle.nextExpiry = math.MaxInt64
-	if throttle.removeWrites(expireWrite); mustShed {
-		throttle.removeWrites(expireWrite)
-		throttle.sheddingUntil = now.Add(sheddingDuration)
-	}
+	})
 	return expired
 }

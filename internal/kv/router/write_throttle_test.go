@@ -111,3 +111,15 @@ func TestWriteToARangeWithoutDiskSpaceIsNotThrottled(t *testing.T) {
 	l := startRefusingLeaseholder(t, &meta.Error{Code: meta.CodeOverloaded, Message: "the disk is low", Timestamp: hlc.MaxTimestamp}, time.Hour)
 	l.startWrites(t, 1)(router.ErrOverloaded)
 }
+
+func TestQueuesOfAllNodesCountTowardsOneLimit(t *testing.T) {
+	const writeCount = 10_000
+	l := startRefusingLeaseholder(t, errNodeBusy, time.Hour)
+	l.cluster.Split(formatKey(writeCount))
+	l.cluster.MoveLease(formatKey(writeCount), 2)
+	putKey(t, l.db, formatKey(writeCount), "v")
+	l.cluster.GetNode(2).InterceptWrites(func(*meta.Write, func() (hlc.Timestamp, *meta.Error)) (hlc.Timestamp, *meta.Error) {
+		return 0, errNodeBusy
+	})
+	l.startWrites(t, 2*writeCount)(router.ErrOverloaded)
+}

@@ -11,11 +11,11 @@ var overloadMutations = []Mutation{
 	newMutation("Overload: a flood shares its gateway's connection with other callers", inPackage("server", "TestWriteFloodGetsNoOtherCallerOfItsGatewayRefused"),
 		newEdit("kv/router/bulk_writes.go", "byteCount > minBulkBytes", "false")),
 	newMutation("Overload: bulk writers are refused instead of slowed", inPackage("server", "TestBulkWritersAreSlowedInsteadOfRefused"),
-		newEdit("kv/router/write_throttle.go", "if now < throttle.sheddingUntil", "if true")),
+		newEdit("kv/router/write_throttle.go", "; shedding.isShedding(now)", "; true")),
 	newMutation("Overload: a client queues any number of refused writes", inPackage("kv/router", "TestClientThatDoesNotSlowDownIsRefusedAtOnce"),
 		newEdit("kv/router/write_throttle.go", "maxThrottledCount = 16 << 10", "maxThrottledCount = 1 << 30")),
 	newMutation("Overload: writes are refused long after a shortage of memory", inPackage("server", "TestRefusedWritesDetectTheEndOfAShortage"),
 		newEdit("server/heap_limit.go", "s.limiter.held.recheckShortage()", "")),
 	newMutation("Overload: a small node refuses part of the largest batch", inPackage("server", "TestLargestBatchCommitsOnASmallNode"),
-		newEdit("kv/router/write_throttle.go", "if now < throttle.sheddingUntil", "if true")),
+		newEdit("kv/router/write_throttle.go", "; shedding.isShedding(now)", "; true")),
 }
