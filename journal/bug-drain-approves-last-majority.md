@@ -9,4 +9,6 @@ Otherwise the command says so, and its JSON has `is_needed_for_majority`. The ex
 
 **Cost.** The command waits up to 3 s longer, for the reports of the new leaseholders.
 
-**Test.** `TestDrainApprovesAStopOnlyWithAMajority`.
+Another independent tester (a model) got the approval beside a low disk, after which every put was refused. A node with space now needs a majority with space without it.
+
+**Tests.** `TestDrainApprovesAStopOnlyWithAMajority` and `TestNodeIsNeededForAMajorityWithDiskSpace`.

@@ -23,6 +23,8 @@ type NodeHealth struct {
 	meta.HealthReport
 	// IsUnconfirmed means that the node may have lost its replicas.
 	IsUnconfirmed bool
+	// IsDiskLow means that the node does not count toward the majority of a put.
+	IsDiskLow bool
 }
 
 // faultCounts has the number of ranges for each meta.RangeFault.
@@ -132,6 +134,7 @@ func mergeFaults(reporters []meta.NodeID, reported map[meta.NodeID]faultCounts) 
 }
 
 // IsNeededForMajority reports whether a range in which the node votes has a reported fault, or no connected majority without it.
+// If the node has disk space, so must that majority.
 func (c *Counts) IsNeededForMajority(nodeID meta.NodeID, liveNodes map[meta.NodeID]NodeHealth) bool {
 	others := maps.Clone(liveNodes)
 	delete(others, nodeID)
@@ -140,7 +143,9 @@ func (c *Counts) IsNeededForMajority(nodeID meta.NodeID, liveNodes map[meta.Node
 			return true
 		}
 	}
-	maps.DeleteFunc(others, func(_ meta.NodeID, other NodeHealth) bool { return other.IsUnconfirmed })
+	maps.DeleteFunc(others, func(_ meta.NodeID, other NodeHealth) bool {
+		return other.IsUnconfirmed || other.IsDiskLow && !liveNodes[nodeID].IsDiskLow
+	})
 	for voters := range c.byVoters {
 		if slices.Contains(voters[:], nodeID) && !inspectLinks(voters.ListNodes(), others).hasMajority {
 			return true

@@ -46,7 +46,7 @@ func (l *leader) assessHealth(unreachableNodes []meta.NodeID) (health Health) {
 		isLive := node.liveness.IsLive && !node.isReplaced()
 		isConfirmed := isLive && hints.isReceived && !slices.Contains(unreachableNodes, node.id)
 		if isLive {
-			liveNodes[node.id] = directory.NodeHealth{HealthReport: hints.health, IsUnconfirmed: !isConfirmed}
+			liveNodes[node.id] = directory.NodeHealth{HealthReport: hints.health, IsUnconfirmed: !isConfirmed, IsDiskLow: node.report.load.IsDiskLow}
 		}
 		if !isConfirmed && l.state.counts.GetVoterCount(node.id) > 0 {
 			health.AbsentVoters = append(health.AbsentVoters, node.id)
