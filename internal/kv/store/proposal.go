@@ -146,6 +146,9 @@ func (pr *proposer) answerWrite(r *localReplica, pending *pendingWrite, latency 
 		requestErr.Timestamp = result.Timestamp
 	case replica.OutcomeAboveMaxTimestamp:
 		requestErr = meta.NewError(meta.CodeTimestampRefused, "the write would commit at %d, above max_timestamp %d", result.Timestamp, pending.write.MaxTimestamp)
+		if result.Timestamp < pending.write.MinTimestamp {
+			requestErr = pr.newBeyondBoundError("min_timestamp", pending.write.MinTimestamp)
+		}
 		requestErr.Timestamp = result.Timestamp
 	case replica.OutcomeRequestIDExpired:
 		requestErr = meta.NewError(meta.CodeRequestIDExpired, "request_id is a UUIDv7 from %s, and the results of those up to %s have expired",

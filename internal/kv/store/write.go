@@ -92,6 +92,10 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 			break
 		}
 		command.Writes = append(command.Writes, replica.StampedWrite{Write: *pending.write, Timestamp: timestamp})
+		if timestamp < pending.write.MinTimestamp {
+			// The entry cannot commit the write. It finds the first result of the request ID, or records the refusal.
+			command.Writes[stampedCount].MaxTimestamp = timestamp - 1
+		}
 		entryBytes += len(pending.write.Key) + len(pending.write.Value) + encodedWriteOverheadBytes
 		admittedBytes += pending.sizeBytes
 		writes[stampedCount] = pending
@@ -110,6 +114,7 @@ func (wt *writer) proposeWrites(r *localReplica, writes []pendingWrite) []pendin
 }
 
 // stampWrite returns the write's timestamp, an error, or neither if the write must wait for the clock.
+// A write with a request ID is stamped below a MinTimestamp that is beyond the clock bound.
 func (wt *writer) stampWrite(r *localReplica, write *meta.Write) (hlc.Timestamp, *meta.Error) {
 	if !r.state.Descriptor.Span.ContainsKey(write.Key) {
 		return 0, wt.replicas.newMismatchError(r.state.GetInfo())
@@ -119,7 +124,9 @@ func (wt *writer) stampWrite(r *localReplica, write *meta.Write) (hlc.Timestamp,
 	}
 	floor := r.state.GetWriteFloor()
 	if write.MinTimestamp > floor+1 {
-		if floor = write.MinTimestamp - 1; wt.clock.IsBeyondBound(floor) {
+		if !wt.clock.IsBeyondBound(write.MinTimestamp - 1) {
+			floor = write.MinTimestamp - 1
+		} else if !write.HasRequestID() {
 			return 0, wt.newBeyondBoundError("min_timestamp", write.MinTimestamp)
 		}
 	}

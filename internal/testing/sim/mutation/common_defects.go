@@ -37,7 +37,7 @@ var wrongAnswerMutations = []Mutation{
 	newMutation("A read's future timestamp moves the clock", randomSeeds,
 		newEdit("kv/store/ondemand.go", "case c.owner.clock.IsBeyondBound(timestamp):", "case false:")),
 	newMutation("A write's future min_timestamp moves the clock", randomSeeds,
-		newEdit("kv/store/write.go", "wt.clock.IsBeyondBound(floor) {", "false {"),
+		newEdit("kv/store/write.go", "!wt.clock.IsBeyondBound(write.MinTimestamp - 1) {", "true {"),
 		newEdit("base/hlc/clock.go", "if c.IsBeyondBound(floor) {", "if false {")),
 	newMutation("The right half of a split inherits a promise made after the split", randomSeeds,
 		newEdit("kv/store/lifecycle.go", "\tlf.views.publishView(right)\n", "\tif r.followed != nil { right.history.Raise(r.followed.stream.GetClosed()) }\n\tlf.views.publishView(right)\n")),

@@ -1,0 +1,31 @@
+package server
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/internal/testing/testkit"
+)
+
+func TestRequestIDPrecedesAMinTimestampBeyondTheClockBound(t *testing.T) {
+	ctx := newContext(t)
+	database, err := client.Dial(ctx, client.Config{Addresses: []string{startCluster(t, 1)[0].config.ListenAddress}})
+	testkit.RequireNoError(t, err)
+	defer database.Close()
+	putValue := func(requestID string, minTimestamp client.Timestamp) (client.Timestamp, error) {
+		return database.Put(ctx, []byte("key"), []byte("value"), client.WriteOptions{RequestID: requestID, MinTimestamp: minTimestamp})
+	}
+	first, err := putValue("committed", 0)
+	testkit.RequireNoError(t, err)
+	future := first.Add(time.Hour)
+	if repeated, err := putValue("committed", future); err != nil || repeated != first {
+		t.Errorf("the repeat returned timestamp %d and error %v, expected %d", repeated, err, first)
+	}
+	for _, minTimestamp := range []client.Timestamp{future, 0} {
+		if _, err := putValue("refused", minTimestamp); !errors.Is(err, client.ErrTimestampRefused) {
+			t.Errorf("with MinTimestamp %d the error is %v, expected timestamp_refused", minTimestamp, err)
+		}
+	}
+}
