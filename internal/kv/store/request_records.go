@@ -1,7 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
+	"unicode/utf8"
 
 	"github.com/tidemark-db/tidemark/internal/base/meta"
 	"github.com/tidemark-db/tidemark/internal/kv/replica"
@@ -32,8 +35,34 @@ func (b *applyBatch) clearData(span meta.Span) error {
 func measureData(versions *mvcc.Store, requests requeststore.Store, span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
 	versionBytes, middleKey, versionErr := versions.MeasureSpan(span)
 	requestBytes, requestMiddleKey, requestErr := requests.MeasureSpan(span)
+	findFirstKey := versions.FindFirstKey
 	if middleKey == nil || requestMiddleKey != nil && requestBytes > versionBytes {
-		middleKey = requestMiddleKey
+		middleKey, findFirstKey = requestMiddleKey, requests.FindFirstKey
 	}
-	return versionBytes + requestBytes, middleKey, cmp.Or(versionErr, requestErr)
+	if middleKey != nil {
+		middleKey, err = findEndOfLeftHalf(meta.Span{Start: span.Start, End: middleKey}, findFirstKey)
+	}
+	return versionBytes + requestBytes, middleKey, cmp.Or(versionErr, requestErr, err)
+}
+
+// findEndOfLeftHalf returns left.End, or a boundary directly after the only key in left. That key can exceed the split size
+// by itself, and each row that is inserted after it would then be split off as another range.
+func findEndOfLeftHalf(left meta.Span, findFirstKey func(meta.Span) ([]byte, error)) ([]byte, error) {
+	first, err := findFirstKey(left)
+	if first == nil {
+		return left.End, err
+	}
+	// The end of the prefix is easier to print than a zero byte.
+	successor := meta.NewPrefixSpan(first).End
+	if len(first) < meta.MaxKeyBytes && (bytes.HasPrefix(left.End, first) || !utf8.Valid(successor)) {
+		successor = slices.Concat(first, []byte{0})
+	}
+	if len(successor) == 0 || !left.ContainsKey(successor) {
+		return left.End, err
+	}
+	second, secondErr := findFirstKey(meta.Span{Start: successor, End: left.End})
+	if second == nil {
+		left.End = successor
+	}
+	return left.End, cmp.Or(err, secondErr)
 }

@@ -98,6 +98,18 @@ func (s *Store) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, 
 	return sizeBytes, middleKey, c.Close()
 }
 
+// FindFirstKey returns the lowest key in span that has a version, or nil.
+func (s *Store) FindFirstKey(span meta.Span) (key []byte, err error) {
+	c, err := s.versions.OpenCursor(span)
+	if err != nil {
+		return nil, err
+	}
+	if c.SeekKey(span.Start); c.IsValid {
+		key = append(key, c.Key...)
+	}
+	return key, c.Close()
+}
+
 // ListTimestamps returns those of the versions in span from oldest on. It reads the whole span, so call it in the background.
 func (s *Store) ListTimestamps(span meta.Span, oldest hlc.Timestamp) (timestamps []hlc.Timestamp, err error) {
 	c, err := s.versions.OpenCursor(span)

@@ -37,3 +37,17 @@ func TestRangeSplitsBySizeAfterAnUnevenSplitAndAFailover(t *testing.T) {
 		s.requireEvent(5*time.Second, "the split by size", func() bool { return s.model.GetRange(0) != s.model.GetRange(1) })
 	})
 }
+
+// Each row that was inserted between the key and the end of its range would be split off as another range.
+func TestRangeOfOneLargeKeyEndsDirectlyAfterIt(t *testing.T) {
+	t.Parallel()
+	p := newParameters(3)
+	p.node.Store.SplitBytes = 10_000
+	runScenario(t, p, func(s *scenario) {
+		s.requireWriteOfSize(splitKey, 1)
+		s.requireWriteOfSize(0, 20_000)
+		s.runFor(5 * time.Second)
+		actual, expected := string(s.model.GetRange(0).Descriptor.Span.End), oracle.KeyIndex(1).String()
+		oracle.Require(actual == expected, "the range ends at %q, expected %q", actual, expected)
+	})
+}

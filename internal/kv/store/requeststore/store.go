@@ -84,6 +84,18 @@ func (s Store) FindRecord(key replica.RequestKey) (record replica.RequestRecord,
 // ClearSpan removes the records of span.
 func (s Store) ClearSpan(span meta.Span) { s.keys.ClearSpan(encodeSpan(span)) }
 
+// FindFirstKey returns the lowest key in span that has a record, or nil.
+func (s Store) FindFirstKey(span meta.Span) (key []byte, err error) {
+	cursor, err := s.OpenCursor(span)
+	if err != nil {
+		return nil, err
+	}
+	if cursor.MoveToNext() {
+		key = cursor.Key.Key
+	}
+	return key, cursor.Close()
+}
+
 // MeasureSpan returns the size of span's records, and a key that divides them about evenly.
 // middleKey is nil if they belong to fewer than two keys. It reads the whole span, so call it in the background.
 func (s Store) MeasureSpan(span meta.Span) (sizeBytes int64, middleKey []byte, err error) {
