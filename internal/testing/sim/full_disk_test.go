@@ -146,3 +146,15 @@ func (s *scenario) loseOtherReplica(isHolderLost bool) {
 	lost.restartAfter(lastingFaultDuration)
 	s.runFor(3 * s.parameters.node.System.LivenessTTL)
 }
+
+func TestLowFollowerGetsBothHalvesOfAMissedSplit(t *testing.T) {
+	t.Parallel()
+	runScenario(t, newCompactingParameters(), func(s *scenario) {
+		s.follower.process.node.Store.SetDiskLow(true)
+		s.isolateMachine(s.follower, allChannels, 10*time.Second)
+		s.holder.startSplit(splitKey)
+		s.runFor(5 * time.Second)
+		s.requireWriteOfSize(0, 1)
+		s.requireEvent(20*time.Second, "the snapshots of both halves", func() bool { return s.hasFollowerCaughtUp() && s.follower.hasReplica(splitKey) })
+	})
+}
