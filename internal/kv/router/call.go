@@ -257,7 +257,7 @@ func (c *call) handleError(requestErr *Error) {
 		c.target.clock.Store(&clockSample{clock: requestErr.Timestamp, takenAt: c.client.time.ReadMonotonic()})
 	case meta.CodeOverloaded:
 		c.round.isLeaseholderOverloaded = c.round.isLeaseholderOverloaded || c.target.id == c.entry.Leaseholder
-		if c.isWrite && namesOtherLeaseholder(requestErr, c.target) || c.isAwaitingFollower() && isRemote(c.target) {
+		if c.isRedirectedWrite(requestErr) || c.isAwaitingFollower() && isRemote(c.target) {
 			break
 		}
 		// Retries would add to the overload. An ambiguous write is worth them, because it has no result yet.

@@ -42,11 +42,15 @@ func (s *sheddingState) finishCheck(now hlc.Instant) {
 	s.queuedCount = 0
 }
 
-func (c *connection) getSheddingState() *sheddingState {
-	if c.throttle.isBulk {
-		return &c.node.client.monitor.bulkShedding
+func (m *monitor) getSheddingState(isBulk bool) *sheddingState {
+	if isBulk {
+		return &m.bulkShedding
 	}
-	return &c.node.client.monitor.shedding
+	return &m.shedding
+}
+
+func (c *connection) getSheddingState() *sheddingState {
+	return c.node.client.monitor.getSheddingState(c.throttle.isBulk)
 }
 
 // writeThrottle slows a connection's writes to the rate at which the node answers them. A write that the node has refused for
@@ -124,6 +128,11 @@ func decodeCapacityError(frame dataprotocol.Frame) *Error {
 // namesOtherLeaseholder reports whether the node that has sent refusal knows that the lease is elsewhere. It checks its capacity first.
 func namesOtherLeaseholder(refusal *Error, sender *node) bool {
 	return len(refusal.Ranges) > 0 && refusal.Ranges[0].Leaseholder != 0 && refusal.Ranges[0].Leaseholder != sender.id
+}
+
+// isRedirectedWrite reports whether a refused write goes on to the leaseholder. Those of a flood would only queue for the budget of retries.
+func (c *call) isRedirectedWrite(refusal *Error) bool {
+	return c.isWrite && namesOtherLeaseholder(refusal, c.target) && !c.client.monitor.getSheddingState(c.isBulk).isShedding(c.client.time.ReadMonotonic())
 }
 
 // releaseWritesLocked moves creditBytes of the queued writes to the backlog.
