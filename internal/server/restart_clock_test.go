@@ -16,20 +16,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/tools/rpcclient"
 )
 
-func TestKnownIssueRestartWithoutARebootCountsAsUnknownDowntime(t *testing.T) {
+func TestRestartWithoutARebootHasAKnownDowntime(t *testing.T) {
+	skipWithoutBootClock(t)
 	nodes := startCluster(t, 2)
 	n := nodes[0]
 	n.putValue("a", "delivered")
+	waitForTimeAnchors(t, nodes...)
 	stopNodes(nodes...)
 	// The second node starts first, so that the system leader has both clock reports when it starts the cluster time.
 	nodes[1].config.ClockOffset = 5 * time.Second
 	waitUntilReady(nodes[1].startNode(), n.startNode())
 	n.waitForHTTP("/v1/get?key=a&staleness=1s", "", "delivered")
-	var violation error
-	if status, reply := n.callHTTP("/v1/get?key=a&staleness=9m", ""); status == http.StatusServiceUnavailable && strings.Contains(reply, "downtime") {
-		violation = fmt.Errorf("staleness=9m is refused after a restart within one boot: %s", reply)
-	}
-	testkit.RequireKnownIssue(t, violation)
+	n.waitForHTTP("/v1/get?key=a&staleness=9m", "", "read_timestamp")
 }
 
 func TestKnownIssueReadAtAPastTimeIgnoresTheFormerClusterTimeOffset(t *testing.T) {
@@ -78,4 +76,18 @@ func TestKnownIssueExportUnderstatesTheAgeAfterARebootWithASlowClock(t *testing.
 			downtime, database.ReadClock().Sub(result.Timestamp))
 	}
 	testkit.RequireKnownIssue(t, violation)
+}
+
+func (n *testNode) getTimeAnchorPath() string {
+	return filepath.Join(n.config.DataDirectory, "store", "time-anchor")
+}
+
+func waitForTimeAnchors(t *testing.T, nodes ...*testNode) {
+	t.Helper()
+	for _, n := range nodes {
+		testkit.WaitUntil(t, testTimeout, "the time anchor", func() bool {
+			_, err := os.Stat(n.getTimeAnchorPath())
+			return err == nil
+		})
+	}
 }

@@ -60,6 +60,7 @@ func (p *process) runNode(ctx context.Context, front *frontend, view *system.Vie
 	if err != nil {
 		return err
 	}
+	p.restoreClock(r.node.Clock)
 	p.createServices(r, front)
 	if p.unknownNodeID != 0 {
 		r.systemLoop.Post(func() { r.node.Member.AdmitSender(p.unknownNodeID) })

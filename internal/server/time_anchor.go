@@ -25,13 +25,17 @@ const (
 // estimateClusterTime returns the cluster time at the readings present, or zero if only its wall clock can tell.
 func estimateClusterTime(saved, present datadir.TimeAnchor) hlc.Timestamp {
 	switch {
-	case saved.BootID != "" && saved.BootID == present.BootID:
+	case isSameBoot(saved, present):
 		return saved.ClusterTime.Add(present.SinceBoot - saved.SinceBoot)
 	case saved.Wall < present.Wall && present.Wall < saved.ClusterTime:
 		// The wall clock was behind before, and still is. Any other change may be its correction.
 		return saved.ClusterTime.Add(present.Wall.Sub(saved.Wall))
 	}
 	return 0
+}
+
+func isSameBoot(saved, present datadir.TimeAnchor) bool {
+	return saved.BootID != "" && saved.BootID == present.BootID
 }
 
 func (p *process) readMachineClocks() datadir.TimeAnchor {
@@ -58,18 +62,27 @@ func (p *process) loadEra() hlc.Era {
 	return saved.Era
 }
 
+// restoreClock gives clock what the anchor says beyond the era. It precedes the node's threads.
+func (p *process) restoreClock(clock *hlc.ClusterClock) {
+	saved, _ := p.directory.ReadTimeAnchor()
+	if present := p.readMachineClocks(); isSameBoot(saved, present) {
+		clock.SetResumedOrigin(estimateClusterTime(saved, present).Add(-clock.ReadMonotonic().Sub(0)))
+	}
+}
+
 // maintainTimeAnchor saves an anchor once clock is synchronized, and again whenever it has stepped or drifted from that.
 func (p *process) maintainTimeAnchor(ctx context.Context, clock hlc.ClusterSource) {
+	var anchor datadir.TimeAnchor
 	var savedOrigin hlc.Timestamp
 	for interval := minStartupSampleInterval; retry.SleepFor(ctx, interval) == nil; {
 		now := clock.ReadMonotonic()
 		reading := clock.GetReading(now)
 		origin := reading.Time.Add(-now.Sub(0))
-		if reading.Era == 0 || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError {
+		if reading.Era == 0 || origin.Sub(savedOrigin).Abs() < maxTimeAnchorError && reading.Era == anchor.Era {
 			continue
 		}
 		p.time.ClearWallFloor()
-		anchor := p.readMachineClocks()
+		anchor = p.readMachineClocks()
 		anchor.ClusterTime, anchor.Era, savedOrigin, interval = reading.Time, reading.Era, origin, timeAnchorCheckInterval
 		if err := p.directory.WriteTimeAnchor(anchor); err != nil {
 			p.config.Logger.Warn("cannot persist the time anchor", "error", err)

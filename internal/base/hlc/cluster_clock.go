@@ -26,6 +26,8 @@ type ClusterClock struct {
 	savedTime Timestamp
 	// savedEra is the last one that an earlier process knew, or zero.
 	savedEra Era
+	// resumedOrigin is the cluster time at Instant zero, as the boot clock has carried it from an earlier process, or zero.
+	resumedOrigin Timestamp
 	// mayRunAhead is true if no other clock follows this one.
 	mayRunAhead bool
 	// state is nil until the first sample. Readers take no lock.
@@ -58,6 +60,7 @@ type clockState struct {
 	mayLag      bool
 	// wallJump is Reading.WallJump while mayLag is true.
 	wallJump time.Duration
+	pause    Pause
 }
 
 func (s *clockState) getTime(now Instant) Timestamp {
@@ -90,6 +93,17 @@ func (c *ClusterClock) RaiseSavedTime(savedTime Timestamp) { c.savedTime = max(c
 // SetSavedEra takes the last era of an earlier process. It must be called before the clock is shared.
 func (c *ClusterClock) SetSavedEra(era Era) { c.savedEra = era }
 
+// SetResumedOrigin takes the cluster time at Instant zero, if the boot clock has measured the downtime. It must be called before the clock is shared.
+func (c *ClusterClock) SetResumedOrigin(origin Timestamp) { c.resumedOrigin = origin }
+
+// GetResumedTime returns the cluster time of an earlier process, carried forward to now. It is zero after a reboot, and once the clock has an era.
+func (c *ClusterClock) GetResumedTime(now Instant) Timestamp {
+	if c.resumedOrigin == 0 || c.GetReading(now).Era != 0 {
+		return 0
+	}
+	return c.resumedOrigin.Add(now.Sub(0))
+}
+
 // GetLastEra returns the present era, or else the saved one.
 func (c *ClusterClock) GetLastEra() Era {
 	if state := c.state.Load(); state != nil && state.era != 0 {
@@ -109,7 +123,7 @@ func (c *ClusterClock) GetReading(now Instant) Reading {
 	}
 	reading := Reading{Time: state.getTime(now), Quality: state.quality}
 	if state.quality == QualitySynchronized {
-		reading.Era, reading.Notice, reading.MayLag = state.era, state.steadyUntil.Sub(now), state.mayLag
+		reading.Era, reading.Notice, reading.MayLag, reading.Pause = state.era, state.steadyUntil.Sub(now), state.mayLag, state.pause
 		if state.mayLag {
 			reading.WallJump = state.wallJump
 		}
@@ -186,7 +200,7 @@ func (c *ClusterClock) Synchronize(sample Sample, now Instant) {
 		next.origin, isAccurate = latest.Add(-now.Sub(0)), true
 	}
 	if isAccurate {
-		next.era, next.steadyUntil, next.mayLag = sample.Era, steadyUntil, false
+		next.era, next.steadyUntil, next.mayLag, next.pause = sample.Era, steadyUntil, false, sample.Pause
 	}
 	c.state.Store(&next)
 }
@@ -211,7 +225,9 @@ func (c *ClusterClock) Confirm(sample Sample) {
 	defer c.mutex.Unlock()
 	c.checkWallLocked()
 	next := *c.state.Load()
-	next.mayLag = next.mayLag && sample.SentAt < c.resumedAt
+	if sample.SentAt >= c.resumedAt {
+		next.mayLag, next.pause = false, sample.Pause
+	}
 	next.steadyUntil = max(next.steadyUntil, sample.SentAt.Add(sample.Notice))
 	c.state.Store(&next)
 }
@@ -237,7 +253,7 @@ func (c *ClusterClock) SetTimeInEra(target Timestamp, era Era, now Instant) {
 	if previous := c.state.Load(); previous != nil && previous.era != 0 && target.Sub(previous.getTime(now)).Abs() <= c.maxOffset {
 		next = previous.correctTo(target, now)
 	} else if previous != nil {
-		next.steadyUntil, next.mayLag = previous.steadyUntil, previous.mayLag
+		next.steadyUntil, next.mayLag, next.pause = previous.steadyUntil, previous.mayLag, previous.pause
 	}
 	c.state.Store(&next)
 }

@@ -16,12 +16,34 @@ const (
 
 // Era identifies a period in which the cluster time did not step. A later period has a higher value.
 //
-// An even value is the time at which the period began. An odd value marks a period after a downtime of unknown length,
-// and is above the timestamps of all writes from before that downtime.
+// A multiple of four is the time at which the period began. Any other value is above the timestamps of all writes from before a downtime.
+// It is odd if the length of that downtime is unknown, and even if only wall clocks have measured it.
 type Era Timestamp
 
+const (
+	eraKindMask   = 3
+	eraKindReboot = 2
+)
+
 // NewEra returns the era that begins at start.
-func NewEra(start Timestamp) Era { return Era(start &^ 1) }
+func NewEra(start Timestamp) Era { return Era(start &^ eraKindMask) }
+
+// GetRebootSuccessor returns the era after a downtime that only wall clocks have measured. No earlier write is above highestTimestamp.
+func (e Era) GetRebootSuccessor(highestTimestamp Timestamp) Era {
+	highestTimestamp = max(highestTimestamp, Timestamp(e))
+	if e.GetStalenessFloor() != 0 {
+		return NewUnmeasuredEra(highestTimestamp)
+	}
+	return NewEra(highestTimestamp+eraKindReboot) + eraKindReboot
+}
+
+// GetExactStalenessFloor is GetStalenessFloor for a reader that does not trust wall clocks to have run through a reboot.
+func (e Era) GetExactStalenessFloor() Timestamp {
+	if e&eraKindMask == 0 {
+		return 0
+	}
+	return Timestamp(e)
+}
 
 // NewUnmeasuredEra returns an era after a downtime of unknown length. No earlier write or era is above highestTimestamp.
 func NewUnmeasuredEra(highestTimestamp Timestamp) Era { return Era((highestTimestamp + 1) | 1) }
@@ -36,8 +58,8 @@ func (e Era) GetStalenessFloor() Timestamp {
 
 // GetSuccessor returns the era of a time that continues at start, with no more knowledge of a downtime than e has.
 func (e Era) GetSuccessor(start Timestamp) Era {
-	if floor := e.GetStalenessFloor(); floor != 0 {
-		return NewUnmeasuredEra(floor)
+	if floor := e.GetExactStalenessFloor(); floor != 0 {
+		return e.GetRebootSuccessor(floor)
 	}
 	return NewEra(start)
 }
@@ -57,6 +79,14 @@ type Reading struct {
 	MayLag bool
 	// WallJump is the sum of the wall clock's jumps if they are the only reason for MayLag, and otherwise zero. It is not encoded.
 	WallJump time.Duration
+	// Pause is zero unless most wall clocks are ahead of the cluster time.
+	Pause Pause
+}
+
+// Pause is a possible standstill of the cluster time. A write at or below Floor may be up to Duration older than its timestamp says.
+type Pause struct {
+	Floor    Timestamp
+	Duration time.Duration
 }
 
 // AddWallJump returns the reading that is correct if WallJump was a suspension, and ahead by that much if it was a step.
@@ -68,7 +98,7 @@ func (r Reading) AddWallJump() Reading {
 }
 
 // CanMeasure reports whether every write that is older than staleness has a timestamp below Time minus staleness.
-// A step that the reader has missed affects only the writes that follow it. The caller also checks Era.GetStalenessFloor.
+// A step that the reader has missed affects only the writes that follow it. The caller also checks Pause and the floors of Era.
 func (r Reading) CanMeasure(staleness time.Duration) bool {
 	return r.Quality == QualitySynchronized && !r.MayLag && staleness >= -r.Notice
 }

@@ -10,7 +10,8 @@ import (
 // AppendReading appends the encoding of a reading of the cluster time to buffer.
 func AppendReading(buffer []byte, reading hlc.Reading) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(buffer, reading.Time), reading.Quality)
-	return wire.AppendInt(wire.AppendInt(buffer, reading.Era), reading.Notice)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, reading.Era), reading.Notice)
+	return wire.AppendInt(wire.AppendInt(buffer, reading.Pause.Floor), reading.Pause.Duration)
 }
 
 // DecodeReading consumes a reading.
@@ -20,6 +21,7 @@ func DecodeReading(decoder *wire.Decoder) hlc.Reading {
 		Quality: wire.ReadInt[hlc.Quality](decoder),
 		Era:     wire.ReadInt[hlc.Era](decoder),
 		Notice:  wire.ReadInt[time.Duration](decoder),
+		Pause:   hlc.Pause{Floor: wire.ReadInt[hlc.Timestamp](decoder), Duration: wire.ReadInt[time.Duration](decoder)},
 	}
 }
 

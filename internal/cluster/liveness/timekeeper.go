@@ -17,6 +17,10 @@ type ClockReport struct {
 	// Wall comes from a WallFilter once the process is synchronized. An unfiltered one can start the cluster time, but not move it.
 	Wall             hlc.Timestamp
 	IsWallUnfiltered bool
+	// RawWall is the wall clock without the filter.
+	RawWall hlc.Timestamp
+	// ResumedTime is the result of hlc.ClusterClock.GetResumedTime. It lacks any step after Era.
+	ResumedTime hlc.Timestamp
 	// Era is the last one that the node knows, also from an earlier process, or zero.
 	Era hlc.Era
 	// ClusterTime is zero unless the process has been synchronized. It can have missed a step only after SteadyUntil.
@@ -31,6 +35,7 @@ type ClockReport struct {
 func (r ClockReport) AppendTo(buffer []byte) []byte {
 	buffer = wire.AppendInt(wire.AppendInt(wire.AppendInt(buffer, r.Wall), r.ClusterTime), r.SteadyUntil)
 	buffer = wire.AppendInt(wire.AppendBool(buffer, r.IsWallUnfiltered), r.Era)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, r.RawWall), r.ResumedTime)
 	return wire.AppendInt(wire.AppendInt(buffer, r.Term), r.Tenure)
 }
 
@@ -39,6 +44,7 @@ func DecodeClockReport(decoder *wire.Decoder) ClockReport {
 	return ClockReport{
 		Wall: wire.ReadInt[hlc.Timestamp](decoder), ClusterTime: wire.ReadInt[hlc.Timestamp](decoder), SteadyUntil: wire.ReadInt[hlc.Timestamp](decoder),
 		IsWallUnfiltered: decoder.ReadBool(), Era: wire.ReadInt[hlc.Era](decoder),
+		RawWall: wire.ReadInt[hlc.Timestamp](decoder), ResumedTime: wire.ReadInt[hlc.Timestamp](decoder),
 		Term: wire.ReadInt[meta.Term](decoder), Tenure: wire.ReadInt[time.Duration](decoder),
 	}
 }
@@ -64,6 +70,7 @@ type Timekeeper struct {
 	// because a heartbeat that includes it may commit at any time, and only a step that has happened renews the notice.
 	dueStep time.Duration
 	reports map[meta.NodeID]receivedReport
+	pauses  pauseDetector
 	// walls is scratch space of Update.
 	walls []hlc.Timestamp
 }
@@ -149,6 +156,9 @@ func (k *Timekeeper) RecordReport(nodeID meta.NodeID, report ClockReport, now hl
 		if received.Wall, received.isLate = report.Wall.Add(excessDelay), true; report.ClusterTime != 0 {
 			received.ClusterTime = report.ClusterTime.Add(excessDelay)
 		}
+		if report.ResumedTime != 0 {
+			received.ResumedTime = report.ResumedTime.Add(excessDelay)
+		}
 	}
 	k.reports[nodeID] = received
 }
@@ -163,6 +173,7 @@ func (k *Timekeeper) Update(now hlc.Instant, nodeCount int) (step time.Duration)
 		k.tryStart(now, nodeCount, times)
 		return 0
 	}
+	k.updatePause(now)
 	present := k.clock.GetReading(now).Time
 	target := k.getMajorityWall(present, nodeCount)
 	switch lead := target.Sub(present); {
@@ -252,7 +263,7 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 		isDisputed = slices.Max(k.walls).Sub(median) > k.maxOffset
 	}
 	var start hlc.Timestamp
-	isDowntimeKnown := true
+	isDowntimeKnown, reliesOnWallClocks := true, false
 	switch {
 	case k.isPlausible(times.recent):
 		// A node that was suspended takes its time for recent, although the others' has run on.
@@ -262,7 +273,9 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	case k.isPlausible(times.steady):
 		start = times.steady
 	case k.isPlausible(median):
-		start, isDowntimeKnown = max(median, times.running), !isDisputed
+		if start = max(median, times.running); !k.hasBootClockMeasured(start, times.lastEra, now) {
+			reliesOnWallClocks, isDowntimeKnown = true, !isDisputed
+		}
 	default:
 		// The wall clocks say nothing about the downtime. One TTL passes all writes, and another lets reads of that staleness see them.
 		start, isDowntimeKnown = max(k.floor.Add(2*k.ttl), times.running), false
@@ -275,9 +288,22 @@ func (k *Timekeeper) tryStart(now hlc.Instant, nodeCount int, times reportedTime
 	era := times.lastEra.GetSuccessor(start)
 	if !isDowntimeKnown && k.floor != 0 {
 		era = hlc.NewUnmeasuredEra(k.floor.Add(k.ttl))
+	} else if reliesOnWallClocks && k.floor != 0 {
+		era = times.lastEra.GetRebootSuccessor(k.floor.Add(k.ttl))
 	}
 	k.clock.SetTimeInEra(start, era, now)
 	k.isRunning = true
+}
+
+// hasBootClockMeasured reports whether start includes the downtime according to a node of lastEra that has restarted without a reboot.
+func (k *Timekeeper) hasBootClockMeasured(start hlc.Timestamp, lastEra hlc.Era, now hlc.Instant) bool {
+	for _, report := range k.reports {
+		resumed := report.ResumedTime.Add(now.Sub(report.receivedAt))
+		if report.ResumedTime != 0 && report.Era == lastEra && k.isPlausible(resumed) && resumed.Sub(start) <= hlc.MaxSampleError {
+			return true
+		}
+	}
+	return false
 }
 
 // isNoticeHolderUnresponsive reports whether a node whose notice outlasts the last committed heartbeat has not reported.

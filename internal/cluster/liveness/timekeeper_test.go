@@ -188,7 +188,9 @@ func TestStartWithTwoOfThreeClocks(t *testing.T) {
 		{"one is behind the last heartbeat", ClockReport{Wall: floor.Add(-time.Hour)}, correct, 0},
 		{"one is slow", ClockReport{Wall: floor.Add(time.Minute)}, floor.Add(time.Minute), floor.Add(ttl) + 1},
 		{"one is fast", ClockReport{Wall: correct.Add(time.Hour)}, correct, floor.Add(ttl) + 1},
-		{"an earlier downtime is unknown", ClockReport{Wall: correct, Era: unmeasured}, correct, unmeasured.GetStalenessFloor() + 2},
+		{"an earlier downtime is unknown", ClockReport{Wall: correct, Era: unmeasured, ResumedTime: correct}, correct, unmeasured.GetStalenessFloor() + 2},
+		{"a reboot follows an unknown downtime", ClockReport{Wall: correct, Era: unmeasured}, correct, floor.Add(ttl) + 1},
+		{"one is fast, without a reboot", ClockReport{Wall: correct.Add(time.Hour), ResumedTime: correct}, correct, 0},
 	} {
 		keeper, now := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl)), hlc.Instant(1+ttl)
 		recordDelayedReport(keeper, 1, ClockReport{Wall: correct}, now, 0)
@@ -219,6 +221,29 @@ func TestWallFilterFollowsACorrectionAtOnce(t *testing.T) {
 		present := floor.Add(step.elapsed)
 		if actual := filter.FilterReading(present.Add(step.wallOffset), present, hlc.Instant(1+step.elapsed)).Sub(present); actual != step.expected {
 			t.Errorf("after %v the filtered offset is %v, expected %v", step.elapsed, actual, step.expected)
+		}
+	}
+}
+
+func TestOnlyACurrentBootClockMeasuresADowntime(t *testing.T) {
+	start, era := floor.Add(time.Minute), hlc.NewEra(floor.Add(-time.Hour))
+	for name, test := range map[string]struct {
+		report     ClockReport
+		isMeasured bool
+	}{
+		"all have rebooted":             {ClockReport{Wall: start, Era: era}, false},
+		"one has not rebooted":          {ClockReport{Wall: start, Era: era, ResumedTime: start}, true},
+		"its wall clock is fast":        {ClockReport{Wall: start.Add(time.Hour), Era: era, ResumedTime: start}, true},
+		"it has missed a step":          {ClockReport{Wall: start, Era: era - 4, ResumedTime: start}, false},
+		"it measures a longer downtime": {ClockReport{Wall: start.Add(time.Hour), Era: era, ResumedTime: start.Add(time.Hour)}, false},
+	} {
+		keeper, now := newTestTimekeeper(hlc.NewClusterClock(stoppedSource{}, time.Second, 0), floor.Add(ttl)), hlc.Instant(1+ttl)
+		for i, report := range []ClockReport{{Wall: start, Era: era}, {Wall: start, Era: era}, test.report} {
+			recordDelayedReport(keeper, meta.NodeID(i+1), report, now, 0)
+		}
+		keeper.Update(now, 3)
+		if reading := keeper.GetReading(now); reading.Time != start || (reading.Era.GetExactStalenessFloor() == 0) != test.isMeasured {
+			t.Errorf("%s: the reading is %+v, expected the time %d and isMeasured %t", name, reading, start, test.isMeasured)
 		}
 	}
 }

@@ -33,7 +33,8 @@ func newTimeFollower(config Config, dependencies AgentDependencies) timeFollower
 
 func (f *timeFollower) createReport(now hlc.Instant) liveness.ClockReport {
 	f.clock.RenewWallMark()
-	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra()}
+	report := liveness.ClockReport{Wall: f.source.ReadWall(), IsWallUnfiltered: true, Era: f.clock.GetLastEra(), ResumedTime: f.clock.GetResumedTime(now)}
+	report.RawWall = report.Wall.Add(f.clock.GetOneWayDelay())
 	if reading := f.clock.GetReading(now); reading.Quality == hlc.QualitySynchronized {
 		report.ClusterTime, report.SteadyUntil = reading.Time, max(reading.Time.Add(reading.Notice), 0)
 		// Without an era, reading.Time is only a lower bound, and the filter would take its lag for a step of the wall clock.

@@ -99,6 +99,7 @@ func (l *leader) answerHeartbeat(received *receivedHeartbeat, outcome heartbeatO
 	if outcome == outcomeApplied {
 		now := l.Time.ReadMonotonic()
 		answer.time = hlc.Sample{Reading: l.timekeeper.GetReading(now), SentAt: received.sentAt, Held: now.Sub(received.receivedAt)}
+		answer.time.Pause = l.timekeeper.GetPause(node.id, now)
 	}
 	l.sendReply(received.from, &answer, received.viewVersion)
 	l.getSession(node.id).sentVersion = l.state.viewVersion

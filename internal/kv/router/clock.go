@@ -16,7 +16,9 @@ var (
 	errClockCorrected   = meta.NewError(meta.CodeUnavailable, "the cluster time has stepped during the read")
 	errClockUnconfirmed = meta.NewError(meta.CodeUnavailable, "staleness cannot be measured: no node that answers has had the time from the system group recently")
 	errDowntimeUnknown  = meta.NewError(meta.CodeUnavailable,
-		"staleness cannot be measured: it reaches back to before a restart of all nodes, whose wall clocks did not tell the downtime; use a shorter one, or max_staleness")
+		"staleness cannot be measured: it reaches back to before a restart of all nodes, whose downtime no monotonic clock has measured; use a shorter one, or max_staleness")
+	errPauseSuspected = meta.NewError(meta.CodeUnavailable,
+		"staleness cannot be measured: it reaches back to before a jump of most wall clocks, which may have been a pause of all nodes; use a shorter one, or max_staleness")
 )
 
 // ReadClock implements client.Client.ReadClock.
@@ -62,11 +64,27 @@ func (m *stalenessMeasurement) measureTimestamp(client *Client) Timestamp {
 		client.clock.DetectSuspension(m.startedAt)
 	}
 	reading := m.getReading(client)
-	m.present, m.needsSample = reading.Time, !m.accepts(reading)
+	if m.spansPause(reading) {
+		// Any instant of the call will do, and a later one may be far enough from the pause.
+		m.startedAt = client.time.ReadMonotonic()
+		reading = m.getReading(client)
+	}
+	m.present, m.needsSample = reading.Time, !m.accepts(reading) || m.spansPause(reading)
 	if m.timestamp = max(m.present.Add(-m.staleness), m.floor, 1); m.isBound {
 		m.timestamp = max(m.timestamp, reading.Era.GetStalenessFloor())
+		m.timestamp = max(m.timestamp, m.getPauseBound(reading.Pause))
 	}
 	return m.timestamp
+}
+
+// spansPause reports whether an exact staleness reaches back to before reading.Pause.
+func (m *stalenessMeasurement) spansPause(reading hlc.Reading) bool {
+	return !m.isBound && max(reading.Time.Add(-m.staleness), m.floor) < reading.Pause.Floor
+}
+
+// getPauseBound returns the lowest bound that is right if pause was one.
+func (m *stalenessMeasurement) getPauseBound(pause hlc.Pause) Timestamp {
+	return min(pause.Floor, m.present.Add(pause.Duration-m.staleness))
 }
 
 // getReading counts a jump of the wall clock as elapsed time for a bound, which may be too high but must not be in the future.
@@ -83,7 +101,7 @@ func (m *stalenessMeasurement) accepts(reading hlc.Reading) bool {
 	return reading.CanMeasure(m.staleness) || m.isBound && reading.Quality == hlc.QualityEstimated
 }
 
-// checkClock returns errClockCorrected, errClockUnconfirmed, errDowntimeUnknown or nil.
+// checkClock returns errClockCorrected, errClockUnconfirmed, errDowntimeUnknown, errPauseSuspected or nil.
 func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 	if m.staleness == 0 {
 		return nil
@@ -93,11 +111,17 @@ func (m *stalenessMeasurement) checkClock(client *Client) *Error {
 		return errClockCorrected
 	case m.needsSample && !m.accepts(reading):
 		return errClockUnconfirmed
-	case m.timestamp < reading.Era.GetStalenessFloor():
-		if m.isBound {
+	case m.isBound:
+		if m.timestamp < max(reading.Era.GetStalenessFloor(), m.getPauseBound(reading.Pause)) {
 			return errClockCorrected // The next measurement raises the bound.
 		}
+	case m.timestamp < reading.Era.GetExactStalenessFloor():
 		return errDowntimeUnknown
+	case m.timestamp < reading.Pause.Floor:
+		if m.needsSample && m.spansPause(client.getReading(client.time.ReadMonotonic())) {
+			return errPauseSuspected
+		}
+		return errClockCorrected // The next measurement is later, or asks for samples.
 	}
 	return nil
 }

@@ -157,3 +157,40 @@ func TestWallClockJumpCountsTowardsAMaxStaleness(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReadWithAStalenessIgnoresASuspectedPause(t *testing.T) {
+	runWithBothConnectors(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		cluster.Load("a", "old")
+		putKey(t, dialNode(t, cluster, 1), "a", "new")
+		setClockAccuracies(cluster, hlc.Reading{Era: 4, Notice: time.Hour, Pause: hlc.Pause{Floor: hlc.FromTime(time.Now()), Duration: time.Hour}})
+		db := connect()
+		expectEqual(t, "value once the staleness has elapsed", string(getKey(t, db, "a", router.ReadOptions{Staleness: 3 * shortStaleness}).Value), "new")
+		cluster.GetNode(3).SetLag(time.Minute)
+		expectEqual(t, "value of the bounded read", string(getKey(t, db, "a", router.ReadOptions{MaxStaleness: 30 * time.Minute}).Value), "new")
+		_, err := db.Get(router.WithTimeout(t.Context(), 500*time.Millisecond), []byte("a"), router.ReadOptions{Staleness: 5 * time.Minute})
+		expectError(t, err, router.ErrUnavailable)
+	})
+}
+
+func TestOnlyABoundedReadReachesAcrossAReboot(t *testing.T) {
+	runWithBothConnectors(t, fakecluster.Config{}, func(t *testing.T, cluster *fakecluster.Cluster, connect func() *router.Client) {
+		t.Helper()
+		cluster.Load("a", "old")
+		setClockAccuracies(cluster, hlc.Reading{Era: hlc.Era(0).GetRebootSuccessor(hlc.FromTime(time.Now())), Notice: time.Hour})
+		cluster.GetNode(3).SetLag(time.Minute)
+		putKey(t, dialNode(t, cluster, 1), "a", "new")
+		db := connect()
+		expectEqual(t, "value", string(getKey(t, db, "a", router.ReadOptions{MaxStaleness: time.Hour, Route: router.RouteLocal}).Value), "old")
+		_, err := db.Get(newContext(t), []byte("a"), router.ReadOptions{Staleness: 5 * time.Minute})
+		expectError(t, err, router.ErrUnavailable)
+	})
+}
+
+// setClockAccuracies makes the clocks of all three nodes synchronized, with the other fields of accuracy.
+func setClockAccuracies(cluster *fakecluster.Cluster, accuracy hlc.Reading) {
+	accuracy.Quality = hlc.QualitySynchronized
+	for nodeID := range router.NodeID(3) {
+		cluster.GetNode(nodeID + 1).SetClockAccuracy(accuracy)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/testing/sim/oracle"
-	"github.com/tidemark-db/tidemark/internal/testing/testkit"
 )
 
 func TestClocksThatAreWrongAtTheirRestartDoNotMoveTheClusterTime(t *testing.T) {
@@ -69,13 +68,15 @@ func TestRebootOfAMajorityWithHalfOfTheClocksSlowHidesNoWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRebootOnClocksThatLostTheDowntimeHidesWrites(t *testing.T) {
+func TestRebootOnClocksThatLostTheDowntimeHidesNoWrite(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
 		s.requirePut(s.holder)
 		s.stepAllClocks(-time.Minute)
 		s.restartAll(time.Minute)
 		s.requireAllLive()
-		testkit.RequireKnownIssue(t, s.holder.process.checkNoHiddenWrite(30*time.Second))
+		s.requireNoHiddenWrite(30 * time.Second)
+		s.runFor(6 * time.Second)
+		oracle.Require(s.holder.process.canMeasureStaleness(followerReadAge), "%v refuses a staleness that has elapsed since the reboot", s.holder)
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -109,14 +110,52 @@ func TestKnownIssuePauseThatNoClockShowsHidesWrites(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePauseOfAllMachinesHidesWrites(t *testing.T) {
+func TestPauseOfAllMachinesHidesNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, machineCount := range []int{1, 3, 5} {
+		runScenario(t, newParameters(machineCount), func(s *scenario) {
+			s.requirePut(s.holder)
+			for _, m := range s.machines {
+				s.suspendMachine(m, time.Minute)
+			}
+			s.runFor(time.Minute + time.Millisecond)
+			// The loop ends after the step of the cluster time.
+			for resumedAt := s.now; s.now < resumedAt+70*time.Second; s.runFor(20 * time.Millisecond) {
+				for _, p := range s.listProcesses() {
+					err := errors.Join(p.checkNoHiddenWrite(followerReadAge), p.checkNoHiddenWrite(30*time.Second))
+					oracle.Require(err == nil, "%v", err)
+					oracle.Require(s.now < resumedAt+4*time.Second || p.canMeasureStaleness(followerReadAge), "%v refuses a staleness that has elapsed since the pause", p.machine)
+				}
+			}
+			oracle.Require(s.holder.process.canMeasureStaleness(time.Hour), "%v refuses a staleness after the step", s.holder)
+		})
+	}
+}
+
+func TestStepOfTheSystemLeadersClockIsNoPauseOfAllMachines(t *testing.T) {
 	t.Parallel()
 	runScenario(t, newParameters(3), func(s *scenario) {
-		s.requirePut(s.holder)
-		for _, m := range s.machines {
-			s.suspendMachine(m, time.Minute)
+		leader := s.findSystemLeader()
+		s.setClockOffset(leader.machine, time.Hour)
+		for steppedAt := s.now; s.now < steppedAt+5*time.Second; s.runFor(20 * time.Millisecond) {
+			for _, p := range s.listProcesses() {
+				oracle.Require(p.canMeasureStaleness(time.Minute) || p == leader && s.now < steppedAt+1500*time.Millisecond, "%v refuses a staleness", p.machine)
+			}
 		}
-		s.runFor(time.Minute + 5*time.Second)
-		testkit.RequireKnownIssue(t, s.holder.process.checkNoHiddenWrite(30*time.Second))
 	})
+}
+
+func TestReturnOfAllClocksEndsTheSuspicionOfAPause(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		runScenario(t, newParameters(3), func(s *scenario) {
+			s.stepAllClocks(step)
+			s.runFor(5 * time.Second)
+			s.stepAllClocks(-step)
+			s.runFor(1500 * time.Millisecond)
+			for _, p := range s.listProcesses() {
+				oracle.Require(p.canMeasureStaleness(time.Minute), "%v refuses a staleness after the return from a step of %v", p.machine, step)
+			}
+		})
+	}
 }
